@@ -195,6 +195,10 @@ fn is_full(cause: &io::Error) -> bool {
     matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
+fn spare_bytes(log_bytes: u64) -> u64 {
+    (2 * log_bytes).next_power_of_two().max(LEAST_SPARE_BYTES)
+}
+
 struct Writer {
     dir: Arc<DataDir>,
     file: Option<File>,
@@ -235,9 +239,8 @@ impl Writer {
         // Closed, the old file's space goes back to the reserve.
         self.file = None;
         let longest = self.contents.len().max(contents.len()) as u64;
-        let spare_bytes = (2 * longest).next_power_of_two().max(LEAST_SPARE_BYTES);
         let mut ways = [DataDir::replace, DataDir::replace_with_spare];
-        if !self.dir.fill_spares(NAME, spare_bytes) {
+        if !self.dir.fill_spares(NAME, spare_bytes(longest)) {
             // The old file may be a spare, whose space would not come back once it was free.
             ways.reverse();
         }
@@ -287,6 +290,10 @@ impl Writer {
         self.contents.extend_from_slice(added);
         self.length = self.length.max(self.contents.len() as u64);
         self.dir.expect_length(NAME, self.length);
+        let wanted = spare_bytes(self.contents.len() as u64);
+        if wanted > spare_bytes(end) {
+            self.dir.fill_spares(NAME, wanted);
+        }
         Ok(())
     }
 
@@ -343,6 +350,16 @@ mod tests {
         assert!(matches!(parse(&bytes, &path), Ok(Found::Image(_))));
         fs::write(&path, backup).unwrap();
         assert_eq!(writer.append(&vote).unwrap_err().to_string(), "it was overwritten");
+    }
+
+    #[test]
+    fn the_spares_grow_with_the_log() {
+        let dir = tempfile::tempdir().unwrap();
+        let data = DataDir::open(dir.path(), ClusterId(1), Role::Coordinator(0)).unwrap();
+        let mut writer = Writer { dir: data.into(), file: None, contents: Vec::new(), length: 0 };
+        writer.replace(&file()).unwrap();
+        (0..20).for_each(|_| writer.append(&vec![1; 64 << 10]).unwrap());
+        writer.dir.replace_with_spare(NAME, &writer.contents.repeat(2)).expect("it has room");
     }
 
     #[test]
