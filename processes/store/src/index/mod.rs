@@ -18,7 +18,7 @@ use crate::device::Slot;
 use crate::format::{Place, STRIPE};
 
 /// A stripe's place in the index's order. The default is before all others.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Cursor {
     pub shard: ShardId,
     pub region: usize,

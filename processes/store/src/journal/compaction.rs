@@ -62,6 +62,9 @@ pub struct Compaction {
     damaged: Option<u64>,
     /// How many turns have ended. A lane that hung may find that its own has.
     pub turn: u64,
+    /// The stripes before this are repeated in the present turn. A lane and its stand-ins go on from
+    /// each other's work, as a full disk has room to repeat them only once.
+    pub repeat_from: Cursor,
     /// Since when a step has waited for its lane.
     waiting_since: Option<Time>,
     stand_in: Option<StandIn>,
@@ -142,8 +145,14 @@ impl Compaction {
         self.preamble_bytes += journal.add_entry(entry, space) as u64;
     }
 
-    /// Adds a stripe, or says that the step has ended.
-    pub fn add_stripe(&mut self, entry: &Entry, journal: &mut Journal, space: &mut Space) -> bool {
+    /// Adds the next stripe in the index's order, or says that the step has ended.
+    pub fn add_stripe(
+        &mut self,
+        (at, entry): &(Cursor, Entry),
+        journal: &mut Journal,
+        space: &mut Space,
+    ) -> bool {
+        self.repeat_from = self.repeat_from.max(*at);
         let goes_on = self.step_bytes > 0 && space.has_room_for_upkeep();
         self.step_bytes = match goes_on {
             true => self.step_bytes.saturating_sub(journal.add_entry(entry, space)),
@@ -157,6 +166,7 @@ impl Compaction {
         let Stage::Repeating(start, lane) = self.stage else { unreachable!("a lane has its turn") };
         self.stage = Stage::Repeating(start, lane + 1);
         (self.turn, self.waiting_since, self.stand_in) = (self.turn + 1, None, None);
+        self.repeat_from = Cursor::default();
         if lane + 1 == self.index_bytes.len() {
             (self.stage, self.step_bytes) = (Stage::Through(start, journal.open_commit()), 0);
         }
@@ -176,7 +186,8 @@ impl Compaction {
     }
 
     /// Takes all the shards of that lane. The open group must be closed next.
-    pub fn stand_in(&mut self, journal: &Journal, shards: Vec<ShardId>) {
+    pub fn stand_in(&mut self, journal: &Journal, mut shards: Vec<ShardId>) {
+        shards.retain(|&shard| shard >= self.repeat_from.shard);
         self.stand_in = Some(StandIn::new(journal, shards));
     }
 
@@ -191,7 +202,7 @@ impl Compaction {
     /// After a failure, another stand-in begins as much later as the first did.
     pub fn note_replayed(&mut self, replay: &Replay, shard: Option<Box<Catalog>>) {
         match (self.stand_in.as_mut().filter(|it| it.awaits(replay)), shard) {
-            (Some(stand_in), Some(shard)) => stand_in.step = Step::Repeating(shard, None),
+            (Some(stand_in), Some(shard)) => stand_in.step = Step::Repeating(shard, false),
             (Some(_), None) => (self.waiting_since, self.stand_in) = (None, None),
             (None, _) => {}
         }
@@ -200,14 +211,14 @@ impl Compaction {
     /// Takes a step for the hung lane, if there is one and a shard of it is ready.
     pub fn repeat_for_hung_lane(&mut self, journal: &mut Journal, space: &mut Space) {
         let Some(mut stand_in) = self.stand_in.take_if(|_| self.step_bytes > 0) else { return };
-        if let Some((shard, from)) = stand_in.take_shard() {
-            let from = from.unwrap_or_else(|| {
+        if let Some((shard, is_begun)) = stand_in.take_shard() {
+            if !is_begun {
                 shard.preamble().for_each(|entry| self.add_preamble(&entry, journal, space));
-                Cursor::default()
-            });
-            let is_left = |(_, entry): &(Cursor, _)| !self.add_stripe(entry, journal, space);
-            let left = shard.repeat_stripes(from).find(is_left).map(|(at, _)| at);
-            stand_in.step = left.map_or(Step::Waiting, |at| Step::Repeating(shard, Some(at)));
+            }
+            let from = self.repeat_from;
+            if !shard.repeat_stripes(from).all(|it| self.add_stripe(&it, journal, space)) {
+                stand_in.step = Step::Repeating(shard, true);
+            }
         }
         match stand_in.is_through() {
             true => self.end_turn(journal),

@@ -4,6 +4,7 @@
 //! That is done for one at a time, to bound the memory. The result holds only as long as the lane
 //! adds no entry, so any sign of life from it ends the stand-in.
 
+use std::cmp::Reverse;
 use std::mem;
 
 use onecopy_wire::ShardId;
@@ -13,13 +14,12 @@ use crate::catalog::Catalog;
 use crate::device::Device;
 use crate::error::Unusable;
 use crate::format::{Entry, Head, decode};
-use crate::index::Cursor;
 
 pub struct StandIn {
     /// The journal with every entry of the lane, and the commit that makes that durable.
     head: Head,
     commit: u64,
-    /// Those that are left, the next last.
+    /// Those that are left, the next last. They go in the index's order, as the lane's own steps do.
     shards: Vec<ShardId>,
     pub step: Step,
 }
@@ -27,13 +27,14 @@ pub struct StandIn {
 pub enum Step {
     Waiting,
     Replaying,
-    /// A shard, and how far it has been repeated.
-    Repeating(Box<Catalog>, Option<Cursor>),
+    /// A shard, and whether its preamble has been added.
+    Repeating(Box<Catalog>, bool),
 }
 
 impl StandIn {
     /// The open group must be closed next.
-    pub fn new(journal: &Journal, shards: Vec<ShardId>) -> Self {
+    pub fn new(journal: &Journal, mut shards: Vec<ShardId>) -> Self {
+        shards.sort_by_key(|&shard| Reverse(shard));
         let (head, commit) = (journal.chain.head.clone(), journal.open_commit());
         Self { head, commit, shards, step: Step::Waiting }
     }
@@ -55,9 +56,9 @@ impl StandIn {
     }
 
     /// The shard to repeat, if one is ready.
-    pub fn take_shard(&mut self) -> Option<(Box<Catalog>, Option<Cursor>)> {
+    pub fn take_shard(&mut self) -> Option<(Box<Catalog>, bool)> {
         match mem::replace(&mut self.step, Step::Waiting) {
-            Step::Repeating(catalog, from) => Some((catalog, from)),
+            Step::Repeating(catalog, is_begun) => Some((catalog, is_begun)),
             other => {
                 self.step = other;
                 None

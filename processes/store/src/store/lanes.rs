@@ -48,7 +48,7 @@ impl Store {
             awaited: VecDeque::new(),
             has_added: false,
             upkeep_at: None,
-            repeat_from: None,
+            begun_turn: None,
             dropped_in: 0,
             reap_at: Time::ZERO,
             fault: fault::injected(&shared.fault_file),
@@ -64,7 +64,7 @@ impl Store {
         count: usize,
         lane_of: &dyn Fn(ShardId) -> usize,
     ) -> Result<Vec<Self>, StoreError> {
-        assert!(self.lane == 0 && self.repeat_from.is_none(), "a store is dealt once, as it opens");
+        assert!(self.lane == 0 && self.begun_turn.is_none(), "a store is dealt once, as it opens");
         assert!(self.shards().all(|shard| lane_of(shard) < count), "every shard has a lane");
         let mut lanes = Vec::with_capacity(count);
         for lane in 1..count {

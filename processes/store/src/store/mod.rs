@@ -32,7 +32,6 @@ use crate::device::{Buffer, Device, FILE_NAME, FileDevice, Slot};
 use crate::error::{StoreError, Unusable};
 use crate::fault::Fault;
 use crate::format::{Entry, Head, Label, Position, RING, SMALLEST_FILE};
-use crate::index::Cursor;
 use crate::lanes::Wakeup;
 use crate::reads::{FinishedRead, Reads, SlowTier};
 use crate::recovery::{self, Found, Opened};
@@ -87,8 +86,8 @@ pub struct Store {
     has_added: bool,
     /// When the shared state wants tending, unless another lane has taken that over.
     upkeep_at: Option<Time>,
-    /// Its last turn in a compaction, and how far it came unless it ended that.
-    repeat_from: Option<(u64, Cursor)>,
+    /// The last turn of a compaction in which it has added its preamble.
+    begun_turn: Option<u64>,
     /// The commit that records the last drop of a volume.
     dropped_in: u64,
     reap_at: Time,

@@ -150,8 +150,7 @@ impl Store {
         let in_turn = |work: &dyn Fn(&mut State) -> bool| {
             self.shared.with(|state| state.compaction.turn == turn && work(state))
         };
-        let begun = self.repeat_from.take().filter(|it| it.0 == turn);
-        if begun.is_none() {
+        if self.begun_turn.replace(turn) != Some(turn) {
             for entry in self.catalog.preamble() {
                 in_turn(&|State { compaction, journal, space, .. }| {
                     compaction.add_preamble(&entry, journal, space);
@@ -159,12 +158,11 @@ impl Store {
                 });
             }
         }
-        let is_left = |(_, entry): &(Cursor, _)| {
-            !in_turn(&|it| it.compaction.add_stripe(entry, &mut it.journal, &mut it.space))
+        let is_left = |stripe: (Cursor, _)| {
+            !in_turn(&|it| it.compaction.add_stripe(&stripe, &mut it.journal, &mut it.space))
         };
-        let from = begun.map_or_else(Cursor::default, |it| it.1);
-        self.repeat_from = self.catalog.repeat_stripes(from).find(is_left).map(|it| (turn, it.0));
-        if self.repeat_from.is_none() {
+        let from = self.shared.with(|state| state.compaction.repeat_from);
+        if !self.catalog.repeat_stripes(from).any(is_left) {
             in_turn(&|state| {
                 state.compaction.end_turn(&state.journal);
                 state.wake_for_compaction();

@@ -427,3 +427,91 @@ fn a_lane_that_hangs_at_any_step_of_a_round_holds_up_no_other_lanes_writes() {
         restart(&lanes, open(), 1);
     }
 }
+
+/// A full disk has room to repeat the index once, whoever does that.
+#[test]
+fn a_compaction_on_a_full_disk_ends_though_a_lane_wakes_late_in_each_stand_in() {
+    let medium = Medium::of(Image::default());
+    let mut lanes = Lane::all(medium.open().unwrap(), Default::default(), 1 << 16);
+    let mut now = Time::ZERO;
+    (0..40_000).for_each(|it| lanes[0].set(1000 + it * 64, false));
+    settle(&mut lanes, &mut now);
+    let start = medium.image().newest_head().start.offset;
+    let slots = medium.image().slots;
+    medium.state.lock().max_slots = Some(slots);
+    for number in 0.. {
+        if !lanes[1].tiers.has_room() {
+            break;
+        }
+        lanes[1].set(number * 256, true);
+    }
+    for _ in 0..30 {
+        for millis in iter::repeat_n(1000, 3).chain(iter::repeat_n(10, 8)) {
+            now = now + Duration::from_millis(millis);
+            lanes[1].set(0, false);
+            lanes[1..].iter_mut().for_each(|lane| lane.poll(now));
+        }
+        lanes[0].set(1000, false);
+    }
+    // A full store never rests, as it tries to grow.
+    for _ in 0..1000 {
+        now = now + Duration::from_millis(10);
+        lanes.iter_mut().for_each(|lane| lane.poll(now));
+    }
+    assert_ne!(medium.image().newest_head().start.offset, start, "it has run out of room");
+    restart(&lanes, Medium::of(medium.image()).open().unwrap(), 1);
+}
+
+#[test]
+fn a_lane_with_two_shards_and_its_stand_ins_go_on_from_each_others_work() {
+    for_each_kind(|empty| {
+        let (medium, mut rng) = (Medium::of(Image::default()), SmallRng::seed_from_u64(1));
+        let (mut lanes, mut now) = (Lane::all(medium.open().unwrap(), empty, 0), Time::ZERO);
+        let shards = [ShardId(0), ShardId(1)];
+        for shard in shards {
+            lanes[0].shard = shard;
+            (0..8000).for_each(|it| lanes[0].set(1000 + it * 64, false));
+        }
+        settle(&mut lanes, &mut now);
+        let (mut start, mut compactions) = (0, 0);
+        while compactions < 12 {
+            for _ in 0..rng.random_range(1..12) {
+                now = now + Duration::from_secs(1);
+                (0..rng.random_range(1..400)).for_each(|it| lanes[2].set(it % 9, false));
+                lanes[1..].iter_mut().for_each(|lane| lane.poll(now));
+                lanes[2].commit();
+            }
+            lanes[0].shard = shards[rng.random_range(0..2)];
+            lanes[0].set(1000 + rng.random_range(0..8000) * 64, false);
+            lanes.iter_mut().for_each(|lane| lane.poll(now));
+            lanes.iter_mut().for_each(|lane| lane.poll(now));
+            let image = medium.image();
+            let was = std::mem::replace(&mut start, image.newest_head().start.offset);
+            if start != was {
+                compactions += 1;
+                let store = Medium::of(image).open().unwrap();
+                assert!(shards.iter().all(|&it| lanes[0].model.resembles_in(&store, it)));
+            }
+        }
+    });
+}
+
+// A known issue: the lanes share one journal, under one lock.
+#[test]
+#[should_panic(expected = "it waited for the stopped lane")]
+fn a_lane_that_is_stopped_under_the_stores_lock_holds_up_no_other() {
+    let mut lanes = on(&Medium::of(Image::default()), StoreOptions::default());
+    let [stopped, other, _] = &mut lanes[..] else { unreachable!() };
+    let (done, ended) = std::sync::mpsc::channel();
+    thread::scope(|scope| {
+        let mut has_written = false;
+        stopped.tiers.flash.while_locked(|| {
+            scope.spawn(move || {
+                other.set(0, true);
+                done.send(()).unwrap();
+            });
+            has_written = ended.recv_timeout(Duration::from_secs(1)).is_ok();
+        });
+        assert!(has_written, "it waited for the stopped lane");
+    });
+}
