@@ -20,6 +20,6 @@ that was begun, and the one that was passed over drops none of its victims. Test
 Acknowledging writes over the cache's limit lost, as flash would grow without bound.
 
 **Cost.** While a lane hangs, each compaction reads the journal once for each of its shards, and holds one shard's index twice. On tmpfs a lane does that reading itself. A demoted block takes one more lock.
-A thread that is stopped from outside just while it holds one of the store's locks still stops every lane.
+A thread that is stopped from outside just while it holds one of the store's locks still stops every lane: see [348](348-a-lane-stopped-under-a-lock.md).
 
 Found by: reading 317d1f6, and the exit and the stopped writes by fault tests of the fix.
