@@ -4,6 +4,7 @@ mod gauge;
 mod pace;
 #[cfg(test)]
 mod tests;
+mod write_pace;
 
 use std::collections::VecDeque;
 use std::sync::LazyLock;
@@ -12,12 +13,13 @@ use std::time::Duration;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::known_map::is_deleted;
 use onecopy_protocol::timing::{DISK_PATIENCE, Stalls};
-use onecopy_wire::peer::{DiskSpeed, ReadTimes, Record};
+use onecopy_wire::peer::{DiskSpeed, ReadTimes, Record, WriteTimes};
 use onecopy_wire::{BlockAddr, Content, ShardId, Time, Version, ZERO_BLOCK};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::gauge::Gauge;
 use self::pace::Pace;
+use self::write_pace::WritePace;
 use crate::Server;
 use crate::disk::{Intact, Queueing, ShardState, Ticket};
 use crate::failed_reads::FailedReads;
@@ -80,6 +82,9 @@ pub(crate) struct Device {
     lag: Duration,
     paces: [Pace; 2],
     is_outpaced: bool,
+    write_pace: WritePace,
+    /// Its partners show that it commits as well as they do.
+    writes_keep_pace: bool,
     gauge: Gauge,
     /// Since when the server has been writing its record of the map, behind which all changes wait.
     recording_since: Option<Time>,
@@ -176,6 +181,16 @@ impl Device {
             .any(|times| self.paces.iter().zip(times).any(|(pace, it)| pace.is_outpaced_by(it)));
     }
 
+    /// Call it after [`Self::compare_pace`].
+    fn compare_writes(&mut self, now: Time, partners: impl Iterator<Item = WriteTimes> + Clone) {
+        self.write_pace.note(now, self.queueing.commits);
+        self.writes_keep_pace = self.write_pace.is_matched_by(partners);
+    }
+
+    pub fn write_times(&self) -> Option<WriteTimes> {
+        self.write_pace.times()
+    }
+
     pub fn read_times(&self) -> ReadTimes {
         self.paces.each_ref().map(Pace::time_per_read)
     }
@@ -206,7 +221,9 @@ impl Device {
         let queued_write = write.filter(|_| self.queueing.writes_until > Time::ZERO);
         self.own_queue_lag =
             waited(read, excused.reads_until).max(waited(queued_write, excused.writes_until));
-        self.own_lag = waited(write, excused.writes_until)
+        let is_load = queued_write.is_none() && self.writes_keep_pace && !self.is_outpaced;
+        let writes_until = if is_load { self.writes_moved } else { excused.writes_until };
+        self.own_lag = waited(write, writes_until)
             .max(self.own_queue_lag)
             .max(waited(self.recording_since, Time::ZERO));
         (self.wait, self.lag) =
@@ -276,7 +293,9 @@ impl Server {
     pub fn note_disk(&mut self, queueing: Queueing, recording_since: Option<Time>) {
         let (me, device) = (self.host.me.server, &mut self.host.device);
         let linked = self.host.partners.links.values().filter(|it| it.link.is_some());
-        device.compare_pace(device.now, queueing, linked.map(|it| it.read_times));
+        device.compare_pace(device.now, queueing, linked.clone().map(|it| it.read_times));
+        let speakers = linked.filter(|it| it.speaker(&self.host.stalls).is_some());
+        device.compare_writes(device.now, speakers.filter_map(|it| it.write_times));
         device.recording_since = recording_since;
         device.is_in_sync = self.shards.by_id.values().any(|it| it.entry.has_in_sync(me));
     }

@@ -157,10 +157,32 @@ impl<'a> Loaded<'a> {
 pub struct Queueing {
     /// For reads.
     pub reads_until: Time,
-    /// For records, which queue only while a flash cache makes room.
+    /// For records, while a flash cache makes room for them.
     pub writes_until: Time,
     /// Of flash, and of the disk behind it.
     pub service: [Service; 2],
+    /// Of the device that takes new records.
+    pub commits: Commits,
+}
+
+/// What one device has committed for all lanes since the start.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Commits {
+    /// How many blocks they had.
+    pub blocks: u64,
+    /// How long they took.
+    pub busy: std::time::Duration,
+    /// The same, with each counted once for every block in it.
+    pub block_time: std::time::Duration,
+}
+
+impl Commits {
+    /// Counts one more.
+    pub fn add(&mut self, blocks: u32, took: std::time::Duration) {
+        self.blocks += u64::from(blocks);
+        self.busy += took;
+        self.block_time += took * blocks;
+    }
 }
 
 /// What one device has done for all lanes since the start.

@@ -77,6 +77,7 @@ impl Shards {
             disk_speed,
             read_times: cx.host.device.read_times(),
             reads_queue: cx.host.device.wants_comparing(),
+            write_times: cx.host.device.write_times(),
             fit_to_lead,
             is_leaving,
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_protocol::timing::{LEASE, REDIAL, SUSPECT, Stalls, after_drift};
-use onecopy_wire::peer::{Beat, DiskSpeed, ReadTimes, ReportedRole};
+use onecopy_wire::peer::{Beat, DiskSpeed, ReadTimes, ReportedRole, WriteTimes};
 use onecopy_wire::{Member, NodeId, ServerId, Time};
 use rustc_hash::FxHashMap;
 
@@ -64,6 +64,7 @@ pub(crate) struct Partner {
     pub disk_speed: DiskSpeed,
     pub read_times: ReadTimes,
     pub reads_queue: bool,
+    pub write_times: Option<WriteTimes>,
     pub quickest_echo: Option<Duration>,
     pub fit_to_lead: bool,
     /// Since when it has said that it is stopping.
@@ -109,7 +110,7 @@ impl Partner {
         (self.nodes_heard, self.disk_full) = (beat.nodes_heard, beat.disk_full);
         (self.fit_to_lead, self.disk_speed) = (beat.fit_to_lead, beat.disk_speed);
         (self.read_times, self.reads_queue) = (beat.read_times, beat.reads_queue);
-        self.quickest_echo = beat.quickest_echo;
+        (self.write_times, self.quickest_echo) = (beat.write_times, beat.quickest_echo);
         (self.fails_reads, self.passes_on_complaint) = (beat.fails_reads, beat.node_misses_you);
         (self.last_beat, self.answered) = (beat.sent, self.answered.max(beat.answers));
         self.leaving_since = beat.is_leaving.then(|| self.leaving_since.unwrap_or(now));

@@ -111,6 +111,8 @@ pub struct Beat {
     pub read_times: ReadTimes,
     /// Reads queue for its disk, so the receiver should show how quick its own can be.
     pub reads_queue: bool,
+    /// How quickly its disk has written lately, if it has.
+    pub write_times: Option<WriteTimes>,
     /// It has caught up on all that it can, and is willing to lead.
     pub fit_to_lead: bool,
     /// It has been asked to stop.
@@ -121,6 +123,15 @@ pub struct Beat {
 
 /// The time per read of flash, and of the disk behind it, while each had reads. None if it has had too few.
 pub type ReadTimes = [Option<std::time::Duration>; 2];
+
+/// How long a disk takes to make blocks durable, without their wait for a turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteTimes {
+    /// The time for which it was busy, for each block.
+    pub per_block: std::time::Duration,
+    /// How long a block's commit took, as a mean over the blocks.
+    pub per_commit: std::time::Duration,
+}
 
 /// Whether a disk keeps up with its work.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

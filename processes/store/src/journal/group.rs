@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 
 use super::read_back::{Attempt, WrittenPage};
 use crate::device::{Buffer, Device, Slot, Write};
@@ -17,6 +18,8 @@ pub struct Group {
     pub writes: Vec<Write>,
     /// The journal's pages among them.
     pages: Vec<WrittenPage>,
+    /// How many of the writes are blocks.
+    pub blocks: u32,
     /// Past its highest slot.
     end: Slot,
 }
@@ -59,7 +62,7 @@ impl Group {
     pub fn clear(&mut self) {
         self.writes.clear();
         self.pages.clear();
-        self.end = 0;
+        (self.blocks, self.end) = (0, 0);
     }
 
     /// Blocks until the group is durable. The order of its writes does not matter, as recovery
@@ -77,14 +80,16 @@ pub struct Commit {
     /// Those that wait for it.
     pub lanes: LaneSet,
     pub read_back: Attempt,
+    /// Once it has run: how many blocks it had, and how long the device took.
+    pub served: (u32, Duration),
     /// Kept for its memory.
     head_bytes: Arc<Buffer>,
 }
 
 impl Commit {
     pub fn new(head: Head) -> Self {
-        let (group, lanes, read_back) = Default::default();
-        Self { group, head, lanes, read_back, head_bytes: Arc::clone(&ZEROS) }
+        let (group, lanes, read_back, served) = Default::default();
+        Self { group, head, lanes, read_back, served, head_bytes: Arc::clone(&ZEROS) }
     }
 
     /// The numbers of the full pages that its head refers to.
@@ -94,6 +99,7 @@ impl Commit {
 
     /// Blocks until it is durable, and lets go of its buffers. Returns what the head's slots hold.
     pub fn run(&mut self, device: &dyn Device) -> io::Result<PageRef> {
+        let began = Instant::now();
         self.read_back.write_again(device)?;
         let (commit, fallback) = (self.head.commit, self.read_back.fallback.as_ref());
         let stand_in = fallback.and_then(|it| it.stand_in(commit));
@@ -106,6 +112,7 @@ impl Commit {
         }
         self.group.commit_to(device)?;
         self.read_back.read(device, self.group.pages.drain(..), (&self.head, head));
+        self.served = (self.group.blocks, began.elapsed());
         self.group.clear();
         Ok(head)
     }

@@ -17,6 +17,7 @@ use std::sync::Arc;
 pub use chain::Chain;
 pub use compaction::{Compaction, bytes_to_repeat};
 pub use group::{Commit, Group};
+use onecopy_server_rules::disk::Commits;
 pub use read_ahead::ReadAhead;
 use read_back::ReadBack;
 pub use reader::{Reader, Visit};
@@ -59,6 +60,7 @@ pub struct Journal {
     /// Whether to fill space with zeros ahead of small commits.
     prepares: bool,
     pub read_back: ReadBack,
+    pub commits: Commits,
 }
 
 impl Journal {
@@ -76,6 +78,7 @@ impl Journal {
             changed_in: 0,
             durable_pages: head.start.page()..head.end.page(),
             read_back: ReadBack::new(head),
+            commits: Commits::default(),
             chain,
             closed: VecDeque::new(),
             spare: None,
@@ -174,6 +177,7 @@ impl Journal {
 
     pub fn add_block(&mut self, slot: Slot, block: Arc<Buffer>) {
         self.open.add(slot, block);
+        self.open.blocks += 1;
     }
 
     /// From the open group on, a restart replays only what follows `start`.
@@ -224,6 +228,8 @@ impl Journal {
         assert_eq!(commit.head.commit, self.durable_commit, "groups become durable in order");
         self.heads[self.durable_commit as usize % RING] = head;
         self.durable_pages = commit.pages();
+        let (blocks, took) = commit.served;
+        self.commits.add(blocks, took);
         self.read_back.finish(mem::take(&mut commit.read_back), self.durable_pages.start);
         mem::replace(&mut self.unsealed_lanes, self.spare.insert(commit).lanes)
     }

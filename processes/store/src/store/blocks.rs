@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use onecopy_server_rules::disk::{Flaw, Intact, Ticket};
+use onecopy_server_rules::disk::{Commits, Flaw, Intact, Ticket};
 use onecopy_wire::receipts::WriteId;
 use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Version};
 
@@ -54,6 +54,11 @@ impl Amendment {
 impl Store {
     pub(crate) fn index(&self) -> &Index {
         &self.catalog.index
+    }
+
+    /// How many blocks the device has committed, and in what time. It takes the shared lock.
+    pub(crate) fn commit_totals(&self) -> Commits {
+        self.shared.with(|state| state.journal.commits)
     }
 
     /// The block's published place.

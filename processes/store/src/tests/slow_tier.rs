@@ -64,6 +64,17 @@ fn a_device_is_busy_only_while_it_has_reads_and_once_for_those_that_overlap() {
     assert_eq!((service.reads, service.busy), (5, 3 * FLOOR));
 }
 
+#[test]
+fn commits_count_their_blocks_and_their_time() {
+    let [_, dir] = directories();
+    let mut driver = Driver::in_dir(dir.path(), StoreOptions::default());
+    driver.write(0..600);
+    driver.idle();
+    let commits = driver.store.queueing().commits;
+    assert_eq!(commits.blocks, 600);
+    assert!(commits.busy > Duration::ZERO && commits.block_time > Duration::ZERO);
+}
+
 /// The most lag that is left of 5 s of waiting, while a disk tier that takes `latency` for 4 reads has `work`.
 fn lag_behind(latency: Duration, work: fn(&mut Rig), until: fn(Queueing) -> Time) -> Duration {
     let [_, dir] = directories();

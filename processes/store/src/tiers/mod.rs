@@ -139,6 +139,7 @@ impl Tiers {
         let disk = self.backing.as_ref().map(|it| it.disk.reads.service(held_back.is_some()));
         Queueing {
             service: [self.flash.reads.service(false), disk.unwrap_or_default()],
+            commits: self.flash.commit_totals(),
             reads_until: reading.map(Reads::kept_up_until).min().unwrap_or(Time::ZERO),
             // Each block that leaves flash is read back from the disk.
             writes_until: held_back.map_or(Time::ZERO, |it| it.disk.reads.kept_up_until()),

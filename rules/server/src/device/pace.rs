@@ -60,6 +60,6 @@ impl Pace {
     }
 }
 
-fn is_far_quicker(one: Option<Duration>, other: Option<Duration>) -> bool {
+pub(super) fn is_far_quicker(one: Option<Duration>, other: Option<Duration>) -> bool {
     one.zip(other).is_some_and(|(one, other)| one < other / SEVERAL)
 }

@@ -39,9 +39,29 @@ impl Watched {
             let reads = reads + (TICK * rate).as_secs_f64().round() as u64;
             let service =
                 [Service { reads, busy: busy + TICK, has_queue: true }, Service::default()];
-            let queueing = Queueing { reads_until: now, writes_until: Time::ZERO, service };
+            let queueing = Queueing { reads_until: now, service, ..Queueing::default() };
             device.compare_pace(now, queueing, [at_rate(partners_rate)].into_iter());
         });
+    }
+
+    /// Keeps 2,048 writes queued for 20 s, and commits `rate` a second. Tells when it crawls, if it does.
+    fn write_at(&mut self, rate: u32, partners: &[WriteTimes]) -> Option<Duration> {
+        const GROUP: u32 = 256;
+        let (began, took) = (self.now, writing(rate, GROUP).per_commit);
+        let (mut commit_ends, mut crawled) = (began + took, None);
+        self.run(Duration::from_secs(20), |device, now| {
+            if device.speed(now) == DiskSpeed::Crawling {
+                crawled.get_or_insert(device.now - began);
+            }
+            while commit_ends <= now {
+                device.queueing.commits.add(GROUP, took);
+                device.note_durable(now, Ticket(device.durable.0 + u64::from(GROUP)));
+                commit_ends = commit_ends + took;
+            }
+            device.staged = Ticket(device.durable.0 + 2048);
+            device.compare_writes(now, partners.iter().copied());
+        });
+        crawled
     }
 
     fn read_for(&mut self, time: Duration) {
@@ -111,7 +131,7 @@ fn wait_until_dropped(partners_rate: u32) -> Option<Duration> {
             let service = Service { reads: (busy * 150).as_secs(), busy, has_queue };
             let reads_until = Time::ZERO + busy.saturating_sub(Duration::from_secs(256) / 150);
             let service = [service, Service::default()];
-            let queueing = Queueing { reads_until, writes_until: Time::ZERO, service };
+            let queueing = Queueing { reads_until, service, ..Queueing::default() };
             device.compare_pace(now, queueing, [partner.device.read_times()].into_iter());
         });
         partner.run(TICK, |device, now| {
@@ -145,20 +165,49 @@ fn a_disk_that_is_four_times_slower_than_a_partner_with_few_reads_is_dropped_in_
     assert_eq!(wait_until_dropped(400), None);
 }
 
-/// A known issue: nothing shows how many writes an idle partner's disk could do.
+/// The times of a disk that writes `rate` blocks a second, in commits of `blocks`.
+fn writing(rate: u32, blocks: u32) -> WriteTimes {
+    let per_block = Duration::from_secs(1) / rate;
+    WriteTimes { per_block, per_commit: per_block * blocks }
+}
+
+#[test]
+fn a_queue_of_writes_does_not_have_a_disk_dropped_by_an_idle_equal() {
+    // The partner has the same writes, or half of them. A third server has none, or a few.
+    let partners: [&[_]; 3] =
+        [&[writing(600, 256)], &[writing(600, 128)], &[writing(600, 256), writing(100, 1)]];
+    for partners in partners {
+        assert_eq!(Watched::default().write_at(600, partners), None, "{partners:?}");
+    }
+}
+
+#[test]
+fn a_disk_that_writes_far_slower_than_its_partners_crawls_as_soon_as_a_write_has_waited() {
+    // With few blocks in a commit, a quick partner seems as slow. Or another is truly as slow.
+    let partners: [&[_]; 3] =
+        [&[writing(600, 256)], &[writing(250, 2)], &[writing(150, 256), writing(600, 256)]];
+    for partners in partners {
+        let mut it = Watched::default();
+        assert_eq!(it.write_at(20_000, &[writing(20_000, 256)]), None);
+        let took = it.write_at(150, partners).expect("the slow disk stays");
+        assert!(took <= DISK_PATIENCE + 2 * TICK, "{took:?} beside {partners:?}");
+    }
+}
+
+#[test]
+fn a_disk_that_kept_pace_with_its_partner_crawls_once_its_commits_stop() {
+    let (mut it, partners) = (Watched::default(), [writing(600, 256)]);
+    assert_eq!(it.write_at(600, &partners), None);
+    it.run(DISK_PATIENCE + TICK, |device, now| device.compare_writes(now, partners.into_iter()));
+    assert_eq!(it.device.speed(it.now), DiskSpeed::Crawling);
+}
+
+/// A known issue: nothing shows how many writes the disk of a partner with few could do.
 #[test]
 #[should_panic(expected = "load alone has it dropped")]
-fn a_queue_of_writes_does_not_have_a_disk_dropped_by_an_idle_equal() {
-    let (mut busy, mut idle) = (Watched::default(), Watched::default());
-    let per_tick = (TICK * 600).as_secs_f64().round() as u64;
-    busy.run(2 * DISK_PATIENCE, |device, now| {
-        device.note_durable(now, Ticket(device.durable.0 + per_tick));
-        device.staged = Ticket(device.durable.0 + 2048);
-    });
-    idle.read_at(600, 600, 2 * DISK_PATIENCE);
-    let is_dropped =
-        busy.device.speed(busy.now) == DiskSpeed::Crawling && idle.device.may_judge(at_rate(600));
-    assert!(!is_dropped, "load alone has it dropped");
+fn a_disk_with_far_more_writes_than_each_of_its_equals_is_not_dropped() {
+    let crawled = Watched::default().write_at(600, &[writing(500, 32); 8]);
+    assert_eq!(crawled, None, "load alone has it dropped");
 }
 
 #[test]
