@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Command;
 
+use onecopy_auth::{Credential, Encryption};
 use onecopy_client::{Client, Placement};
 use onecopy_cluster::{Control, Role};
 use onecopy_wire::map::ShardEntry;
@@ -46,6 +47,39 @@ fn a_writers_claim_stops_no_volume_that_it_may_not_write() {
     read_after(Some(partners.prove(&Proof::statement(ShardId(shard.0 + 1), seen)))).unwrap();
     // The same steps stop it with a true proof, so they test something.
     let error = read_after(Some(partners.prove(&Proof::statement(shard, seen)))).unwrap_err();
+    assert!(error.to_string().contains("missing acknowledged writes"), "{error}");
+}
+
+/// A node may connect again only after the pair has formed.
+#[test]
+fn a_late_claim_stops_a_whole_pair_unless_its_signer_is_revoked() {
+    let mut cluster = cluster_with_volumes();
+    let file = file_for(&cluster, &issue(&cluster, "node app --volumes db").0);
+    let ((path, serial), copy) = (issue(&cluster, "server 1"), cluster.dir().join("stolen.pem"));
+    fs::copy(path, &copy).unwrap();
+    let stolen = Credential::load(&copy, cluster.file().id, Encryption::Remote).unwrap();
+    issue(&cluster, "server 1");
+    let before = Control::new(&file).map().unwrap().shards;
+    [0, 1].into_iter().for_each(|id| cluster.kill(server(id)));
+    [0, 1].into_iter().for_each(|id| cluster.restart(server(id)).unwrap());
+    cluster.settle();
+    cluster.onecopy(&format!("credential revoke {serial}")).ok();
+
+    let read_after_proof_by = |signer: &Credential| {
+        let mut node = RawNode::connect(&file, "db");
+        let ShardEntry { shard, term, .. } = *node.map.locate(node.addr);
+        // The last version of the term before.
+        let seen = Version(node.map.locate(node.addr).start.0 - 1);
+        assert!(seen > before[shard.0 as usize].floor);
+        let signature = signer.prove(&Proof::statement(shard, seen));
+        let proof = Some(Proof { version: seen, signature });
+        node.wire.send(&ToServer::Witness { shard, term, seen, proof });
+        node.sync();
+        cluster.client(0).volume("db").unwrap().read(node.addr.block()).map(drop)
+    };
+    read_after_proof_by(&file.client_credential().unwrap()).unwrap();
+    read_after_proof_by(&stolen).unwrap();
+    let error = read_after_proof_by(&cluster.file().credential_of(server(1)).unwrap()).unwrap_err();
     assert!(error.to_string().contains("missing acknowledged writes"), "{error}");
 }
 

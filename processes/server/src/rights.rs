@@ -5,7 +5,7 @@
 
 use onecopy_auth::{Access, Credential, Holder};
 use onecopy_net::{LinkId, Links};
-use onecopy_server_rules::Server;
+use onecopy_server_rules::{ConnId, Server};
 use onecopy_wire::inspect::Query;
 use onecopy_wire::proof::Proof;
 use onecopy_wire::session::{Action, Failure, Reply, ToNode, ToServer};
@@ -40,8 +40,8 @@ pub fn may_ask(access: &Access, server: &Server, query: &Query) -> bool {
 }
 
 pub fn screen(
-    access: &Access,
-    server: &Server,
+    (link, access): (LinkId, &Access),
+    server: &mut Server,
     own: &Credential,
     message: &mut ToServer<'_>,
 ) -> Decision {
@@ -70,12 +70,18 @@ pub fn screen(
         ToServer::Attend(attend) if !may_write(attend.volume) => return Decision::Ignore,
         // A reader must not be able to depose a server, so it names none. It still hears who leads.
         ToServer::CannotReach(accused, _) if access.read_only => *accused = ServerId(u32::MAX),
-        // A false version would stop the shard for every volume. So it takes a proof, which is
-        // checked only for a disk that may really have been set back.
+        // A false version would stop the shard for every volume, so it takes a proof. A revoked
+        // key must not be able to stop a whole pair.
         ToServer::Witness { shard, seen, proof, .. } => {
             let proved = proof.take().filter(|Proof { version, signature }| {
-                server.is_unconfirmed(*shard)
-                    && own.is_proved_by_a_server(&Proof::statement(*shard, *version), signature)
+                let statement = Proof::statement(*shard, *version);
+                match server.is_unconfirmed(*shard) {
+                    true => own.is_proved_by_a_server(&statement, signature),
+                    false => {
+                        server.is_worth_proving(ConnId(link.0), *shard, *version)
+                            && own.is_proved_by_a_trusted_server(&statement, signature)
+                    }
+                }
             });
             *seen = proved.map_or(Version::ZERO, |it| it.version);
         }

@@ -61,12 +61,13 @@ use onecopy_protocol::guard::Guard;
 use onecopy_protocol::settings::ServerSettings;
 use onecopy_wire::lanes::LaneTable;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Volumes};
-use onecopy_wire::{LaneId, Member, NodeId, ShardId};
+use onecopy_wire::{LaneId, Member, NodeId, ShardId, Version};
 pub use primary::{Contention, Readership};
 pub use ram::{RamPool, ram_bytes};
 pub use siblings::LaneReport;
 
 use self::host::{Cx, Host};
+use self::shard::Shard;
 use self::shards::Shards;
 use crate::disk::{Loaded, Ticket};
 
@@ -102,6 +103,15 @@ impl Server {
     /// Whether its copy of a shard is as it found it on disk, with no partner to vouch for it yet.
     pub fn is_unconfirmed(&self, shard: ShardId) -> bool {
         self.shards.by_id.get(&shard).is_some_and(|it| !it.was_paired)
+    }
+
+    /// Whether a node's proof of `version` would stop a shard that it leads. Checking one is slow,
+    /// so this says yes only once for each connection and shard.
+    pub fn is_worth_proving(&mut self, conn: ConnId, shard: ShardId, version: Version) -> bool {
+        let lacks =
+            |it: &Shard| it.primary().is_some_and(|primary| primary.lacks(&it.entry, version));
+        self.shards.by_id.get(&shard).is_some_and(lacks)
+            && self.host.nodes.is_first_claim(conn, shard)
     }
 
     /// The volumes, as far as it knows them.

@@ -88,6 +88,8 @@ struct Connection {
     told_deletion: u64,
     /// The last version of each shard of which it was sent a proof.
     proved: FxHashMap<ShardId, Version>,
+    /// The shards of which it has claimed a lost write.
+    claimed: FxHashSet<ShardId>,
     has_asked: bool,
 }
 
@@ -199,6 +201,7 @@ impl Nodes {
                 told,
                 told_deletion: 0,
                 proved: FxHashMap::default(),
+                claimed: FxHashSet::default(),
                 has_asked: false,
             },
         );
@@ -249,6 +252,10 @@ impl Nodes {
     /// The connection of one of a node's lanes.
     pub fn holder_of(&self, node: NodeId, lane: NodeLane) -> Option<ConnId> {
         self.roster.get(&node)?.lanes.get(&lane)?.1
+    }
+
+    pub fn is_first_claim(&mut self, conn: ConnId, shard: ShardId) -> bool {
+        self.connections.get_mut(&conn).is_some_and(|it| it.claimed.insert(shard))
     }
 
     /// The one on which the node spoke last.

@@ -44,7 +44,12 @@ impl Lane {
     fn on_node_message(&mut self, link: LinkId, mut message: ToServer<'_>) {
         let links = &mut self.machine.net.links;
         if let Some(access) = rights::limits(links, link) {
-            match rights::screen(access, &self.machine.server, links.credential(), &mut message) {
+            match rights::screen(
+                (link, access),
+                &mut self.machine.server,
+                links.credential(),
+                &mut message,
+            ) {
                 Decision::Pass => {}
                 Decision::Ignore => return,
                 Decision::Answer(refusal) => return links.send(link, &refusal),

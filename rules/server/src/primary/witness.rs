@@ -4,9 +4,12 @@
 //! goes on while the coordinators are out of reach, once both disks have two barriers past the write,
 //! so that neither takes it for unacknowledged. A primary with no mirror waits.
 
+use std::ops::Range;
+
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::versions;
 use onecopy_wire::Version;
+use onecopy_wire::map::ShardEntry;
 
 use super::log::Barrier;
 use super::{Phase, Primary};
@@ -122,10 +125,19 @@ impl Primary {
     /// Stops serving if this term has `reached` a write that this process never ordered: its
     /// machine was set back together with its memory.
     pub(super) fn check_not_set_back(&mut self, reached: Version) {
-        let unordered = self.log.next_version()..versions::past_loss(self.log.committed());
-        if unordered.contains(&reached) && Guard::SetBackPrimaryRefuses.holds() {
+        if self.unordered().contains(&reached) && Guard::SetBackPrimaryRefuses.holds() {
             self.phase = Phase::Behind(reached);
         }
+    }
+
+    /// Whether a write is missing here, if this version has committed.
+    pub fn lacks(&self, entry: &ShardEntry, version: Version) -> bool {
+        let is_of_an_earlier_term = (entry.loss_accepted_below..self.start).contains(&version);
+        is_of_an_earlier_term && version > self.inherited || self.unordered().contains(&version)
+    }
+
+    fn unordered(&self) -> Range<Version> {
+        self.log.next_version()..versions::past_loss(self.log.committed())
     }
 
     fn needs_witness(&self) -> bool {
