@@ -11,3 +11,19 @@
 **Cost.** One more field in a survey.
 
 Found by: a tester of the operator's tools.
+
+## A backup from before the first start
+
+**How it showed.** That test failed in 1 run of 29, when `plan` asked for `--no-disk-is-a-copy`. A backup from before the coordinators' first start gives that message every time.
+
+**Cause.** Two coordinators can let the servers join, and the test took the third's directory as its backup without waiting for it. That backup and the idle disk are as `apply` left them,
+and the other disks ran in an epoch that neither knows. A copy of the cluster that was made after `apply`, and then started, leaves the same. So `plan` is right to ask, as it does for any disk
+that missed a start which the backup also missed.
+
+**Rejected.** Counting the plan's epoch as the start of every line. With no flag, it would let such a copy's blocks replace the original's.
+
+**Fix.** The test waits until its backup has heard of the start.
+
+**Test.** `a_backup_and_a_disk_that_both_missed_the_start_after_a_restore_cannot_rule_out_a_copy` always takes the early backup. The plan is refused, and with the flag it restores every block.
+
+Found by: a tester of the fix.

@@ -437,18 +437,52 @@ fn a_plan_that_was_applied_in_part_can_be_made_again() {
     apply(&cluster, server(1)).fails("not as any survey");
 }
 
-#[test]
-fn a_disk_that_has_not_run_since_one_restore_takes_part_in_the_next() {
+/// A stopped cluster that has not run since a restore. Server 1 has missed round 2.
+fn just_restored() -> TestCluster {
     let mut cluster = filled(TestCluster::start(3));
     cluster.kill(server(1));
     write(&cluster, "v", 2);
     kill_all(&mut cluster);
-    let live = cluster.data_dir(COORDINATORS[0]).to_owned();
-    plan(&cluster, &live, &[0, 1, 2]).ok();
+    plan(&cluster, cluster.data_dir(COORDINATORS[0]), &[0, 1, 2]).ok();
     apply_all(&cluster);
+    cluster
+}
+
+/// Starts all but server 0, and stops the servers once they have joined.
+fn run_without_server_0(cluster: &mut TestCluster) {
     let others = COORDINATORS.into_iter().chain([1, 2].map(server));
     others.for_each(|role| cluster.restart(role).unwrap());
-    [1, 2].into_iter().for_each(|id| await_start(&cluster, id, 2));
+    [1, 2].into_iter().for_each(|id| await_start(cluster, id, 2));
+    [1, 2].into_iter().for_each(|id| cluster.kill(server(id)));
+}
+
+#[test]
+fn a_backup_and_a_disk_that_both_missed_the_start_after_a_restore_cannot_rule_out_a_copy() {
+    let mut cluster = just_restored();
+    back_up(&cluster);
+    // A copy of the cluster that was made now would leave the same on servers 1 and 2.
+    run_without_server_0(&mut cluster);
+    kill_all(&mut cluster);
+    let planned = || plan(&cluster, &backup(&cluster), &[0, 1, 2]);
+    planned().fails("--no-disk-is-a-copy");
+    planned().arg("--no-disk-is-a-copy").ok();
+    apply_all(&cluster);
+    supervise(&mut cluster);
+    expect(&cluster, "v", 2);
+}
+
+#[test]
+fn a_disk_that_has_not_run_since_one_restore_takes_part_in_the_next() {
+    let mut cluster = just_restored();
+    let live = cluster.data_dir(COORDINATORS[0]).to_owned();
+    run_without_server_0(&mut cluster);
+    // The other two may have let the servers join without it.
+    eventually("coordinator 0 has heard of this start, and so vouches for all disks", || {
+        cluster.freeze_together([COORDINATORS[0]]).unwrap();
+        copy(&live, &backup(&cluster));
+        cluster.thaw(COORDINATORS[0]).unwrap();
+        plan(&cluster, &backup(&cluster), &[0, 1, 2]).output().status.success()
+    });
     kill_all(&mut cluster);
 
     // A plan that reaches only that disk is replaced too.
