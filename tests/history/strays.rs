@@ -78,21 +78,53 @@ fn the_store_of_a_copy_of_the_cluster_is_refused_and_an_older_one_of_its_own_is_
     expect(&cluster, "v", 2);
 }
 
-#[test]
-fn a_disk_tier_with_a_volume_of_this_epoch_starts_beside_new_flash() {
+/// A cluster in which some of server 0's blocks are only on its disk tier.
+fn tiered() -> TestCluster {
     let spec = Spec { servers: Some(2), flash_cache: Some(512 << 10), ..Spec::default() };
-    let mut cluster = filled(TestCluster::with(&spec));
-    let flash = cluster.data_dir(server(0)).to_owned();
+    let cluster = filled(TestCluster::with(&spec));
     let has_left_flash = |block| {
         let target = Target::Block(BlockAddr::new(VolumeId(1), block));
-        offsets_of(&flash, target).is_ok_and(|found| found.is_empty())
+        offsets_of(cluster.data_dir(server(0)), target).is_ok_and(|found| found.is_empty())
     };
     eventually("blocks leave flash", || BLOCKS.into_iter().any(has_left_flash));
-    swap_disk(&mut cluster, server(0));
+    cluster
+}
+
+/// As `swap_disk` for server 0, which keeps its disk tier.
+fn swap_flash(cluster: &mut TestCluster) {
+    swap_disk(cluster, server(0));
+    let flash = cluster.data_dir(server(0));
     fs::rename(flash.with_extension("spare").join(DISK_DIR), flash.join(DISK_DIR)).unwrap();
+}
+
+#[test]
+fn a_disk_tier_with_a_volume_of_this_epoch_starts_beside_new_flash() {
+    let mut cluster = tiered();
+    swap_flash(&mut cluster);
     write(&cluster, "v", 2);
     cluster.restart(server(0)).unwrap();
     cluster.settle();
     cluster.kill(server(1));
+    expect(&cluster, "v", 2);
+}
+
+#[test]
+fn a_lone_server_serves_from_its_true_flash_after_a_start_on_empty_flash() {
+    let mut cluster = tiered();
+    cluster.kill(server(1));
+    write(&cluster, "v", 2);
+    let log = cluster.log_path(server(0)).to_owned();
+    let mut start_on_other_flash = |awaited: &str| {
+        cluster.terminate(server(0)).unwrap();
+        swap_flash(&mut cluster);
+        let before = fs::read(&log).unwrap().len();
+        cluster.restart(server(0)).unwrap();
+        let said = || fs::read_to_string(&log).unwrap().split_off(before);
+        eventually(awaited, || said().contains(awaited));
+        said()
+    };
+    start_on_other_flash("every block of the disk has been read");
+    let said = start_on_other_flash("listens on");
+    assert!(!said.contains("one tier lacks"), "its true flash counts as old");
     expect(&cluster, "v", 2);
 }

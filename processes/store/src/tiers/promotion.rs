@@ -110,6 +110,7 @@ impl Backing {
         if let Some(filling @ Filling::Bytes(..)) = read.filling()
             && is_wanted
             && !self.held.has(shard)
+            && !(above.is_unwritten() && is_new_to(flash, shard))
             && place.flaw.is_none()
             && (flash.place(shard, addr), self.disk.place(shard, addr)) == (above, place)
             && !flash.is_full()
@@ -131,4 +132,11 @@ impl Backing {
         }
         has_block
     }
+}
+
+/// Whether flash has had no write of the shard, as when an empty directory stands in for it. Copies
+/// there would start rounds, after which the true flash no longer matches the disk.
+fn is_new_to(flash: &Store, shard: ShardId) -> bool {
+    let state = flash.state(shard);
+    !state.complete && state.position == Version::ZERO
 }
