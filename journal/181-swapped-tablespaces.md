@@ -4,7 +4,7 @@
 
 **Cause.** A checkpoint gave every directory the same stamp.
 
-**Fix.** The stamp ends in the tablespace's OID. Redo can leave a dropped tablespace's link beside a later one's to the same directory, so links to one
+**Fix.** The stamp ends in the tablespace's OID. Redo brings back a dropped tablespace's link beside a later one's to the same directory ([351](351-a-dropped-tablespaces-link.md)), so links to one
 directory share the lowest OID. The record lists whole stamps, so earlier ones still open, and the first start replaces them.
 
 **Tests.** In `tests/postgres/directories.rs`: `two_directories_that_were_swapped_are_refused`. `a_directory_that_two_tablespaces_had_in_turn_is_accepted`

@@ -9,6 +9,6 @@ directory has. A copy made since that stamp passes, rightly: no checkpoint has c
 
 **Test.** `a_directory_that_cannot_be_stamped_fails_the_checkpoint_and_an_older_one_is_refused`, in `tests/postgres/directories.rs`.
 
-**Cost.** While that disk has no free block, checkpoints and starts fail and the WAL grows. With `wal_level = minimal`, so do commits that skip the WAL.
+**Cost.** While that disk has no free block, checkpoints fail and the WAL grows. Starts failed too, until [352](352-a-start-on-a-disk-full-of-temporary-files.md). With `wal_level = minimal`, so do commits that skip the WAL.
 
 Found by: a tester of the clients.

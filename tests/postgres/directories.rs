@@ -97,6 +97,63 @@ fn an_older_directory_under_a_running_instance_is_not_stamped_and_costs_no_page(
     assert_starts_whole(&site);
 }
 
+/// Each would take the older file's one page for the whole table, and free the rest.
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn an_older_directory_is_not_vacuumed_copied_or_read() {
+    let site = Site::new("1GiB");
+    let postgres = set_up(&site);
+    sql(&site, "DELETE FROM t WHERE n <= 1000; VACUUM t");
+    postgres.end(Signal::INT);
+    let _postgres = Instance::start(&site, FIRST);
+    site.sh("mv tablespace away; mv older tablespace");
+    for statement in ["VACUUM t", "ALTER TABLE t SET TABLESPACE pg_default", "TABLE t"] {
+        fails(&mut site.psql(FIRST, "postgres", statement), &[WRONG]);
+    }
+    site.sh(MOUNT);
+    assert_eq!(sql(&site, "CHECKPOINT; SELECT count(*) FROM t"), "9000");
+}
+
+/// One session tries to read while `older` is in place, and adds 1,000 rows once that has passed.
+fn meet_the_older_directory(site: &Site, before: &str, meanwhile: &str) {
+    let (exchange, mount) = ("\\! mv tablespace away; mv older tablespace", format!("\\! {MOUNT}"));
+    let grow = "INSERT INTO t SELECT generate_series(1, 1000)";
+    let steps = [before, exchange, meanwhile, "SELECT count(*) FROM t", &mount, grow];
+    let mut session = site.command(&format!("psql -Xq -p {FIRST} postgres"));
+    ok(session.args(steps.iter().flat_map(|step| ["-c", step])));
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_session_that_met_an_older_directory_does_not_keep_its_files() {
+    let site = Site::new("1GiB");
+    set_up(&site).end(Signal::INT);
+    let postgres = Instance::start(&site, FIRST);
+    meet_the_older_directory(&site, "SELECT", "SELECT");
+    postgres.end(Signal::INT);
+    let _postgres = Instance::start(&site, FIRST);
+    assert_eq!(sql(&site, "SELECT count(*) FROM t"), "11000");
+}
+
+/// The older file is as long as the session last saw the true one.
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_file_that_a_session_opens_again_is_checked_again() {
+    let site = Site::new("1GiB");
+    set_up(&site).end(Signal::INT);
+    site.set(FIRST, "max_files_per_process = 100");
+    let _postgres = Instance::start(&site, FIRST);
+    sql(&site, "CREATE EXTENSION pg_prewarm");
+    let use_up_descriptors = "DO $$ BEGIN FOR i IN 1..100 LOOP \
+        EXECUTE format('CREATE TABLE t%s AS SELECT 1', i); END LOOP; END $$";
+    for (reopen, rows) in [(use_up_descriptors, "11000"), ("SELECT pg_prewarm('t')", "12000")] {
+        site.sh("rm -rf older; cp -a tablespace older");
+        sql(&site, "CHECKPOINT");
+        meet_the_older_directory(&site, "SELECT count(*) FROM t", reopen);
+        assert_eq!(sql(&site, "SELECT count(*) FROM t"), rows);
+    }
+}
+
 #[test]
 #[ignore = "builds PostgreSQL"]
 fn two_directories_that_were_swapped_are_refused() {
@@ -128,19 +185,67 @@ fn a_directory_that_cannot_be_stamped_fails_the_checkpoint_and_an_older_one_is_r
     assert_starts_whole(&site);
 }
 
-/// Redo makes the first one's link again, and cannot drop it, as the second has files there.
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_directory_that_only_the_start_makes_room_in_does_not_stop_it() {
+    let site = Site::new("1GiB");
+    let postgres = set_up(&site);
+    change_a_row(&site);
+    postgres.end(Signal::QUIT);
+    // It stands for temporary files that fill the disk, and go once the agent has started.
+    let obstacle = "tablespace/onecopy_checkpoint.new";
+    site.sh(&format!("mkdir {obstacle}; touch data-{FIRST}/recovery.signal"));
+    site.set(FIRST, &format!("restore_command = 'rmdir ../{obstacle}; false'"));
+    site.set(FIRST, "hot_standby = off");
+    assert_starts_whole(&site);
+    assert!(!site.path(obstacle).exists());
+}
+
+/// Makes, drops and makes a tablespace in the directory `other`. Returns the first one's OID.
+fn use_a_directory_twice(site: &Site) -> String {
+    create_tablespace(site, "first", "other");
+    let first = sql(site, "SELECT oid FROM pg_tablespace WHERE spcname = 'first'");
+    sql(site, "DROP TABLESPACE first");
+    create_tablespace(site, "second", "other");
+    sql(site, "ALTER TABLE t SET TABLESPACE second");
+    first
+}
+
+#[track_caller]
+fn assert_the_second_can_be_dropped(site: &Site) {
+    let postgres = Instance::start(site, FIRST);
+    assert_eq!(sql(site, "SELECT count(*) FROM t"), "10000");
+    sql(site, "ALTER TABLE t SET TABLESPACE volume; DROP TABLESPACE second; CHECKPOINT");
+    site.sh("rm -r other");
+    sql(site, "CHECKPOINT");
+    postgres.end(Signal::INT);
+    assert_starts_whole(site);
+}
+
+/// Redo makes the first one's link again, and finds the second's files there.
 #[test]
 #[ignore = "builds PostgreSQL"]
 fn a_directory_that_two_tablespaces_had_in_turn_is_accepted() {
     let site = Site::new("1GiB");
     let mut postgres = set_up(&site);
-    create_tablespace(&site, "first", "other");
-    sql(&site, "DROP TABLESPACE first");
-    create_tablespace(&site, "second", "other");
-    sql(&site, "ALTER TABLE t SET TABLESPACE second");
+    let first = use_a_directory_twice(&site);
     postgres.crash(&site, "checkpointer");
+    let link = site.path(&format!("data-{FIRST}/pg_tblspc/{first}"));
+    let is_link_left = link.is_symlink();
     postgres.end(Signal::INT);
-    assert_starts_whole(&site);
+    assert_the_second_can_be_dropped(&site);
+    assert!(!is_link_left);
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_link_that_an_earlier_release_left_goes_with_the_directory() {
+    let site = Site::new("1GiB");
+    let postgres = set_up(&site);
+    let first = use_a_directory_twice(&site);
+    postgres.end(Signal::INT);
+    site.sh(&format!("ln -s $PWD/other data-{FIRST}/pg_tblspc/{first}"));
+    assert_the_second_can_be_dropped(&site);
 }
 
 #[test]

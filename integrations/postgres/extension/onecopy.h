@@ -28,6 +28,7 @@ extern void onecopy_evict(Agent *, uint32 buffer, const void *bytes, bool from_r
 extern Failure onecopy_resize(Agent *, Fork, uint32 keep, uint32 size);
 extern Failure onecopy_recover(Agent *, Fork, uint32 size);
 extern Failure onecopy_drop_database(Agent *, uint32 tablespace, uint32 database);
+extern Failure onecopy_check_directory(Agent *, uint32 tablespace);
 extern Failure onecopy_sync(Agent *);
 extern Failure onecopy_checkpoint(Agent *);
 extern Failure onecopy_commit(Agent *);
@@ -39,5 +40,6 @@ extern bool uses_volume;
 extern const VolumeSmgr onecopy_smgr;
 
 extern void check(int elevel, Failure);
+extern void await_lease(void);
 
 #endif

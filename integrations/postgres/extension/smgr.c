@@ -10,6 +10,7 @@
 #include "access/xlogrecovery.h"
 #include "access/xlogutils.h"
 #include "storage/bufmgr.h"
+#include "storage/fd.h"
 #include "storage/md.h"
 #include "utils/wait_event.h"
 
@@ -57,14 +58,39 @@ volume_open(SMgrRelation rel)
 	uses_volume = true;
 }
 
+/* Opens a fork's files anew, between two checks, as a disk may come or go meanwhile. */
+static BlockNumber
+checked_nblocks(SMgrRelation rel, ForkNumber fork)
+{
+	Oid			tablespace = rel->smgr_rlocator.locator.spcOid;
+	BlockNumber size;
+
+	mdclose(rel, fork);
+	rel->smgr_cached_nblocks[fork] = InvalidBlockNumber;
+	/* Unlike a call on an agent that is frozen, this can be cancelled. */
+	await_lease();
+	check(ERROR, onecopy_check_directory(agent, tablespace));
+	size = mdnblocks(rel, fork);
+	check(ERROR, onecopy_check_directory(agent, tablespace));
+	return size;
+}
+
 static BlockNumber
 volume_nblocks(SMgrRelation rel, ForkNumber fork)
 {
+	uint64		opened_before = files_opened;
 	BlockNumber size = mdnblocks(rel, fork);
 
 	/* A power cut may have undone the file's last changes, but not the volume's. */
 	if (InRecovery)
 		check(ERROR, onecopy_recover(agent, fork_at(rel->smgr_rlocator.locator, fork), size));
+
+	/*
+	 * VACUUM, a rewrite and growth all give up what lies past this size.  So
+	 * it must come from files that were checked when they were opened.
+	 */
+	else if (files_opened != opened_before || rel->smgr_cached_nblocks[fork] == InvalidBlockNumber)
+		return checked_nblocks(rel, fork);
 	return size;
 }
 

@@ -119,9 +119,12 @@ fn start_up(channel: &'static Channel, path: &str, name: &str) -> Result<(Engine
     let keeper =
         Keeper::open(&volume, channel, stamper.tablespaces.clone()).with_context(in_volume)?;
     let (placement, stamped) = (keeper.placement(), stamper.stamped.clone());
+    let stamps = stamper.tablespaces.clone();
+    let to_checker = spawn("checker", &volume, move |asked| tablespaces::serve(asked, &stamps))?;
     let to_stamper = spawn("stamper", &volume, |requests| stamper.run(requests))?;
     let to_keeper = spawn("keeper", &volume, |requests| keeper.run(requests))?;
-    Ok((volume.clone(), Relay::new(volume, channel, placement, to_keeper, (to_stamper, stamped))?))
+    let stamping = (to_stamper, stamped);
+    Ok((volume.clone(), Relay::new(volume, channel, placement, to_keeper, to_checker, stamping)?))
 }
 
 /// Starts a thread that serves requests, and whose failure ends the agent.

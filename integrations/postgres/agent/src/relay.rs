@@ -50,6 +50,7 @@ pub struct Relay {
     channel: &'static Channel,
     placement: Arc<Mutex<Placement>>,
     keeper: Sender<Slot<'static>>,
+    checker: Sender<(u32, Slot<'static>)>,
     stamper: Sender<Order>,
     gate: Gate,
     notices: Notices,
@@ -68,6 +69,7 @@ impl Relay {
         channel: &'static Channel,
         placement: Arc<Mutex<Placement>>,
         keeper: Sender<Slot<'static>>,
+        checker: Sender<(u32, Slot<'static>)>,
         (stamper, stamped): (Sender<Order>, StampedWal),
     ) -> Result<Self> {
         Ok(Self {
@@ -76,6 +78,7 @@ impl Relay {
             channel,
             placement,
             keeper,
+            checker,
             stamper,
             gate: Gate::new(channel, stamped),
             notices: Notices::default(),
@@ -140,6 +143,9 @@ impl Relay {
             }
             Request::Sync => self.syncs.push_back((self.received, slot)),
             Request::Stamp => self.order_stamp(Order::Checkpoint(slot))?,
+            Request::CheckDirectory { tablespace } => {
+                self.checker.send((tablespace, slot)).ok().context("the checker has ended")?;
+            }
             Request::Commit => {
                 let admitted = self.gate.admit_change(Held::Commit(slot));
                 self.pass_on(admitted)?;

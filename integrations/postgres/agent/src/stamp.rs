@@ -21,7 +21,7 @@ use onecopy_wire::ZERO_BLOCK;
 use crate::gate::StampedWal;
 use crate::place::Place;
 use crate::record::Record;
-use crate::tablespaces::{self, SharedStamps, Stamps};
+use crate::tablespaces::{self, SharedStamps, Stamps, Unstamped};
 
 /// These are in the extent of the first table.
 const BLOCK: u64 = 1;
@@ -87,7 +87,12 @@ impl Stamper {
         let tablespaces = SharedStamps::default();
         let mut this =
             Self { volume, record, channel, stamped, tablespaces, _directory_lock: lock };
-        this.checkpoint()?;
+        match this.checkpoint() {
+            // Its disk may be full of temporary files, which PostgreSQL removes only after this.
+            // The stamp that it has holds until a checkpoint completes.
+            Err(error) if error.is::<Unstamped>() => this.renew(&new_stamp())?,
+            outcome => outcome?,
+        }
         Ok(this)
     }
 

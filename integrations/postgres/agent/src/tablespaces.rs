@@ -2,6 +2,7 @@
 //! an empty, foreign or older directory would cut tables short.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::ErrorKind::NotFound;
 use std::os::unix::fs::MetadataExt;
@@ -9,6 +10,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use crossbeam_channel::Receiver;
+use onecopy_postgres_channel::{Reply, Slot};
 use parking_lot::Mutex;
 
 const LINKS: &str = "pg_tblspc";
@@ -23,6 +26,11 @@ const CONTENTS: &str = "PG_17_";
 pub type Stamps = BTreeMap<u32, Vec<String>>;
 /// The record's, for another thread.
 pub type SharedStamps = Arc<Mutex<Stamps>>;
+
+/// The directory is the right one, but cannot be written.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot stamp the directory of tablespace {0}")]
+pub struct Unstamped(u32);
 
 fn directory(tablespace: u32) -> PathBuf {
     [LINKS, &tablespace.to_string()].iter().collect()
@@ -105,6 +113,15 @@ pub fn check(tablespace: u32, expected: &Stamps) -> Result<()> {
     unless_dropped(tablespace, expected, || checked_stamp(tablespace, expected)).map(drop)
 }
 
+/// Checks directories for backends. It has a thread of its own, as the others may wait for the volume.
+pub fn serve(asked: &Receiver<(u32, Slot<'static>)>, stamps: &SharedStamps) -> Result<Infallible> {
+    loop {
+        let (tablespace, slot) = asked.recv()?;
+        let outcome = check(tablespace, &stamps.lock());
+        slot.reply(outcome.map(|()| Reply::Done).map_err(|cause| format!("{cause:#}")));
+    }
+}
+
 pub fn check_all(expected: &Stamps) -> Result<()> {
     on_volume(expected)?.into_iter().try_for_each(|tablespace| check(tablespace, expected))
 }
@@ -118,7 +135,7 @@ pub fn plan(expected: &Stamps, stamp: &str) -> Result<Stamps> {
             let directory = File::open(directory(tablespace))?;
             // The stamp before it is about to be forgotten, so no power cut may bring that back.
             directory.sync_all()?;
-            // Redo can leave a dropped tablespace's link to a directory that another now has.
+            // Redo brings back a dropped tablespace's link to a directory that another now has.
             let about = directory.metadata()?;
             let owner = owners.entry((about.dev(), about.ino())).or_insert(tablespace);
             planned.insert(tablespace, vec![found, format!("{stamp} {owner}")]);
@@ -135,9 +152,7 @@ pub fn stamp_all(planned: &Stamps) -> Result<Stamps> {
         let newest = stamps.last().expect("a plan has two");
         unless_dropped(tablespace, planned, || {
             onecopy_cluster::replace_file(&directory(tablespace).join(FILE), newest.as_bytes())
-                .with_context(|| {
-                    format!("cannot stamp the directory of tablespace {tablespace}")
-                })?;
+                .with_context(|| Unstamped(tablespace))?;
             stamped.insert(tablespace, vec![newest.clone()]);
             Ok(())
         })?;

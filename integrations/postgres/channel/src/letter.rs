@@ -62,6 +62,8 @@ pub enum Request {
     Stamp,
     /// Is answered once no copy of the data directory that lacks the noted WAL fits the volume.
     Commit,
+    /// Fails unless the tablespace's directory is its own, and current.
+    CheckDirectory { tablespace: u32 },
 }
 
 /// How a request ended. Writes, claims and evictions get no reply.

@@ -126,6 +126,11 @@ extern "C" fn onecopy_drop_database(agent: &Agent, tablespace: u32, database: u3
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn onecopy_check_directory(agent: &Agent, tablespace: u32) -> Failure {
+    report(agent.call(Request::CheckDirectory { tablespace }))
+}
+
+#[unsafe(no_mangle)]
 extern "C" fn onecopy_sync(agent: &Agent) -> Failure {
     report(agent.call(Request::Sync))
 }

@@ -1,0 +1,28 @@
+# A running PostgreSQL took a table's size from an older directory, and freed the rest
+
+**How it showed.** A tablespace's disk was unmounted for a moment, and the mount point had an older copy of the directory.
+
+- `VACUUM` found the short file's pages empty, and truncated the table. All 98,000 rows were gone.
+- A session read the table meanwhile, and inserted once the disk was back. All but 10 of 443 pages were freed.
+
+**Cause.** The fix of 180 checked the stamp only in recovery, and as a fork grew. Truncation was not checked. The session kept its descriptor of the
+old file, while the agent looked at the true directory.
+
+**Fix.** The check is now where a size is read, so it also covers queries and rewrites. If a file was opened since the process last read the fork's size,
+it opens the files anew, and the agent checks the stamp before and after. The agent has a thread for that, so a
+shard without a server does not hold it up.
+
+**Considered.** Refusing the truncation. Its WAL record is written by then, and redo would cut the true file. Checking at every read of a size
+would add a round trip to each plan. Checking only a first or a smaller size missed an older file of the same length, which PostgreSQL had
+opened again when it ran short of descriptors.
+
+**What failed.** At first a plan called the agent before it had waited for the lease, so a statement of a superseded instance could not be cancelled.
+`a_superseded_instance_answers_nothing_from_its_buffers_and_stops` hung on that.
+
+**Tests.** In `tests/postgres/directories.rs`: `an_older_directory_is_not_vacuumed_copied_or_read`,
+`a_session_that_met_an_older_directory_does_not_keep_its_files` and `a_file_that_a_session_opens_again_is_checked_again`.
+
+**Cost.** Two round trips to the agent each time a process opens a fork and reads its size. It was not measured. While a directory is
+wrong, statements that open a relation there fail.
+
+Found by: a tester of operations.
