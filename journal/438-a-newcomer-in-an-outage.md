@@ -20,3 +20,16 @@ The newcomer then has a complete disk that the map does not know of, just as if 
 so the pair must wait for it. This is known issue 419, and `a_pair_writes_on_though_the_coordinators_fail_with_its_move_on_its_way` is expected to fail.
 
 Found by: a tester of the core.
+
+## A newcomer that fills up
+
+**Shown by** filling the newcomer's file system in the same outage, after its copies had ended. 7,534 of 12,288 new writes failed, though both mirrors had room.
+
+**Cause.** The primary dropped a full newcomer only while it was being copied. Later it refused writes for it, and went on proposing it.
+
+**Fix.** Unless a proposal of a full newcomer has left, the primary makes no more, and drops it once the held one has run out. Writes may still fail for that half second.
+If one has left, the newcomer may be the mirror, and its full disk fails writes as any mirror's does.
+
+**Test.** `a_pair_writes_on_when_its_newcomer_fills_up_in_an_outage_of_the_coordinators`. The simulator holds no proposals, so only the real case showed that they run out.
+
+Found by: a tester of the fix.

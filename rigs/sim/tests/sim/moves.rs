@@ -131,6 +131,23 @@ fn a_pair_writes_on_when_its_newcomer_dies_in_an_outage_of_the_coordinators() ->
     Ok(())
 }
 
+#[test]
+fn a_pair_writes_on_when_its_newcomer_fills_up_in_an_outage_of_the_coordinators() -> Verdict {
+    let mut sim = Sim::healthy(config_with_spare())?;
+    sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.inject(&[Drain(1)])?;
+    sim.run_to(|sim| sim.counters(0).resync_copies > 0)?;
+    sim.inject(&[Crash(Host::Coordinators)])?;
+    sim.run_for(ms(3000))?;
+    sim.inject(&[DiskFull(2, true)])?;
+    sim.run_for(ms(500))?;
+    sim.write(0, BLOCK, Placement::Uncached)?;
+    assert_eq!(sim.in_sync(), [S0, S1]);
+    sim.finish()?;
+    assert_eq!(sim.in_sync(), [S0, S2]);
+    Ok(())
+}
+
 // A known issue: the pair cannot tell this from a move that has committed behind a cut.
 #[test]
 #[should_panic(expected = "promise: Progress")]

@@ -62,11 +62,21 @@ impl Follower {
         self.takes_writes() && cx.host.partners.of(shard, self.member.server).disk_full
     }
 
+    /// If it is to replace the mirror, what has become of the proposals of that.
+    fn fate_of_move(&self, cx: &Cx<'_>, entry: &ShardEntry) -> Option<Fate> {
+        (!self.is_in_sync() && entry.mirror.is_some())
+            .then(|| cx.net.fate(entry.shard, entry.revision, Some(self.member.server)))
+    }
+
     /// Whether it was to replace the mirror, but no proposal of that has left or still can.
     fn is_unheard_of(&self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
-        !self.is_in_sync()
-            && entry.mirror.is_some()
-            && cx.net.fate(entry.shard, entry.revision, Some(self.member.server)) == Fate::Dropped
+        self.fate_of_move(cx, entry) == Some(Fate::Dropped)
+    }
+
+    /// Whether it has filled up before any proposal to put it in the mirror's place has left.
+    fn is_full_newcomer(&self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
+        self.is_full(cx, entry.shard)
+            && self.fate_of_move(cx, entry).is_some_and(|fate| fate != Fate::Sent)
     }
 
     fn has_failed(&self, cx: &Cx<'_>, shard: ShardId) -> bool {
@@ -176,14 +186,17 @@ impl Primary {
     ) -> Option<Change> {
         while let Some(hopeless) = self.followers.iter().find(|it| match it.may_be_in_map() {
             true => {
-                it.has_failed(cx, self.shard)
+                (it.has_failed(cx, self.shard) || it.is_full_newcomer(cx, entry))
                     && (it.is_unheard_of(cx, entry) || !Guard::DropMirrorInMap.holds())
             }
             false => it.has_failed(cx, self.shard) || it.is_full(cx, self.shard),
         }) {
             self.give_up(cx, hopeless.member.server);
         }
-        let in_map = || self.followers.iter().filter(|it| it.may_be_in_map());
+        // A full newcomer is not proposed again, so that the proposal that is held runs out.
+        let in_map = || {
+            self.followers.iter().filter(|it| it.may_be_in_map() && !it.is_full_newcomer(cx, entry))
+        };
         if in_map().all(|it| it.is_in_sync() && !it.has_failed(cx, self.shard)) {
             return None;
         }
