@@ -1,7 +1,7 @@
 //! A server that reaches everything but the coordinators.
 
-use std::fs;
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use onecopy_client::{Client, Options};
 use onecopy_inspect::status;
@@ -115,4 +115,26 @@ fn the_partner_of_a_server_that_a_node_cannot_reach_may_not_be_stopped() {
     });
     drop(volume);
     eventually("no node misses server 0", || may_stop(1));
+}
+
+#[test]
+fn a_rolling_restart_stops_at_a_server_that_returns_out_of_reach_and_goes_on_once_none_misses_it() {
+    let mut cluster = filled(TestCluster::start(2));
+    let (route, mut file) = (Route::new(), cluster.file().clone());
+    file.servers[0].address = route.to(file.servers[0].address.clone());
+    let options = Options { cache: 0, ..Options::default() };
+    let volume = Client::connect(&file, options).unwrap().volume("v").unwrap();
+    volume.read_many(BLOCKS).unwrap();
+    route.cut();
+    volume.read_many(BLOCKS).unwrap();
+    cluster.terminate(server(0)).unwrap();
+    // The partner forgets the complaints that it had before the restart.
+    thread::sleep(Duration::from_secs(5));
+    cluster.restart(server(0)).unwrap();
+    cluster.onecopy("status --wait 90s").ok();
+    cluster.onecopy("ok-to-stop 1").fails("do not stop");
+
+    drop(volume);
+    cluster.onecopy("status --wait 90s").ok();
+    cluster.onecopy("ok-to-stop 1").ok();
 }

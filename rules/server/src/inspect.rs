@@ -135,6 +135,10 @@ impl Server {
                 .filter(|(_, it)| it.is_avoided(io.now) && it.live(&host.stalls).is_some())
                 .map(|(peer, _)| peer.server)
                 .collect(),
+            sought_partners: (host.partners.links.iter())
+                .filter(|(_, it)| it.has_complaints() && it.live(&host.stalls).is_some())
+                .map(|(peer, _)| peer.server)
+                .collect(),
             disk_full: io.disk.is_full(),
             disk_hung: host.device.is_hung,
             fails_reads: host.device.failed_reads.is_failing,

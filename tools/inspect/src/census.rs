@@ -152,11 +152,19 @@ impl Census {
 
     /// Whether nothing is known to keep `member` from serving every node without its partner.
     pub fn can_go_on_alone(&self, member: Member) -> bool {
-        let is_stuck =
-            |it: &ServerStatus| it.member == member && (it.disk_hung || it.misses_coordinators);
         // Only its partners know that.
         let sees_it_missed = |it: &ServerStatus| it.unreached_partners.contains(&member.server);
-        !self.present().any(|it| is_stuck(it) || sees_it_missed(it))
+        !self.is_stuck(member) && !self.present().any(sees_it_missed)
+    }
+
+    /// Whether `member` itself says that it could take no shard over.
+    pub fn is_stuck(&self, member: Member) -> bool {
+        self.present().any(|it| it.member == member && (it.disk_hung || it.misses_coordinators))
+    }
+
+    /// Whether a node complains of `member` now, though it may only have yet to find it.
+    pub fn is_sought(&self, member: Member) -> bool {
+        self.present().any(|it| it.sought_partners.contains(&member.server))
     }
 
     /// The primary and the mirror of a shard, if it has both, and both answered and have their files.

@@ -1,5 +1,8 @@
 //! What would be left if some servers stopped now.
 
+use std::thread;
+use std::time::{Duration, Instant};
+
 use onecopy_cluster::{ClusterFile, Control, ControlError};
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{Member, ServerId, ShardId};
@@ -7,26 +10,47 @@ use onecopy_wire::{Member, ServerId, ShardId};
 use crate::census::Census;
 use crate::status::PATIENCE;
 
+/// A node takes up to 3 s to find a server again, and its last complaint counts for 5 s more.
+const COMPLAINT_PATIENCE: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(200);
+
 /// The shards that rest on `stopping`: no other server that answers, hears the coordinators and is
-/// in the nodes' reach has them in sync and undamaged.
+/// in the nodes' reach has them in sync and undamaged. If only nodes' complaints stand in the way,
+/// it gives them time to end.
 ///
 /// It fails without a majority of the coordinators, as then no shard could be handed over.
 pub fn last_copies(
     file: &ClusterFile,
     stopping: &[ServerId],
 ) -> Result<Vec<ShardId>, ControlError> {
-    let map = Control::new(file).map()?;
-    let mut census = Census::take(&file.as_of(&map), PATIENCE);
-    census.learn(map.shards);
+    let started = Instant::now();
+    loop {
+        let map = Control::new(file).map()?;
+        let mut census = Census::take(&file.as_of(&map), PATIENCE);
+        census.learn(map.shards);
+        let last = resting_on(&census, stopping, |member| {
+            census.can_go_on_alone(member) && !census.is_sought(member)
+        });
+        let may_pass = resting_on(&census, stopping, |member| !census.is_stuck(member)).is_empty();
+        if last.is_empty() || !may_pass || started.elapsed() >= COMPLAINT_PATIENCE {
+            return Ok(last);
+        }
+        thread::sleep(POLL);
+    }
+}
+
+fn resting_on(
+    census: &Census,
+    stopping: &[ServerId],
+    can_go_on: impl Fn(Member) -> bool,
+) -> Vec<ShardId> {
     let remains = |member: Member, shard| {
-        !stopping.contains(&member.server)
-            && census.is_sound(member, shard)
-            && census.can_go_on_alone(member)
+        !stopping.contains(&member.server) && census.is_sound(member, shard) && can_go_on(member)
     };
     // Without a sound copy in sync, one that is outdated, joining or has left may be the best.
     let rests_on_them = |entry: &&ShardEntry| {
         stopping.iter().any(|&server| entry.may_be_on(server))
             && !entry.in_sync().any(|member| remains(member, entry.shard))
     };
-    Ok(census.map.shards.iter().filter(rests_on_them).map(|entry| entry.shard).collect())
+    census.map.shards.iter().filter(rests_on_them).map(|entry| entry.shard).collect()
 }

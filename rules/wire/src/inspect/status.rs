@@ -38,6 +38,8 @@ pub struct ServerStatus {
     pub has_long_queue: bool,
     /// The running partners that some node has lately been unable to reach.
     pub unreached_partners: Vec<ServerId>,
+    /// Those that some node complains of now. It may just have yet to find one that has come back.
+    pub sought_partners: Vec<ServerId>,
     /// Its disk has no room for new writes.
     pub disk_full: bool,
     /// Its disk has stopped answering.

@@ -257,6 +257,7 @@ impl World {
             misses_coordinators: false,
             has_long_queue: false,
             unreached_partners: Vec::new(),
+            sought_partners: Vec::new(),
             is_rereading: false,
             ram_capacity: 1 << 20,
             ram_used: 0,
