@@ -27,8 +27,9 @@ Found by: a tester of the core.
 
 **Cause.** The primary dropped a full newcomer only while it was being copied. Later it refused writes for it, and went on proposing it.
 
-**Fix.** Unless a proposal of a full newcomer has left, the primary makes no more, and drops it once the held one has run out. Writes may still fail for that half second.
-If one has left, the newcomer may be the mirror, and its full disk fails writes as any mirror's does.
+**Fix.** Unless a proposal of a full newcomer has left, the primary makes no more, and drops it once the held one has run out. Writes are told to try again for that half second: when they were refused, 314 still failed.
+
+**Cost.** If a proposal has left, the newcomer may be the mirror (419). Writes then wait for the outcome, or time out, where they failed at once as the disk was full.
 
 **Test.** `a_pair_writes_on_when_its_newcomer_fills_up_in_an_outage_of_the_coordinators`. The simulator holds no proposals, so only the real case showed that they run out.
 

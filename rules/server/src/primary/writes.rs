@@ -126,6 +126,10 @@ impl Primary {
                 return Some(Reply::Failed(Failure::DiskFull));
             }
             Some(_) if self.is_out_of_space(cx) => return Some(Reply::Failed(Failure::DiskFull)),
+            // That follower is about to be dropped, or to be in sync.
+            Some(_) if self.followers.iter().any(|it| it.is_full(cx, self.shard)) => {
+                return Some(Reply::Busy);
+            }
             Some(_) if !cx.disk.has_room() => return Some(Reply::Busy),
             Some(_) if self.is_backed_up(cx) => return Some(Reply::Busy),
             _ if self.log.is_full() => return Some(Reply::Busy),
@@ -185,6 +189,7 @@ impl Primary {
     }
 
     fn is_out_of_space(&self, cx: &Cx<'_>) -> bool {
-        cx.disk.is_full() || self.followers.iter().any(|follower| follower.is_full(cx, self.shard))
+        cx.disk.is_full()
+            || self.followers.iter().any(|it| it.is_in_sync() && it.is_full(cx, self.shard))
     }
 }
