@@ -9,7 +9,7 @@ was a local file in WAL mode. A crash between the two commits would keep one.
 earlier commits before that, so the volume also looks when it takes its exclusive lock. If it takes that early, to spill pages, no later
 call would come in time, and it refuses then.
 
-The list comes from `sqlite3_db_name`. Before SQLite 3.39 it comes from `PRAGMA database_list`.
+The list comes from `sqlite3_db_name`. Before SQLite 3.39 it comes from [the connection itself](190-sqlite-ran-sql-in-a-lock.md).
 
 **Test.** `a_transaction_over_two_databases_is_refused_in_any_mode_and_changes_neither`, in `tests/sqlite`.
 

@@ -11,4 +11,8 @@ Handlers that were registered earlier run inside that.
 
 **Cost.** The tables never shrink.
 
+**Still open.** Such a handler hangs if its connection has a volume: to close it, to open it, or to write a file that is attached to it. 317d1f6 could do the last.
+No fix was tried. Letting the forking thread through is not enough: a handler may wait for another thread that needs the lock, and in the child it runs before the parent's sockets are taken away.
+`a_fork_handler_from_before_the_load_can_close_a_volume` is expected to fail.
+
 Found by: a tester of the fix.

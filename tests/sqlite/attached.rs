@@ -119,14 +119,15 @@ fn a_rollback_of_two_databases_is_not_refused() {
 
 #[test]
 #[ignore = "needs python3"]
-fn on_an_older_sqlite_no_authorizer_lets_two_databases_commit() {
+fn on_an_older_sqlite_two_databases_are_refused_and_no_sql_is_run_to_find_them() {
     let (cluster, _shell) = volume_behind_a_file("delete");
     let mut python = Command::new("/usr/bin/python3");
     python.args(["-c", include_str!("older.py"), &format!("{}.so", library())]);
     let output = python.env("ONECOPY_CLUSTER", cluster.file_path()).output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success(), "{}: {said}", output.status);
-    assert!(said.contains("allow `PRAGMA database_list`"), "{said}");
+    assert_eq!(said.matches("together with another").count(), 3, "{said}");
+    assert_eq!(output.stdout, b"database is locked\n");
 }
 
 /// A transaction reads `main` and runs `before`. It is frozen until a writer has taken its lock.

@@ -131,10 +131,25 @@ def use_fork_handlers():
     fork()
 
 
+def close_volume_before_fork():
+    def handle():
+        signal.alarm(5)
+        system.sqlite3_close(volume)
+        signal.alarm(0)
+
+    handler = CFUNCTYPE(None)(handle)
+    assert ctypes.CDLL(None)["__register_atfork"](handler, None, None, None) == 0
+    load(system)
+    volume = open_volume(system)
+    if os.fork() == 0:
+        os._exit(0)
+
+
 system = ctypes.CDLL("libsqlite3.so.0")
 {
     "name": lambda: use_shim(copy_name),
     "methods": lambda: use_shim(copy_methods),
     "sqlites": use_three_sqlites,
     "fork": use_fork_handlers,
+    "close": close_volume_before_fork,
 }[case]()

@@ -36,3 +36,11 @@ fn each_copy_of_sqlite_in_a_process_can_load_the_extension() {
 fn a_programs_fork_handlers_can_use_a_local_file() {
     assert_works("fork");
 }
+
+/// A known issue: the handler waits for a lock that the fork holds, until its alarm ends it.
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "unix_wait_status(14)")]
+fn a_fork_handler_from_before_the_load_can_close_a_volume() {
+    assert_works("close");
+}

@@ -1,4 +1,4 @@
-"""Tells the extension that SQLite is 3.38, and commits under authorizers. Usage: older.py LIBRARY."""
+"""Tells the extension that SQLite is 3.38, and commits under authorizers and beside a reader. Usage: older.py LIBRARY."""
 
 import ctypes
 import sqlite3
@@ -36,5 +36,18 @@ for verdict in [sqlite3.SQLITE_OK, sqlite3.SQLITE_DENY, sqlite3.SQLITE_IGNORE]:
         pass
     assert db.execute("SELECT * FROM transfers UNION ALL SELECT * FROM t").fetchall() == [], verdict
 db.set_authorizer(None)
-db.execute("INSERT INTO transfers VALUES (1)")
+
+traced, insert = [], "INSERT INTO transfers VALUES (1)"
+db.set_trace_callback(traced.append)
+db.execute(insert)
+assert traced == [insert], traced
+
+reader = sqlite3.connect("file:db?vfs=onecopy", uri=True, isolation_level=None, timeout=60)
+reader.executescript("BEGIN; SELECT * FROM transfers")
+db.execute("PRAGMA busy_timeout = 200")
+try:
+    db.execute("DELETE FROM transfers")
+except sqlite3.OperationalError as error:
+    print(error)
+reader.close()
 db.close()

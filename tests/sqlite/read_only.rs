@@ -49,6 +49,24 @@ fn a_read_only_credential_reads_each_commit_and_never_a_mixture() {
 
 #[test]
 #[ignore = "needs sqlite3"]
+fn a_writer_that_comes_after_its_last_page_lets_it_commit_to_a_temporary_table() {
+    let (cluster, mut writer) = bank("");
+    let mut reader = read_only(&cluster);
+    let create = "ATTACH ':memory:' AS memory; CREATE TABLE memory.t (x); CREATE TABLE temp.t (x);";
+    assert_eq!(reader.run(create), "");
+    let mut commit_to = |schema| {
+        let copy = format!("BEGIN; INSERT INTO {schema}.t SELECT count(*) FROM transfers;");
+        assert_eq!(reader.run(&copy), "");
+        assert_eq!(writer.run("INSERT INTO transfers VALUES (NULL);"), "");
+        reader.run("COMMIT;")
+    };
+    assert_eq!(commit_to("temp"), "");
+    assert!(commit_to("memory").contains("a writer has come"));
+    assert_eq!(reader.run("SELECT * FROM temp.t UNION ALL SELECT * FROM memory.t;"), "0");
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
 fn it_reads_past_a_frozen_writer_only_while_that_has_changed_nothing() {
     let (cluster, mut writer) = bank("");
     let mut reader = read_only(&cluster);

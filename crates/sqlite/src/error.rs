@@ -46,7 +46,7 @@ pub enum Error {
     BehindWal,
     #[error(
         "cannot tell whether this transaction writes another database too; \
-         allow `PRAGMA database_list` in the authorizer, or use SQLite 3.39 or later"
+         use an unpatched SQLite, or 3.39 or later"
     )]
     HiddenDatabases,
     #[error(

@@ -3,33 +3,16 @@
 //! SQLite itself shows that only by a super-journal, which it leaves out if either database has
 //! `synchronous = OFF` or is in WAL mode.
 
-use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::ffi::{CStr, CString, c_int};
 use std::ptr;
-use std::sync::atomic::AtomicPtr;
-use std::sync::atomic::Ordering::Relaxed;
 
 use libsqlite3_sys::*;
 
 use super::file::database_in;
+use super::schemas::names;
 use super::{companions, local};
 use crate::database::{FORMATS, WAL_FORMATS};
 use crate::error::{Error, Result};
-
-/// The table of functions as SQLite 3.39 has it, which is later than the bindings.
-#[repr(C)]
-struct LaterRoutines {
-    known: sqlite3_api_routines,
-    unused: [*const c_void; 11],
-    db_name: unsafe extern "C" fn(*mut sqlite3, c_int) -> *const c_char,
-}
-
-static LATER_ROUTINES: AtomicPtr<LaterRoutines> = AtomicPtr::new(ptr::null_mut());
-
-pub unsafe fn init(api: *mut sqlite3_api_routines) {
-    if sqlite3_libversion_number() >= 3_039_000 {
-        LATER_ROUTINES.store(api.cast(), Relaxed);
-    }
-}
 
 /// One of a connection's databases that is not temporary.
 struct Attached {
@@ -96,6 +79,11 @@ pub unsafe fn only_hook_can_refuse(db: *mut sqlite3) -> bool {
         }
     }
     is_needed
+}
+
+pub unsafe fn writes_only_temp(db: *mut sqlite3) -> bool {
+    let is_written = |name: &&CString| sqlite3_txn_state(db, name.as_ptr()) == SQLITE_TXN_WRITE;
+    names(db).is_some_and(|names| names.iter().filter(is_written).all(|it| **it == *c"temp"))
 }
 
 /// A WAL counts as one.
@@ -179,25 +167,4 @@ unsafe fn lasting(db: *mut sqlite3) -> Result<Vec<Attached>> {
         Some(Attached { file, is_locked_for_writing })
     };
     Ok(names(db).ok_or(Error::HiddenDatabases)?.into_iter().filter_map(lasting).collect())
-}
-
-unsafe fn names(db: *mut sqlite3) -> Option<Vec<CString>> {
-    unsafe extern "C" fn add(
-        names: *mut c_void,
-        _: c_int,
-        row: *mut *mut c_char,
-        _: *mut *mut c_char,
-    ) -> c_int {
-        (*names.cast::<Vec<CString>>()).push(CStr::from_ptr(*row.add(1)).into());
-        SQLITE_OK
-    }
-
-    if let Some(routines) = LATER_ROUTINES.load(Relaxed).as_ref() {
-        let names = (0..).map(|index| (routines.db_name)(db, index)).take_while(|it| !it.is_null());
-        return Some(names.map(|it| CStr::from_ptr(it).into()).collect());
-    }
-    // The application's tracer and authorizer see this, so it is only for an older SQLite.
-    let (mut names, list) = (Vec::<CString>::new(), c"PRAGMA database_list".as_ptr());
-    let code = sqlite3_exec(db, list, Some(add), (&raw mut names).cast(), ptr::null_mut());
-    (code == SQLITE_OK && !names.is_empty()).then_some(names)
 }

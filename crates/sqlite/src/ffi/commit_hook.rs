@@ -63,7 +63,12 @@ unsafe fn before_commit(number: usize) -> c_int {
     if companions::has_changed_volume(db) {
         return SQLITE_OK;
     }
-    match companions::confirm_all(db) {
+    // Each page was confirmed as it was read, and no other connection sees a temporary table.
+    let confirmed = match attached::writes_only_temp(db) {
+        true => companions::confirm_written_locks(db),
+        false => companions::confirm_all(db),
+    };
+    match confirmed {
         Err(error) if attached::only_hook_can_refuse(db) => code(Err(error), SQLITE_IOERR_LOCK),
         _ => SQLITE_OK,
     }

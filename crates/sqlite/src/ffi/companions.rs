@@ -8,7 +8,7 @@ use onecopy_os::fork::without_forks;
 use onecopy_os::sync::Mutex;
 use onecopy_os::thread::without_cancellation;
 
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::shared::SharedDatabase;
 use crate::slots::Slots;
 
@@ -50,6 +50,11 @@ pub fn confirm_others(db: *mut sqlite3, locked: &SharedDatabase) -> Result<()> {
 /// The same for a local file.
 pub fn confirm_all(db: *mut sqlite3) -> Result<()> {
     volumes(db).iter().try_for_each(confirm)
+}
+
+/// The same, but a reader that could not write its lock may have been overtaken.
+pub fn confirm_written_locks(db: *mut sqlite3) -> Result<()> {
+    volumes(db).iter().map(confirm).filter(|it| !matches!(it, Err(Error::Overtaken))).collect()
 }
 
 fn volumes(db: *mut sqlite3) -> Vec<SharedDatabase> {

@@ -12,6 +12,7 @@ mod file;
 mod forks;
 mod inert;
 mod local;
+mod schemas;
 mod vfs;
 
 use std::ffi::{CString, c_char, c_int};
@@ -44,7 +45,7 @@ unsafe extern "C" fn sqlite3_onecopysqlite_init(
         return SQLITE_ERROR;
     }
     if sqlite3_vfs_find(vfs::NAME.as_ptr()).is_null() {
-        attached::init(api);
+        schemas::init(api);
         forks::init();
         local::init();
         sqlite3_vfs_register(vfs::create(), 0);

@@ -1,0 +1,60 @@
+//! Lists a connection's databases, and runs no SQL to do so.
+//!
+//! Inside a call to the VFS, a statement would restart the busy timeout, and could end the
+//! transaction that made the call.
+
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::sync::atomic::AtomicPtr;
+use std::sync::atomic::Ordering::Relaxed;
+use std::{ptr, slice};
+
+use libsqlite3_sys::*;
+
+/// The table of functions as SQLite 3.39 has it, which is later than the bindings.
+#[repr(C)]
+struct LaterRoutines {
+    known: sqlite3_api_routines,
+    unused: [*const c_void; 11],
+    db_name: unsafe extern "C" fn(*mut sqlite3, c_int) -> *const c_char,
+}
+
+/// How a connection begins in SQLite 3.34 to 3.38, which have no call that gives the names.
+/// The layout is private, so it is read in no later release.
+#[repr(C)]
+struct OlderConnection {
+    unused: [*const c_void; 3],
+    mutex: *mut sqlite3_mutex,
+    databases: *const OlderDatabase,
+    count: c_int,
+}
+
+#[repr(C)]
+struct OlderDatabase {
+    name: *const c_char,
+    btree: *const c_void,
+    sync_settings: [u8; 2],
+    schema: *const c_void,
+}
+
+static LATER_ROUTINES: AtomicPtr<LaterRoutines> = AtomicPtr::new(ptr::null_mut());
+
+pub unsafe fn init(api: *mut sqlite3_api_routines) {
+    if sqlite3_libversion_number() >= 3_039_000 {
+        LATER_ROUTINES.store(api.cast(), Relaxed);
+    }
+}
+
+/// `None` for an older SQLite that has been patched to another layout.
+pub unsafe fn names(db: *mut sqlite3) -> Option<Vec<CString>> {
+    if let Some(routines) = LATER_ROUTINES.load(Relaxed).as_ref() {
+        return Some(until_null((0..).map(|index| (routines.db_name)(db, index))));
+    }
+    let OlderConnection { mutex, databases, count, .. } = *db.cast();
+    (mutex == sqlite3_db_mutex(db)).then(|| {
+        until_null(slice::from_raw_parts(databases, count as usize).iter().map(|it| it.name))
+    })
+}
+
+unsafe fn until_null(names: impl Iterator<Item = *const c_char>) -> Vec<CString> {
+    names.take_while(|it| !it.is_null()).map(|it| CStr::from_ptr(it).into()).collect()
+}
