@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::consensus::{PATIENCE, Raft};
+use crate::consensus::{LEADER_LEASE, PATIENCE, Raft};
 use crate::node::Node;
 use crate::peers::{Peer, Request};
 
@@ -66,7 +66,8 @@ impl Fitness {
 /// If the lead is to go to an heir, how long after it was last passed on. Each has its round trip to
 /// a majority. On slow links a transfer leaves no leader for seconds, so it must gain much.
 fn pause_before_resigning(own: Duration, heirs: Duration) -> Option<Duration> {
-    if own <= SLOW_ROUND_TRIP || heirs >= own / 4 * 3 {
+    let gains_much = heirs < own / 4 * 3 || heirs < LEADER_LEASE && LEADER_LEASE <= own;
+    if own <= SLOW_ROUND_TRIP || !gains_much {
         return None;
     }
     Some(if heirs <= SLOW_ROUND_TRIP { PATIENCE } else { AFTER_SLOW_LINKS })

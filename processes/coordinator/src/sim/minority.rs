@@ -136,6 +136,22 @@ pub async fn all_distant_and_the_leader_most() {
     pass();
 }
 
+/// Round trips take 630 ms from the leader, and 480 ms between the others. It may win the next
+/// election too, and then resigns again after a pause.
+pub async fn all_distant_and_the_leader_just_too_far() {
+    calm(3).await;
+    let leader = with(|world| world.leader()).expect("a calm cluster has a leader").id;
+    let distance = |id| Duration::from_millis(if id == leader { 195 } else { 120 });
+    with(|world| world.machines.iter_mut().for_each(|(&id, it)| it.distance = distance(id)));
+    for _ in 0..300 {
+        sleep(Duration::from_secs(1)).await;
+        if with(|world| world.leader()).is_some_and(|it| it.id != leader) {
+            return pass();
+        }
+    }
+    with(|world| world.broken("slow: no nearer coordinator leads".into()));
+}
+
 /// A follower's syncs hang, and another coordinator is restarted in good order.
 pub async fn restart_beside_a_hung_disk() {
     let mut ids = calm(3).await;

@@ -253,6 +253,11 @@ fn a_leader_makes_way_for_a_slow_heir_that_is_much_nearer_to_a_majority() {
 }
 
 #[test]
+fn a_leader_that_cannot_commit_makes_way_for_an_heir_that_just_can() {
+    always(minority::all_distant_and_the_leader_just_too_far);
+}
+
+#[test]
 fn on_slow_disks_neither_a_repeat_nor_the_rest_of_a_burst_takes_another_sync() {
     always(minority::repeats_on_slow_disks);
 }
