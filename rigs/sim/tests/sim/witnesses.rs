@@ -341,6 +341,59 @@ fn a_write_just_behind_a_slow_report_is_reported_soon_after() -> Verdict {
     sim.finish()
 }
 
+/// Both disks lose a write with no witness. Its writer is heard only once the pair has formed again.
+fn refusing_late(config: Config) -> Verdict<(Sim, BlockAddr)> {
+    let (mut sim, addr) = written(config, &[])?;
+    sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
+    sim.inject(&[Crash(Host::Coordinators)])?;
+    sim.write(0, addr, Uncached)?;
+    sim.inject(&[Freeze(Host::Node(0)), Crash(Host::Node(1)), Crash(Host::Node(2))])?;
+    sim.inject(&[OldDisk(0), OldDisk(1), Start(Host::Coordinators), Start(S0), Start(S1)])?;
+    sim.run_for(ms(8000))?;
+    assert_eq!((sim.in_sync(), sim.duty(0)), (vec![S0, S1], Duty::Serving));
+    sim.inject(&[Thaw(Host::Node(0))])?;
+    sim.run_to(|sim| sim.duty(0) == Duty::Behind)?;
+    sim.run_for(ms(500))?;
+    sim.inject(&[Crash(Host::Node(0)), Start(Host::Node(1))])?;
+    Ok((sim, addr))
+}
+
+fn learns_late_of_a_loss(config: Config, faults: &[Fault]) -> Verdict {
+    let (mut sim, addr) = refusing_late(config)?;
+    for &fault in faults {
+        sim.inject(&[fault])?;
+        sim.run_for(ms(3000))?;
+        assert!(matches!(sim.perform(1, addr, Op::Read)?, Done::Failed(_)));
+    }
+
+    sim.inject(&[Crash(S1), DeclareLost(1), Start(S0), Start(S1)])?;
+    sim.run_to(|sim| sim.duty(0) == Duty::Behind)?;
+    let floor = sim.map().locate(addr).floor;
+    sim.inject(&[AcceptDiskLoss(0)])?;
+    sim.run_to(|sim| sim.duty(0) == Duty::Serving)?;
+    assert!(sim.write(1, addr, Uncached)? > floor);
+    sim.finish()
+}
+
+#[test]
+fn a_loss_that_shows_late_is_refused_through_restarts_until_it_is_accepted() -> Verdict {
+    for_each_timing(3, |config| learns_late_of_a_loss(config, &[Crash(S0), Start(S0)]))?;
+    for_each_timing(3, |config| learns_late_of_a_loss(config, &[Crash(S1), Crash(S0), Start(S0)]))?;
+    for_each_timing(3, |config| {
+        learns_late_of_a_loss(config, &[Crash(S0), Crash(S1), Start(S1), Start(S0)])
+    })
+}
+
+#[test]
+fn nor_does_it_end_when_the_primary_is_declared_lost() -> Verdict {
+    let (mut sim, addr) = refusing_late(config())?;
+    sim.inject(&[Crash(S0), DeclareLost(0)])?;
+    sim.run_for(ms(3000))?;
+    assert_eq!(sim.perform(1, addr, Op::Read)?, Done::Failed(Failure::DiskBehind));
+    sim.inject(&[Start(S0), AcceptDiskLoss(1)])?;
+    sim.finish()
+}
+
 // A known issue: the pair cannot tell this from a proposal that has committed behind a cut.
 #[test]
 #[should_panic(expected = "promise: Progress")]

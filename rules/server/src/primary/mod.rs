@@ -72,7 +72,7 @@ enum Phase {
     /// The term's mark is on its way to the disks.
     Marking(Ticket),
     Open,
-    /// A node has seen this version, which the disk should hold and does not.
+    /// The disk lacks a committed write. With this version as the floor, it cannot lead again.
     Behind(Version),
 }
 
@@ -242,7 +242,7 @@ impl Primary {
     ) -> Option<Change> {
         let earlier_terms = entry.loss_accepted_below..self.start;
         if let Some(seen) = witnesses.seen_past(self.inherited, earlier_terms) {
-            self.phase = Phase::Behind(seen);
+            self.refuse_for_earlier_write(seen);
         }
         self.check_not_set_back(witnesses.seen_by(self.term).max(entry.floor));
         self.resend(cx);

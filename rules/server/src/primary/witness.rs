@@ -122,6 +122,18 @@ impl Primary {
         }
     }
 
+    /// Stops serving, as the disk lacks a write of an earlier term that a node has `seen`. The term's
+    /// mark takes the disks past that write, so the floor must then be past all that the term orders.
+    pub(super) fn refuse_for_earlier_write(&mut self, seen: Version) {
+        self.phase = Phase::Behind(match self.phase {
+            Phase::Fenced => seen,
+            Phase::Marking(_) | Phase::Open => {
+                Version(self.log.next_version().0.saturating_add(versions::LEAST_STEP))
+            }
+            Phase::Behind(floor) => floor.max(seen),
+        });
+    }
+
     /// Stops serving if this term has `reached` a write that this process never ordered: its
     /// machine was set back together with its memory.
     pub(super) fn check_not_set_back(&mut self, reached: Version) {
