@@ -19,10 +19,21 @@ opened again when it ran short of descriptors.
 **What failed.** At first a plan called the agent before it had waited for the lease, so a statement of a superseded instance could not be cancelled.
 `a_superseded_instance_answers_nothing_from_its_buffers_and_stops` hung on that.
 
-**Tests.** In `tests/postgres/directories.rs`: `an_older_directory_is_not_vacuumed_copied_or_read`,
-`a_session_that_met_an_older_directory_does_not_keep_its_files` and `a_file_that_a_session_opens_again_is_checked_again`.
+Growth still took its own size unchecked, as a hash index doubles without asking for one. An insert failed while the directory was wrong, the session
+kept the older file, and its next insert freed the index's pages. Growth now reads a checked size. A sync opens files too, so the next size after it
+is checked, which has no test of its own. The checks first shared their slots with reads ([354](354-checks-behind-stuck-reads.md)), and they pass a copy from after the last
+checkpoint ([192](192-a-copy-since-the-last-checkpoint.md)).
 
-**Cost.** Two round trips to the agent each time a process opens a fork and reads its size. It was not measured. While a directory is
+**Tests.** In `tests/postgres/directories.rs`: `an_older_directory_is_not_vacuumed_copied_or_read`,
+`a_session_that_met_an_older_directory_does_not_keep_its_files`, `a_hash_index_does_not_grow_from_an_older_files_size` and
+`a_file_that_a_session_opens_again_is_checked_again`.
+
+**Cost.** Two round trips to the agent each time a process opens a fork and reads its size. While a directory is
 wrong, statements that open a relation there fail.
 
-Found by: a tester of operations.
+A query over more files than `max_files_per_process` opens each again, and so pays every time. With the default of 1,000, `count(*)` over 1,200 empty
+partitions took 490 and 541 ms, against 107 and 106 before. With 4 clients it took 1,133 and 1,065 ms, against 146 and 157. Over 600 partitions it took 59 ms against
+45, which is within the noise. Both builds ran side by side with `poll = 0s` on an overloaded host, which inflates round trips.
+A higher limit should avoid the cost, but that was not tried.
+
+Found by: a tester of operations. A tester of the fix found the hash index's loss, and measured the cost.

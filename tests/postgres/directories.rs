@@ -6,7 +6,7 @@ use rustix::process::{Signal, kill_process};
 
 use crate::common::eventually;
 use crate::instance::{FIRST, Instance};
-use crate::site::{Site, fails, ok};
+use crate::site::{Site, fails, ok, run};
 
 const WRONG: &str = "is not from this data directory's last checkpoint";
 const MISSING: &str = "is missing or empty";
@@ -152,6 +152,50 @@ fn a_file_that_a_session_opens_again_is_checked_again() {
         meet_the_older_directory(&site, "SELECT count(*) FROM t", reopen);
         assert_eq!(sql(&site, "SELECT count(*) FROM t"), rows);
     }
+}
+
+/// A hash index doubles without asking for its size first.
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_hash_index_does_not_grow_from_an_older_files_size() {
+    /// One row short of what 32 buckets take.
+    const ROWS: u32 = 307 * 32 - 1;
+    let site = Site::new("1GiB");
+    let postgres = set_up(&site);
+    sql(&site, "CREATE TABLE h (n int) TABLESPACE volume");
+    sql(&site, "CREATE INDEX ON h USING hash (n) TABLESPACE volume; CHECKPOINT");
+    site.sh("rm -r older; cp -a tablespace older");
+    sql(&site, &format!("INSERT INTO h SELECT generate_series(1, {ROWS}); VACUUM h; CHECKPOINT"));
+    let (exchange, mount) = ("\\! mv tablespace away; mv older tablespace", format!("\\! {MOUNT}"));
+    let insert = "INSERT INTO h VALUES (0)";
+    let mut session = site.command(&format!("psql -Xq -p {FIRST} postgres"));
+    ok(session.args([insert, exchange, insert, &mount, insert].iter().flat_map(|it| ["-c", it])));
+    postgres.end(Signal::INT);
+    let _postgres = Instance::start(&site, FIRST);
+    let look_up_all = format!(
+        "SET enable_seqscan = off; \
+         SELECT count((SELECT n FROM h WHERE n = g)) FROM generate_series(1, {ROWS}) g"
+    );
+    assert_eq!(sql(&site, &look_up_all), ROWS.to_string());
+}
+
+/// Known issue 192.
+#[test]
+#[ignore = "builds PostgreSQL"]
+#[should_panic(expected = "the copy's size was believed")]
+fn a_copy_since_the_last_checkpoint_costs_no_row() {
+    let site = Site::new("1GiB");
+    set_up(&site).end(Signal::INT);
+    site.set(FIRST, "checkpoint_timeout = 1d");
+    site.set(FIRST, "max_wal_size = 1GB");
+    let _postgres = Instance::start(&site, FIRST);
+    site.sh("cp -a tablespace copy");
+    sql(&site, "INSERT INTO t SELECT generate_series(1, 1000)");
+    site.sh("mv tablespace away; mv copy tablespace");
+    // It may be refused.
+    let _ = run(&mut site.psql(FIRST, "postgres", "ALTER TABLE t SET TABLESPACE pg_default"));
+    site.sh(MOUNT);
+    assert_eq!(sql(&site, "SELECT count(*) FROM t"), "11000", "the copy's size was believed");
 }
 
 #[test]

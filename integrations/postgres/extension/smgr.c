@@ -97,7 +97,8 @@ volume_nblocks(SMgrRelation rel, ForkNumber fork)
 static void
 volume_zeroextend(SMgrRelation rel, ForkNumber fork, BlockNumber first, int count, bool skip_fsync)
 {
-	BlockNumber old_size = mdnblocks(rel, fork);
+	/* Not every caller has read a checked size.  Recovery has its own check. */
+	BlockNumber old_size = InRecovery ? mdnblocks(rel, fork) : smgrnblocks(rel, fork);
 
 	if ((uint64) first + count >= InvalidBlockNumber)
 		check(ERROR, "the relation has reached PostgreSQL's largest size");
@@ -159,6 +160,9 @@ volume_writev(SMgrRelation rel, ForkNumber fork, BlockNumber first, const void *
 static void
 volume_immedsync(SMgrRelation rel, ForkNumber fork)
 {
+	/* This may open files, so the next size is to be checked. */
+	if (!InRecovery)
+		rel->smgr_cached_nblocks[fork] = InvalidBlockNumber;
 	check(ERROR, onecopy_sync(agent));
 	mdimmedsync(rel, fork);
 	/* No WAL has its size then, so no older copy of its directory may pass. */

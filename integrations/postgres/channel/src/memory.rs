@@ -20,6 +20,8 @@ use crate::{Counters, Letter, Reply, Request};
 
 /// Writes and claims have a pool of their own, so reads go on while a stalled shard holds them up.
 const POOL: usize = 1024;
+/// The start of the other pool is kept for checks of directories, which need no shard.
+const CHECKS: usize = 64;
 /// How many letters can be under way.
 pub const SLOTS: usize = 2 * POOL;
 /// The longest sleep of either side, after which it sees to its other duties.
@@ -42,7 +44,7 @@ struct Shared {
     agent_sleeps: OwnLine<AtomicBool>,
     wal_end: OwnLine<AtomicU64>,
     counters: Counters,
-    cursors: [OwnLine<AtomicUsize>; 2],
+    cursors: [OwnLine<AtomicUsize>; 3],
     posts: OwnLine<AtomicUsize>,
     /// Posted slots' indices plus one. It has a place for every slot, so it is never full.
     ring: [AtomicU32; SLOTS],
@@ -82,9 +84,13 @@ impl Channel {
     /// A slot that holds `request`, unless all that it may use are taken.
     pub fn slot(&self, request: Request) -> Option<Slot<'_>> {
         let shared = self.shared();
-        let pool = usize::from(matches!(request, Request::Write { .. } | Request::Claim { .. }));
+        let (pool, start, count) = match request {
+            Request::CheckDirectory { .. } => (0, 0, CHECKS),
+            Request::Write { .. } | Request::Claim { .. } => (1, POOL, POOL),
+            _ => (2, CHECKS, POOL - CHECKS),
+        };
         let first = shared.cursors[pool].0.fetch_add(1, Relaxed);
-        let index = (first..first + POOL).map(|at| pool * POOL + at % POOL).find(|&index| {
+        let index = (first..first + count).map(|at| start + at % count).find(|&index| {
             let state = &shared.states[index].0;
             state.load(Relaxed) == FREE
                 && state.compare_exchange(FREE, BUSY, Acquire, Relaxed).is_ok()

@@ -64,6 +64,14 @@ fn writes_that_pile_up_leave_room_for_reads() {
 }
 
 #[test]
+fn reads_and_writes_that_pile_up_leave_room_for_checks() {
+    let (channel, page) = (Channel::create(0).unwrap(), page(0, 0));
+    let _stuck = [Request::Read { page, buffer: None }, Request::Write { page, buffer: None }]
+        .map(|request| Vec::from_iter(iter::from_fn(|| channel.slot(request))));
+    assert!(channel.slot(Request::CheckDirectory { tablespace: 0 }).is_some());
+}
+
+#[test]
 fn a_wait_ends_once_it_is_hopeless() {
     let channel = Channel::create(0).unwrap();
     assert!(channel.slot(Request::Sync).unwrap().post().wait(|| true).is_none());
