@@ -24,8 +24,6 @@ pub type Vote = alias::VoteOf<Types>;
 pub const PATIENCE: Duration = Duration::from_secs(2);
 /// A follower campaigns after this much silence, and up to a fifth more.
 pub const LEADER_SILENCE: Duration = Duration::from_millis(1000);
-/// A leader commits nothing if its round trip to a majority takes longer.
-pub const LEADER_LEASE: Duration = Duration::from_millis(600);
 
 pub fn voters(file: &ClusterFile) -> BTreeSet<u32> {
     file.coordinators.iter().map(|entry| entry.id).collect()
@@ -33,7 +31,8 @@ pub fn voters(file: &ClusterFile) -> BTreeSet<u32> {
 
 pub fn config(voters: usize) -> Config {
     // openraft waits for the maximum, which is the leader's lease, and then for a random timeout.
-    let [min, max] = [LEADER_SILENCE - LEADER_LEASE, LEADER_LEASE].map(|it| it.as_millis() as u64);
+    let silence = LEADER_SILENCE.as_millis() as u64;
+    let (min, max) = (silence * 2 / 5, silence * 3 / 5);
     let config = Config {
         heartbeat_interval: 100,
         election_timeout_min: min,

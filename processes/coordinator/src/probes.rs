@@ -13,12 +13,14 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::consensus::{LEADER_LEASE, PATIENCE, Raft};
+use crate::consensus::{PATIENCE, Raft};
 use crate::node::Node;
 use crate::peers::{Peer, Request};
 
 /// A longer round trip to a majority leaves little of Raft's lease, without which nothing commits.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(300);
+/// With a longer one a leader may commit nothing at all, so any heir is worth a try.
+const BEARABLE_ROUND_TRIP: Duration = Duration::from_millis(400);
 const SLOW_PROBES: usize = 3;
 /// If every link is slow, the lead must not go round all the time.
 const AFTER_SLOW_LINKS: Duration = Duration::from_secs(30);
@@ -66,8 +68,7 @@ impl Fitness {
 /// If the lead is to go to an heir, how long after it was last passed on. Each has its round trip to
 /// a majority. On slow links a transfer leaves no leader for seconds, so it must gain much.
 fn pause_before_resigning(own: Duration, heirs: Duration) -> Option<Duration> {
-    let gains_much = heirs < own / 4 * 3 || heirs < LEADER_LEASE && LEADER_LEASE <= own;
-    if own <= SLOW_ROUND_TRIP || !gains_much {
+    if own <= SLOW_ROUND_TRIP || own <= BEARABLE_ROUND_TRIP && heirs >= own / 4 * 3 {
         return None;
     }
     Some(if heirs <= SLOW_ROUND_TRIP { PATIENCE } else { AFTER_SLOW_LINKS })
