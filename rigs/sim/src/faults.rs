@@ -67,6 +67,8 @@ pub enum Fault {
     HangUp(Host, Host),
     /// One of a host's connections goes silent for good, in one direction or both.
     Silence(Host),
+    /// A host hears nothing more on its present connections, and is still heard on them.
+    Deafen(Host),
     /// Limits a host to this many bytes a second each way. `None` ends that, and the next two.
     Narrow(Host, Option<u32>),
     /// A host's link takes this many milliseconds longer each way.
@@ -237,6 +239,7 @@ impl Sim {
             Fault::Reset(host) => world.reset_one(host),
             Fault::HangUp(from, at) => world.hang_up(from, at),
             Fault::Silence(host) => world.silence_one(host),
+            Fault::Deafen(host) => world.deafen_all(host),
             Fault::Narrow(host, rate) => {
                 world.machine_mut(host).card = rate.map(Card::limited_to).unwrap_or_default();
             }

@@ -266,6 +266,10 @@ impl World {
         }
     }
 
+    pub fn deafen_all(&mut self, host: Host) {
+        self.network.ends_of(host).into_iter().for_each(|end| self.network.deafen(end));
+    }
+
     fn pick_end(&mut self, host: Host) -> Option<End> {
         let ends = self.network.ends_of(host);
         (!ends.is_empty()).then(|| self.dice.pick(&ends))

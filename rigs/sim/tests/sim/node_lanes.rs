@@ -4,8 +4,8 @@ use onecopy_protocol::guard::Guard;
 use onecopy_protocol::node::AttachmentState;
 use onecopy_protocol::settings::Fence;
 use onecopy_sim::Fault::*;
-use onecopy_sim::Promise::{Exclusive, Fresh};
-use onecopy_sim::{Config, Host, NodeLanes, Op, Sim, ms};
+use onecopy_sim::Promise::{Exclusive, Fresh, Progress};
+use onecopy_sim::{Config, Done, Host, NodeLanes, Op, Sim, ensure, ms};
 use onecopy_wire::block::STRIPE_BLOCKS;
 use onecopy_wire::session::Placement;
 use onecopy_wire::{BlockAddr, ServerId, ShardId};
@@ -39,6 +39,36 @@ fn a_hello_leaves_the_sessions_of_the_nodes_other_lanes() {
         sim.read(0, block_of(0))?;
         sim.finish()
     });
+}
+
+/// Each lane complains on its link to the server that the other lane dials. That server admits no
+/// dial until the node vouches for it on the link that still speaks.
+#[test]
+fn lanes_that_complain_on_links_that_are_deaf_do_not_keep_each_other_out() {
+    let scenario = |timing: Config| {
+        let mut sim = Sim::healthy(Config { seed: timing.seed, ..config_of([[0, 1], [1, 0]]) })?;
+        sim.excuse(&OUTAGE);
+        // Each lane comes to have a link to each server.
+        for (shard, server) in [(0, S0), (1, S1)] {
+            sim.inject(&[Crash(server)])?;
+            sim.perform(0, block_of(shard), Op::Scan)?;
+            sim.repair()?;
+            sim.await_health()?;
+        }
+        let scan_both = |sim: &mut Sim| {
+            let calls = [sim.call(0, block_of(0), Op::Scan)?, sim.call(0, block_of(1), Op::Scan)?];
+            calls.into_iter().try_for_each(|call| {
+                let done = sim.wait(call)?;
+                ensure(matches!(done, Done::Read(..)), Progress, || format!("{done:?}"))
+            })
+        };
+        scan_both(&mut sim)?;
+        sim.run_for(ms(8000))?;
+        sim.inject(&[Deafen(N0)])?;
+        scan_both(&mut sim)?;
+        sim.finish()
+    };
+    for_each_timing(8, scenario).unwrap();
 }
 
 #[test]

@@ -370,6 +370,8 @@ impl<F: Frames + ?Sized> Node<F> {
         for (partner, shards) in partners {
             if self.reach(io, partner) {
                 io.net.send(partner, &ToServer::CannotReach(server.server, shards));
+                // A link that speaks and does not hear would keep out the dials of other lanes.
+                self.link(partner).is_in_doubt = true;
             }
         }
     }
