@@ -14,6 +14,7 @@ It names none while there is no leader or one of their shards does not serve, as
 
 **A partner that cannot take over.** At first the warning named a server whose partner was cut from the coordinators. After that restart 64 of 64 reads failed, until the cut healed.
 It now shares the test of `ok-to-stop`, so the other copy counts only if its server can go on alone.
-`of_two_partners_without_files_status_names_the_one_that_is_cut_from_the_coordinators` shows it.
+That named the server that was cut off, and every read failed after its restart too: it cannot start without the coordinators, and its partner waits for it.
+So the warning names none while one of them is cut off, and says to mend the link first. `of_two_partners_without_files_status_names_none_while_one_is_cut_from_the_coordinators` shows it.
 
-Found by: a tester of 107's fix, and the wrong name by a tester of the fix.
+Found by: a tester of 107's fix, and the wrong names by testers of the fix.

@@ -51,7 +51,7 @@ fn the_partner_of_a_server_that_is_cut_from_the_coordinators_may_not_be_stopped(
 }
 
 #[test]
-fn of_two_partners_without_files_status_names_the_one_that_is_cut_from_the_coordinators() {
+fn of_two_partners_without_files_status_names_none_while_one_is_cut_from_the_coordinators() {
     let (cluster, route) = routed_pair();
     route.cut();
     expect_warning(&cluster, "server-cut-off", "server 1");
@@ -61,7 +61,7 @@ fn of_two_partners_without_files_status_names_the_one_that_is_cut_from_the_coord
     [0, 1].into_iter().for_each(|id| fs::remove_dir_all(cluster.data_dir(server(id))).unwrap());
     expect_warning(&cluster, "partners-files-gone", "not yet known");
     COORDINATORS.into_iter().for_each(|role| cluster.thaw(role).unwrap());
-    expect_warning(&cluster, "partners-files-gone", "server 1 holds no last copy");
+    expect_warning(&cluster, "partners-files-gone", "server 1 cannot reach the coordinators");
 }
 
 /// Known issue 414.

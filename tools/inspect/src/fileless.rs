@@ -29,16 +29,23 @@ pub(crate) fn warning(status: &Status, census: &Census) -> Option<Warning> {
     let is_stopped = |entry: &ShardEntry| status.shards.not_serving.contains(&entry.shard);
     let is_unsettled =
         !status.has_leader() || partners.iter().any(|&id| shards_of(id).any(is_stopped));
-    let (finding, remedy) = match spare {
+    // One that is cut off can neither start again nor take over.
+    let cut_off = census.present().filter(|it| it.misses_coordinators).map(|it| it.member.server);
+    let cut_off = BTreeSet::from_iter(cut_off.filter(|id| partners.contains(id)));
+    let (finding, remedy) = match (name_some("server", &cut_off), spare) {
         _ if is_unsettled => (
             "it is not yet known which holds a last copy".into(),
             "restart none of them until the coordinators have a leader and their shards serve",
         ),
-        Some(id) => (
+        (Some(cut_off), _) => (
+            format!("{cut_off} cannot reach the coordinators"),
+            "restart none of them; mend the link to the coordinators first",
+        ),
+        (None, Some(id)) => (
             format!("server {id} holds no last copy"),
             "restart that server alone, on an empty directory, and leave the others running",
         ),
-        None => (
+        (None, None) => (
             "each holds a last copy".into(),
             "restart none of them; start their other partners, or else save every volume with \
                 `onecopy volume export`",
