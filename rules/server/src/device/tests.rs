@@ -194,6 +194,25 @@ fn a_disk_that_writes_far_slower_than_its_partners_crawls_as_soon_as_a_write_has
     }
 }
 
+/// A disk falls to 200 writes a second. Its mirror is quick, and a third server's commits take 600 ms.
+fn wait_beside_slow_syncs(thirds_rate: u32) -> Option<Duration> {
+    let partners = [writing(400, 4), writing(thirds_rate, thirds_rate * 6 / 10)];
+    Watched::default().write_at(200, &partners)
+}
+
+#[test]
+fn the_slow_syncs_of_a_partner_with_few_writes_excuse_no_slow_disk() {
+    let took = wait_beside_slow_syncs(20).expect("the slow disk stays");
+    assert!(took <= DISK_PATIENCE + 2 * TICK, "{took:?}");
+}
+
+/// Known issue 448.
+#[test]
+#[should_panic(expected = "the slow disk stays")]
+fn the_slow_syncs_of_a_partner_with_many_other_writes_excuse_no_slow_disk() {
+    wait_beside_slow_syncs(400).expect("the slow disk stays");
+}
+
 #[test]
 fn a_disk_that_kept_pace_with_its_partner_crawls_once_its_commits_stop() {
     let (mut it, partners) = (Watched::default(), [writing(600, 256)]);

@@ -32,13 +32,17 @@ impl WritePace {
         })
     }
 
-    /// Whether some partner's commits take about as long, and none writes several times as quickly.
+    /// Whether some partner's commits are about as long and as full, and none writes several times as quickly.
     ///
     /// The time per block would not do alone: a quick disk with few blocks in each commit seems slow by it.
     pub fn is_matched_by(&self, partners: impl Iterator<Item = WriteTimes> + Clone) -> bool {
         self.times().is_some_and(|own| {
             let beats = |its, own| is_far_quicker(Some(its), Some(own));
-            partners.clone().any(|it| !beats(it.per_commit, own.per_commit))
+            // Long commits of far fewer blocks show slow syncs, and no queue like this one.
+            let is_alike = |it: WriteTimes| {
+                !beats(it.per_commit, own.per_commit) && !beats(own.per_block, it.per_block)
+            };
+            partners.clone().any(is_alike)
                 && !partners.clone().any(|it| beats(it.per_block, own.per_block))
         })
     }
