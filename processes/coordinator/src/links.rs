@@ -168,7 +168,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                         }
                     }
                     FromLink::Confirm if !confirmations.is_empty() => {}
-                    FromLink::Confirm => confirmations.push(node.confirm().map(|it| it.is_ok())),
+                    FromLink::Confirm => confirmations.push(node.confirm_patiently().map(|it| it.is_ok())),
                     FromLink::Ping => link.keep_alive().await?,
                     FromLink::Propose(proposals) if proposals.len() > MAX_PROPOSALS => {
                         let reason = format!("a frame may hold {MAX_PROPOSALS} proposals at most");

@@ -9,6 +9,7 @@ use onecopy_auth::Credential;
 use onecopy_cluster::messages::Reign;
 use onecopy_cluster::{ClusterFile, CoordinatorEntry, CoordinatorState, VoterSet};
 use onecopy_protocol::guard::Guard;
+use openraft::raft::linearizable_read::LinearizerOption;
 use openraft::rt::WatchReceiver;
 use openraft::{Instant, ReadPolicy};
 use parking_lot::Mutex;
@@ -185,7 +186,18 @@ impl Node {
 
     /// Succeeds once the ledger holds everything that any leader committed before this call.
     pub async fn confirm(&self) -> Result<(), String> {
-        let read = self.raft()?.ensure_linearizable(ReadPolicy::ReadIndex);
+        self.confirm_by(ReadPolicy::ReadIndex.into()).await
+    }
+
+    /// The same, where Raft would give up after one lease. That can be less than the two round
+    /// trips of a heartbeat that waits for the one before.
+    pub async fn confirm_patiently(&self) -> Result<(), String> {
+        self.confirm_by(LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(PATIENCE))
+            .await
+    }
+
+    async fn confirm_by(&self, option: LinearizerOption) -> Result<(), String> {
+        let read = self.raft()?.ensure_linearizable(option);
         match timeout(PATIENCE, read).await {
             Ok(Ok(_)) if self.machine.ledger.borrow().is_formed() => Ok(()),
             _ => Err(self.why_not_leading()),

@@ -123,6 +123,20 @@ pub async fn all_distant() {
     pass();
 }
 
+/// A failover waits for this confirmation.
+pub async fn distant_confirmation() {
+    calm(3).await;
+    let leader = with(|world| world.leader()).expect("a calm cluster has a leader");
+    with(|world| world.machines.values_mut().for_each(|it| it.distance = SLIGHT_DISTANCE));
+    for _ in 0..20 {
+        sleep(Duration::from_millis(with(|world| world.rng.random_range(0..500)))).await;
+        if leader.confirm_patiently().await.is_err() {
+            with(|world| world.broken("slow: a majority did not confirm its leader".into()));
+        }
+    }
+    pass();
+}
+
 /// Every link is slow, and the leader's is too slow for any commit.
 pub async fn all_distant_and_the_leader_most() {
     calm(3).await;

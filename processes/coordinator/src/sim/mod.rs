@@ -253,6 +253,11 @@ fn a_leader_makes_way_for_a_slow_heir_that_is_much_nearer_to_a_majority() {
 }
 
 #[test]
+fn a_leader_is_confirmed_though_that_takes_longer_than_its_lease() {
+    always(minority::distant_confirmation);
+}
+
+#[test]
 fn a_leader_that_cannot_commit_makes_way_for_an_heir_that_just_can() {
     always(minority::all_distant_and_the_leader_just_too_far);
 }
