@@ -6,12 +6,13 @@ use std::process::Command;
 use onecopy_auth::{Credential, Encryption};
 use onecopy_client::{Client, Placement};
 use onecopy_cluster::{Control, Role};
+use onecopy_inspect::{Status, Verdict};
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::proof::Proof;
 use onecopy_wire::session::ToServer;
 use onecopy_wire::{BlockAddr, ShardId, Version};
 
-use crate::common::{TestCluster, assert_holds, eventually, fill, pattern, server};
+use crate::common::{PATIENCE, TestCluster, assert_holds, eventually, fill, pattern, server};
 use crate::raw_node::RawNode;
 use crate::{cluster_with_volumes, file_for, issue};
 
@@ -81,6 +82,9 @@ fn a_late_claim_stops_a_whole_pair_unless_its_signer_is_revoked() {
     read_after_proof_by(&stolen).unwrap();
     let error = read_after_proof_by(&cluster.file().credential_of(server(1)).unwrap()).unwrap_err();
     assert!(error.to_string().contains("missing acknowledged writes"), "{error}");
+    let is_unavailable =
+        |status: &Status| status.verdict == Verdict::Unavailable && !status.healthy;
+    cluster.wait_until(PATIENCE, is_unavailable).unwrap();
 }
 
 /// Block 0 of `db` is written with no coordinator running, and then both disks go back to before that.

@@ -201,10 +201,11 @@ impl Shards {
     fn of(census: &Census) -> Self {
         let mut shards = Self { total: census.map.shards.len(), ..Self::default() };
         for entry in &census.map.shards {
-            if census.pair(entry).is_none() {
+            let primary = census.account(entry.primary, entry.shard);
+            // The map still has a pair in sync that has only now learnt of a lost write.
+            if census.pair(entry).is_none() || primary.is_some_and(|it| it.duty == Duty::Behind) {
                 shards.unprotected.push(entry.shard);
             }
-            let primary = census.account(entry.primary, entry.shard);
             if primary.is_none_or(|account| account.duty != Duty::Serving) {
                 shards.not_serving.push(entry.shard);
             }
