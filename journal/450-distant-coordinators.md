@@ -12,6 +12,6 @@
 
 **Not undone,** as 419 stopped healthy pairs in any outage that left a leader running.
 
-**Test.** `tests/known_issues/failover/distant_coordinators.py` is expected to fail.
+**Test.** `tests/known_issues/failover/distant_coordinators.py` is expected to fail. At 540 ms it failed 3 of 3 runs, and at 480 ms 2 of 4. At 9df879c it failed 1 of 1 and 1 of 2, so the bug is in part older.
 
 Found by: a tester of the fix of 447.

@@ -123,3 +123,8 @@ A dagger marks a finding of another check at this commit, which was not repeated
 | UP1 | broken: the price of 115, † | With one server dead before the comparison ended, 192 of 256 reads failed. None was wrong. A coordinator's log of 317d1f6 replayed differently. Two upgrades held, as did case 304. |
 | UP2 | held | case 506. A format that the program does not know was not staged. |
 | UP3 | broken: 115\* | not staged here |
+
+## After the fixes
+
+Another checker ran the load for 900 s at ffcfa6c, on a debug build with seed 91873: 29 rounds, 212 episodes and 5,510,763 calls. No block was lost, stale or held twice.
+Nine waits took 5.2 to 12.6 s (P6, U3, V3, V9 and M1), in rounds that ended at load averages of 284 to 1,143. One coordinator died of a `SIGKILL` that nothing explains. None of these was traced or repeated on a quiet host.

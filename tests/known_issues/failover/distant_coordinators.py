@@ -1,4 +1,4 @@
-"""The coordinators are 480 ms apart, and a server is killed. A further argument gives another round trip.
+"""The coordinators are 540 ms apart, and a server is killed. A further argument gives another round trip.
 
 Must hold: no write of a steady load fails, though it may wait for 20 s."""
 
@@ -10,7 +10,7 @@ rig.fill(1024)
 node = rig.load(RATE=10, DEPTH=1024, WRITES=1, BLOCKS=1024, SECS=22, TIMEOUT=20)
 time.sleep(2)
 for seat in rig.seats:
-    rig.delay(seat, int(sys.argv[2] if sys.argv[2:] else 480) // 4)
+    rig.delay(seat, int(sys.argv[2] if sys.argv[2:] else 540) // 4)
 time.sleep(15)
 rig.srv[0].kill()
 errors = rig.done(node)["errors"]
