@@ -1,14 +1,17 @@
 //! A tablespace's directory that is away, foreign or old costs no page.
 
-use std::fs;
+use std::fs::{self, File};
+use std::path::Path;
 
+use onecopy_launch::spawn_tied;
 use rustix::process::{Signal, kill_process};
 
 use crate::common::eventually;
 use crate::instance::{FIRST, Instance};
-use crate::site::{Site, fails, ok, run};
+use crate::site::{Site, fails, ok};
 
 const WRONG: &str = "is not from this data directory's last checkpoint";
+const EXCHANGED: &str = "was exchanged while PostgreSQL ran";
 const MISSING: &str = "is missing or empty";
 /// What a mount point that PostgreSQL may write looks like.
 const UNMOUNT: &str = "mv tablespace away; mkdir tablespace";
@@ -69,10 +72,16 @@ fn an_unmounted_directory_fails_checkpoints_and_the_restart_after_a_crash() {
 fn a_directory_that_is_unmounted_during_recovery_costs_no_page() {
     let site = Site::new("1GiB");
     let postgres = set_up(&site);
+    sql(&site, "SELECT pg_switch_wal()");
     change_a_row(&site);
+    let segment = sql(&site, "SELECT pg_walfile_name(pg_current_wal_lsn())");
     postgres.end(Signal::QUIT);
-    // Recovery runs this after the start's checks, and before its first record.
-    site.set(FIRST, &format!("restore_command = 'cd ..; [ -e away ] || ({UNMOUNT}); false'"));
+    // Recovery fetches this segment once redo has begun, and finds the table's record in it.
+    site.sh(&format!("mv data-{FIRST}/pg_wal/{segment} ."));
+    let restore = format!("cp ../%f %p && cd .. && ([ -e away ] || ({UNMOUNT}))");
+    site.set(FIRST, &format!("restore_command = '{restore}'"));
+    // Reading ahead would meet the mount point before redo does.
+    site.set(FIRST, "recovery_prefetch = off");
     site.set(FIRST, "hot_standby = off");
     site.sh(&format!("touch data-{FIRST}/recovery.signal"));
     site.assert_refused(FIRST, &["redo starts", WRONG]);
@@ -179,23 +188,108 @@ fn a_hash_index_does_not_grow_from_an_older_files_size() {
     assert_eq!(sql(&site, &look_up_all), ROWS.to_string());
 }
 
-/// Known issue 192.
+/// It has the right stamp. Only a recovery can give it what it lacks.
 #[test]
 #[ignore = "builds PostgreSQL"]
-#[should_panic(expected = "the copy's size was believed")]
 fn a_copy_since_the_last_checkpoint_costs_no_row() {
     let site = Site::new("1GiB");
     set_up(&site).end(Signal::INT);
     site.set(FIRST, "checkpoint_timeout = 1d");
     site.set(FIRST, "max_wal_size = 1GB");
+    let postgres = Instance::start(&site, FIRST);
+    create_tablespace(&site, "unstamped", "other");
+    sql(&site, "CREATE TABLE u (n int) TABLESPACE unstamped");
+    site.sh("cp -a tablespace tablespace-copy; cp -a other other-copy");
+    sql(&site, "INSERT INTO t SELECT generate_series(1, 1000); INSERT INTO u VALUES (1)");
+    let exchange = "for d in tablespace other; do mv $d x; mv $d-copy $d; mv x $d-copy; done";
+    let counts = "SELECT count(*) FROM t; SELECT count(*) FROM u";
+
+    site.sh(exchange);
+    for statement in ["ALTER TABLE t SET TABLESPACE pg_default", "VACUUM t", "TABLE u"] {
+        fails(&mut site.psql(FIRST, "postgres", statement), &[EXCHANGED]);
+    }
+    fails(&mut site.psql(FIRST, "postgres", "CHECKPOINT"), &["checkpoint request failed"]);
+    site.sh(exchange);
+    assert_eq!(sql(&site, counts), "11000\n1");
+
+    site.sh(exchange);
+    postgres.end(Signal::INT);
     let _postgres = Instance::start(&site, FIRST);
-    site.sh("cp -a tablespace copy");
-    sql(&site, "INSERT INTO t SELECT generate_series(1, 1000)");
-    site.sh("mv tablespace away; mv copy tablespace");
-    // It may be refused.
-    let _ = run(&mut site.psql(FIRST, "postgres", "ALTER TABLE t SET TABLESPACE pg_default"));
+    assert_eq!(sql(&site, counts), "11000\n1");
+}
+
+/// None of these reads a size.
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn nothing_is_made_missed_or_dropped_in_another_directory() {
+    let site = Site::new("1GiB");
+    let _postgres = set_up(&site);
+    sql(&site, "CREATE EXTENSION pg_visibility");
+    site.sh("mv tablespace away; mv older tablespace");
+    let assert_refused = |statement, cause| {
+        fails(&mut site.psql(FIRST, "postgres", statement), &[cause]);
+    };
+    assert_refused("CREATE TABLE made (n int) TABLESPACE volume", WRONG);
+    // The older directory has no visibility map.
+    assert_refused("SELECT pg_visibility_map('t', 0)", WRONG);
+    assert_refused("SELECT pg_relation_size('t')", WRONG);
+    site.sh("rm -r tablespace/*");
+    assert_refused("DROP TABLESPACE volume", MISSING);
     site.sh(MOUNT);
-    assert_eq!(sql(&site, "SELECT count(*) FROM t"), "11000", "the copy's size was believed");
+    assert_eq!(sql(&site, "CHECKPOINT; SELECT count(*) FROM t"), "10000");
+}
+
+/// How many descriptors of a file all processes have.
+fn times_open(file: &Path) -> usize {
+    let processes = fs::read_dir("/proc").unwrap().flatten().filter(|it| !it.path().is_symlink());
+    let lists = processes.filter_map(|process| fs::read_dir(process.path().join("fd")).ok());
+    let descriptors = lists.flatten().flatten();
+    descriptors.filter(|it| fs::read_link(it.path()).is_ok_and(|path| path == file)).count()
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_disk_that_hangs_holds_up_no_other_tablespace() {
+    let site = Site::new("1GiB");
+    let postgres = set_up(&site);
+    create_tablespace(&site, "other", "other");
+    sql(&site, "CREATE TABLE u (n int) TABLESPACE other; CHECKPOINT");
+    // Whoever reads this stamp waits for ever.
+    site.sh("rm other/onecopy_checkpoint; mkfifo other/onecopy_checkpoint");
+    let stamp = site.path("other/onecopy_checkpoint").canonicalize().unwrap();
+    let _writer = File::options().read(true).write(true).open(&stamp).unwrap();
+    let start = |statements| spawn_tied(site.psql(FIRST, "postgres", statements)).unwrap();
+    let stuck = ["TABLE u", "CHECKPOINT"].map(start);
+    eventually("both wait for the disk", || times_open(&stamp) == 3);
+
+    let mut session = start("INSERT INTO t SELECT generate_series(1, 100000)");
+    eventually("a commit is made", || session.try_wait().unwrap().is_some());
+    assert_eq!(sql(&site, "SELECT count(*) FROM t"), "110000");
+    postgres.end(Signal::QUIT);
+    stuck.into_iter().for_each(|mut session| drop(session.wait()));
+}
+
+/// Redo meets the CREATE TABLESPACE, with the path that it had then.
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_link_that_was_corrected_after_a_crash_stays() {
+    let site = Site::new("1GiB");
+    let postgres = set_up(&site);
+    create_tablespace(&site, "other", "other");
+    let oid = sql(&site, "SELECT oid FROM pg_tablespace WHERE spcname = 'other'");
+    sql(&site, "ALTER TABLE t SET TABLESPACE other");
+    postgres.end(Signal::QUIT);
+    site.sh(&format!("cp -a other moved; ln -sfn $PWD/moved data-{FIRST}/pg_tblspc/{oid}"));
+    let _postgres = Instance::start(&site, FIRST);
+    site.sh("rm -r other");
+    assert_eq!(sql(&site, "CHECKPOINT; SELECT count(*) FROM t"), "10000");
+
+    // Its disk can be unmounted once it is dropped.
+    let contents = site.path(&site.sh("echo moved/PG_17_*")).canonicalize().unwrap();
+    assert_eq!(times_open(&contents), 1);
+    sql(&site, "DROP TABLE t; DROP TABLESPACE other");
+    let removed = format!("{} (deleted)", contents.display());
+    eventually("it is closed", || times_open(removed.as_ref()) == 0);
 }
 
 #[test]

@@ -78,7 +78,7 @@ start_agent(void)
  * Shared buffers are current while the lease is.  So a snapshot that was taken
  * before this returns is current, and so is a commit that was made before.
  */
-void
+static void
 await_lease(void)
 {
 	while (uses_volume && !onecopy_lease_is_live(agent))

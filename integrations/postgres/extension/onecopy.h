@@ -2,9 +2,11 @@
 #ifndef ONECOPY_H
 #define ONECOPY_H
 
+#include "catalog/catversion.h"
 #include "storage/smgr.h"
 
 StaticAssertDecl(BLCKSZ == 8192, "a volume's blocks are 8 KiB");
+StaticAssertDecl(CATALOG_VERSION_NO == 202406281, "the agent knows a tablespace's subdirectory by name");
 
 typedef struct Agent Agent;
 typedef struct { uint32 tablespace, database, relation, number; } Fork;
@@ -28,6 +30,7 @@ extern void onecopy_evict(Agent *, uint32 buffer, const void *bytes, bool from_r
 extern Failure onecopy_resize(Agent *, Fork, uint32 keep, uint32 size);
 extern Failure onecopy_recover(Agent *, Fork, uint32 size);
 extern Failure onecopy_drop_database(Agent *, uint32 tablespace, uint32 database);
+extern bool onecopy_directory_is_approved(Agent *, uint32 tablespace);
 extern Failure onecopy_check_directory(Agent *, uint32 tablespace);
 extern Failure onecopy_sync(Agent *);
 extern Failure onecopy_checkpoint(Agent *);
@@ -40,6 +43,5 @@ extern bool uses_volume;
 extern const VolumeSmgr onecopy_smgr;
 
 extern void check(int elevel, Failure);
-extern void await_lease(void);
 
 #endif

@@ -1,7 +1,8 @@
 /*
  * The storage manager.  A fork's sparse file says how long it is, and the
  * agent has its pages.  Space is placed before a file grows and freed after it
- * shrinks, so every block of a file has a place.
+ * shrinks, so every block of a file has a place.  The patch checks the
+ * tablespace's directory around every open, so an open file is the true one.
  */
 #include "postgres.h"
 
@@ -9,8 +10,8 @@
 #include "access/xlog.h"
 #include "access/xlogrecovery.h"
 #include "access/xlogutils.h"
+#include "miscadmin.h"
 #include "storage/bufmgr.h"
-#include "storage/fd.h"
 #include "storage/md.h"
 #include "utils/wait_event.h"
 
@@ -58,47 +59,50 @@ volume_open(SMgrRelation rel)
 	uses_volume = true;
 }
 
-/* Opens a fork's files anew, between two checks, as a disk may come or go meanwhile. */
+/* It looks first itself, so that a disk that hangs holds up only those who use it. */
+static Failure
+check_directory(Oid tablespace)
+{
+	while (!onecopy_directory_is_approved(agent, tablespace))
+	{
+		/* Unlike a call on an agent that is frozen, this wait can be cancelled. */
+		if (onecopy_lease_is_live(agent))
+			return onecopy_check_directory(agent, tablespace);
+		if (INTERRUPTS_CAN_BE_PROCESSED() && (QueryCancelPending || ProcDiePending))
+			return "interrupted while waiting for the volume";
+		pg_usleep(10000);
+	}
+	return NULL;
+}
+
+/* For those who free what lies past it.  An older copy may have been written over an open file. */
 static BlockNumber
 checked_nblocks(SMgrRelation rel, ForkNumber fork)
 {
-	Oid			tablespace = rel->smgr_rlocator.locator.spcOid;
-	BlockNumber size;
+	BlockNumber size = mdnblocks(rel, fork);
 
-	mdclose(rel, fork);
-	rel->smgr_cached_nblocks[fork] = InvalidBlockNumber;
-	/* Unlike a call on an agent that is frozen, this can be cancelled. */
-	await_lease();
-	check(ERROR, onecopy_check_directory(agent, tablespace));
-	size = mdnblocks(rel, fork);
-	check(ERROR, onecopy_check_directory(agent, tablespace));
+	check(ERROR, check_directory(rel->smgr_rlocator.locator.spcOid));
 	return size;
 }
 
 static BlockNumber
 volume_nblocks(SMgrRelation rel, ForkNumber fork)
 {
-	uint64		opened_before = files_opened;
-	BlockNumber size = mdnblocks(rel, fork);
+	BlockNumber size;
+
+	if (!InRecovery)
+		return mdnblocks(rel, fork);
 
 	/* A power cut may have undone the file's last changes, but not the volume's. */
-	if (InRecovery)
-		check(ERROR, onecopy_recover(agent, fork_at(rel->smgr_rlocator.locator, fork), size));
-
-	/*
-	 * VACUUM, a rewrite and growth all give up what lies past this size.  So
-	 * it must come from files that were checked when they were opened.
-	 */
-	else if (files_opened != opened_before || rel->smgr_cached_nblocks[fork] == InvalidBlockNumber)
-		return checked_nblocks(rel, fork);
+	size = checked_nblocks(rel, fork);
+	check(ERROR, onecopy_recover(agent, fork_at(rel->smgr_rlocator.locator, fork), size));
 	return size;
 }
 
 static void
 volume_zeroextend(SMgrRelation rel, ForkNumber fork, BlockNumber first, int count, bool skip_fsync)
 {
-	/* Not every caller has read a checked size.  Recovery has its own check. */
-	BlockNumber old_size = InRecovery ? mdnblocks(rel, fork) : smgrnblocks(rel, fork);
+	BlockNumber old_size = checked_nblocks(rel, fork);
 
 	if ((uint64) first + count >= InvalidBlockNumber)
 		check(ERROR, "the relation has reached PostgreSQL's largest size");
@@ -133,8 +137,13 @@ volume_truncate(SMgrRelation rel, ForkNumber fork, BlockNumber old_size, BlockNu
 static void
 volume_unlink(RelFileLocatorBackend at, ForkNumber fork, bool is_redo)
 {
+	Failure		failure = check_directory(at.locator.spcOid);
+
 	Assert(fork != InvalidForkNumber);
-	mdunlink(at, fork, is_redo);
+	/* Another directory's files are not ours to remove.  The true one's stay, as after a crash. */
+	check(is_redo ? ERROR : WARNING, failure);
+	if (!failure)
+		mdunlink(at, fork, is_redo);
 	resize(WARNING, at.locator, fork, 0, 0);
 }
 
@@ -160,9 +169,6 @@ volume_writev(SMgrRelation rel, ForkNumber fork, BlockNumber first, const void *
 static void
 volume_immedsync(SMgrRelation rel, ForkNumber fork)
 {
-	/* This may open files, so the next size is to be checked. */
-	if (!InRecovery)
-		rel->smgr_cached_nblocks[fork] = InvalidBlockNumber;
 	check(ERROR, onecopy_sync(agent));
 	mdimmedsync(rel, fork);
 	/* No WAL has its size then, so no older copy of its directory may pass. */
@@ -286,5 +292,6 @@ const VolumeSmgr onecopy_smgr = {
 	.end_transaction = end_transaction,
 	.drop_database = drop_database,
 	.reset_unlogged = reset_unlogged,
+	.check_directory = check_directory,
 	.has_failed = has_failed,
 };

@@ -11,7 +11,6 @@ use parking_lot::Mutex;
 
 use crate::extents::{EXTENT, Extents, Use, first_block};
 use crate::placement::{Placed, Placement, UNPLACED};
-use crate::tablespaces::{self, SharedStamps};
 
 const FULL: &str = "the volume is full; grow it with `onecopy volume resize`";
 
@@ -24,15 +23,10 @@ pub struct Keeper {
     extents: Extents,
     /// Never held across a call on the volume, as the relay takes it for every page.
     placement: Arc<Mutex<Placement>>,
-    tablespaces: SharedStamps,
 }
 
 impl Keeper {
-    pub fn open(
-        volume: &EngineVolume,
-        channel: &'static Channel,
-        tablespaces: SharedStamps,
-    ) -> Result<Self> {
+    pub fn open(volume: &EngineVolume, channel: &'static Channel) -> Result<Self> {
         let extents = Extents::load(volume)?;
         let mut owned = Vec::from_iter(extents.of_forks());
         owned.sort_unstable_by_key(|&(.., index)| index);
@@ -44,7 +38,7 @@ impl Keeper {
             placed.size = placed.capacity();
         }
         let placement = Arc::new(Mutex::new(placement));
-        Ok(Self { volume: volume.clone(), channel, extents, placement, tablespaces })
+        Ok(Self { volume: volume.clone(), channel, extents, placement })
     }
 
     pub fn placement(&self) -> Arc<Mutex<Placement>> {
@@ -71,9 +65,6 @@ impl Keeper {
     }
 
     fn serve(&mut self, request: Request) -> Result<Result<(), Refusal>> {
-        if let Err(cause) = self.check_directory(request) {
-            return Ok(Err(format!("{cause:#}")));
-        }
         match request {
             Request::Resize { fork, keep, .. } if self.with(fork, |it| it.size < keep.into()) => {
                 return Ok(Err(format!("{} {UNPLACED}", PageId { fork, block: keep - 1 })));
@@ -94,20 +85,6 @@ impl Keeper {
             other => unreachable!("{other:?} is not the keeper's"),
         }
         Ok(Ok(()))
-    }
-
-    /// Recovery and growth free whatever lies past a file's end. That must be the true file, and a
-    /// disk can go away or be exchanged at any time.
-    fn check_directory(&self, request: Request) -> Result<()> {
-        let (fork, end) = match request {
-            Request::Recover { fork, size } => (fork, size),
-            Request::Resize { fork, keep, size } if size > keep => (fork, keep),
-            _ => return Ok(()),
-        };
-        if self.with(fork, |placed| placed.size <= end.into()) {
-            return Ok(());
-        }
-        tablespaces::check(fork.tablespace, &self.tablespaces.lock())
     }
 
     /// Makes a fork read as zeros from block `keep` on, and gives up the extents past it.

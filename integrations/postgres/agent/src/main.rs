@@ -1,17 +1,18 @@
 //! The process that holds a volume for one PostgreSQL instance. The extension starts it, with the
 //! channel as its standard input and output and the data directory as its working directory.
 //!
-//! One thread relays pages, another keeps the volume's space, and a third its stamp. They keep
-//! these true:
+//! One thread relays pages, another keeps the volume's space, a third its stamp, and two more the
+//! tablespaces' directories. They keep these true:
 //! - A start that is refused has neither attached the volume nor written to it.
 //! - A notice names the grant that its buffer had when it was evicted, however late it is sent.
 //! - Every block past the end of a fork reads as zeros before the fork grows over it.
 //! - No copy of the data directory fits the volume if its WAL lacks a page there, or a commit to one.
-//! - No page is freed for a file's size unless its directory has the tablespace's stamp.
+//! - No page is freed for a file's size unless its directory is the tablespace's own, and current.
 //! - A write that fails ends the agent, and PostgreSQL recovers from its WAL.
 //! - Once another instance has the volume, this one is shut down.
 
 mod attachment;
+mod directories;
 mod extents;
 mod gate;
 mod keeper;
@@ -25,6 +26,7 @@ mod tablespaces;
 
 use std::convert::Infallible;
 use std::os::fd::AsFd;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{env, io, process, thread};
 
@@ -38,7 +40,7 @@ use rustix::process::{Signal, getppid, kill_process, set_parent_process_death_si
 
 use crate::attachment::Occupied;
 use crate::keeper::Keeper;
-use crate::relay::Relay;
+use crate::relay::{Relay, Threads};
 use crate::stamp::Stamper;
 
 /// PostgreSQL takes 0 and 1 for clean exits, and restarts after any other.
@@ -116,15 +118,16 @@ fn start_up(channel: &'static Channel, path: &str, name: &str) -> Result<(Engine
     let (volume, record) =
         attachment::open(&file, name, channel.buffers().len()).with_context(in_volume)?;
     let stamper = Stamper::start(&volume, channel, record, lock).with_context(in_volume)?;
-    let keeper =
-        Keeper::open(&volume, channel, stamper.tablespaces.clone()).with_context(in_volume)?;
+    let keeper = Keeper::open(&volume, channel).with_context(in_volume)?;
     let (placement, stamped) = (keeper.placement(), stamper.stamped.clone());
-    let stamps = stamper.tablespaces.clone();
-    let to_checker = spawn("checker", &volume, move |asked| tablespaces::serve(asked, &stamps))?;
-    let to_stamper = spawn("stamper", &volume, |requests| stamper.run(requests))?;
-    let to_keeper = spawn("keeper", &volume, |requests| keeper.run(requests))?;
-    let stamping = (to_stamper, stamped);
-    Ok((volume.clone(), Relay::new(volume, channel, placement, to_keeper, to_checker, stamping)?))
+    let (checker, checkpointer) = (Arc::clone(&stamper), Arc::clone(&stamper));
+    let threads = Threads {
+        checker: spawn("checker", &volume, move |asked| checker.directories.serve(asked))?,
+        checkpointer: spawn("checkpointer", &volume, move |asked| checkpointer.serve(asked))?,
+        stamper: spawn("stamper", &volume, move |orders| stamper.run(orders))?,
+        keeper: spawn("keeper", &volume, |requests| keeper.run(requests))?,
+    };
+    Ok((volume.clone(), Relay::new(volume, channel, placement, threads, stamped)?))
 }
 
 /// Starts a thread that serves requests, and whose failure ends the agent.

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use crate::gate::{Gate, Held, StampedWal};
 use crate::notices::Notices;
 use crate::placement::Placement;
-use crate::stamp::Order;
+use crate::stamp::CoverWal;
 
 /// Letters that are received before the volume's answers are looked at again.
 const BATCH: usize = 64;
@@ -44,14 +44,20 @@ struct Job {
     eviction: Option<Eviction>,
 }
 
+/// The threads that take the requests which may have to wait.
+pub struct Threads {
+    pub keeper: Sender<Slot<'static>>,
+    pub checker: Sender<(u32, Slot<'static>)>,
+    pub checkpointer: Sender<Slot<'static>>,
+    pub stamper: Sender<CoverWal>,
+}
+
 pub struct Relay {
     volume: EngineVolume,
     queue: EngineQueue,
     channel: &'static Channel,
     placement: Arc<Mutex<Placement>>,
-    keeper: Sender<Slot<'static>>,
-    checker: Sender<(u32, Slot<'static>)>,
-    stamper: Sender<Order>,
+    threads: Threads,
     gate: Gate,
     notices: Notices,
     stays: Vec<Stay>,
@@ -68,18 +74,15 @@ impl Relay {
         volume: EngineVolume,
         channel: &'static Channel,
         placement: Arc<Mutex<Placement>>,
-        keeper: Sender<Slot<'static>>,
-        checker: Sender<(u32, Slot<'static>)>,
-        (stamper, stamped): (Sender<Order>, StampedWal),
+        threads: Threads,
+        stamped: StampedWal,
     ) -> Result<Self> {
         Ok(Self {
             queue: volume.queue(SLOTS)?,
             volume,
             channel,
             placement,
-            keeper,
-            checker,
-            stamper,
+            threads,
             gate: Gate::new(channel, stamped),
             notices: Notices::default(),
             stays: vec![Stay::Unknown; channel.buffers().len()],
@@ -109,7 +112,7 @@ impl Relay {
                 worked = true;
             }
             if self.gate.wants_stamp() {
-                self.order_stamp(Order::CoverWal)?;
+                self.threads.stamper.send(CoverWal).ok().context("the stamper has ended")?;
             }
             while let Some(completion) = self.queue.poll() {
                 self.complete(completion)?;
@@ -142,9 +145,12 @@ impl Relay {
                 );
             }
             Request::Sync => self.syncs.push_back((self.received, slot)),
-            Request::Stamp => self.order_stamp(Order::Checkpoint(slot))?,
+            Request::Stamp => {
+                self.threads.checkpointer.send(slot).ok().context("the checkpointer has ended")?;
+            }
             Request::CheckDirectory { tablespace } => {
-                self.checker.send((tablespace, slot)).ok().context("the checker has ended")?;
+                let sent = self.threads.checker.send((tablespace, slot));
+                sent.ok().context("the checker has ended")?;
             }
             Request::Commit => {
                 let admitted = self.gate.admit_change(Held::Commit(slot));
@@ -165,10 +171,6 @@ impl Relay {
         Ok(())
     }
 
-    fn order_stamp(&self, order: Order) -> Result<()> {
-        self.stamper.send(order).ok().context("the stamper has ended")
-    }
-
     fn pass_on(&mut self, admitted: Option<Held>) -> Result<()> {
         let (index, block) = match admitted {
             None => return Ok(()),
@@ -178,7 +180,7 @@ impl Relay {
                 return Ok(());
             }
             Some(Held::ForKeeper(slot)) => {
-                return self.keeper.send(slot).ok().context("the keeper has ended");
+                return self.threads.keeper.send(slot).ok().context("the keeper has ended");
             }
         };
         let Job { slot, buffer, .. } = self.jobs[index].as_ref().expect("it has not been sent");

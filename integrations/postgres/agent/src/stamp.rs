@@ -9,6 +9,7 @@
 
 use std::convert::Infallible;
 use std::fs::File;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -17,11 +18,13 @@ use onecopy_client::{BLOCK_SIZE, EngineVolume, Placement, Version, WriteOptions}
 use onecopy_os::random;
 use onecopy_postgres_channel::{Channel, Reply, Slot};
 use onecopy_wire::ZERO_BLOCK;
+use parking_lot::Mutex;
 
+use crate::directories::Directories;
 use crate::gate::StampedWal;
 use crate::place::Place;
 use crate::record::Record;
-use crate::tablespaces::{self, SharedStamps, Stamps, Unstamped};
+use crate::tablespaces::{self, Unstamped};
 
 /// These are in the extent of the first table.
 const BLOCK: u64 = 1;
@@ -58,20 +61,17 @@ pub fn check(volume: &EngineVolume, record: &Record) -> Result<(String, Version)
 #[error("{0}")]
 struct Mismatch(&'static str);
 
-/// Why the stamp must change now.
-pub enum Order {
-    Checkpoint(Slot<'static>),
-    /// Commits or changes to the volume wait at the gate.
-    CoverWal,
-}
+/// Commits or changes to the volume wait at the gate.
+pub struct CoverWal;
 
-/// Keeps the stamp changing, on a thread of its own.
+/// Keeps the stamp changing. Checkpoints have a thread of their own, as a tablespace's disk may hang.
 pub struct Stamper {
     volume: EngineVolume,
-    record: Record,
+    /// Held for a whole change of the stamp.
+    record: Mutex<Record>,
     channel: &'static Channel,
     pub stamped: StampedWal,
-    pub tablespaces: SharedStamps,
+    pub directories: Directories,
     _directory_lock: File,
 }
 
@@ -82,75 +82,86 @@ impl Stamper {
         channel: &'static Channel,
         record: Record,
         lock: File,
-    ) -> Result<Self> {
+    ) -> Result<Arc<Self>> {
         let (volume, stamped) = (volume.clone(), StampedWal::default());
-        let tablespaces = SharedStamps::default();
-        let mut this =
-            Self { volume, record, channel, stamped, tablespaces, _directory_lock: lock };
+        let directories = Directories::new(channel, record.tablespaces.clone());
+        let record = Mutex::new(record);
+        let this = Self { volume, record, channel, stamped, directories, _directory_lock: lock };
         match this.checkpoint() {
             // Its disk may be full of temporary files, which PostgreSQL removes only after this.
             // The stamp that it has holds until a checkpoint completes.
             Err(error) if error.is::<Unstamped>() => this.renew(&new_stamp())?,
             outcome => outcome?,
         }
-        Ok(this)
+        Ok(Arc::new(this))
     }
 
-    /// Serves the requests of checkpoints, and changes the stamp between them.
-    pub fn run(mut self, orders: &Receiver<Order>) -> Result<Infallible> {
+    /// Changes the stamp for the gate, and when time has passed.
+    pub fn run(&self, orders: &Receiver<CoverWal>) -> Result<Infallible> {
         loop {
-            let outcome = match orders.recv_timeout(PERIOD) {
-                Err(RecvTimeoutError::Timeout) => self.renew(&new_stamp()),
+            match orders.recv_timeout(PERIOD) {
+                Err(RecvTimeoutError::Timeout) => only_mismatch(self.renew(&new_stamp()))?,
                 Err(ended) => return Err(ended.into()),
-                Ok(Order::CoverWal) if self.stamped.get() >= self.channel.wal_end() => Ok(()),
+                Ok(CoverWal) if self.stamped.get() >= self.channel.wal_end() => {}
                 // Pages and commits cannot go on without it, so its failure is theirs.
-                Ok(Order::CoverWal) => {
-                    Ok(self.renew(&new_stamp()).context("cannot write the stamp")?)
-                }
-                Ok(Order::Checkpoint(slot)) => {
-                    let outcome = self.checkpoint();
-                    slot.reply(outcome.as_ref().map(|()| Reply::Done));
-                    outcome
-                }
-            };
-            // Any other failure, such as a full disk, is no reason to stop answering queries.
-            if let Some(error) = outcome.err().filter(|error| error.is::<Mismatch>()) {
-                return Err(error.context("the volume's stamp has changed under this instance"));
+                Ok(CoverWal) => self.renew(&new_stamp()).context("cannot write the stamp")?,
             }
         }
     }
 
+    /// Serves the requests of checkpoints, and lets go of dropped tablespaces between them.
+    pub fn serve(&self, checkpoints: &Receiver<Slot<'static>>) -> Result<Infallible> {
+        loop {
+            match checkpoints.recv_timeout(PERIOD) {
+                Err(RecvTimeoutError::Timeout) => {}
+                slot => {
+                    let (slot, outcome) = (slot?, self.checkpoint());
+                    slot.reply(outcome.as_ref().map(|()| Reply::Done));
+                    only_mismatch(outcome)?;
+                }
+            }
+            self.directories.release_dropped();
+        }
+    }
+
     /// Two changes, so that the directory no longer lists the stamp from before.
-    fn checkpoint(&mut self) -> Result<()> {
-        let stamp = new_stamp();
-        self.expect(tablespaces::plan(&self.record.tablespaces, &stamp)?);
+    fn checkpoint(&self) -> Result<()> {
+        let (directories, stamp) = (&self.directories, new_stamp());
+        directories.expect(tablespaces::plan(directories, &stamp)?);
         self.renew(&stamp)?;
-        self.expect(tablespaces::stamp_all(&self.record.tablespaces)?);
+        directories.expect(tablespaces::stamp_all(directories)?);
         self.renew(&new_stamp())
     }
 
-    fn expect(&mut self, stamps: Stamps) {
-        self.tablespaces.lock().clone_from(&stamps);
-        self.record.tablespaces = stamps;
-    }
-
     /// It may stop at any step, and be called again.
-    fn renew(&mut self, next: &str) -> Result<()> {
-        let (current, version) = check(&self.volume, &self.record)?;
+    fn renew(&self, next: &str) -> Result<()> {
+        let record = &mut *self.record.lock();
+        let (current, version) = check(&self.volume, record)?;
         let wal_end = self.channel.wal_end();
-        self.record.stamps = vec![current, next.into()];
-        (self.record.place, self.record.blocks) = (Some(Place::here()?), self.volume.blocks());
-        self.record.save()?;
+        record.stamps = vec![current, next.into()];
+        record.tablespaces = self.directories.stamps();
+        (record.place, record.blocks) = (Some(Place::here()?), self.volume.blocks());
+        record.save()?;
         let label = format!("{:BLOCK_SIZE$}", format!("{MAGIC}{next}"));
-        let other = WITNESS_BLOCKS[usize::from(self.record.witness.0 == WITNESS_BLOCKS[0])];
+        let other = WITNESS_BLOCKS[usize::from(record.witness.0 == WITNESS_BLOCKS[0])];
         let witnessed = self.volume.write(other, label.as_bytes(), Placement::Uncached)?.version;
         // Of two running copies of one machine, only one may go on.
         let options = WriteOptions { placement: Placement::Uncached, if_version: Some(version) };
         self.volume.write(BLOCK, label.as_bytes(), options)?;
-        self.record.witness = (other, witnessed);
+        record.witness = (other, witnessed);
         self.stamped.set(wal_end);
         self.channel.wake_agent();
         Ok(())
+    }
+}
+
+/// Any other failure, such as a full disk, is no reason to stop answering queries.
+fn only_mismatch(outcome: Result<()>) -> Result<()> {
+    match outcome {
+        Err(error) if error.is::<Mismatch>() => {
+            Err(error.context("the volume's stamp has changed under this instance"))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -2,38 +2,36 @@
 //! an empty, foreign or older directory would cut tables short.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::ErrorKind::NotFound;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use crossbeam_channel::Receiver;
-use onecopy_postgres_channel::{Reply, Slot};
-use parking_lot::Mutex;
+use onecopy_postgres_channel::directory::{self, CONTENTS, LINKS, STAMP, link};
 
-const LINKS: &str = "pg_tblspc";
+use crate::directories::Directories;
+
 /// The patch knows these two names too.
 const MARKER: &str = "use_onecopy";
 const HOMES: &str = "onecopy_tablespaces";
-const FILE: &str = "onecopy_checkpoint";
-/// How the name of PostgreSQL's own subdirectory starts.
-const CONTENTS: &str = "PG_17_";
 
 /// By tablespace: its directory has one of these stamps. The last is the newest.
 pub type Stamps = BTreeMap<u32, Vec<String>>;
-/// The record's, for another thread.
-pub type SharedStamps = Arc<Mutex<Stamps>>;
 
 /// The directory is the right one, but cannot be written.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot stamp the directory of tablespace {0}")]
 pub struct Unstamped(u32);
 
-fn directory(tablespace: u32) -> PathBuf {
-    [LINKS, &tablespace.to_string()].iter().collect()
+/// Where a tablespace's link leads, for messages.
+pub fn location(tablespace: u32) -> PathBuf {
+    fs::read_link(link(tablespace)).unwrap_or_else(|_| link(tablespace))
+}
+
+/// Whether the data directory has it on the volume. DROP TABLESPACE ends that first, and then
+/// removes the contents.
+pub fn is_recorded(tablespace: u32) -> Result<bool> {
+    has_home(tablespace, "volume")
 }
 
 fn has_home(tablespace: u32, home: &str) -> Result<bool> {
@@ -43,10 +41,10 @@ fn has_home(tablespace: u32, home: &str) -> Result<bool> {
 /// The data directory decides, as the tablespace's own may be away. Only where that knows nothing
 /// does the marker count.
 fn is_on_volume(tablespace: u32, known: &Stamps) -> Result<bool> {
-    if has_home(tablespace, "volume")? {
+    if is_recorded(tablespace)? {
         return Ok(true);
     }
-    let link = directory(tablespace);
+    let link = link(tablespace);
     let has_stamp = known.contains_key(&tablespace) && link.is_symlink();
     Ok(!has_home(tablespace, "files")? && (has_stamp || link.join(MARKER).exists()))
 }
@@ -72,7 +70,7 @@ pub fn on_volume(known: &Stamps) -> Result<BTreeSet<u32>> {
 }
 
 /// Does `step` for a tablespace. It may fail only if that was dropped meanwhile.
-fn unless_dropped<T>(
+pub fn unless_dropped<T>(
     tablespace: u32,
     known: &Stamps,
     step: impl FnOnce() -> Result<T>,
@@ -83,22 +81,16 @@ fn unless_dropped<T>(
     }
 }
 
-/// The stamp in a tablespace's directory, unless that is the wrong one.
-fn checked_stamp(tablespace: u32, expected: &Stamps) -> Result<String> {
-    let link = directory(tablespace);
-    let directory = fs::read_link(&link).unwrap_or_else(|_| link.clone());
-    let mut entries = fs::read_dir(&link).into_iter().flatten().flatten();
-    let has_contents = entries.any(|it| it.file_name().to_string_lossy().starts_with(CONTENTS));
-    // DROP TABLESPACE removes its home first, and then its contents.
+/// The stamp in a tablespace's directory, unless it is the wrong one.
+pub fn checked_stamp(tablespace: u32, expected: &Stamps) -> Result<String> {
+    let directory = location(tablespace);
     ensure!(
-        has_contents || !has_home(tablespace, "volume")?,
+        link(tablespace).join(CONTENTS).exists() || !is_recorded(tablespace)?,
         "tablespace {tablespace} is on a onecopy volume, but its directory {directory:?} is \
          missing or empty; mount or restore it"
     );
-    let found = match fs::read_to_string(link.join(FILE)) {
-        Err(cause) if cause.kind() == NotFound => String::new(),
-        found => found.with_context(|| format!("cannot read {FILE} in {directory:?}"))?,
-    };
+    let found = directory::stamp(tablespace)
+        .with_context(|| format!("cannot read {STAMP} in {directory:?}"))?;
     ensure!(
         expected.get(&tablespace).is_none_or(|stamps| stamps.contains(&found)),
         "{directory:?}, the directory of tablespace {tablespace}, is not from this data \
@@ -108,36 +100,26 @@ fn checked_stamp(tablespace: u32, expected: &Stamps) -> Result<String> {
     Ok(found)
 }
 
-/// Fails unless the tablespace has its own, current directory, or was dropped.
-pub fn check(tablespace: u32, expected: &Stamps) -> Result<()> {
-    unless_dropped(tablespace, expected, || checked_stamp(tablespace, expected)).map(drop)
-}
-
-/// Checks directories for backends. It has a thread of its own, as the others may wait for the volume.
-pub fn serve(asked: &Receiver<(u32, Slot<'static>)>, stamps: &SharedStamps) -> Result<Infallible> {
-    loop {
-        let (tablespace, slot) = asked.recv()?;
-        let outcome = check(tablespace, &stamps.lock());
-        slot.reply(outcome.map(|()| Reply::Done).map_err(|cause| format!("{cause:#}")));
-    }
-}
-
+/// Fails unless each directory has its stamp.
 pub fn check_all(expected: &Stamps) -> Result<()> {
-    on_volume(expected)?.into_iter().try_for_each(|tablespace| check(tablespace, expected))
+    on_volume(expected)?.into_iter().try_for_each(|tablespace| {
+        unless_dropped(tablespace, expected, || checked_stamp(tablespace, expected)).map(drop)
+    })
 }
 
 /// Checks every directory. Returns the stamp that each has, and one from `stamp` that is its alone.
-pub fn plan(expected: &Stamps, stamp: &str) -> Result<Stamps> {
+pub fn plan(directories: &Directories, stamp: &str) -> Result<Stamps> {
+    let expected = &directories.stamps();
     let (mut planned, mut owners) = (Stamps::new(), BTreeMap::new());
     for tablespace in on_volume(expected)? {
         unless_dropped(tablespace, expected, || {
-            let found = checked_stamp(tablespace, expected)?;
-            let directory = File::open(directory(tablespace))?;
+            let found = directories.checked_stamp(tablespace, expected)?;
+            let directory = File::open(link(tablespace))?;
             // The stamp before it is about to be forgotten, so no power cut may bring that back.
             directory.sync_all()?;
             // Redo brings back a dropped tablespace's link to a directory that another now has.
-            let about = directory.metadata()?;
-            let owner = owners.entry((about.dev(), about.ino())).or_insert(tablespace);
+            let identity = directory::identity(&directory.metadata()?);
+            let owner = owners.entry(identity).or_insert(tablespace);
             planned.insert(tablespace, vec![found, format!("{stamp} {owner}")]);
             Ok(())
         })?;
@@ -146,18 +128,21 @@ pub fn plan(expected: &Stamps, stamp: &str) -> Result<Stamps> {
 }
 
 /// Gives each directory its newest stamp, and returns only those.
-pub fn stamp_all(planned: &Stamps) -> Result<Stamps> {
+pub fn stamp_all(directories: &Directories) -> Result<Stamps> {
+    let planned = &directories.stamps();
     let mut stamped = Stamps::new();
     for (&tablespace, stamps) in planned {
         let newest = stamps.last().expect("a plan has two");
         unless_dropped(tablespace, planned, || {
-            onecopy_cluster::replace_file(&directory(tablespace).join(FILE), newest.as_bytes())
+            onecopy_cluster::replace_file(&link(tablespace).join(STAMP), newest.as_bytes())
                 .with_context(|| Unstamped(tablespace))?;
             stamped.insert(tablespace, vec![newest.clone()]);
             Ok(())
         })?;
     }
     // A disk that went away meanwhile has left its stamp to the mount point.
-    stamped.keys().try_for_each(|&tablespace| check(tablespace, &stamped))?;
+    for &tablespace in stamped.keys() {
+        unless_dropped(tablespace, &stamped, || directories.checked_stamp(tablespace, &stamped))?;
+    }
     Ok(stamped)
 }

@@ -8,6 +8,7 @@
 //! - Either side spins for a bounded time before it sleeps.
 
 mod counters;
+pub mod directory;
 mod letter;
 mod memory;
 

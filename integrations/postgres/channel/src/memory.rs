@@ -24,6 +24,8 @@ const POOL: usize = 1024;
 const CHECKS: usize = 64;
 /// How many letters can be under way.
 pub const SLOTS: usize = 2 * POOL;
+/// Tablespaces whose OIDs differ by a multiple of this take each other's approval away.
+const APPROVALS: usize = 4093;
 /// The longest sleep of either side, after which it sees to its other duties.
 const NAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 
@@ -44,6 +46,7 @@ struct Shared {
     agent_sleeps: OwnLine<AtomicBool>,
     wal_end: OwnLine<AtomicU64>,
     counters: Counters,
+    approvals: [AtomicU64; APPROVALS],
     cursors: [OwnLine<AtomicUsize>; 3],
     posts: OwnLine<AtomicUsize>,
     /// Posted slots' indices plus one. It has a place for every slot, so it is never full.
@@ -142,6 +145,17 @@ impl Channel {
     /// No change that has been posted rests on WAL beyond this.
     pub fn wal_end(&self) -> u64 {
         self.shared().wal_end.0.load(SeqCst)
+    }
+
+    /// Lets backends use the directory of this [fingerprint](crate::directory) without asking, and
+    /// no other of the tablespace.
+    pub fn approve(&self, tablespace: u32, fingerprint: u64) {
+        self.shared().approvals[tablespace as usize % APPROVALS].store(fingerprint, SeqCst);
+    }
+
+    /// Whether this is what [`Self::approve`] was last given.
+    pub fn is_approved(&self, tablespace: u32, fingerprint: u64) -> bool {
+        self.shared().approvals[tablespace as usize % APPROVALS].load(SeqCst) == fingerprint
     }
 
     /// Ends [`Inbox::sleep`], or the next one.

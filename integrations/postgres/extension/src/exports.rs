@@ -5,7 +5,7 @@ use std::ffi::{CStr, CString, OsStr, c_char};
 use std::os::unix::ffi::OsStrExt;
 use std::{ptr, slice};
 
-use onecopy_postgres_channel::{Fork, PageId, Request};
+use onecopy_postgres_channel::{Fork, PageId, Request, directory};
 use onecopy_wire::Block;
 
 use crate::agent::Agent;
@@ -123,6 +123,11 @@ extern "C" fn onecopy_recover(agent: &Agent, fork: Fork, size: u32) -> Failure {
 #[unsafe(no_mangle)]
 extern "C" fn onecopy_drop_database(agent: &Agent, tablespace: u32, database: u32) -> Failure {
     report(agent.call(Request::DropDatabase { tablespace, database }))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_directory_is_approved(agent: &Agent, tablespace: u32) -> bool {
+    directory::observe(tablespace).is_ok_and(|found| agent.channel.is_approved(tablespace, found))
 }
 
 #[unsafe(no_mangle)]
