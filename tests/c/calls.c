@@ -49,6 +49,30 @@ static void use_from_two_threads(OnecopyQueue *queue) {
     pthread_join(other, NULL);
 }
 
+static OnecopyCompletion run(OnecopyQueue *queue, OnecopyRequest request) {
+    OK(onecopy_queue_submit(queue, &request));
+    return next(queue);
+}
+
+static void discard_conditionally(OnecopyQueue *queue) {
+    OnecopyRequest write = {.operation = ONECOPY_WRITE, .block = 10, .bytes = bytes};
+    OnecopyRequest scan = {.operation = ONECOPY_SCAN, .block = 10};
+    OnecopyRequest discard = {.operation = ONECOPY_DISCARD, .block = 10, .options.conditional = true};
+    OnecopyCompletion done;
+
+    discard.options.version = run(queue, write).answer.version;
+    OK(run(queue, write).status);
+    FAILS(run(queue, discard).status, CONFLICT, "version");
+    done = run(queue, scan);
+    assert(!memcmp(onecopy_page_bytes(done.page), bytes, sizeof bytes));
+    onecopy_page_release(done.page);
+    discard.options.version = done.answer.version;
+    OK(run(queue, discard).status);
+    done = run(queue, scan);
+    assert(!*(const char *)onecopy_page_bytes(done.page));
+    onecopy_page_release(done.page);
+}
+
 static void use_queue(OnecopyQueue *queue) {
     OnecopyRequest write = {.tag = 1, .operation = ONECOPY_WRITE, .block = 9, .bytes = bytes};
     OnecopyRequest read = {.tag = 2, .operation = ONECOPY_READ, .block = 9};
@@ -64,6 +88,7 @@ static void use_queue(OnecopyQueue *queue) {
     done = next(queue);
     assert(done.tag == 2 && !memcmp(onecopy_page_bytes(done.page), bytes, sizeof bytes));
     onecopy_page_release(done.page);
+    discard_conditionally(queue);
     read.block = UINT64_MAX;
     OK(onecopy_queue_submit(queue, &read));
     FAILS(next(queue).status, OUT_OF_RANGE, "out of range");

@@ -54,6 +54,12 @@ pub struct OnecopyWriteOptions {
     version: u64,
 }
 
+impl OnecopyWriteOptions {
+    pub fn condition(&self) -> Option<Version> {
+        self.conditional.then_some(Version(self.version))
+    }
+}
+
 pub fn write_options(options: Option<&OnecopyWriteOptions>) -> Outcome<WriteOptions> {
     let Some(options) = options else { return Ok(WriteOptions::default()) };
     let placement = match options.placement {
@@ -62,8 +68,5 @@ pub fn write_options(options: Option<&OnecopyWriteOptions>) -> Outcome<WriteOpti
         ONECOPY_UNCACHED => Placement::Uncached,
         other => return Err(Fault::invalid(format!("{other} is not a placement"))),
     };
-    Ok(WriteOptions {
-        placement,
-        if_version: options.conditional.then_some(Version(options.version)),
-    })
+    Ok(WriteOptions { placement, if_version: options.condition() })
 }

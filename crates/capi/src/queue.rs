@@ -55,7 +55,7 @@ pub struct OnecopyRequest {
     block: u64,
     /// For a write. They are copied when it is submitted.
     bytes: OnecopyBytes,
-    /// For a write.
+    /// For a write. A discard obeys its condition too.
     options: OnecopyWriteOptions,
 }
 
@@ -138,7 +138,10 @@ fn submit(
             ONECOPY_WRITE => {
                 EngineRequest::Write(block, bytes.get()?, write_options(Some(options))?)
             }
-            ONECOPY_DISCARD => EngineRequest::Discard(block),
+            ONECOPY_DISCARD => match options.condition() {
+                Some(version) => EngineRequest::DiscardIf(block, version),
+                None => EngineRequest::Discard(block),
+            },
             ONECOPY_CLAIM => EngineRequest::Claim(block),
             other => return Err(Fault::invalid(format!("{other} is not an operation"))),
         };
@@ -212,6 +215,7 @@ fn for_pool(request: EngineRequest<'_>) -> Outcome<Request<'_>> {
         EngineRequest::ReadUncached(block) => Ok(Request::Scan(block)),
         EngineRequest::Write(block, bytes, options) => Ok(Request::Write(block, bytes, options)),
         EngineRequest::Discard(block) => Ok(Request::Discard(block)),
+        EngineRequest::DiscardIf(block, version) => Ok(Request::DiscardIf(block, version)),
         EngineRequest::Claim(_) => Err(Fault::invalid("only an engine can claim a block")),
     }
 }

@@ -165,6 +165,7 @@ impl EngineVolume {
             EngineRequest::ReadUncached(block) => Request::Scan(block),
             EngineRequest::Write(block, bytes, options) => Request::Write(block, bytes, options),
             EngineRequest::Discard(block) => Request::Discard(block),
+            EngineRequest::DiscardIf(block, version) => Request::DiscardIf(block, version),
         });
         match (request, prepared) {
             (EngineRequest::Claim(_), Prepared::ForRuntime(addr, _)) => {

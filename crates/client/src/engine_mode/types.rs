@@ -76,6 +76,8 @@ pub enum EngineRequest<'a> {
     Write(u64, &'a [u8], WriteOptions),
     /// Makes the block read as zeros, and ends its grant.
     Discard(u64),
+    /// The same if the block is at this version, or else fails with [`crate::Error::Conflict`].
+    DiscardIf(u64, Version),
 }
 
 /// What a request got.
