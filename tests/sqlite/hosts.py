@@ -6,6 +6,7 @@ import shutil
 import signal
 import sqlite3
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from ctypes import CFUNCTYPE, POINTER, byref, c_char_p, c_int, c_void_p
 
 library, case = sys.argv[1:]
@@ -131,18 +132,44 @@ def use_fork_handlers():
     fork()
 
 
-def close_volume_before_fork():
-    def handle():
-        signal.alarm(5)
-        system.sqlite3_close(volume)
-        signal.alarm(0)
+def use_volumes_in_fork_handlers():
+    """Each handler closes the connection that it finds, and opens one with a new pool, which has to dial."""
 
-    handler = CFUNCTYPE(None)(handle)
-    assert ctypes.CDLL(None)["__register_atfork"](handler, None, None, None) == 0
+    def reopen():
+        assert system.sqlite3_close(volumes.pop()) == 0
+        volumes.append(open_volume(system))
+        use_file(system, main=volumes[0])
+
+    def handle():
+        signal.alarm(60)
+        reopen()
+        with ThreadPoolExecutor(1) as other:
+            other.submit(reopen).result()
+        run(system, volumes[0], "BEGIN; SELECT * FROM transfers")
+        handled.append(signal.alarm(0))
+
+    def before():
+        handle()
+        run(system, volumes[0], "COMMIT")
+
+    def in_parent():
+        os.close(to_parent)
+        assert os.read(from_child, 1) == b"!"
+        handle()
+
+    handled, (from_child, to_parent) = [], os.pipe()
+    handlers = [CFUNCTYPE(None)(it) for it in (before, in_parent, handle)]
+    assert ctypes.CDLL(None)["__register_atfork"](*handlers, None) == 0
     load(system)
-    volume = open_volume(system)
-    if os.fork() == 0:
+    volumes = [open_volume(system)]
+    is_child = system.fork() == 0
+    run(system, volumes[0], "INSERT INTO transfers VALUES (NULL); COMMIT")
+    assert len(handled) == 2 and system.sqlite3_close(volumes[0]) == 0
+    if is_child:
+        os.write(to_parent, b"!")
         os._exit(0)
+    assert os.wait()[1] == 0
+    assert sqlite3.connect("file:db?vfs=onecopy", uri=True).execute("SELECT count(*) FROM transfers").fetchone() == (9,)
 
 
 system = ctypes.CDLL("libsqlite3.so.0")
@@ -151,5 +178,5 @@ system = ctypes.CDLL("libsqlite3.so.0")
     "methods": lambda: use_shim(copy_methods),
     "sqlites": use_three_sqlites,
     "fork": use_fork_handlers,
-    "close": close_volume_before_fork,
+    "volumes": use_volumes_in_fork_handlers,
 }[case]()

@@ -37,10 +37,8 @@ fn a_programs_fork_handlers_can_use_a_local_file() {
     assert_works("fork");
 }
 
-/// A known issue: the handler waits for a lock that the fork holds, until its alarm ends it.
 #[test]
 #[ignore = "needs python3"]
-#[should_panic(expected = "unix_wait_status(14)")]
-fn a_fork_handler_from_before_the_load_can_close_a_volume() {
-    assert_works("close");
+fn fork_handlers_from_before_the_load_can_use_volumes_and_wait_for_threads_that_do() {
+    assert_works("volumes");
 }

@@ -8,14 +8,17 @@ use std::{env, process};
 use onecopy_client::{Client, ClusterFile, Options};
 use onecopy_cluster::parse_size;
 use onecopy_os::fork::{Origin, without_forks};
+use onecopy_os::slots::Slots;
 use onecopy_os::sync::Mutex;
 use onecopy_wire::{ClusterId, Serial};
 
 use crate::error::{Error, Result};
 
 type Key = (ClusterId, Serial);
+type Clients = Vec<(Key, Weak<Client>)>;
 
-static CLIENTS: Mutex<Vec<(Key, Origin, Weak<Client>)>> = Mutex::new(Vec::new());
+/// By process, as a forked child may find its parent's locked.
+static CLIENTS: Slots<Mutex<Clients>> = Slots::new();
 
 /// Takes the URI's parameter.
 pub fn cluster_file(cluster: Option<&str>) -> Result<ClusterFile> {
@@ -30,7 +33,9 @@ pub fn client(file: &ClusterFile, pool: Option<&str>) -> Result<Arc<Client>> {
     if let Some(pool) = pool {
         options.cache = parse_size(pool).map_err(|why| Error::BadPool(why.to_string()))?;
     }
-    let key = (file.id, file.client_credential().map_err(onecopy_client::Error::from)?.serial());
+    // The first one sets up its parser's statics, which a fork would leave half made.
+    let credential = without_forks(|| file.client_credential());
+    let key = (file.id, credential.map_err(onecopy_client::Error::from)?.serial());
     if let Some(client) = find_or_add(key, None) {
         return Ok(client);
     }
@@ -41,12 +46,9 @@ pub fn client(file: &ClusterFile, pool: Option<&str>) -> Result<Arc<Client>> {
 
 /// This process's client for a cluster and a credential. If it has none, `new` becomes that.
 fn find_or_add(key: Key, new: Option<&Arc<Client>>) -> Option<Arc<Client>> {
-    let here = Origin::here();
-    without_forks(|| {
-        let mut clients = CLIENTS.lock();
-        clients.retain(|(_, origin, client)| !origin.is_inherited() && client.strong_count() > 0);
-        let found = clients.iter().filter(|it| it.0 == key).find_map(|it| it.2.upgrade());
-        clients.extend(new.filter(|_| found.is_none()).map(|it| (key, here, Arc::downgrade(it))));
-        found
-    })
+    let mut clients = CLIENTS.find_or_take(Origin::here().number() as usize).value.lock();
+    clients.retain(|(_, client)| client.strong_count() > 0);
+    let found = clients.iter().filter(|it| it.0 == key).find_map(|it| it.1.upgrade());
+    clients.extend(new.filter(|_| found.is_none()).map(|it| (key, Arc::downgrade(it))));
+    found
 }

@@ -16,6 +16,6 @@ mod lock;
 mod lock_entry;
 mod lookout;
 mod ousted;
+mod registry;
 mod shared;
-mod slots;
 mod vacancy;

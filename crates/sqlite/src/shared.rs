@@ -18,7 +18,12 @@ impl SharedDatabase {
 
     /// Refused in a forked child, where the connection and its lock are still the parent's.
     pub fn lock(&self) -> Result<MutexGuard<'_, Database>> {
-        if self.1.is_inherited() { Err(Error::Inherited) } else { Ok(self.0.lock()) }
+        if self.is_inherited() { Err(Error::Inherited) } else { Ok(self.0.lock()) }
+    }
+
+    /// Holds even in a fork handler that runs before ours.
+    pub fn is_inherited(&self) -> bool {
+        self.1.number() != Origin::here().number()
     }
 
     pub fn is(&self, other: &Self) -> bool {
@@ -28,7 +33,7 @@ impl SharedDatabase {
 
 impl Drop for SharedDatabase {
     fn drop(&mut self) {
-        if self.1.is_inherited() {
+        if self.is_inherited() {
             std::mem::forget(Arc::clone(&self.0));
         }
     }

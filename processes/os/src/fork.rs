@@ -2,22 +2,38 @@
 //!
 //! A child has one of its parent's threads, and shares its sockets and epoll sets. Whatever it
 //! inherited may be locked for good or half changed, so it must be neither used nor dropped.
+//!
+//! A program's own fork handlers may run between ours, and call us or wait for a thread that does.
+//! So nothing waits long for a fork to end.
 
-use std::io;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64};
+use std::time::Duration;
+use std::{io, process, thread};
 
 use memmap2::MmapMut;
+use onecopy_wire::Time;
 use rustix::event::{EventfdFlags, eventfd};
 
-use crate::sync::Mutex;
+use crate::clock;
+use crate::slots::Slots;
+use crate::sync::RwLock;
 
 /// A file's device and inode.
-type FileId = (u64, u64);
+type FileId = [u64; 2];
 
-/// By descriptor, the connection that it last stood for. A fork holds this lock.
-static CONNECTIONS: Mutex<Vec<Option<FileId>>> = Mutex::new(Vec::new());
+/// A fork that takes longer may be waiting for the caller.
+const PATIENCE: Duration = Duration::from_millis(250);
+const PAUSE: Duration = Duration::from_micros(200);
+
+/// By descriptor plus one, the [`FileId`] of the connection that it last stood for.
+static CONNECTIONS: Slots<[AtomicU64; 2]> = Slots::new();
+/// A fork holds this for writing.
+static GATE: RwLock<()> = RwLock::new(());
+/// The pid that is forking, or zero. A child sees its parent's until it has taken over.
+static FORKING: AtomicU32 = AtomicU32::new(0);
+static FORK_BEGAN: AtomicU64 = AtomicU64::new(0);
 /// Points to this process's number, which is zero until it is asked for.
 static MARK: AtomicPtr<AtomicU64> = AtomicPtr::new((&raw const PLAIN_MARK).cast_mut());
 static PLAIN_MARK: AtomicU64 = AtomicU64::new(0);
@@ -34,7 +50,7 @@ pub struct Origin {
 }
 
 impl Origin {
-    /// This process. Only the first call takes a lock or makes a system call.
+    /// This process. Outside a fork, only the first call takes a lock or makes a system call.
     pub fn here() -> Self {
         watch_forks();
         let mark = mark();
@@ -45,6 +61,11 @@ impl Origin {
         Self { mark, number: mark.load(Relaxed) }
     }
 
+    /// Differs from that of each ancestor, and is never zero.
+    pub fn number(self) -> u64 {
+        self.number
+    }
+
     /// Whether this is another process, forked since. No lock and no system call.
     #[inline]
     pub fn is_inherited(self) -> bool {
@@ -52,25 +73,30 @@ impl Origin {
     }
 }
 
-/// Holds forks up during brief `work`, so that no child inherits a lock that it takes. The work
-/// must not dial, or call this again.
+/// Holds forks up during brief `work`, unless one has long been under way.
 pub fn without_forks<T>(work: impl FnOnce() -> T) -> T {
     watch_forks();
-    let _no_forks = CONNECTIONS.lock();
+    let is_overdue =
+        || FORKING.load(SeqCst) != 0 && Time(FORK_BEGAN.load(SeqCst)) + PATIENCE < clock::now();
+    let _no_forks = loop {
+        match GATE.try_read() {
+            None if !is_overdue() => thread::sleep(PAUSE),
+            guard => break guard,
+        }
+    };
     work()
 }
 
 /// Opens a socket that no child will have. So the other end sees it close when this process dies.
 pub fn private_socket(open: impl FnOnce() -> io::Result<OwnedFd>) -> io::Result<OwnedFd> {
-    watch_forks();
-    let mut connections = CONNECTIONS.lock();
-    let socket = open()?;
-    let index = socket.as_raw_fd() as usize;
-    if connections.len() <= index {
-        connections.resize(index + 1, None);
-    }
-    connections[index] = file_id(socket.as_raw_fd());
-    Ok(socket)
+    without_forks(|| {
+        let socket = open()?;
+        let noted = &CONNECTIONS.find_or_take(socket.as_raw_fd() as usize + 1).value;
+        for (place, number) in noted.iter().zip(file_id(socket.as_raw_fd()).unwrap_or_default()) {
+            place.store(number, SeqCst);
+        }
+        Ok(socket)
+    })
 }
 
 fn mark() -> &'static AtomicU64 {
@@ -82,6 +108,11 @@ fn watch_forks() {
     static mut ONCE: libc::pthread_once_t = libc::PTHREAD_ONCE_INIT;
     // SAFETY: only this call touches `ONCE`. Unlike Rust's, it recovers from a fork in its midst.
     unsafe { libc::pthread_once(&raw mut ONCE, install) };
+    // A program's handler may run before ours in the child.
+    let forking = FORKING.load(SeqCst);
+    if forking != 0 && forking != process::id() {
+        in_child();
+    }
 }
 
 extern "C" fn install() {
@@ -100,22 +131,30 @@ extern "C" fn install() {
 }
 
 extern "C" fn before_fork() {
-    std::mem::forget(CONNECTIONS.lock());
+    std::mem::forget(GATE.write());
+    FORK_BEGAN.store(clock::now().0, SeqCst);
+    FORKING.store(process::id(), SeqCst);
 }
 
 extern "C" fn in_parent() {
-    // SAFETY: this thread has just locked it.
-    unsafe { CONNECTIONS.force_unlock() };
+    FORKING.store(0, SeqCst);
+    // SAFETY: this thread locked it as the fork began.
+    unsafe { GATE.force_unlock_write() };
 }
 
 extern "C" fn in_child() {
+    if FORKING.load(SeqCst) == 0 {
+        return;
+    }
     mark().store(0, Relaxed);
     HAS_HANDLERS.store(true, Relaxed);
     in_parent();
     // The numbers stay taken, so that whatever still names one cannot reach another file.
     let stand_in = eventfd(0, EventfdFlags::CLOEXEC);
-    for (descriptor, id) in (0..).zip(CONNECTIONS.lock().iter_mut()) {
-        if id.take().is_some_and(|id| file_id(descriptor) == Some(id)) {
+    for connection in CONNECTIONS.taken() {
+        let id = connection.value.each_ref().map(|it| it.swap(0, SeqCst));
+        let descriptor = (connection.key() - 1) as RawFd;
+        if file_id(descriptor) == Some(id) {
             // SAFETY: it is still the parent's connection, whose owner never runs here.
             unsafe {
                 match &stand_in {
@@ -133,5 +172,5 @@ fn file_id(descriptor: RawFd) -> Option<FileId> {
     let status = unsafe {
         (libc::fstat(descriptor, status.as_mut_ptr()) == 0).then(|| status.assume_init())?
     };
-    Some((status.st_dev, status.st_ino))
+    Some([status.st_dev, status.st_ino])
 }

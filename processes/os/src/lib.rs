@@ -10,6 +10,7 @@ pub mod fork;
 pub mod heap;
 mod lease_clock;
 pub mod random;
+pub mod slots;
 pub mod spin;
 pub mod sync;
 pub mod thread;

@@ -11,7 +11,7 @@ use std::ptr;
 use libsqlite3_sys::*;
 
 use super::{attached, code, companions};
-use crate::slots::{Slot, Slots};
+use onecopy_os::slots::{Slot, Slots};
 
 type Hook = unsafe extern "C" fn(*mut c_void) -> c_int;
 
@@ -59,7 +59,7 @@ unsafe extern "C" fn hook<const NUMBER: usize>(_: *mut c_void) -> c_int {
 #[inline(never)]
 unsafe fn before_commit(number: usize) -> c_int {
     let slot = CONNECTIONS.numbered(number).expect("`set` has taken it");
-    let db = ptr::with_exposed_provenance_mut(slot.address());
+    let db = ptr::with_exposed_provenance_mut(slot.key());
     if companions::has_changed_volume(db) {
         return SQLITE_OK;
     }

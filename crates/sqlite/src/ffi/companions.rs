@@ -4,38 +4,30 @@
 //! So does a commit. For a local file, [`super::local`] makes those calls.
 
 use libsqlite3_sys::*;
-use onecopy_os::fork::without_forks;
-use onecopy_os::sync::Mutex;
 use onecopy_os::thread::without_cancellation;
 
 use crate::error::{Error, Result};
+use crate::registry::{Registration, Registry};
 use crate::shared::SharedDatabase;
-use crate::slots::Slots;
 
 /// The open databases, by the address of their connection.
-static BY_CONNECTION: Mutex<Vec<(usize, SharedDatabase)>> = Mutex::new(Vec::new());
-/// The same addresses, so that a connection with no volume waits for no lock.
-static ADDRESSES: Slots<()> = Slots::new();
+static BY_CONNECTION: Registry = Registry::new();
 
-pub fn add(db: *mut sqlite3, database: &SharedDatabase) {
-    without_forks(|| BY_CONNECTION.lock().push((db.addr(), database.clone())));
-    ADDRESSES.take(db.addr());
+pub fn add(db: *mut sqlite3, database: &SharedDatabase) -> Registration {
+    BY_CONNECTION.add(db.expose_provenance(), database)
 }
 
-pub fn forget(database: &SharedDatabase) {
-    without_forks(|| {
-        for (db, _) in BY_CONNECTION.lock().extract_if(.., |(_, open)| open.is(database)) {
-            ADDRESSES.find(db).expect("`add` has taken one").free();
-        }
-    });
+/// A connection comes once for each of its volumes.
+pub fn inherited_connections() -> impl Iterator<Item = *mut sqlite3> {
+    BY_CONNECTION.inherited().map(std::ptr::with_exposed_provenance_mut)
 }
 
 pub fn is_any_volume_open() -> bool {
-    ADDRESSES.taken().next().is_some()
+    !BY_CONNECTION.is_empty()
 }
 
 pub fn has_volume(db: *mut sqlite3) -> bool {
-    ADDRESSES.find(db.addr()).is_some()
+    BY_CONNECTION.has(db.addr())
 }
 
 pub fn has_changed_volume(db: *mut sqlite3) -> bool {
@@ -58,12 +50,7 @@ pub fn confirm_written_locks(db: *mut sqlite3) -> Result<()> {
 }
 
 fn volumes(db: *mut sqlite3) -> Vec<SharedDatabase> {
-    if !has_volume(db) {
-        return Vec::new();
-    }
-    without_forks(|| {
-        BY_CONNECTION.lock().iter().filter(|it| it.0 == db.addr()).map(|it| it.1.clone()).collect()
-    })
+    BY_CONNECTION.at(db.addr()).collect()
 }
 
 fn confirm(shared: &SharedDatabase) -> Result<()> {

@@ -15,7 +15,7 @@ use libsqlite3_sys::sqlite3_api_routines;
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use super::EntryPoint;
-use crate::slots::Slots;
+use onecopy_os::slots::Slots;
 
 /// The address of the functions of the SQLite that this copy serves, and where this copy is.
 static OWN: OnceLock<(usize, Option<PathBuf>)> = OnceLock::new();
@@ -25,7 +25,7 @@ static OTHERS: Slots<OnceLock<Result<EntryPoint, String>>> = Slots::new();
 pub unsafe fn other_for(api: *mut sqlite3_api_routines) -> Option<Result<EntryPoint, String>> {
     let (own, path) = OWN.get_or_init(|| (api.addr(), own_path()));
     (*own != api.addr()).then(|| {
-        let slot = OTHERS.find(api.addr()).unwrap_or_else(|| OTHERS.take(api.addr()).1);
+        let slot = OTHERS.find_or_take(api.addr());
         let load = || load_copy(path.as_ref().ok_or(io::ErrorKind::NotFound)?);
         slot.value.get_or_init(|| load().map_err(|it| it.to_string())).clone()
     })

@@ -7,13 +7,15 @@ use libsqlite3_sys::*;
 use onecopy_client::{BLOCK_SIZE, Page};
 use onecopy_os::thread::without_cancellation;
 
-use super::{attached, closing_code, code, commit_hook, companions, forks, vfs};
+use super::{attached, closing_code, code, commit_hook, companions};
 use crate::control::{File, Level};
 use crate::database::Database;
 use crate::error::{Error, Result};
+use crate::registry::Registration;
 use crate::shared::SharedDatabase;
 
 pub struct Handle {
+    registrations: Vec<Registration>,
     database: SharedDatabase,
     file: File,
     /// Where SQLite keeps the connection that uses this file.
@@ -23,8 +25,9 @@ pub struct Handle {
 }
 
 impl Handle {
-    pub fn new(database: SharedDatabase, file: File) -> Self {
-        Self { database, file, connection: ptr::null(), pinned: Vec::new() }
+    pub fn new(database: SharedDatabase, file: File, registration: Option<Registration>) -> Self {
+        let registrations = Vec::from_iter(registration);
+        Self { registrations, database, file, connection: ptr::null(), pinned: Vec::new() }
     }
 }
 
@@ -83,11 +86,6 @@ unsafe fn with<T>(
 
 unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
     let handle = ptr::read(handle(file));
-    if handle.file == File::Database {
-        vfs::forget(&handle.database);
-        companions::forget(&handle.database);
-        forks::forget(handle.connection);
-    }
     without_cancellation(|| drop(handle));
     SQLITE_OK
 }
@@ -192,8 +190,8 @@ unsafe extern "C" fn control(
     match request {
         SQLITE_FCNTL_PDB => {
             handle(file).connection = argument.cast();
-            forks::watch(argument.cast());
-            companions::add(*argument.cast(), &handle(file).database);
+            let registration = companions::add(*argument.cast(), &handle(file).database);
+            handle(file).registrations.push(registration);
             commit_hook::set(*argument.cast(), file);
             SQLITE_OK
         }

@@ -8,14 +8,10 @@ use std::ffi::{c_int, c_void};
 use std::{iter, ptr};
 
 use libsqlite3_sys::*;
-use onecopy_os::fork::{Origin, without_forks};
-use onecopy_os::sync::Mutex;
+use onecopy_os::fork::Origin;
 
-use super::{attached, code, inert};
+use super::{attached, code, companions, inert};
 use crate::error::Error;
-
-/// Where SQLite keeps the connection of each open database.
-static CONNECTIONS: Mutex<Vec<usize>> = Mutex::new(Vec::new());
 
 pub unsafe fn init() {
     // Its handler must run first, so that the parent's volumes refuse the child's rollback.
@@ -23,17 +19,8 @@ pub unsafe fn init() {
     libc::pthread_atfork(None, None, Some(in_child));
 }
 
-pub fn watch(connection: *const *mut sqlite3) {
-    without_forks(|| CONNECTIONS.lock().push(connection.expose_provenance()));
-}
-
-pub fn forget(connection: *const *mut sqlite3) {
-    without_forks(|| CONNECTIONS.lock().retain(|&it| it != connection.addr()));
-}
-
 unsafe extern "C" fn in_child() {
-    for connection in CONNECTIONS.lock().drain(..) {
-        let db = *ptr::with_exposed_provenance::<*mut sqlite3>(connection);
+    for db in companions::inherited_connections() {
         // If a thread that is not here has it, no statement can run.
         if sqlite3_mutex_try(sqlite3_db_mutex(db)) == SQLITE_OK {
             if sqlite3_txn_state(db, ptr::null()) != SQLITE_TXN_NONE {

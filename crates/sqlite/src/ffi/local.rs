@@ -20,7 +20,7 @@ use once_cell::race::OnceBox;
 use onecopy_os::sync::Mutex;
 
 use super::{attached, code, companions};
-use crate::slots::Slots;
+use onecopy_os::slots::Slots;
 
 type Open = unsafe extern "C" fn(
     *mut sqlite3_vfs,

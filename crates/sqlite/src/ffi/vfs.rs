@@ -6,8 +6,6 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use libsqlite3_sys::*;
-use onecopy_os::fork::without_forks;
-use onecopy_os::sync::Mutex;
 use onecopy_os::thread::without_cancellation;
 
 use super::file::{Handle, OpenFile};
@@ -16,13 +14,14 @@ use crate::connect;
 use crate::control::File;
 use crate::database::Database;
 use crate::error::{Error, Result};
+use crate::registry::Registry;
 use crate::shared::SharedDatabase;
 
 pub const NAME: &CStr = c"onecopy";
 
 /// The open databases, by the address of their journal's name. SQLite passes that same pointer
 /// whenever it means the journal, which tells two connections to one volume apart.
-static BY_JOURNAL: Mutex<Vec<(usize, SharedDatabase)>> = Mutex::new(Vec::new());
+static BY_JOURNAL: Registry = Registry::new();
 
 pub unsafe fn create() -> *mut sqlite3_vfs {
     let local = sqlite3_vfs_find(ptr::null());
@@ -40,14 +39,8 @@ pub unsafe fn create() -> *mut sqlite3_vfs {
     }))
 }
 
-pub fn forget(database: &SharedDatabase) {
-    without_forks(|| BY_JOURNAL.lock().retain(|(_, open)| !open.is(database)));
-}
-
 fn database_of(journal: *const c_char) -> Option<SharedDatabase> {
-    without_forks(|| {
-        BY_JOURNAL.lock().iter().find(|it| it.0 == journal.addr()).map(|it| it.1.clone())
-    })
+    BY_JOURNAL.at(journal.addr()).next()
 }
 
 unsafe extern "C" fn open(
@@ -84,9 +77,8 @@ unsafe fn open_database(name: *const c_char) -> Result<Handle> {
     let file = connect::cluster_file(parameter(c"cluster").as_deref())?;
     let client = connect::client(&file, parameter(c"pool").as_deref())?;
     let database = SharedDatabase::new(Database::open(&file, client, &volume_of(name))?);
-    let entry = (sqlite3_filename_journal(name).addr(), database.clone());
-    without_forks(|| BY_JOURNAL.lock().push(entry));
-    Ok(Handle::new(database, File::Database))
+    let registration = BY_JOURNAL.add(sqlite3_filename_journal(name).addr(), &database);
+    Ok(Handle::new(database, File::Database, Some(registration)))
 }
 
 unsafe fn refuse_unlocked_reads(name: *const c_char) -> Result<()> {
@@ -102,7 +94,7 @@ fn open_journal(database: SharedDatabase, flags: c_int) -> Result<Handle> {
     if flags & SQLITE_OPEN_CREATE != 0 {
         database.lock()?.truncate(File::Journal, 0)?;
     }
-    Ok(Handle::new(database, File::Journal))
+    Ok(Handle::new(database, File::Journal, None))
 }
 
 unsafe extern "C" fn delete(_: *mut sqlite3_vfs, name: *const c_char, _: c_int) -> c_int {
