@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use onecopy_wire::BLOCK_SIZE;
+use onecopy_cluster::Control;
+use onecopy_wire::{BLOCK_SIZE, BlockAddr};
 use rustix::process::Signal;
 
 use crate::common::{TestCluster, eventually, server};
@@ -25,6 +26,11 @@ fn fill_disks(cluster: &TestCluster) {
     eventually("the disks are full", || {
         (0..64).all(|stripe| volume.write(stripe * 16, &[1; BLOCK_SIZE]).is_err())
     });
+}
+
+fn make_room(cluster: &TestCluster, shell: &mut Shell) {
+    (0..3).for_each(|id| drop(fs::remove_file(cluster.data_dir(server(id)).join("fault"))));
+    eventually("it writes again", || shell.run("INSERT INTO transfers VALUES (1);").is_empty());
 }
 
 #[test]
@@ -67,7 +73,7 @@ fn a_writer_that_comes_after_its_last_page_lets_it_commit_to_a_temporary_table()
 
 #[test]
 #[ignore = "needs sqlite3"]
-fn it_reads_past_a_frozen_writer_only_while_that_has_changed_nothing() {
+fn it_reads_past_a_silent_writer_only_until_that_goes_on_or_is_rolled_back() {
     let (cluster, mut writer) = bank("");
     let mut reader = read_only(&cluster);
     let sum = "SELECT sum(balance) FROM accounts;";
@@ -80,8 +86,11 @@ fn it_reads_past_a_frozen_writer_only_while_that_has_changed_nothing() {
     reader.run("ROLLBACK;");
 
     signal(writer.pid(), Signal::KILL);
-    assert!(reader.run(sum).contains("must be rolled back"));
+    assert_sound(&mut reader);
+    assert_eq!(reader.run("BEGIN; SELECT count(*) FROM transfers;"), "0");
     assert_sound(&mut Shell::open(cluster.file_path()));
+    assert!(reader.run(sum).contains("a writer has come"));
+    reader.run("ROLLBACK;");
     assert_sound(&mut reader);
 }
 
@@ -93,19 +102,50 @@ fn full_disks_fail_writes_and_no_reads() {
     assert!(shell.run("INSERT INTO transfers VALUES (1);").contains("full"));
     assert_sound(&mut shell);
     assert_sound(&mut Shell::open(cluster.file_path()));
-    (0..3).for_each(|id| fs::remove_file(cluster.data_dir(server(id)).join("fault")).unwrap());
-    eventually("it writes again", || shell.run("INSERT INTO transfers VALUES (1);").is_empty());
+    make_room(&cluster, &mut shell);
 }
 
-/// A known issue: the rollback needs room.
 #[test]
 #[ignore = "needs sqlite3"]
-#[should_panic(expected = "must be rolled back")]
 fn disks_that_fill_in_a_transaction_fail_no_reads() {
+    for setup in ["", "PRAGMA page_size = 1024;", "PRAGMA page_size = 65536;"] {
+        let (cluster, mut shell) = bank(setup);
+        let grow = "INSERT INTO transfers SELECT value + 1 FROM generate_series(1, 50000);";
+        assert_eq!(shell.run(&format!("{SPILL} {grow}")), "");
+        fill_disks(&cluster);
+        assert!(shell.run("COMMIT;").contains("full"));
+        assert_only_reads(&cluster, &mut shell);
+    }
+}
+
+/// The lock can be written, so SQLite begins the rollback.
+#[test]
+#[ignore = "needs sqlite3"]
+fn nor_does_one_full_disk_that_the_lock_is_not_on() {
     let (cluster, mut shell) = bank("");
     assert_eq!(shell.run(SPILL), "");
-    fill_disks(&cluster);
-    assert!(shell.run("COMMIT;").contains("full"));
+    cluster.onecopy("volume create probe --size 1GiB").ok();
+    let map = Control::new(cluster.file()).map().unwrap();
+    let lock = map.locate(BlockAddr::new(map.volumes.named("db").unwrap().id, 0));
+    let holders = [lock.primary, lock.mirror].map(|it| it.unwrap().server.0);
+    let other = (0..3).find(|id| !holders.contains(id)).unwrap();
+    fs::write(cluster.data_dir(server(other)).join("fault"), "full").unwrap();
+    let volume = cluster.client(0).volume("probe").unwrap();
+    eventually("the disk is full", || {
+        (0..64).any(|stripe| volume.write(stripe * 16, &[1; BLOCK_SIZE]).is_err())
+    });
+    assert!(shell.run("UPDATE accounts SET balance = 1; COMMIT;").contains("full"));
+    assert_only_reads(&cluster, &mut shell);
+}
+
+fn assert_only_reads(cluster: &TestCluster, shell: &mut Shell) {
     shell.run("ROLLBACK;");
-    assert_sound(&mut shell);
+    assert_sound(shell);
+    assert!(shell.run("INSERT INTO transfers VALUES (1);").contains("full"));
+    let mut other = Shell::open(cluster.file_path());
+    assert_sound(&mut other);
+    assert_eq!(other.run("SELECT count(*) FROM transfers;"), "0");
+    make_room(cluster, shell);
+    assert_sound(&mut other);
+    assert_eq!(other.run("SELECT * FROM transfers;"), "1");
 }

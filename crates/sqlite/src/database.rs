@@ -13,9 +13,11 @@ use onecopy_client::{
 };
 use rustc_hash::FxHashMap;
 
-use crate::control::File;
+use crate::control::{File, Level};
 use crate::error::{Error, Result};
 use crate::lock::Lock;
+use crate::lookout::Lookout;
+use crate::originals::Originals;
 use crate::vacancy;
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
@@ -52,6 +54,8 @@ pub struct Database {
     /// The block last copied from in this transaction, as SQLite reads some in small pieces.
     last_read: Option<(u64, Page)>,
     stage: Stage,
+    /// Set in a transaction that found a journal which it cannot roll back. It only reads.
+    originals: Option<Originals>,
     _client: Arc<Client>,
 }
 
@@ -67,6 +71,7 @@ impl Database {
             versions,
             last_read,
             stage: Stage::Unchanged,
+            originals: None,
             _client: client,
         })
     }
@@ -75,13 +80,65 @@ impl Database {
         self.stage == Stage::Changed
     }
 
+    pub fn acquire(&mut self, level: Level) -> Result<()> {
+        if self.originals.is_some() {
+            return self.lock.lock_entry().require_entry().and(Err(Error::NoRoom));
+        }
+        self.lock.acquire(level)?;
+        if matches!(self.lock.lock_entry().lookout, Some(Lookout::Control(_))) {
+            return self.find_originals().inspect_err(|_| self.unlock(false));
+        }
+        Ok(())
+    }
+
+    fn find_originals(&mut self) -> Result<()> {
+        (self.unsent, self.last_read, self.stage) = (None, None, Stage::Unchanged);
+        self.originals = Some(Originals::find(|at, into| self.read(File::Journal, at, into))?);
+        Ok(())
+    }
+
+    /// Makes a `change`. If that is part of a recovery and finds no room, it and the rest of the
+    /// recovery are left out, and the transaction reads what they would have written.
+    pub fn change(&mut self, change: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        if self.originals.is_some() {
+            return Ok(());
+        }
+        match change(self) {
+            Err(error) if error.is_disk_full() && self.lock.lock_entry().is_recovering() => {
+                self.find_originals()
+            }
+            result => result,
+        }
+    }
+
+    /// Whether SQLite is to see one.
+    pub fn has_journal(&self) -> bool {
+        self.originals.is_none() && self.length(File::Journal) > 0
+    }
+
     pub fn length(&self, file: File) -> u64 {
+        if let (File::Database, Some(originals)) = (file, &self.originals) {
+            return originals.length;
+        }
         self.unsent(file)
             .map_or_else(|| self.lock.lock_entry().length(file), |unsent| unsent.length)
     }
 
     /// Fills `into`, with zeros past the end. Says whether the file had all of it.
     pub fn read(&mut self, file: File, offset: u64, into: &mut [u8]) -> Result<bool> {
+        let Some(originals) = self.originals.as_ref().filter(|_| file == File::Database) else {
+            return self.read_stored(file, offset, into);
+        };
+        let rest_of_page = originals.page_size - offset % originals.page_size;
+        let (first, rest) = into.split_at_mut(into.len().min(rest_of_page as usize));
+        let is_whole = match originals.in_journal(offset).filter(|_| offset < originals.length) {
+            Some(at) => self.read_stored(File::Journal, at, first)?,
+            None => self.read_stored(file, offset, first)?,
+        };
+        Ok((rest.is_empty() || self.read(file, offset + rest_of_page, rest)?) && is_whole)
+    }
+
+    fn read_stored(&mut self, file: File, offset: u64, into: &mut [u8]) -> Result<bool> {
         let present = self.length(file).saturating_sub(offset).min(into.len() as u64) as usize;
         for (index, in_block, in_buffer) in pieces(offset, present) {
             match self.unsent(file).and_then(|unsent| unsent.blocks.get(&index)) {
@@ -100,7 +157,8 @@ impl Database {
     /// The block that has a page of the database, unless the page is being written.
     pub fn pin(&self, offset: u64, size: usize) -> Result<Option<Page>> {
         let (file, index) = (File::Database, offset / BLOCK);
-        if offset % BLOCK + size as u64 > BLOCK
+        if self.originals.is_some()
+            || offset % BLOCK + size as u64 > BLOCK
             || offset + size as u64 > self.length(file)
             || self.unsent(file).is_some_and(|unsent| unsent.blocks.contains_key(&index))
         {
@@ -210,6 +268,7 @@ impl Database {
     /// Ends a transaction. Whatever is still unsent was given up.
     pub fn unlock(&mut self, keep_shared: bool) {
         (self.unsent, self.last_read, self.stage) = (None, None, Stage::Unchanged);
+        self.originals.take_if(|_| !keep_shared);
         // SQLite would report an error as a failed commit, even one to another database. An entry
         // that stays is lowered by the next change of the lock, or broken in time.
         drop(self.lock.release(keep_shared));

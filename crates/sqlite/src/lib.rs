@@ -15,6 +15,7 @@ mod ffi;
 mod lock;
 mod lock_entry;
 mod lookout;
+mod originals;
 mod ousted;
 mod registry;
 mod shared;

@@ -83,6 +83,12 @@ impl LockEntry {
         self.mine().is_some_and(|it| it.owns_journal)
     }
 
+    /// Whether it has locked the database to roll back a journal that it found.
+    pub fn is_recovering(&self) -> bool {
+        let is_for_that = |it: Holder| it.level == Level::Exclusive && !it.owns_journal;
+        self.mine().is_some_and(is_for_that) && self.length(File::Journal) > 0
+    }
+
     pub fn refresh(&mut self) -> Result<()> {
         self.refresh_through(None)
     }
@@ -141,7 +147,7 @@ impl LockEntry {
         }
     }
 
-    fn require_entry(&self) -> Result<()> {
+    pub fn require_entry(&self) -> Result<()> {
         match self.lookout {
             None => Ok(()),
             Some(_) if self.volume.client().is_read_only() => Err(Error::ReadOnly),
@@ -157,10 +163,11 @@ impl LockEntry {
         let writer = writers.copied().find(|it| it.id != self.id && it.level > Level::Shared);
         if let Some(live) = writer.filter(|it| !self.is_dead(it)) {
             return Ok(vec![live]);
-        } else if self.length(File::Journal) > 0 {
-            return Err(Error::HotJournal);
         }
-        self.lookout = Some(writer.map_or(Lookout::Journal(journal), Lookout::Writer));
+        self.lookout = Some(match self.length(File::Journal) {
+            0 => writer.map_or(Lookout::Journal(journal), Lookout::Writer),
+            _ => Lookout::Control(self.version),
+        });
         Ok(Vec::new())
     }
 

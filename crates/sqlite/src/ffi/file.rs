@@ -84,6 +84,14 @@ unsafe fn with<T>(
     without_cancellation(|| work(&mut *database.lock()?, *file))
 }
 
+/// The same for a [`Database::change`].
+unsafe fn change(
+    file: *mut sqlite3_file,
+    work: impl FnOnce(&mut Database, File) -> Result<()>,
+) -> Result<()> {
+    with(file, |it, file| it.change(|it| work(it, file)))
+}
+
 unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
     let handle = ptr::read(handle(file));
     without_cancellation(|| drop(handle));
@@ -110,15 +118,15 @@ unsafe extern "C" fn write(
     offset: i64,
 ) -> c_int {
     let from = slice::from_raw_parts(from.cast(), size as usize);
-    code(with(file, |it, file| it.write(file, offset as u64, from)), SQLITE_IOERR_WRITE)
+    code(change(file, |it, file| it.write(file, offset as u64, from)), SQLITE_IOERR_WRITE)
 }
 
 unsafe extern "C" fn truncate(file: *mut sqlite3_file, length: i64) -> c_int {
-    closing_code(with(file, |it, file| it.truncate(file, length as u64)), SQLITE_IOERR_TRUNCATE)
+    closing_code(change(file, |it, file| it.truncate(file, length as u64)), SQLITE_IOERR_TRUNCATE)
 }
 
 unsafe extern "C" fn sync(file: *mut sqlite3_file, _: c_int) -> c_int {
-    code(with(file, |it, _| it.sync()), SQLITE_IOERR_FSYNC)
+    code(change(file, |it, _| it.sync()), SQLITE_IOERR_FSYNC)
 }
 
 unsafe extern "C" fn size(file: *mut sqlite3_file, length: *mut i64) -> c_int {
@@ -145,7 +153,7 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
         Some(&db) if level == Level::Exclusive => attached::vet_exclusive_lock(db, file),
         _ => Ok(()),
     };
-    let locked = allowed.and_then(|()| with(file, |it, _| it.lock.acquire(level)));
+    let locked = allowed.and_then(|()| with(file, |it, _| it.acquire(level)));
     let Handle { database, connection, .. } = handle(file);
     let confirm = |&db| companions::confirm_others(db, database);
     code(locked.and_then(|()| connection.as_ref().map_or(Ok(()), confirm)), SQLITE_IOERR_LOCK)
@@ -199,7 +207,7 @@ unsafe extern "C" fn control(
         SQLITE_FCNTL_SYNC if argument.is_null() => {
             let db = handle(file).connection.as_ref();
             let allowed = db.map_or(Ok(()), |&db| attached::vet_sync(db, file));
-            code(allowed.and_then(|()| with(file, |it, _| it.sync())), SQLITE_IOERR_FSYNC)
+            code(allowed.and_then(|()| change(file, |it, _| it.sync())), SQLITE_IOERR_FSYNC)
         }
         SQLITE_FCNTL_SYNC => code(Err(Error::SeveralDatabases), SQLITE_IOERR_FSYNC),
         SQLITE_FCNTL_PRAGMA => vet_pragma(&mut *argument.cast()),

@@ -98,8 +98,8 @@ fn open_journal(database: SharedDatabase, flags: c_int) -> Result<Handle> {
 }
 
 unsafe extern "C" fn delete(_: *mut sqlite3_vfs, name: *const c_char, _: c_int) -> c_int {
-    let emptied = database_of(name)
-        .map_or(Ok(()), |it| without_cancellation(|| it.lock()?.truncate(File::Journal, 0)));
+    let empty = |it: SharedDatabase| it.lock()?.change(|it| it.truncate(File::Journal, 0));
+    let emptied = database_of(name).map_or(Ok(()), |it| without_cancellation(|| empty(it)));
     closing_code(emptied, SQLITE_IOERR_DELETE)
 }
 
@@ -110,7 +110,7 @@ unsafe extern "C" fn access(
     exists: *mut c_int,
 ) -> c_int {
     let found = match database_of(name) {
-        Some(database) => database.lock().map(|it| it.length(File::Journal) > 0),
+        Some(database) => database.lock().map(|it| it.has_journal()),
         // A journal whose super-journal is gone counts as committed. None such ever commits here.
         None => Ok(CStr::from_ptr(name).to_bytes().starts_with(b"/")),
     };
