@@ -117,17 +117,30 @@ fn a_rollback_of_two_databases_is_not_refused() {
     assert_eq!(said, (ACCOUNTS * 100).to_string());
 }
 
-#[test]
-#[ignore = "needs python3"]
-fn on_an_older_sqlite_two_databases_are_refused_and_no_sql_is_run_to_find_them() {
+/// Runs `older.py`, and gives its output and its errors.
+fn run_as_older(arguments: &[&str]) -> (Vec<u8>, String) {
     let (cluster, _shell) = volume_behind_a_file("delete");
     let mut python = Command::new("/usr/bin/python3");
-    python.args(["-c", include_str!("older.py"), &format!("{}.so", library())]);
+    python.args(["-c", include_str!("older.py"), &format!("{}.so", library())]).args(arguments);
     let output = python.env("ONECOPY_CLUSTER", cluster.file_path()).output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success(), "{}: {said}", output.status);
+    (output.stdout, said.into())
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn on_an_older_sqlite_two_databases_are_refused_and_no_sql_is_run_to_find_them() {
+    let (printed, said) = run_as_older(&[]);
     assert_eq!(said.matches("together with another").count(), 3, "{said}");
-    assert_eq!(output.stdout, b"database is locked\n");
+    assert_eq!(printed, b"database is locked\n");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn an_older_sqlite_whose_databases_cannot_be_listed_commits_nothing() {
+    let (_, said) = run_as_older(&["patched"]);
+    assert_eq!(said.matches("use an unpatched SQLite").count(), 3, "{said}");
 }
 
 /// A transaction reads `main` and runs `before`. It is frozen until a writer has taken its lock.
@@ -287,12 +300,20 @@ fn a_programs_own_commit_hook_lets_no_lost_lock_commit() {
     assert_eq!(lose_the_lock_in_python("hook"), "refused\n");
 }
 
-/// A known issue: it reads under the other connection's lock, with no call to any VFS.
+#[test]
+#[ignore = "needs python3"]
+fn a_transaction_that_has_lost_its_lock_reads_no_shared_cache() {
+    for case in ["shared", "joined", "memory", "memdb"] {
+        assert_eq!(lose_the_lock_in_python(case), "refused\n", "it read on: {case}");
+    }
+}
+
+/// A known issue: it reads under the other connection's lock, with no call to the extension.
 #[test]
 #[ignore = "needs python3"]
 #[should_panic(expected = "it read on")]
-fn a_transaction_that_has_lost_its_lock_reads_no_shared_cache() {
-    assert_eq!(lose_the_lock_in_python("shared"), "refused\n", "it read on");
+fn a_programs_own_trace_lets_no_lost_lock_read_a_shared_cache() {
+    assert_eq!(lose_the_lock_in_python("trace"), "refused\n", "it read on");
 }
 
 /// Perl's binding would take that argument for a value of its own, and die.

@@ -168,21 +168,25 @@ fn commit_in_doubt(
     (has_committed, hear(committer))
 }
 
+/// A renewal of the lock may be the first to lose its answer, and hold the commit up. `attempt`
+/// says whether the commit was.
+fn until_the_commit_is_cut(mut attempt: impl FnMut() -> bool) {
+    const TRIES: usize = 20;
+    assert!((0..TRIES).any(|_| attempt()), "a renewal came first in each of {TRIES} tries");
+}
+
 fn assert_lost_answer_is_learnt(meanwhile: fn(&TestCluster)) {
-    loop {
+    until_the_commit_is_cut(|| {
         let (has_committed, said) = commit_in_doubt(Detour::lose_answers, meanwhile, answer_of);
         assert_eq!(said == "committed\n", has_committed, "the answer is untrue: {said}");
-        // Otherwise a renewal of the lock was the first to lose its answer, and held the commit up.
-        if has_committed {
-            return;
-        }
-    }
+        has_committed
+    });
 }
 
 #[test]
 #[ignore = "needs sqlite3 and python3"]
 fn a_commit_whose_credential_is_revoked_under_it_waits_for_the_next_one() {
-    loop {
+    until_the_commit_is_cut(|| {
         let (cluster, mut other) = bank("");
         let issue = || cluster.onecopy("credential issue node app --volumes db").json();
         let (detour, issued) = (Detour::new(&cluster), issue());
@@ -192,8 +196,8 @@ fn a_commit_whose_credential_is_revoked_under_it_waits_for_the_next_one() {
         committer.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
         detour.lose_answers();
         writeln!(committer.0.stdin.as_mut().unwrap()).unwrap();
-        // Otherwise a renewal of the lock was the first to lose its answer, and held the commit up.
-        if other.run("SELECT count(*) FROM accounts;") == "0" {
+        let has_committed = other.run("SELECT count(*) FROM accounts;") == "0";
+        if has_committed {
             cluster.onecopy("credential revoke").arg(issued["serial"].as_str().unwrap()).ok();
             detour.release();
             let (mut log, mut said) =
@@ -201,9 +205,10 @@ fn a_commit_whose_credential_is_revoked_under_it_waits_for_the_next_one() {
             log.read_line(&mut said).unwrap();
             issue();
             assert_committed(committer, &mut other);
-            return assert!(said.contains("waits to learn its outcome"), "{said}");
+            assert!(said.contains("waits to learn its outcome"), "{said}");
         }
-    }
+        has_committed
+    });
 }
 
 fn die_in_a_transaction(cluster: &TestCluster) {

@@ -13,27 +13,29 @@ fn cluster() -> TestCluster {
     cluster
 }
 
-/// Gives what the script prints. It must succeed, with nothing on standard error.
-fn run(cluster: &TestCluster, script: &str, arguments: &[&str]) -> String {
+/// Gives what the script prints. It must succeed, with nothing on standard error but `complaint`.
+fn run(cluster: &TestCluster, script: &str, arguments: &[&str], complaint: &str) -> String {
     let (mut python, dir) = (Command::new("/usr/bin/python3"), TempDir::new().unwrap());
     python.args(["-c", script, &library()]).args(arguments).current_dir(&dir);
     let output = python.env("ONECOPY_CLUSTER", cluster.file_path()).output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.success() && said.is_empty(), "{arguments:?} {said}");
+    assert!(output.status.success() && said == complaint, "{arguments:?} {said}");
     String::from_utf8(output.stdout).unwrap()
 }
 
 #[test]
 #[ignore = "needs python3"]
 fn a_child_is_refused_its_parents_connections_exits_quietly_and_can_open_its_own() {
-    run(&cluster(), include_str!("forks.py"), &[]);
+    run(&cluster(), include_str!("forks.py"), &[], "");
 }
 
 /// Another thread holds SQLite's static `mutexes` at the fork.
 fn assert_blob_is_refused(cluster: &TestCluster, statements: &str, mutexes: &[&str]) {
+    let refusal = "onecopy: a transaction cannot write this database together with another\n";
+    let complaint = if statements.contains("local.db") { refusal } else { "" };
     for handle in ["read", "write"] {
         let arguments = [&[handle, statements], mutexes].concat();
-        let read = run(cluster, include_str!("inherited_blob.py"), &arguments);
+        let read = run(cluster, include_str!("inherited_blob.py"), &arguments, complaint);
         assert!(read.is_empty(), "the child read {read}: {arguments:?}");
     }
 }
@@ -60,9 +62,10 @@ fn a_child_is_refused_the_blob_handle_of_a_parent_that_writes_a_local_file() {
     assert_blob_is_refused(&cluster, "BEGIN; CREATE TEMP TABLE empty (body)", &[]);
     assert_blob_is_refused(&cluster, &write("temp"), &[]);
     assert_blob_is_refused(&cluster, &format!("ATTACH ':memory:' AS m; {}", write("m")), &[]);
-    for mode in ["DELETE", "PERSIST", "MEMORY", "OFF", "WAL"] {
+    let modes = ["DELETE", "PERSIST", "MEMORY", "OFF", "WAL"].map(|mode| ("unix", mode));
+    for (vfs, mode) in modes.into_iter().chain([("shim", "WAL")]) {
         let attach =
-            format!("ATTACH 'file:local.db?vfs=unix' AS l; PRAGMA l.journal_mode = {mode}");
+            format!("ATTACH 'file:local.db?vfs={vfs}' AS l; PRAGMA l.journal_mode = {mode}");
         assert_blob_is_refused(&cluster, &format!("{attach}; {}", write("l")), &[]);
     }
 }

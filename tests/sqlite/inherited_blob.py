@@ -1,7 +1,7 @@
 """Prints what a child reads through its parent's blob handle.
 
 Usage: inherited_blob.py LIBRARY HANDLE STATEMENTS [MUTEX...]. HANDLE is `read` or `write`. Another thread holds
-SQLite's static mutexes of those numbers at the fork. STATEMENTS may attach `file:local.db`.
+SQLite's static mutexes of those numbers at the fork. STATEMENTS may attach `file:local.db`, also through the VFS `shim`.
 """
 
 import ctypes
@@ -25,6 +25,30 @@ def local_files():
     return subprocess.run("cksum local.db*", shell=True, capture_output=True, check=False).stdout
 
 
+def add_shim():
+    """A VFS whose files are `unix` ones under other methods."""
+    words = ctypes.POINTER(ctypes.c_void_p)
+    Open = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_void_p, words, ctypes.c_int, ctypes.c_void_p)
+    VFS_WORDS, NAME, OPEN, METHOD_WORDS = 21, 3, 5, 19
+    sqlite.sqlite3_vfs_find.restype = words
+    unix = sqlite.sqlite3_vfs_find(b"unix")
+
+    @Open
+    def open_file(_, name, file, flags, granted):
+        result = Open(unix[OPEN])(unix, name, file, flags, granted)
+        if result == 0:
+            kept.append((ctypes.c_void_p * METHOD_WORDS)(*ctypes.cast(file[0], words)[:METHOD_WORDS]))
+            file[0] = ctypes.addressof(kept[-1])
+        return result
+
+    shim, name = (ctypes.c_void_p * VFS_WORDS)(*unix[:VFS_WORDS]), ctypes.create_string_buffer(b"shim")
+    shim[NAME], shim[OPEN] = ctypes.addressof(name), ctypes.cast(open_file, ctypes.c_void_p)
+    kept.extend([shim, name, open_file])
+    sqlite.sqlite3_vfs_register(shim, 0)
+
+
+kept = []
+add_shim()
 db = sqlite3.connect("file:db?vfs=onecopy", uri=True, isolation_level=None)
 db.executescript(f"DROP TABLE IF EXISTS notes; CREATE TABLE notes AS SELECT 'old and red' AS body; {statements}")
 if handle == "read":
@@ -56,9 +80,19 @@ blob.close()
 if "scratch" in statements:
     assert db.execute("SELECT sum(length(body)) FROM scratch").fetchone() == (5000000,)
 assert db.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
-# A transaction that has written a local file too cannot commit.
-if not before:
+# The parent's transaction ends as it would have with no child: one that wrote a local file too is refused whole.
+try:
     db.commit()
-    assert db.execute("SELECT body FROM notes").fetchone() == ("uncommitted",)
-    assert db.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+    assert not before, "it committed to two databases"
+except sqlite3.OperationalError:
+    assert before
+    db.rollback()
+assert db.execute("SELECT body FROM notes").fetchone() == ("old and red" if before else "uncommitted",)
+if before and "journal_mode = OFF" not in statements:
+    assert db.execute("SELECT count(*) FROM scratch").fetchone() == (0,)
+    db.execute("INSERT INTO scratch VALUES (randomblob(5000000))")
+    assert db.execute("SELECT sum(length(body)) FROM scratch").fetchone() == (5000000,)
+# A file with no journal cannot be rolled back.
+schema = "main." if "journal_mode = OFF" in statements else ""
+assert db.execute(f"PRAGMA {schema}integrity_check").fetchall() == [("ok",)]
 db.close()

@@ -1,6 +1,7 @@
 """Loses a lock on a volume, and goes on with a local file. Usage: lost_lock.py LIBRARY CASE.
 
-The case `hook` commits to the file under a commit hook of its own. `shared` reads it through a shared cache.
+The case `hook` commits to the file under a commit hook of its own. The others read it: `shared` through a cache that
+it made, `joined` through another's, `memory` and `memdb` in memory, and `trace` as `shared` under a trace of its own.
 """
 
 import ctypes
@@ -22,15 +23,22 @@ def succeeds(sql):
     return sqlite.sqlite3_exec(db, sql.encode(), None, None, None) == 0
 
 
-uri = "file:local.db?vfs=unix&cache=" + ("shared" if case == "shared" else "private")
+uri = {
+    "hook": "file:local.db?vfs=unix&cache=private",
+    "memory": "file:local?vfs=unix&mode=memory&cache=shared",
+    "memdb": "file:/local?vfs=memdb",
+}.get(case, "file:local.db?vfs=unix&cache=shared")
+first = sqlite3.connect(uri, uri=True) if case == "joined" else None
 allow = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p)(lambda _: 0)
 if case == "hook":
     sqlite.sqlite3_commit_hook(db, allow, None)
+if case == "trace":
+    sqlite.sqlite3_trace_v2(db, 1, allow, None)
 assert succeeds(f"ATTACH '{uri}' AS local; CREATE TABLE local.t (x); BEGIN; SELECT * FROM transfers")
 if case == "hook":
     assert succeeds("INSERT INTO t VALUES (1)")
 other = sqlite3.connect(uri, uri=True, isolation_level=None)
-if case == "shared":
+if case != "hook":
     other.executescript("BEGIN; SELECT * FROM t")
 
 writer = ["sqlite3", ":memory:", f".load {library}", ".open file:db?vfs=onecopy", ".timeout 60000"]
@@ -38,5 +46,6 @@ freeze = f'kill -STOP {os.getpid()}; "$@"; status=$?; kill -CONT {os.getpid()}; 
 subprocess.run(["sh", "-c", freeze, "sh", *writer, "INSERT INTO transfers VALUES (1)"], check=True)
 
 print("allowed" if succeeds("COMMIT" if case == "hook" else "SELECT * FROM t") else "refused")
+assert case == "hook" or succeeds("ROLLBACK; SELECT * FROM transfers, t")
 sqlite.sqlite3_close(db)
 assert other.execute("SELECT * FROM t").fetchall() == []

@@ -1,4 +1,7 @@
-"""Tells the extension that SQLite is 3.38, and commits under authorizers and beside a reader. Usage: older.py LIBRARY."""
+"""Tells the extension that SQLite is 3.38, and commits under authorizers and beside a reader.
+
+Usage: older.py LIBRARY [patched]. A patched SQLite does not have its mutex where the extension looks.
+"""
 
 import ctypes
 import sqlite3
@@ -24,6 +27,10 @@ sqlite.sqlite3_auto_extension(copy_routines)
 sqlite3.connect(":memory:").close()
 sqlite.sqlite3_reset_auto_extension()
 routines[list(routines).index(address(sqlite.sqlite3_libversion_number))] = address(version)
+is_patched = "patched" in sys.argv
+no_mutex = ctypes.CFUNCTYPE(ctypes.c_void_p, ctypes.c_void_p)(lambda _: 1)
+if is_patched:
+    routines[list(routines).index(address(sqlite.sqlite3_db_mutex))] = address(no_mutex)
 ctypes.CDLL(sys.argv[1]).sqlite3_onecopysqlite_init(None, None, routines)
 
 db = sqlite3.connect("file:db?vfs=onecopy", uri=True, isolation_level=None, timeout=60)
@@ -36,6 +43,8 @@ for verdict in [sqlite3.SQLITE_OK, sqlite3.SQLITE_DENY, sqlite3.SQLITE_IGNORE]:
         pass
     assert db.execute("SELECT * FROM transfers UNION ALL SELECT * FROM t").fetchall() == [], verdict
 db.set_authorizer(None)
+if is_patched:
+    sys.exit()
 
 traced, insert = [], "INSERT INTO transfers VALUES (1)"
 db.set_trace_callback(traced.append)

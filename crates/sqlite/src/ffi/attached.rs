@@ -81,6 +81,17 @@ pub unsafe fn only_hook_can_refuse(db: *mut sqlite3) -> bool {
     is_needed
 }
 
+/// Whether there is a database that the transaction has yet to read, and could with no call to us.
+pub unsafe fn may_begin_unseen_read(db: *mut sqlite3) -> bool {
+    let is_unseen = |name: &CString| {
+        **name != *c"temp" && sqlite3_txn_state(db, name.as_ptr()) == SQLITE_TXN_NONE && {
+            let file = file_of(db, name);
+            database_in(file).is_none() && !local::sees_reads(file)
+        }
+    };
+    names(db).is_none_or(|names| names.iter().any(is_unseen))
+}
+
 pub unsafe fn writes_only_temp(db: *mut sqlite3) -> bool {
     let is_written = |name: &&CString| sqlite3_txn_state(db, name.as_ptr()) == SQLITE_TXN_WRITE;
     names(db).is_some_and(|names| names.iter().filter(is_written).all(|it| **it == *c"temp"))
@@ -106,7 +117,7 @@ pub unsafe fn local_writes(db: *mut sqlite3) -> Option<LocalWrites> {
         let file = file_of(db, &name);
         if sqlite3_txn_state(db, name.as_ptr()) == SQLITE_TXN_WRITE && database_in(file).is_none() {
             let is_open = !(*file).pMethods.is_null();
-            match local::wal_index(file) {
+            match local::wal_index(db, &name, file) {
                 Some(regions) => writes.shared_memory.extend(regions),
                 None if is_open && has_wal(file) => return None,
                 None => {}

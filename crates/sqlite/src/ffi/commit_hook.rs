@@ -28,13 +28,7 @@ macro_rules! by_digit {
 static HOOKS: [[[Hook; 8]; 8]; 8] =
     by_digit!(A => by_digit!(B => by_digit!(C => hook::<{ 64 * A + 8 * B + C }>)));
 
-/// Call it as SQLite names the connection of the volume `file`.
-pub unsafe fn set(db: *mut sqlite3, file: *mut sqlite3_file) {
-    // Such a build takes no call for a connection that is still opening.
-    let is_too_early = sqlite3_compileoption_used(c"ENABLE_API_ARMOR".as_ptr()) != 0;
-    if is_too_early || attached::file_of(db, c"main") != file {
-        return;
-    }
+pub unsafe fn set(db: *mut sqlite3) {
     let (number, slot) = CONNECTIONS.take(db.expose_provenance());
     // The connection can outlive its volume. A collation with no function only tells of its end.
     let (name, argument) = (c"onecopy".as_ptr(), ptr::from_ref(slot).cast_mut().cast());

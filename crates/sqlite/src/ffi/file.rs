@@ -7,7 +7,7 @@ use libsqlite3_sys::*;
 use onecopy_client::{BLOCK_SIZE, Page};
 use onecopy_os::thread::without_cancellation;
 
-use super::{attached, closing_code, code, commit_hook, companions};
+use super::{attached, closing_code, code, companions, set_hooks};
 use crate::control::{File, Level};
 use crate::database::Database;
 use crate::error::{Error, Result};
@@ -200,7 +200,7 @@ unsafe extern "C" fn control(
             handle(file).connection = argument.cast();
             let registration = companions::add(*argument.cast(), &handle(file).database);
             handle(file).registrations.push(registration);
-            commit_hook::set(*argument.cast(), file);
+            set_hooks(*argument.cast(), file);
             SQLITE_OK
         }
         // This comes before each commit, even with `synchronous = OFF`.

@@ -15,8 +15,15 @@ pub unsafe fn cut_off(file: *mut sqlite3_file) {
 
 /// Runs `work` with private copies in the place of shared `regions`, unless they cannot be made.
 pub unsafe fn with_private(regions: &[*mut [u8]], work: impl FnOnce()) {
-    let Some((region, rest)) = regions.split_first() else { return work() };
-    let (place, size) = (region.cast::<c_void>(), region.len());
+    // Where a page is larger than a region, SQLite maps whole pages all the same.
+    let page = libc::sysconf(libc::_SC_PAGESIZE) as usize;
+    let starts_page = |it: &&*mut [u8]| it.addr().is_multiple_of(page);
+    let whole = |it: &*mut [u8]| (it.cast(), it.len().next_multiple_of(page));
+    with_private_pages(&Vec::from_iter(regions.iter().filter(starts_page).map(whole)), work);
+}
+
+unsafe fn with_private_pages(runs: &[(*mut c_void, usize)], work: impl FnOnce()) {
+    let Some((&(place, size), rest)) = runs.split_first() else { return work() };
     let access = libc::PROT_READ | libc::PROT_WRITE;
     let copy = libc::mmap(ptr::null_mut(), size, access, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     // From a size of zero, this maps the same shared pages once more.
@@ -27,7 +34,7 @@ pub unsafe fn with_private(regions: &[*mut [u8]], work: impl FnOnce()) {
     copy.copy_from(shared, size);
     let put = |from| libc::mremap(from, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, place);
     if put(copy) != MAP_FAILED {
-        with_private(rest, work);
+        with_private_pages(rest, work);
     }
     put(shared);
 }

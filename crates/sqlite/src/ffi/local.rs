@@ -62,6 +62,8 @@ struct Local {
     is_decided: AtomicBool,
     /// The transaction has written to the database itself.
     has_spilt: AtomicBool,
+    /// Another connection has joined its cache, so one may read under the other's lock.
+    is_shared: AtomicBool,
     /// The address and size of each region of the WAL's index, which other processes share.
     index: Mutex<Vec<(usize, usize)>>,
 }
@@ -96,12 +98,27 @@ pub unsafe fn init() {
     }
 }
 
-/// The memory that a database shares with other processes. `None` if it is not wrapped.
-pub unsafe fn wal_index(file: *mut sqlite3_file) -> Option<Vec<*mut [u8]>> {
+/// The memory that a database shares with other processes. `None` if it is neither wrapped nor on
+/// top of a file that is.
+pub unsafe fn wal_index(
+    db: *mut sqlite3,
+    name: &CStr,
+    file: *mut sqlite3_file,
+) -> Option<Vec<*mut [u8]>> {
     let region = |&(address, size): &(usize, usize)| {
         ptr::slice_from_raw_parts_mut(ptr::with_exposed_provenance_mut(address), size)
     };
-    Some(wrapped(file)?.index.lock().iter().map(region).collect())
+    let beneath = || {
+        let path = CStr::from_ptr(sqlite3_db_filename(db, name.as_ptr()).as_ref()?);
+        let is_in_use = |it: &&Local| it.connection() == db && !it.index.lock().is_empty();
+        at_path(hash(path.to_bytes())).find(is_in_use)
+    };
+    Some(wrapped(file).or_else(beneath)?.index.lock().iter().map(region).collect())
+}
+
+/// Whether each transaction that reads the database makes a call here first.
+pub unsafe fn sees_reads(file: *mut sqlite3_file) -> bool {
+    wrapped(file).is_some_and(|it| !it.is_shared.load(SeqCst))
 }
 
 /// `None` if it is not wrapped.
@@ -125,6 +142,7 @@ fn watch(file: *mut sqlite3_file, path: u64, connection: *mut *mut sqlite3) {
     let local = &FILES.take(file.addr()).1.value;
     local.path.store(path, SeqCst);
     local.connection.store(connection, SeqCst);
+    local.is_shared.store(false, SeqCst);
     local.index.lock().clear();
 }
 
@@ -248,8 +266,8 @@ unsafe extern "C" fn control<const KIND: usize>(
 
 unsafe fn meet_connection(file: *mut sqlite3_file, connection: *mut *mut sqlite3) {
     // A shared cache is named again for each connection that joins it.
-    if local(file).is_some_and(|it| it.connection.load(SeqCst) == connection) {
-        return;
+    if let Some(local) = local(file).filter(|it| it.connection.load(SeqCst) == connection) {
+        return local.is_shared.store(true, SeqCst);
     }
     forget(file);
     if connection.as_ref().is_some_and(|&db| companions::has_volume(db)) {

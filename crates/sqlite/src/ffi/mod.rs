@@ -12,6 +12,7 @@ mod file;
 mod forks;
 mod inert;
 mod local;
+mod read_hook;
 mod schemas;
 mod vfs;
 
@@ -66,6 +67,16 @@ unsafe extern "C" fn on_open(
     }
     // SQLite reads pages in place only if it believes that the file is mapped.
     sqlite3_exec(db, c"PRAGMA mmap_size = 65536".as_ptr(), None, ptr::null_mut(), ptr::null_mut())
+}
+
+/// Call it as SQLite names the connection of the volume `file`, before the program can set any.
+unsafe fn set_hooks(db: *mut sqlite3, file: *mut sqlite3_file) {
+    // Such a build takes no call for a connection that is still opening.
+    let is_too_early = sqlite3_compileoption_used(c"ENABLE_API_ARMOR".as_ptr()) != 0;
+    if !is_too_early && attached::file_of(db, c"main") == file {
+        commit_hook::set(db);
+        read_hook::set(db);
+    }
 }
 
 /// As [`code`], for a call that closing a connection makes. A child that only exits says nothing.
