@@ -28,12 +28,16 @@ A WAL's index is changed through shared memory, with no call, so private copies 
 **Beside other threads.** The child releases the global locks that vanished threads held, rolls back, and takes them again. What the rollback needs of them
 cannot be half changed, with SQLite's usual allocator. Every case is tried with a handle that reads, and with one that writes.
 
-**Left.** The child does not roll back in three setups. A child can also replace the progress handler.
+**Under another VFS.** One on top of `unix` hid the WAL's index, so the child did not roll back. The index is now found through the `unix` file beneath, by its path and connection.
+The test's last case failed before. Where a page is larger than the index's regions of 32 KiB, whole pages are copied. No such machine was tried.
+
+**Left.** The child does not roll back in two setups. It can also replace the progress handler, or read in a fork handler that runs before ours.
 
 - Another thread held the lock of the list of pages, which only a build with `SQLITE_ENABLE_MEMORY_MANAGEMENT` uses.
-  `a_child_is_refused_its_parents_blob_handle_though_another_thread_was_in_the_page_cache` shows it.
-- The transaction has written a file in WAL mode through a VFS other than the `unix` ones, so its index cannot be found.
-- It has written one on a machine whose pages exceed the index's regions of 32 KiB, so that they cannot all be mapped singly.
+  `a_child_is_refused_its_parents_blob_handle_though_another_thread_was_in_the_page_cache` shows it. A handle is stopped only by closing its cursor, which
+  gives pages back to that list. Holding the list's lock across the fork would hang any earlier handler that uses SQLite, as in [347](347-sqlite-hung-a-fork.md).
+- The transaction has written a file in WAL mode through a VFS that is not built on `unix`. Only that VFS knows where the index is, and asking it may wait for a vanished thread.
+  A rollback without that would spoil the parent's WAL.
 
 ## PostgreSQL
 

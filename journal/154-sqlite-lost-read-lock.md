@@ -35,10 +35,22 @@ it knows its connection by being one of 512 functions. An empty collation named 
 
 **Cost.** Each call to a wrapped file looks through the process's wrapped files. The wrappers also caused [346](346-sqlite-crashed-its-host.md) and [347](347-sqlite-hung-a-fork.md).
 
+**Reads that make no call.** A shared cache is read under another connection's lock, a database in memory has none, and a VFS that is not built on `unix` is not wrapped, since it may know its
+files by their methods. So the connection also gets a trace, set as the hook is. While such a database is not yet in the transaction, each query first confirms the locks, and is interrupted if one is lost.
+`a_transaction_that_has_lost_its_lock_reads_no_shared_cache` failed before. It costs each statement a call, and a query inside a transaction a look at the attached databases.
+
+| option | against |
+|---|---|
+| A progress handler, which could confirm after the read has begun | runs at every step, and can report a commit that stands as interrupted |
+| Put the hook or the trace back when the program replaces it | SQLite does not give out the program's function, so that could not be called |
+| Refuse to attach such a database | `ATTACH` of one makes no call that can fail, other than to the authorizer, which programs replace too |
+
+These three were judged from SQLite's interface, and not built. It has no other call between a statement's start and its first row.
+
 **Left.**
 
-- A shared cache is read under another connection's lock, with no call to any VFS, as `a_transaction_that_has_lost_its_lock_reads_no_shared_cache` shows.
-- A database in memory makes none either, and a VFS that is not built on `unix` is not wrapped, since it may know its files by their methods. Both can be read.
+- Such a database can be read if the program has replaced the trace, as `a_programs_own_trace_lets_no_lost_lock_read_a_shared_cache` shows, or if the freeze falls between the trace and the read's
+  beginning. So it can by a statement that writes, whose commit is then refused, and with `SQLITE_ENABLE_API_ARMOR` or `SQLITE_OMIT_TRACE`.
 - A connection has no hook if the program sets its own, if 512 others have one, or if SQLite was built with `SQLITE_ENABLE_API_ARMOR`. It can then commit to those two, to a file
   under a VFS on top of `unix` once it has spilt pages or has a WAL, and to one that has no journal and is never unlocked.
 - With `journal_mode = OFF`, a file that has spilt pages commits, as does one that is not wrapped. It had all its locks at one moment, and cannot go back: in plain SQLite 3.40, such a rollback left

@@ -11,8 +11,15 @@ Handlers that were registered earlier run inside that.
 
 **Cost.** The tables never shrink.
 
-**Still open.** Such a handler hangs if its connection has a volume: to close it, to open it, or to write a file that is attached to it. 317d1f6 could do the last.
-No fix was tried. Letting the forking thread through is not enough: a handler may wait for another thread that needs the lock, and in the child it runs before the parent's sockets are taken away.
-`a_fork_handler_from_before_the_load_can_close_a_volume` is expected to fail.
+**With a volume.** Such a handler still hung if its connection had one. Letting the forking thread through would not do: a handler may wait for another thread that
+needs the lock, as a dial does. So no table of the extension has a common lock any more, nor has that of the sockets. Each process has its own list of pools.
+What remains of the lock keeps a fork out of two brief steps, the making of a socket and the first parse of a credential. They wait for a fork only until it is 250 ms old.
+
+In the child, such a handler runs before ours. Its first call sees that the pid has changed, and does our handler's work.
+
+**Test.** `fork_handlers_from_before_the_load_can_use_volumes_and_wait_for_threads_that_do` hung before. All three handlers close, open and write a volume, on two threads.
+
+**Cost.** A handler that dials takes up to 250 ms longer. If a fork has taken that long, and then lands within one of those two steps on another thread, the child keeps that socket
+open, or waits for the parser at its own first connect. Neither was seen.
 
 Found by: a tester of the fix.

@@ -25,7 +25,14 @@ instead, which changes with the journal's length.
 
 **Cost.** Such a reader reads one more block for each page, and fails if a writer comes. Others do as before.
 
-**Left.** Disks that fill in the middle of a transaction leave a journal that cannot be rolled back, and nothing is read until it is. Reading through the journal
-would need a second implementation of SQLite's recovery. `disks_that_fill_in_a_transaction_fail_no_reads` shows it.
+**A journal that cannot be rolled back.** Disks that filled in the middle of a transaction left one, and nothing was read until there was room. A reader now notes where the journal
+has each page, and reads those from there. SQLite is told that there is no journal. The lookout is then the control block's version, as the journal cannot grow or end without a change of it.
+
+If only some disks are full, the lock may be written, and SQLite begins its rollback. At the first write that finds no room, the rest is left out, and the transaction goes on in the same way under its real lock.
+Rolling back into memory would have needed no parser, but as much memory as the journal is long. A journal that the parser does not know is still refused.
+
+**Tests.** `disks_that_fill_in_a_transaction_fail_no_reads` and `nor_does_one_full_disk_that_the_lock_is_not_on` failed before. A read-only credential gains the same after a writer's crash.
+
+**Cost.** Each such transaction first reads the whole journal, and copies its pages. Where the lock can be written, each tries the rollback, so readers take turns.
 
 Found by: a script that used a read-only credential.

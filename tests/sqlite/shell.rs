@@ -43,16 +43,25 @@ impl Shell {
 
     /// What it printed, or `None` if it has died.
     pub fn try_run(&mut self, lines: &str) -> Option<String> {
-        writeln!(self.child.stdin.as_ref()?, "{lines}\n.print <done>").ok()?;
-        let mut said = String::new();
-        while !said.ends_with("<done>\n") {
-            (self.output.read_line(&mut said).ok()? > 0).then_some(())?;
-        }
-        Some(said.trim_end_matches("<done>\n").trim().to_owned())
+        self.ask(lines).ok()
     }
 
     pub fn run(&mut self, lines: &str) -> String {
-        self.try_run(lines).expect("the shell is alive")
+        self.ask(lines).unwrap_or_else(|said| {
+            panic!("the shell ended with {:?} at `{lines}`: {said}", self.child.wait())
+        })
+    }
+
+    /// The error has its last words.
+    fn ask(&mut self, lines: &str) -> Result<String, String> {
+        let _ = writeln!(self.child.stdin.as_ref().unwrap(), "{lines}\n.print <done>");
+        let mut said = Vec::new();
+        while self.output.read_until(b'\n', &mut said).unwrap() > 0 {
+            if let Some(answer) = said.strip_suffix(b"<done>\n") {
+                return Ok(String::from_utf8_lossy(answer).trim().to_owned());
+            }
+        }
+        Err(String::from_utf8_lossy(&said).into())
     }
 
     pub fn pid(&self) -> i32 {

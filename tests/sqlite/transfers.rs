@@ -103,6 +103,8 @@ fn check_transfers(shell: &mut Shell, file: &Path, faults: impl FnOnce(&Load) + 
         (0..WORKERS).for_each(|worker| drop(scope.spawn(move || load.work(file, worker))));
         let injected = scope.spawn(|| faults(load)).join();
         load.stop.store(true, SeqCst);
+        // Shown on failure, to tell a slow host from a stall.
+        println!("{} transfers were begun", load.next_id.load(SeqCst));
         injected.unwrap();
     });
     assert_sound(shell);
