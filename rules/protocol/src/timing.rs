@@ -41,21 +41,35 @@ pub fn before_drift(lease: Duration) -> Duration {
 pub struct Stalls {
     last_tick: Time,
     running_since: Time,
+    /// The starts and ends of the short runs before this one, each between two stalls. The latest is first.
+    short_runs: [(Time, Time); 32],
+    has_stalled: bool,
 }
 
 impl Stalls {
     const GAP: Duration = Duration::from_millis(300);
+    /// A run of this length is enough to judge others by itself.
+    const LONG_RUN: Duration = Duration::from_secs(3);
 
     /// Call it at each tick.
     pub fn tick(&mut self, now: Time) {
         if now - self.last_tick > Self::GAP {
-            self.running_since = now;
+            if self.has_stalled && self.last_tick - self.running_since < Self::LONG_RUN {
+                self.short_runs.rotate_right(1);
+                self.short_runs[0] = (self.running_since, self.last_tick);
+            } else {
+                self.short_runs = Default::default();
+            }
+            (self.running_since, self.has_stalled) = (now, self.last_tick > Time::ZERO);
         }
         self.last_tick = now;
     }
 
     /// How long this process has been waiting for something, not counting back past a stall.
+    /// Whole runs between repeated stalls do count, or a process that keeps stalling would wait for ever.
     pub fn waited(&self, since: Time) -> Duration {
-        self.last_tick - since.max(self.running_since)
+        let whole_runs = self.short_runs.iter().take_while(|(start, _)| *start > since);
+        let earlier: Duration = whole_runs.map(|&(start, end)| end - start).sum();
+        earlier + (self.last_tick - since.max(self.running_since))
     }
 }

@@ -104,3 +104,34 @@ fn a_jump_that_hides_no_pause_costs_no_frame() -> Verdict {
     assert_eq!(sim.holders(BLOCK)?, [HOLDER]);
     sim.finish()
 }
+
+/// It never runs for as long as a partner may be silent.
+#[test]
+fn a_server_that_keeps_stalling_still_gives_a_frozen_partner_up() -> Verdict {
+    for [survivor, frozen] in [[S0, S1], [S1, S0]] {
+        let mut sim = Sim::healthy(config())?;
+        sim.write(0, BLOCK, Placement::Keep)?;
+        sim.inject(&[Freeze(frozen)])?;
+        for _ in 0..10 {
+            sim.run_for(ms(600))?;
+            sim.inject(&[Freeze(survivor)])?;
+            sim.run_for(ms(350))?;
+            sim.inject(&[Thaw(survivor)])?;
+        }
+        assert_eq!(sim.in_sync(), [survivor]);
+        sim.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn partners_that_keep_stalling_together_stay_a_pair() -> Verdict {
+    let mut sim = Sim::healthy(config())?;
+    for _ in 0..20 {
+        sim.inject(&[Freeze(S0), Freeze(S1)])?;
+        sim.run_for(ms(1000))?;
+        sim.inject(&[Thaw(S0), Thaw(S1)])?;
+        sim.run_without_failover(ms(200))?;
+    }
+    sim.finish()
+}
