@@ -20,7 +20,17 @@ With 400 ms each way, the next leader was killed and restarted. Over 500 writes 
 `a_sound_majority_leads_again_after_a_crash_beside_a_slow_link` shows it in the coordinators' simulator. With real processes a prompt leader committed 18 s after the crash, and 16 s at 220 ms each way, in one run each.
 The cost is three small requests a second between any two coordinators, and the new request `Probe`.
 
-**Still open.** Until the restarted one has caught up, two of three coordinators are at fault, and nothing fails over. It may not vote sooner, as only the slow one may know what it has promised.
-A longer lease of Raft would let the other two commit, but would lengthen every election. `slow_leader_regains_the_lead.py` kills a server in that time, and is expected to fail.
+## The slow one makes a majority
+
+Until the restarted one had caught up, nothing failed over, as the other two could commit nothing. Since [450](450-distant-coordinators.md) they elect a leader and commit at round trips of up to 800 ms,
+and so does a slow leader that has won the lead back. The restarted one then catches up from that leader.
+
+**Still open.** It takes longer than 5 s. With the leader and a server killed together at 800 ms, the longest write took 11.8 to 11.9 s in three runs, against 12.0 s in one before. At 400 ms it took 6.5 s.
+In the trace the election ended after 2.6 s, the slow follower took 4 s more to store the 136 entries that it lacked, and the failover's confirmation and commits took the rest.
+Larger batches of entries would save two of those round trips, but could time out on a narrow link.
+
+Silence, two rounds of votes, a first entry, a confirmation and two commits already take 1 s and six round trips. The restarted one may not vote sooner, as only the slow one may know what it has promised.
+If the next leader crashes too before that, there is no majority, and both must compare logs with the slow one, which took 13 s.
+`crash_beside_a_slow_link.py` is expected to fail. The earlier `slow_leader_regains_the_lead.py` fails only if its server dies during such a wait.
 
 Found by: a tester of the core, and what is still open by a tester of the fix.

@@ -16,6 +16,7 @@ Server 1 sees the same bytes whether server 0 has heard the true coordinators or
 |---|---|
 | Server 0 names the addresses at which it heard the epoch | The same address can lead to a copy from one host only, which is the case that epochs guard against. |
 | Server 0 enters an epoch only once its partners have been shown it | It must enter in the end, or one cut-off server would block every failover. An outage just after that splits the pair as before. |
+| Server 0 goes back to the old epoch if it has done nothing in the new one | Under writes it has within milliseconds, as the new coordinators witness each. Going back after that would bring a copy's writes to server 1. |
 | The link stays, and server 0 refuses the new epoch's nodes | Nodes hear the coordinators too, so most are in the new epoch, and neither server could admit them. |
 
 **Test.** `a_pair_outlasts_a_short_return_of_the_coordinators_that_one_server_missed` is expected to fail.

@@ -19,6 +19,8 @@ and both fail without the fix. The simulator has `a_pair_serves_on_after_a_pause
 
 **What cannot be mended.** The majority may fail after it has confirmed the leader, and before the pair hears the outcome. That is the time of one commit.
 The pair then sees exactly what it sees in 107, where the proposal has committed and a copy leads, so it must wait.
+The partners cannot settle it between them, as the copy needs neither. Nor can a coordinator that lacks the entry: it may be the one of three that the commit did not need.
+A proposal that expires would not help, as the pair cannot know that it did not commit in time. Only a wait before every lone primary's start for its former partner would, and a crash during a failover would then need an operator.
 `a_pair_serves_on_though_the_coordinators_fail_with_its_proposal_to_part_on_its_way` is expected to fail.
 
 Found by: a tester of the core. The node's cut was found by a tester of 107's fix.

@@ -13,7 +13,7 @@ The longest write then took 3.4 to 4.1 s, in five runs of the two cases.
 
 **What that broke.** A leader at 480 to 700 ms, which may commit nothing, stayed for ever beside two that were 430 or 480 ms apart. A first fix, to resign if only the heir is within Raft's lease of 600 ms,
 could not cover the lower figures. Over 400 ms, a leader now resigns to any voter once in 30 s, as before. That did not bring the failovers back: see [450](450-distant-coordinators.md).
-`a_leader_that_cannot_commit_makes_way_for_an_heir_that_just_can` shows that. In 5 of 24 seeds the slow one won the next election too, and kept the lead for another 30 s or more, which is left under 412.
+`a_leader_that_cannot_commit_makes_way_for_an_heir_that_just_can` shows that. In 5 of 24 seeds the slow one won the next election too, and kept the lead for another 30 s or more, which is left under 412. The fix of 450 has since moved both limits.
 
 **Cost.** The answer to `Probe` has a new form. A leader at 300 to 400 ms may keep the lead beside a slightly nearer heir.
 

@@ -1,14 +1,18 @@
 //! The types and the timing that Raft runs with.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use onecopy_cluster::ClusterFile;
-use openraft::{Config, EmptyNode, SnapshotPolicy, alias};
+use openraft::rt::WatchReceiver;
+use openraft::{Config, EmptyNode, Instant, SnapshotPolicy, alias};
+use tokio::time::sleep;
 
-use crate::host::Runtime;
+use crate::host::{self, Runtime};
 use crate::ledger::{Applied, Stamped};
 use crate::machine::Machine;
+use crate::{Error, node::fatal};
 
 openraft::declare_raft_types!(
     /// Addresses stay out of Raft's sight, so that the cluster file can change them.
@@ -22,24 +26,23 @@ pub type Vote = alias::VoteOf<Types>;
 
 /// How long a request may wait for another coordinator, or for a commit.
 pub const PATIENCE: Duration = Duration::from_secs(2);
-/// A follower campaigns after this much silence, and up to a fifth more.
+/// A follower campaigns after this much silence, and up to a fifth more. It is also Raft's lease, so
+/// a leader whose heartbeats come often enough to keep the lead can commit.
 pub const LEADER_SILENCE: Duration = Duration::from_millis(1000);
 
 pub fn voters(file: &ClusterFile) -> BTreeSet<u32> {
     file.coordinators.iter().map(|entry| entry.id).collect()
 }
 
-pub fn config(voters: usize) -> Config {
-    // openraft waits for the maximum, which is the leader's lease, and then for a random timeout.
+pub fn config() -> Config {
+    // openraft takes the maximum for the leader's lease.
     let silence = LEADER_SILENCE.as_millis() as u64;
-    let (min, max) = (silence * 2 / 5, silence * 3 / 5);
+    let (min, max) = (silence * 2 / 5, silence);
     let config = Config {
         heartbeat_interval: 100,
         election_timeout_min: min,
         election_timeout_max: max,
         enable_pre_vote: Some(true),
-        // Of five, a cut-off leader could keep one follower from the vote that the rest need.
-        quorum_loss_probe_interval: (voters > 3).then_some(2 * max),
         broadcast_submitted_on_append: Some(true),
         backoff: Some("10ms 20ms ...200ms".into()),
         install_snapshot_timeout: PATIENCE.as_millis() as u64,
@@ -49,4 +52,22 @@ pub fn config(voters: usize) -> Config {
         ..Config::default()
     };
     config.validate().expect("these constants are consistent")
+}
+
+/// Campaigns as soon as a silent leader's lease has ended. openraft would add a whole election timeout.
+pub async fn campaign_on_silence(raft: &Raft) -> Result<Infallible, Error> {
+    let (mut metrics, mut campaigned_after) = (raft.metrics(), None);
+    loop {
+        let contact = metrics.borrow_and_update().last_leader_contact.map(|it| it.into_inner());
+        let Some(heard) = contact.filter(|_| contact != campaigned_after) else {
+            metrics.changed().await.map_err(fatal)?;
+            continue;
+        };
+        let percent = 101 + (host::random() % 20) as u32;
+        sleep((LEADER_SILENCE * percent / 100).saturating_sub(heard.elapsed())).await;
+        if metrics.borrow_watched().last_leader_contact.is_some_and(|it| *it == heard) {
+            raft.trigger().elect(true).await.map_err(fatal)?;
+            campaigned_after = contact;
+        }
+    }
 }

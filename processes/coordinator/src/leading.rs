@@ -3,17 +3,20 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use onecopy_cluster::messages::MAX_PROPOSALS;
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::map::Proposal;
+use openraft::Instant as _;
 use openraft::rt::WatchReceiver;
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
-use crate::consensus::Raft;
+use crate::consensus::{LEADER_SILENCE, Raft};
 use crate::ledger::{Command, Ledger};
 use crate::node::{Node, fatal};
 use crate::peers::Request;
@@ -30,6 +33,7 @@ const RESIGNATION: Duration = Duration::from_millis(500);
 /// How long a leader keeps the lead whoever asks, so that it cannot go round without a commit.
 const LEAST_REIGN: Duration = Duration::from_secs(1);
 
+const HUSH_CHECK: Duration = Duration::from_millis(50);
 /// How long a leader's own disk may hold up an entry that a follower has stored.
 const DISK_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -121,6 +125,33 @@ pub async fn resign_if_disk_lags(node: &Node, raft: &Raft) -> Infallible {
     }
 }
 
+/// Of five, a cut-off leader could keep one follower from the vote that the rest need. So it is silent
+/// for an election's time, and tries for as long, in turn. openraft's own rule would also silence a
+/// distant leader, at the first gap in its lease.
+pub async fn hush_without_majority(node: &Node, raft: &Raft, is_hushed: &AtomicBool) -> Infallible {
+    if node.majority <= 2 {
+        return std::future::pending().await;
+    }
+    let (metrics, mut trying_since) = (raft.metrics(), Instant::now());
+    let leads = || metrics.borrow_watched().state.is_leader();
+    loop {
+        sleep(HUSH_CHECK).await;
+        let acked = metrics.borrow_watched().last_quorum_acked;
+        let unheard = acked.map_or(Duration::MAX, |at| at.elapsed()).min(trying_since.elapsed());
+        if !leads() {
+            trying_since = Instant::now();
+        } else if unheard > LEADER_SILENCE + node.round_trip() {
+            is_hushed.store(true, Relaxed);
+            let began = Instant::now();
+            while leads() && began.elapsed() < 2 * LEADER_SILENCE {
+                sleep(HUSH_CHECK).await;
+            }
+            is_hushed.store(false, Relaxed);
+            trying_since = Instant::now() + LEADER_SILENCE;
+        }
+    }
+}
+
 /// Asks the leader for the lead, for a server that reaches this coordinator and not that one.
 pub async fn ask_for_lead(node: &Node) -> Option<()> {
     let leader = node.raft().ok()?.metrics().borrow_watched().current_leader?;
@@ -187,7 +218,8 @@ impl Proposals {
                 waiting.push(done);
             }
             let (mut batch, began) = (proposals.clone(), Instant::now());
-            if node.commit(Command::Propose(proposals)).await.is_err() {
+            // A batch that began before the last had ended would wait for two syncs, as would all after it.
+            if node.commit_patiently(Command::Propose(proposals)).await.is_err() {
                 continue;
             }
             last_commit = began.elapsed();

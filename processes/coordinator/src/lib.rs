@@ -34,6 +34,7 @@ mod rights;
 mod runs;
 #[cfg(test)]
 mod sim;
+mod spares;
 mod store;
 mod succession;
 mod threads;

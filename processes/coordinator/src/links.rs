@@ -24,7 +24,9 @@ use crate::node::Node;
 use crate::runs::ServerLock;
 use crate::{calls, leading, leases, rights};
 
-/// How many frames of one link's proposals may be uncommitted before it is no longer read.
+/// How many frames of one link's proposals may be uncommitted. Later ones are gathered into one, and
+/// only when that is full is the link no longer read. A server repeats its proposals during a slow
+/// commit, and would take a leader that did not answer its pings for out of reach.
 const IN_FLIGHT: usize = 32;
 /// How many of one link's calls may be under way.
 const MAX_CALLS: usize = 4;
@@ -118,8 +120,19 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
     let mut calls = FuturesUnordered::new();
     let mut pleas = FuturesUnordered::new();
     let mut confirmations = FuturesUnordered::new();
+    let mut gathered = Vec::new();
     link.announce().await?;
     loop {
+        // They were meant for an earlier reign, or rest on another history.
+        if link.watch.is_none() {
+            gathered.clear();
+        }
+        while in_flight.len() < IN_FLIGHT && !gathered.is_empty() {
+            link.server_lock.check()?;
+            let frame = Vec::from_iter(gathered.drain(..gathered.len().min(MAX_PROPOSALS)));
+            let server = rights::check_proposals(&link.framed.peer().holder, &frame)?;
+            in_flight.push(propose(node, server, frame));
+        }
         tokio::select! {
             _ = reign.changed() => link.announce().await?,
             _ = epoch.changed() => link.tell_epoch().await?,
@@ -136,7 +149,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                 challenged?;
                 link.send(ToLink::Challenge).await?;
             }
-            message = link.framed.receive(MAX_REQUEST), if in_flight.len() < IN_FLIGHT => {
+            message = link.framed.receive(MAX_REQUEST), if gathered.len() < MAX_PROPOSALS => {
                 match message? {
                     FromLink::Watch { interest, seen, told, has_map } => {
                         link.start(interest, seen, told, has_map).await?;
@@ -174,13 +187,9 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                         let reason = format!("a frame may hold {MAX_PROPOSALS} proposals at most");
                         return Err(Ended::Rejected(reason));
                     }
-                    // They were meant for an earlier reign, or rest on another history.
-                    FromLink::Propose(_) if link.watch.is_none() => {}
                     FromLink::Propose(proposals) => {
-                        link.server_lock.check()?;
-                        let holder = &link.framed.peer().holder;
-                        let server = rights::check_proposals(holder, &proposals)?;
-                        in_flight.push(propose(node, server, proposals));
+                        gathered.retain(|it| !proposals.iter().any(|later| replaces(later, it)));
+                        gathered.extend(proposals);
                     }
                 }
             }
@@ -189,6 +198,15 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
             () = sleep_until(link.last_sent + KEEPALIVE) => link.keep_alive().await?,
         }
     }
+}
+
+/// Whether a proposal that waits can go, as a `later` one asks for as much.
+fn replaces(later: &Proposal, earlier: &Proposal) -> bool {
+    (later.shard, later.revision) == (earlier.shard, earlier.revision)
+        && match (later.change, earlier.change) {
+            (Change::Floor(later), Change::Floor(earlier)) => later >= earlier,
+            (later, earlier) => later == earlier,
+        }
 }
 
 /// Returns the shards whose entries answer the proposals: none, unless a majority has seen them.

@@ -9,14 +9,15 @@ use onecopy_auth::Credential;
 use onecopy_cluster::messages::Reign;
 use onecopy_cluster::{ClusterFile, CoordinatorEntry, CoordinatorState, VoterSet};
 use onecopy_protocol::guard::Guard;
+use openraft::alias::SerdeInstantOf;
 use openraft::raft::linearizable_read::LinearizerOption;
 use openraft::rt::WatchReceiver;
 use openraft::{Instant, ReadPolicy};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use crate::consensus::{self, LEADER_SILENCE, PATIENCE, Raft};
+use crate::consensus::{self, LEADER_SILENCE, PATIENCE, Raft, Types};
 use crate::deposits::Deposits;
 use crate::image::Image;
 use crate::leading::{self, Proposals};
@@ -31,7 +32,13 @@ use crate::store::Store;
 use crate::vetting::Vetted;
 use crate::{Error, host, recovery, succession};
 
+/// How long a caller waits for near coordinators to confirm their leader.
+const CONFIRMATION: Duration = Duration::from_millis(600);
 const HUNG_DISK: Duration = Duration::from_secs(4);
+/// An entry may wait for the sync before its own.
+const SLOWEST_COMMIT: Duration = HUNG_DISK.saturating_mul(2);
+/// Time for an entry to reach Raft's task.
+const LEASE_MARGIN: Duration = Duration::from_millis(20);
 const NO_MAJORITY: &str = "it has no majority behind it";
 
 pub struct Node {
@@ -39,7 +46,7 @@ pub struct Node {
     pub id: u32,
     /// A node lives for one generation.
     pub voter_set: VoterSet,
-    alone: bool,
+    pub majority: usize,
     pub credential: Credential,
     /// Tells this process from an earlier one with the same id.
     pub run: u64,
@@ -68,8 +75,8 @@ impl Node {
     pub fn new(file: ClusterFile, id: u32, credential: Credential, store: Store) -> Self {
         let ledger = watch::Sender::new(store.image().snapshot.clone());
         credential.note_revoked(&store.image().revoked());
-        let (voter_set, alone) =
-            (ledger.borrow().voter_set.clone(), ledger.borrow().voters.len() == 1);
+        let (voter_set, majority) =
+            (ledger.borrow().voter_set.clone(), ledger.borrow().voters.len() / 2 + 1);
         let (successor, epoch) = (watch::Sender::new(None), ledger.borrow().epoch);
         let epoch = watch::Sender::new(epoch);
         let run = match voter_set.generation {
@@ -79,7 +86,7 @@ impl Node {
         Self {
             file: Arc::new(file),
             voter_set,
-            alone,
+            majority,
             id,
             run,
             machine: Machine {
@@ -134,8 +141,11 @@ impl Node {
         self.machine.adopt(image.snapshot.clone());
         store.adopt(image).await.map_err(fatal)?;
 
-        let config = Arc::new(consensus::config(self.machine.ledger.borrow().voters.len()));
-        let dialler = Dialler(self.peers());
+        let config = Arc::new(consensus::config());
+        let links = Vec::from_iter(self.peers().into_iter().map(|peer| (peer, Arc::default())));
+        let copies = links.iter().map(|(it, spares)| (self.peer(&it.entry), Arc::clone(spares)));
+        let is_hushed = Arc::default();
+        let dialler = Dialler { peers: copies.collect(), is_hushed: Arc::clone(&is_hushed) };
         let raft = Raft::new(self.id, config, dialler, store, self.machine.clone()).await;
         let raft = raft.map_err(fatal)?;
         let raft = self.raft.get_or_init(|| raft);
@@ -144,8 +154,10 @@ impl Node {
         tokio::select! {
             biased;
             result = leading::announce_reigns(self, raft) => result,
+            never = leading::hush_without_majority(self, raft, &is_hushed) => match never {},
             never = leading::resign_if_disk_lags(self, raft) => match never {},
-            never = probes::resign_if_links_lag(self, raft) => match never {},
+            result = consensus::campaign_on_silence(raft) => result,
+            never = probes::watch_links(self, raft, links) => match never {},
             never = self.proposals.commit_in_batches(self) => match never {},
         }
     }
@@ -176,9 +188,31 @@ impl Node {
 
     /// Commits and applies an entry. After an error it may still commit.
     pub async fn commit(&self, command: Command) -> Result<Applied, String> {
-        let unix_seconds = host::unix_seconds();
-        let write = self.raft()?.client_write(Stamped { command, author: self.run, unix_seconds });
-        match timeout(PATIENCE, write).await {
+        self.commit_within(PATIENCE, command).await
+    }
+
+    /// The same, but it waits longer for slow disks while a majority answers.
+    pub async fn commit_patiently(&self, command: Command) -> Result<Applied, String> {
+        let loses_majority = async {
+            sleep(PATIENCE).await;
+            while self.state().0 == CoordinatorState::Leader {
+                sleep(PATIENCE / 20).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = self.commit_within(SLOWEST_COMMIT, command) => result,
+            () = loses_majority => Err(self.why_not_leading()),
+        }
+    }
+
+    async fn commit_within(&self, limit: Duration, command: Command) -> Result<Applied, String> {
+        let raft = self.raft()?;
+        let entry = Stamped { command, author: self.run, unix_seconds: host::unix_seconds() };
+        if self.majority > 1 {
+            await_lease(raft).await;
+        }
+        match timeout(limit, raft.client_write(entry)).await {
             Ok(Ok(written)) => Ok(written.data),
             Ok(Err(_)) | Err(_) => Err(self.why_not_leading()),
         }
@@ -186,17 +220,23 @@ impl Node {
 
     /// Succeeds once the ledger holds everything that any leader committed before this call.
     pub async fn confirm(&self) -> Result<(), String> {
-        self.confirm_by(ReadPolicy::ReadIndex.into()).await
+        // Its heartbeat may wait for the one before.
+        self.confirm_within(CONFIRMATION + 2 * self.round_trip()).await
     }
 
-    /// The same, where Raft would give up after one lease. That can be less than the two round
-    /// trips of a heartbeat that waits for the one before.
+    /// The same, for a failover, where nobody waits to be told that there is no majority.
     pub async fn confirm_patiently(&self) -> Result<(), String> {
-        self.confirm_by(LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(PATIENCE))
-            .await
+        self.confirm_within(PATIENCE).await
     }
 
-    async fn confirm_by(&self, option: LinearizerOption) -> Result<(), String> {
+    /// To a majority, as last measured. Zero if none answers soon enough to be led.
+    pub fn round_trip(&self) -> Duration {
+        let measured = self.round_trips.to_reach(self.majority, 1);
+        if measured < LEADER_SILENCE { measured } else { Duration::ZERO }
+    }
+
+    async fn confirm_within(&self, limit: Duration) -> Result<(), String> {
+        let option = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(limit);
         let read = self.raft()?.ensure_linearizable(option);
         match timeout(PATIENCE, read).await {
             Ok(Ok(_)) if self.machine.ledger.borrow().is_formed() => Ok(()),
@@ -236,13 +276,31 @@ impl Node {
         } else {
             (CoordinatorState::Follower, metrics.last_leader_contact)
         };
-        let alone = self.alone && metrics.state.is_leader();
-        if alone || last_contact.is_some_and(|at| at.elapsed() < LEADER_SILENCE) {
+        let alone = self.majority == 1 && metrics.state.is_leader();
+        // A leader's contact dates from when its heartbeat left, and the next takes as long again.
+        let travel =
+            if state == CoordinatorState::Leader { self.round_trip() } else { Duration::ZERO };
+        if alone || last_contact.is_some_and(|at| at.elapsed() < LEADER_SILENCE + travel) {
             (state, None)
         } else {
             (CoordinatorState::NoMajority, Some("it hears from no majority".into()))
         }
     }
+}
+
+/// Raft takes no entry without its lease, which runs from when an answered heartbeat left. The next
+/// leaves only then, so a distant leader has gaps in it. This waits one out, and no longer.
+async fn await_lease(raft: &Raft) {
+    let mut metrics = raft.metrics();
+    let Some(acked) = metrics.borrow_and_update().last_quorum_acked else { return };
+    let renewed = async {
+        let has_lapsed = |at: &SerdeInstantOf<Types>| at.elapsed() + LEASE_MARGIN >= LEADER_SILENCE;
+        while metrics.borrow_and_update().last_quorum_acked.as_ref().is_some_and(has_lapsed) {
+            metrics.changed().await.ok()?;
+        }
+        Some(())
+    };
+    let _ = timeout((2 * LEADER_SILENCE).saturating_sub(acked.elapsed()), renewed).await;
 }
 
 pub fn fatal(cause: impl ToString) -> Error {

@@ -1,6 +1,7 @@
 //! Requests between coordinators, both the asking and the answering.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use onecopy_auth::Credential;
@@ -31,6 +32,7 @@ use crate::machine::as_snapshot;
 use crate::node::Node;
 use crate::probes::Fitness;
 use crate::recovery::{self, Progress};
+use crate::spares::Spares;
 use crate::vetting::Vetted;
 use crate::{leading, vetting};
 
@@ -166,8 +168,8 @@ pub async fn answer(node: &Node, sender: Sender, request: Request) -> Result<Res
             })
         }
         Request::Vote(request) => Response::Voted(raft()?.vote(request).await.map_err(rejected)?),
-        // Raft's timers do not allow for slow syncs, and would call off each election before its end.
-        Request::PreVote(_) if node.machine.store.is_electing() => {
+        // Raft's timers do not allow for slow syncs or links, and would call off each election before its end.
+        Request::PreVote(_) if node.machine.store.is_electing(2 * node.round_trip()) => {
             Response::Voted(VoteResponse::new(node.machine.store.image().vote, None, false))
         }
         Request::PreVote(request) => {
@@ -227,6 +229,9 @@ pub struct Peer {
     sender: Sender,
     vetted: Arc<Vetted>,
     line: Option<Line>,
+    /// Where it looks before it dials, and leaves its connection in the end.
+    spares: Option<Arc<Spares>>,
+    is_hushed: Option<Arc<AtomicBool>>,
     /// The process there may be another than the one that it has met.
     has_failed: bool,
 }
@@ -240,7 +245,16 @@ impl Peer {
     ) -> Self {
         let vetted = Arc::clone(vetted);
         let (credential, entry) = (credential.clone(), entry.clone());
-        Self { credential, entry, sender, vetted, line: None, has_failed: false }
+        Self {
+            credential,
+            entry,
+            sender,
+            vetted,
+            line: None,
+            spares: None,
+            is_hushed: None,
+            has_failed: false,
+        }
     }
 
     pub async fn ask<T: DeserializeOwned>(&mut self, request: Request) -> Result<T, Ended> {
@@ -250,6 +264,11 @@ impl Peer {
         let answer = self.ask_standing(request).await;
         self.has_failed |= answer.is_err();
         Ok(answer?.1)
+    }
+
+    /// Takes a spare for the next request, so that none is idle until a firewall forgets it.
+    pub fn change_line(&mut self, spares: &Spares) {
+        self.line = self.line.take().map(|line| spares.swap(line));
     }
 
     /// Makes sure that the two know each other as voters, if this one votes.
@@ -279,7 +298,7 @@ impl Peer {
 
     async fn exchange<T: DeserializeOwned>(&mut self, request: Request) -> Result<(u64, T), Ended> {
         // It is put back only after a whole exchange, so no answer can pass for the next one's.
-        let mut line = match self.line.take() {
+        let mut line = match self.line.take().or_else(|| self.spares.as_ref()?.take()) {
             Some(line) => line,
             None => Line::dial(&self.credential, &self.entry).await?,
         };
@@ -296,15 +315,30 @@ impl Peer {
     }
 }
 
-pub struct Dialler(pub Vec<Peer>);
+impl Drop for Peer {
+    fn drop(&mut self) {
+        if let Some((spares, line)) = self.spares.as_ref().zip(self.line.take()) {
+            spares.offer(line);
+        }
+    }
+}
+
+pub struct Dialler {
+    pub peers: Vec<(Peer, Arc<Spares>)>,
+    /// While it is set, no heartbeat or entry leaves.
+    pub is_hushed: Arc<AtomicBool>,
+}
 
 impl RaftNetworkFactory<Types> for Dialler {
     type Network = Peer;
 
     async fn new_client(&mut self, target: u32, _: &EmptyNode) -> Peer {
-        let peer = self.0.iter().find(|peer| peer.entry.id == target);
-        let peer = peer.expect("recovery ends only with an address for every voter");
-        Peer::new(&peer.credential, &peer.entry, peer.sender, &peer.vetted)
+        let peer = self.peers.iter().find(|(peer, _)| peer.entry.id == target);
+        let (peer, spares) = peer.expect("recovery ends only with an address for every voter");
+        let mut client = Peer::new(&peer.credential, &peer.entry, peer.sender, &peer.vetted);
+        client.spares = Some(Arc::clone(spares));
+        client.is_hushed = Some(Arc::clone(&self.is_hushed));
+        client
     }
 }
 
@@ -317,6 +351,9 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        if self.is_hushed.as_ref().is_some_and(|it| it.load(Relaxed)) {
+            return Err(Unreachable::new(&rejected("it makes way for an election")).into());
+        }
         Ok(match self.rpc(Request::Append(request)).await? {
             Appended::UpTo(last) => Ok(last),
             Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),

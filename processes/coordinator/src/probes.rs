@@ -5,9 +5,10 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use openraft::rt::WatchReceiver;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -16,11 +17,12 @@ use tokio::time::{Instant, sleep};
 use crate::consensus::{PATIENCE, Raft};
 use crate::node::Node;
 use crate::peers::{Peer, Request};
+use crate::spares::Spares;
 
-/// A longer round trip to a majority leaves little of Raft's lease, without which nothing commits.
+/// A longer round trip to a majority holds each failover up for seconds.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(300);
 /// With a longer one a leader may commit nothing at all, so any heir is worth a try.
-const BEARABLE_ROUND_TRIP: Duration = Duration::from_millis(400);
+const BEARABLE_ROUND_TRIP: Duration = Duration::from_millis(900);
 const SLOW_PROBES: usize = 3;
 /// If every link is slow, the lead must not go round all the time.
 const AFTER_SLOW_LINKS: Duration = Duration::from_secs(30);
@@ -38,7 +40,7 @@ impl RoundTrips {
     }
 
     /// How soon this many voters answer, itself included, each at its best of the last `probes`.
-    fn to_reach(&self, voters: usize, probes: usize) -> Duration {
+    pub fn to_reach(&self, voters: usize, probes: usize) -> Duration {
         let best = |last: &[Duration; SLOW_PROBES]| last[..probes].iter().min().copied();
         let mut times = Vec::from_iter(self.0.lock().values().filter_map(best));
         times.push(Duration::ZERO);
@@ -57,36 +59,38 @@ pub enum Fitness {
 
 impl Fitness {
     pub fn of(node: &Node) -> Self {
-        let majority = node.machine.ledger.borrow().voters.len() / 2 + 1;
         match node.raft() {
             Err(_) => Self::NoVoter,
-            Ok(_) => Self::Voter(node.round_trips.to_reach(majority, 1)),
+            Ok(_) => Self::Voter(node.round_trips.to_reach(node.majority, 1)),
         }
     }
 }
 
 /// If the lead is to go to an heir, how long after it was last passed on. Each has its round trip to
-/// a majority. On slow links a transfer leaves no leader for seconds, so it must gain much.
+/// a majority. On slow links a transfer holds every change up for seconds, so it must gain much.
 fn pause_before_resigning(own: Duration, heirs: Duration) -> Option<Duration> {
-    if own <= SLOW_ROUND_TRIP || own <= BEARABLE_ROUND_TRIP && heirs >= own / 4 * 3 {
+    if own <= SLOW_ROUND_TRIP || own <= BEARABLE_ROUND_TRIP && heirs >= own / 5 * 4 {
         return None;
     }
     Some(if heirs <= SLOW_ROUND_TRIP { PATIENCE } else { AFTER_SLOW_LINKS })
 }
 
-/// Passes the lead on while a majority is slow to answer.
-pub async fn resign_if_links_lag(node: &Node, raft: &Raft) -> Infallible {
+/// Probes the other voters and keeps their spare connections sound. Passes the lead on while a
+/// majority is slow to answer.
+pub async fn watch_links(node: &Node, raft: &Raft, links: Vec<(Peer, Arc<Spares>)>) -> Infallible {
     let voters = node.machine.ledger.borrow().voters.clone();
     let last_resignation = Mutex::new(None::<Instant>);
-    let probe = async |mut peer: Peer| {
+    let probe = async |mut peer: Peer, spares: &Spares| {
         let (id, mut was_voter) = (peer.entry.id, false);
         loop {
             sleep(SLOW_ROUND_TRIP).await;
             let began = Instant::now();
-            let fitness = peer.ask(Request::Probe).await.unwrap_or(Fitness::NoVoter);
+            let answer = peer.ask(Request::Probe).await.inspect_err(|_| spares.discard());
+            peer.change_line(spares);
+            let fitness = answer.unwrap_or(Fitness::NoVoter);
             let is_voter = fitness != Fitness::NoVoter;
             node.round_trips.note(id, if is_voter { began.elapsed() } else { Duration::MAX });
-            let own = node.round_trips.to_reach(voters.len() / 2 + 1, SLOW_PROBES);
+            let own = node.round_trips.to_reach(node.majority, SLOW_PROBES);
             // A first answer includes the dial.
             if std::mem::replace(&mut was_voter, is_voter)
                 && let Fitness::Voter(heirs) = fitness
@@ -100,6 +104,10 @@ pub async fn resign_if_links_lag(node: &Node, raft: &Raft) -> Infallible {
             }
         }
     };
-    join_all(node.peers().into_iter().filter(|it| voters.contains(&it.entry.id)).map(&probe)).await;
+    let watch = async |(peer, spares): (Peer, Arc<Spares>)| {
+        let to = peer.entry.clone();
+        join(probe(peer, &spares), spares.refill(&node.credential, &to)).await
+    };
+    join_all(links.into_iter().filter(|(it, _)| voters.contains(&it.entry.id)).map(&watch)).await;
     std::future::pending().await
 }

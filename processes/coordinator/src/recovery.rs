@@ -44,6 +44,7 @@ const NORMAL_WAIT: Duration = Duration::from_secs(5);
 /// Time for running servers and nodes to dial, which shows that the cluster exists already.
 const FOUNDING_WAIT: Duration = Duration::from_millis(500);
 
+const COMPARING: &str = "it is comparing the coordinators' logs";
 const PARTED: &str = "neither is erased; start each coordinator on its own latest directory, \
     or stop those of the wrong history, move their directories aside, and keep them";
 
@@ -222,7 +223,7 @@ impl Recovery<'_> {
         let runs: Vec<_> = others.iter().map(|progress| progress.run).collect();
         if std::mem::replace(&mut self.runs, runs) != self.runs && Guard::RecoveryAsksTwice.holds()
         {
-            return Err("it is comparing the coordinators' logs".into());
+            return Err(COMPARING.into());
         }
         let image = self.most_advanced(&own, &others).await?;
         if image.founding().is_none() && Guard::FoundsOnce.holds() {
@@ -238,6 +239,10 @@ impl Recovery<'_> {
         // round's connections, and so also fails if a peer has restarted.
         if Guard::RecoveryAsksTwice.holds() {
             self.have_all_vet().await?;
+            // Until they turned from it, the process before this one could commit on with them.
+            if std::mem::replace(&mut self.vetted_by, self.runs.clone()) != self.runs {
+                return Err(COMPARING.into());
+            }
         }
         self.note_cold_start(&image, others.iter());
         Ok(image)

@@ -102,9 +102,10 @@ impl Store {
         self.unfinished.lock().front().map(Instant::elapsed).unwrap_or_default()
     }
 
-    /// Whether an election that it has voted in may still wait for disks as slow as its own.
-    pub fn is_electing(&self) -> bool {
-        self.electing_until.lock().is_some_and(|end| Instant::now() < end)
+    /// Whether an election that it has voted in may still wait for disks as slow as its own, and then
+    /// for messages that take this `travel` in all.
+    pub fn is_electing(&self, travel: Duration) -> bool {
+        self.electing_until.lock().is_some_and(|end| Instant::now() < end + travel)
     }
 
     fn after_vote(&self, done: oneshot::Sender<io::Result<()>>) -> Done {

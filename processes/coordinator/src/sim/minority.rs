@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_wire::map::{Change, Proposal};
@@ -14,9 +15,10 @@ use super::histories::pass;
 use super::restarts::{calm, cut};
 use super::scheduler::{self, Owner};
 use super::world::with;
-use super::{any_size, machine, operators, start};
+use super::{HEALING, any_size, machine, operators, start};
 use crate::consensus::{LEADER_SILENCE, PATIENCE};
 use crate::leading;
+use crate::node::Node;
 use crate::peers::Request;
 use crate::probes::Fitness;
 
@@ -137,6 +139,49 @@ pub async fn distant_confirmation() {
     pass();
 }
 
+/// Round trips of 480 to 800 ms. Returns the leader. Five may first elect another, as the change is sudden.
+async fn far_apart() -> Arc<Node> {
+    calm(any_size()).await;
+    let distance = Duration::from_millis(with(|world| world.rng.random_range(120..200)));
+    with(|world| world.pace.0 = world.pace.0.min(Duration::from_millis(5)));
+    with(|world| world.machines.values_mut().for_each(|it| it.distance = distance));
+    sleep(Duration::from_secs(15)).await;
+    with(|world| world.leader()).expect("distant coordinators have a leader")
+}
+
+/// The steps of a failover, again and again: a confirmation, and a proposal that leaves just after it.
+pub async fn distant_failovers() {
+    let leader = far_apart().await;
+    for floor in 1..=20 {
+        let change = Change::Floor(Version(floor));
+        let is_confirmed = leader.confirm_patiently().await.is_ok();
+        sleep(with(|world| world.any_span(Duration::from_millis(800)))).await;
+        let proposal = Proposal { shard: ShardId(0), revision: 0, change };
+        if !is_confirmed || !leader.proposals.submit(vec![proposal]).await {
+            with(|world| world.broken(format!("refused: proposal {floor}")));
+        }
+        if leader.confirm().await.is_err() || leader.state().1.is_some() {
+            with(|world| world.broken("refused: it says that it has no majority".into()));
+        }
+    }
+    pass();
+}
+
+/// The leader dies. Its silence, a pre-vote, a vote and a first entry take 3.7 s, unless two stand at once.
+pub async fn distant_election() {
+    machine::crash(far_apart().await.id);
+    let began = Instant::now();
+    while with(|world| world.leader()).is_none_or(|it| it.reign.borrow().is_none())
+        && began.elapsed() < HEALING
+    {
+        sleep(Duration::from_millis(50)).await;
+    }
+    if began.elapsed() > Duration::from_secs(6) {
+        with(|world| world.broken(format!("slow: {:?}", began.elapsed())));
+    }
+    pass();
+}
+
 /// Every link is slow, and the leader's is too slow for any commit.
 pub async fn all_distant_and_the_leader_most() {
     calm(3).await;
@@ -217,6 +262,21 @@ pub async fn repeats_on_slow_disks() {
     assert_eq!(leader.machine.ledger.borrow().state.map().shards[0].floor, Version(3));
     if began.elapsed() >= 3 * SYNC {
         with(|world| world.broken(format!("slow: two steps took {:?}", began.elapsed())));
+    }
+    pass();
+}
+
+/// Every sync takes longer than a request may, and each proposal follows the answer to the last.
+pub async fn steady_proposals_on_slow_disks() {
+    calm(3).await;
+    with(|world| world.machines.values_mut().for_each(|it| it.slow = PATIENCE * 5 / 4));
+    let leader = with(|world| world.leader()).expect("a calm cluster has a leader");
+    for floor in 1..=5 {
+        let change = Change::Floor(Version(floor));
+        let proposal = Proposal { shard: ShardId(0), revision: 0, change };
+        if !leader.proposals.submit(vec![proposal]).await {
+            with(|world| world.broken(format!("unanswered: proposal {floor}")));
+        }
     }
     pass();
 }

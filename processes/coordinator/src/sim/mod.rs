@@ -258,6 +258,16 @@ fn a_leader_is_confirmed_though_that_takes_longer_than_its_lease() {
 }
 
 #[test]
+fn a_distant_leader_commits_each_proposal_that_follows_its_confirmation() {
+    always(minority::distant_failovers);
+}
+
+#[test]
+fn distant_coordinators_elect_a_leader_in_few_round_trips() {
+    always(minority::distant_election);
+}
+
+#[test]
 fn a_leader_that_cannot_commit_makes_way_for_an_heir_that_just_can() {
     always(minority::all_distant_and_the_leader_just_too_far);
 }
@@ -265,6 +275,11 @@ fn a_leader_that_cannot_commit_makes_way_for_an_heir_that_just_can() {
 #[test]
 fn on_slow_disks_neither_a_repeat_nor_the_rest_of_a_burst_takes_another_sync() {
     always(minority::repeats_on_slow_disks);
+}
+
+#[test]
+fn proposals_are_answered_though_each_sync_outlasts_a_request() {
+    always(minority::steady_proposals_on_slow_disks);
 }
 
 #[test]
@@ -365,6 +380,11 @@ fn stops_and_restarts_that_race_lose_nothing() {
 #[test]
 fn a_replacement_votes_only_once_a_majority_refuses_the_process_before_it() {
     always(restarts::replaced_while_frozen);
+}
+
+#[test]
+fn a_replacement_with_no_leader_has_all_that_the_process_before_it_committed() {
+    always(restarts::replaced_without_a_leader);
 }
 
 #[test]

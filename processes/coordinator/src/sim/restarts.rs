@@ -178,6 +178,31 @@ pub async fn restart_between_lineages() {
     pass();
 }
 
+/// One of three recovers, so a replacement finds no majority to catch up from. But the process before
+/// it commits on with the third, until that one finds the replacement at the address.
+pub async fn replaced_without_a_leader() {
+    let ([old, voter, third], replacement) = (calm(3).await.try_into().unwrap(), 3);
+    [old, voter].into_iter().for_each(|other| cut(third, other));
+    with(|world| {
+        let file = world.machines[&old].file.clone();
+        let distance = Duration::from_millis(100);
+        let machine = Machine { plays: Some(old), distance, ..Machine::new(file) };
+        world.machines.insert(replacement, machine);
+        world.routes.insert((third, old), replacement);
+        world.may_part = true;
+    });
+    restart_on(third, disk(third));
+    machine::start(replacement);
+    repeat(Duration::from_millis(50), operators::create_volume);
+    let earlier = with(|world| world.machines[&old].node.clone()).expect("it runs");
+    sleep(SETTLING + with(|world| world.any_span(SETTLING))).await;
+    with(|world| world.routes.insert((voter, old), replacement));
+    let (_, start) = await_vote(replacement).await;
+    let committed = earlier.machine.ledger.borrow().applied;
+    expect(start >= committed, "lost: it votes without an entry that its last process committed");
+    pass();
+}
+
 /// One leaves a deposit, comes back, helps to commit what the keeper misses, and crashes. Its next
 /// process has an old disk, and reaches only that keeper.
 pub async fn second_successor() {

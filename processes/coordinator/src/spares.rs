@@ -1,0 +1,59 @@
+//! Connections to the other voters that are dialled before Raft needs them.
+//!
+//! Raft asks for a new one for each vote, and a new leader for two to each follower. A dial takes
+//! three round trips, so on slow links each election would be called off before its end.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use onecopy_auth::Credential;
+use onecopy_cluster::CoordinatorEntry;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::host::Line;
+
+/// For a new leader's heartbeats and entries, and the requests of its campaign that are still under way.
+const SPARES: usize = 5;
+const PAUSE: Duration = Duration::from_millis(300);
+
+/// Those to one voter.
+#[derive(Default)]
+pub struct Spares(Mutex<VecDeque<Line>>);
+
+impl Spares {
+    pub fn take(&self) -> Option<Line> {
+        self.0.lock().pop_front()
+    }
+
+    pub fn offer(&self, line: Line) {
+        let mut lines = self.0.lock();
+        if lines.len() < SPARES {
+            lines.push_back(line);
+        }
+    }
+
+    /// Gives the one that has been idle for longest in exchange.
+    pub fn swap(&self, line: Line) -> Line {
+        let mut lines = self.0.lock();
+        lines.push_back(line);
+        lines.pop_front().expect("it has just been given one")
+    }
+
+    /// Call it when the process that they lead to may have gone.
+    pub fn discard(&self) {
+        self.0.lock().clear();
+    }
+
+    pub async fn refill(&self, credential: &Credential, to: &CoordinatorEntry) -> Infallible {
+        loop {
+            sleep(PAUSE).await;
+            if self.0.lock().len() < SPARES
+                && let Ok(line) = Line::dial(credential, to).await
+            {
+                self.offer(line);
+            }
+        }
+    }
+}
