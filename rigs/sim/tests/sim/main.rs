@@ -33,6 +33,7 @@ mod moves;
 #[cfg(debug_assertions)]
 mod node_lanes;
 mod outages;
+mod queues;
 #[cfg(debug_assertions)]
 mod races;
 #[cfg(debug_assertions)]

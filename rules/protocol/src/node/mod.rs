@@ -102,6 +102,8 @@ pub struct Node<F: Frames + ?Sized> {
     clock_jumped: Time,
     /// Numbers requests, writes and dials.
     last_number: u64,
+    /// That of the last waiter.
+    last_place: u64,
 }
 
 impl<F: Frames + ?Sized> Node<F> {
@@ -142,6 +144,7 @@ impl<F: Frames + ?Sized> Node<F> {
             traffic: Traffic::default(),
             clock_jumped: Time::ZERO,
             last_number: 0,
+            last_place: 0,
         };
         entries.iter().for_each(|entry| node.link_shard(entry));
         node

@@ -64,7 +64,7 @@ impl<F: Frames + ?Sized> Node<F> {
             && let before = ahead.iter().rfind(|waiter| waiter.write.is_some())
             && next.may_follow(before)
             && (!next.needs_receipt() || self.shard(self.shard_of(addr)).has_receipt_left())
-            && self.has_room_to_follow(io, server, addr)
+            && self.has_room_to_follow(io, server, addr, next.place)
             && !is_abandoned(io, next)
         {
             let follows = before.and_then(|waiter| waiter.as_predecessor(addr));

@@ -15,6 +15,8 @@ pub(super) struct Waiter<P> {
     pub op: OpId,
     pub operation: Operation<P>,
     pub deadline: Time,
+    /// Rises with each of the node's calls, and is its place in the line for a link's window.
+    pub place: u64,
     /// Set when a write is first sent.
     pub write: Option<SentWrite>,
     /// Set while a reader's check is in flight.
@@ -43,8 +45,19 @@ pub(super) struct SentWrite {
 
 impl<P> Waiter<P> {
     pub fn new(op: OpId, operation: Operation<P>, deadline: Time) -> Self {
-        let (write, check, attempt, update, awaits_updates, keeps_turn) = Default::default();
-        Self { op, operation, deadline, write, check, attempt, update, awaits_updates, keeps_turn }
+        let (place, write, check, attempt, update, awaits_updates, keeps_turn) = Default::default();
+        Self {
+            op,
+            operation,
+            deadline,
+            place,
+            write,
+            check,
+            attempt,
+            update,
+            awaits_updates,
+            keeps_turn,
+        }
     }
 
     pub fn is_writer(&self) -> bool {

@@ -49,7 +49,14 @@ impl<F: Frames + ?Sized> Node<F> {
         self.tend_row(io, addr);
     }
 
-    pub(super) fn enqueue(&mut self, io: &mut Io<'_, F>, addr: BlockAddr, waiter: Waiter<F::Page>) {
+    pub(super) fn enqueue(
+        &mut self,
+        io: &mut Io<'_, F>,
+        addr: BlockAddr,
+        mut waiter: Waiter<F::Page>,
+    ) {
+        self.last_place += 1;
+        waiter.place = self.last_place;
         self.deadlines.note(io.now, waiter.deadline, addr);
         let mut queue = self.queues.remove(&addr).unwrap_or_default();
         let barred =

@@ -1,9 +1,10 @@
 //! Bounds the blocks that are on their way to and from one server.
 //!
 //! Renewals, recalls and notices share a stream with the blocks. So the window follows how long
-//! renewals queue, which no disk has a part in. What does not fit waits here, unsent.
+//! renewals queue, which no disk has a part in. What does not fit waits here, unsent, in the order
+//! of the calls.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use onecopy_wire::lanes::ServerLane;
@@ -56,15 +57,13 @@ impl Direction {
 #[derive(Default)]
 struct Flow {
     in_flight: usize,
-    /// Since when, oldest first. An entry whose queue is no longer deferred counts for nothing.
-    deferred: VecDeque<(BlockAddr, Time)>,
+    /// By their places, with since when. An entry whose call no longer waits counts for nothing.
+    deferred: BTreeMap<u64, (BlockAddr, Time)>,
 }
 
 pub(super) struct Window {
     size: usize,
     flows: [Flow; 2],
-    /// The block that is next in line.
-    next: Option<BlockAddr>,
     quickest: Duration,
     shrunk: Time,
     /// Since when the least window has not ended the queueing, and the quickest round trip since.
@@ -79,7 +78,6 @@ impl Default for Window {
         Self {
             size: FIRST_SIZE,
             flows: Default::default(),
-            next: None,
             quickest: Duration::MAX,
             shrunk: Time::ZERO,
             slow: None,
@@ -97,10 +95,10 @@ impl Window {
         self.flows.iter().any(|flow| !flow.deferred.is_empty())
     }
 
-    /// For how long the first in line has waited for room.
+    /// The longest that any in line has waited for room.
     pub fn longest_wait(&self, now: Time) -> Duration {
-        let firsts = self.flows.iter().filter_map(|flow| flow.deferred.front());
-        firsts.map(|&(_, since)| now - since).max().unwrap_or_default()
+        let waiting = self.flows.iter().flat_map(|flow| flow.deferred.values());
+        waiting.map(|&(_, since)| now - since).max().unwrap_or_default()
     }
 
     /// Reads ahead leave a quarter to those that are waited for, and never wait themselves.
@@ -150,6 +148,25 @@ impl Window {
             count => count < self.size && !(direction == Direction::Out && is_backed_up()),
         }
     }
+
+    /// Whether there is room for a call, and no earlier one waits. If not, it is put in line.
+    fn admit(
+        &mut self,
+        direction: Direction,
+        (place, addr): (u64, BlockAddr),
+        now: Time,
+        is_backed_up: impl FnOnce() -> bool,
+    ) -> bool {
+        let first = self.flows[direction as usize].deferred.keys().next();
+        let may_go = first.is_none_or(|&it| place <= it) && self.has_room(direction, is_backed_up);
+        let line = &mut self.flows[direction as usize].deferred;
+        if may_go {
+            line.remove(&place);
+        } else {
+            line.entry(place).or_insert((addr, now));
+        }
+        may_go
+    }
 }
 
 impl<F: Frames + ?Sized> Node<F> {
@@ -164,31 +181,28 @@ impl<F: Frames + ?Sized> Node<F> {
         let needs_room = !std::mem::take(&mut queue.keeps_room);
         let direction = Direction::of_operation(&queue.waiters[0].operation);
         let Some(direction) = direction.filter(|_| needs_room) else { return false };
-        let window = &mut self.link(server).window;
-        let is_next =
-            window.flows[direction as usize].deferred.is_empty() || window.next == Some(addr);
-        if is_next && window.has_room(direction, || io.net.is_backed_up(server)) {
+        let (window, call) = (&mut self.link(server).window, (queue.waiters[0].place, addr));
+        if window.admit(direction, call, io.now, || io.net.is_backed_up(server)) {
             return false;
         }
-        window.flows[direction as usize].deferred.push_back((addr, io.now));
         queue.is_deferred = true;
         // Otherwise a hit could pass a write that waits.
         self.drop_frame(io, addr);
         true
     }
 
-    /// Whether a write may be sent behind its block's earlier ones. It gets no place in line.
+    /// Whether a write may be sent behind its block's earlier ones. If not, it waits in line too.
     pub(super) fn has_room_to_follow(
         &mut self,
         io: &Io<'_, F>,
         server: ServerLane,
         addr: BlockAddr,
+        place: u64,
     ) -> bool {
         let is_busy = self.busy_shards.contains(&self.shard_of(addr));
-        let window = &self.link(server).window;
+        let window = &mut self.link(server).window;
         !is_busy
-            && window.flows[Direction::Out as usize].deferred.is_empty()
-            && window.has_room(Direction::Out, || io.net.is_backed_up(server))
+            && window.admit(Direction::Out, (place, addr), io.now, || io.net.is_backed_up(server))
     }
 
     /// Sends deferred requests while there is room.
@@ -196,19 +210,25 @@ impl<F: Frames + ?Sized> Node<F> {
         for direction in [Direction::In, Direction::Out] {
             while let window = &mut self.link(server).window
                 && window.has_room(direction, || io.net.is_backed_up(server))
-                && let Some((addr, since)) = window.flows[direction as usize].deferred.pop_front()
+                && let Some((_, (addr, since))) =
+                    window.flows[direction as usize].deferred.pop_first()
             {
-                window.next = Some(addr);
                 self.undefer(io, addr, direction, since);
-                self.link(server).window.next = None;
             }
         }
     }
 
     fn undefer(&mut self, io: &mut Io<'_, F>, addr: BlockAddr, direction: Direction, since: Time) {
         let shard = self.shard_of(addr);
-        let Some(queue) = self.queues.get_mut(&addr).filter(|it| it.is_deferred) else { return };
-        queue.is_deferred = false;
+        let Some(queue) = self.queues.get_mut(&addr) else { return };
+        if queue.in_flight.is_some() {
+            let queue = self.queues.remove(&addr).expect("it was just used");
+            self.put_back(io, addr, queue);
+            return self.tend_row(io, addr);
+        }
+        if !std::mem::take(&mut queue.is_deferred) {
+            return;
+        }
         // Its bytes would be sent in vain, so it waits with those that were turned away.
         if direction == Direction::Out && self.busy_shards.contains(&shard) {
             return;
@@ -239,7 +259,7 @@ mod tests {
 
     fn size_after_change(first: Duration, idle_round_trip: Duration, per_block: Duration) -> usize {
         let (mut window, mut now) = (Window::default(), Time::ZERO);
-        window.flows[0].deferred.push_back((BlockAddr(0), now));
+        window.flows[0].deferred.insert(0, (BlockAddr(0), now));
         window.note_reply(first);
         for _ in 0..50 {
             let asked = now;
@@ -268,7 +288,7 @@ mod tests {
         let (per_block, mut now) = (Duration::from_millis(4), Time::ZERO);
         let mut windows: [Window; 8] = Default::default();
         for window in &mut windows {
-            window.flows[0].deferred.push_back((BlockAddr(0), now));
+            window.flows[0].deferred.insert(0, (BlockAddr(0), now));
             window.note_reply(per_block);
         }
         let round_trip = |all: &[Window]| per_block * all.iter().map(|it| it.size as u32).sum();
