@@ -19,6 +19,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::gauge::Gauge;
 use self::pace::Pace;
+pub(crate) use self::write_pace::WriteComparison;
 use self::write_pace::WritePace;
 use crate::Server;
 use crate::disk::{Intact, Queueing, ShardState, Ticket};
@@ -83,8 +84,8 @@ pub(crate) struct Device {
     paces: [Pace; 2],
     is_outpaced: bool,
     write_pace: WritePace,
-    /// Its partners show that it commits as well as they do.
-    writes_keep_pace: bool,
+    /// With this lane's partners.
+    write_comparison: WriteComparison,
     gauge: Gauge,
     /// Since when the server has been writing its record of the map, behind which all changes wait.
     recording_since: Option<Time>,
@@ -184,7 +185,7 @@ impl Device {
     /// Call it after [`Self::compare_pace`].
     fn compare_writes(&mut self, now: Time, partners: impl Iterator<Item = WriteTimes> + Clone) {
         self.write_pace.note(now, self.queueing.commits);
-        self.writes_keep_pace = self.write_pace.is_matched_by(partners);
+        self.write_comparison = self.write_pace.compare(partners);
     }
 
     pub fn write_times(&self) -> Option<WriteTimes> {
@@ -221,7 +222,8 @@ impl Device {
         let queued_write = write.filter(|_| self.queueing.writes_until > Time::ZERO);
         self.own_queue_lag =
             waited(read, excused.reads_until).max(waited(queued_write, excused.writes_until));
-        let is_load = queued_write.is_none() && self.writes_keep_pace && !self.is_outpaced;
+        let keeps_pace = self.write_comparison.and(elsewhere.writes).keeps_pace();
+        let is_load = queued_write.is_none() && keeps_pace && !self.is_outpaced;
         let writes_until = if is_load { self.writes_moved } else { excused.writes_until };
         self.own_lag = waited(write, writes_until)
             .max(self.own_queue_lag)
@@ -283,7 +285,8 @@ impl Device {
     pub fn health(&self) -> DiskHealth {
         let fails_reads = self.failed_reads.fails_now;
         let (wait, lag, queue_lag) = (self.own_wait, self.own_lag, self.own_queue_lag);
-        DiskHealth { wait, lag, queue_lag, is_stuck: self.is_stuck, fails_reads }
+        let (writes, is_stuck) = (self.write_comparison, self.is_stuck);
+        DiskHealth { wait, lag, queue_lag, writes, is_stuck, fails_reads }
     }
 }
 

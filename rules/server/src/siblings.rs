@@ -10,6 +10,7 @@ use std::time::Duration;
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::{LaneId, Member, ServerId, Time};
 
+use crate::device::WriteComparison;
 use crate::reach::Reach;
 
 /// An older report says nothing of the present.
@@ -62,6 +63,7 @@ pub(crate) struct DiskHealth {
     pub lag: Duration,
     /// That of the work which queues, and so depends on load.
     pub queue_lag: Duration,
+    pub writes: WriteComparison,
     pub is_stuck: bool,
     pub fails_reads: bool,
 }
@@ -123,13 +125,14 @@ impl Siblings {
         self.fresh().count() == self.reports.len()
     }
 
-    /// The worst that any of them sees of the disk.
+    /// The worst that any of them sees of the disk, and what all their partners show of it.
     pub fn disk(&self) -> DiskHealth {
         let reports = self.fresh().filter(|_| Guard::LanesShareDiskHealth.holds());
         reports.fold(DiskHealth::default(), |worst, report| DiskHealth {
             wait: worst.wait.max(report.disk.wait),
             lag: worst.lag.max(report.disk.lag),
             queue_lag: worst.queue_lag.max(report.disk.queue_lag),
+            writes: worst.writes.and(report.disk.writes),
             is_stuck: worst.is_stuck || report.disk.is_stuck,
             fails_reads: worst.fails_reads || report.disk.fails_reads,
         })

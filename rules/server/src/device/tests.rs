@@ -9,6 +9,7 @@ struct Watched {
     device: Device,
     stalls: Stalls,
     now: Time,
+    other_lanes: DiskHealth,
 }
 
 fn at_rate(rate: u32) -> ReadTimes {
@@ -22,7 +23,7 @@ impl Watched {
             self.now = self.now + TICK;
             each_tick(&mut self.device, self.now);
             self.stalls.tick(self.now);
-            self.device.measure_lag(self.now, &self.stalls, DiskHealth::default());
+            self.device.measure_lag(self.now, &self.stalls, self.other_lanes);
         }
     }
 
@@ -179,6 +180,17 @@ fn a_queue_of_writes_does_not_have_a_disk_dropped_by_an_idle_equal() {
     for partners in partners {
         assert_eq!(Watched::default().write_at(600, partners), None, "{partners:?}");
     }
+}
+
+#[test]
+fn a_lane_that_hears_only_an_idle_partner_goes_by_the_partners_of_the_other_lanes() {
+    let crawls_beside = |others_partner| {
+        let mut other = Watched::default();
+        other.write_at(600, &[others_partner]);
+        let other_lanes = DiskHealth { writes: other.device.health().writes, ..Default::default() };
+        Watched { other_lanes, ..Watched::default() }.write_at(600, &[writing(100, 1)]).is_some()
+    };
+    assert_eq!([writing(600, 256), writing(20_000, 256)].map(crawls_beside), [false, true]);
 }
 
 #[test]

@@ -11,6 +11,29 @@ use onecopy_wire::peer::WriteTimes;
 use super::pace::is_far_quicker;
 use crate::disk::Commits;
 
+/// What some of its partners show of a disk's commits. A lane may hear only the idle ones.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct WriteComparison {
+    /// One's commits are about as long and as full.
+    has_equal: bool,
+    /// One writes several times as quickly.
+    is_outpaced: bool,
+}
+
+impl WriteComparison {
+    /// What these partners and some others show together.
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            has_equal: self.has_equal || other.has_equal,
+            is_outpaced: self.is_outpaced || other.is_outpaced,
+        }
+    }
+
+    pub fn keeps_pace(self) -> bool {
+        self.has_equal && !self.is_outpaced
+    }
+}
+
 #[derive(Default)]
 pub(super) struct WritePace {
     /// The totals at each tick of the last [`DISK_PATIENCE`].
@@ -32,18 +55,18 @@ impl WritePace {
         })
     }
 
-    /// Whether some partner's commits are about as long and as full, and none writes several times as quickly.
-    ///
     /// The time per block would not do alone: a quick disk with few blocks in each commit seems slow by it.
-    pub fn is_matched_by(&self, partners: impl Iterator<Item = WriteTimes> + Clone) -> bool {
-        self.times().is_some_and(|own| {
+    pub fn compare(&self, partners: impl Iterator<Item = WriteTimes> + Clone) -> WriteComparison {
+        self.times().map_or_else(WriteComparison::default, |own| {
             let beats = |its, own| is_far_quicker(Some(its), Some(own));
             // Long commits of far fewer blocks show slow syncs, and no queue like this one.
             let is_alike = |it: WriteTimes| {
                 !beats(it.per_commit, own.per_commit) && !beats(own.per_block, it.per_block)
             };
-            partners.clone().any(is_alike)
-                && !partners.clone().any(|it| beats(it.per_block, own.per_block))
+            WriteComparison {
+                has_equal: partners.clone().any(is_alike),
+                is_outpaced: partners.clone().any(|it| beats(it.per_block, own.per_block)),
+            }
         })
     }
 }
