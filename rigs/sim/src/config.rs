@@ -28,6 +28,8 @@ pub struct Config {
     pub seed: u64,
     /// Storage servers.
     pub servers: usize,
+    /// Those that share a failure domain. Each of the others is its own.
+    pub same_domain: Vec<usize>,
     /// Each run of a server draws its number of lanes, from one to this many.
     pub most_lanes: usize,
     /// The typical time that anything takes to reach a lane from elsewhere in its process.
@@ -85,6 +87,7 @@ impl Default for Config {
         Self {
             seed: 0,
             servers: 2,
+            same_domain: Vec::new(),
             most_lanes: 1,
             lane_delay: us(20),
             nodes: 3,
@@ -152,6 +155,7 @@ impl Config {
         Self {
             seed: dice.any(),
             servers,
+            same_domain: Vec::new(),
             most_lanes: 1,
             lane_delay: us(20),
             nodes: dice.pick(&[1, 2, 2, 3, 3, 4, 5]),

@@ -129,10 +129,14 @@ impl Partner {
 
     pub fn note_complaint(&mut self, now: Time, node: NodeId) {
         self.complaints.insert(node, now);
-        // A node may take this long to find a server that has come back.
-        if self.link.is_some() && self.heard - self.link_changed > REDIAL + SUSPECT {
+        if self.is_established() {
             self.avoided_until = now + PROBATION;
         }
+    }
+
+    /// Whether it has been linked for as long as a node may take to find a server that has come back.
+    pub fn is_established(&self) -> bool {
+        self.link.is_some() && self.heard - self.link_changed > REDIAL + SUSPECT
     }
 
     pub fn has_complaints(&self) -> bool {

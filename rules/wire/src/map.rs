@@ -25,6 +25,7 @@ pub struct ShardEntry {
     /// The servers that store it. The first leads when both are well.
     pub home: [ServerId; 2],
     /// The server that is to take the place of `home[1]`, once `home[0]` has brought it in sync.
+    /// If `home[1]` does that, the newcomer and `home[0]` change places instead.
     pub newcomer: Option<ServerId>,
     /// The servers that have left it, and keep its blocks for now.
     pub former: Former,
@@ -105,8 +106,16 @@ impl ShardEntry {
 
     /// The servers that an involved `server` keeps a link with for it.
     pub fn peers_of(&self, server: ServerId) -> impl Iterator<Item = ServerId> + use<> {
-        let newcomer = self.newcomer.filter(|_| self.home[0] == server);
-        std::iter::once(self.partner_of(server)).chain(newcomer)
+        let leaver = self.leading_leaver();
+        let newcomer = self.newcomer.filter(|_| self.home[0] == server || leaver == Some(server));
+        let leaver = leaver.filter(|_| self.newcomer == Some(server));
+        std::iter::once(self.partner_of(server)).chain(newcomer).chain(leaver)
+    }
+
+    /// The server that is to leave it, if that leads with the other as its mirror.
+    fn leading_leaver(&self) -> Option<ServerId> {
+        let primary = self.primary.filter(|_| self.mirror.is_some())?;
+        Some(self.home[1]).filter(|&id| id == primary.server)
     }
 
     /// Whether `server` may have its blocks though it is not named, as the list had no room.
@@ -311,6 +320,18 @@ pub struct Servers {
     pub revision: u64,
     /// The servers.
     pub by_id: BTreeMap<ServerId, ServerInfo>,
+}
+
+impl Servers {
+    /// A server that has no domain is its own.
+    pub fn domain(&self, id: ServerId) -> Result<&str, ServerId> {
+        self.by_id.get(&id).and_then(|info| info.domain.as_deref()).ok_or(id)
+    }
+
+    /// Whether an operator wants it empty.
+    pub fn is_draining(&self, id: ServerId) -> bool {
+        self.by_id.get(&id).is_some_and(|info| info.is_draining)
+    }
 }
 
 /// The whole map.

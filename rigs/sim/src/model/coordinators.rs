@@ -66,7 +66,11 @@ impl Coordinators {
         };
         let shards = (0..).zip(&config.homes).map(unformed).collect();
         let info = |id: usize| {
-            (ServerId(id as u32), ServerInfo { address: id.to_string(), ..ServerInfo::default() })
+            let domain = config.same_domain.contains(&id).then(|| "shared".into());
+            (
+                ServerId(id as u32),
+                ServerInfo { address: id.to_string(), domain, ..ServerInfo::default() },
+            )
         };
         let servers = Servers { revision: 0, by_id: (0..config.servers).map(info).collect() };
         let mut coordinators = Self {

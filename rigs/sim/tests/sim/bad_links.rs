@@ -194,13 +194,48 @@ fn a_node_that_is_cut_from_the_primary_of_a_moving_shard_is_served_and_the_move_
     })
 }
 
-/// A known issue: only a shard's first server makes a move, and it must not lead.
+/// Server 1 is drained while a node is cut from its partner.
+fn draining_beside_a_cut(config: Config) -> Verdict<Sim> {
+    let mut sim = busy(Config { servers: 3, ..config }, Load::default())?;
+    sim.inject(&[Cut(N0, S0), Cut(S0, N0)])?;
+    sim.write(0, BLOCK, Placement::Keep)?;
+    sim.run_for(ms(4000))?;
+    sim.inject(&[Drain(1)]).map(|()| sim)
+}
+
+#[test]
+fn a_shard_moves_while_a_node_is_cut_from_the_server_that_keeps_it() -> Verdict {
+    for_each_timing(TIMINGS, |config| {
+        let mut sim = draining_beside_a_cut(config)?;
+        sim.keep_mirrors_for(ms(10_000))?;
+        assert_eq!(sim.in_sync(), [S2, S0], "the move waits");
+        assert!(sim.status(1).unwrap().shards.is_empty());
+        sim.finish()
+    })
+}
+
+#[test]
+fn a_crash_of_any_of_the_three_during_a_move_that_the_leaver_makes_converges() -> Verdict {
+    for_each_timing(90, |config| {
+        let (victim, steps) = (config.seed as usize % 3, config.seed / 3);
+        let mut sim = draining_beside_a_cut(config)?;
+        // The node that is cut off may be left with no server.
+        sim.excuse(&OUTAGE);
+        sim.run_to(|sim| sim.counters(1).resync_copies > 0)?;
+        sim.run_steps(steps * steps)?;
+        sim.inject(&[PowerCut(Host::Server(victim))])?;
+        sim.run_for(ms(2000))?;
+        sim.finish()?;
+        assert!(!sim.in_sync().contains(&S1));
+        Ok(())
+    })
+}
+
+/// A known issue: the leaver and the newcomer would be a pair in one domain.
 #[test]
 #[should_panic(expected = "the move waits")]
-fn a_shard_moves_while_a_node_is_cut_from_the_server_that_keeps_it() {
-    let mut sim = busy(Config { servers: 3, ..config() }, Load::default()).unwrap();
-    outlast_cut(&mut sim, &[Cut(N0, S0), Cut(S0, N0)]).unwrap();
-    sim.inject(&[Drain(1)]).unwrap();
+fn a_shard_moves_within_a_domain_while_a_node_is_cut_from_the_server_that_keeps_it() {
+    let mut sim = draining_beside_a_cut(Config { same_domain: vec![1, 2], ..config() }).unwrap();
     let has_moved = sim.run_until(ms(30_000), |sim| sim.in_sync().contains(&S2)).unwrap();
     assert!(has_moved, "the move waits");
 }

@@ -68,7 +68,7 @@ impl<'a> Plan<'a> {
                 && self.load(leaver).is_some_and(|load| Some(load) < self.load(newcomer));
             // Only the stayer makes the copy, and one that is being replaced may never return.
             let is_stuck = self.is_lost_to(&entry, stayer)
-                || self.is_draining(stayer) && !entry.has_in_sync(stayer);
+                || self.servers.is_draining(stayer) && !entry.has_in_sync(stayer);
             let is_unfit = self.load(newcomer).is_none() || self.share_a_domain(stayer, newcomer);
             if is_unfit || is_stuck || is_needless {
                 self.redirect(shard, leaver, None);
@@ -85,7 +85,8 @@ impl<'a> Plan<'a> {
             let pair = [entry.partner_of(primary.server), primary.server];
             let must_leave = |&id: &ServerId| {
                 self.is_lost_to(&entry, id)
-                    || self.is_draining(id) && !self.is_lost_to(&entry, entry.partner_of(id))
+                    || self.servers.is_draining(id)
+                        && !self.is_lost_to(&entry, entry.partner_of(id))
             };
             let crowded = self.share_a_domain(pair[0], pair[1]).then_some(pair[0]);
             let way_out = pair.into_iter().filter(must_leave).chain(crowded).find_map(|leaver| {
@@ -109,7 +110,7 @@ impl<'a> Plan<'a> {
         let most = takers.last().map_or(0, |&(load, _)| load);
         // What the emptiest of a domain cannot take, no other there can.
         let mut tried = BTreeSet::new();
-        takers.retain(|&(load, id)| load + 2 <= most && tried.insert(self.domain(id)));
+        takers.retain(|&(load, id)| load + 2 <= most && tried.insert(self.servers.domain(id)));
         let found = takers.iter().find_map(|&(load, id)| {
             let helpful = self.shards.iter().flat_map(offers).filter(|&(entry, leaver, giver)| {
                 self.load(giver) >= Some(load + 2) && self.fits(entry, leaver, id)
@@ -152,16 +153,7 @@ impl<'a> Plan<'a> {
     }
 
     fn share_a_domain(&self, one: ServerId, other: ServerId) -> bool {
-        self.domain(one) == self.domain(other)
-    }
-
-    /// A server that has no domain is its own.
-    fn domain(&self, id: ServerId) -> Result<&str, ServerId> {
-        self.servers.by_id.get(&id).and_then(|info| info.domain.as_deref()).ok_or(id)
-    }
-
-    fn is_draining(&self, id: ServerId) -> bool {
-        self.servers.by_id.get(&id).is_some_and(|info| info.is_draining)
+        self.servers.domain(one) == self.servers.domain(other)
     }
 
     /// Whether the shard has given up waiting for this server.

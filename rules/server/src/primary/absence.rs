@@ -19,10 +19,11 @@ impl Primary {
     pub(super) fn report_absence(&mut self, cx: &Cx<'_>, entry: &ShardEntry) -> Option<Change> {
         let follows =
             |id| self.followers.iter().any(|it| it.member.server == id && it.takes_writes());
-        let missing = || entry.peers_of(cx.host.me.server).filter(|&id| !follows(id));
-        self.absences.retain(|&id, _| missing().any(|it| it == id));
+        let due = entry.peers_of(cx.host.me.server).filter(|&id| self.is_due_to_follow(entry, id));
+        let missing = Vec::from_iter(due.filter(|&id| !follows(id)));
+        self.absences.retain(|id, _| missing.contains(id));
         let patience = cx.host.settings.remirror_after;
-        missing().find_map(|id| {
+        missing.into_iter().find_map(|id| {
             let due = self.absences.entry(id).or_insert(cx.now + patience);
             (cx.now >= *due).then(|| {
                 *due = cx.now + patience.min(REPEAT);

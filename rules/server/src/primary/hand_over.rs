@@ -105,7 +105,7 @@ impl Primary {
     }
 
     /// The server that can read should lead, or else the one that every node reaches, or else the
-    /// first. Only the first can make a move, which waits for every node to reach it.
+    /// first, which makes any move.
     fn should_partner_lead(&self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
         let partner = cx.host.partners.of(self.shard, self.partner);
         let fails_reads = cx.host.device.failed_reads.is_failing;
