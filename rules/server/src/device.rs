@@ -224,6 +224,10 @@ impl Device {
             waited(read, excused.reads_until).max(waited(queued_write, excused.writes_until));
         let keeps_pace = self.write_comparison.and(elsewhere.writes).keeps_pace();
         let is_load = queued_write.is_none() && keeps_pace && !self.is_outpaced;
+        // All lanes' writes are in one line, so this lane's may wait for the whole of it.
+        if is_load && self.write_pace.has_moved() {
+            self.writes_moved = now;
+        }
         let writes_until = if is_load { self.writes_moved } else { excused.writes_until };
         self.own_lag = waited(write, writes_until)
             .max(self.own_queue_lag)

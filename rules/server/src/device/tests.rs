@@ -194,6 +194,21 @@ fn a_lane_that_hears_only_an_idle_partner_goes_by_the_partners_of_the_other_lane
 }
 
 #[test]
+fn a_write_that_waits_behind_other_lanes_commits_shows_no_hung_disk_until_those_stop() {
+    let (mut it, partners) = (Watched::default(), [writing(600, 15)]);
+    it.device.staged = Ticket(1);
+    let mut has_failed_after = |blocks| {
+        it.run(2 * DISK_PATIENCE, |device, now| {
+            device.queueing.commits.add(blocks, TICK);
+            device.compare_writes(now, partners.into_iter());
+        });
+        it.device.check_progress(&it.stalls, DiskHealth::default());
+        [it.device.is_hung, it.device.speed(it.now) == DiskSpeed::Crawling]
+    };
+    assert_eq!([15, 0].map(&mut has_failed_after), [[false; 2], [true; 2]]);
+}
+
+#[test]
 fn a_disk_that_writes_far_slower_than_its_partners_crawls_as_soon_as_a_write_has_waited() {
     // With few blocks in a commit, a quick partner seems as slow. Or another is truly as slow.
     let partners: [&[_]; 3] =

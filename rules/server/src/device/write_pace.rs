@@ -46,6 +46,12 @@ impl WritePace {
         while self.totals.pop_front_if(|(then, _)| now - *then > DISK_PATIENCE).is_some() {}
     }
 
+    /// Whether a commit has ended since the tick before, with any lane's blocks.
+    pub fn has_moved(&self) -> bool {
+        let mut blocks = self.totals.iter().rev().map(|(_, commits)| commits.blocks);
+        blocks.next().zip(blocks.next()).is_some_and(|(last, before)| last > before)
+    }
+
     pub fn times(&self) -> Option<WriteTimes> {
         let ((_, first), (_, last)) = self.totals.front().zip(self.totals.back())?;
         let blocks = (last.blocks - first.blocks) as f64;
