@@ -19,6 +19,8 @@ only a writer's oldest open write is taken, so 4,096 deep writers displace nobod
 **What lost.** Having a new writer wait while the table is full of recent ones. That would be exact, but one credential can make up node ids, and so keep every other new writer out.
 
 **Cost of that.** A shard that 5,120 programs have written to keeps five times as many writers in memory and in its stored state. The format is the same.
-A node that is frozen or cut off while that many others write still gets "outcome unknown".
+
+**Left open.** A write that is retried still ends as "outcome unknown" if over 5,120 others have written since its node last heard of the shard's position. That is half a second ago at most, unless it was frozen or cut off.
+Any bounded table has such a limit, and this one is as large as a frame allows. `so_it_does_after_a_burst_of_more_writers_than_a_shard_remembers` is expected to fail.
 
 Found by: the review of 317d1f6.

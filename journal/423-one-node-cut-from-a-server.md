@@ -15,7 +15,7 @@ One node that may write can move a shard's lead, which hides the other nodes' fr
 ## While the shard moves
 
 Only a shard's first server can make a move, so it kept the lead. Now it hands over all the same, and the move waits until every node has reached it for 5 s.
-`a_node_that_is_cut_from_the_primary_of_a_moving_shard_is_served_and_the_move_ends_later` shows it. The cost is that one node's cut [holds up a drain](443-a-cut-stalls-a-drain.md).
+`a_node_that_is_cut_from_the_primary_of_a_moving_shard_is_served_and_the_move_ends_later` shows it. The cost is that one node's cut [can hold up a drain](443-a-cut-stalls-a-drain.md).
 
 Shards that stayed with their second server left `settled` false with no warning. `status` now warns with `node-cut-off`, which
 `status_says_why_shards_stay_away_from_a_server_that_a_node_cannot_reach` shows.

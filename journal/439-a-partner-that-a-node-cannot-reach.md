@@ -34,6 +34,11 @@ And after a cut of 2 s, `status --wait` passed but `ok-to-stop` refused for 4.5 
 
 **Cost.** A refusal for a lasting cut takes 10 s. A server's status has one more field on the wire.
 
-**Limit.** A node complains after a second of silence, so a cut that is younger than that is not seen.
+**Limit.** A node complains after a second of silence, so a cut that is younger than that is not seen. No check can close that gap, as a cut may as well begin just after the answer.
+
+## Left open
+
+A node that may only read names no server in its complaint, so `ok-to-stop` approves the one server that it reaches. Its calls to the shards that the other leads [fail already](423-one-node-cut-from-a-server.md).
+Counting it would let any read-only credential hold up every restart. `nor_may_the_partner_of_one_that_a_read_only_node_cannot_reach` is expected to fail.
 
 Found by: a tester of the fix.

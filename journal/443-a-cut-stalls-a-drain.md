@@ -8,12 +8,23 @@ Until then `status` counted one or two healthy servers as waiting, and pointed t
 **Fix.** A move that waits for the first server to lead no longer counts for the newcomer's state. The case then showed four servers up, with only `node-cut-off`, which says that moves wait, and `moving`.
 `a_server_is_up_while_a_move_to_it_waits_for_the_shards_first_server_to_lead` shows it. It costs nothing.
 
-**Left open.** The drain still waits. `a_shard_moves_while_a_node_is_cut_from_the_server_that_keeps_it` is expected to fail. These options lost, on paper.
+**Second fix.** The drained server, which leads, now resyncs the newcomer itself and puts it in the mirror's place, by the same rule as any move. The server that the node misses becomes the newcomer in exchange.
+That is an ordinary move again, to the same two servers: its first server takes the lead, and resyncs one that lacks only the last writes. So the planner is unchanged, and no earlier build made such a proposal.
+The leaver starts only while a node complains of its partner, and once the newcomer has been linked for 2.75 s with no complaint. Otherwise two cuts could make the two change places again and again.
+
+The first case then drained in 4 s with the link still cut, and the cut node's longest call took 1.2 s. `a_shard_moves_while_a_node_is_cut_from_the_server_that_keeps_it` and
+`a_crash_of_any_of_the_three_during_a_move_that_the_leaver_makes_converges` show it.
+
+**Cost.** One more resync and one more change of the map for each such shard. A leaver that leads keeps a link with the newcomer. Moves that only even out the load still wait for the cut.
+
+**Left open.** If the leaver and the newcomer share a failure domain, as they always do with two domains, they may not be a pair even for a moment, and the drain still waits.
+`a_shard_moves_within_a_domain_while_a_node_is_cut_from_the_server_that_keeps_it` is expected to fail. These options lost, on paper.
 
 | option | why it lost |
 |---|---|
 | The first server leads during a move, as it did before | The node's calls would wait for the whole copy, and fail after 30 s. A drain that waits fails no call, and both copies stay in sync. |
 | It leads in short turns | Every node would lose its frames of the shard at each turn, and the cut node would wait for seconds each time. |
-| The leaver makes the move | It would have to hand the lead to a server that is not yet in sync in the map, which needs a new proof. |
+| The leaver puts the newcomer in its own place | It would have to hand the lead to a server that is not yet in sync in the map, which needs a new proof. |
+| The two are a pair for a moment all the same | Losing that domain then would lose writes. |
 
 Found by: a tester of the fix.

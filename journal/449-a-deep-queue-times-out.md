@@ -3,8 +3,20 @@
 **Shown by** three equal disks of 600 operations a second, with 8,192 writes in flight and no fault. The median write took 4 s, but 149 and 422 reached the timeout of 30 s in two runs.
 With 4,096 in flight none failed, and the longest took 29 s. It is older than the fix for [442](442-a-queue-of-writes.md).
 
-**Cause.** Not traced. Some writes wait far longer than others.
+**Cause.** Calls wait at their node for room in a link's window, but only a block's first call had a place in that line. The next joined its end once the first had been answered.
+In a trace of 4,096 blocks, the longest write took 6.3 s with no earlier write of its block open, 11.6 s with one, 20.8 s with three and 30 s with six.
 
-**Not fixed.** No fix was tried. `failover/deep_queue_of_writes.py` in the known issues is expected to fail. In one run of it 311 writes failed, and the median took 6.5 s.
+**Fix.** The line is in the order of the calls. A write that could follow its block's earlier ones has a place in it too, and one that was turned away comes back to its own.
+Run side by side with the first case, the old build failed 135 writes, and the new one none. Its longest took 16.9 s.
+
+**Tests.** `the_writes_of_one_block_go_through_a_deep_queue_together` and `a_call_keeps_its_place_in_a_deep_queue_while_it_waits_for_its_blocks_earlier_calls`.
+They count the later writes that end first. The script that first showed it is gone, as its result depends on the host's speed.
+
+**What lost.** A line in the order of deadlines would starve the calls with long ones.
+
+**Cost.** In that run the median rose from 4.8 to 6.9 s, and 1,053 writes a second ended, against 1,204. It is one run on a busy machine, and why fewer ended was not traced.
+Each waiting call has one more number, and the line is a tree.
+
+A caller that keeps a fixed number in flight soon has most of them at its slowest server. So that number must be one which this server alone stores within the timeout.
 
 Found by: a tester of the fix.

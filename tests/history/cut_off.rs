@@ -117,6 +117,27 @@ fn the_partner_of_a_server_that_a_node_cannot_reach_may_not_be_stopped() {
     eventually("no node misses server 0", || may_stop(1));
 }
 
+/// A known issue: the complaint of a node that may only read names no server.
+#[test]
+#[should_panic(expected = "the reader would have no server")]
+fn nor_may_the_partner_of_one_that_a_read_only_node_cannot_reach() {
+    let cluster = filled(TestCluster::start(2));
+    let issued = cluster.onecopy("credential issue node reports --volumes v --read-only").json();
+    let (route, mut file) = (Route::new(), cluster.file().clone());
+    file.credential = issued["file"].as_str().map(Into::into);
+    file.servers[0].address = route.to(file.servers[0].address.clone());
+    let options = Options { cache: 0, ..Options::default() };
+    let volume = Client::connect(&file, options).unwrap().volume("v").unwrap();
+    volume.read_many(BLOCKS).unwrap();
+    route.cut();
+    let began = Instant::now();
+    _ = volume.with_deadline(began + Duration::from_secs(3)).read_many(BLOCKS);
+    while began.elapsed() < PATIENCE {
+        let may_stop = cluster.onecopy("ok-to-stop 1").output().status.success();
+        assert!(!may_stop, "the reader would have no server");
+    }
+}
+
 #[test]
 fn a_rolling_restart_stops_at_a_server_that_returns_out_of_reach_and_goes_on_once_none_misses_it() {
     let mut cluster = filled(TestCluster::start(2));

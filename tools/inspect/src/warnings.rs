@@ -213,7 +213,7 @@ fn unreached(status: &Status) -> Option<Warning> {
     Some(Warning {
         code: "node-cut-off",
         cause: format!("{names}: out of some database node's reach, so partners lead instead"),
-        remedy: "check the network between the nodes and that server; moves of its shards wait",
+        remedy: "check the network between the nodes and that server; moves of its shards may wait",
     })
 }
 

@@ -5,10 +5,10 @@ use onecopy_protocol::node::OpId;
 use onecopy_protocol::timing::LEASE;
 use onecopy_sim::Fault::*;
 use onecopy_sim::{Config, Done, Host, Load, Op, Sim, Verdict, ms};
-use onecopy_wire::ServerId;
 use onecopy_wire::inspect::Duty;
-use onecopy_wire::receipts::Receipts;
+use onecopy_wire::receipts::{Attempt, Receipts, WriteId};
 use onecopy_wire::session::{Failure, Placement, Source};
+use onecopy_wire::{NodeId, ServerId, Version};
 
 use crate::script::*;
 
@@ -294,6 +294,19 @@ fn an_idle_nodes_write_survives_a_failover_just_after_a_burst_of_writers() {
         sim.wait(write)
     };
     assert_ne!(scenario().unwrap(), Done::Failed(Failure::OutcomeUnknown), "a failover showed");
+}
+
+/// A known issue, shown on the shard's table alone, as so many simulated nodes take 3 GB.
+#[test]
+#[should_panic(expected = "its outcome is unknown")]
+fn so_it_does_after_a_burst_of_more_writers_than_a_shard_remembers() {
+    let (number, confirmed_below, fingerprint) = Default::default();
+    let write_of = |node| WriteId { node: NodeId(node), number, confirmed_below, fingerprint };
+    let mut receipts = Receipts::default();
+    for node in 1..=Receipts::MAX_WRITERS as u64 + 1 {
+        receipts.record(write_of(node), Version(node));
+    }
+    assert_eq!(receipts.find(write_of(0), Version::ZERO), Attempt::None, "its outcome is unknown");
 }
 
 /// How many tenths of a second 4,096 writes take, after `gone` nodes have left receipts and `then` has happened.
