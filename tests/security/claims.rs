@@ -9,7 +9,7 @@ use onecopy_cluster::{Control, Role};
 use onecopy_inspect::{Status, Verdict};
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::proof::Proof;
-use onecopy_wire::session::ToServer;
+use onecopy_wire::session::{Action, Failure, ToServer};
 use onecopy_wire::{BlockAddr, ShardId, Version};
 
 use crate::common::{PATIENCE, TestCluster, assert_holds, eventually, fill, pattern, server};
@@ -120,6 +120,23 @@ fn a_writer_is_believed_about_a_disk_that_nobody_vouches_for() {
     let error = volume.read(0).map(drop).expect_err("an old block was served");
     assert!(error.to_string().contains("missing acknowledged writes"), "{error}");
     cluster.onecopy("read db 0").fails("missing acknowledged writes");
+}
+
+/// A proof whose signer is revoked counts as none.
+#[test]
+fn a_node_that_is_not_believed_is_refused_the_shard_and_nobody_else_is() {
+    let mut cluster = cluster_with_volumes();
+    let file = file_for(&cluster, &issue(&cluster, "node app --volumes db").0);
+    [0, 1].into_iter().for_each(|id| cluster.kill(server(id)));
+    [0, 1].into_iter().for_each(|id| cluster.restart(server(id)).unwrap());
+    cluster.settle();
+    let mut node = RawNode::connect(&file, "db");
+    let ShardEntry { shard, term, start, .. } = *node.map.locate(node.addr);
+    node.wire.send(&ToServer::Witness { shard, term, seen: Version(start.0 - 1), proof: None });
+    assert_eq!(node.ask(Action::Scan), Err(Failure::DiskBehind));
+    assert_eq!(RawNode::connect(&file, "db").ask(Action::Scan), Ok(None));
+    cluster.settle();
+    assert_eq!(node.ask(Action::Scan), Err(Failure::DiskBehind));
 }
 
 #[test]

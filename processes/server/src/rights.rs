@@ -5,6 +5,7 @@
 
 use onecopy_auth::{Access, Credential, Holder};
 use onecopy_net::{LinkId, Links};
+use onecopy_server_rules::disk::Disk;
 use onecopy_server_rules::{ConnId, Server};
 use onecopy_wire::inspect::Query;
 use onecopy_wire::proof::Proof;
@@ -41,7 +42,7 @@ pub fn may_ask(access: &Access, server: &Server, query: &Query) -> bool {
 
 pub fn screen(
     (link, access): (LinkId, &Access),
-    server: &mut Server,
+    (server, disk): (&mut Server, &dyn Disk),
     own: &Credential,
     message: &mut ToServer<'_>,
 ) -> Decision {
@@ -71,14 +72,15 @@ pub fn screen(
         // A reader must not be able to depose a server, so it names none. It still hears who leads.
         ToServer::CannotReach(accused, _) if access.read_only => *accused = ServerId(u32::MAX),
         // A false version would stop the shard for every volume, so it takes a proof. A revoked
-        // key must not be able to stop a whole pair.
+        // key must not be able to stop a whole pair. The node's bare word counts against itself.
         ToServer::Witness { shard, seen, proof, .. } => {
+            server.note_unproved(ConnId(link.0), *shard, *seen);
             let proved = proof.take().filter(|Proof { version, signature }| {
                 let statement = Proof::statement(*shard, *version);
                 match server.is_unconfirmed(*shard) {
                     true => own.is_proved_by_a_server(&statement, signature),
                     false => {
-                        server.is_worth_proving(ConnId(link.0), *shard, *version)
+                        server.is_worth_proving(disk, ConnId(link.0), *shard, *version)
                             && own.is_proved_by_a_trusted_server(&statement, signature)
                     }
                 }

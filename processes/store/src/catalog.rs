@@ -87,6 +87,11 @@ impl Catalog {
                 }
             }
             Entry::State { shard, state } => drop(self.states.insert(shard.id(), (*state).into())),
+            Entry::StateWithGaps { shard, state, gaps } => {
+                let mut state = ShardState::from(*state);
+                state.receipts.gaps = gaps.into();
+                self.states.insert(shard.id(), state);
+            }
             Entry::Stripe { shard, first, mut places } => {
                 self.index.swap(shard.id(), BlockAddr(first), &mut places);
             }
@@ -186,10 +191,7 @@ impl Catalog {
 
     /// The entries that repeat all that [`Self::repeat_stripes`] may miss.
     pub fn preamble(&self) -> impl Iterator<Item = Entry> {
-        let states = (self.states.iter()).map(|(&shard, state)| Entry::State {
-            shard: shard.into(),
-            state: Box::new(state.into()),
-        });
+        let states = self.states.iter().map(|(&shard, state)| Entry::state(shard, state));
         let first_of = |addr: BlockAddr| BlockAddr(addr.stripe() * STRIPE_BLOCKS);
         let staged = self.last_staged.keys().map(|&(shard, addr)| (shard, first_of(addr)));
         let staged = BTreeSet::from_iter(staged).into_iter().filter_map(|(shard, first)| {

@@ -112,6 +112,8 @@ pub enum Guard {
     FurthestDiskLeads,
     /// 18: a disk that is behind the floor or a node's memory does not lead.
     BehindDiskRefuses,
+    /// 18: nor does one whose history has skipped a version that a node has seen.
+    SkippedVersionRefuses,
     /// 18: a lone primary commits only what its witness knows to be on its disk.
     LoneCommitWitnessed,
     /// 18: so does a whole pair, while the witness is in reach.

@@ -62,7 +62,11 @@ impl Candidate {
         let position = cx.disk.state(entry.shard).position;
         // A wilder claim would become the floor, and use the shard's versions up.
         let possible = entry.loss_accepted_below..versions::past_loss(entry.start.max(position));
-        let seen = witnesses.seen_past(position, possible);
+        let known = cx.disk.state(entry.shard).known_loss(entry).filter(|&lost| lost > position);
+        let seen = witnesses.seen_past(position, possible).or(known);
+        if let Some(seen) = seen.filter(|&seen| seen > entry.floor) {
+            cx.note_loss(entry.shard, seen);
+        }
         self.is_behind = Guard::BehindDiskRefuses.holds()
             && (!cx.disk.state(entry.shard).complete || position < entry.floor || seen.is_some());
         if self.is_behind {

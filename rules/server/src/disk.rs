@@ -42,6 +42,9 @@ impl ShardState {
             Record::Write { id, version, .. } => self.note_write(*id, *version),
             Record::Copy { .. } => {}
             Record::Mark { position, term, complete, receipts } => {
+                if *term > self.term && receipts.is_none() {
+                    self.receipts.gaps.add(self.position, *position);
+                }
                 (self.position, self.term, self.complete) = (*position, *term, *complete);
                 if let Some(receipts) = receipts {
                     self.receipts = receipts.clone();

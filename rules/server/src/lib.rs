@@ -30,6 +30,7 @@ mod linking;
 mod listing;
 mod loads;
 mod lookahead;
+mod losses;
 mod merge;
 mod mirror;
 mod nodes;
@@ -105,13 +106,26 @@ impl Server {
         self.shards.by_id.get(&shard).is_some_and(|it| !it.was_paired)
     }
 
-    /// Whether a node's proof of `version` would stop a shard that it leads. Checking one is slow,
-    /// so this says yes only once for each connection and shard.
-    pub fn is_worth_proving(&mut self, conn: ConnId, shard: ShardId, version: Version) -> bool {
-        let lacks =
-            |it: &Shard| it.primary().is_some_and(|primary| primary.lacks(&it.entry, version));
+    /// Whether a node's proof of `version` would stop the shard. Checking one is slow, so this
+    /// says yes only once for each connection and shard.
+    pub fn is_worth_proving(
+        &mut self,
+        disk: &dyn disk::Disk,
+        conn: ConnId,
+        shard: ShardId,
+        version: Version,
+    ) -> bool {
+        let lacks = |it: &Shard| disk.state(shard).lacks(&it.entry, version);
         self.shards.by_id.get(&shard).is_some_and(lacks)
             && self.host.nodes.is_first_claim(conn, shard)
+    }
+
+    /// A node says that it has seen `version`, which may be a lie. If the disk lacks that, this
+    /// connection alone is refused the shard.
+    pub fn note_unproved(&mut self, conn: ConnId, shard: ShardId, version: Version) {
+        if self.shards.by_id.contains_key(&shard) {
+            self.host.nodes.note_unproved(conn, shard, version);
+        }
     }
 
     /// The volumes, as far as it knows them.

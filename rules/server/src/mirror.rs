@@ -211,6 +211,7 @@ impl Mirror {
                 self.acknowledge(cx.apply_hole(self.shard, addr, version), Ack::Copy);
             }
             ToMirror::Scrub(addr, version, sample) => self.scrub(cx, addr, version, sample),
+            ToMirror::Lost(_) => {}
             // The primary copied no block that a write on the stream would replace.
             ToMirror::SyncEnd(_) if self.gap.is_some() && Guard::CompleteHasNoGap.holds() => {
                 self.tell(cx, ToPrimary::Diverged);

@@ -90,6 +90,8 @@ struct Connection {
     proved: FxHashMap<ShardId, Version>,
     /// The shards of which it has claimed a lost write.
     claimed: FxHashSet<ShardId>,
+    /// What it says it has seen of each shard, until the primary has found that on its disk.
+    unproved: FxHashMap<ShardId, Version>,
     has_asked: bool,
 }
 
@@ -202,6 +204,7 @@ impl Nodes {
                 told_deletion: 0,
                 proved: FxHashMap::default(),
                 claimed: FxHashSet::default(),
+                unproved: FxHashMap::default(),
                 has_asked: false,
             },
         );
@@ -256,6 +259,27 @@ impl Nodes {
 
     pub fn is_first_claim(&mut self, conn: ConnId, shard: ShardId) -> bool {
         self.connections.get_mut(&conn).is_some_and(|it| it.claimed.insert(shard))
+    }
+
+    pub fn note_unproved(&mut self, conn: ConnId, shard: ShardId, version: Version) {
+        if let Some(it) = self.connections.get_mut(&conn) {
+            it.unproved.insert(shard, version);
+        }
+    }
+
+    /// Whether the sender says that it has seen a version which the disk `lacks`.
+    pub fn has_seen_more(
+        &mut self,
+        sender: Sender,
+        shard: ShardId,
+        lacks: impl Fn(Version) -> bool,
+    ) -> bool {
+        let Some(it) = self.connections.get_mut(&sender.conn) else { return false };
+        let is_lacking = it.unproved.get(&shard).is_some_and(|&seen| lacks(seen));
+        if !is_lacking {
+            it.unproved.remove(&shard);
+        }
+        is_lacking
     }
 
     /// The one on which the node spoke last.

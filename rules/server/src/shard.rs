@@ -310,6 +310,12 @@ impl Shard {
     pub fn on_request(&mut self, cx: &mut Cx<'_>, caller: Caller, request: Request<'_>) {
         match &mut self.role {
             Role::Primary(primary) if request.term == self.entry.term => {
+                let lacks = |seen| cx.disk.state(self.entry.shard).lacks(&self.entry, seen);
+                if caller.sender.account.is_some()
+                    && cx.host.nodes.has_seen_more(caller.sender, self.entry.shard, lacks)
+                {
+                    return cx.reply(caller, None, Reply::Failed(Failure::DiskBehind));
+                }
                 primary.on_request(cx, caller, request);
             }
             Role::Outside(candidate) if candidate.is_behind => {
@@ -321,6 +327,13 @@ impl Shard {
 
     pub fn on_witness(&mut self, cx: &mut Cx<'_>, node: NodeId, term: Term, seen: Version) {
         self.witnesses.note(node, term, seen);
+        if cx.disk.state(self.entry.shard).has_skipped(&self.entry, seen) {
+            cx.note_loss(self.entry.shard, seen);
+        }
+        // The node's next request may come before a review.
+        if let Role::Primary(primary) = &mut self.role {
+            primary.check_for_loss(cx, &self.entry, &self.witnesses);
+        }
         cx.host.review_due = true;
     }
 
@@ -381,6 +394,11 @@ impl Shard {
         {
             if let ToMirror::SyncHole(..) = message {
                 self.repairs.hurry();
+            }
+            if let ToMirror::Lost(version) = message
+                && cx.disk.state(self.entry.shard).lacks(&self.entry, version)
+            {
+                cx.note_loss(self.entry.shard, version);
             }
             mirror.on_message(cx, message);
         }

@@ -11,6 +11,7 @@ mod checksum;
 mod failure;
 pub mod former;
 pub mod frame;
+pub mod gaps;
 pub mod history;
 pub mod ids;
 pub mod inspect;

@@ -263,6 +263,8 @@ pub enum ToMirror<'a> {
     SyncEnd(Volumes),
     /// Asks it to check that it has this version of a block, with this checksum.
     Scrub(BlockAddr, Version, Sample),
+    /// A node has seen this version, which the primary's disk lacks.
+    Lost(Version),
 }
 
 /// What a scrub read on the primary's disk.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::gaps::Gaps;
 use crate::{BlockAddr, Checksum, NodeId, Version, checksum};
 
 /// Names a write across its retries.
@@ -73,19 +74,21 @@ pub struct Writer {
 
 /// One shard's receipts. Bounded: the writer that has been silent longest is forgotten first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "(BTreeMap<NodeId, Writer>, Version)")]
+#[serde(from = "(BTreeMap<NodeId, Writer>, Version, Gaps)")]
 pub struct Receipts {
     writers: BTreeMap<NodeId, Writer>,
     /// The highest version among forgotten receipts.
     forgotten: Version,
+    /// The versions that no write was given. They belong to the history, so a resync takes them along.
+    pub gaps: Gaps,
     /// How many all the writers have.
     #[serde(skip_serializing)]
     total: usize,
 }
 
-impl From<(BTreeMap<NodeId, Writer>, Version)> for Receipts {
-    fn from((writers, forgotten): (BTreeMap<NodeId, Writer>, Version)) -> Self {
-        Self::from_parts(writers, forgotten)
+impl From<(BTreeMap<NodeId, Writer>, Version, Gaps)> for Receipts {
+    fn from((writers, forgotten, gaps): (BTreeMap<NodeId, Writer>, Version, Gaps)) -> Self {
+        Self { gaps, ..Self::from_parts(writers, forgotten) }
     }
 }
 
@@ -108,7 +111,7 @@ impl Receipts {
     /// The reverse of [`Self::parts`].
     pub fn from_parts(writers: BTreeMap<NodeId, Writer>, forgotten: Version) -> Self {
         let total = writers.values().map(|writer| writer.unconfirmed.len()).sum();
-        Self { writers, forgotten, total }
+        Self { writers, forgotten, gaps: Gaps::default(), total }
     }
 
     /// Records that `id` was ordered at `version`.
@@ -195,6 +198,7 @@ mod tests {
         const LARGE: u64 = 1 << 63;
         for (burst, writers) in [(1, 5200), (6, 5200), (7, 5200), (47, 1100), (2000, 50)] {
             let (mut receipts, mut version) = (Receipts::default(), Version(LARGE));
+            (0..2 * Gaps::MAX).for_each(|_| receipts.gaps.add(version, version));
             let id = |node, number| WriteId {
                 node: NodeId(node),
                 number,

@@ -46,7 +46,7 @@ impl Lane {
         if let Some(access) = rights::limits(links, link) {
             match rights::screen(
                 (link, access),
-                &mut self.machine.server,
+                (&mut self.machine.server, &self.machine.store),
                 links.credential(),
                 &mut message,
             ) {

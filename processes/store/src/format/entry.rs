@@ -1,9 +1,10 @@
 //! What the journal is made of.
 
+use onecopy_server_rules::disk::ShardState;
 use onecopy_wire::ShardId;
 use serde::{Deserialize, Serialize};
 
-use super::{Place, StoredState, StoredWrite};
+use super::{Place, StoredGaps, StoredState, StoredWrite};
 use crate::error::Unusable;
 
 /// A shard's index among the cluster's first count of shards, doubled `splits` times.
@@ -101,13 +102,28 @@ pub enum Entry {
     },
     /// No write is in doubt that an earlier release may have acknowledged with no witness or barriers.
     Barriers,
+    /// The whole state of a shard that has gaps.
+    StateWithGaps {
+        shard: ShardKey,
+        state: Box<StoredState>,
+        gaps: StoredGaps,
+    },
 }
 
 impl Entry {
+    pub fn state(shard: ShardId, state: &ShardState) -> Self {
+        let (shard, gaps, state) = (shard.into(), &state.receipts.gaps, Box::new(state.into()));
+        match *gaps == Default::default() {
+            true => Self::State { shard, state },
+            false => Self::StateWithGaps { shard, state, gaps: gaps.into() },
+        }
+    }
+
     pub fn shard(&self) -> Option<ShardKey> {
         match *self {
             Self::Block { shard, .. }
             | Self::State { shard, .. }
+            | Self::StateWithGaps { shard, .. }
             | Self::Stripe { shard, .. }
             | Self::Committed { shard, .. }
             | Self::Replaced { shard, .. }
@@ -123,7 +139,7 @@ impl Entry {
     /// Whether it uses a field that this build always leaves at zero, and so would misread.
     fn is_from_later_build(&self) -> bool {
         self.shard().is_some_and(|shard| shard.splits != 0)
-            || matches!(self, Self::State { state, .. } if state.forgotten_blocks != 0)
+            || matches!(self, Self::State { state, .. } | Self::StateWithGaps { state, .. } if state.forgotten_blocks != 0)
     }
 }
 

@@ -15,7 +15,7 @@ pub use page::{EARLIER, Lead, PAGE_MAGIC, PAGES_AHEAD, Page, PageRef, Position};
 pub use place::{Body, Location, Place, Sum};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-pub use state::{StoredState, StoredWrite};
+pub use state::{StoredGaps, StoredState, StoredWrite};
 
 use crate::device::{Buffer, Slot};
 

@@ -1,6 +1,7 @@
 //! A shard's state as it is stored. The protocol's own types may change without changing these.
 
 use onecopy_server_rules::disk::ShardState;
+use onecopy_wire::gaps::Gaps;
 use onecopy_wire::receipts::{Fingerprint, Receipt, Receipts, WriteId, Writer};
 use onecopy_wire::{NodeId, Term, Version};
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,25 @@ struct StoredReceipt {
     number: u64,
     version: u64,
     fingerprint: [u8; 8],
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StoredGaps {
+    between: Vec<(u64, u64)>,
+    lost: u64,
+}
+
+impl From<&Gaps> for StoredGaps {
+    fn from(Gaps { between, lost }: &Gaps) -> Self {
+        Self { between: between.iter().map(|(from, to)| (from.0, to.0)).collect(), lost: lost.0 }
+    }
+}
+
+impl From<StoredGaps> for Gaps {
+    fn from(StoredGaps { between, lost }: StoredGaps) -> Self {
+        let between = between.into_iter().map(|(from, to)| (Version(from), Version(to))).collect();
+        Self { between, lost: Version(lost) }
+    }
 }
 
 impl From<WriteId> for StoredWrite {

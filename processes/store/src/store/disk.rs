@@ -36,8 +36,8 @@ impl Store {
             Record::Write { addr, version, id, content } => (addr, version, Some(id), content),
             Record::Copy { addr, version, content } => (addr, version, None, content),
             Record::Mark { .. } => {
-                let state = Box::new((&*state).into());
-                return self.stage_entry(&Entry::State { shard: shard.into(), state });
+                let entry = Entry::state(shard, state);
+                return self.stage_entry(&entry);
             }
         };
         let spare = content.filter(|_| id.is_none()).and_then(|it| self.spares.take(addr, it));

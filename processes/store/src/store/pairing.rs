@@ -53,8 +53,8 @@ impl Store {
     pub(crate) fn set_complete(&mut self, shard: ShardId, is_complete: bool) {
         let state = self.catalog.states.get_mut(&shard).expect("it has a state");
         state.complete = is_complete;
-        let state = Box::new((&*state).into());
-        self.stage_entry(&Entry::State { shard: shard.into(), state });
+        let entry = Entry::state(shard, state);
+        self.stage_entry(&entry);
     }
 
     /// Blocks to make all that is staged durable, and says whether it is.

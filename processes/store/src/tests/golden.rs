@@ -1,8 +1,9 @@
 //! The format does not change by accident, for instance with a type of another crate. The samples of
 //! format 1 are in `sample.rs`.
 
-use onecopy_server_rules::disk::{Cause, Disk, Flaw};
-use onecopy_wire::{ShardId, Version, VolumeId, checksum};
+use onecopy_server_rules::disk::{Cause, Disk, Flaw, ShardState};
+use onecopy_wire::peer::Record;
+use onecopy_wire::{ShardId, Term, Version, VolumeId, checksum};
 
 use super::driver::{Driver, block};
 use super::medium::{Image, Medium};
@@ -46,6 +47,16 @@ fn a_known_history_gives_known_bytes() {
     assert_eq!(postcard::to_stdvec(&committed).unwrap(), [8, 2, 0, 3, 4]);
     let replaced = Entry::Replaced { shard, addr: 3, place, until: Some(6) };
     assert_eq!(postcard::to_stdvec(&replaced).unwrap(), [9, 2, 0, 3, 2, 5, 1, 6]);
+    let mut state = ShardState::default();
+    state.note(&Record::Mark {
+        position: Version(9),
+        term: Term(1),
+        complete: true,
+        receipts: None,
+    });
+    state.receipts.gaps.lost = Version(4);
+    let with_gaps = postcard::to_stdvec(&Entry::state(ShardId(2), &state)).unwrap();
+    assert_eq!(with_gaps, [11, 2, 0, 1, 9, 1, 0, 0, 0, 1, 0, 9, 4]);
     let write =
         Entry::Block { shard, addr: 3, place: Place::ERASED, write: None, replaced: Some(place) };
     assert_eq!(postcard::to_stdvec(&write).unwrap(), [0, 2, 0, 3, 1, 0, 1, 2, 5]);

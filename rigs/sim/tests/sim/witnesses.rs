@@ -341,8 +341,8 @@ fn a_write_just_behind_a_slow_report_is_reported_soon_after() -> Verdict {
     sim.finish()
 }
 
-/// Both disks lose a write with no witness. Its writer is heard only once the pair has formed again.
-fn refusing_late(config: Config) -> Verdict<(Sim, BlockAddr)> {
+/// Both disks lose a write with no witness, and the pair forms again while its writer is frozen.
+fn unaware(config: Config) -> Verdict<(Sim, BlockAddr)> {
     let (mut sim, addr) = written(config, &[])?;
     sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
     sim.inject(&[Crash(Host::Coordinators)])?;
@@ -351,6 +351,11 @@ fn refusing_late(config: Config) -> Verdict<(Sim, BlockAddr)> {
     sim.inject(&[OldDisk(0), OldDisk(1), Start(Host::Coordinators), Start(S0), Start(S1)])?;
     sim.run_for(ms(8000))?;
     assert_eq!((sim.in_sync(), sim.duty(0)), (vec![S0, S1], Duty::Serving));
+    Ok((sim, addr))
+}
+
+fn refusing_late(config: Config) -> Verdict<(Sim, BlockAddr)> {
+    let (mut sim, addr) = unaware(config)?;
     sim.inject(&[Thaw(Host::Node(0))])?;
     sim.run_to(|sim| sim.duty(0) == Duty::Behind)?;
     sim.run_for(ms(500))?;
@@ -392,6 +397,76 @@ fn nor_does_it_end_when_the_primary_is_declared_lost() -> Verdict {
     assert_eq!(sim.perform(1, addr, Op::Read)?, Done::Failed(Failure::DiskBehind));
     sim.inject(&[Start(S0), AcceptDiskLoss(1)])?;
     sim.finish()
+}
+
+/// The writer wakes and reads its block. Then it is gone, and another node does.
+fn is_exposed_by_its_writer(mut sim: Sim, addr: BlockAddr) -> Verdict {
+    sim.inject(&[Thaw(Host::Node(0)), Start(Host::Node(1))])?;
+    assert_eq!(sim.perform(0, addr, Op::Read)?, Done::Failed(Failure::DiskBehind));
+    sim.inject(&[Crash(Host::Node(0))])?;
+    assert_eq!(sim.perform(1, addr, Op::Read)?, Done::Failed(Failure::DiskBehind));
+    Ok(())
+}
+
+#[test]
+fn a_node_exposes_a_loss_after_further_changes_of_primary() {
+    let changes: [&[&[Fault]]; 4] = [
+        &[&[Crash(S0)]],
+        &[&[Leave(0)], &[Start(S0)]],
+        &[&[PowerCut(S0), PowerCut(S1), Start(S0), Start(S1)]],
+        &[&[EmptyDisk(0), Start(S0)], &[EmptyDisk(1), Start(S1)], &[Crash(S0)]],
+    ];
+    for steps in changes {
+        needs(Guard::SkippedVersionRefuses, Fresh, || {
+            for_each_timing(3, |config| {
+                let (mut sim, addr) = unaware(config)?;
+                for faults in steps {
+                    sim.inject(faults)?;
+                    sim.run_for(ms(8000))?;
+                }
+                is_exposed_by_its_writer(sim, addr)
+            })
+        });
+    }
+}
+
+#[test]
+fn and_after_another_node_has_reported_a_later_version() {
+    needs(Guard::SkippedVersionRefuses, Fresh, || {
+        let (mut sim, addr) = unaware(config())?;
+        let other = (1..).map(block).find(|&it| it != addr).unwrap();
+        sim.inject(&[Start(Host::Node(2))])?;
+        sim.write(2, other, Uncached)?;
+        sim.inject(&[HangUp(S0, Host::Node(2))])?;
+        sim.write(2, other, Uncached)?;
+        is_exposed_by_its_writer(sim, addr)
+    });
+}
+
+#[test]
+fn a_refusal_outlasts_its_primary_and_its_node_though_no_coordinator_has_heard_of_it() -> Verdict {
+    let ends: [&[Fault]; 4] = [
+        &[Crash(S0)],
+        &[PowerCut(S0), PowerCut(S1), Start(S0), Start(S1)],
+        &[EmptyDisk(0), PowerCut(S1), Start(S0), Start(S1)],
+        &[EmptyDisk(1), PowerCut(S0), Start(S0), Start(S1)],
+    ];
+    ends.into_iter().try_for_each(|faults| {
+        let (mut sim, addr) = unaware(config())?;
+        sim.inject(&[Crash(Host::Coordinators), Thaw(Host::Node(0))])?;
+        sim.run_to(|sim| sim.duty(0) == Duty::Behind)?;
+        sim.run_for(ms(100))?;
+        sim.inject(&[&[Crash(Host::Node(0))], faults].concat())?;
+        sim.run_for(ms(1000))?;
+        sim.inject(&[Start(Host::Coordinators), Start(Host::Node(1))])?;
+        sim.run_for(ms(5000))?;
+        assert_eq!(sim.perform(1, addr, Op::Read)?, Done::Failed(Failure::DiskBehind));
+
+        sim.inject(&[Start(S0), AcceptDiskLoss(usize::from(sim.in_sync() == [S1]))])?;
+        sim.run_for(ms(8000))?;
+        sim.write(1, addr, Uncached)?;
+        sim.finish()
+    })
 }
 
 // A known issue: the pair cannot tell this from a proposal that has committed behind a cut.

@@ -240,11 +240,7 @@ impl Primary {
         reported_roles: &ReportedRoles,
         witnesses: &mut Witnesses,
     ) -> Option<Change> {
-        let earlier_terms = entry.loss_accepted_below..self.start;
-        if let Some(seen) = witnesses.seen_past(self.inherited, earlier_terms) {
-            self.refuse_for_earlier_write(seen);
-        }
-        self.check_not_set_back(witnesses.seen_by(self.term).max(entry.floor));
+        self.check_for_loss(cx, entry, witnesses);
         self.resend(cx);
         if self.phase != Phase::Fenced {
             witnesses.dismiss(self.term);

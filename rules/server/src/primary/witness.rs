@@ -10,9 +10,11 @@ use onecopy_protocol::guard::Guard;
 use onecopy_protocol::versions;
 use onecopy_wire::Version;
 use onecopy_wire::map::ShardEntry;
+use onecopy_wire::peer::ToMirror;
 
 use super::log::Barrier;
 use super::{Phase, Primary};
+use crate::fence::Witnesses;
 use crate::host::Cx;
 
 #[derive(Default)]
@@ -122,12 +124,28 @@ impl Primary {
         }
     }
 
+    /// Stops serving if the disk lacks a write that a node has seen. Its followers are told, as the
+    /// floor may not get to the coordinators before one of them leads.
+    pub fn check_for_loss(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, witnesses: &Witnesses) {
+        let earlier_terms = entry.loss_accepted_below..self.start;
+        if let Some(seen) = witnesses.seen_past(self.inherited, earlier_terms) {
+            cx.note_loss(self.shard, seen);
+        }
+        if let Some(lost) = cx.disk.state(self.shard).known_loss(entry) {
+            self.refuse_for_earlier_write(lost);
+            for follower in &self.followers {
+                self.tell(cx, follower.member.server, ToMirror::Lost(lost));
+            }
+        }
+        self.check_not_set_back(witnesses.seen_by(self.term).max(entry.floor));
+    }
+
     /// Stops serving, as the disk lacks a write of an earlier term that a node has `seen`. The term's
     /// mark takes the disks past that write, so the floor must then be past all that the term orders.
-    pub(super) fn refuse_for_earlier_write(&mut self, seen: Version) {
+    fn refuse_for_earlier_write(&mut self, seen: Version) {
         self.phase = Phase::Behind(match self.phase {
-            Phase::Fenced => seen,
-            Phase::Marking(_) | Phase::Open => {
+            Phase::Fenced if seen > self.inherited => seen,
+            Phase::Fenced | Phase::Marking(_) | Phase::Open => {
                 Version(self.log.next_version().0.saturating_add(versions::LEAST_STEP))
             }
             Phase::Behind(floor) => floor.max(seen),
@@ -140,12 +158,6 @@ impl Primary {
         if self.unordered().contains(&reached) && Guard::SetBackPrimaryRefuses.holds() {
             self.phase = Phase::Behind(reached);
         }
-    }
-
-    /// Whether a write is missing here, if this version has committed.
-    pub fn lacks(&self, entry: &ShardEntry, version: Version) -> bool {
-        let is_of_an_earlier_term = (entry.loss_accepted_below..self.start).contains(&version);
-        is_of_an_earlier_term && version > self.inherited || self.unordered().contains(&version)
     }
 
     fn unordered(&self) -> Range<Version> {
