@@ -1,5 +1,6 @@
 //! A revocation reaches every process that some path leads to, and the command names the others.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::PathBuf;
@@ -7,11 +8,12 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use onecopy_auth::Holder;
+use onecopy_auth::{Holder, Pass};
 use onecopy_cluster::{Address, ClusterFile, Control, Role};
 use onecopy_net::admin::ServerClient;
 use onecopy_wire::frame::{Caller, Greeting, PartnerHello};
 use onecopy_wire::inspect::{Answer, Query};
+use onecopy_wire::proof::Attestation;
 use onecopy_wire::{Incarnation, Member, Serial, ServerId};
 
 use crate::common::{PATIENCE, TestCluster, eventually, server};
@@ -78,6 +80,11 @@ pub fn serial_of(cluster: &TestCluster, holder: Holder) -> Serial {
     issued.iter().rfind(|pass| pass.holder == holder).unwrap().serial
 }
 
+fn pass_of_server_0(cluster: &TestCluster) -> Pass {
+    let issued = cluster.file().authority().unwrap().issued().unwrap();
+    issued.into_iter().find(|pass| pass.holder == Holder::Server(ServerId(0))).unwrap()
+}
+
 /// Revokes as on another host, which leaves no list among the cluster's credentials.
 pub fn revoke_elsewhere(cluster: &TestCluster, serial: Serial) {
     cluster.onecopy(&format!("credential revoke {serial}")).ok();
@@ -116,7 +123,11 @@ fn a_server_passes_a_revocation_on_to_its_nodes() {
     cluster.onecopy("credential revoke ff --unlisted").ok();
     let mut bodies = std::iter::repeat_with(|| hearer.next_body().unwrap()).take(200);
     let news = bodies.find(|it| it[0] == 0x7e).unwrap();
-    assert_eq!(onecopy_wire::frame::decode(&news).ok(), Some((0x7e_u8, vec![Serial(0xff)])));
+    let (serials, signed): (BTreeSet<_>, _) = onecopy_wire::frame::decode(&news[1..]).unwrap();
+    assert_eq!(serials, [Serial(0xff)].into());
+    let (own, teller) = (cluster.file().client_credential().unwrap(), pass_of_server_0(&cluster));
+    own.note_hearsay(&teller, &serials, &signed);
+    assert!(own.check(&Pass { serial: Serial(0xff), ..teller }).is_err(), "it is not believed");
 }
 
 #[test]
@@ -163,7 +174,7 @@ fn only_an_administrator_makes_a_server_or_a_coordinator_refuse_a_credential() {
     for credential in [file.client_credential(), file.credential_of(server(0))] {
         let credential = credential.unwrap();
         let tool = ServerClient::connect(first.address.as_str(), first.id, &credential, PATIENCE);
-        let answer = tool.unwrap().ask(&Query::Revoke(admin)).unwrap();
+        let answer = tool.unwrap().ask(&Query::Revoke(admin, Vec::new())).unwrap();
         assert!(matches!(answer, Answer::Unavailable(_)), "{answer:?}");
         assert_eq!(Control::with_credential(&file, credential).announce_revocation(admin).len(), 3);
     }
@@ -173,7 +184,8 @@ fn only_an_administrator_makes_a_server_or_a_coordinator_refuse_a_credential() {
     cluster.onecopy("status --wait 90s").ok();
 }
 
-/// With the key of server 0, tells server 1 that every other credential is revoked.
+/// With the key of server 0, tells server 1 that every other credential is revoked. It shows each
+/// signature that it can make or has been given.
 fn lie_with_a_servers_key(cluster: &mut TestCluster) {
     let issued = cluster.file().authority().unwrap().issued().unwrap();
     let others = issued.iter().filter(|pass| pass.holder != Holder::Server(ServerId(0)));
@@ -186,21 +198,25 @@ fn lie_with_a_servers_key(cluster: &mut TestCluster) {
         matches!(wire.receive(), Greeting::Welcome(_))
     });
     let mut liar = link.unwrap();
-    liar.send(&(0x7e_u8, Vec::from_iter(others.map(|pass| pass.serial))));
+    let serials = BTreeSet::from_iter(others.map(|pass| pass.serial));
+    let own = cluster.file().credential_of(server(0)).unwrap().attest(&serials);
+    let given =
+        cluster.file().credential_of(Role::Coordinator(0)).unwrap().attest(&[Serial(0xff)].into());
+    let widened = Attestation { serials: serials.clone(), ..given.clone() };
+    [own, given, widened].iter().for_each(|signed| liar.send(&(0x7e_u8, &serials, signed)));
     // The link ends only after the frame before has been read.
     liar.send(&0x7d_u8);
     liar.last_body();
 }
 
-// A known issue: a partner's word may be all that such a server has of a true revocation.
 #[test]
-#[should_panic(expected = "the operator was locked out")]
 fn a_servers_key_has_nobody_refused_at_a_server_that_hears_no_leader() {
     let mut cluster = cluster_with_volumes();
     lie_with_a_servers_key(&mut cluster);
     (0..3).for_each(|id| cluster.kill(Role::Coordinator(id)));
     let began = Instant::now();
-    while began.elapsed() < PATIENCE {
+    // A server's word would count once no leader has been heard for 3 s.
+    while began.elapsed() < Duration::from_secs(8) {
         assert!(!is_refused(cluster.file(), ServerId(1)), "the operator was locked out");
         thread::sleep(Duration::from_millis(100));
     }
@@ -223,7 +239,7 @@ fn the_tools_believe_the_coordinators_over_a_server_that_calls_another_revoked()
     let cluster = cluster_with_volumes();
     let (first, admin) = (&cluster.file().servers[0], cluster.file().client_credential().unwrap());
     // Its partner's calls are refused from then on, but the map has no such revocation.
-    let lie = Query::Revoke(serial_of(&cluster, Holder::Server(ServerId(1))));
+    let lie = Query::Revoke(serial_of(&cluster, Holder::Server(ServerId(1))), Vec::new());
     let tool = ServerClient::connect(first.address.as_str(), first.id, &admin, PATIENCE);
     tool.unwrap().ask(&lie).unwrap();
     eventually("status hears both", || {

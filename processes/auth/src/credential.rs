@@ -13,6 +13,7 @@ use std::{fmt, thread};
 use onecopy_os::durable;
 use onecopy_os::sync::RwLock;
 use onecopy_wire::history::Epoch;
+use onecopy_wire::proof::Attestation;
 use onecopy_wire::{ClusterId, Serial};
 use rustls::{ClientConfig, ServerConfig};
 use serde::{Deserialize, Serialize};
@@ -108,10 +109,47 @@ impl Credential {
         self.0.revoked.write().certain.extend(serials);
     }
 
-    /// A server calls these credentials revoked. Its word counts while no leader is heard, and
-    /// until its own credential is revoked. Against a coordinator it needs another server's too.
-    pub fn note_hearsay(&self, teller: &Pass, serials: BTreeSet<Serial>) {
-        self.0.revoked.write().note_hearsay(teller, serials);
+    /// A server calls these credentials revoked. Its word counts only as far as it is attested,
+    /// while no leader is heard, and until its own credential is revoked. Against a coordinator it
+    /// needs another server's too.
+    pub fn note_hearsay(&self, teller: &Pass, serials: &BTreeSet<Serial>, signed: &Attestation) {
+        if serials.is_subset(&self.0.revoked.read().certain) {
+            return;
+        }
+        if let Some(signer) = self.attester(signed) {
+            self.0.revoked.write().note_hearsay(teller, signer.serial, serials & &signed.serials);
+        }
+    }
+
+    /// Signs that these credentials are revoked, or as many of them as fit.
+    pub fn attest(&self, serials: &BTreeSet<Serial>) -> Attestation {
+        let serials = serials.iter().copied().take(Attestation::MAX_SERIALS).collect();
+        Attestation { signature: self.prove(&Attestation::statement(&serials)), serials }
+    }
+
+    /// Keeps it for [`Self::attested_beyond`]. That makes nothing revoked.
+    pub fn keep_attestation(&self, signed: Attestation) {
+        if let Some(signer) = self.attester(&signed) {
+            self.0.revoked.write().keep_attestation(signer, signed);
+        }
+    }
+
+    /// The revocations that it is sure of, by what attests them, and a count that rises when those
+    /// change. `None` unless the count is past `told`.
+    pub fn attested_beyond(
+        &self,
+        told: usize,
+    ) -> Option<(usize, Vec<(BTreeSet<Serial>, Attestation)>)> {
+        let known = self.0.revoked.read();
+        (known.changes() > told).then(|| (known.changes(), known.attested()))
+    }
+
+    /// Who has signed it, if that one may revoke.
+    fn attester(&self, signed: &Attestation) -> Option<Pass> {
+        let statement = Attestation::statement(&signed.serials);
+        let signer = self.0.settings.read().notary.signer_of(&statement, &signed.signature)?;
+        let may_revoke = matches!(signer.holder, Holder::Coordinator(_) | Holder::Admin(_));
+        (may_revoke && signed.serials.len() <= Attestation::MAX_SERIALS).then_some(signer)
     }
 
     /// The leading coordinator has just spoken, and so has told of every revocation.

@@ -1,11 +1,13 @@
 //! Which credentials a process refuses.
 //!
 //! The word of the coordinators and of administrators stands for good. A server's is only hearsay,
-//! which is neither stored nor passed on, or one stolen server's key could lock the operator out.
+//! which must show one of their signatures, or a stolen server's key could lock the operator out.
+//! It is neither stored nor passed on, as the signer's key may be a revoked one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use onecopy_wire::proof::Attestation;
 use onecopy_wire::{Serial, ServerId};
 
 use crate::{Holder, Pass};
@@ -21,13 +23,44 @@ pub(crate) struct Revocations {
     /// By the credential that said so, its server and what it called revoked.
     hearsay: BTreeMap<Serial, (ServerId, BTreeSet<Serial>)>,
     pub leader_heard: Option<Instant>,
+    /// By signer, a coordinator's latest list. An administrator signs one serial at a time.
+    attestations: BTreeMap<(Option<Serial>, Serial), Attestation>,
+    /// How often those have changed.
+    kept: usize,
 }
 
 impl Revocations {
-    pub fn note_hearsay(&mut self, teller: &Pass, serials: BTreeSet<Serial>) {
+    pub fn note_hearsay(&mut self, teller: &Pass, signer: Serial, serials: BTreeSet<Serial>) {
         let Holder::Server(server) = teller.holder else { return };
+        if self.certain.contains(&signer) {
+            return;
+        }
         let (_, told) = self.hearsay.entry(teller.serial).or_insert((server, BTreeSet::new()));
         told.extend(serials.into_iter().take(MAX_HEARSAY - told.len()));
+    }
+
+    pub fn keep_attestation(&mut self, signer: Pass, signed: Attestation) {
+        let only = signed.serials.first().filter(|_| matches!(signer.holder, Holder::Admin(_)));
+        let kept = self.attestations.entry((only.copied(), signer.serial)).or_default();
+        if signed.serials.len() >= kept.serials.len() && signed != *kept {
+            (*kept, self.kept) = (signed, self.kept + 1);
+        }
+    }
+
+    pub fn changes(&self) -> usize {
+        self.certain.len() + self.kept
+    }
+
+    /// Each certain serial that is attested, once, and by a revoked signer only if by no other.
+    pub fn attested(&self) -> Vec<(BTreeSet<Serial>, Attestation)> {
+        let mut all = Vec::from_iter(&self.attestations);
+        all.sort_by_key(|((_, signer), _)| self.certain.contains(signer));
+        let mut left = self.certain.clone();
+        let covered = all.into_iter().filter_map(|(_, signed)| {
+            let serials = BTreeSet::from_iter(signed.serials.iter().filter_map(|it| left.take(it)));
+            (!serials.is_empty()).then(|| (serials, signed.clone()))
+        });
+        covered.collect()
     }
 
     pub fn covers(&self, pass: &Pass) -> bool {
@@ -56,6 +89,8 @@ mod tests {
 
     use super::*;
 
+    const SIGNER: Serial = Serial(u64::MAX);
+
     fn pass(holder: Holder) -> Pass {
         Pass::new(ClusterId(1), holder, None)
     }
@@ -64,7 +99,7 @@ mod tests {
     fn a_servers_word_counts_while_no_leader_is_heard_and_until_its_own_key_is_revoked() {
         let (teller, admin) = (pass(Holder::Server(ServerId(0))), pass(Holder::first_admin()));
         let mut known = Revocations::default();
-        known.note_hearsay(&teller, [admin.serial].into());
+        known.note_hearsay(&teller, SIGNER, [admin.serial].into());
         assert!(known.covers(&admin));
         known.leader_heard = Some(Instant::now() + Duration::from_secs(3600));
         assert!(!known.covers(&admin));
@@ -78,16 +113,40 @@ mod tests {
         let (mut known, coordinator) = (Revocations::default(), pass(Holder::Coordinator(0)));
         for (server, is_refused) in [(0, false), (0, false), (1, true)] {
             let teller = pass(Holder::Server(ServerId(server)));
-            known.note_hearsay(&teller, [coordinator.serial].into());
+            known.note_hearsay(&teller, SIGNER, [coordinator.serial].into());
             assert_eq!(known.covers(&coordinator), is_refused);
         }
+    }
+
+    #[test]
+    fn a_revoked_signer_attests_nothing() {
+        let (teller, admin) = (pass(Holder::Server(ServerId(0))), pass(Holder::first_admin()));
+        let mut known = Revocations { certain: [SIGNER].into(), ..Revocations::default() };
+        known.note_hearsay(&teller, SIGNER, [admin.serial].into());
+        assert!(!known.covers(&admin));
+    }
+
+    #[test]
+    fn a_server_passes_on_only_what_it_is_sure_of_and_prefers_a_valid_signer() {
+        let (old, admin) = (pass(Holder::Coordinator(0)), pass(Holder::first_admin()));
+        let [a, b, lie] = [1, 2, 3].map(Serial);
+        let signed = |serials: &[Serial]| Attestation {
+            serials: serials.iter().copied().collect(),
+            signature: Vec::new(),
+        };
+        let mut known = Revocations { certain: [a, b, old.serial].into(), ..Default::default() };
+        known.keep_attestation(old.clone(), signed(&[a, b, lie]));
+        known.keep_attestation(admin.clone(), signed(&[old.serial]));
+        known.keep_attestation(admin, signed(&[b]));
+        let told = Vec::from_iter(known.attested().into_iter().map(|(serials, _)| serials));
+        assert_eq!(told, [b, old.serial, a].map(|it| BTreeSet::from([it])));
     }
 
     #[test]
     fn hearsay_takes_bounded_room() {
         let (mut known, teller) = (Revocations::default(), pass(Holder::Server(ServerId(0))));
         for part in [0..50_000, 50_000..100_000] {
-            known.note_hearsay(&teller, part.map(Serial).collect());
+            known.note_hearsay(&teller, SIGNER, part.map(Serial).collect());
         }
         assert_eq!(known.hearsay[&teller.serial].1.len(), MAX_HEARSAY);
     }

@@ -88,7 +88,8 @@ pub(crate) fn open(
     let connection = Connection::dial(whom, credential, DIAL_PATIENCE, deadline)?;
     connection.send(&handshake::plain_hello(credential, Caller { coordinator: to.id, purpose }))?;
     let mut revoked = BTreeSet::new();
-    let Welcome { voter_set, epoch, leads } = receive(&connection, deadline, |it| revoked = it)?;
+    let Welcome { voter_set, epoch, leads } =
+        receive(&connection, Some(credential), deadline, |it| revoked = it)?;
     let report = Report { pass: connection.peer(), voter_set, epoch, revoked };
     roster.note_welcome(credential, to.id, report);
     Ok((connection, leads))
@@ -122,14 +123,16 @@ pub(crate) fn ask(
     deadline: Instant,
 ) -> Result<Answer, Failure> {
     connection.send(call)?;
-    match receive(connection, deadline, drop)? {
+    match receive(connection, None, deadline, drop)? {
         Answer::TryAgain(reason) => Err(Failure::TryAgain(reason)),
         answer => Ok(answer),
     }
 }
 
+/// The `keeper` gets what the coordinator attests.
 pub(crate) fn receive<T: DeserializeOwned>(
     connection: &Connection,
+    keeper: Option<&Credential>,
     deadline: Instant,
     mut on_revoked: impl FnMut(BTreeSet<Serial>),
 ) -> Result<T, Failure> {
@@ -138,6 +141,7 @@ pub(crate) fn receive<T: DeserializeOwned>(
             Reply::Message(message) => return Ok(message),
             Reply::Rejected(reason) => return Err(Failure::Rejected(reason)),
             Reply::Revoked(serials) => on_revoked(serials),
+            Reply::Attested(signed) => keeper.map_or((), |it| it.keep_attestation(signed)),
         }
     }
 }

@@ -12,6 +12,7 @@ use onecopy_protocol::runs::Run;
 use onecopy_wire::history::Epoch;
 pub use onecopy_wire::history::Mark;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, Volumes};
+use onecopy_wire::proof::Attestation;
 use onecopy_wire::{Serial, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +71,8 @@ pub enum Reply<T> {
     /// Every revocation that it knows. It comes before a caller's welcome if there is any, and
     /// before a later message if there are more by then.
     Revoked(BTreeSet<Serial>),
+    /// The same with its signature. Only a server gets it, just before.
+    Attested(Attestation),
 }
 
 /// An operator's question or order. Only a leader that a majority confirms answers, except to

@@ -158,8 +158,11 @@ impl Framed {
             return self.send(Reply::Message(message)).await;
         };
         self.revocations_told = revoked.len();
-        let news = self.framer.encode(Reply::<()>::Revoked(revoked));
-        let wire = [news, self.framer.encode(Reply::Message(message))].concat();
+        let channel = self.framer.channel();
+        let is_server = channel.peer().is_some_and(|it| matches!(it.holder, Holder::Server(_)));
+        let signed = is_server.then(|| Reply::Attested(channel.credential().attest(&revoked)));
+        let replies = signed.into_iter().chain([Reply::Revoked(revoked), Reply::Message(message)]);
+        let wire = replies.flat_map(|reply| self.framer.encode(reply)).collect();
         self.write(wire).await
     }
 

@@ -56,7 +56,9 @@ impl Line {
         match self.0.receive(MAX_REPLY).await? {
             Reply::Message(answer) => Ok(answer),
             Reply::Rejected(reason) => Err(Ended::Rejected(reason)),
-            Reply::Revoked(_) => Err(Ended::Rejected("it took a coordinator for a caller".into())),
+            Reply::Revoked(_) | Reply::Attested(_) => {
+                Err(Ended::Rejected("it took a coordinator for a caller".into()))
+            }
         }
     }
 }

@@ -35,7 +35,9 @@ impl Server {
                 Answer::Unavailable(format!("node {node} is not connected to this server"))
             }
             Query::Addresses => Answer::Unavailable("only a process has addresses".into()),
-            Query::Revoke(_) => Answer::Unavailable("only a process has connections to end".into()),
+            Query::Revoke(..) => {
+                Answer::Unavailable("only a process has connections to end".into())
+            }
             Query::LastHeard { server, by: None } => {
                 let heard = self.host.partners.with(server).map(|(_, it)| it.heard).max();
                 Answer::LastHeard(heard.filter(|&at| at > Time::ZERO).map(|at| io.now - at))

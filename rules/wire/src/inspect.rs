@@ -71,8 +71,9 @@ pub enum Query {
         by: Option<NodeId>,
     },
     /// Refuse this credential from now on, and end its connections. Only an administrator may ask.
-    /// Answered by [`Answer::Revoked`], once that is on the server's disk.
-    Revoke(Serial),
+    /// Answered by [`Answer::Revoked`], once that is on the server's disk. With it goes the
+    /// signature of its [`crate::proof::Attestation`].
+    Revoke(Serial, Vec<u8>),
     /// Where the server would look for each of the others. Answered by [`Answer::Addresses`].
     Addresses,
     /// A page of a shard's blocks, from a region and an address in it on. Only an administrator may

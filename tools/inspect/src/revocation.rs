@@ -23,9 +23,10 @@ pub fn spread_revocation(
     serial: Serial,
     shut_out: impl Fn(Role) -> bool,
 ) -> Vec<(Role, String)> {
-    let tell = |server: &ServerEntry| match dial(file, server, ANSWER_PATIENCE)?
-        .ask(&Query::Revoke(serial))?
-    {
+    // Without a credential, each dial fails with the cause.
+    let signed = file.client_credential().map(|own| own.attest(&[serial].into()));
+    let query = Query::Revoke(serial, signed.unwrap_or_default().signature);
+    let tell = |server: &ServerEntry| match dial(file, server, ANSWER_PATIENCE)?.ask(&query)? {
         Answer::Revoked => Ok(()),
         other => Err(Silence::from(other)),
     };

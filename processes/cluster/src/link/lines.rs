@@ -90,9 +90,10 @@ impl Shared {
                 line.send_or_hang_up(&FromLink::Heartbeat);
                 next_heartbeat = after(KEEPALIVE / 2);
             }
-            let message = connection::receive(&line, after(SILENCE), |revoked| {
-                self.roster.amend(&self.credential, to.id, |it| it.revoked = revoked);
-            })?;
+            let message =
+                connection::receive(&line, Some(&self.credential), after(SILENCE), |revoked| {
+                    self.roster.amend(&self.credential, to.id, |it| it.revoked = revoked);
+                })?;
             // These change nothing on one coordinator's word.
             let is_harmless =
                 matches!(message, ToLink::Epoch(_) | ToLink::NotLeading(_) | ToLink::Silent(_));

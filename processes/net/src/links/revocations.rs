@@ -6,10 +6,9 @@ use onecopy_wire::frame;
 use super::Links;
 use crate::NetError;
 
-/// Starts a frame of revoked serials. Every message starts with the number of its variant, and none
-/// has this many.
+/// Starts a frame of revoked serials and their attestation. Every message starts with the number of
+/// its variant, and none has this many.
 const REVOCATIONS: u8 = 0x7e;
-const SERIALS_PER_FRAME: usize = 1024;
 
 impl<T: Copy> Links<T> {
     /// Ends the links whose other end's credential has been revoked or has expired.
@@ -28,13 +27,13 @@ impl<T: Copy> Links<T> {
         let hearers = links.filter(|link| link.is_open() && !link.awaits_greeting);
         let told = hearers.filter_map(|link| Some((link.id, link.revocations_told?)));
         let fewest = told.clone().map(|(_, told)| told).min();
-        let Some(revoked) = fewest.and_then(|it| self.credential.revoked_beyond(it)) else {
+        let Some((changes, news)) = fewest.and_then(|it| self.credential.attested_beyond(it))
+        else {
             return;
         };
-        let serials = Vec::from_iter(revoked);
-        for (id, _) in Vec::from_iter(told.filter(|&(_, told)| told < serials.len())) {
-            self.table.0[id.slot()].revocations_told = Some(serials.len());
-            serials.chunks(SERIALS_PER_FRAME).for_each(|part| self.send(id, &(REVOCATIONS, part)));
+        for (id, _) in Vec::from_iter(told.filter(|&(_, told)| told < changes)) {
+            self.table.0[id.slot()].revocations_told = Some(changes);
+            news.iter().for_each(|part| self.send(id, &(REVOCATIONS, part)));
         }
     }
 }
@@ -42,9 +41,10 @@ impl<T: Copy> Links<T> {
 /// Says whether `body` held revocations instead of a message. Only a server is heard.
 pub(super) fn take(body: &[u8], from: Option<&Pass>, own: &Credential) -> Result<bool, NetError> {
     match (body, from) {
-        ([REVOCATIONS, serials @ ..], Some(pass @ Pass { holder: Holder::Server(_), .. })) => {
+        ([REVOCATIONS, rest @ ..], Some(pass @ Pass { holder: Holder::Server(_), .. })) => {
             own.check(pass)?;
-            own.note_hearsay(pass, frame::decode(serials)?);
+            let (serials, signed) = frame::decode(rest)?;
+            own.note_hearsay(pass, &serials, &signed);
             Ok(true)
         }
         _ => Ok(false),

@@ -11,6 +11,7 @@ use onecopy_net::LinkId;
 use onecopy_os::{clock, work};
 use onecopy_wire::Time;
 use onecopy_wire::inspect::{Answer, FRAME_PAGE, PAGE, Query, Scope, ServerStatus, lanes};
+use onecopy_wire::proof::Attestation;
 
 use super::Front;
 use crate::mail::{Letter, Question};
@@ -49,8 +50,10 @@ impl Front {
         if let Err(why) = self.check_query(tool, &query) {
             return self.links.send(tool, &Answer::Unavailable(why));
         }
-        if let Query::Revoke(serial) = query {
-            self.links.credential().note_revoked(&[serial].into());
+        if let Query::Revoke(serial, signature) = &query {
+            let signed = Attestation { serials: [*serial].into(), signature: signature.clone() };
+            self.links.credential().note_revoked(&signed.serials);
+            self.links.credential().keep_attestation(signed);
             self.links.dismiss_revoked();
         }
         let lanes = match query {
@@ -98,7 +101,7 @@ impl Front {
         if let Answer::Status(status) = &mut answer {
             self.describe_process(status);
         }
-        if let (Query::Revoke(serial), Answer::Revoked) = (&inquiry.query, &answer)
+        if let (Query::Revoke(serial, _), Answer::Revoked) = (&inquiry.query, &answer)
             && !self.process.lineage.has_kept(*serial)
         {
             answer = Answer::Unavailable("the revocation is not on its disk yet".into());
@@ -144,7 +147,7 @@ impl Front {
             Query::Checksums(..) if !may_inspect() => {
                 Err("only an administrator may read checksums".into())
             }
-            Query::Revoke(_) if !may_inspect() => Err("only an administrator may revoke".into()),
+            Query::Revoke(..) if !may_inspect() => Err("only an administrator may revoke".into()),
             _ => Ok(()),
         }
     }

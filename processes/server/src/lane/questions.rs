@@ -28,7 +28,7 @@ impl Lane {
                 let page = machine.store.checksums(shard, from);
                 return self.to_front.answer(number, Answer::Checksums(page));
             }
-            Query::Revoke(_) => {
+            Query::Revoke(..) => {
                 machine.net.links.dismiss_revoked();
                 return self.to_front.answer(number, Answer::Revoked);
             }

@@ -190,7 +190,7 @@ impl World {
             Query::LastHeard { .. } => Answer::LastHeard(None),
             Query::Addresses => Answer::Addresses(Vec::new()),
             Query::Checksums(..) => Answer::Checksums(Default::default()),
-            Query::Revoke(_) => Answer::Revoked,
+            Query::Revoke(..) => Answer::Revoked,
             Query::PastEnd { .. } | Query::Stored { .. } => unreachable!("a scan lists no volume"),
             Query::Kept(..) => unreachable!("a scan reads no block"),
         }
