@@ -51,6 +51,31 @@ fn a_writers_claim_stops_no_volume_that_it_may_not_write() {
     assert!(error.to_string().contains("missing acknowledged writes"), "{error}");
 }
 
+// A known issue: a true proof from before a rotation looks the same.
+#[test]
+#[should_panic(expected = "a revoked key stopped the shard")]
+fn a_revoked_servers_key_stops_no_shard_of_a_restarted_server() {
+    let mut cluster = cluster_with_volumes();
+    let file = file_for(&cluster, &issue(&cluster, "node app --volumes db").0);
+    let stolen = cluster.file().credential_of(server(1)).unwrap();
+    cluster.kill(server(1));
+    cluster.onecopy(&format!("credential revoke {}", stolen.serial())).ok();
+    let shards = || Control::new(&file).map().unwrap().shards;
+    eventually("server 0 is alone", || shards().iter().all(|entry| entry.mirror.is_none()));
+    cluster.restart(server(0)).unwrap();
+    let read = || cluster.client(0).volume("db").unwrap().read(0).map(drop);
+    read().unwrap();
+
+    let mut liar = RawNode::connect(&file, "db");
+    let ShardEntry { shard, term, start, .. } = *liar.map.locate(liar.addr);
+    let seen = Version(start.0 - 1);
+    let proof =
+        Some(Proof { version: seen, signature: stolen.prove(&Proof::statement(shard, seen)) });
+    liar.wire.send(&ToServer::Witness { shard, term, seen, proof });
+    liar.sync();
+    assert!(read().is_ok(), "a revoked key stopped the shard");
+}
+
 /// A node may connect again only after the pair has formed.
 #[test]
 fn a_late_claim_stops_a_whole_pair_unless_its_signer_is_revoked() {

@@ -127,7 +127,9 @@ fn a_server_passes_a_revocation_on_to_its_nodes() {
     assert_eq!(serials, [Serial(0xff)].into());
     let (own, teller) = (cluster.file().client_credential().unwrap(), pass_of_server_0(&cluster));
     own.note_hearsay(&teller, &serials, &signed);
-    assert!(own.check(&Pass { serial: Serial(0xff), ..teller }).is_err(), "it is not believed");
+    let mut accused = teller;
+    accused.serial = Serial(0xff);
+    assert!(own.check(&accused).is_err(), "it is not believed");
 }
 
 #[test]

@@ -18,7 +18,7 @@ use onecopy_wire::{ClusterId, Serial};
 use rustls::{ClientConfig, ServerConfig};
 use serde::{Deserialize, Serialize};
 
-use crate::revocations::Revocations;
+use crate::revocations::{Attested, Revocations};
 use crate::tls::Settings;
 use crate::{AuthError, CredentialError, Holder, Pass};
 
@@ -136,10 +136,7 @@ impl Credential {
 
     /// The revocations that it is sure of, by what attests them, and a count that rises when those
     /// change. `None` unless the count is past `told`.
-    pub fn attested_beyond(
-        &self,
-        told: usize,
-    ) -> Option<(usize, Vec<(BTreeSet<Serial>, Attestation)>)> {
+    pub fn attested_beyond(&self, told: usize) -> Option<(usize, Vec<Attested>)> {
         let known = self.0.revoked.read();
         (known.changes() > told).then(|| (known.changes(), known.attested()))
     }

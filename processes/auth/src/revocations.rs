@@ -17,6 +17,9 @@ const LEADER_SILENCE: Duration = Duration::from_secs(3);
 /// The most serials kept on the word of one credential.
 const MAX_HEARSAY: usize = 1 << 16;
 
+/// Revoked serials, and an attestation that covers them.
+pub(crate) type Attested = (BTreeSet<Serial>, Attestation);
+
 #[derive(Default)]
 pub(crate) struct Revocations {
     pub certain: BTreeSet<Serial>,
@@ -52,7 +55,7 @@ impl Revocations {
     }
 
     /// Each certain serial that is attested, once, and by a revoked signer only if by no other.
-    pub fn attested(&self) -> Vec<(BTreeSet<Serial>, Attestation)> {
+    pub fn attested(&self) -> Vec<Attested> {
         let mut all = Vec::from_iter(&self.attestations);
         all.sort_by_key(|((_, signer), _)| self.certain.contains(signer));
         let mut left = self.certain.clone();
