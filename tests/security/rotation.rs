@@ -67,3 +67,16 @@ fn every_credential_is_rotated_under_load_without_an_error_or_a_restart() {
     cluster.settle();
     cluster.onecopy("audit").ok();
 }
+
+#[test]
+fn a_credential_with_other_rights_takes_effect_though_the_old_one_is_not_revoked() {
+    let cluster = crate::cluster_with_volumes();
+    let file = file_for(&cluster, &issue(&cluster, "node app --volumes db").0);
+    let volume = Client::connect(&file, Options::default()).unwrap().volume("db").unwrap();
+    volume.scan(0).unwrap();
+    rotate(&cluster, "node app --volumes other", |_| true);
+    let is_forbidden = |error: onecopy_client::Error| error.to_string().contains("does not name");
+    eventually("it has dialled with the wrong one", || volume.scan(0).is_err_and(is_forbidden));
+    issue(&cluster, "node app --volumes db");
+    eventually("it reads again", || volume.scan(0).is_ok());
+}

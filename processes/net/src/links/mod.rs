@@ -27,7 +27,7 @@ pub use buffers::Inbox;
 use buffers::Spares;
 use link::{Link, Phase};
 pub use moves::Released;
-use onecopy_auth::{Credential, Pass};
+use onecopy_auth::{Credential, Holder, Pass};
 use onecopy_wire::frame::Caller;
 use onecopy_wire::{Member, Time};
 use resolver::Resolver;
@@ -85,6 +85,8 @@ pub enum LinkEvent<'a> {
 pub struct Links<T> {
     table: Table<T>,
     credential: Credential,
+    /// Whose that was, and what it allowed, at the last check.
+    holder: Holder,
     /// When the open links' credentials are next checked.
     next_check: Time,
     /// The links that wait for a turn in their handshake, in the order in which they came.
@@ -131,6 +133,7 @@ impl<T: Copy> Links<T> {
     pub fn new(poller: &Poller, credential: Credential) -> Self {
         Self {
             table: Table(Slab::new()),
+            holder: credential.holder(),
             credential,
             next_check: Time::ZERO,
             handshake_turns: VecDeque::new(),

@@ -178,6 +178,7 @@ impl<T: Copy> Links<T> {
             link.socket.iter_mut().for_each(Tcp::tend);
         }
         self.dismiss_revoked();
+        self.follow_own_rights();
         self.tell_revocations();
         self.expire_stalls();
     }

@@ -1,5 +1,7 @@
 //! Servers pass every revocation on to their partners and nodes, which may hear no coordinator.
 
+use std::io;
+
 use onecopy_auth::{Credential, Holder, Pass};
 use onecopy_wire::frame;
 
@@ -19,6 +21,16 @@ impl<T: Copy> Links<T> {
         });
         for (id, error) in Vec::from_iter(invalid) {
             self.reject(id, error.into());
+        }
+    }
+
+    /// A link keeps the rights that it was made with, so all end when a new credential has others.
+    pub(super) fn follow_own_rights(&mut self) {
+        let holder = self.credential.holder();
+        if std::mem::replace(&mut self.holder, holder) != self.holder {
+            for id in Vec::from_iter(self.table.0.iter().map(|(_, link)| link.id)) {
+                self.fail(id, io::Error::other("the new credential has other rights").into());
+            }
         }
     }
 
