@@ -59,7 +59,7 @@ pub fn read(path: &Path) -> Result<Found, Error> {
 }
 
 /// Only a header that passes its checksum names another release. Under any other, the records'
-/// own checksums decide.
+/// own checksums decide, unless the map depends on a format that the header no longer tells.
 pub fn parse(bytes: &[u8], path: &Path) -> Result<Found, Error> {
     let Some((start, mut rest)) = bytes.split_at_checked(HEADER) else { return Ok(Found::Damaged) };
     let found = u32::from_le_bytes(start[MAGIC.len()..OLD_HEADER].try_into().expect("4 bytes"));
@@ -74,6 +74,7 @@ pub fn parse(bytes: &[u8], path: &Path) -> Result<Found, Error> {
     let has_checksum_of = |format| start[OLD_HEADER..] == header(format)[OLD_HEADER..];
     let is_earlier =
         image.is_none() || has_checksum_of(2) || found == 2 && !has_checksum_of(FORMAT);
+    let is_known = is_earlier || found == FORMAT || has_checksum_of(FORMAT);
     let image = image.or_else(|| {
         rest = &bytes[OLD_HEADER..];
         format1::take_image(&mut rest)
@@ -81,6 +82,8 @@ pub fn parse(bytes: &[u8], path: &Path) -> Result<Found, Error> {
     let Some(mut image) = image else { return Ok(Found::Damaged) };
     if is_earlier {
         earlier::convert(&mut image);
+    } else if !is_known && !earlier::replays_alike(&image) {
+        return Ok(Found::Damaged);
     }
     if rest.iter().any(|&byte| byte != 0) {
         tracing::warn!("ignoring {} torn or corrupt bytes at the end of {path:?}", rest.len());

@@ -27,6 +27,25 @@ pub fn convert(image: &mut Image) {
     }
 }
 
+/// Whether each entry gives the same ledger with and without [`convert`].
+pub fn replays_alike(image: &Image) -> bool {
+    let mut converted = image.clone();
+    convert(&mut converted);
+    let (mut one, mut other) = (image.snapshot.clone(), converted.snapshot);
+    let after_snapshot = one.position() + 1..;
+    let mut pairs =
+        image.entries.range(after_snapshot.clone()).zip(converted.entries.range(after_snapshot));
+    one.state == other.state
+        && pairs.all(|((_, as_is), (_, marked))| {
+            for (ledger, entry) in [(&mut one, as_is), (&mut other, marked)] {
+                if let EntryPayload::Normal(stamped) = &entry.payload {
+                    ledger.apply(entry.log_id, Some(stamped.clone()));
+                }
+            }
+            one.state == other.state
+        })
+}
+
 /// Commit 317d1f6 wrote the samples, from 400 random entries. `checksums` has the CRC-32C of its
 /// ledger after each, without the barred placeholders.
 #[cfg(test)]
@@ -77,6 +96,14 @@ mod tests {
                 assert!(encode(&image(&flipped)) == encode(&image(&file)), "{format}, {bit}");
             }
         }
+    }
+
+    #[test]
+    fn a_log_whose_header_is_gone_counts_as_damaged_if_its_format_matters() {
+        let headless =
+            |file: &[u8]| parse(&[&[0; HEADER], &file[HEADER..]].concat(), Path::new(NAME));
+        assert!(matches!(headless(FROM_START), Ok(Found::Damaged)));
+        assert!(matches!(headless(&encode(&image(FROM_START))), Ok(Found::Image(_))));
     }
 
     /// Commit 9df879c copied such entries into format 3 unmarked, and its servers saw the result.
