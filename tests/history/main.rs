@@ -14,6 +14,7 @@ mod files;
 mod foundings;
 mod leases;
 mod losses;
+mod pauses;
 #[cfg(debug_assertions)]
 mod random_restores;
 mod restored;

@@ -60,6 +60,12 @@ impl Route {
         address
     }
 
+    /// Ends its present connections, and takes new ones.
+    pub fn reset(&self) {
+        let open = std::mem::take(self.0.lock().unwrap().as_mut().unwrap());
+        open.iter().for_each(|stream| drop(stream.shutdown(Shutdown::Both)));
+    }
+
     pub fn cut(&self) {
         let open = self.0.lock().unwrap().take().unwrap();
         open.iter().for_each(|stream| drop(stream.shutdown(Shutdown::Both)));

@@ -98,6 +98,11 @@ impl Roster {
         self.state.lock().confirmed = Some(epoch);
     }
 
+    /// That of the last leader that it has confirmed.
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.state.lock().confirmed
+    }
+
     /// Takes a welcome. The file's own addresses stand.
     pub fn note_welcome(&self, own: &Credential, coordinator: u32, mut report: Report) {
         for member in &mut report.voter_set.members {

@@ -9,6 +9,7 @@ use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::fate::Fate;
 use onecopy_protocol::lone_lease::LeaseRequest;
 use onecopy_server_rules::{ConnId, LaneReport, ServerNet};
+use onecopy_wire::history::Epoch;
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;
@@ -105,6 +106,14 @@ impl ServerNet for Network {
 
     fn propose_move(&mut self, proposal: Proposal) {
         self.process.map_link.propose_move(proposal);
+    }
+
+    fn propose_in(&mut self, epoch: Epoch, proposal: Proposal) {
+        self.process.map_link.propose_in(epoch, proposal);
+    }
+
+    fn epoch(&self) -> Option<Epoch> {
+        self.links.credential().epoch()
     }
 
     fn fate(&self, shard: ShardId, revision: u64, mirror: Option<ServerId>) -> Fate {

@@ -20,6 +20,7 @@ use crate::nodes::Nodes;
 use crate::pace::Budget;
 use crate::partner::Partner;
 use crate::partners::Partners;
+use crate::pauses::Pauses;
 use crate::presence::Presence;
 use crate::primary::Staged;
 use crate::ram::Ram;
@@ -60,6 +61,7 @@ pub(crate) struct Host {
     /// How many RAM hits have had their wait noted.
     pub timed_hits: u64,
     pub stalls: Stalls,
+    pub pauses: Pauses,
     pub resync_budget: Budget,
     /// Something happened that may let a shard take a step or make a proposal.
     pub review_due: bool,
@@ -105,6 +107,7 @@ impl Host {
             activity: Activity::default(),
             timed_hits: 0,
             stalls: Stalls::default(),
+            pauses: Pauses::default(),
             resync_budget: Budget::default(),
             review_due: true,
             last_token: Token(mix(mix(me.incarnation.0) ^ name)),

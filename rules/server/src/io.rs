@@ -5,6 +5,7 @@ use std::sync::Arc;
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::fate::Fate;
 use onecopy_protocol::lone_lease::LeaseRequest;
+use onecopy_wire::history::Epoch;
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;
@@ -54,6 +55,14 @@ pub trait ServerNet {
     /// The same, for one that puts a newcomer in the mirror's place.
     fn propose_move(&mut self, proposal: Proposal) {
         self.propose(&[proposal]);
+    }
+    /// The same, for one that drops a member, and that no leader of another epoch may get.
+    fn propose_in(&mut self, _epoch: Epoch, proposal: Proposal) {
+        self.propose(&[proposal]);
+    }
+    /// That of the map which the process follows.
+    fn epoch(&self) -> Option<Epoch> {
+        None
     }
     /// What has become of this lane's proposals of this mirror, or of none, at this revision of a shard's entry.
     fn fate(&self, _shard: ShardId, _revision: u64, _mirror: Option<ServerId>) -> Fate {

@@ -37,6 +37,7 @@ mod nodes;
 mod pace;
 mod partner;
 mod partners;
+mod pauses;
 mod presence;
 mod primary;
 mod purpose;
@@ -183,6 +184,7 @@ impl Server {
     pub fn tick(&mut self, io: &mut ServerIo<'_>) {
         self.handle(io, |shards, cx| {
             cx.host.tick(cx.now);
+            cx.host.note_awake(cx.now, cx.net.epoch());
             cx.host.ram.sweep(cx.net, cx.host.settings.swept_slots);
             cx.purge_deleted_volumes();
             cx.object_to_absence();

@@ -244,6 +244,12 @@ impl Shard {
             self.note_pairing();
         }
         let proposal = Proposal { shard: self.entry.shard, revision: self.entry.revision, change };
+        if (self.parts(change) || self.replaces_mirror(change))
+            && let Some(epoch) = cx.host.epoch_for_parting(cx.now, self.entry.shard, self.partner())
+        {
+            cx.net.propose_in(epoch, proposal);
+            return None;
+        }
         if self.replaces_mirror(change) {
             cx.net.propose_move(proposal);
             return None;

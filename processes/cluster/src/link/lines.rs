@@ -130,9 +130,11 @@ impl Shared {
                 ToLink::SetBack => return Err(self.refuse(|| ControlError::SetBack)),
                 ToLink::OtherHistory => return Err(self.refuse(|| ControlError::OtherHistory)),
             }
+            let epoch = self.roster.epoch();
             let mut state = self.state.lock();
             if state.leader().is_some_and(|leader| Arc::ptr_eq(leader, &line)) {
                 self.credential.note_leader_heard();
+                state.proposals.drop_unless_for(epoch);
                 state.release_proposals(&line, is_confirmed);
             }
         }

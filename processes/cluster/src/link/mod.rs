@@ -20,6 +20,7 @@ use onecopy_net::Connection;
 use onecopy_os::clock;
 use onecopy_os::sync::{Condvar, Mutex};
 use onecopy_protocol::fate::Fate;
+use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, ShardEntry};
 use onecopy_wire::{ServerId, ShardId, Time};
 use serde::{Deserialize, Serialize};
@@ -210,17 +211,23 @@ impl MapLink {
     /// would otherwise take shards from healthy partners, and never learn that it must serve them.
     /// One to part also waits until a majority has confirmed that leader.
     pub fn propose(&self, proposals: &[Proposal]) {
-        self.hold(proposals, false);
+        self.hold(proposals, false, None);
     }
 
     /// The same, for one that puts a newcomer in the mirror's place. It too waits for that majority.
     pub fn propose_move(&self, proposal: Proposal) {
-        self.hold(&[proposal], true);
+        self.hold(&[proposal], true, None);
     }
 
-    fn hold(&self, proposals: &[Proposal], are_moves: bool) {
+    /// The same, for one that drops a member, and that no leader of another epoch may get.
+    pub fn propose_in(&self, epoch: Epoch, proposal: Proposal) {
+        self.hold(&[proposal], true, Some(epoch));
+    }
+
+    fn hold(&self, proposals: &[Proposal], are_moves: bool, epoch: Option<Epoch>) {
         let (mut state, now) = (self.0.state.lock(), Instant::now());
         state.proposals.hold(proposals, are_moves, now);
+        epoch.inspect(|&epoch| state.proposals.bind(proposals, epoch));
         if let Some(leader) = state.leader() {
             leader.send_or_hang_up(&FromLink::Ping);
             if state.proposals.need_majority(now) {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use onecopy_protocol::fate::{Fate, leaves_one, named_mirror};
+use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{Change, Proposal};
 use onecopy_wire::{ServerId, ShardId};
 
@@ -14,6 +15,8 @@ struct Held {
     proposal: Proposal,
     made: Instant,
     needs_majority: bool,
+    /// No leader of another may get it.
+    epoch: Option<Epoch>,
 }
 
 impl Held {
@@ -29,6 +32,8 @@ pub(super) struct Proposals {
     held: BTreeMap<(bool, ShardId), Held>,
     /// By shard and mirror, the last revision at which a proposal of that has left.
     left: BTreeMap<(ShardId, Option<ServerId>), u64>,
+    /// The epoch in which it last warned that one was dropped.
+    warned_in: Option<Epoch>,
 }
 
 impl Proposals {
@@ -36,7 +41,25 @@ impl Proposals {
         for &proposal in proposals {
             let key = (matches!(proposal.change, Change::Floor(_)), proposal.shard);
             let needs_majority = are_moves || leaves_one(proposal.change);
-            self.held.insert(key, Held { proposal, made: now, needs_majority });
+            self.held.insert(key, Held { proposal, made: now, needs_majority, epoch: None });
+        }
+    }
+
+    /// These changes of members, which it holds, are only for a leader of `epoch`.
+    pub fn bind(&mut self, proposals: &[Proposal], epoch: Epoch) {
+        for proposal in proposals {
+            self.held.entry((false, proposal.shard)).and_modify(|it| it.epoch = Some(epoch));
+        }
+    }
+
+    /// Drops those that are bound to another epoch than the leader's.
+    pub fn drop_unless_for(&mut self, epoch: Option<Epoch>) {
+        let dropped = self.held.extract_if(.., |_, it| it.epoch.is_some() && it.epoch != epoch);
+        if dropped.count() > 0 && std::mem::replace(&mut self.warned_in, epoch) != epoch {
+            tracing::warn!(
+                "this server was paused, and all the coordinators have restarted since, perhaps from a \
+                 backup; it takes no shard over until its partner answers or is declared lost"
+            );
         }
     }
 

@@ -1,0 +1,81 @@
+//! A server is paused, and wakes with its partner down and all the coordinators restarted.
+
+use std::fs;
+use std::time::Duration;
+
+use onecopy_client::{Client, Options};
+
+use crate::common::{TestCluster, eventually, server};
+use crate::restored::Route;
+use crate::{BLOCKS, COORDINATORS, copy, expect, filled, swap_disk, write};
+
+/// Thaws server 1, and sees that it asks for its partner and answers no read.
+fn expect_it_to_wait(cluster: &mut TestCluster) {
+    // A shorter one is no pause.
+    std::thread::sleep(Duration::from_secs(1));
+    COORDINATORS.into_iter().for_each(|role| cluster.restart(role).unwrap());
+    cluster.thaw(server(1)).unwrap();
+    let client = Client::connect(cluster.file(), Options::default()).unwrap();
+    let volume = client.volume("v").unwrap().with_timeout(Duration::from_secs(2));
+    eventually("server 1 says why it waits", || {
+        let log = fs::read_to_string(cluster.log_path(server(1))).unwrap();
+        assert!(volume.read(BLOCKS.start).is_err(), "it took the shard over");
+        log.contains("this server was paused")
+    });
+}
+
+#[test]
+fn it_serves_nothing_old_under_coordinators_from_a_backup() {
+    let (mut cluster, route) = (TestCluster::start(2), Route::new());
+    let mut files = [cluster.file().clone(), cluster.file().clone()];
+    files[0].servers[1].address = route.to(files[0].servers[1].address.clone());
+    files[1].coordinators.iter_mut().for_each(|it| it.address = route.to(it.address.clone()));
+    for (id, file) in (0..).zip(files) {
+        let path = cluster.dir().join(format!("routed-{id}.toml"));
+        file.save(&path).unwrap();
+        cluster.set_cluster_file(server(id), path);
+        cluster.terminate(server(id)).unwrap();
+        cluster.restart(server(id)).unwrap();
+        cluster.settle();
+    }
+    let mut cluster = filled(cluster);
+    cluster.freeze_together(COORDINATORS).unwrap();
+    for role in COORDINATORS {
+        copy(cluster.data_dir(role), &cluster.data_dir(role).with_extension("spare"));
+    }
+    cluster.freeze(server(1)).unwrap();
+    // Or it would find the later map in its sockets.
+    route.reset();
+    COORDINATORS.into_iter().for_each(|role| cluster.thaw(role).unwrap());
+    write(&cluster, "v", 2);
+    cluster.kill(server(0));
+    COORDINATORS.into_iter().for_each(|role| swap_disk(&mut cluster, role));
+    fs::remove_dir_all(cluster.file().credentials.join("state")).unwrap();
+    expect_it_to_wait(&mut cluster);
+}
+
+fn waiting_after_a_plain_restart() -> TestCluster {
+    let mut cluster = filled(TestCluster::start(2));
+    COORDINATORS.into_iter().for_each(|role| cluster.kill(role));
+    cluster.freeze(server(1)).unwrap();
+    cluster.kill(server(0));
+    expect_it_to_wait(&mut cluster);
+    cluster
+}
+
+#[test]
+fn after_a_plain_restart_it_goes_on_once_its_partner_is_back() {
+    let mut cluster = waiting_after_a_plain_restart();
+    cluster.restart(server(0)).unwrap();
+    expect(&cluster, "v", 1);
+    cluster.settle();
+    cluster.kill(server(0));
+    expect(&cluster, "v", 1);
+}
+
+#[test]
+fn or_is_declared_lost() {
+    let cluster = waiting_after_a_plain_restart();
+    cluster.onecopy("declare-lost 0 --yes").ok();
+    expect(&cluster, "v", 1);
+}
