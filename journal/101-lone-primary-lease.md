@@ -44,6 +44,14 @@ A whole pair serves without the coordinators, so nothing can stop one that is cu
 start again elsewhere, the two sides part. `declare-lost` names that risk whenever it has reached neither.
 `a_pair_that_is_cut_off_with_its_node_answers_nothing_once_both_are_declared_lost` shows it, and is expected to fail.
 
+**Why no rule closes it.** Each side has a run that it cannot tell from this one.
+
+- The pair and its nodes get the same messages as when every coordinator is down. Then they must read and write, for any length of time (guarantees, Past the assumptions).
+- The coordinators, the command and the other servers get the same messages as when the pair's hosts are destroyed. Then `declare-lost` must let the shards go on (operations, A server that will not return).
+
+Both sides then acknowledge writes of one block, and no later merge can make those linearizable. A fix has to give a pair's life without coordinators a limit that `declare-lost` waits out,
+or leave a shard that has lost both servers out of service for good.
+
 ## Tried against it
 
 Nothing broke it. The coordinators' simulator now also has a follower catch up from a snapshot after a term has ended, and 1,000 more seeds passed. That scenario

@@ -59,7 +59,18 @@ reported one writes its mark to `map.seen`, with no sync, and does not wait for 
 ## Left open
 
 A pair that has gone on without the coordinators has no witness for those writes, until they answer again. If both disks go back before that, and no node that
-saw the writes is left, older blocks are served. Only a pair that stops with the coordinators could rule that out in every cluster, and healthy shards are promised not to.
-`a_pair_that_wrote_without_the_coordinators_is_exposed_when_both_disks_go_back` shows it, and is expected to fail.
+saw the writes is left, older blocks are served. A node that is left [exposes the loss](196-a-node-was-not-believed-late.md) within 128 changes of primary.
+`a_pair_that_wrote_without_the_coordinators_is_exposed_when_both_disks_go_back` and `a_node_exposes_a_loss_after_any_number_of_changes_of_primary` are expected to fail.
+
+**Why no rule closes it.** Take a cluster of two servers, and two runs. In both the coordinators stop, later the servers' hosts and every node lose power, and then all start again.
+
+1. Nothing is written during the outage.
+2. A node writes during the outage, and both hosts are put back to copies from before that write.
+
+The promise that healthy shards read and write with every coordinator down (guarantees, Past the assumptions) makes the pair acknowledge that write. After the start, every disk holds the same bytes in both runs.
+The first must serve, by the promise that a restart of everything costs only time. So the second serves the older block. A fix has to break one of those two promises.
+
+A third server, or a note outside the data directory, could witness some of these writes. Neither was built. Each needs a new stored state and a sync for each group of writes, and the two runs stay
+alike whenever that server is down or the whole host goes back.
 
 Found by: the review of 317d1f6.

@@ -9,6 +9,9 @@ was refused too, and its error went to SQLite.
 
 **Test.** `a_commit_whose_credential_is_revoked_under_it_waits_for_the_next_one`, in `tests/sqlite`.
 
-**Cost.** Such a `COMMIT` does not return until the process has a new credential. If that one lacks the volume, it waits until that one ends too, even after a right one has come.
+**Cost.** Such a `COMMIT` does not return until the process has a new credential.
+
+**A wrong credential in between.** If the new one lacked the volume, the commit waited until that one ended too, even after a right one had come: a connection keeps the rights that it was made with.
+A node now ends its connections when its file gives it other rights, which costs its calls one dial. `a_credential_with_other_rights_takes_effect_though_the_old_one_is_not_revoked` shows it.
 
 Found by: a tester of the clients.

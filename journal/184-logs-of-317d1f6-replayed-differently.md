@@ -27,6 +27,8 @@ the whole ledger is the same after every entry, but for the barred placeholders:
 **Cost.** Two more kinds of entry, so an earlier unreleased build refuses a log that has them.
 
 **What stays.** A log that an unreleased build has already rewritten in format 3 replays as it did there, since its servers may have seen that result. If they refuse it, `restore` is the way out.
-A format 2 file whose header is damaged in both halves is taken for format 3.
+
+**A header that tells nothing.** A format 2 file whose header was damaged in both halves was taken for format 3. Such a file is now replayed both ways. If the maps differ after any entry, it counts as
+unreadable, and its coordinator catches up from the others. `a_log_whose_header_is_gone_counts_as_damaged_if_its_format_matters` shows it.
 
 Found by: a tester of the operator's tools.

@@ -14,6 +14,6 @@ The node that had seen the write was then served the older block.
 
 **Cost.** A node with a server's key that is not yet revoked can now stop a whole pair.
 
-**Left**, as part of 103. By reading, a report that comes after yet another change of primary shows nothing, whatever the node's credential. Nor does a late one whose signer has been revoked.
+A report after yet another change of primary, or with a revoked signer, still showed nothing. That is [196](196-a-node-was-not-believed-late.md).
 
 Found by: a run of the tests under load.

@@ -13,6 +13,6 @@ Both disks already held the new term's mark, which is past that version, so eith
 
 **Cost.** Such a shard stays out of service until `accept-loss`. After restarts, each server of the pair may be alone with some shards, and each then needs the command.
 
-**Left**, as part of 103. By reading, the refusal is still forgotten if the primary is replaced before its report reaches the coordinators.
+It was still forgotten if the primary was replaced before its report reached the coordinators. That is [196](196-a-node-was-not-believed-late.md).
 
 Found by: a tester of the fix of 187.

@@ -17,9 +17,6 @@ A server's word takes up to 3 s to count, and goes only one step: to its partner
 
 **Tried against it.** The first fix believed a server's word for good. One frame under a stolen server's key made its partner refuse the administrator and
 every coordinator, and store that. Such word is now hearsay (`auth/src/revocations.rs`), and `a_servers_key_cannot_lock_the_operator_out` shows it.
-The stolen key can still have callers refused at a server that hears no leader. Two such keys can have the coordinators refused, until a restart.
-Revocations signed by an administrator would be exact, but the map has no place for a signature.
-That is known issue 214, and `a_servers_key_has_nobody_refused_at_a_server_that_hears_no_leader` is expected to fail. Believing no server's word
-would bring this bug back, which is worse than a refusal. No fix was built.
+The stolen key could still have callers refused at a server that heard no leader, which is [214](214-a-servers-word-on-revocations.md).
 
 Found by: the review of 317d1f6.

@@ -15,7 +15,6 @@
 **Tried against it.** A node that filled its pages with invented copies earned time for each, and the audit had not ended after 90 s. Copies of one block
 were also paired each with each. A node is now named once it has shown 16,384 more unlisted copies than listed ones, and a copy is paired with eight others
 at most (`an_audit_ends_and_names_the_nodes_that_invent_copies`). Fewer invented copies are findings that name the node, as a broken node's would be.
-That is known issue 215, and `a_reader_cannot_fail_an_audit_by_inventing_a_copy` is expected to fail. No fix exists for an audit that is to find broken nodes:
-one that holds a copy with no grant sends the same bytes as one that only says so.
+That is [215](215-invented-copies.md).
 
 Found by: the review of 317d1f6.

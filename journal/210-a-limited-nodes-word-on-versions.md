@@ -22,6 +22,6 @@ The test that a writer is believed used to lie, and now loses a write. `only_a_s
 **Cost.** A limited node's every write, and each read of a later version than it has seen, takes an Ed25519 signature at the server and a frame with a certificate.
 The time was not measured. A server with no partner checks a proof for each shard when such a node connects. `Witness` has a new field, and `Proof` is a new message.
 
-**What it does not cover.** A node that also has a server's key, even a revoked one, or a proof from a copy of the cluster with the same authority.
+**What it does not cover.** A node that also has a server's key, or a proof from a copy of the cluster. That is [216](216-a-false-proof.md).
 
 Found by: the review of 317d1f6.
