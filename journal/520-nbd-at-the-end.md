@@ -12,4 +12,8 @@
 unread in a socket while the client reads and writes through another gateway, which cannot know of them. Carrying them out then would undo an acknowledged
 write, or change what was read. So both promises cannot hold, and the gateway keeps the one that protects answered requests.
 
+**Tried.** A trial gateway did not tie its queue to the socket, and read on after a reply had failed. It dropped none of the 100 writes that the known issue's script checks, where today's drops 95.
+But when it was frozen while a client wrote, sent `DISC` and closed, it overwrote another node's later acknowledged write in 5 of 5 tries, and today's in none. So it was not kept.
+A condition cannot help, as the gateway learns no version from before the close. Nor can asking the other gateways first, as a frozen one does not answer.
+
 Found by: a script that compared the gateway with NBD's specification.

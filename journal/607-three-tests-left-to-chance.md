@@ -10,4 +10,8 @@ Each failed once in a full run. Each had a set-up that depended on chance, and k
 
 Two tests of `tests/security/budgets.rs` also failed once, with "Too many open files" in the test's own process. The four that hold a crowd of connections now take turns.
 
+Both `transfers` tests once gave up waiting for 50 transfers in 90 s, in a run whose suite took 885 s instead of 116, and whose server logged a stalled disk. To look for a livelock on the
+control block, a relay delayed each request by 20, 100 and 300 ms. In 15 s one worker made 40, 11 and 3 transfers, and three workers 25, 10 and 3. So there was none: a transfer waits for
+about 15 requests in turn, and the limit is missed once those take over about 120 ms each. The limit stays, and a failure now shows how many transfers began.
+
 Found by: full runs of the tests.

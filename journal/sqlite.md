@@ -76,3 +76,8 @@ could return a page of a later transaction. It now trusts it for 2.4 s, and a ju
 
 Whoever removes a writer's entry settles the volume first. We found no case that the conditional writes miss, and they are still what stops
 a frozen writer, which vouches for its writes when it wakes. Settling costs one round trip after a wait of 3 s.
+
+## The oldest SQLite
+
+The suite was run on Debian 11's 3.34.1, both its shell and its library, and 63 of 65 tests passed. The other two cannot be set up there: the shell has no `.connection`, and the library no `memdb`.
+Python 3.11 loaded that library with stubs for the two serializing calls, which no test uses. Those tests take the private layout of 3.34 to 3.38 for real, which `older.py` only imitates.
