@@ -10,12 +10,13 @@ Until then `status` counted one or two healthy servers as waiting, and pointed t
 
 **Second fix.** The drained server, which leads, now resyncs the newcomer itself and puts it in the mirror's place, by the same rule as any move. The server that the node misses becomes the newcomer in exchange.
 That is an ordinary move again, to the same two servers: its first server takes the lead, and resyncs one that lacks only the last writes. So the planner is unchanged, and no earlier build made such a proposal.
-The leaver starts only while a node complains of its partner, and once the newcomer has been linked for 2.75 s with no complaint. Otherwise two cuts could make the two change places again and again.
+The leaver starts only while a node complains of its partner, and once the newcomer has been linked for 2.75 s with no complaint.
 
 The first case then drained in 4 s with the link still cut, and the cut node's longest call took 1.2 s. `a_shard_moves_while_a_node_is_cut_from_the_server_that_keeps_it` and
 `a_crash_of_any_of_the_three_during_a_move_that_the_leaver_makes_converges` show it.
 
 **Cost.** One more resync and one more change of the map for each such shard. A leaver that leads keeps a link with the newcomer. Moves that only even out the load still wait for the cut.
+The leaver hears complaints of the newcomer only if they share another shard. So if a second node is cut from the newcomer, the drain can end in the [open case of 423](423-one-node-cut-from-a-server.md#left-open), as it did in the simulator.
 
 **Left open.** If the leaver and the newcomer share a failure domain, as they always do with two domains, they may not be a pair even for a moment, and the drain still waits.
 `a_shard_moves_within_a_domain_while_a_node_is_cut_from_the_server_that_keeps_it` is expected to fail. These options lost, on paper.
