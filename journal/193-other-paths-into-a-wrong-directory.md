@@ -15,7 +15,8 @@ A process looks at the directory itself, and compares a hash of its identity and
 does it ask the agent. An interrupt may close the file that is being opened, so a check serves one only as it fails.
 
 **What failed.** At first a check that was not approved called the agent at once, and `a_superseded_instance_answers_nothing_from_its_buffers_and_stops` hung.
-It now waits for the lease, and can be cancelled meanwhile.
+It now waits for the lease, and can be cancelled meanwhile. Exchanging directories under load then showed that a commit or an abort which removes a relation
+asks whether its forks exist, and the check's error crashed PostgreSQL there. Outside recovery that question saves nothing, so it is no longer asked.
 
 **Tests.** `nothing_is_made_missed_or_dropped_in_another_directory` in `tests/postgres/directories.rs`, and those of 189. The paths that were found by reading have none of their own.
 

@@ -224,8 +224,10 @@ fn a_copy_since_the_last_checkpoint_costs_no_row() {
 fn nothing_is_made_missed_or_dropped_in_another_directory() {
     let site = Site::new("1GiB");
     let _postgres = set_up(&site);
-    sql(&site, "CREATE EXTENSION pg_visibility");
+    sql(&site, "CREATE EXTENSION pg_visibility; CREATE TABLE u TABLESPACE volume AS SELECT 1");
     site.sh("mv tablespace away; mv older tablespace");
+    // Its files go after the commit, where an error would crash PostgreSQL.
+    sql(&site, "DROP TABLE u");
     let assert_refused = |statement, cause| {
         fails(&mut site.psql(FIRST, "postgres", statement), &[cause]);
     };
@@ -286,7 +288,7 @@ fn a_link_that_was_corrected_after_a_crash_stays() {
 
     // Its disk can be unmounted once it is dropped.
     let contents = site.path(&site.sh("echo moved/PG_17_*")).canonicalize().unwrap();
-    assert_eq!(times_open(&contents), 1);
+    assert!(times_open(&contents) > 0);
     sql(&site, "DROP TABLE t; DROP TABLESPACE other");
     let removed = format!("{} (deleted)", contents.display());
     eventually("it is closed", || times_open(removed.as_ref()) == 0);

@@ -3,7 +3,7 @@
 //! A copy from after the last checkpoint has the right [stamp](crate::tablespaces), and lacks only
 //! what the WAL has. So it may be taken at a start, where recovery makes it whole, but not later.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::convert::Infallible;
 use std::fs::File;
 use std::io::ErrorKind::NotFound;
@@ -59,8 +59,12 @@ impl Directories {
         };
         let identity = directory::identity(&contents.metadata()?);
         let mut known = self.known.lock();
+        let held = match known.held.entry(tablespace) {
+            Entry::Occupied(held) => held.into_mut(),
+            Entry::Vacant(place) => place.insert((identity, contents)),
+        };
         ensure!(
-            known.held.entry(tablespace).or_insert((identity, contents)).0 == identity,
+            held.0 == identity,
             "{path:?}, the directory of tablespace {tablespace}, was exchanged while PostgreSQL \
              ran; put the original back, or restart PostgreSQL to recover into this one"
         );
