@@ -87,11 +87,13 @@ impl<'a> Kinship<'a> {
         let earlier = self.holders().filter(|it| it.epoch != latest.epoch);
         let replaced =
             earlier.filter(|it| self.has_parted() || !is_covered(self.backup, it)).filter(|old| {
-                gives_up_blocks(old, latest) && !self.is_vouched
+                gives_up_blocks(old, old.shards.values(), latest) && !self.is_vouched
                     || old.shards.iter().any(|(shard, copy)| is_superseded(old, shard, copy))
             });
         let forked = self.holders().filter(|it| {
-            self.was_forked_from(it) || self.have_branched(it, latest) && !was_awaited(it, latest)
+            self.was_forked_from(it)
+                || self.was_cut_unheard(it)
+                || self.have_branched(it, latest) && !was_awaited(it, latest)
         });
         BTreeSet::from_iter(replaced.chain(forked).map(|it| it.server)).into_iter().collect()
     }
@@ -103,6 +105,20 @@ impl<'a> Kinship<'a> {
             steps.any(|step| step[0].epoch == mark.epoch && step[1].position <= mark.position)
         };
         survey.mark.is_some_and(left_earlier) || self.kin().any(|it| outranks_volumes(it, survey))
+    }
+
+    /// Whether another epoch's volumes would give up blocks of this disk, in a shard that never went
+    /// on without it. No shard fails over from a server that refuses a map which was set back.
+    fn was_cut_unheard(&self, survey: &Survey) -> bool {
+        let is_current = |(shard, copy): &(&ShardId, &ShardCopy)| {
+            self.holders().filter_map(|it| it.shards.get(shard)).all(|it| it.term <= copy.term)
+        };
+        let current = || survey.shards.iter().filter(is_current).map(|(_, copy)| copy);
+        let revision = |of: &Survey| of.known.volumes.as_ref().map(|it| it.revision);
+        let mut later =
+            self.kin().filter(|it| it.epoch != survey.epoch && revision(it) >= revision(survey));
+        (self.has_parted() || !is_covered(self.backup, survey))
+            && later.any(|it| gives_up_blocks(survey, current(), it))
     }
 
     /// Whether two disks' last epochs came of one earlier epoch, and neither of the other.
@@ -139,7 +155,8 @@ impl<'a> Kinship<'a> {
         let backup_precedes =
             || !self.has_parted() || self.leads_to(self.backup.mark(), backup_volume, latest);
         let last_volume = survey.known.volumes.as_ref().map_or(survey.last_volume, |it| it.last_id);
-        self.is_vouched
+        // A server with no shard may have accepted a map that was set back, though it is no copy.
+        self.is_vouched && !survey.shards.is_empty()
             || survey.epoch == latest.epoch
             || is_covered(self.backup, survey) && backup_precedes()
             || survey.mark.is_some_and(|mark| self.leads_to(mark, last_volume, latest))
@@ -194,13 +211,17 @@ fn was_awaited(survey: &Survey, latest: &Survey) -> bool {
         && survey.shards.keys().all(|shard| entry(survey, shard) == entry(latest, shard))
 }
 
-/// Whether `later` has deleted or cut a volume of which `old` holds blocks.
-fn gives_up_blocks(old: &Survey, later: &Survey) -> bool {
+/// Whether `later` has deleted or cut a volume of which these `copies` of `old` hold blocks.
+fn gives_up_blocks<'a>(
+    old: &Survey,
+    copies: impl Iterator<Item = &'a ShardCopy>,
+    later: &Survey,
+) -> bool {
     let (Some(before), Some(after)) = (&old.known.volumes, &later.known.volumes) else {
         return false;
     };
     let size = |volumes: &Volumes, id| volumes.by_id.get(id).map_or(0, |it| it.blocks);
-    let mut ends = old.shards.values().flat_map(|it| &it.ends);
+    let mut ends = copies.flat_map(|it| &it.ends);
     ends.any(|(id, &end)| size(after, id) < end.min(size(before, id)))
 }
 
@@ -228,6 +249,7 @@ fn is_covered(backup: &Ledger, survey: &Survey) -> bool {
 #[cfg(test)]
 mod tests {
     use onecopy_wire::history::{Epoch, HistoryId};
+    use onecopy_wire::map::Volume;
     use onecopy_wire::{Incarnation, Member, Term};
 
     use super::*;
@@ -272,6 +294,59 @@ mod tests {
                 Some(Volumes { revision, last_id: VolumeId(1), ..Volumes::default() });
         }
         assert!(at_risk(surveys), "the next epoch gave its volume's id out again");
+    }
+
+    /// It knows volume 1 to have this many `blocks`, and has the first 600 in any shard of its own.
+    fn sized(mut survey: Survey, revision: u64, blocks: u64) -> Survey {
+        let id = VolumeId(1);
+        let volume = Volume {
+            id,
+            name: "db".into(),
+            blocks,
+            victim_cache: true,
+            compression: false,
+            ram_limit: None,
+            shrinking: false,
+            importing: false,
+            attachment: None,
+        };
+        survey.known.volumes =
+            Some(Volumes { revision, last_id: id, by_id: [(id, volume)].into() });
+        let marks = survey.known.epochs.iter_mut().chain(&mut survey.mark);
+        marks.for_each(|mark| mark.epoch.last_volume = id);
+        survey.shards.values_mut().for_each(|copy| copy.ends = [(id, 600)].into());
+        survey
+    }
+
+    #[test]
+    fn a_server_with_no_shard_is_no_kin_on_the_operators_word() {
+        let mut backup = Ledger::blank([0, 1, 2].into());
+        backup.history = Some(HISTORY);
+        let kin = |entered| {
+            let shardless = Survey { shards: [].into(), ..survey(1, entered, 40, false) };
+            let surveys = [sized(survey(0, &[(1, 1)], 50, false), 2, 600), sized(shardless, 3, 8)];
+            Kinship::check(&backup, &surveys, true).unwrap().kin().count()
+        };
+        assert_eq!(kin(&[(1, 1)]), 2, "it ran beside the other");
+        assert_eq!(kin(&[(1, 1), (2, 20)]), 1, "it went on under an old map");
+        assert_eq!(kin(&[(2, 20)]), 1, "its disk is new");
+    }
+
+    #[test]
+    fn another_epoch_that_gives_up_blocks_of_a_current_copy_is_a_risk_though_no_disk_is_a_copy() {
+        let mut backup = Ledger::blank([0, 1, 2].into());
+        backup.history = Some(HISTORY);
+        let at_risk = |entered, blocks, term| {
+            let mut other =
+                sized(survey(1, entered, entered[entered.len() - 1].1, false), 3, blocks);
+            other.shards.values_mut().for_each(|copy| copy.term = Term(term));
+            let surveys = [sized(survey(0, &[(1, 1)], 50, false), 2, 600), other];
+            Kinship::check(&backup, &surveys, true).unwrap().superseded() == [ServerId(0)]
+        };
+        assert!(at_risk(&[(1, 1), (2, 60)], 8, 0), "it joined a set-back map late");
+        assert!(at_risk(&[(2, 20)], 8, 0), "its disk is new");
+        assert!(!at_risk(&[(1, 1), (2, 60)], 600, 0), "no block is given up");
+        assert!(!at_risk(&[(1, 1), (2, 60)], 8, 2), "the shard went on without the first");
     }
 
     #[test]
