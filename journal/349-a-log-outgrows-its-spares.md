@@ -5,8 +5,9 @@ Had the disk filled then, and another program drained the reserve, the coordinat
 
 **Cause.** The spares were sized only when the log was replaced, which is every 1,024 entries, however large those are.
 
-**Fix.** An append that takes the log past a power of two lengthens them too. `the_spares_grow_with_the_log` shows it.
+**Fix.** Every append lengthens them if they are short. `the_spares_grow_with_the_log` shows it. At first only an append that passed a power of two did, so spares that
+a full disk had left short stayed so once there was room: `spares_that_a_full_disk_left_short_grow_with_the_next_record`.
 
-**Cost.** That append writes and syncs the spares' zeros first. A log that more than doubles while the disk is full can still outgrow them, and then waits for room.
+**Cost.** An append looks at both lengths, and writes and syncs any missing zeros. While they are short on a full disk, each append has that one more sync. A log that more than doubles while the disk is full can still outgrow them, and then waits for room.
 
 Found by: a tester of the fix.

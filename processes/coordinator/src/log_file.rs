@@ -293,10 +293,8 @@ impl Writer {
         self.contents.extend_from_slice(added);
         self.length = self.length.max(self.contents.len() as u64);
         self.dir.expect_length(NAME, self.length);
-        let wanted = spare_bytes(self.contents.len() as u64);
-        if wanted > spare_bytes(end) {
-            self.dir.fill_spares(NAME, wanted);
-        }
+        // The log may have outgrown them, or the disk may have been full at the last try.
+        self.dir.fill_spares(NAME, spare_bytes(self.contents.len() as u64));
         Ok(())
     }
 
@@ -363,6 +361,18 @@ mod tests {
         writer.replace(&file()).unwrap();
         (0..20).for_each(|_| writer.append(&vec![1; 64 << 10]).unwrap());
         writer.dir.replace_with_spare(NAME, &writer.contents.repeat(2)).expect("it has room");
+    }
+
+    #[test]
+    fn spares_that_a_full_disk_left_short_grow_with_the_next_record() {
+        let dir = tempfile::tempdir().unwrap();
+        let data = DataDir::open(dir.path(), ClusterId(1), Role::Coordinator(0)).unwrap();
+        let mut writer = Writer { dir: data.into(), file: None, contents: Vec::new(), length: 0 };
+        writer.replace(&file()).unwrap();
+        let spares = ["map.spare0", "map.spare1"].map(|name| dir.path().join(name));
+        spares.iter().for_each(|spare| fs::write(spare, [0]).unwrap());
+        writer.append(&record(&Edit::Committed(0))).unwrap();
+        assert_eq!(spares.map(|it| it.metadata().unwrap().len()), [LEAST_SPARE_BYTES; 2]);
     }
 
     #[test]
