@@ -3,7 +3,7 @@
 mod owner;
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use onecopy_cluster::{ClusterFile, replace_file};
@@ -83,13 +83,14 @@ pub struct Process {
 }
 
 pub fn run(command: Command, global: &Global) -> Result<()> {
-    let (Command::Survey { data, .. }
-    | Command::Plan(PlanOptions { backup: data, .. })
-    | Command::Apply { data, .. }) = &command;
-    let data = data.clone();
+    let (Command::Survey { data, .. } | Command::Apply { data, .. }) = &command else {
+        return step(command, global);
+    };
+    let data = path::absolute(data)?;
+    let existing = data.ancestors().find(|dir| dir.exists()).unwrap_or(&data);
     // A step that fails may have made files too.
     let done = step(command, global);
-    let given = owner::give_back(&data);
+    let given = owner::give_back(&data, existing);
     done.and(given.with_context(|| format!("cannot give the files in {data:?} to its owner")))
 }
 
@@ -156,7 +157,8 @@ fn plan(file: &ClusterFile, options: PlanOptions, global: &Global) -> Result<()>
     );
     lines.push(
         "next: run `onecopy restore apply` for every coordinator and surveyed server, start them, \
-         and restart the databases"
+         and restart the databases; then back a coordinator up again, as earlier backups will be \
+         of another history"
             .into(),
     );
     global.print(&plan.findings, lines.join("\n"))
@@ -177,8 +179,8 @@ fn risks(findings: &Findings) -> Vec<String> {
         }),
         name_some("server", superseded).map(|it| {
             format!(
-                "{it} missed a start of the coordinators, and later disks replace its blocks, \
-                 which loses them if one is from a copy of the cluster (if none is, add \
+                "{it} missed a start of the coordinators, and later disks replace or drop its \
+                 blocks, which loses them if one is from a copy of the cluster (if none is, add \
                  --no-disk-is-a-copy), or ran under coordinators that were put back from a backup \
                  (leave that disk's survey out)"
             )

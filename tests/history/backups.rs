@@ -520,6 +520,41 @@ fn a_restore_by_root_leaves_every_file_to_its_directorys_owner() {
 }
 
 #[test]
+fn a_directory_that_root_makes_in_a_restore_goes_to_its_parents_owner() {
+    const OWNER: u32 = 65_534;
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped, as only root can give files away");
+    }
+    let (mut cluster, home) = (filled(TestCluster::start(2)), scratch());
+    back_up(&cluster);
+    lose_coordinators(&mut cluster);
+    plan(&cluster, &backup(&cluster), &[0, 1]).ok();
+    std::os::unix::fs::chown(&home, Some(OWNER), None).unwrap();
+    let data = home.path().join("coordinator/data");
+    let command = cluster.onecopy("restore apply --coordinator 0 --data");
+    command.arg(&data).arg(cluster.dir().join("plan")).ok();
+    for path in files(&data).into_iter().chain([home.path().join("coordinator"), data]) {
+        assert_eq!(path.metadata().unwrap().uid(), OWNER, "{path:?}");
+    }
+}
+
+#[test]
+fn a_plan_writes_nothing_to_its_backup() {
+    let mut cluster = filled(TestCluster::start(2));
+    back_up(&cluster);
+    lose_coordinators(&mut cluster);
+    let contents = || {
+        let paths = files(&backup(&cluster)).into_iter();
+        BTreeSet::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)))
+    };
+    let before = contents();
+    let said = plan(&cluster, &backup(&cluster), &[0, 1]).ok();
+    assert!(contents() == before, "so it can be on a read-only mount");
+    assert!(said.contains("back a coordinator up again"), "{said}");
+    plan_from(&cluster, 1, &backup(&cluster), &[0, 1]).fails("belongs to coordinator 0");
+}
+
+#[test]
 fn a_second_plan_from_the_first_surveys_takes_the_disks_that_the_first_was_applied_to() {
     let mut cluster = TestCluster::start(3);
     back_up(&cluster);

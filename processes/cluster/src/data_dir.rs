@@ -95,18 +95,7 @@ impl DataDir {
         durable::create_dirs(&path, PRIVATE).map_err(failed)?;
         let lock = File::options().write(true).create(true).truncate(false).open(path.join(LOCK));
         let lock = lock.map_err(failed)?;
-        let locked = lock_soon(&lock);
-        // A wrong directory is the likelier mistake, so it is named even if it is also in use.
-        let claimed = match fs::read(path.join(IDENTITY)) {
-            Ok(text) => Some(check_identity(&path, &text, cluster, role)?),
-            Err(cause) if cause.kind() == ErrorKind::NotFound => None,
-            Err(cause) => return Err(failed(cause)),
-        };
-        match locked {
-            Ok(()) => {}
-            Err(TryLockError::WouldBlock) => return Err(DataDirError::InUse { path }),
-            Err(TryLockError::Error(cause)) => return Err(failed(cause)),
-        }
+        let claimed = identify(&path, lock_soon(|| lock.try_lock()), cluster, role)?;
         if fs::metadata(&path).map_err(failed)?.mode() & 0o077 != 0 {
             fs::set_permissions(&path, Permissions::from_mode(PRIVATE)).map_err(failed)?;
         }
@@ -124,6 +113,17 @@ impl DataDir {
         dir.hold(IDENTITY)?;
         dir.fill_reserve();
         Ok(dir)
+    }
+
+    /// Checks that `path` is no other's than `role`'s, and that no process runs on it. Writes nothing.
+    pub fn check_unused(path: &Path, cluster: ClusterId, role: Role) -> Result<(), DataDirError> {
+        let locked = match File::open(path.join(LOCK)) {
+            // NFS gives no other kind of lock to a reader.
+            Ok(lock) => lock_soon(|| lock.try_lock_shared()),
+            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(()),
+            Err(cause) => Err(TryLockError::Error(cause)),
+        };
+        identify(path, locked, cluster, role).map(drop)
     }
 
     /// The directory.
@@ -239,10 +239,31 @@ impl DataDirError {
     }
 }
 
-fn lock_soon(lock: &File) -> Result<(), TryLockError> {
+/// The directory's identity, if it has one and was `locked`.
+fn identify(
+    path: &Path,
+    locked: Result<(), TryLockError>,
+    cluster: ClusterId,
+    role: Role,
+) -> Result<Option<Identity>, DataDirError> {
+    let failed = |cause| DataDirError::Io { path: path.into(), cause };
+    // A wrong directory is the likelier mistake, so it is named even if it is also in use.
+    let claimed = match fs::read(path.join(IDENTITY)) {
+        Ok(text) => Some(check_identity(path, &text, cluster, role)?),
+        Err(cause) if cause.kind() == ErrorKind::NotFound => None,
+        Err(cause) => return Err(failed(cause)),
+    };
+    match locked {
+        Ok(()) => Ok(claimed),
+        Err(TryLockError::WouldBlock) => Err(DataDirError::InUse { path: path.into() }),
+        Err(TryLockError::Error(cause)) => Err(failed(cause)),
+    }
+}
+
+fn lock_soon(try_lock: impl Fn() -> Result<(), TryLockError>) -> Result<(), TryLockError> {
     let started = Instant::now();
     loop {
-        match lock.try_lock() {
+        match try_lock() {
             Err(TryLockError::WouldBlock) if started.elapsed() < EXIT_PATIENCE => {
                 thread::sleep(Duration::from_millis(10));
             }

@@ -79,7 +79,7 @@ pub fn plan(
     is_vouched: bool,
 ) -> Result<Plan, RestoreError> {
     let (ledger, revoked) = read_backup(backup, &surveys)?;
-    DataDir::open(backup, file.id, Role::Coordinator(id))?;
+    DataDir::check_unused(backup, file.id, Role::Coordinator(id))?;
     let disks = Vec::from_iter(surveys.iter().map(|it| it.seen_from(ledger.history)));
     let kinship = Kinship::check(&ledger, &disks, is_vouched)?;
     let (mut map, last_proven) = last_known_map(&ledger, &kinship);
