@@ -52,21 +52,25 @@ fn change(add: &[Address], drain: &[u32], global: &Global) -> Result<()> {
     let (path, file) = (global.cluster_path()?, global.cluster_file()?);
     let (control, draft) = (Control::new(&file), path.with_added_extension("next"));
     let old = control.voter_set()?;
+    let highest_id = control.highest_coordinator_id()?;
+    let mut drafted = ClusterFile::load(&draft).map(|it| it.coordinators).unwrap_or_default();
+    // An interrupted run may have made its change, and left the old file or only the draft.
+    let is_draft_left = drafted == old.members;
     for &id in drain.iter().filter(|id| !old.ids().contains(id)) {
-        // An interrupted run may have drained it, and left it in the file.
-        ensure!(file.coordinator(id).is_ok(), "there is no coordinator {id}; see `onecopy status`");
+        ensure!(
+            file.coordinator(id).is_ok() || is_draft_left && id <= highest_id,
+            "there is no coordinator {id}; see `onecopy status`"
+        );
     }
     let kept = old.members.iter().filter(|it| !drain.contains(&it.id)).cloned();
     let mut next = VoterSet { generation: old.generation + 1, members: kept.collect() };
     let is_new = |address: &&Address| next.members.iter().all(|it| it.address != **address);
-    let highest_id = control.highest_coordinator_id()?;
-    let mut drafted = ClusterFile::load(&draft).map(|it| it.coordinators).unwrap_or_default();
     drafted.retain(|it| it.id > highest_id);
     let newcomers = newcomers(&file, &old, highest_id, &drafted, add.iter().filter(is_new))?;
     next.members.extend(newcomers.iter().cloned());
     let is_change = next.members != old.members;
     ensure!(
-        is_change || next.members != file.coordinators,
+        is_change || is_draft_left || next.members != file.coordinators,
         "the cluster already has a coordinator there; see `onecopy status`"
     );
     next.check_after(&old.ids()).map_err(|refusal| anyhow!(refusal))?;

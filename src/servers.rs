@@ -73,10 +73,18 @@ fn try_add(AddOptions { host, domain, replaces }: &AddOptions, global: &Global) 
     let (address, domain) = (host.address(SERVER_PORT)?, domain.clone().or(host.domain.clone()));
     let (path, mut file) = (global.cluster_path()?, global.cluster_file()?);
     let (control, listed) = (Control::new(&file), file.servers.len());
-    let ClusterMap { servers: members, revoked, .. } = control.map()?;
-    file.learn_servers(&members);
-    let known = file.servers.iter().position(|entry| entry.address == address);
+    let map = control.map()?;
+    file.learn_servers(&map.servers);
     let next_id = file.servers.iter().map(|entry| entry.id.0.saturating_add(1)).max();
+    // One that has left both the cluster and the file has no claim to its address, unless it returns.
+    let asked =
+        ServerEntry { domain: domain.clone(), ..ServerEntry::new(ServerId(0), address.clone()) };
+    let returns = |it: &ServerEntry| {
+        it.address == address && (domain.is_none() || it.plain_domain() == asked.plain_domain())
+    };
+    file.servers.extract_if(listed.., |it| map.has_retired(it.id) && !returns(it)).for_each(drop);
+    let ClusterMap { servers: members, revoked, .. } = map;
+    let known = file.servers.iter().position(|entry| entry.address == address);
     let id = known.map_or(ServerId(next_id.unwrap_or_default()), |index| file.servers[index].id);
     let domain = domain.or_else(|| file.servers[known?].domain.clone());
     let first = &file.servers[0];
@@ -102,20 +110,22 @@ fn try_add(AddOptions { host, domain, replaces }: &AddOptions, global: &Global) 
     let authority = (info.is_none() || !is_listed).then(|| file.authority()).transpose()?;
     // A drain can be taken back on a host that has no authority.
     let authority = authority.or_else(|| file.authority().ok());
-    // The file comes last, so a server that only the map lists was left by an interrupted run.
-    let is_in_map =
-        !is_listed && info.is_some_and(|it| !it.is_draining && it.domain == entry.plain_domain());
+    let is_usable = |it: &Pass| {
+        it.holder == Role::Server(id).into() && !revoked.contains(&it.serial) && !it.has_expired()
+    };
+    let issuer = match authority {
+        Some(it) if info.is_none() || !it.issued()?.iter().any(is_usable) => Some(it),
+        _ => None,
+    };
+    // The credential and the file come last, so a server that lacks one was left by an interrupted run.
+    let is_in_map = (!is_listed || issuer.is_some())
+        && info.is_some_and(|it| !it.is_draining && it.domain == entry.plain_domain());
     let added = (!is_in_map).then_some(&entry);
     let moving = match control.change_servers(added, replaces.map(ServerId).as_slice()) {
         Err(ControlError::Refused(Refusal::ServerExists(_))) if info.is_none() => return Ok(false),
         moving => moving?,
     };
-    let is_usable = |it: &Pass| {
-        it.holder == Role::Server(id).into() && !revoked.contains(&it.serial) && !it.has_expired()
-    };
-    if let Some(authority) = authority
-        && (info.is_none() || !authority.issued()?.iter().any(is_usable))
-    {
+    if let Some(authority) = issuer {
         authority.issue(Role::Server(id).into(), None)?;
     }
     if !is_listed {

@@ -97,6 +97,19 @@ fn a_newcomer_gets_a_fresh_id_though_the_credentials_and_a_draft_have_forgotten_
     add(&cluster, &[5], &ports[..1], "--replaces 0");
 }
 
+#[test]
+fn a_change_that_was_interrupted_before_it_removed_its_draft_can_be_run_again() {
+    let (cluster, ports) = (TestCluster::start(2), Port::claim_any(1).unwrap());
+    let _added = add(&cluster, &[3], &ports, "--replaces 0");
+    let draft = cluster.file_path().with_added_extension("next");
+    fs::copy(cluster.file_path(), &draft).unwrap();
+    cluster.onecopy("drain-coordinator 9").fails("there is no coordinator 9");
+    let line = format!("add-coordinator {} --replaces 0", ports[0].address());
+    assert_eq!(cluster.onecopy(&line).json(), json!({ "coordinators": [1, 2, 3] }));
+    assert!(!draft.exists());
+    cluster.onecopy(&line).fails("there is no coordinator 0");
+}
+
 /// Every credential and its contents, and which processes keep notes beside them. Those change.
 fn credentials(file: &ClusterFile) -> BTreeMap<PathBuf, Vec<u8>> {
     let notes = file.credentials.join("state");

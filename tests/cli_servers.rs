@@ -7,7 +7,7 @@ use std::path::Path;
 
 use common::{TestCluster, assert_holds, eventually, fill, logs, server};
 use onecopy_client::{Placement, Volume};
-use onecopy_cluster::Control;
+use onecopy_cluster::{ClusterFile, Control, ServerEntry};
 use onecopy_launch::{Port, Process};
 use serde_json::Value;
 
@@ -96,6 +96,52 @@ fn a_removed_server_that_is_added_again_gets_a_new_credential() {
     cluster.restart(server(2)).unwrap();
     cluster.settle();
     assert_eq!(column(&status(&cluster, cluster.file_path()), "id"), [0, 1, 2]);
+}
+
+#[test]
+fn taking_a_drain_back_can_be_run_again_for_the_credential() {
+    let mut cluster = TestCluster::start(3);
+    cluster.kill(server(2));
+    let issued = || cluster.file().authority().unwrap().issued().unwrap();
+    let before = issued();
+    let old = before.iter().find(|it| it.holder == server(2).into()).unwrap();
+    // An interrupted run leaves the server in the map, with no credential that works.
+    Control::new(cluster.file()).revoke(old.serial).unwrap();
+    let line = format!("add-server {}", cluster.file().servers[2].address);
+    cluster.onecopy(&line).ok();
+    assert_eq!(issued().len(), before.len() + 1);
+    cluster.onecopy(&line).fails("already has");
+}
+
+/// Server 2 is drained, stopped and out of the file, where each server has a domain.
+fn without_a_drained_server() -> (TestCluster, ServerEntry) {
+    let mut cluster = TestCluster::start(3);
+    let mut file = cluster.file().clone();
+    file.servers.iter_mut().for_each(|it| it.domain = Some(format!("rack{}", it.id)));
+    cluster.set_file(file.clone()).unwrap();
+    cluster.onecopy("update-servers --yes").ok();
+    cluster.onecopy("drain 2 --wait").ok();
+    cluster.kill(server(2));
+    let drained = file.servers.pop().unwrap();
+    file.save(cluster.file_path()).unwrap();
+    (cluster, drained)
+}
+
+#[test]
+fn a_server_is_added_after_another_has_moved_to_a_drained_ones_address() {
+    let (cluster, drained) = without_a_drained_server();
+    let mut file = ClusterFile::load(cluster.file_path()).unwrap();
+    file.servers[0].address = drained.address;
+    file.save(cluster.file_path()).unwrap();
+    cluster.onecopy("update-servers --yes").ok();
+    let port = Port::claim_any(1).unwrap().remove(0);
+    assert_eq!(cluster.onecopy(&format!("add-server {}=new", port.address())).json()["id"], 3);
+}
+
+#[test]
+fn a_host_of_another_domain_at_a_drained_servers_address_is_a_new_server() {
+    let (cluster, drained) = without_a_drained_server();
+    assert_eq!(cluster.onecopy(&format!("add-server {}=new", drained.address)).json()["id"], 3);
 }
 
 #[test]

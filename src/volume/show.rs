@@ -69,6 +69,7 @@ pub fn list(volumes: Volumes, global: &Global) -> Result<()> {
 fn victim_cache(volume: &Volume) -> String {
     let packed = if volume.compression { ", compressed" } else { "" };
     match (volume.victim_cache, volume.ram_limit) {
+        (false, _) if volume.compression => "off, compressed if on".into(),
         (false, _) => "off".into(),
         (true, None) => format!("on{packed}"),
         (true, Some(limit)) => format!("on{packed}, up to {limit} of RAM"),

@@ -88,4 +88,8 @@ fn a_volume_is_compressed_only_while_that_is_asked_for() {
     evict_all(&secret, 0);
     assert_holds(&secret, 0);
     assert_eq!(cluster.total("expansions"), expansions);
+
+    cluster.onecopy("volume victim-cache db off").ok();
+    cluster.onecopy("volume compression db on").ok();
+    assert!(cluster.onecopy("volume list").ok().contains("off, compressed if on"));
 }

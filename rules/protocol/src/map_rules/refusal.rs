@@ -42,7 +42,8 @@ pub enum Refusal {
     #[error("server {0} holds no shard of this cluster; `onecopy status` lists the servers")]
     NoSuchServer(ServerId),
     #[error(
-        "the cluster already has server {0}; only a drained one can be added again, in its own domain"
+        "the cluster already has server {0}; only a drained one can be added again, in its own \
+         domain; for another, take it out of the cluster file once it is empty"
     )]
     ServerExists(ServerId),
     #[error("server {0} has that address; give each server its own port")]
