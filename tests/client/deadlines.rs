@@ -43,6 +43,23 @@ fn assert_times_out<T>(call: impl FnOnce() -> Result<T>) {
     assert!(began.elapsed() >= SHORT, "it ended early");
 }
 
+#[test]
+fn an_earlier_error_of_write_many_hides_no_unknown_outcome() {
+    let setup = Setup::new();
+    let (volume, bytes) = (setup.node_with(patient()), counter(1));
+    let writes = [(0, &bytes[..1]), (1, &bytes[..]), (2, &bytes[..2])];
+    let hurried = volume.with_timeout(Duration::from_millis(300));
+    // A write that finds no connection is never sent, and then its outcome is known.
+    eventually("a write is sent and not answered", || {
+        volume.write(1, &counter(0)).unwrap();
+        let result = setup.while_frozen(|| hurried.write_many(writes, Placement::Keep));
+        let is_unknown = result.unwrap_err().is_outcome_unknown();
+        assert!(is_unknown || value_of(&volume.read(1).unwrap()) == 0, "it landed unannounced");
+        is_unknown
+    });
+    assert!(matches!(volume.write_many(writes, Placement::Keep), Err(Error::WrongLength(1))));
+}
+
 fn make_every_call(volume: &Volume) {
     let (hurried, bytes) = (volume.with_timeout(SHORT), counter(1));
     let runtime = Builder::new_current_thread().build().unwrap();

@@ -48,7 +48,7 @@ impl Volume {
         self.hub().block_on(self.store(Request::Write(block, bytes, options.into())))
     }
 
-    /// Makes a block read as zeros, and frees its space.
+    /// Makes a block read as zeros, and frees its space. It may lie past the volume's end.
     pub fn discard(&self, block: u64) -> Result<Version> {
         self.hub().block_on(self.store(Request::Discard(block)))
     }
@@ -64,8 +64,9 @@ impl Volume {
         self.hub().block_on(self.fetch_all(blocks.into_iter(), Excess::Kept))
     }
 
-    /// Writes blocks at once, and gives their versions in order, or else the first error. It is
-    /// not atomic: [`Self::batch`] tells which succeeded.
+    /// Writes blocks at once, and gives their versions in order. Otherwise it gives the first
+    /// unknown outcome, or else the first error. It is not atomic: [`Self::batch`] tells which
+    /// succeeded.
     pub fn write_many<'a>(
         &self,
         writes: impl IntoIterator<Item = (u64, &'a [u8])>,

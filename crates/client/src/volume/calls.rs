@@ -15,7 +15,7 @@ use crate::admission::Remainder;
 use crate::hub::{Hub, LaneSet};
 use crate::mailbox::{Delivery, Mailbox};
 use crate::recipient::Recipient;
-use crate::{Completion, Page, Request, Response, Result};
+use crate::{Completion, Error, Page, Request, Response, Result};
 
 /// What becomes of a batch's operations beyond `max_in_flight`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -161,7 +161,12 @@ impl Volume {
         // Collected, because a closure over references would keep the future from being `Send`.
         let write = |(block, bytes)| Request::Write(block, bytes, placement.into());
         let requests: Vec<_> = writes.map(write).collect();
-        let results = self.all(requests, excess).await;
+        let mut results = self.all(requests, excess).await;
+        // A caller must learn that some write may yet land.
+        let is_unknown = |it: &Result<Response>| it.as_ref().is_err_and(Error::is_outcome_unknown);
+        if let Some(position) = results.iter().position(is_unknown) {
+            results.swap(0, position);
+        }
         results.into_iter().map(|result| result.map(|response| response.version())).collect()
     }
 
