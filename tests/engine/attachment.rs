@@ -88,6 +88,19 @@ fn nobody_else_uses_an_attached_volume_until_it_is_detached() {
 }
 
 #[test]
+fn a_second_detach_succeeds_and_leaves_a_later_engine_alone() {
+    let setup = Setup::new();
+    let first = setup.open(Access::Exclusive).unwrap();
+    let clone = first.clone();
+    first.detach().unwrap();
+    first.detach().unwrap();
+    let second = setup.open(Access::Exclusive).unwrap();
+    clone.detach().unwrap();
+    second.write(0, &content(0, 1), Placement::Keep).unwrap();
+    second.detach().unwrap();
+}
+
+#[test]
 fn a_takeover_ends_the_first_engine_before_the_second_starts() {
     let setup = Setup::new();
     let first = setup.open(Access::Exclusive).unwrap();

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use onecopy_cluster::ControlError;
 use onecopy_os::random;
+use onecopy_os::sync::Mutex;
 use onecopy_pool::Register;
 use onecopy_protocol::map_rules::{Refusal, VolumeRef};
 use onecopy_protocol::node::AttachmentState;
@@ -65,7 +66,7 @@ impl EngineVolume {
         Ok(Self {
             volume,
             checker: checker.expect("the client has started"),
-            attachment,
+            attachment: Arc::new(Mutex::new(attachment)),
             file: Arc::new(file.clone()),
             _callback: callback.map(Arc::new),
         })
@@ -76,6 +77,7 @@ impl EngineVolume {
     ///
     /// It first waits for the writes in flight, and does nothing more if one of them fails. At the
     /// end it waits until every primary has heard, and only logs a warning if one has not in 5 s.
+    /// Once it has succeeded, a further call does nothing.
     pub fn detach(&self) -> Result<()> {
         self.volume.hub().check_origin()?;
         if !self.volume.hub().finish_writes(Duration::MAX) {
@@ -83,11 +85,14 @@ impl EngineVolume {
             return Err(if is_superseded { Error::Superseded } else { Error::UnfinishedWrite });
         }
         self.close();
-        let Some(attachment) = self.attachment else { return Ok(()) };
+        // Held to the end, so that a clone's call also returns only once the volume is open.
+        let mut held = self.attachment.lock();
+        let Some(attachment) = *held else { return Ok(()) };
         match self.volume.client().0.control.detach(&self.volume, attachment) {
             Err(ControlError::Refused(Refusal::Attached(_))) => return Err(Error::Superseded),
             result => result?,
         };
+        *held = None;
         if let Err(error) = await_reopening(&self.file, self.volume.id()) {
             let name = self.volume.name();
             tracing::warn!("{name} is detached, but not every server has confirmed it: {error}");

@@ -13,6 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use onecopy_os::sync::Mutex;
 use onecopy_pool::Checker;
 pub use onecopy_protocol::node::Grant;
 use onecopy_protocol::node::Operation;
@@ -35,7 +36,8 @@ use crate::{Block, ClusterFile, Counters, NodeId, Request, Result, Volume, Write
 pub struct EngineVolume {
     volume: Volume,
     checker: Checker,
-    attachment: Option<Attachment>,
+    /// What is left to give up: nothing with shared access, or after a detach.
+    attachment: Arc<Mutex<Option<Attachment>>>,
     file: Arc<ClusterFile>,
     _callback: Option<Arc<callback::Callback>>,
 }
