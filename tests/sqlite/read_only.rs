@@ -55,6 +55,28 @@ fn a_read_only_credential_reads_each_commit_and_never_a_mixture() {
 
 #[test]
 #[ignore = "needs sqlite3"]
+fn a_check_that_a_writer_overtakes_fails_and_reports_no_damage() {
+    let (cluster, mut writer) = bank("");
+    let mut reader = read_only(&cluster);
+    for check in [
+        "PRAGMA integrity_check;",
+        "pragma main.QUICK_CHECK(1);",
+        "SELECT * FROM pragma_integrity_check;",
+        "PRAGMA mmap_size = 0; PRAGMA integrity_check;",
+    ] {
+        reader.run("BEGIN; SELECT count(*) FROM transfers;");
+        assert_eq!(writer.run("INSERT INTO transfers VALUES (NULL);"), "");
+        let said = reader.run(check);
+        assert!(said.contains("a writer has come") && said.contains("interrupted"), "{said}");
+        assert!(!said.contains("in database main"), "{said}");
+        assert!(reader.run("SELECT sum(balance) FROM accounts;").contains("I/O error"));
+        assert_eq!(reader.run("ROLLBACK;"), "");
+        assert_sound(&mut reader);
+    }
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
 fn a_writer_that_comes_after_its_last_page_lets_it_commit_to_a_temporary_table() {
     let (cluster, mut writer) = bank("");
     let mut reader = read_only(&cluster);

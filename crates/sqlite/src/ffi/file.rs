@@ -7,7 +7,7 @@ use libsqlite3_sys::*;
 use onecopy_client::{BLOCK_SIZE, Page};
 use onecopy_os::thread::without_cancellation;
 
-use super::{attached, closing_code, code, companions, set_hooks};
+use super::{attached, checks, closing_code, code, companions, set_hooks};
 use crate::control::{File, Level};
 use crate::database::Database;
 use crate::error::{Error, Result};
@@ -92,6 +92,16 @@ unsafe fn change(
     with(file, |it, file| it.change(|it| work(it, file)))
 }
 
+/// As [`code`], for a read of `file`.
+unsafe fn read_code(file: *mut sqlite3_file, result: Result<()>, otherwise: c_int) -> c_int {
+    if let Err(error) = &result
+        && let Some(&db) = handle(file).connection.as_ref()
+    {
+        checks::stop_after(error, db);
+    }
+    code(result, otherwise)
+}
+
 unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
     let handle = ptr::read(handle(file));
     without_cancellation(|| drop(handle));
@@ -107,7 +117,7 @@ unsafe extern "C" fn read(
     let into = slice::from_raw_parts_mut(into.cast(), size as usize);
     match with(file, |it, file| it.read(file, offset as u64, into)) {
         Ok(false) => SQLITE_IOERR_SHORT_READ,
-        result => code(result.map(drop), SQLITE_IOERR_READ),
+        result => read_code(file, result.map(drop), SQLITE_IOERR_READ),
     }
 }
 
@@ -257,7 +267,7 @@ unsafe extern "C" fn fetch(
         *at = page[offset as usize % BLOCK_SIZE..].as_ptr().cast_mut().cast();
         pinned.push(page);
     };
-    code(page.map(|page| page.map_or((), lend)), SQLITE_IOERR_MMAP)
+    read_code(file, page.map(|page| page.map_or((), lend)), SQLITE_IOERR_MMAP)
 }
 
 unsafe extern "C" fn unfetch(file: *mut sqlite3_file, _: i64, at: *mut c_void) -> c_int {

@@ -5,12 +5,12 @@
 //! none, so only a rollback stops it.
 
 use std::ffi::{c_int, c_void};
-use std::{iter, ptr};
+use std::ptr;
 
 use libsqlite3_sys::*;
 use onecopy_os::fork::Origin;
 
-use super::{attached, code, companions, inert};
+use super::{attached, code, companions, inert, running_statements};
 use crate::error::Error;
 
 pub unsafe fn init() {
@@ -36,9 +36,7 @@ unsafe extern "C" fn in_child() {
 
 /// A blob handle is a running statement with no text.
 unsafe fn has_open_blob(db: *mut sqlite3) -> bool {
-    let next = |after| Some(sqlite3_next_stmt(db, after)).filter(|it| !it.is_null());
-    iter::successors(next(ptr::null_mut()), |&it| next(it))
-        .any(|it| sqlite3_sql(it).is_null() && sqlite3_stmt_busy(it) != 0)
+    running_statements(db).any(|it| sqlite3_sql(it).is_null())
 }
 
 /// The child may only want to `exec`, and must not wait for a thread that is not here. Of what

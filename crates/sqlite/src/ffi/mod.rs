@@ -5,6 +5,7 @@
 #![allow(unsafe_op_in_unsafe_fn, reason = "these functions do little but follow SQLite's pointers")]
 
 mod attached;
+mod checks;
 mod commit_hook;
 mod companions;
 mod copies;
@@ -17,7 +18,7 @@ mod schemas;
 mod vfs;
 
 use std::ffi::{CString, c_char, c_int};
-use std::{mem, ptr};
+use std::{iter, mem, ptr};
 
 use libsqlite3_sys::*;
 use onecopy_client::Failure;
@@ -77,6 +78,13 @@ unsafe fn set_hooks(db: *mut sqlite3, file: *mut sqlite3_file) {
         commit_hook::set(db);
         read_hook::set(db);
     }
+}
+
+/// Those that have begun, and have neither ended nor been reset.
+unsafe fn running_statements(db: *mut sqlite3) -> impl Iterator<Item = *mut sqlite3_stmt> {
+    let next = move |after| Some(sqlite3_next_stmt(db, after)).filter(|it| !it.is_null());
+    iter::successors(next(ptr::null_mut()), move |&it| next(it))
+        .filter(|&it| sqlite3_stmt_busy(it) != 0)
 }
 
 /// As [`code`], for a call that closing a connection makes. A child that only exits says nothing.
