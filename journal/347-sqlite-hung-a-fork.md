@@ -13,13 +13,17 @@ Handlers that were registered earlier run inside that.
 
 **With a volume.** Such a handler still hung if its connection had one. Letting the forking thread through would not do: a handler may wait for another thread that
 needs the lock, as a dial does. So no table of the extension has a common lock any more, nor has that of the sockets. Each process has its own list of pools.
-What remains of the lock keeps a fork out of two brief steps, the making of a socket and the first parse of a credential. They wait for a fork only until it is 250 ms old.
+What remains of the lock keeps a fork out of one brief step, the making of a socket. That waits for a fork only until it is 250 ms old.
 
 In the child, such a handler runs before ours. Its first call sees that the pid has changed, and does our handler's work.
 
 **Test.** `fork_handlers_from_before_the_load_can_use_volumes_and_wait_for_threads_that_do` hung before. All three handlers close, open and write a volume, on two threads.
 
-**Cost.** A handler that dials takes up to 250 ms longer. If a fork has taken that long, and then lands within one of those two steps on another thread, the child keeps that socket
-open, or waits for the parser at its own first connect. Neither was seen.
+**Cost.** A handler that dials takes up to 250 ms longer.
+
+**Still open.** If a fork has taken that long, and then lands between the making of a socket and its entry in the table, the child keeps that socket open.
+So it does with an older one whose number the new one took during the fork. The servers then do not see the parent die, and wait out its lease. No answer is wrong.
+`a_slow_fork_passes_on_no_socket_that_is_being_opened` shows it, and is expected to fail. Waiting for the fork is the hang above, and until a socket is entered the child cannot tell it from the program's own.
+The same window around the first parse of a credential is [closed](362-a-programs-own-fork-handlers.md).
 
 Found by: a tester of the fix.

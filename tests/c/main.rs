@@ -116,6 +116,11 @@ fn a_child_that_was_forked_during_the_first_connect_can_connect() {
 }
 
 #[test]
+fn a_programs_fork_handlers_can_connect_and_wait_for_a_thread_that_does() {
+    assert_eq!(build_and_run("tests/c/fork_handlers.c", "libonecopy.so"), "");
+}
+
+#[test]
 fn the_library_stays_loaded_for_the_threads_that_it_leaves() {
     assert_eq!(build_and_run("tests/c/unload.c", "libonecopy.so"), "");
 }

@@ -11,7 +11,6 @@ use std::{fmt, io, mem};
 use onecopy_auth::Credential;
 use onecopy_cluster::{ClusterFile, Control, Interest, MapLink};
 use onecopy_net::Poller;
-use onecopy_os::fork::without_forks;
 use onecopy_os::sync::Mutex;
 use onecopy_os::thread::{self, Thread};
 use onecopy_pool::{Budget, Page, Pool, Reader, Striped};
@@ -67,8 +66,7 @@ impl Client {
         frames: impl FnOnce(Vec<Pool>, usize) -> io::Result<(Budget, Vec<Box<AnyFrames>>)>,
     ) -> Result<Self> {
         options.validate()?;
-        // The first one sets up its parser's statics, which a fork would leave half made.
-        let credential = without_forks(|| file.client_credential())?;
+        let credential = file.client_credential()?;
         credential.follow_file().map_err(Error::system("start a thread"))?;
         let poll = options.poll.unwrap_or(file.poll);
         let poller = Poller::new(poll).map_err(Error::system("make a poller"))?;

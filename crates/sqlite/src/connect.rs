@@ -7,7 +7,7 @@ use std::{env, process};
 
 use onecopy_client::{Client, ClusterFile, Options};
 use onecopy_cluster::parse_size;
-use onecopy_os::fork::{Origin, without_forks};
+use onecopy_os::fork::Origin;
 use onecopy_os::slots::Slots;
 use onecopy_os::sync::Mutex;
 use onecopy_wire::{ClusterId, Serial};
@@ -33,9 +33,7 @@ pub fn client(file: &ClusterFile, pool: Option<&str>) -> Result<Arc<Client>> {
     if let Some(pool) = pool {
         options.cache = parse_size(pool).map_err(|why| Error::BadPool(why.to_string()))?;
     }
-    // The first one sets up its parser's statics, which a fork would leave half made.
-    let credential = without_forks(|| file.client_credential());
-    let key = (file.id, credential.map_err(onecopy_client::Error::from)?.serial());
+    let key = (file.id, file.client_credential().map_err(onecopy_client::Error::from)?.serial());
     if let Some(client) = find_or_add(key, None) {
         return Ok(client);
     }

@@ -7,12 +7,21 @@ use std::time::{Duration, SystemTime};
 use aws_lc_rs::digest::{Context, SHA256};
 use onecopy_wire::{ClusterId, NodeId, Serial, ServerId};
 use serde::{Deserialize, Serialize};
+use x509_parser::certificate::{X509Certificate, X509CertificateParser};
+use x509_parser::nom::Parser;
 use x509_parser::oid_registry::Oid;
 
 use crate::{AuthError, calendar};
 
 /// The certificate extension that holds the claims. The arc 2.25 needs no registration.
 pub(crate) const CLAIMS_OID: &[u64] = &[2, 25, 0x6f6e_6563_6f70_7931];
+
+/// Leaves the extensions as bytes. Their parsers' table is made on first use, under a lock that a
+/// fork could leave held.
+pub(crate) fn parse_certificate(der: &[u8]) -> Option<X509Certificate<'_>> {
+    let mut parser = X509CertificateParser::new().with_deep_parse_extensions(false);
+    Some(parser.parse(der).ok()?.1)
+}
 
 /// Whom a credential was issued to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,7 +144,7 @@ impl Pass {
 
     /// Reads a certificate, without checking who signed it.
     pub(crate) fn of(certificate: &[u8]) -> Option<Self> {
-        let (_, certificate) = x509_parser::parse_x509_certificate(certificate).ok()?;
+        let certificate = parse_certificate(certificate)?;
         let claims = certificate.get_extension_unique(&Oid::from(CLAIMS_OID).ok()?).ok()??;
         postcard::from_bytes(claims.value).ok()
     }

@@ -7,6 +7,7 @@ use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::sign::Signer;
 
+use crate::pass::parse_certificate;
 use crate::{Pass, calendar};
 
 /// Comes before each statement, so that no signature of a handshake passes for one.
@@ -31,7 +32,7 @@ impl Notary {
         let (signature, certificate) = proof.split_at_checked(SIGNATURE_BYTES)?;
         let now = UnixTime::since_unix_epoch(calendar::now());
         self.verifier.verify_client_cert(&certificate.into(), &[], now).ok()?;
-        let (_, parsed) = x509_parser::parse_x509_certificate(certificate).ok()?;
+        let parsed = parse_certificate(certificate)?;
         let key = UnparsedPublicKey::new(&ED25519, &parsed.public_key().subject_public_key.data);
         key.verify(&[CONTEXT, statement].concat(), signature).ok()?;
         Pass::of(certificate)

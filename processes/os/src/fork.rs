@@ -74,7 +74,7 @@ impl Origin {
 }
 
 /// Holds forks up during brief `work`, unless one has long been under way.
-pub fn without_forks<T>(work: impl FnOnce() -> T) -> T {
+fn without_forks<T>(work: impl FnOnce() -> T) -> T {
     watch_forks();
     let is_overdue =
         || FORKING.load(SeqCst) != 0 && Time(FORK_BEGAN.load(SeqCst)) + PATIENCE < clock::now();
