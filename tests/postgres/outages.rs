@@ -1,8 +1,11 @@
 //! Storage that stalls or refuses writes.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::thread;
+use std::time::Duration;
 
 use onecopy_client::{EngineOptions, EngineVolume};
 use onecopy_launch::freeze;
@@ -58,6 +61,57 @@ fn with_no_server_queries_wait_and_an_immediate_shutdown_does_not() {
     outage(&mut site, &mut || postgres.take().unwrap().end(Signal::QUIT));
     let _postgres = Instance::start(&site, FIRST);
     assert_eq!(sql(&site, "SELECT sum(n) FROM t").unwrap(), SUM);
+}
+
+/// Starts a program, and gives a function that sends it lines and awaits one that has `wanted`.
+fn converse(command: &mut Command) -> (Child, impl FnMut(&str, &str) -> String + use<>) {
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut input = child.stdin.take().unwrap();
+    let mut output = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let ask = move |lines: &str, wanted: &str| {
+        writeln!(input, "{lines}").unwrap();
+        output.find(|it| it.contains(wanted)).unwrap_or_else(|| panic!("it ended at `{lines}`"))
+    };
+    (child, ask)
+}
+
+/// PostgreSQL cuts only those of a relation's files that are still open since it read their size.
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn an_outage_and_a_request_to_close_all_files_do_not_spoil_a_truncation() {
+    let site = Site::new("1GiB");
+    let _postgres = site.set_up("autovacuum = off");
+    let sql = |site: &Site, statements: &str| run(&mut site.psql(FIRST, "postgres", statements));
+    let set_up = format!(
+        "CREATE DATABASE other TEMPLATE template0; SET default_tablespace = volume; {TABLE};
+         CREATE TABLE probe (); VACUUM t; DELETE FROM t WHERE n > 10"
+    );
+    sql(&site, &set_up).unwrap();
+    let psql = format!("psql -XqAt -v ON_ERROR_STOP=1 -p {FIRST} postgres");
+    let (mut psql, mut session) = converse(&mut site.command(&psql));
+    let backend = session("SELECT pg_backend_pid();", "");
+    let (mut gdb, mut debug) = converse(Command::new("gdb").args(["-q", "-nx", "-p", &backend]));
+    debug("handle SIGUSR1 nostop noprint\ntbreak RelationTruncate", "Temporary breakpoint 1 at");
+    session("\\echo begun\nVACUUM t;", "begun");
+    debug("continue\ntbreak smgrexists\ncontinue", "Temporary breakpoint 2, ");
+
+    let mut dropping = site.psql(FIRST, "postgres", "DROP DATABASE other").spawn().unwrap();
+    let asked = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'ProcSignalBarrier'";
+    eventually("all are asked to close their files", || sql(&site, asked).unwrap() == "1");
+    site.cluster.freeze_together((0..3).map(server)).unwrap();
+    let query = "BEGIN; SET statement_timeout = '1s'; SELECT * FROM probe";
+    eventually("the lease has lapsed", || {
+        sql(&site, query).is_err_and(|it| it.contains("timeout"))
+    });
+    debug("detach", "detached");
+    // Nothing shows that it has come to a wait. If this is too short, the test only proves less.
+    thread::sleep(Duration::from_secs(1));
+    (0..3).for_each(|id| site.cluster.thaw(server(id)).unwrap());
+
+    assert_eq!(session("SELECT pg_relation_size('t');", ""), "8192");
+    assert_eq!(session("SELECT sum(n) FROM t;", ""), "55");
+    drop((session, debug));
+    assert!([&mut psql, &mut gdb, &mut dropping].iter_mut().all(|it| it.wait().unwrap().success()));
 }
 
 #[test]

@@ -65,7 +65,11 @@ check_directory(Oid tablespace)
 {
 	while (!onecopy_directory_is_approved(agent, tablespace))
 	{
-		/* Unlike a call on an agent that is frozen, this wait can be cancelled. */
+		/*
+		 * Unlike a call on an agent that is frozen, this wait can be cancelled.
+		 * It serves no other interrupt: one may close the files that a
+		 * truncation has just opened, and mdtruncate would then cut nothing.
+		 */
 		if (onecopy_lease_is_live(agent))
 			return onecopy_check_directory(agent, tablespace);
 		if (INTERRUPTS_CAN_BE_PROCESSED() && (QueryCancelPending || ProcDiePending))
