@@ -3,11 +3,11 @@
 use std::fmt::Debug;
 use std::time::Duration;
 
-use onecopy_client::{BLOCK_SIZE, Client, Options, Request, Result};
+use onecopy_client::{BLOCK_SIZE, Client, Options, Request, Result, Version};
 use onecopy_wire::{BlockAddr, ClusterId};
 
-use crate::common::pattern;
-use crate::{BLOCKS, Setup, assert_holds};
+use crate::common::{eventually, pattern};
+use crate::{BLOCKS, NAME, Setup, assert_holds};
 
 #[track_caller]
 fn fails(result: Result<impl Debug>, cause: &str) {
@@ -31,6 +31,9 @@ fn bad_blocks_lengths_and_names_are_refused() {
         volume.evict(block);
     }
     fails(volume.discard_range(0..u64::MAX), "out of range");
+    // The volume may have shrunk, so this is no mistake.
+    volume.discard_range(BLOCKS - 1..BLOCKS + 10).unwrap();
+    assert_eq!(volume.discard(BLOCKS).unwrap(), Version::ZERO);
     for length in [0, BLOCK_SIZE - 1, BLOCK_SIZE + 1] {
         fails(volume.write(0, &vec![7; length]), &format!("8192 bytes, and this is {length}"));
     }
@@ -40,6 +43,25 @@ fn bad_blocks_lengths_and_names_are_refused() {
     let mut queue = setup.cluster.client(0).queue(1).unwrap();
     fails(queue.submit(&volume, 0, Request::Read(0)), "another client");
     assert_holds(&volume.read(0).unwrap(), &bytes);
+}
+
+#[test]
+#[should_panic(expected = "it is read past the end")]
+fn a_cached_block_of_zeros_is_out_of_range_after_a_shrink() {
+    let setup = Setup::new();
+    let volume = setup.node(16);
+    let resize = |blocks: u64| {
+        let size = blocks * BLOCK_SIZE as u64 / 1024;
+        setup.cluster.onecopy(&format!("volume resize {NAME} --size {size}KiB --yes")).ok();
+        eventually("the node knows the size", || volume.blocks() == blocks);
+    };
+    // A lapse of the lease would hide it.
+    for _ in 0..10 {
+        volume.read(BLOCKS - 1).unwrap();
+        resize(128);
+        assert!(volume.read(BLOCKS - 1).is_err(), "it is read past the end");
+        resize(BLOCKS);
+    }
 }
 
 #[test]
