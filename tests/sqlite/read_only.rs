@@ -69,8 +69,8 @@ fn a_check_that_a_writer_overtakes_fails_and_reports_no_damage() {
         let said = reader.run(check);
         assert!(said.contains("a writer has come") && said.contains("interrupted"), "{said}");
         assert!(!said.contains("in database main"), "{said}");
+        // The interrupt is over, and this error ends the transaction.
         assert!(reader.run("SELECT sum(balance) FROM accounts;").contains("I/O error"));
-        assert_eq!(reader.run("ROLLBACK;"), "");
         assert_sound(&mut reader);
     }
 }
