@@ -19,7 +19,8 @@ pub use state::{StoredGaps, StoredState, StoredWrite};
 
 use crate::device::{Buffer, Slot};
 
-pub const FORMAT_VERSION: u32 = 2;
+/// Format 2 has the same layout, with fewer kinds of entry. Its heads and pages are read as they are.
+pub const FORMAT_VERSION: u32 = 3;
 /// How many bytes of the journal a page holds. A head holds fewer.
 pub const PAGE_BYTES: usize = TRAILER - PAYLOAD;
 pub const STRIPE: usize = STRIPE_BLOCKS as usize;
@@ -60,7 +61,7 @@ fn wrap(into: &mut Buffer, magic: [u8; 8], header: &impl Serialize, payload: &[u
 
 /// An intact slot's header and checksum.
 fn unwrap<H: DeserializeOwned>(from: &Buffer, magic: [u8; 8]) -> Option<(H, u64)> {
-    claimed_format(from, magic).filter(|&format| format == FORMAT_VERSION)?;
+    claimed_format(from, magic).filter(|format| (2..=FORMAT_VERSION).contains(format))?;
     let sum = verified_checksum(from)?;
     Some((postcard::from_bytes(&from.0[HEADER..PAYLOAD]).ok()?, sum))
 }

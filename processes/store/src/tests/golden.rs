@@ -36,7 +36,7 @@ fn a_known_history_gives_known_bytes() {
     store.close().unwrap();
     let image: Vec<u8> = medium.image().durable.values().flat_map(|buffer| buffer.0).collect();
     let hint = "if older files no longer open, raise FORMAT_VERSION and update docs/disk-format.md";
-    assert_eq!(checksum(&image).0, 0xd1fce033783c114f, "{hint}");
+    assert_eq!(checksum(&image).0, 0x594b4c7e2ac547c9, "{hint}");
     assert_eq!(postcard::to_stdvec(&Entry::Salvaged(true)).unwrap(), [5, 1]);
     assert_eq!(postcard::to_stdvec(&Entry::Rereading(true)).unwrap(), [7, 1]);
     assert_eq!(postcard::to_stdvec(&Entry::Barriers).unwrap(), [10]);

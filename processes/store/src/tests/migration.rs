@@ -30,9 +30,9 @@ fn written_last(image: &Image) -> (BlockAddr, Slot) {
     (addr, image.slots_of(Target::Block(addr))[0])
 }
 
-/// As release 0.2.0 decides it.
+/// As release 0.2.0 decides it, and the builds that read no format after 2.
 fn is_refused_as_newer(image: &Image) -> bool {
-    [0, 1].iter().any(|slot| claimed_format(&image.durable[slot], HEAD_MAGIC) == Some(2))
+    [0, 1].iter().any(|slot| claimed_format(&image.durable[slot], HEAD_MAGIC) == Some(3))
 }
 
 #[test]
