@@ -18,6 +18,9 @@ The first case then drained in 4 s with the link still cut, and the cut node's l
 **Cost.** One more resync and one more change of the map for each such shard. A leaver that leads keeps a link with the newcomer. Moves that only even out the load still wait for the cut.
 The leaver hears complaints of the newcomer only if they share another shard. So if a second node is cut from the newcomer, the drain can end in the [open case of 423](423-one-node-cut-from-a-server.md#left-open), as it did in the simulator.
 
+**What failed.** The first form changed how a stored proposal of that kind replays, which was refused before. No honest server made one, but two tests of old logs failed.
+Proposals now have a new kind of log entry, and the old kinds keep their rule.
+
 **Left open.** If the leaver and the newcomer share a failure domain, as they always do with two domains, they may not be a pair even for a moment, and the drain still waits.
 `a_shard_moves_within_a_domain_while_a_node_is_cut_from_the_server_that_keeps_it` is expected to fail. These options lost, on paper.
 

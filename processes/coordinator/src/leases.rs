@@ -38,7 +38,9 @@ pub fn promise(node: &Node, seen: Mark, request: LeaseRequest) -> Option<Promise
 
 fn may_end(command: &Command, term: LoneTerm, primary: Member) -> bool {
     match command {
-        Command::Propose(proposals) | Command::EarlierPropose(proposals) => {
+        Command::Propose(proposals)
+        | Command::InterimPropose(proposals)
+        | Command::EarlierPropose(proposals) => {
             proposals.iter().any(|it| term.may_end_by(it, primary))
         }
         Command::Execute(order) | Command::EarlierExecute(order) => {

@@ -35,7 +35,8 @@ pub struct Stamped {
 pub enum Command {
     /// Gives a new cluster its map. Only the first counts.
     Form(HistoryId, ClusterMap),
-    Propose(Vec<Proposal>),
+    /// A `Propose` from before a leaver could make a move's copy, which is refused as it was then.
+    InterimPropose(Vec<Proposal>),
     Execute(Order),
     /// Changes nothing, but takes a majority.
     Barrier,
@@ -51,6 +52,7 @@ pub enum Command {
     EarlierPropose(Vec<Proposal>),
     /// The same for a `DeclareLostAndBar`. Other orders do as they did.
     EarlierExecute(Order),
+    Propose(Vec<Proposal>),
 }
 
 impl Command {
@@ -63,7 +65,9 @@ impl fmt::Display for Stamped {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.command {
             Command::Form(_, map) => write!(f, "Form({} shards)", map.shards.len()),
-            Command::Propose(proposals) | Command::EarlierPropose(proposals) => {
+            Command::Propose(proposals)
+            | Command::InterimPropose(proposals)
+            | Command::EarlierPropose(proposals) => {
                 write!(f, "Propose({})", proposals.len())
             }
             Command::Overwrite(update, _) => write!(f, "Overwrite({})", update.shards.len()),
@@ -207,6 +211,11 @@ impl Ledger {
                 self.note_changes(&update);
             }
             Command::Execute(order) => return Some(self.execute(&order, unix_seconds)),
+            Command::InterimPropose(proposals) => {
+                self.unserved_after = None;
+                let update = self.state.propose_as_interim(&proposals, unix_seconds);
+                self.note_changes(&update);
+            }
             Command::EarlierPropose(proposals) => {
                 self.unserved_after = None;
                 let update = self.state.propose_as_earlier(&proposals, unix_seconds);

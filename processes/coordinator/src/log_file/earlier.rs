@@ -14,7 +14,7 @@ pub fn convert(image: &mut Image) {
     for entry in image.entries.values_mut() {
         let EntryPayload::Normal(stamped) = &mut entry.payload else { continue };
         stamped.command = match std::mem::replace(&mut stamped.command, Command::Barrier) {
-            Command::Propose(proposals) => Command::EarlierPropose(proposals),
+            Command::InterimPropose(proposals) => Command::EarlierPropose(proposals),
             Command::Execute(order @ Order { action: Action::DeclareLostAndBar { .. }, .. }) => {
                 Command::EarlierExecute(order)
             }

@@ -1,4 +1,4 @@
-//! The rules of builds up to 317d1f6, where they differ from today's. Their logs must replay to the
+//! The rules of earlier builds, where they differ from today's. Their logs must replay to the
 //! map that their servers have seen.
 
 use onecopy_wire::map::{Change, GivenUp, MapUpdate, Proposal};
@@ -6,9 +6,26 @@ use onecopy_wire::map::{Change, GivenUp, MapUpdate, Proposal};
 use super::{MapState, NOBODY};
 
 impl MapState {
-    /// As [`Self::propose`], for proposals that such a build logged.
+    /// As [`Self::propose`], for proposals that a build up to 317d1f6 logged.
     pub fn propose_as_earlier(&mut self, proposals: &[Proposal], unix_seconds: u64) -> MapUpdate {
         self.propose_by(Self::apply_as_earlier, proposals, unix_seconds)
+    }
+
+    /// As [`Self::propose`], for proposals that a later build logged before release 0.3.0.
+    pub fn propose_as_interim(&mut self, proposals: &[Proposal], unix_seconds: u64) -> MapUpdate {
+        self.propose_by(Self::apply_as_interim, proposals, unix_seconds)
+    }
+
+    /// Only the server that stays could have the newcomer as its mirror.
+    fn apply_as_interim(&mut self, proposal: &Proposal, unix_seconds: u64, update: &mut MapUpdate) {
+        if let Change::Members { primary, mirror: Some(mirror), .. } = proposal.change
+            && let Some(entry) = self.map.shards.get(proposal.shard.0 as usize)
+            && entry.newcomer == Some(mirror.server)
+            && entry.home[0] != primary.server
+        {
+            return;
+        }
+        self.apply(proposal, unix_seconds, update);
     }
 
     /// They barred a placeholder like any member, to no effect. Today that would banish its server.
@@ -20,7 +37,7 @@ impl MapState {
     fn apply_as_earlier(&mut self, proposal: &Proposal, unix_seconds: u64, update: &mut MapUpdate) {
         let index = proposal.shard.0 as usize;
         let before = self.map.shards.get(index).copied();
-        self.apply(proposal, unix_seconds, update);
+        self.apply_as_interim(proposal, unix_seconds, update);
         let Some((before, entry)) = before.zip(self.map.shards.get_mut(index)) else { return };
         match proposal.change {
             Change::Floor(_) => entry.awaits_merge = before.awaits_merge,
