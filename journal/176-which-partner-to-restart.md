@@ -16,5 +16,6 @@ It names none while there is no leader or one of their shards does not serve, as
 It now shares the test of `ok-to-stop`, so the other copy counts only if its server can go on alone.
 That named the server that was cut off, and every read failed after its restart too: it cannot start without the coordinators, and its partner waits for it.
 So the warning names none while one of them is cut off, and says to mend the link first. `of_two_partners_without_files_status_names_none_while_one_is_cut_from_the_coordinators` shows it.
+`nor_does_it_count_on_the_copies_of_a_third_server_that_is_cut_from_the_coordinators` covers the test for going on alone, and fails without it.
 
 Found by: a tester of 107's fix, and the wrong names by testers of the fix.

@@ -12,14 +12,19 @@ use crate::{BLOCKS, COORDINATORS, expect_warning, filled};
 
 /// A pair, and the route by which server 1 reaches the coordinators.
 fn routed_pair() -> (TestCluster, Route) {
-    let mut cluster = TestCluster::start(2);
+    with_last_routed(2)
+}
+
+/// So many servers, and the route by which the last one reaches the coordinators.
+fn with_last_routed(servers: u32) -> (TestCluster, Route) {
+    let (mut cluster, last) = (TestCluster::start(servers), server(servers - 1));
     let (route, mut file) = (Route::new(), cluster.file().clone());
     file.coordinators.iter_mut().for_each(|it| it.address = route.to(it.address.clone()));
     let path = cluster.dir().join("routed.toml");
     file.save(&path).unwrap();
-    cluster.set_cluster_file(server(1), path);
-    cluster.terminate(server(1)).unwrap();
-    cluster.restart(server(1)).unwrap();
+    cluster.set_cluster_file(last, path);
+    cluster.terminate(last).unwrap();
+    cluster.restart(last).unwrap();
     cluster.settle();
     (filled(cluster), route)
 }
@@ -62,6 +67,20 @@ fn of_two_partners_without_files_status_names_none_while_one_is_cut_from_the_coo
     expect_warning(&cluster, "partners-files-gone", "not yet known");
     COORDINATORS.into_iter().for_each(|role| cluster.thaw(role).unwrap());
     expect_warning(&cluster, "partners-files-gone", "server 1 cannot reach the coordinators");
+}
+
+#[test]
+fn nor_does_it_count_on_the_copies_of_a_third_server_that_is_cut_from_the_coordinators() {
+    let (cluster, route) = with_last_routed(3);
+    route.cut();
+    expect_warning(&cluster, "server-cut-off", "server 2");
+    eventually("every pair is whole", || status(cluster.file()).healthy);
+    // Neither may get its shards to the other first.
+    cluster.freeze_together(COORDINATORS).unwrap();
+    [0, 1].into_iter().for_each(|id| fs::remove_dir_all(cluster.data_dir(server(id))).unwrap());
+    expect_warning(&cluster, "partners-files-gone", "not yet known");
+    COORDINATORS.into_iter().for_each(|role| cluster.thaw(role).unwrap());
+    expect_warning(&cluster, "partners-files-gone", "each holds a last copy");
 }
 
 /// Known issue 414.
