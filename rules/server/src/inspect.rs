@@ -1,5 +1,6 @@
 //! Answers tools' questions, a short page at a time.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use onecopy_protocol::copies::scan_slots;
@@ -9,7 +10,7 @@ use onecopy_wire::inspect::{
     Answer, DirectoryRow, Duty, FramePage, FrameRow, LaneStatus, OwedBlock, PAGE, Query, Scope,
     ServerStatus, ShardStatus,
 };
-use onecopy_wire::{BlockAddr, ShardId, Time, Version};
+use onecopy_wire::{BlockAddr, ServerId, ShardId, Time, Version};
 
 use crate::primary::{Holdings, Primary, Staged};
 use crate::shard::{Role, Shard};
@@ -100,6 +101,20 @@ impl Server {
         self.primary(self.shards.id_of(addr))
     }
 
+    /// The partners that are to make a move, and get no lead as no node has found them.
+    /// No node complains of those, since none has needed them.
+    fn unfound_movers(&self) -> impl Iterator<Item = ServerId> {
+        let host = &self.host;
+        let led = self.shards.by_id.values().filter(|it| it.primary().is_some());
+        let waiting =
+            led.filter(|it| it.entry.newcomer.is_some() && it.entry.home[0] == it.partner());
+        waiting.filter_map(|it| {
+            let partner = host.partners.of(it.entry.shard, it.partner());
+            let is_up = partner.is_established() && partner.live(&host.stalls).is_some();
+            (is_up && !partner.is_found(|| host.nodes_heard())).then(|| it.partner())
+        })
+    }
+
     /// This lane's status, without what only the process knows.
     pub fn status(&self, io: &ServerIo<'_>) -> ServerStatus {
         let host = &self.host;
@@ -136,6 +151,7 @@ impl Server {
             unreached_partners: (host.partners.links.iter())
                 .filter(|(_, it)| it.is_avoided(io.now) && it.live(&host.stalls).is_some())
                 .map(|(peer, _)| peer.server)
+                .chain(BTreeSet::from_iter(self.unfound_movers()))
                 .collect(),
             sought_partners: (host.partners.links.iter())
                 .filter(|(_, it)| it.has_complaints() && it.live(&host.stalls).is_some())

@@ -148,6 +148,11 @@ impl Partner {
         !self.has_complaints() && !self.is_avoided(now)
     }
 
+    /// One that none of this server's nodes has found may be a copy, at another address.
+    pub fn is_found(&self, own_nodes_heard: impl FnOnce() -> u32) -> bool {
+        !self.roster.is_empty() || self.nodes_heard > 0 || own_nodes_heard() == 0
+    }
+
     /// Whether a node has lately missed it, although it has been running for a while.
     pub fn is_avoided(&self, now: Time) -> bool {
         now < self.avoided_until

@@ -231,6 +231,22 @@ fn a_crash_of_any_of_the_three_during_a_move_that_the_leaver_makes_converges() -
     })
 }
 
+#[test]
+fn a_drain_that_waits_for_a_newcomer_that_no_node_has_found_says_so() -> Verdict {
+    for_each_timing(TIMINGS, |config| {
+        let mut sim = Sim::healthy(Config { servers: 3, nodes: 1, ..config })?;
+        sim.inject(&[Cut(N0, S0), Cut(S0, N0), Cut(N0, S2), Cut(S2, N0)])?;
+        sim.set_load(Some(Load::default()));
+        sim.run_for(ms(4000))?;
+        sim.inject(&[Drain(1)])?;
+        sim.run_for(ms(15_000))?;
+        assert_eq!(sim.in_sync(), [S1, S2]);
+        let unreached = sim.status(1).unwrap().unreached_partners;
+        assert_eq!(Vec::from_iter(unreached.into_iter().map(Host::from)), [S2]);
+        sim.finish()
+    })
+}
+
 /// A known issue: the leaver and the newcomer would be a pair in one domain.
 #[test]
 #[should_panic(expected = "the move waits")]

@@ -75,9 +75,7 @@ impl HandOver {
 impl Primary {
     pub(super) fn review_hand_over(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
         let partner = cx.host.partners.of(self.shard, self.partner);
-        // A partner that none of this server's nodes has found may be a copy, at another address.
-        let is_found =
-            !partner.roster.is_empty() || partner.nodes_heard > 0 || cx.host.nodes_heard() == 0;
+        let is_found = partner.is_found(|| cx.host.nodes_heard());
         let is_fit = partner.fit_to_lead && !partner.is_slow && is_found;
         let is_wanted = (is_fit && self.should_partner_lead(cx, entry)
             || cx.leaves_to(self.shard, self.partner))
