@@ -19,4 +19,12 @@ Each waiting call has one more number, and the line is a tree.
 
 A caller that keeps a fixed number in flight soon has most of them at its slowest server. So that number must be one which this server alone stores within the timeout.
 
-Found by: a tester of the fix.
+## Left open
+
+With several lanes, some writes still time out. With 8,192 in flight to a pair that stores them in 12 s, 1,669 and 1,808 failed with eight lanes, 1,177 with four, and none with one. Before the fix, 1,001 failed with eight.
+By the code, each lane has its own line and window, and the lanes share a disk or a link by their windows, not by the age of their calls. So the caller's whole depth gathers at the lane with the most blocks.
+`nor_does_one_if_the_server_has_several_lanes` shows it on a narrow link, and is expected to fail. The same queue passes with one lane.
+
+No fix was tried. One line for all of a server's lanes would let a hung lane hold up the others, and would have to be shared by the node's threads.
+
+Found by: testers of the fix.

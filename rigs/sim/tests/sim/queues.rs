@@ -1,10 +1,12 @@
 //! More calls than a link's window takes, which wait at their node.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use onecopy_sim::Fault::*;
-use onecopy_sim::{Config, Host, Op, Sim, Verdict};
+use onecopy_sim::{Config, Done, Host, Op, Sim, Verdict, ms};
 use onecopy_wire::session::Placement;
+use onecopy_wire::{BlockAddr, ServerId, checksum};
 
 use crate::script::*;
 
@@ -37,4 +39,54 @@ fn the_writes_of_one_block_go_through_a_deep_queue_together() {
 fn a_call_keeps_its_place_in_a_deep_queue_while_it_waits_for_its_blocks_earlier_calls() {
     let later = overtaken_by(&[WRITE, Op::Read].repeat(4)).unwrap();
     assert!(later < DEPTH / 2, "{later} later writes ended first");
+}
+
+/// Keeps `depth` random writes of `blocks` in flight for `span`. Tells how each ended, in order.
+fn keep_writing(
+    sim: &mut Sim,
+    blocks: &[BlockAddr],
+    (depth, span): (usize, Duration),
+) -> Verdict<Vec<Done>> {
+    sim.excuse(&OUTAGE);
+    let (end, mut open, mut ends) = (sim.now() + span, Vec::new(), Vec::new());
+    let mut picks = (0u64..).map(|it| checksum(&it.to_le_bytes()).0 as usize % blocks.len());
+    while sim.now() < end {
+        for pick in picks.by_ref().take(depth - open.len()) {
+            open.push(sim.call(0, blocks[pick], WRITE)?);
+        }
+        sim.run_for(ms(10))?;
+        open.retain(|&call| sim.result(call).inspect(|&done| ends.push(done)).is_none());
+    }
+    Ok(ends)
+}
+
+fn with_timeout(timeout: Duration) -> Config {
+    let mut config = Config { inspections: 0.0, ..config() };
+    config.node.timeout = timeout;
+    config
+}
+
+/// How many writes fail of a queue that the link carries in 2 s, with twice that time for each.
+fn timeouts_with_lanes(lanes: usize) -> Verdict<usize> {
+    let homes = vec![[ServerId(0), ServerId(1)]; 5];
+    let mut sim = Sim::boot(Config { homes, ..with_timeout(ms(4000)) })?;
+    for at in 0..2 {
+        sim.inject(&[SetLanes(at, lanes), Crash(Host::Server(at)), Start(Host::Server(at))])?;
+    }
+    sim.await_health()?;
+    sim.inject(&[Narrow(Host::Node(0), Some(2_500_000))])?;
+    let ends = keep_writing(&mut sim, &Vec::from_iter((0..4000).map(block)), (600, ms(20_000)))?;
+    Ok(ends.iter().filter(|it| matches!(it, Done::Failed(_))).count())
+}
+
+#[test]
+fn no_write_times_out_of_a_queue_that_its_server_takes_in_half_the_timeout() {
+    assert_eq!(timeouts_with_lanes(1).unwrap(), 0);
+}
+
+/// A known issue: each lane has its own line, so the whole queue gathers at the busiest.
+#[test]
+#[should_panic(expected = "writes time out")]
+fn nor_does_one_if_the_server_has_several_lanes() {
+    assert_eq!(timeouts_with_lanes(4).unwrap(), 0, "writes time out");
 }
