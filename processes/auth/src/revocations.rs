@@ -4,6 +4,7 @@
 //! which must show one of their signatures, or a stolen server's key could lock the operator out.
 //! It is neither stored nor passed on, as the signer's key may be a revoked one.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -27,7 +28,7 @@ pub(crate) struct Revocations {
     hearsay: BTreeMap<Serial, (ServerId, BTreeSet<Serial>)>,
     pub leader_heard: Option<Instant>,
     /// By signer, a coordinator's latest list. An administrator signs one serial at a time.
-    attestations: BTreeMap<(Option<Serial>, Serial), Attestation>,
+    attestations: BTreeMap<(Option<Serial>, Serial), (Pass, Attestation)>,
     /// How often those have changed.
     kept: usize,
 }
@@ -44,7 +45,8 @@ impl Revocations {
 
     pub fn keep_attestation(&mut self, signer: Pass, signed: Attestation) {
         let only = signed.serials.first().filter(|_| matches!(signer.holder, Holder::Admin(_)));
-        let kept = self.attestations.entry((only.copied(), signer.serial)).or_default();
+        let entry = self.attestations.entry((only.copied(), signer.serial));
+        let (_, kept) = entry.or_insert((signer, Attestation::default()));
         if signed.serials.len() >= kept.serials.len() && signed != *kept {
             (*kept, self.kept) = (signed, self.kept + 1);
         }
@@ -54,10 +56,14 @@ impl Revocations {
         self.certain.len() + self.kept
     }
 
-    /// Each certain serial that is attested, once, and by a revoked signer only if by no other.
+    /// Each certain serial that is attested, once. Hearers reject a revoked or expired signer, so
+    /// the one whose credential is sure to last longest comes first.
     pub fn attested(&self) -> Vec<Attested> {
-        let mut all = Vec::from_iter(&self.attestations);
-        all.sort_by_key(|((_, signer), _)| self.certain.contains(signer));
+        let mut all = Vec::from_iter(self.attestations.values());
+        all.sort_by_key(|(signer, _)| {
+            let is_rejected = signer.has_expired() || self.certain.contains(&signer.serial);
+            (is_rejected, signer.expires().map(Reverse))
+        });
         let mut left = self.certain.clone();
         let covered = all.into_iter().filter_map(|(_, signed)| {
             let serials = BTreeSet::from_iter(signed.serials.iter().filter_map(|it| left.take(it)));
@@ -143,6 +149,22 @@ mod tests {
         known.keep_attestation(admin, signed(&[b]));
         let told = Vec::from_iter(known.attested().into_iter().map(|(serials, _)| serials));
         assert_eq!(told, [b, old.serial, a].map(|it| BTreeSet::from([it])));
+    }
+
+    #[test]
+    fn a_server_passes_on_the_signature_that_expires_last() {
+        for lives in [[Some(0), Some(3600)], [Some(3600), None]] {
+            let mut known = Revocations { certain: [Serial(7)].into(), ..Default::default() };
+            for (id, life) in (0..).zip(lives) {
+                let life = life.map(Duration::from_secs);
+                let mut signer = Pass::new(ClusterId(1), Holder::Coordinator(0), life);
+                signer.serial = Serial(id.into());
+                let signed = Attestation { serials: [Serial(7)].into(), signature: vec![id] };
+                known.keep_attestation(signer, signed);
+            }
+            let told = Vec::from_iter(known.attested().into_iter().map(|(_, it)| it.signature));
+            assert_eq!(told, [[1]]);
+        }
     }
 
     #[test]
