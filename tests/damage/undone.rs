@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use onecopy_client::{Client, Options, Placement};
 use onecopy_cluster::Control;
-use onecopy_launch::Spec;
+use onecopy_launch::{Role, Spec};
 use onecopy_wire::{BLOCK_SIZE, BlockAddr};
 
 use crate::common::{StopOnDrop, TestCluster, assert_holds, eventually, fill, pattern, server};
@@ -225,6 +225,36 @@ fn writes_that_one_disk_lost_and_the_other_never_stored_are_undone_when_both_res
         let mut cluster = written_to_one_disk(flash_cache);
         erase(&cluster, KEEPER, 1);
         [KEEPER, HEIR].into_iter().for_each(|id| restart_in_lanes(&mut cluster, id, 2 + id));
+        await_repairs(&mut cluster);
+        cluster.kill(server(HEIR));
+        assert_whole(&cluster);
+    }
+}
+
+#[test]
+fn so_are_they_after_a_restore_that_names_them_as_a_risk() {
+    for flash_cache in TIERS {
+        let mut cluster = written_to_one_disk(flash_cache);
+        erase(&cluster, KEEPER, 1);
+        let roles = cluster.processes();
+        roles.iter().for_each(|&role| cluster.kill(role));
+        let restore = |words: &str, role| {
+            cluster.onecopy(&format!("restore {words}")).arg(cluster.data_dir(role))
+        };
+        let [first, second, plan] = ["0", "1", "plan"].map(|it| cluster.dir().join(it));
+        for (id, out) in [(KEEPER, &first), (HEIR, &second)] {
+            restore(&format!("survey --server {id} --data"), server(id)).arg("--out").arg(out).ok();
+        }
+        let planning = || {
+            let command = restore("plan --coordinator 0 --backup", Role::Coordinator(0));
+            command.arg("--out").arg(&plan).arg(&first).arg(&second)
+        };
+        planning().fails("no disk has every write");
+        planning().arg("--accept-data-loss").ok();
+        for &role in &roles {
+            restore(&format!("apply --{role} --data"), role).arg(&plan).ok();
+        }
+        cluster.start_all().unwrap();
         await_repairs(&mut cluster);
         cluster.kill(server(HEIR));
         assert_whole(&cluster);

@@ -337,6 +337,26 @@ fn an_outdated_mirror_takes_the_newer_blocks_of_a_disk_that_lost_a_page() {
 }
 
 #[test]
+fn a_node_that_has_read_merged_blocks_stops_no_shard_at_the_next_change_of_primary() {
+    let mut cluster = filled(TestCluster::start(2));
+    cluster.allow_error("bookkeeping is lost");
+    back_up(&cluster);
+    cluster.kill(server(1));
+    (2..4).for_each(|round| write(&cluster, "v", round));
+    lose_coordinators(&mut cluster);
+    spoil_journal_page(&cluster, 0, 0);
+    let backup = backup(&cluster);
+    restore_despite(&mut cluster, &backup, "no disk has every write");
+    let options = Options { cache: 0, ..Options::default() };
+    let volume = Client::connect(cluster.file(), options).unwrap().volume("v").unwrap();
+    assert_holds(&volume, BLOCKS, 3);
+    cluster.kill(server(0));
+    assert_holds(&volume, BLOCKS, 3);
+    supervise(&mut cluster);
+    expect(&cluster, "v", 3);
+}
+
+#[test]
 fn two_disks_that_each_lost_a_page_are_merged() {
     let mut cluster = filled(TestCluster::start(2));
     cluster.allow_error("bookkeeping is lost");

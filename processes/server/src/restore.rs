@@ -5,11 +5,13 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::path::Path;
 use std::sync::Arc;
-use std::{fs, io};
+use std::time::Duration;
+use std::{fs, io, thread};
 
 use onecopy_cluster::ClusterFile;
+use onecopy_os::clock;
 use onecopy_protocol::restore::{ShardCopy, Survey};
-use onecopy_server_rules::disk::{Disk, ShardState};
+use onecopy_server_rules::disk::{Disk, ShardState, Torn};
 use onecopy_store::Tiers;
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::history::{Epoch, HistoryId, Mark};
@@ -23,6 +25,8 @@ use crate::{ServerError, known, record};
 
 /// How many blocks are listed at a time.
 const PAGE: usize = 4096;
+/// How often it looks whether a read has ended.
+const READ_POLL: Duration = Duration::from_micros(100);
 
 /// A survey's history, epoch and mark.
 type Origin = (Option<HistoryId>, Option<u64>, Option<Mark>);
@@ -83,11 +87,14 @@ fn read(file: &ClusterFile, id: ServerId, dirs: &Directories) -> Result<Survey, 
     if known.epochs.last().is_none_or(|it| Some(it.epoch.id) != epoch) {
         known = known.lasting();
     }
-    let store = Tiers::open(dirs.data.path(), tier_options(file, id, dirs)?)?;
+    let mut store = Tiers::open(dirs.data.path(), tier_options(file, id, dirs)?)?;
     let mut held = store.shards_with_blocks();
     held.extend(store.shards());
     let mut shards = BTreeMap::from_iter(held.into_iter().map(|it| (it, copy_of(&store, it))));
     shards.retain(|&id, copy| copy.position > Version::ZERO || store.shards().any(|it| it == id));
+    for (&shard, copy) in shards.iter_mut().filter(|(_, it)| it.complete) {
+        copy.spoiled = last_spoiled(&mut store, shard)?;
+    }
     let has_only_blocks = !shards.is_empty() && store.shards().next().is_none();
     let last_volume = store.last_volume().unwrap_or_default();
     store.close()?;
@@ -152,6 +159,7 @@ fn set_aside_for(history: impl Display) -> String {
 
 fn copy_of(store: &Tiers, shard: ShardId) -> ShardCopy {
     let ShardState { complete, term, mut position, .. } = *store.state(shard);
+    let (gaps, mut merged) = (&store.state(shard).receipts.gaps, Version::ZERO);
     let mut ends = BTreeMap::<VolumeId, u64>::new();
     for region in 0..REGIONS {
         let mut from = Some(BlockAddr::new(VolumeId(0), 0));
@@ -161,6 +169,8 @@ fn copy_of(store: &Tiers, shard: ShardId) -> ShardCopy {
                 let end = ends.entry(stored.addr.volume()).or_default();
                 *end = (stored.addr.block() + 1).max(*end);
             }
+            let skipped = page.iter().map(|it| it.version).filter(|&it| gaps.contains(it));
+            merged = skipped.fold(merged, Version::max);
             // The state is on flash, which may have been lost or set back without the disk tier.
             if !complete {
                 position = page.iter().map(|it| it.version).fold(position, Version::max);
@@ -168,5 +178,40 @@ fn copy_of(store: &Tiers, shard: ShardId) -> ShardCopy {
             from = page.get(PAGE - 1).map(|last| last.addr);
         }
     }
-    ShardCopy { complete, term, position, is_torn: !store.torn(shard).is_empty(), ends }
+    let (is_torn, spoiled) = (!store.torn(shard).is_empty(), Version::ZERO);
+    ShardCopy { complete, term, position, is_torn, spoiled, merged, lost: gaps.lost, ends }
+}
+
+/// See [`ShardCopy::spoiled`].
+fn last_spoiled(store: &mut Tiers, shard: ShardId) -> Result<Version, ServerError> {
+    let (torn, mut writes) = (store.torn(shard), store.uncommitted(shard));
+    writes.retain(|it| it.replaced < it.version && torn.iter().all(|t| t.version != it.version));
+    writes.sort_by_key(|it| it.version);
+    for &Torn { addr, version, .. } in writes.iter().rev() {
+        let is_under_torn = torn.iter().any(|it| it.replaced == version);
+        if store.version(shard, addr) == version {
+            store.read(shard, addr, 0);
+        } else if is_under_torn && store.replaced(shard, addr, version).is_some() {
+            store.read_replaced(shard, addr, version, 0);
+        } else {
+            continue;
+        }
+        if !await_read(store)? {
+            return Ok(version);
+        }
+    }
+    Ok(Version::ZERO)
+}
+
+/// Says whether the one read that is under way succeeds.
+fn await_read(store: &mut Tiers) -> Result<bool, ServerError> {
+    loop {
+        store.poll(clock::now())?;
+        if let Some(read) = store.next_read(clock::now()) {
+            let is_readable = read.loaded().content().is_some();
+            store.recycle(read);
+            return Ok(is_readable);
+        }
+        thread::sleep(READ_POLL);
+    }
 }

@@ -68,6 +68,15 @@ pub struct ShardCopy {
     /// A crash left it with writes whose bytes never landed.
     #[serde(default)]
     pub is_torn: bool,
+    /// The last write that has landed and cannot be read, of those not known to have committed.
+    #[serde(default)]
+    pub spoiled: Version,
+    /// The last version of a block that a merge brought it, and that its own history has skipped.
+    #[serde(default)]
+    pub merged: Version,
+    /// The last version that a node has shown it to lack.
+    #[serde(default)]
+    pub lost: Version,
     /// For each volume, the size that takes in its last block with bytes.
     pub ends: BTreeMap<VolumeId, u64>,
 }

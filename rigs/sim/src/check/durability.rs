@@ -36,6 +36,11 @@ impl Sim {
                 let server = member.server;
                 format!("{addr:?} was seen at {latest:?}, but in-sync s{server} has {cell:?}")
             })?;
+            // A node would report it at the next change of term, and stop the shard for nothing.
+            let is_skipped = disk.durable.shard(entry.shard).state.receipts.gaps.contains(latest);
+            ensure(!is_skipped || latest < entry.loss_accepted_below, Promise::Progress, || {
+                format!("s{} has {addr:?} at {latest:?}, which it takes for lost", member.server)
+            })?;
         }
         Ok(())
     }

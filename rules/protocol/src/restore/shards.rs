@@ -20,6 +20,8 @@ pub(super) struct Copies<'a> {
     pub is_behind: bool,
     /// The others may have blocks that the first lacks.
     merges: bool,
+    /// The first has spoiled a write past this, which no other disk has. It undoes such writes.
+    undoes_past: Option<Version>,
 }
 
 impl<'a> Copies<'a> {
@@ -29,16 +31,23 @@ impl<'a> Copies<'a> {
         // A deposed primary may be further on than its heir, with writes that nobody was told of.
         holders.sort_by_key(|(_, it)| Reverse((sure_term(it), it.position)));
         let Some(&(_, best)) = holders.first() else {
-            return Self { holders, is_behind: entry.primary.is_some(), merges: false };
+            let is_behind = entry.primary.is_some();
+            return Self { holders, is_behind, merges: false, undoes_past: None };
         };
         let is_behind = is_behind(entry, best, &holders);
+        let mirrored = holders[1..].iter().filter(|(_, it)| it.complete).map(|(_, it)| it.position);
+        let kept = mirrored.fold(entry.floor, Version::max);
+        if !is_behind && best.spoiled > kept {
+            // It may have gone on alone just then, and only the coordinators knew what it acknowledged.
+            return Self { holders, is_behind: true, merges: false, undoes_past: Some(kept) };
+        }
         // A merge takes no torn write, so the version before it is not lost under that.
         let is_sound = |it: &ShardCopy| it.complete && it.term == best.term && !it.is_torn;
         let leader = holders.iter().position(|(_, it)| is_sound(it)).unwrap_or(0);
         holders.swap(0, leader);
         holders[1..].sort_by_key(|(_, it)| Reverse(it.position));
         let merges = holders.len() > 1 && (is_behind || leader > 0);
-        Self { holders, is_behind, merges }
+        Self { holders, is_behind, merges, undoes_past: None }
     }
 
     /// Those whose blocks the shard goes on with.
@@ -76,9 +85,17 @@ impl<'a> Copies<'a> {
         let server = self.holders.first().map_or(entry.home[0], |&(id, _)| id);
         (entry.primary, entry.mirror) = (Some(Member { server, incarnation: NOBODY }), None);
         entry.awaits_merge = self.merges;
-        match self.holders.first() {
-            Some((_, leader)) if leader.complete => entry.floor = leader.position,
-            _ => (entry.floor, entry.loss_accepted_below) = (Version::ZERO, entry.start),
+        let leader = self.holders.first().map(|&(_, it)| it).filter(|it| it.complete);
+        entry.floor = self.undoes_past.or(leader.map(|it| it.position)).unwrap_or_default();
+        // A node that reads a merged block reports a version that the leader's history has skipped.
+        // The entry may also be from before an earlier merge.
+        let goes_on_whole = !self.merges && (!self.is_behind || self.undoes_past.is_some());
+        match leader.filter(|_| goes_on_whole) {
+            Some(leader) if leader.merged == Version::ZERO => {}
+            Some(leader) => {
+                entry.loss_accepted_below = entry.loss_accepted_below.max(leader.merged.next());
+            }
+            None => entry.loss_accepted_below = entry.start,
         }
     }
 }
@@ -95,7 +112,13 @@ fn is_behind(entry: &ShardEntry, best: &ShardCopy, holders: &[Holder<'_>]) -> bo
     let is_current = |(id, it): &Holder<'_>| it.complete && entry.has_in_sync(*id);
     // Those that went on without it have lost their copies, and what they wrote.
     let was_left = best.term <= entry.term && !holders.iter().any(is_current);
-    !best.complete || best.position < entry.floor || holders.iter().any(is_later) || was_left
+    let knows_loss =
+        |(_, it): &Holder<'_>| it.term == best.term && it.lost > entry.loss_accepted_below;
+    !best.complete
+        || best.position < entry.floor
+        || holders.iter().any(is_later)
+        || was_left
+        || holders.iter().any(knows_loss)
 }
 
 #[cfg(test)]
@@ -107,6 +130,54 @@ mod tests {
     use super::*;
     use crate::restore::{Findings, rebuild};
 
+    /// The restored entry of a pair that was in sync, with disks at 8 and 7, and whether it is a risk.
+    fn restored(change: impl FnOnce(&mut [ShardCopy; 2])) -> (ShardEntry, bool) {
+        let ids = [ServerId(0), ServerId(1)];
+        let [primary, mirror] = ids.map(|server| Some(Member { server, incarnation: NOBODY }));
+        let unformed = ShardEntry::unformed(ShardId(0), ids);
+        let mut entry = ShardEntry { term: Term(1), primary, mirror, ..unformed };
+        let whole = ShardCopy { complete: true, term: entry.term, ..ShardCopy::default() };
+        let mut disks = [8, 7].map(|at| ShardCopy { position: Version(at), ..whole.clone() });
+        change(&mut disks);
+        let surveys = Vec::from_iter(ids.into_iter().zip(disks).map(|(server, copy)| Survey {
+            server,
+            shards: [(entry.shard, copy)].into(),
+            ..Survey::default()
+        }));
+        let copies = Copies::of(&surveys, &entry);
+        copies.begin_term(&mut entry);
+        (entry, copies.is_behind)
+    }
+
+    #[test]
+    fn a_spoiled_write_that_no_other_disk_has_is_a_risk_and_is_left_above_the_floor() {
+        for is_torn in [false, true] {
+            let (entry, is_risk) =
+                restored(|[it, _]| (it.spoiled, it.is_torn) = (Version(8), is_torn));
+            assert!(is_risk && entry.has_in_sync(ServerId(0)) && !entry.awaits_merge);
+            assert_eq!((entry.floor, entry.loss_accepted_below), (Version(7), Version::ZERO));
+        }
+        let (entry, is_risk) = restored(|[it, _]| it.spoiled = Version(7));
+        assert_eq!((entry.floor, is_risk), (Version(8), false));
+    }
+
+    #[test]
+    fn no_merged_version_passes_for_a_lost_one() {
+        let (torn, _) = restored(|[it, _]| it.is_torn = true);
+        let (later, _) = restored(|[it, _]| it.complete = false);
+        for entry in [torn, later] {
+            assert_eq!((entry.floor, entry.loss_accepted_below), (Version(7), entry.start));
+        }
+        let (entry, is_risk) = restored(|[it, _]| it.merged = Version(3));
+        assert_eq!((entry.loss_accepted_below, is_risk), (Version(4), false));
+    }
+
+    #[test]
+    fn a_loss_that_a_disk_knows_of_is_accepted_only_as_a_risk() {
+        let (entry, is_risk) = restored(|[a, b]| (a.is_torn, b.lost) = (true, Version(3)));
+        assert_eq!((entry.loss_accepted_below, is_risk), (entry.start, true));
+    }
+
     #[test]
     fn a_disk_with_a_torn_write_is_merged_into_its_partners_and_is_no_risk() {
         let ids = [ServerId(0), ServerId(1)];
@@ -114,8 +185,8 @@ mod tests {
         let unformed = ShardEntry::unformed(ShardId(0), ids);
         let mut entry = ShardEntry { term: Term(1), primary, mirror, ..unformed };
         let surveys = [(0, 8, true), (1, 7, false)].map(|(id, position, is_torn)| {
-            let (term, position, ends) = (entry.term, Version(position), Default::default());
-            let copy = ShardCopy { complete: true, term, position, is_torn, ends };
+            let (term, position) = (entry.term, Version(position));
+            let copy = ShardCopy { complete: true, term, position, is_torn, ..Default::default() };
             Survey { server: ids[id], shards: [(entry.shard, copy)].into(), ..Survey::default() }
         });
         let copies = Copies::of(&surveys, &entry);
