@@ -28,8 +28,9 @@ A limited node whose proof had a revoked signer was not heard at all.
 `a_refusal_outlasts_its_primary_and_its_node_though_no_coordinator_has_heard_of_it` in the simulator, and `a_node_that_is_not_believed_is_refused_the_shard_and_nobody_else_is` with real processes.
 
 **Cost.** The store has a new kind of entry, so an earlier build refuses it. Each mark and each start of a resync carries up to 128 gaps, about 2.5 KB at most. `ToMirror::Lost` is a new message.
-A disk that knows of a loss refuses after a `restore` too, until `accept-loss`. A node that is refused alone must be restarted, and `status` does not show it.
+A `restore` names a loss that a disk knows of as a risk. A node that is refused alone must be restarted, and `status` does not show it.
 
 **Left**, as part of 103. A node that stays away for 128 changes of a shard's primary shows nothing. Nor does one that dies together with its primary, before any disk has synced its report.
+`a_node_exposes_a_loss_after_any_number_of_changes_of_primary` and `a_node_exposes_a_loss_though_it_dies_with_its_primary_before_its_report_is_synced` are expected to fail.
 
 Found by: reading the fixes of 187 and 191.

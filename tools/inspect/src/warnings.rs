@@ -151,7 +151,9 @@ fn not_serving(Status { shards, .. }: &Status) -> Option<Warning> {
     (count > 0).then(|| Warning {
         code: "not-serving",
         cause: format!("{count} of {total} shards have no primary in full service"),
-        remedy: "a start, takeover or hand-back needs up to 5 s; after that, see the other warnings",
+        remedy: "a start, takeover or hand-back needs up to 5 s; after that, see the other warnings. \
+                 A server that logs `this server was paused` waits for its partner, or for \
+                 `onecopy declare-lost` on that",
     })
 }
 

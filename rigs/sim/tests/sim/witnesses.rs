@@ -499,6 +499,23 @@ fn a_pair_that_wrote_without_the_coordinators_is_exposed_when_both_disks_go_back
     for_each_timing(8, scenario).unwrap();
 }
 
+// The same known issue: a node's report is only in memory until a disk has synced it.
+#[test]
+#[should_panic(expected = "promise: Fresh")]
+fn a_node_exposes_a_loss_though_it_dies_with_its_primary_before_its_report_is_synced() {
+    let scenario = |config| {
+        let (mut sim, addr) = unaware(config)?;
+        sim.inject(&[Crash(Host::Coordinators), StallSyncs(0), StallSyncs(1)])?;
+        sim.inject(&[Thaw(Host::Node(0))])?;
+        sim.run_to(|sim| sim.duty(0) == Duty::Behind)?;
+        sim.inject(&[Crash(Host::Node(0)), PowerCut(S0), PowerCut(S1)])?;
+        sim.run_for(ms(1000))?;
+        sim.repair()?;
+        sim.perform(1, addr, Op::Read).map(drop)
+    };
+    for_each_timing(8, scenario).unwrap();
+}
+
 // The same known issue: a disk keeps the gaps of only so many terms.
 #[test]
 #[should_panic(expected = "promise: Fresh")]
