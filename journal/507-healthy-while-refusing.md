@@ -4,7 +4,7 @@
 
 **Cause.** The verdict went by the map, which still had both disks in sync.
 
-**Fix.** A shard whose primary is behind counts as unprotected, so the verdict is unavailable. `ok-to-stop` still approves either server, as neither serves that shard.
+**Fix.** A shard whose primary is behind counts as unprotected, so the verdict is unavailable. `ok-to-stop` had the [same fault](539-ok-to-stop-while-behind.md).
 
 **Test.** The end of `a_late_claim_stops_a_whole_pair_unless_its_signer_is_revoked`.
 

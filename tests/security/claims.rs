@@ -10,7 +10,7 @@ use onecopy_inspect::{Status, Verdict};
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::proof::Proof;
 use onecopy_wire::session::{Action, Failure, ToServer};
-use onecopy_wire::{BlockAddr, ShardId, Version};
+use onecopy_wire::{BlockAddr, ServerId, ShardId, Version};
 
 use crate::common::{PATIENCE, TestCluster, assert_holds, eventually, fill, pattern, server};
 use crate::raw_node::RawNode;
@@ -110,6 +110,10 @@ fn a_late_claim_stops_a_whole_pair_unless_its_signer_is_revoked() {
     let is_unavailable =
         |status: &Status| status.verdict == Verdict::Unavailable && !status.healthy;
     cluster.wait_until(PATIENCE, is_unavailable).unwrap();
+    for id in [0, 1] {
+        let last = onecopy_inspect::last_copies(cluster.file(), &[ServerId(id)]).unwrap();
+        assert!(!last.is_empty(), "server {id} may stop, though its partner is behind");
+    }
 }
 
 /// Block 0 of `db` is written with no coordinator running, and then both disks go back to before that.

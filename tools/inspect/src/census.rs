@@ -9,7 +9,7 @@ use onecopy_auth::{AuthError, Pass};
 use onecopy_cluster::{ClusterFile, Control, ServerEntry};
 use onecopy_net::NetError;
 use onecopy_net::admin::ServerClient;
-use onecopy_wire::inspect::{Answer, Query, ServerStatus, ShardStatus};
+use onecopy_wire::inspect::{Answer, Duty, Query, ServerStatus, ShardStatus};
 use onecopy_wire::map::{ClusterMap, ShardEntry};
 use onecopy_wire::{Member, NodeId, Serial, ServerId, ShardId};
 
@@ -136,6 +136,12 @@ impl Census {
         let status = self.servers.get(&member?.server)?.as_ref().ok()?;
         let account = status.shards.iter().find(|account| account.entry.shard == shard);
         account.filter(|_| Some(status.member) == member)
+    }
+
+    /// Whether the shard's primary lacks an acknowledged write. The map may still have it in sync,
+    /// and a mirror that has no more.
+    pub fn is_behind(&self, entry: &ShardEntry) -> bool {
+        self.account(entry.primary, entry.shard).is_some_and(|it| it.duty == Duty::Behind)
     }
 
     /// Whether `member` answered, and knows of no block of `shard` that it could not supply.

@@ -50,7 +50,8 @@ fn resting_on(
     // Without a sound copy in sync, one that is outdated, joining or has left may be the best.
     let rests_on_them = |entry: &&ShardEntry| {
         stopping.iter().any(|&server| entry.may_be_on(server))
-            && !entry.in_sync().any(|member| remains(member, entry.shard))
+            && (census.is_behind(entry)
+                || !entry.in_sync().any(|member| remains(member, entry.shard)))
     };
     census.map.shards.iter().filter(rests_on_them).map(|entry| entry.shard).collect()
 }

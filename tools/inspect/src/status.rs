@@ -202,8 +202,7 @@ impl Shards {
         let mut shards = Self { total: census.map.shards.len(), ..Self::default() };
         for entry in &census.map.shards {
             let primary = census.account(entry.primary, entry.shard);
-            // The map still has a pair in sync that has only now learnt of a lost write.
-            if census.pair(entry).is_none() || primary.is_some_and(|it| it.duty == Duty::Behind) {
+            if census.pair(entry).is_none() || census.is_behind(entry) {
                 shards.unprotected.push(entry.shard);
             }
             if primary.is_none_or(|account| account.duty != Duty::Serving) {
