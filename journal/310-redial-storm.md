@@ -22,4 +22,13 @@ rejected on reading: callers that send a byte at a time could keep the door shut
 core and hellos from 3 or 30 addresses as fast as two cores sent them, the flooded server still rejoined and no write failed. But the cost
 showed: a new node's slowest write took 0.7 to 1.0 s, against 0.3 to 0.4 s at 317d1f6, and the last `status` said "unavailable" in 2 runs of 4, against none.
 
+**Still open** on a core that the connections alone nearly fill. A later check ran the first case again, and the server had not rejoined after 40 s. It is a livelock.
+The thread that accepts got 4 to 7% of the core, and the kernel's queue stayed at about 4,096 dials, of which two thirds or more had already been given up. It drained under 1,100 a second in most samples, so
+each dial had waited out its 2 s, and the server's descriptors stayed at about 705. It was whole 5.3 s after the nodes were frozen. With 100 nodes, or four cores, it rejoins in 3 s or less.
+`a_node_backs_off_from_a_server_that_welcomes_nobody` is expected to fail.
+
+**Tried for that, and not kept.** A node dialled a server's failed lanes one at a time, until a welcome came promptly. The kernel's queue fell to 223 or less, and dials to about 270 a second.
+But that was still all that the thread could take, and the cluster was not whole after 40 s in either of two runs. A longer back-off was not built: a node cannot tell a crowded server
+from a cut or a frozen one, so it would be slower to find every server again, and its complaints would last as long.
+
 Found by: the review of 317d1f6.

@@ -93,6 +93,11 @@ impl Sim {
         self.servers[server].ask(&mut self.world, query)
     }
 
+    /// How many of a node's dials await their welcome.
+    pub fn open_dials(&self, node: usize) -> usize {
+        self.nodes[node].open_dials()
+    }
+
     /// A running server's status.
     pub fn status(&mut self, server: usize) -> Option<ServerStatus> {
         match self.ask(server, &Query::Status)? {

@@ -125,6 +125,10 @@ impl NodeHost {
         }
     }
 
+    pub fn open_dials(&self) -> usize {
+        self.outputs.connections.values().filter(|it| !it.welcomed).count()
+    }
+
     pub fn on_packet(&mut self, world: &mut World, end: End, packet: Packet) {
         let from = world.network.host_of(end.far());
         let found = self.outputs.connections.iter_mut().find(|(_, it)| it.end == end);

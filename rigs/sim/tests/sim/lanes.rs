@@ -175,3 +175,21 @@ fn an_idle_server_with_a_lane_for_each_partner_sends_little_more_than_with_one()
     let (one, eight) = (idle(1), idle(8));
     assert!(eight < one * 1.5, "{one} and {eight} messages a second");
 }
+
+/// A known issue: a crowd's dials queue for longer than they are waited for, and never get fewer.
+#[test]
+#[should_panic(expected = "it never pauses")]
+fn a_node_backs_off_from_a_server_that_welcomes_nobody() {
+    let mut sim = pair(config()).unwrap();
+    sim.read(0, BLOCK).unwrap();
+    sim.inject(&[Crash(S0), Start(S0), Freeze(S0)]).unwrap();
+    sim.run_to(|sim| sim.open_dials(0) > 0).unwrap();
+    let mut dialled = sim.now();
+    let has_paused = sim.run_until(ms(30_000), |sim| {
+        if sim.open_dials(0) > 0 {
+            dialled = sim.now();
+        }
+        sim.now() - dialled > ms(1000)
+    });
+    assert!(has_paused.unwrap(), "it never pauses");
+}
