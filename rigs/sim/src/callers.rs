@@ -156,6 +156,7 @@ impl Sim {
         self.world.trace(Host::Node(node), format_args!("calls {} {op:?} {addr:?}", id.0));
         if let Some(stamp) = stamp {
             self.world.history.write_called(addr, stamp, if_version);
+            self.callers.order.write_called((node, id), stamp);
         }
         self.nodes[node].drive(&mut self.world, addr, |node, io| {
             let operation = match (op, stamp) {
@@ -318,6 +319,9 @@ impl Sim {
                 _ => call.stamp,
             };
             engine.note_end(id, (call.addr, call.op), done, stamp.unwrap_or(Stamp::DIRTY));
+        }
+        if let Outcome::Read { page, .. } = &outcome {
+            self.callers.order.read((node, id), Stamp::of(page))?;
         }
         let lateness = self.check_lateness((node, id), &call, &outcome);
         self.record(&call, outcome).and(lateness)?;

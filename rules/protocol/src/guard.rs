@@ -298,6 +298,12 @@ pub enum Guard {
     LanesRereadTogether,
     /// 61: a write is ordered only after the one that it names.
     WriteAwaitsPredecessor,
+    /// 61: a read takes a write's bytes only if it was called before that was first sent.
+    RiderPrecedesFirstSend,
+    /// 61: a write that is given up stays until its riders know whether it was ordered.
+    RidersKeepTheirWrite,
+    /// 61: it is sent again only with a condition that cannot hold.
+    GivenUpWriteOnlyAsks,
     /// 61: a grant that crosses a later write of its block is given back.
     CrossedGrantIsReleased,
     /// 62: an update's write is ordered only directly after what it read.

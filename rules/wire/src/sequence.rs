@@ -58,4 +58,6 @@ pub enum WriteKind {
     Update,
     /// A plain write that ends no turn, as others of its node have waited for the same one.
     Batched,
+    /// The same, and the next of them is sent at once.
+    Streamed,
 }

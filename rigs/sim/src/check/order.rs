@@ -1,11 +1,14 @@
-//! A node's writes of a block take effect in the order that they were called.
+//! A node's writes of a block take effect in the order that they were called, and after its
+//! earlier reads.
 
 use std::collections::BTreeMap;
 
 use onecopy_protocol::node::OpId;
 use onecopy_wire::{BlockAddr, Version};
+use rustc_hash::FxHashMap;
 
 use super::{Promise, Verdict, ensure};
+use crate::stamp::Stamp;
 
 /// The versions that each node's writes were answered with.
 #[derive(Default)]
@@ -13,9 +16,23 @@ pub struct Order {
     written: BTreeMap<(usize, BlockAddr), BTreeMap<OpId, Version>>,
     /// The earlier calls for these blocks may have been lost with a disk.
     excused: BTreeMap<BlockAddr, OpId>,
+    /// The node and the call that each write's bytes came from.
+    callers: FxHashMap<Stamp, (usize, OpId)>,
 }
 
 impl Order {
+    pub fn write_called(&mut self, caller: (usize, OpId), stamp: Stamp) {
+        self.callers.extend((stamp != Stamp::ZEROS).then_some((stamp, caller)));
+    }
+
+    pub fn read(&self, (node, call): (usize, OpId), stamp: Option<Stamp>) -> Verdict {
+        let later =
+            stamp.and_then(|it| self.callers.get(&it)).filter(|it| it.0 == node && it.1 > call);
+        ensure(later.is_none(), Promise::InOrder, || {
+            format!("n{node}'s {call:?} read what was written by {later:?}")
+        })
+    }
+
     /// An update comes after the writes that were called before it. Later ones may pass it.
     pub fn written(
         &mut self,

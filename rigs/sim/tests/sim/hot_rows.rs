@@ -291,17 +291,13 @@ fn the_batches_of_many_nodes_do_not_each_take_a_whole_turn() -> Verdict {
     Ok(())
 }
 
-/// A known issue: each node's share of the updates' time is too short for a batch.
 #[test]
-#[should_panic(expected = "ends with Written")]
 fn the_queued_writes_of_many_nodes_do_not_each_wait_for_a_turn() {
     let (all, _) = crowd(8, &[Op::Write(Keep); 100], update(ms(80), Ending::Write)).unwrap();
     assert!(all < ms(5000));
 }
 
-/// A known issue: a read ends the pipeline, so each write has a commit of its own.
 #[test]
-#[should_panic(expected = "ends with Written")]
 fn a_nodes_writes_of_a_block_share_commits_with_reads_between_them() {
     let mut sim = calm(Config { sync_delay: ms(100), ..config() }).unwrap();
     let began = sim.now();
@@ -310,4 +306,24 @@ fn a_nodes_writes_of_a_block_share_commits_with_reads_between_them() {
         assert!(matches!(sim.wait(call).unwrap(), Done::Written(_) | Done::Read(..)));
     }
     assert!(sim.now() - began < ms(5000));
+}
+
+#[test]
+fn a_contender_gives_the_turn_back_though_its_race_ends_while_it_waits() -> Verdict {
+    let mut sim = calm(with_near_witness(Config { sync_delay: ms(10), ..config() }))?;
+    let old = Op::WriteIf(sim.write(1, BLOCK, Keep)?);
+    sim.write(1, BLOCK, Keep)?;
+    for _ in 0..3 {
+        assert!(matches!(sim.perform(0, BLOCK, old)?, Done::Conflict(_)));
+    }
+    sim.run_for(ms(950))?;
+    sim.inject(&[StallSyncs(0)])?;
+    sim.call(1, BLOCK, Op::Write(Keep))?;
+    sim.run_for(ms(10))?;
+    let contender = sim.call(0, BLOCK, old)?;
+    sim.run_for(ms(100))?;
+    sim.inject(&[ResumeDisk(0)])?;
+    assert!(matches!(sim.wait(contender)?, Done::Conflict(_)));
+    assert!(time_writes(&mut sim, [(1, Op::Write(Keep))])? < TURN * 3 / 4);
+    Ok(())
 }

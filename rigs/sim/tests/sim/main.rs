@@ -39,6 +39,7 @@ mod races;
 #[cfg(debug_assertions)]
 mod read_ahead;
 mod resync;
+mod riders;
 mod script;
 mod scrub;
 mod seeds;

@@ -2,10 +2,10 @@
 
 use onecopy_wire::BlockAddr;
 use onecopy_wire::lanes::ServerLane;
-use onecopy_wire::session::{Failure, ToServer};
+use onecopy_wire::session::ToServer;
 
 use super::queue::{Queue, Waiter};
-use super::{Frames, Io, Node, Operation, Outcome};
+use super::{Frames, Io, Node, Operation};
 use crate::guard::Guard;
 
 impl<F: Frames + ?Sized> Node<F> {
@@ -21,7 +21,8 @@ impl<F: Frames + ?Sized> Node<F> {
             queue.waiters.iter().find(|waiter| waiter.attempt == Some(id))
         });
         // A node that wakes may read the challenge before it sees that the write's time is up.
-        let is_wanted = waiter.is_some_and(|it| io.now < it.deadline && !is_abandoned(io, it))
+        let is_wanted = waiter
+            .is_some_and(|it| io.now < it.deadline && !it.is_given_up && !is_abandoned(io, it))
             || !Guard::AnswerOnlyForWaitingCaller.holds();
         io.net.send(server, &ToServer::Answer { id, addr, is_wanted });
     }
@@ -36,13 +37,15 @@ impl<F: Frames + ?Sized> Node<F> {
     ) {
         while Guard::SendOnlyForWaitingCaller.holds()
             && queue.waiters.first().is_some_and(|waiter| is_abandoned(io, waiter))
+            && !queue.give_up(io, 0)
         {
-            let waiter = self.pop_waiter(addr, queue);
-            io.net.complete(waiter.op, Outcome::Failed(waiter.failure(Failure::Unavailable)));
+            self.pop_waiter(addr, queue);
         }
     }
 }
 
 pub(super) fn is_abandoned<P>(io: &super::NodeIo<'_, P>, waiter: &Waiter<P>) -> bool {
-    matches!(waiter.operation, Operation::Write { .. }) && io.net.is_abandoned(waiter.op)
+    matches!(waiter.operation, Operation::Write { .. })
+        && !waiter.is_given_up
+        && io.net.is_abandoned(waiter.op)
 }

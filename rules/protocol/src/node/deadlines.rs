@@ -6,12 +6,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use onecopy_wire::session::Failure;
 use onecopy_wire::{BlockAddr, Time};
 
 use super::queue::Queue;
 use super::shard::Shard;
-use super::{Frames, Io, Node, NodeIo, Outcome};
+use super::{Frames, Io, Node, NodeIo};
 use crate::timing::TICK;
 
 /// A tick may be a little late.
@@ -96,10 +95,9 @@ impl<F: Frames + ?Sized> Node<F> {
 /// Their request stays in flight, so the block's next write cannot pass one that was given up.
 fn fail_expired<P>(io: &mut NodeIo<'_, P>, shard: &mut Shard, queue: &mut Queue<P>, by: Time) {
     while let Some(at) = queue.waiters.iter().position(|waiter| waiter.deadline <= by) {
-        let waiter = queue.remove(at);
-        if let Some(write) = waiter.write {
+        let is_kept = queue.give_up(io, at) && queue.waiters[at].deadline > by;
+        if !is_kept && let Some(write) = queue.remove(at).write {
             shard.confirm(write.number);
         }
-        io.net.complete(waiter.op, Outcome::Failed(waiter.failure(Failure::Unavailable)));
     }
 }

@@ -22,6 +22,7 @@ mod races;
 mod reclaim;
 mod replies;
 mod requests;
+mod riders;
 mod shard;
 mod shares;
 mod traffic;

@@ -46,6 +46,13 @@ impl<P> Waiter<P> {
     }
 }
 
+impl<P> Queue<P> {
+    /// The last write ahead of the waiter `at` that has been sent.
+    fn write_before(&self, at: usize) -> Option<&Waiter<P>> {
+        self.waiters[..at].iter().rfind(|waiter| waiter.write.is_some())
+    }
+}
+
 impl<F: Frames + ?Sized> Node<F> {
     /// Sends the writes that wait directly behind those in flight, as far as there is room.
     pub(super) fn extend_pipeline(
@@ -56,20 +63,20 @@ impl<F: Frames + ?Sized> Node<F> {
     ) {
         while let Some(&InFlight { id, server, .. }) = queue.pipelined.last().or(queue.in_flight.as_ref())
             && let sent = 1 + queue.pipelined.len()
-            && sent < queue.waiters.len().min(MAX_PIPELINED)
+            && sent < MAX_PIPELINED
             && !queue.is_stalled
+            && let mut own = (0..queue.waiters.len()).filter(|&it| queue.waiters[it].rides_on.is_none())
             // A write that was given up has no waiter to be named by.
-            && queue.waiters[sent - 1].attempt == Some(id)
-            && let (ahead, [next, ..]) = queue.waiters.split_at_mut(sent)
-            && let before = ahead.iter().rfind(|waiter| waiter.write.is_some())
-            && next.may_follow(before)
+            && let Some(last) = own.nth(sent - 1).filter(|&it| queue.waiters[it].attempt == Some(id))
+            && let Some(at) = queue.past_riders(last)
+            && let next = &queue.waiters[at]
+            && next.may_follow(queue.write_before(at))
             && (!next.needs_receipt() || self.shard(self.shard_of(addr)).has_receipt_left())
             && self.has_room_to_follow(io, server, addr, next.place)
             && !is_abandoned(io, next)
         {
-            let follows = before.and_then(|waiter| waiter.as_predecessor(addr));
             self.link(server).hurry_next_request();
-            let request = self.send_in_order(io, (server, addr), next, follows);
+            let request = self.send_in_order(io, (server, addr), queue, at);
             queue.pipelined.push(request);
         }
     }
@@ -96,12 +103,22 @@ impl<F: Frames + ?Sized> Node<F> {
         &mut self,
         io: &mut Io<'_, F>,
         (server, addr): (ServerLane, BlockAddr),
-        waiter: &mut Waiter<F::Page>,
-        follows: Option<Predecessor>,
+        queue: &mut Queue<F::Page>,
+        at: usize,
     ) -> InFlight {
+        // An engine's read needs a grant.
+        if self.attaching.is_none() {
+            queue.seat_riders(at);
+        }
+        let follows = queue.write_before(at).and_then(|waiter| waiter.as_predecessor(addr));
+        let is_followed =
+            queue.past_riders(at).is_some_and(|it| queue.waiters[it].is_plain_write())
+                && queue.requests().count() + 2 <= MAX_PIPELINED
+                && self.link(server).window.has_room_for_two_writes();
+        let waiter = &mut queue.waiters[at];
         let request = match waiter.operation {
             Operation::Confirm => self.send_request(io, server, addr, Action::Confirm(follows), 0),
-            _ => self.send_write(io, (server, addr), waiter, follows),
+            _ => self.send_write(io, (server, addr), waiter, (follows, is_followed)),
         };
         waiter.attempt = Some(request.id);
         request
@@ -112,7 +129,7 @@ impl<F: Frames + ?Sized> Node<F> {
         io: &mut Io<'_, F>,
         (server, addr): (ServerLane, BlockAddr),
         waiter: &mut Waiter<F::Page>,
-        follows: Option<Predecessor>,
+        (follows, is_followed): (Option<Predecessor>, bool),
     ) -> InFlight {
         let Operation::Write { ref page, if_version, placement } = waiter.operation else {
             unreachable!("the waiter is a writer")
@@ -127,9 +144,14 @@ impl<F: Frames + ?Sized> Node<F> {
         }
         let (kind, if_version) = match waiter.update {
             Some(update) => (WriteKind::Update, update.version()),
+            // It cannot be ordered now, and is answered from its receipt if it has been.
+            None if waiter.is_given_up && Guard::GivenUpWriteOnlyAsks.holds() => {
+                (WriteKind::Update, Some(Version::UNKNOWN))
+            }
             None if if_version.is_some() && self.races.is_on(addr) => {
                 (WriteKind::Contender, if_version)
             }
+            None if waiter.keeps_turn && is_followed => (WriteKind::Streamed, if_version),
             None if waiter.keeps_turn => (WriteKind::Batched, if_version),
             None => (WriteKind::Plain, if_version),
         };

@@ -29,6 +29,10 @@ pub(super) struct Waiter<P> {
     pub awaits_updates: bool,
     /// A later write waited for the block's turn together with this one.
     pub keeps_turn: bool,
+    /// The place of the write whose bytes a reader takes, if they commit.
+    pub rides_on: Option<u64>,
+    /// Its caller has been told. It is sent only to learn, for its riders, whether it was ordered.
+    pub is_given_up: bool,
 }
 
 /// What every attempt at a write has in common.
@@ -57,6 +61,8 @@ impl<P> Waiter<P> {
             update,
             awaits_updates,
             keeps_turn,
+            rides_on: None,
+            is_given_up: false,
         }
     }
 
@@ -159,11 +165,8 @@ impl<P> Queue<P> {
 
     /// Lets the plain writes that wait now share one turn. Later ones wait for the next.
     pub fn batch_writes(&mut self) {
-        let is_plain = |it: &&mut Waiter<P>| {
-            it.update.is_none() && it.condition().is_none() && !it.awaits_updates
-        };
         let writers = self.waiters.iter_mut().filter(|it| it.is_writer());
-        let mut batch = writers.take_while(is_plain).peekable();
+        let mut batch = writers.take_while(|it| it.is_plain_write()).peekable();
         while let Some(writer) = batch.next() {
             writer.keeps_turn = batch.peek().is_some();
         }

@@ -152,6 +152,8 @@ impl<F: Frames + ?Sized> Node<F> {
                     self.pass_turn(io, self.shard_of(addr), addr);
                 }
             }
+            // It may lose with the turn, which only its race gives back.
+            None if self.queues.get(&addr).is_some_and(Queue::has_conditional) => {}
             None if race.due == Time::NEVER && by - race.last_conflict >= LONGEST_WAIT => {
                 self.races.0.remove(&addr);
             }

@@ -216,7 +216,17 @@ impl<F: Frames + ?Sized> Node<F> {
             let page = page.clone();
             self.take_grant(io, it, (version, sent.checksum), page);
         }
+        let read = it.writer().filter(|_| it.queue.waiters.len() > 1).and_then(|waiter| {
+            let Operation::Write { page: Some(page), .. } = &waiter.operation else { return None };
+            Some((
+                waiter.place,
+                Outcome::Read { page: page.clone(), version, source: Source::Local },
+            ))
+        });
         self.finish(io, it, &Outcome::Written(version));
+        if let Some((place, read)) = read {
+            it.queue.end_riders(io, place, &read);
+        }
         if let Some(update) = update {
             self.updates.note_written(it.addr, &mut it.queue, update.number, version);
         }
@@ -242,12 +252,19 @@ impl<F: Frames + ?Sized> Node<F> {
         // These refusals cannot vouch for earlier attempts, as the others do.
         let is_blind =
             matches!(failure, Failure::DiskBehind | Failure::Forbidden | Failure::ReadOnly);
+        let is_for_reads_too = matches!(failure, Failure::DiskBehind | Failure::Forbidden);
+        let for_riders = if is_for_reads_too { failure } else { Failure::Unavailable };
         it.queue.is_stalled = true;
         if is_blind && !it.waiters.is_empty() {
             it.not_ordered();
             failure = it.queue.waiters[it.waiters.start].failure(failure);
         }
+        let unknown = it.writer().filter(|_| failure == Failure::OutcomeUnknown).map(|it| it.place);
         self.finish(io, it, &Outcome::Failed(failure));
+        // A read might now find a write that was called after them.
+        if let Some(place) = unknown {
+            it.queue.end_riders(io, place, &Outcome::Failed(for_riders));
+        }
     }
 
     fn take_grant(
@@ -275,6 +292,9 @@ impl<F: Frames + ?Sized> Node<F> {
         for waiter in it.queue.waiters.drain(it.waiters.clone()) {
             if let Some(write) = waiter.write {
                 self.shard(self.shard_of(it.addr)).confirm(write.number);
+            }
+            if waiter.is_given_up {
+                continue;
             }
             if !it.is_installed && waiter.operation.fills_buffer() && self.is_attached() {
                 self.ahead.note_ungranted(it.addr);

@@ -102,7 +102,7 @@ impl<F: Frames + ?Sized> Node<F> {
                     if queue.waiters.len() > 1 || self.updates.has(addr) || self.races.has(addr) {
                         self.link(server).hurry_next_request();
                     }
-                    self.send_in_order(io, (server, addr), &mut queue.waiters[0], None)
+                    self.send_in_order(io, (server, addr), &mut queue, 0)
                 }
                 readers => self.send_read(io, server, addr, &queue.waiters[..readers]),
             });

@@ -12,7 +12,7 @@ use onecopy_wire::session::{Action, Failure};
 use onecopy_wire::{BlockAddr, Time};
 
 use super::queue::Queue;
-use super::{Frames, Io, Node, Operation, Outcome};
+use super::{Frames, Io, Node, Operation};
 
 /// Requests in flight each way.
 const FIRST_SIZE: usize = 128;
@@ -104,6 +104,12 @@ impl Window {
     /// Reads ahead leave a quarter to those that are waited for, and never wait themselves.
     pub fn has_room_ahead(&self) -> bool {
         !self.is_limiting() && 4 * self.flows[Direction::In as usize].in_flight < 3 * self.size
+    }
+
+    /// Whether a write that is sent now leaves room for another.
+    pub fn has_room_for_two_writes(&self) -> bool {
+        let flow = &self.flows[Direction::Out as usize];
+        flow.deferred.is_empty() && flow.in_flight + 2 <= self.size
     }
 
     pub fn note_reply(&mut self, round_trip: Duration) {
@@ -240,8 +246,7 @@ impl<F: Frames + ?Sized> Node<F> {
                 && matches!(it.operation, Operation::Write { .. })
                 && !it.may_be_ordered()
         }) {
-            let waiter = self.pop_waiter(addr, &mut queue);
-            io.net.complete(waiter.op, Outcome::Failed(Failure::Unavailable));
+            self.pop_waiter(addr, &mut queue).fail(io, Failure::Unavailable);
         }
         self.advance(io, addr, queue);
         self.tend_row(io, addr);

@@ -23,6 +23,8 @@ use crate::nodes::Caller;
 
 /// Past this many blocks with a turn, those who would start another are pushed back.
 const MAX_TURNS: usize = 4096;
+/// Time to take in writes that were sent together, however many nodes wait.
+const LEAST_CREDIT: Duration = Duration::from_millis(2);
 
 /// What a request waits in line for. A write's bytes are not kept.
 #[derive(Clone, Copy)]
@@ -90,11 +92,11 @@ impl Turn {
     }
 
     /// Cuts the turn to its holder's credit, and tells whether a batch may go on.
-    fn admits_batch(&mut self, now: Time) -> bool {
+    fn admits_batch(&mut self, now: Time, kind: WriteKind) -> bool {
         let Some((_, until)) = &mut self.holder else { return false };
-        *until = (now + self.credit).min(*until);
-        // Turns expire at ticks, so no shorter limit could be kept.
-        self.credit >= TICK && now < *until
+        *until = (now + self.credit.max(LEAST_CREDIT)).min(*until);
+        // Turns expire at ticks, so a shorter limit can be kept only by a write that comes at once.
+        (self.credit >= TICK || kind == WriteKind::Streamed) && now < *until
     }
 
     /// Whether the connection waits for the same kind of thing already.
@@ -153,7 +155,7 @@ impl Primary {
         };
         match kind {
             WriteKind::Update => turn.extend(cx.now),
-            WriteKind::Batched if turn.admits_batch(cx.now) => {}
+            WriteKind::Batched | WriteKind::Streamed if turn.admits_batch(cx.now, kind) => {}
             _ => self.end_turn(cx, sender.conn, addr),
         }
     }

@@ -103,7 +103,12 @@ impl Primary {
             return None;
         }
         let reply = self.order(cx, caller, (id, arrival), (write, last));
-        self.note_turn_used(cx, caller, write.sequence.kind);
+        let kind = match write.sequence.kind {
+            // Those behind it have no predecessor now, so they will not end the turn.
+            WriteKind::Streamed if reply.is_some() => WriteKind::Batched,
+            kind => kind,
+        };
+        self.note_turn_used(cx, caller, kind);
         reply
     }
 

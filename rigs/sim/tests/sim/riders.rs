@@ -1,0 +1,103 @@
+//! Reads that a node has queued between its writes of a block.
+
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::node::OpId;
+use onecopy_sim::Fault::*;
+use onecopy_sim::Promise::*;
+use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Sim, Verdict, ms};
+use onecopy_wire::session::Failure;
+use onecopy_wire::session::Placement::Keep;
+
+use crate::guards::needs;
+use crate::script::*;
+
+const NODE: Host = Host::Node(0);
+const WRITE: Op = Op::Write(Keep);
+
+/// Node 0 has just sent two writes, which have a read between them. Gives the three calls.
+fn with_rider(config: Config, faults: &[Fault]) -> Verdict<(Sim, [OpId; 3])> {
+    let mut sim = Sim::healthy(Config { sync_delay: ms(100), ..config })?;
+    sim.run_for(ms(2000))?;
+    sim.excuse(&OUTAGE);
+    // They queue behind these.
+    sim.call(0, BLOCK, Op::Settle)?;
+    let last = sim.call(0, BLOCK, Op::Settle)?;
+    let calls = [WRITE, Op::Read, WRITE].map(|op| sim.call(0, BLOCK, op).unwrap());
+    sim.run_to(|sim| sim.result(last).is_some())?;
+    sim.inject(faults)?;
+    Ok((sim, calls))
+}
+
+#[test]
+fn a_read_between_writes_finds_the_first_whenever_the_primary_dies() -> Verdict {
+    for_each_timing(40, |config| {
+        let steps = config.seed * 2;
+        let (mut sim, [first, read, _]) = with_rider(config, &[])?;
+        sim.run_steps(steps)?;
+        sim.inject(&[PowerCut(S0)])?;
+        let Done::Written(version) = sim.wait(first)? else { panic!("the write failed") };
+        assert!(matches!(sim.wait(read)?, Done::Read(it, _) if it == version));
+        sim.finish()
+    })
+}
+
+#[test]
+fn a_read_does_not_ride_on_a_write_that_was_sent_before_it_was_called() {
+    needs(Guard::RiderPrecedesFirstSend, Fresh, || {
+        let mut sim = Sim::healthy(config())?;
+        sim.run_for(ms(2000))?;
+        sim.inject(&[Deafen(NODE)])?;
+        sim.call(0, BLOCK, WRITE)?;
+        sim.run_for(ms(100))?;
+        sim.write(1, BLOCK, Keep)?;
+        let read = sim.call(0, BLOCK, Op::Read)?;
+        sim.call(0, BLOCK, WRITE)?;
+        sim.wait(read).map(drop)
+    });
+}
+
+/// The writes' callers leave while the node does not know what has become of them.
+fn give_up_behind(fault: Fault) -> Verdict<(Sim, Done)> {
+    let (mut sim, [first, read, _]) = with_rider(config(), &[fault, Abandon(0)])?;
+    assert_eq!(sim.wait(first)?, Done::Failed(Failure::OutcomeUnknown));
+    let done = sim.wait(read)?;
+    Ok((sim, done))
+}
+
+#[test]
+fn a_read_whose_write_is_given_up_neither_fails_nor_finds_a_later_one() {
+    needs(Guard::RidersKeepTheirWrite, InOrder, || {
+        let (mut sim, done) = give_up_behind(Deafen(NODE))?;
+        assert!(matches!(done, Done::Read(..)), "{done:?}");
+        sim.finish()
+    });
+}
+
+#[test]
+fn a_write_that_is_given_up_is_not_ordered_for_its_riders() {
+    needs(Guard::GivenUpWriteOnlyAsks, NotLate, || {
+        let (mut sim, [_, read, _]) =
+            with_rider(config(), &[PowerCut(S0), Isolate(NODE), Abandon(0)])?;
+        sim.write(1, BLOCK, Keep)?;
+        sim.inject(&[Rejoin(NODE)])?;
+        assert!(matches!(sim.wait(read)?, Done::Read(..)));
+        sim.finish()
+    });
+}
+
+#[test]
+fn patient_reads_ride_on_hasty_writes_through_resets() {
+    needs(Guard::RidersKeepTheirWrite, InOrder, || {
+        for_each_timing(20, |config| {
+            let config = Config { short_deadlines: 0.3, sync_delay: ms(5), ..config };
+            let (mix, callers, burst) = ([5, 1, 12, 1, 1, 0], 24, 48);
+            let load = Load { blocks: 1, mix, callers, burst, updates: 0.02, ..Load::default() };
+            let mut sim = busy(config, load)?;
+            for round in 0..30 {
+                sim.inject(&[Reset(Host::Node(round % 3))])?;
+                sim.run_for(ms(23))?;
+            }
+            sim.finish()
+        })
+    });
+}
