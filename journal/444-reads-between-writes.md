@@ -17,6 +17,8 @@ Every run of the simulator now also checks that no read finds a write that its n
 **What lost.** Failing the riders of a write that is given up: a hasty writer would have cost a patient reader its call.
 
 **Cost.** A rider's source is `Local`, so it counts as a hit. If the primary cannot tell whether the write was ordered, as its receipts are gone, the riders fail as `Unavailable` with it.
-A read behind a discard or a conditional write, and an engine's read, still wait for that commit and hold up the next write.
+
+**Still open.** A read behind a discard or a conditional write, and an engine's read, still wait for that commit and hold up the next write.
+A discard may succeed past the volume's end, riding on a conditional write was not tried, and an engine needs a grant. `discards_share_commits_with_reads_behind_them` is expected to fail.
 
 Found by: a check of the promises.

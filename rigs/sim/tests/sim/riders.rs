@@ -101,3 +101,14 @@ fn patient_reads_ride_on_hasty_writes_through_resets() {
         })
     });
 }
+
+/// A known issue: no read rides on a discard, so it ends the pipeline.
+#[test]
+#[should_panic(expected = "ends with")]
+fn discards_share_commits_with_reads_behind_them() {
+    let mut sim = Sim::healthy(Config { sync_delay: ms(100), ..config() }).unwrap();
+    let ops = [WRITE, Op::Discard, Op::Read].repeat(80);
+    for call in Vec::from_iter(ops.into_iter().map(|op| sim.call(0, BLOCK, op).unwrap())) {
+        sim.wait(call).unwrap();
+    }
+}
