@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use onecopy_sim::Fault::*;
 use onecopy_sim::{Config, Done, Host, Op, Sim, Verdict, ms};
-use onecopy_wire::session::Placement;
+use onecopy_wire::session::{Failure, Placement};
 use onecopy_wire::{BlockAddr, ServerId, checksum};
 
 use crate::script::*;
@@ -64,6 +64,25 @@ fn with_timeout(timeout: Duration) -> Config {
     let mut config = Config { inspections: 0.0, ..config() };
     config.node.timeout = timeout;
     config
+}
+
+#[test]
+fn writes_of_few_blocks_that_a_link_cannot_carry_in_time_fail_without_effect() -> Verdict {
+    for count in [8, 32, 256] {
+        let mut sim = Sim::healthy(with_timeout(ms(3000)))?;
+        sim.inject(&[Narrow(Host::Node(0), Some(2_500_000))])?;
+        let ends =
+            keep_writing(&mut sim, &Vec::from_iter((0..count).map(block)), (2048, ms(15_000)))?;
+        let written = ends.iter().filter(|it| matches!(it, Done::Written(_))).count();
+        let unknown =
+            ends.iter().filter(|&&it| it == Done::Failed(Failure::OutcomeUnknown)).count();
+        // The link carries 4,550 in that time.
+        assert!(
+            unknown == 0 && written > 4000,
+            "{count} blocks: {written} written, {unknown} unknown"
+        );
+    }
+    Ok(())
 }
 
 /// How many writes fail of a queue that the link carries in 2 s, with twice that time for each.

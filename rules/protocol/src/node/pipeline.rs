@@ -72,7 +72,7 @@ impl<F: Frames + ?Sized> Node<F> {
             && let next = &queue.waiters[at]
             && next.may_follow(queue.write_before(at))
             && (!next.needs_receipt() || self.shard(self.shard_of(addr)).has_receipt_left())
-            && self.has_room_to_follow(io, server, addr, next.place)
+            && self.has_room_to_follow(io, server, addr, next)
             && !is_abandoned(io, next)
         {
             self.link(server).hurry_next_request();

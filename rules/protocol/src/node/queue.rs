@@ -17,6 +17,8 @@ pub(super) struct Waiter<P> {
     pub deadline: Time,
     /// Rises with each of the node's calls, and is its place in the line for a link's window.
     pub place: u64,
+    /// When it got that place.
+    pub called: Time,
     /// Set when a write is first sent.
     pub write: Option<SentWrite>,
     /// Set while a reader's check is in flight.
@@ -55,6 +57,7 @@ impl<P> Waiter<P> {
             operation,
             deadline,
             place,
+            called: Time::ZERO,
             write,
             check,
             attempt,

@@ -56,7 +56,7 @@ impl<F: Frames + ?Sized> Node<F> {
         mut waiter: Waiter<F::Page>,
     ) {
         self.last_place += 1;
-        waiter.place = self.last_place;
+        (waiter.place, waiter.called) = (self.last_place, io.now);
         self.deadlines.note(io.now, waiter.deadline, addr);
         let mut queue = self.queues.remove(&addr).unwrap_or_default();
         let barred =
@@ -82,7 +82,9 @@ impl<F: Frames + ?Sized> Node<F> {
         assert!(queue.in_flight.is_none(), "only a pipeline has several requests in flight");
         (queue.is_deferred, queue.is_stalled, queue.is_turned_away) = (false, false, false);
         self.use_fetched(io, addr, &mut queue);
-        while self.answer_first(io, addr, &mut queue) {}
+        while self.answer_first(io, addr, &mut queue) || self.fail_if_too_late(io, addr, &mut queue)
+        {
+        }
         self.drop_abandoned(io, addr, &mut queue);
         if queue.waiters.first().is_some_and(|first| !first.awaits_updates)
             && let Some(server) = self.reach_primary(io, self.shard_of(addr))

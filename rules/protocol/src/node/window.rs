@@ -11,7 +11,7 @@ use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::session::{Action, Failure};
 use onecopy_wire::{BlockAddr, Time};
 
-use super::queue::Queue;
+use super::queue::{Queue, Waiter};
 use super::{Frames, Io, Node, Operation};
 
 /// Requests in flight each way.
@@ -23,9 +23,11 @@ const PROMPT: Duration = Duration::from_millis(25);
 const QUEUED: Duration = Duration::from_millis(100);
 /// Round trips that stay long for this time, with the least window, are the route's and no queue's.
 const NEW_ROUTE: Duration = Duration::from_secs(2);
-/// A write that has waited this many times as long as it has left is not sent, as its outcome
-/// might stay unknown.
-const TOO_LATE: u32 = 7;
+/// While calls queue, a write is sent only if it has this part of its wait left, besides the time
+/// that answers take. Otherwise its outcome might stay unknown.
+const SPARE_PART: u32 = 7;
+/// Each answer takes this part off the memory of a slow one.
+const FADING_PART: u32 = 64;
 
 /// The way that a request's block travels.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,6 +67,8 @@ pub(super) struct Window {
     size: usize,
     flows: [Flow; 2],
     quickest: Duration,
+    /// How long the slowest of the recent answers took.
+    slowest: Duration,
     shrunk: Time,
     /// Since when the least window has not ended the queueing, and the quickest round trip since.
     slow: Option<(Time, Duration)>,
@@ -79,6 +83,7 @@ impl Default for Window {
             size: FIRST_SIZE,
             flows: Default::default(),
             quickest: Duration::MAX,
+            slowest: Duration::ZERO,
             shrunk: Time::ZERO,
             slow: None,
             has_rebased: false,
@@ -113,6 +118,7 @@ impl Window {
     }
 
     pub fn note_reply(&mut self, round_trip: Duration) {
+        self.slowest = round_trip.max(self.slowest - self.slowest / FADING_PART);
         if self.queueing(round_trip) < PROMPT && self.is_limiting() {
             self.size = (self.size + 1).min(MOST_SIZE);
         }
@@ -155,6 +161,16 @@ impl Window {
         }
     }
 
+    /// Whether a write had better fail without effect than be sent. None does in the first half of
+    /// its time, so that one slow answer cannot stop them all.
+    fn is_too_late<P>(&self, waiter: &Waiter<P>, now: Time) -> bool {
+        let waited = now - waiter.called;
+        self.is_limiting()
+            && waiter.deadline < now + waited.min(waited / SPARE_PART + self.slowest)
+            && matches!(waiter.operation, Operation::Write { .. })
+            && !waiter.may_be_ordered()
+    }
+
     /// Whether there is room for a call, and no earlier one waits. If not, it is put in line.
     fn admit(
         &mut self,
@@ -176,6 +192,24 @@ impl Window {
 }
 
 impl<F: Frames + ?Sized> Node<F> {
+    /// Fails the first waiter, if it is a write that is too late to be sent. Says whether it did.
+    pub(super) fn fail_if_too_late(
+        &mut self,
+        io: &mut Io<'_, F>,
+        addr: BlockAddr,
+        queue: &mut Queue<F::Page>,
+    ) -> bool {
+        let Some(first) = queue.waiters.first().filter(|it| it.called < io.now) else {
+            return false;
+        };
+        let primary = self.shard(self.shard_of(addr)).primary();
+        let is_too_late = primary.is_some_and(|it| self.link(it).window.is_too_late(first, io.now));
+        if is_too_late {
+            self.pop_waiter(addr, queue).fail(io, Failure::Unavailable);
+        }
+        is_too_late
+    }
+
     /// Whether the first waiter's request must wait for room. If so, it gets its place in line.
     pub(super) fn defer(
         &mut self,
@@ -197,18 +231,21 @@ impl<F: Frames + ?Sized> Node<F> {
         true
     }
 
-    /// Whether a write may be sent behind its block's earlier ones. If not, it waits in line too.
+    /// Whether a write may be sent behind its block's earlier ones. If there is no room, it waits
+    /// in line too. One that is too late fails once those have ended.
     pub(super) fn has_room_to_follow(
         &mut self,
         io: &Io<'_, F>,
         server: ServerLane,
         addr: BlockAddr,
-        place: u64,
+        write: &Waiter<F::Page>,
     ) -> bool {
         let is_busy = self.busy_shards.contains(&self.shard_of(addr));
         let window = &mut self.link(server).window;
         !is_busy
-            && window.admit(Direction::Out, (place, addr), io.now, || io.net.is_backed_up(server))
+            && !window.is_too_late(write, io.now)
+            && window
+                .admit(Direction::Out, (write.place, addr), io.now, || io.net.is_backed_up(server))
     }
 
     /// Sends deferred requests while there is room.
@@ -216,15 +253,14 @@ impl<F: Frames + ?Sized> Node<F> {
         for direction in [Direction::In, Direction::Out] {
             while let window = &mut self.link(server).window
                 && window.has_room(direction, || io.net.is_backed_up(server))
-                && let Some((_, (addr, since))) =
-                    window.flows[direction as usize].deferred.pop_first()
+                && let Some((_, (addr, _))) = window.flows[direction as usize].deferred.pop_first()
             {
-                self.undefer(io, addr, direction, since);
+                self.undefer(io, addr, direction);
             }
         }
     }
 
-    fn undefer(&mut self, io: &mut Io<'_, F>, addr: BlockAddr, direction: Direction, since: Time) {
+    fn undefer(&mut self, io: &mut Io<'_, F>, addr: BlockAddr, direction: Direction) {
         let shard = self.shard_of(addr);
         let Some(queue) = self.queues.get_mut(&addr) else { return };
         if queue.in_flight.is_some() {
@@ -239,15 +275,7 @@ impl<F: Frames + ?Sized> Node<F> {
         if direction == Direction::Out && self.busy_shards.contains(&shard) {
             return;
         }
-        let too_soon = io.now + (io.now - since) / TOO_LATE;
-        let mut queue = self.queues.remove(&addr).expect("it was just used");
-        if queue.waiters.first().is_some_and(|it| {
-            it.deadline < too_soon
-                && matches!(it.operation, Operation::Write { .. })
-                && !it.may_be_ordered()
-        }) {
-            self.pop_waiter(addr, &mut queue).fail(io, Failure::Unavailable);
-        }
+        let queue = self.queues.remove(&addr).expect("it was just used");
         self.advance(io, addr, queue);
         self.tend_row(io, addr);
     }
