@@ -36,7 +36,7 @@ it knows its connection by being one of 512 functions. An empty collation named 
 **Cost.** Each call to a wrapped file looks through the process's wrapped files. The wrappers also caused [346](346-sqlite-crashed-its-host.md) and [347](347-sqlite-hung-a-fork.md).
 
 **Reads that make no call.** A shared cache is read under another connection's lock, a database in memory has none, and a VFS that is not built on `unix` is not wrapped, since it may know its
-files by their methods. So the connection also gets a trace, set as the hook is. While such a database is not yet in the transaction, each query first confirms the locks, and is interrupted if one is lost.
+files by their methods. So the connection also gets a trace, set as the hook is. While such a database is attached, each query in a transaction first confirms the locks, and is stopped if one is lost.
 `a_transaction_that_has_lost_its_lock_reads_no_shared_cache` failed before. It costs each statement a call, and a query inside a transaction a look at the attached databases.
 
 | option | against |
@@ -47,13 +47,26 @@ files by their methods. So the connection also gets a trace, set as the hook is.
 
 These three were judged from SQLite's interface, and not built. It has no other call between a statement's start and its first row.
 
+**Two faults of the first trace,** which a tester of it found.
+
+- It passed over a database that was already in the transaction. But SQLite notices an interrupt only after it has put the database there, so the same query succeeded at its second try.
+  A shared cache also locks each table on its own. Now every query confirms, and the test above tries three times.
+- An interrupt lasts until no statement runs, so under an open cursor `ROLLBACK` failed too. There the trace now expires the statements instead, by changing a setting and changing it back.
+  The query then fails with `SQLITE_ABORT` as it opens a table. That is in the source of 3.35 and 3.53 and tested with 3.40, but SQLite does not document it.
+  `a_transaction_that_was_refused_a_shared_cache_rolls_back_under_an_open_cursor` failed before.
+
+SQLite does not show whether a database in memory is shared, so a private one counts too. With one attached, a reader that cannot write its lock pays a read of storage for each query in a transaction,
+and once it is overtaken it cannot query that database either until it has rolled back.
+
 **Left.**
 
 - Such a database can be read if the program has replaced the trace, as `a_programs_own_trace_lets_no_lost_lock_read_a_shared_cache` shows, or if the freeze falls between the trace and the read's
   beginning. So it can by a statement that writes, whose commit is then refused, and with `SQLITE_ENABLE_API_ARMOR` or `SQLITE_OMIT_TRACE`.
+- So it can by a prepared query after another connection has changed that database's schema, as SQLite does not trace the second start: `a_change_of_its_schema_lets_no_lost_lock_read_a_shared_cache`.
+  By SQLite's source, a blob handle is not traced either, and beside an open cursor a pragma that opens no table, such as `user_version`, is not stopped.
 - A connection has no hook if the program sets its own, if 512 others have one, or if SQLite was built with `SQLITE_ENABLE_API_ARMOR`. It can then commit to those two, to a file
   under a VFS on top of `unix` once it has spilt pages or has a WAL, and to one that has no journal and is never unlocked.
 - With `journal_mode = OFF`, a file that has spilt pages commits, as does one that is not wrapped. It had all its locks at one moment, and cannot go back: in plain SQLite 3.40, such a rollback left
   invalid page numbers in the file.
 
-Found by: a tester of the clients, and what the wrappers missed by a tester of the fix.
+Found by: a tester of the clients, and what the wrappers and the trace missed by testers of those fixes.

@@ -303,9 +303,23 @@ fn a_programs_own_commit_hook_lets_no_lost_lock_commit() {
 #[test]
 #[ignore = "needs python3"]
 fn a_transaction_that_has_lost_its_lock_reads_no_shared_cache() {
-    for case in ["shared", "joined", "memory", "memdb"] {
+    for case in ["shared", "joined", "memory", "memdb", "table"] {
         assert_eq!(lose_the_lock_in_python(case), "refused\n", "it read on: {case}");
     }
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn a_transaction_that_was_refused_a_shared_cache_rolls_back_under_an_open_cursor() {
+    assert_eq!(lose_the_lock_in_python("cursor"), "refused\n");
+}
+
+/// A known issue: SQLite prepares the query anew, and does not trace its second start.
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "it read on")]
+fn a_change_of_its_schema_lets_no_lost_lock_read_a_shared_cache() {
+    assert_eq!(lose_the_lock_in_python("schema"), "refused\n", "it read on");
 }
 
 /// A known issue: it reads under the other connection's lock, with no call to the extension.

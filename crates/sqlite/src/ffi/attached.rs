@@ -81,10 +81,11 @@ pub unsafe fn only_hook_can_refuse(db: *mut sqlite3) -> bool {
     is_needed
 }
 
-/// Whether there is a database that the transaction has yet to read, and could with no call to us.
-pub unsafe fn may_begin_unseen_read(db: *mut sqlite3) -> bool {
+/// Whether there is a database that can be read with no call to us. One that is in the transaction
+/// counts too: a refused query puts it there, and a shared cache locks each table on its own.
+pub unsafe fn may_read_unseen(db: *mut sqlite3) -> bool {
     let is_unseen = |name: &CString| {
-        **name != *c"temp" && sqlite3_txn_state(db, name.as_ptr()) == SQLITE_TXN_NONE && {
+        **name != *c"temp" && {
             let file = file_of(db, name);
             database_in(file).is_none() && !local::sees_reads(file)
         }

@@ -1,5 +1,5 @@
-//! Stops a transaction that has lost its lock from beginning to read a database that
-//! [`super::local`] cannot stop, such as one in a shared cache.
+//! Stops a transaction that has lost its lock from reading a database that [`super::local`]
+//! cannot stop, such as one in a shared cache.
 //!
 //! SQLite makes no call as such a read begins, so this is a trace of each statement's start. As
 //! with [`super::commit_hook`], the program's own replaces it.
@@ -9,7 +9,7 @@ use std::ptr;
 
 use libsqlite3_sys::*;
 
-use super::{attached, code, companions};
+use super::{attached, code, companions, running_statements};
 
 pub unsafe fn set(db: *mut sqlite3) {
     if sqlite3_compileoption_used(c"OMIT_TRACE".as_ptr()) == 0 {
@@ -24,10 +24,24 @@ unsafe extern "C" fn before(_: c_uint, _: *mut c_void, at: *mut c_void, _: *mut 
     if sqlite3_txn_state(db, ptr::null()) != SQLITE_TXN_NONE
         && sqlite3_column_count(statement) > 0
         && sqlite3_stmt_readonly(statement) != 0
-        && attached::may_begin_unseen_read(db)
+        && attached::may_read_unseen(db)
         && code(companions::confirm_all(db), SQLITE_INTERRUPT) != SQLITE_OK
     {
-        sqlite3_interrupt(db);
+        // An interrupt lasts until no statement runs, so beside a cursor it would stop `ROLLBACK`.
+        match running_statements(db).all(|it| it == statement) {
+            true => sqlite3_interrupt(db),
+            false => expire_statements(db),
+        }
     }
     SQLITE_OK
+}
+
+/// Those that are running fail with `SQLITE_ABORT` as they open a table, and the rest are prepared
+/// anew. A change to any setting does this, so one that only concerns `EXPLAIN` goes there and back.
+unsafe fn expire_statements(db: *mut sqlite3) {
+    let mut setting = 0;
+    sqlite3_db_config(db, SQLITE_DBCONFIG_TRIGGER_EQP, -1, &raw mut setting);
+    for value in [1 - setting, setting] {
+        sqlite3_db_config(db, SQLITE_DBCONFIG_TRIGGER_EQP, value, ptr::null_mut());
+    }
 }
