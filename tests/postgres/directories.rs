@@ -296,6 +296,42 @@ fn a_link_that_was_corrected_after_a_crash_stays() {
 
 #[test]
 #[ignore = "builds PostgreSQL"]
+fn redo_leaves_no_link_to_the_path_that_a_dropped_tablespace_had() {
+    let site = Site::new("1GiB");
+    let postgres = set_up(&site);
+    create_tablespace(&site, "dropped", "other");
+    sql(&site, "DROP TABLESPACE dropped");
+    create_tablespace(&site, "other", "other");
+    let oid = sql(&site, "SELECT oid FROM pg_tablespace WHERE spcname = 'other'");
+    sql(&site, "ALTER TABLE t SET TABLESPACE other");
+    postgres.end(Signal::QUIT);
+    site.sh(&format!("cp -a other moved; ln -sfn $PWD/moved data-{FIRST}/pg_tblspc/{oid}"));
+    Instance::start(&site, FIRST).end(Signal::INT);
+    let postgres = Instance::start(&site, FIRST);
+    site.sh("rm -r other");
+    sql(&site, "CHECKPOINT");
+    postgres.end(Signal::INT);
+    assert_starts_whole(&site);
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn there_can_be_more_tablespaces_than_the_soft_limit_on_open_files() {
+    const LIMIT: usize = 100;
+    let site = Site::new("1GiB");
+    site.initdb(FIRST, "");
+    let mut limited = site.command("sh -ec");
+    limited.arg(format!("ulimit -Sn {LIMIT}; exec postgres -D data-{FIRST} -p {FIRST}"));
+    let _postgres = Instance::spawn(&site, FIRST, limited).unwrap();
+    for name in (0..LIMIT).map(|number| format!("space{number}")) {
+        create_tablespace(&site, &name, &name);
+    }
+    sql(&site, "CHECKPOINT; CREATE TABLE t TABLESPACE space0 AS SELECT 1 AS n");
+    assert_eq!(sql(&site, "TABLE t"), "1");
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
 fn two_directories_that_were_swapped_are_refused() {
     let site = Site::new("1GiB");
     let postgres = set_up(&site);

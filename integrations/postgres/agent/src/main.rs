@@ -35,6 +35,7 @@ use crossbeam_channel::{Receiver, Sender};
 use onecopy_client::{ClusterFile, EngineVolume, Error, Lease};
 use onecopy_cluster::ControlError;
 use onecopy_inspect::ListError;
+use onecopy_net::socket::raise_open_files_limit;
 use onecopy_postgres_channel::{Channel, REFUSED, Reply, SLOTS};
 use rustix::process::{Signal, getppid, kill_process, set_parent_process_death_signal};
 
@@ -111,6 +112,8 @@ fn may_pass(error: &anyhow::Error) -> bool {
 fn start_up(channel: &'static Channel, path: &str, name: &str) -> Result<(EngineVolume, Relay)> {
     ensure!(!path.is_empty(), "set onecopy.cluster to the cluster file's path");
     ensure!(!name.is_empty(), "set onecopy.volume to the name of a volume");
+    // It keeps each tablespace's directory open.
+    raise_open_files_limit()?;
     let file = ClusterFile::load(path)?;
     channel.set_spin(file.poll);
     let in_volume = || format!("volume {name:?}");
