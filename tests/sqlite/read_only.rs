@@ -140,10 +140,27 @@ fn disks_that_fill_in_a_transaction_fail_no_reads() {
     }
 }
 
-/// The lock can be written, so SQLite begins the rollback.
 #[test]
 #[ignore = "needs sqlite3"]
 fn nor_does_one_full_disk_that_the_lock_is_not_on() {
+    let (cluster, mut shell) = fail_on_a_disk_that_the_lock_is_not_on();
+    assert_only_reads(&cluster, &mut shell);
+}
+
+/// A known issue: each reader needs the exclusive lock to try the rollback.
+#[test]
+#[ignore = "needs sqlite3"]
+#[should_panic(expected = "database is locked")]
+fn two_read_at_once_beside_a_journal_that_cannot_be_rolled_back() {
+    let (cluster, mut first) = fail_on_a_disk_that_the_lock_is_not_on();
+    let mut second = Shell::open(cluster.file_path());
+    first.run("ROLLBACK;");
+    assert_eq!(first.run("BEGIN; SELECT count(*) FROM transfers;"), "0");
+    assert_eq!(second.run(".timeout 0\nSELECT count(*) FROM transfers;"), "0");
+}
+
+/// The lock can be written, so SQLite begins the rollback.
+fn fail_on_a_disk_that_the_lock_is_not_on() -> (TestCluster, Shell) {
     let (cluster, mut shell) = bank("");
     assert_eq!(shell.run(SPILL), "");
     cluster.onecopy("volume create probe --size 1GiB").ok();
@@ -157,7 +174,7 @@ fn nor_does_one_full_disk_that_the_lock_is_not_on() {
         (0..64).any(|stripe| volume.write(stripe * 16, &[1; BLOCK_SIZE]).is_err())
     });
     assert!(shell.run("UPDATE accounts SET balance = 1; COMMIT;").contains("full"));
-    assert_only_reads(&cluster, &mut shell);
+    (cluster, shell)
 }
 
 fn assert_only_reads(cluster: &TestCluster, shell: &mut Shell) {

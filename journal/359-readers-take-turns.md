@@ -1,0 +1,13 @@
+# Beside a journal that cannot be rolled back, SQLite's readers take turns
+
+**How it showed.** One disk filled in a transaction, and the lock's block was not on it. While one reader was in a transaction, another's `SELECT` failed with `database is locked`, with no writer. No row was wrong.
+
+**Cause.** A reader that can write its lock finds the journal, and SQLite takes the exclusive lock to roll it back. Only a write that finds no room shows that it should read the journal's pages instead, as in
+[521](521-read-only.md).
+
+**Not fixed.** A reader could turn to the journal's pages whenever another holds a shared lock. But readers meet in that way after any writer's crash, where the rollback is due, and a transaction
+that reads the journal's pages fails its writes as if the disk were full. The control block would have to say that a rollback has failed. This was judged from the code, and not built.
+
+**Test.** `two_read_at_once_beside_a_journal_that_cannot_be_rolled_back` in `tests/sqlite/read_only.rs` is expected to fail.
+
+Found by: a tester of the fix for 521.
