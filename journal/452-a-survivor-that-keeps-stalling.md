@@ -12,4 +12,8 @@
 
 **Cost.** Half a KiB for each lane. Two partners that stall in turn, and never run together, may now part.
 
-Found by: a question about repeated stalls, which a developer followed up.
+**What is left.** Beside a frozen partner, a survivor that runs for 300 ms and stalls for 1 s, again and again, does go on alone, but calls are slow or fail.
+On real processes 654 of about 1,000 calls ran into a timeout of 12 s on a heavily loaded host, and 658 before the fix. In a run under less load none failed, and the longest took 5.1 s.
+With runs of 100 ms and stalls of 350 ms, the longest took 4.8 to 5.3 s. No answer was wrong. Both servers of the pair are faulty here, and the cause has not been traced.
+
+Found by: a question about repeated stalls, which a developer followed up, and what is left by a tester of the fix.

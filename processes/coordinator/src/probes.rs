@@ -24,6 +24,8 @@ const SLOW_ROUND_TRIP: Duration = Duration::from_millis(300);
 /// With a longer one a leader may commit nothing at all, so any heir is worth a try.
 const BEARABLE_ROUND_TRIP: Duration = Duration::from_millis(900);
 const SLOW_PROBES: usize = 3;
+/// A probe that takes this much longer than the last casts doubt on the spares, in time for a campaign.
+const OVERDUE: Duration = Duration::from_millis(250);
 /// If every link is slow, the lead must not go round all the time.
 const AFTER_SLOW_LINKS: Duration = Duration::from_secs(30);
 
@@ -85,7 +87,11 @@ pub async fn watch_links(node: &Node, raft: &Raft, links: Vec<(Peer, Arc<Spares>
         loop {
             sleep(SLOW_ROUND_TRIP).await;
             let began = Instant::now();
-            let answer = peer.ask(Request::Probe).await.inspect_err(|_| spares.discard());
+            let answer = peer.ask(Request::Probe).await;
+            match answer {
+                Ok(_) => spares.trust_for(SLOW_ROUND_TRIP + began.elapsed() + OVERDUE),
+                Err(_) => spares.discard(),
+            }
             peer.change_line(spares);
             let fitness = answer.unwrap_or(Fitness::NoVoter);
             let is_voter = fitness != Fitness::NoVoter;

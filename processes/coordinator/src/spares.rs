@@ -10,7 +10,7 @@ use std::time::Duration;
 use onecopy_auth::Credential;
 use onecopy_cluster::CoordinatorEntry;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::host::Line;
 
@@ -20,15 +20,25 @@ const PAUSE: Duration = Duration::from_millis(300);
 
 /// Those to one voter.
 #[derive(Default)]
-pub struct Spares(Mutex<VecDeque<Line>>);
+pub struct Spares {
+    lines: Mutex<VecDeque<Line>>,
+    trusted_until: Mutex<Option<Instant>>,
+}
 
 impl Spares {
+    /// Gives none while a probe is overdue. They may all be dead, though a dial would get through.
     pub fn take(&self) -> Option<Line> {
-        self.0.lock().pop_front()
+        self.trusted_until.lock().filter(|&end| Instant::now() < end)?;
+        self.lines.lock().pop_front()
+    }
+
+    /// Call it when one has answered, with the time in which the next should.
+    pub fn trust_for(&self, span: Duration) {
+        *self.trusted_until.lock() = Some(Instant::now() + span);
     }
 
     pub fn offer(&self, line: Line) {
-        let mut lines = self.0.lock();
+        let mut lines = self.lines.lock();
         if lines.len() < SPARES {
             lines.push_back(line);
         }
@@ -36,20 +46,20 @@ impl Spares {
 
     /// Gives the one that has been idle for longest in exchange.
     pub fn swap(&self, line: Line) -> Line {
-        let mut lines = self.0.lock();
+        let mut lines = self.lines.lock();
         lines.push_back(line);
         lines.pop_front().expect("it has just been given one")
     }
 
     /// Call it when the process that they lead to may have gone.
     pub fn discard(&self) {
-        self.0.lock().clear();
+        self.lines.lock().clear();
     }
 
     pub async fn refill(&self, credential: &Credential, to: &CoordinatorEntry) -> Infallible {
         loop {
             sleep(PAUSE).await;
-            if self.0.lock().len() < SPARES
+            if self.lines.lock().len() < SPARES
                 && let Ok(line) = Line::dial(credential, to).await
             {
                 self.offer(line);

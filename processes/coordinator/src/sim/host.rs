@@ -35,6 +35,7 @@ pub fn unix_seconds() -> u64 {
 pub struct Line {
     to: u32,
     run: u64,
+    firewall_resets: u32,
 }
 
 impl Line {
@@ -42,7 +43,7 @@ impl Line {
         let route = scheduler::running().machine().map(|from| (from, to.id));
         let to = route.and_then(|it| with(|world| world.routes.get(&it).copied())).unwrap_or(to.id);
         let run = timeout(PATIENCE, visit(to, |node| async move { node.run })).await??;
-        Ok(Self { to, run })
+        Ok(Self { to, run, firewall_resets: with(|world| world.firewall_resets) })
     }
 
     pub async fn ask<T: DeserializeOwned>(
@@ -50,6 +51,9 @@ impl Line {
         sender: Sender,
         request: Request,
     ) -> Result<T, Ended> {
+        if self.firewall_resets != with(|world| world.firewall_resets) {
+            return std::future::pending().await;
+        }
         let (run, generation) = (self.run, sender.generation);
         let answer = visit(self.to, move |node| async move {
             if node.run != run {

@@ -97,6 +97,68 @@ pub async fn distant_leader_and_a_crash() {
     pass();
 }
 
+/// Waits until `holds`, or fails the run with `failure`.
+async fn within(limit: Duration, failure: &str, holds: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        if began.elapsed() > limit {
+            return with(|world| world.broken(format!("slow: {failure}")));
+        }
+        sleep(Duration::from_millis(10)).await;
+    }
+}
+
+/// Each next leader crashes and restarts, until the distant one has won the lead back. It may keep
+/// losing, so it is also handed the lead. It must not keep that for the pause between slow leaders.
+pub async fn distant_leader_regains_the_lead() {
+    const RESIGNING: Duration = Duration::from_secs(8);
+    let ids = calm(3).await;
+    let leader = || with(|world| world.leader());
+    let distant = leader().expect("a calm cluster has a leader").id;
+    let distance = Duration::from_millis(with(|world| world.rng.random_range(200..400)));
+    with(|world| world.machine(distant).distance = distance);
+    let near_leader = || leader().filter(|it| it.id != distant && it.reign.borrow().is_some());
+    within(RESIGNING, "it keeps the lead", || near_leader().is_some()).await;
+    for _ in 0..4 {
+        within(HEALING, "nobody leads after a crash", || leader().is_some()).await;
+        let Some(heir) = leader().map(|it| it.id).filter(|&id| id != distant) else { break };
+        machine::crash(heir);
+        machine::start(heir);
+        scheduler::spawn(Owner::Harness, operators::create_volume());
+        sleep(Duration::from_secs(3)).await;
+    }
+    let votes = |id| with(|it| it.machines[id].node.clone()).is_some_and(|it| it.raft().is_ok());
+    within(HEALING, "one does not catch up", || ids.iter().all(votes)).await;
+    within(RESIGNING, "it keeps a lead that it won back", || near_leader().is_some()).await;
+    for _ in 0..2 {
+        let Some(heir) = near_leader() else { return };
+        // It can win only with the whole log.
+        sleep(PATIENCE).await;
+        let _ = heir.raft().expect("it leads").trigger().transfer_leader(distant).await;
+        sleep(PATIENCE).await;
+        within(RESIGNING, "it keeps a lead that it was handed", || near_leader().is_some()).await;
+    }
+    if timeout(Duration::from_secs(5), operators::create_volume()).await.is_err() {
+        with(|world| world.broken("slow: the heir commits nothing".into()));
+    }
+    pass();
+}
+
+/// Every connection goes silent, and new ones work. The election must not wait for one to time out.
+pub async fn forgotten_connections() {
+    calm(any_size()).await;
+    sleep(Duration::from_secs(2) + with(|world| world.any_span(LEADER_SILENCE))).await;
+    let reign = || with(|world| world.leader()).and_then(|it| *it.reign.borrow());
+    let before = reign().expect("a calm cluster has a leader");
+    let nodes = with(|it| Vec::from_iter(it.machines.values().filter_map(|it| it.node.clone())));
+    let has_voted = |it: &Arc<Node>| it.machine.store.image().vote.leader_id().term > before.0;
+    with(|world| world.firewall_resets += 1);
+    within(LEADER_SILENCE * 3 / 2, "no pre-vote is won", || nodes.iter().any(has_voted)).await;
+    // Two may stand at once.
+    within(PATIENCE, "nobody is elected", || reign() > Some(before)).await;
+    pass();
+}
+
 /// A dial and a request each fit into the time limit, but not both together.
 pub async fn distant_dial() {
     calm(3).await;

@@ -238,6 +238,16 @@ fn a_sound_majority_leads_again_after_a_crash_beside_a_slow_link() {
 }
 
 #[test]
+fn a_slow_leader_that_regains_the_lead_after_repeated_crashes_passes_it_on_again() {
+    always(minority::distant_leader_regains_the_lead);
+}
+
+#[test]
+fn an_election_does_not_wait_for_spare_connections_that_have_gone_silent() {
+    always(minority::forgotten_connections);
+}
+
+#[test]
 fn a_dial_does_not_use_up_the_time_of_the_first_request() {
     always(minority::distant_dial);
 }

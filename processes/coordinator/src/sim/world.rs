@@ -31,6 +31,8 @@ pub struct World {
     pub machines: BTreeMap<u32, Machine>,
     /// Senders and receivers. Overlapping faults may list a pair twice.
     pub cuts: Vec<(u32, u32)>,
+    /// How often a firewall has forgotten every connection, which then passes nothing for ever.
+    pub firewall_resets: u32,
     /// The longest usual delay of a message or a write, and how often one takes far longer.
     pub pace: (Duration, f64),
     /// Whether a run goes on after a request has crossed between sets, to show what comes of it.
@@ -72,6 +74,7 @@ impl World {
             credential,
             machines: BTreeMap::new(),
             cuts: Vec::new(),
+            firewall_resets: 0,
             may_cross: false,
             may_part: false,
             routes: BTreeMap::new(),
