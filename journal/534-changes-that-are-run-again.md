@@ -8,6 +8,9 @@
 
 **Tests.** `taking_a_drain_back_can_be_run_again_for_the_credential` and `a_change_that_was_interrupted_before_it_removed_its_draft_can_be_run_again`.
 
+**What failed.** With the first form, `add-server` at such a server's own address, with `--replaces` naming it, only drained it. A tester of the fix found that.
+The test is `a_server_with_a_revoked_credential_that_replaces_itself_is_not_drained`.
+
 **Cost.** Where the authority is, `add-server` for a member whose credentials are all revoked or expired issues a new one, where it used to fail.
 
 Found by: a tester of the operator's tools.

@@ -119,6 +119,7 @@ fn try_add(AddOptions { host, domain, replaces }: &AddOptions, global: &Global) 
     };
     // The credential and the file come last, so a server that lacks one was left by an interrupted run.
     let is_in_map = (!is_listed || issuer.is_some())
+        && *replaces != Some(id.0)
         && info.is_some_and(|it| !it.is_draining && it.domain == entry.plain_domain());
     let added = (!is_in_map).then_some(&entry);
     let moving = match control.change_servers(added, replaces.map(ServerId).as_slice()) {

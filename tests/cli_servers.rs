@@ -113,6 +113,19 @@ fn taking_a_drain_back_can_be_run_again_for_the_credential() {
     cluster.onecopy(&line).fails("already has");
 }
 
+#[test]
+fn a_server_with_a_revoked_credential_that_replaces_itself_is_not_drained() {
+    let mut cluster = TestCluster::start(3);
+    cluster.kill(server(2));
+    let issued = cluster.file().authority().unwrap().issued().unwrap();
+    let old = issued.iter().find(|it| it.holder == server(2).into()).unwrap();
+    let control = Control::new(cluster.file());
+    control.revoke(old.serial).unwrap();
+    let address = &cluster.file().servers[2].address;
+    cluster.onecopy(&format!("add-server {address} --replaces 2")).ok();
+    assert!(control.map().unwrap().servers.by_id.values().all(|it| !it.is_draining));
+}
+
 /// Server 2 is drained, stopped and out of the file, where each server has a domain.
 fn without_a_drained_server() -> (TestCluster, ServerEntry) {
     let mut cluster = TestCluster::start(3);
