@@ -91,6 +91,22 @@ fn a_directory_that_is_unmounted_during_recovery_costs_no_page() {
 
 #[test]
 #[ignore = "builds PostgreSQL"]
+fn nor_does_one_that_is_unmounted_before_the_first_record() {
+    let site = Site::new("1GiB");
+    let postgres = set_up(&site);
+    change_a_row(&site);
+    postgres.end(Signal::QUIT);
+    // Recovery runs this after the start's checks.
+    site.set(FIRST, &format!("restore_command = 'cd ..; [ -e away ] || ({UNMOUNT}); false'"));
+    site.set(FIRST, "hot_standby = off");
+    site.sh(&format!("touch data-{FIRST}/recovery.signal"));
+    site.assert_refused(FIRST, &[MISSING]);
+    site.sh(&format!("{MOUNT}; rm data-{FIRST}/recovery.signal"));
+    assert_starts_whole(&site);
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
 fn an_older_directory_under_a_running_instance_is_not_stamped_and_costs_no_page() {
     let site = Site::new("1GiB");
     // PostgreSQL would itself notice pages in its buffers that lie past a file's end.
