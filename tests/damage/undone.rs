@@ -261,6 +261,23 @@ fn so_are_they_after_a_restore_that_names_them_as_a_risk() {
     }
 }
 
+#[test]
+fn a_read_that_fails_only_after_the_survey_does_not_stop_a_restore() {
+    let mut cluster = written_to_one_disk(TIERS[0]);
+    cluster.processes().into_iter().for_each(|role| cluster.kill(role));
+    let restore = |words: &str, role| {
+        cluster.onecopy(&format!("restore {words}")).arg(cluster.data_dir(role))
+    };
+    let [first, second, plan] = ["0", "1", "plan"].map(|it| cluster.dir().join(it));
+    for (id, out) in [(KEEPER, &first), (HEIR, &second)] {
+        restore(&format!("survey --server {id} --data"), server(id)).arg("--out").arg(out).ok();
+    }
+    let planning = restore("plan --coordinator 0 --backup", Role::Coordinator(0));
+    planning.arg("--out").arg(&plan).arg(&first).arg(&second).ok();
+    erase(&cluster, KEEPER, 1);
+    restore(&format!("apply --server {KEEPER} --data"), server(KEEPER)).arg(&plan).ok();
+}
+
 fn let_keeper_go_on_alone(cluster: &mut TestCluster) {
     restart_in_lanes(cluster, KEEPER, 2);
     eventually("the keeper serves alone", || {

@@ -25,6 +25,8 @@ use crate::{ServerError, known, record};
 
 /// How many blocks are listed at a time.
 const PAGE: usize = 4096;
+/// A passing error must not get a write undone.
+const READ_TRIES: usize = 8;
 /// How often it looks whether a read has ended.
 const READ_POLL: Duration = Duration::from_micros(100);
 
@@ -58,7 +60,8 @@ pub fn apply(
         let shows = |it: &Survey| {
             let (last_volume, plans) = (it.last_volume, it.plans.clone());
             found.last_volume <= last_volume
-                && *it == Survey { last_volume, plans, ..found.clone() }
+                && without_reads(it.clone())
+                    == without_reads(Survey { last_volume, plans, ..found.clone() })
         };
         if !surveys.iter().any(shows) {
             return Err(ServerError::NotSurveyed(data.into()));
@@ -68,6 +71,12 @@ pub fn apply(
         bookmark::replace(&directories.data, mark)?;
     }
     Ok(directories.bind(own.unwrap_or(mark))?)
+}
+
+/// Which reads fail can differ each time, though nothing was written.
+fn without_reads(mut survey: Survey) -> Survey {
+    survey.shards.values_mut().for_each(|it| it.spoiled = Version::ZERO);
+    survey
 }
 
 /// A mistyped path must not pass for an empty disk.
@@ -189,15 +198,19 @@ fn last_spoiled(store: &mut Tiers, shard: ShardId) -> Result<Version, ServerErro
     writes.sort_by_key(|it| it.version);
     for &Torn { addr, version, .. } in writes.iter().rev() {
         let is_under_torn = torn.iter().any(|it| it.replaced == version);
-        if store.version(shard, addr) == version {
-            store.read(shard, addr, 0);
-        } else if is_under_torn && store.replaced(shard, addr, version).is_some() {
-            store.read_replaced(shard, addr, version, 0);
-        } else {
-            continue;
-        }
-        if !await_read(store)? {
-            return Ok(version);
+        for tried in 1..=READ_TRIES {
+            if store.version(shard, addr) == version {
+                store.read(shard, addr, 0);
+            } else if is_under_torn && store.replaced(shard, addr, version).is_some() {
+                store.read_replaced(shard, addr, version, 0);
+            } else {
+                break;
+            }
+            if await_read(store)? {
+                break;
+            } else if tried == READ_TRIES {
+                return Ok(version);
+            }
         }
     }
     Ok(Version::ZERO)

@@ -35,8 +35,8 @@ impl<'a> Copies<'a> {
             return Self { holders, is_behind, merges: false, undoes_past: None };
         };
         let is_behind = is_behind(entry, best, &holders);
-        let mirrored = holders[1..].iter().filter(|(_, it)| it.complete).map(|(_, it)| it.position);
-        let kept = mirrored.fold(entry.floor, Version::max);
+        // A disk that is being filled takes the new writes too, so it can repair them.
+        let kept = holders[1..].iter().map(|(_, it)| it.position).fold(entry.floor, Version::max);
         if !is_behind && best.spoiled > kept {
             // It may have gone on alone just then, and only the coordinators knew what it acknowledged.
             return Self { holders, is_behind: true, merges: false, undoes_past: Some(kept) };
@@ -158,6 +158,14 @@ mod tests {
             assert_eq!((entry.floor, entry.loss_accepted_below), (Version(7), Version::ZERO));
         }
         let (entry, is_risk) = restored(|[it, _]| it.spoiled = Version(7));
+        assert_eq!((entry.floor, is_risk), (Version(8), false));
+    }
+
+    #[test]
+    fn a_spoiled_write_that_a_half_filled_disk_has_is_not_undone() {
+        let (entry, is_risk) = restored(|[it, filling]| {
+            (it.spoiled, filling.complete) = (Version(7), false);
+        });
         assert_eq!((entry.floor, is_risk), (Version(8), false));
     }
 
