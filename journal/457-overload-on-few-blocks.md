@@ -23,6 +23,9 @@ With 256 blocks, 16,384 in flight and the default timeout, 50,848 were written i
 
 **What lost.** The seventh alone left 907 unknown with 256 blocks, more than before the fix for 449.
 
+**What failed.** The first form, which the table shows, believed a single slow answer. After one pause of over half the timeout, 613 of 1,000 queued writes failed at once. A tester found that,
+and so did seeds 8882, 10372, 13912 and 15032. Now only two slow round trips in turn count. The test is `one_pause_fails_no_queued_write_that_still_has_time`.
+
 **Cost.** Under overload a write may fail, without effect, after half its timeout if answers take about as long. Time that it waited for a failover counts too. Each waiting call holds one more time.
 
 Found by: a tester of the fix for 449.

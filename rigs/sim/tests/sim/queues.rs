@@ -109,3 +109,19 @@ fn no_write_times_out_of_a_queue_that_its_server_takes_in_half_the_timeout() {
 fn nor_does_one_if_the_server_has_several_lanes() {
     assert_eq!(timeouts_with_lanes(4).unwrap(), 0, "writes time out");
 }
+
+#[test]
+fn one_pause_fails_no_queued_write_that_still_has_time() -> Verdict {
+    let mut sim = Sim::healthy(with_timeout(ms(2000)))?;
+    sim.excuse(&OUTAGE);
+    let calls = (0..1000).map(|number| sim.call(0, block(number), WRITE));
+    let calls = calls.collect::<Verdict<Vec<_>>>()?;
+    sim.run_for(ms(1))?;
+    sim.inject(&[Freeze(Host::Node(0))])?;
+    sim.run_for(ms(1200))?;
+    sim.inject(&[Thaw(Host::Node(0))])?;
+    for call in calls {
+        assert!(matches!(sim.wait(call)?, Done::Written(_)));
+    }
+    Ok(())
+}

@@ -71,6 +71,7 @@ impl<F: Frames + ?Sized> Node<F> {
             link.congestion.note_hit(request.sent, io.now);
         }
         if request.direction.is_some() && reply != Reply::Busy {
+            link.window.note_delay(request.sent, io.now);
             link.window.note_reply(io.now - request.sent);
         }
         let is_limited = link.window.is_limiting();

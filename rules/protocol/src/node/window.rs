@@ -26,8 +26,8 @@ const NEW_ROUTE: Duration = Duration::from_secs(2);
 /// While calls queue, a write is sent only if it has this part of its wait left, besides the time
 /// that answers take. Otherwise its outcome might stay unknown.
 const SPARE_PART: u32 = 7;
-/// Each answer takes this part off the memory of a slow one.
-const FADING_PART: u32 = 64;
+/// Each round trip takes this part off the memory of a slow one.
+const FADING_PART: u32 = 4;
 
 /// The way that a request's block travels.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,8 +67,10 @@ pub(super) struct Window {
     size: usize,
     flows: [Flow; 2],
     quickest: Duration,
-    /// How long the slowest of the recent answers took.
+    /// How long the slowest of the recent answers took, if the next took as long.
     slowest: Duration,
+    /// When the last answer that counted for that came, and how long it took.
+    sampled: (Time, Duration),
     shrunk: Time,
     /// Since when the least window has not ended the queueing, and the quickest round trip since.
     slow: Option<(Time, Duration)>,
@@ -84,6 +86,7 @@ impl Default for Window {
             flows: Default::default(),
             quickest: Duration::MAX,
             slowest: Duration::ZERO,
+            sampled: (Time::ZERO, Duration::ZERO),
             shrunk: Time::ZERO,
             slow: None,
             has_rebased: false,
@@ -117,8 +120,16 @@ impl Window {
         flow.deferred.is_empty() && flow.in_flight + 2 <= self.size
     }
 
+    /// A pause delays all that is in flight once, so only two slow round trips in turn predict a third.
+    pub fn note_delay(&mut self, sent: Time, now: Time) {
+        let (came, before) = self.sampled;
+        if sent >= came {
+            self.sampled = (now, now - sent);
+            self.slowest = before.min(now - sent).max(self.slowest - self.slowest / FADING_PART);
+        }
+    }
+
     pub fn note_reply(&mut self, round_trip: Duration) {
-        self.slowest = round_trip.max(self.slowest - self.slowest / FADING_PART);
         if self.queueing(round_trip) < PROMPT && self.is_limiting() {
             self.size = (self.size + 1).min(MOST_SIZE);
         }
@@ -162,7 +173,7 @@ impl Window {
     }
 
     /// Whether a write had better fail without effect than be sent. None does in the first half of
-    /// its time, so that one slow answer cannot stop them all.
+    /// its time.
     fn is_too_late<P>(&self, waiter: &Waiter<P>, now: Time) -> bool {
         let waited = now - waiter.called;
         self.is_limiting()
