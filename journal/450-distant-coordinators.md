@@ -26,7 +26,7 @@ A cut-off leader of five makes way 400 ms later.
 
 ## Spare connections that had gone silent
 
-**Shown by** dropping the packets of every established connection to the coordinators, as a firewall does that has lost its state, and killing a server. The longest call took about 6 s in 6 of 33 rounds, against 3.8 s at most before there were spares.
+This is bug 453. **Shown by** dropping the packets of every established connection to the coordinators, as a firewall does that has lost its state, and killing a server. The longest call took about 6 s in 6 of 33 rounds, against 3.8 s at most before there were spares.
 
 **Cause.** The campaign sent its pre-vote on a dead spare, where it used to dial. Spares were discarded only once a probe had waited for 2 s.
 

@@ -128,3 +128,25 @@ Counts are of all five runs, and "ep." is episodes. Numbers from 101 on are bugs
 | UP1 | broken: the price of 115 | With one server dead before the comparison ended, 192 of 256 reads failed. None was wrong. Two upgrades held, as did case 304 and a coordinator's log of 317d1f6. |
 | UP2 | held | case 506. A coordinator refused a log of format 99, and left it as it was. |
 | UP3 | broken: 115\* | not staged here |
+
+
+## After the fixes
+
+The load check was repeated at 57d7a56, on the debug build and with new seeds. It flagged none of the 62 promises that it covers, and each was exercised. In 12 million calls there was no wrong answer, no lost write and no second copy.
+The longest wait in an episode with a time limit was 3.4 s, beside a hung thread.
+
+| run | seeds | rounds | episodes | calls | promises that it flagged |
+|---|---|---|---|---|---|
+| the usual episodes and some added ones, 1,200 s | 57101000 on | 15 | 126 | 5,729,438 | none |
+| all added episodes, with limited credentials, 1,200 s | 57203000 on | 15 | 106 | 4,914,477 | none |
+| a stricter judge of O2 | 57305000 on | 4 | 38 | 1,441,370 | none |
+
+Two rounds ran at a time on eight cores, and the host's load average was 31 to 229, with a median of 59. That is far less load than above, so these runs alone do not show that the long waits are gone.
+
+**Reads that ride.** Since [444](444-reads-between-writes.md), a read between two writes of its node may give `Local` as its source. The judge takes such a read for a hit, and so does not check that it comes before its node's later writes (O2).
+The last run added that check, with a control that the old judge misses. No write passed such a read, in 427,308 pairs of a write and a `Local` read in flight. There 13,348 `Local` reads returned a write of their node that was in flight when they began.
+
+**Silent spare connections.** The case of [450](450-distant-coordinators.md#spare-connections-that-had-gone-silent) held in all 33 rounds. The longest call of a round took 2.3 to 3.8 s, where 6 of 33 had taken about 6 s before the fix.
+With only the connections between coordinators dropped it took 1.0 to 1.2 s, in four rounds with three coordinators and four with five. No call failed, and no answer was wrong.
+
+The other staged cases were not repeated, so the verdicts that rest on them are still those of 01ee0fc.
