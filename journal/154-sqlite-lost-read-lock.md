@@ -64,6 +64,7 @@ and once it is overtaken it cannot query that database either until it has rolle
   beginning. So it can by a statement that writes, whose commit is then refused, and with `SQLITE_ENABLE_API_ARMOR` or `SQLITE_OMIT_TRACE`.
 - So it can by a prepared query after another connection has changed that database's schema, as SQLite does not trace the second start: `a_change_of_its_schema_lets_no_lost_lock_read_a_shared_cache`.
   By SQLite's source, a blob handle is not traced either, and beside an open cursor a pragma that opens no table, such as `user_version`, is not stopped.
+- Beside an open cursor an R*Tree can be queried, as a tester showed on SQLite 3.40 and 3.55. By its source it reads through a blob handle, which expiry does not reach. Interrupting stopped that, but broke `ROLLBACK`.
 - A connection has no hook if the program sets its own, if 512 others have one, or if SQLite was built with `SQLITE_ENABLE_API_ARMOR`. It can then commit to those two, to a file
   under a VFS on top of `unix` once it has spilt pages or has a WAL, and to one that has no journal and is never unlocked.
 - With `journal_mode = OFF`, a file that has spilt pages commits, as does one that is not wrapped. It had all its locks at one moment, and cannot go back: in plain SQLite 3.40, such a rollback left
