@@ -16,4 +16,7 @@ That lock guards a table of parsers for certificates' extensions, which we never
 
 **Cost.** None beyond 347's, which also has what is left.
 
+**What failed.** A connect in a child's handler dials on several threads, and two could take over at once. The second unlock aborted a debug build, in 27 of 160 runs of the test.
+Now one takes over, and the others wait for it.
+
 Found by: a tester of the clients.

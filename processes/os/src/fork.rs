@@ -33,6 +33,8 @@ static CONNECTIONS: Slots<[AtomicU64; 2]> = Slots::new();
 static GATE: RwLock<()> = RwLock::new(());
 /// The pid that is forking, or zero. A child sees its parent's until it has taken over.
 static FORKING: AtomicU32 = AtomicU32::new(0);
+/// Whether one of the child's threads has begun to take over.
+static IS_TAKING_OVER: AtomicBool = AtomicBool::new(false);
 static FORK_BEGAN: AtomicU64 = AtomicU64::new(0);
 /// Points to this process's number, which is zero until it is asked for.
 static MARK: AtomicPtr<AtomicU64> = AtomicPtr::new((&raw const PLAIN_MARK).cast_mut());
@@ -132,6 +134,7 @@ extern "C" fn install() {
 
 extern "C" fn before_fork() {
     std::mem::forget(GATE.write());
+    IS_TAKING_OVER.store(false, SeqCst);
     FORK_BEGAN.store(clock::now().0, SeqCst);
     FORKING.store(process::id(), SeqCst);
 }
@@ -146,9 +149,15 @@ extern "C" fn in_child() {
     if FORKING.load(SeqCst) == 0 {
         return;
     }
+    // A program's handler may have started threads, and each comes here at its first call.
+    if IS_TAKING_OVER.swap(true, SeqCst) {
+        while FORKING.load(SeqCst) != 0 {
+            thread::sleep(PAUSE);
+        }
+        return;
+    }
     mark().store(0, Relaxed);
     HAS_HANDLERS.store(true, Relaxed);
-    in_parent();
     // The numbers stay taken, so that whatever still names one cannot reach another file.
     let stand_in = eventfd(0, EventfdFlags::CLOEXEC);
     for connection in CONNECTIONS.taken() {
@@ -164,6 +173,7 @@ extern "C" fn in_child() {
             };
         }
     }
+    in_parent();
 }
 
 fn file_id(descriptor: RawFd) -> Option<FileId> {
