@@ -1,15 +1,12 @@
-# 164, 165: `--no-disk-is-a-copy` hid a fork of the original disks
+# 164: `--no-disk-is-a-copy` hid a fork of the original disks
 
-The coordinators were put back from a backup. Most servers refused them, but one that had been away took the old map. In a later restore its disk, with a higher term, erased the others' writes (164).
-Or its list of volumes, with a higher revision, deleted a live one (165). The flag was truthfully given, and cleared `superseded`.
+The coordinators were put back from a backup. Most servers refused them, but one that had been away took the old map. In a later restore its disk, with a higher term, erased the others' writes.
+The flag was truthfully given, and cleared `superseded`.
 
-The flag now clears that risk only where nothing points to a fork. These keep it:
+The flag now clears that risk only where nothing points to a fork. These keep it, and so do the signs of [165](165-a-forks-list-of-volumes.md):
 
 - A disk entered a new epoch at a position that another had already passed in the old one.
 - A disk led a shard alone, and one of another epoch has a later term.
-- A list of volumes would replace another, though its epoch began without some of those.
-- Two disks' last epochs came of one earlier epoch, and neither of the other. Without this, one restart of the true coordinators hid the fork, and 384 of 512 blocks were cut off
-  (`two_disks_that_left_one_epoch_for_two_others_are_a_risk`). Two servers that each missed another start, with none that ran in both, are named too, unless the shards and volumes are as both left them.
 
 The plan then needs `--accept-data-loss`, and says to leave the forked disk out. Keeping `superseded` whatever the flag says lost: any server that was down over a start of the coordinators would need both flags.
 

@@ -31,7 +31,7 @@ Larger batches of entries would save two of those round trips, but could time ou
 
 Silence, two rounds of votes, a first entry, a confirmation and two commits already take 1 s and six round trips. The restarted one may not vote sooner, as only the slow one may know what it has promised.
 If the next leader crashes too before that, there is no majority, and both must compare logs with the slow one, which took 13 s.
-`crash_beside_a_slow_link.py` is expected to fail. The earlier `slow_leader_regains_the_lead.py` fails only if its server dies during such a wait.
+`crash_beside_a_slow_link.py` is expected to fail. An earlier script, in which the slow leader won the lead back, is gone, as it failed only if its server died during such a wait.
 `a_slow_leader_that_regains_the_lead_after_repeated_crashes_passes_it_on_again` covers its repeated crashes in the simulator, and fails if the pause of 30 s holds for a prompt heir. It kills no server.
 
 Found by: a tester of the core, and what is still open by a tester of the fix.

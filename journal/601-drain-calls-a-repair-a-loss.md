@@ -17,4 +17,6 @@ kept shards nor the damaged copies have become fewer for 30 s. The protocol and 
 **Tried against it.** Once a full list of former holders had left the server out, the command said to erase a directory that the shard still kept.
 It now waits for every shard that the server may have. `no_command_gives_up_a_holder_that_a_full_list_left_out` shows it.
 
+**Left.** `the_replaced_versions_outlast_a_full_disk_and_failing_reads` once failed on four busy cores. Ten runs, five at a time on two cores, did not repeat that.
+
 Found by: the review of 317d1f6.
