@@ -37,7 +37,7 @@ The cost is one more report for each that takes over 30 ms, and 70 ms for each c
 The trace then showed one commit for each sync. The longest write took 4.8 s at 900 ms, 5.1 s at 1.2 s, 8.3 s at 1.6 s and 13 s at 2.5 s, in one run each on a busy host.
 At 1.6 s it took 11 s with neither change, and 15 s with only the longer wait. At 2.5 s, writes used to run into their timeout of 20 s.
 
-**Tests.** `proposals_are_answered_though_each_sync_outlasts_a_request` fails without the longer wait. The coordinators' simulator has no links, so only the figures above show the gathering.
+**Tests.** `proposals_are_answered_though_each_sync_outlasts_a_request` fails without the longer wait. `a_link_is_still_read_while_its_repeated_proposals_wait` sends 1,024 frames to a real coordinator that commits nothing, and fails if the link is left unread after 32.
 
 **Cost.** A link may hold two more frames' worth of proposals. If the syncs of a majority hang, a batch holds the next one up for 8 s, and not 2.
 

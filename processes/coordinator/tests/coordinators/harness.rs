@@ -1,18 +1,21 @@
 //! Starts, kills and freezes coordinators, and watches the map as a server would.
 
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{env, fs, io, thread};
 
-use onecopy_auth::Credential;
+use onecopy_auth::{Credential, Holder, Stream};
+use onecopy_cluster::messages::{Caller, FromLink, Purpose};
 use onecopy_cluster::{
     Address, ClusterFile, Control, CoordinatorEntry, CoordinatorState, Interest, MapLink, Role,
 };
 use onecopy_launch::{Process, spawn_tied};
+use onecopy_net::handshake::plain_hello;
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ShardEntry};
-use onecopy_wire::{Incarnation, Member, ServerId, ShardId, Version};
+use onecopy_wire::{Incarnation, Member, ServerId, ShardId, Version, frame};
 use parking_lot::{Condvar, Mutex};
 use rustix::process::{
     Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, kill_process, setrlimit, waitid,
@@ -181,6 +184,24 @@ pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
         assert!(started.elapsed() < EVENTUALLY, "gave up waiting for {what}");
         thread::sleep(Duration::from_millis(10));
     }
+}
+
+/// All that coordinator 0 says, as text, until it hangs up on this caller.
+pub fn hear_out(
+    cluster: &Cluster,
+    credential: &Credential,
+    purpose: Purpose,
+    say: &[FromLink],
+) -> String {
+    let socket = TcpStream::connect(&cluster.file.coordinators[0].address).unwrap();
+    let (mut bytes, deadline) = (Vec::new(), Instant::now() + EVENTUALLY);
+    let stream = Stream::dial(socket, credential, Holder::Coordinator(0), deadline).unwrap();
+    let hello = plain_hello(credential, Caller { coordinator: 0, purpose });
+    frame::encode(&hello, &mut bytes);
+    say.iter().for_each(|message| frame::encode(message, &mut bytes));
+    stream.send(&std::mem::take(&mut bytes)).unwrap();
+    while stream.receive(&mut bytes, deadline).is_ok() {}
+    String::from_utf8_lossy(&bytes).into()
 }
 
 /// A link with the credential of the server of interest, or else of the first.

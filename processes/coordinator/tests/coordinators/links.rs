@@ -1,13 +1,15 @@
 //! Following the map.
 
 use std::fs;
+use std::net::TcpStream;
 use std::time::Duration;
 
-use onecopy_cluster::Interest;
+use onecopy_cluster::messages::{FromLink, MAX_PROPOSALS, Purpose};
+use onecopy_cluster::{Interest, Role};
 use onecopy_wire::map::{Change, Proposal};
 use onecopy_wire::{ServerId, ShardId, Version};
 
-use crate::harness::{Cluster, EVENTUALLY, Watcher, eventually, start_link, takeover};
+use crate::harness::{Cluster, EVENTUALLY, Watcher, eventually, hear_out, start_link, takeover};
 
 #[test]
 fn a_change_reaches_only_those_interested_and_only_as_a_delta() {
@@ -90,6 +92,24 @@ fn nothing_leaves_a_leader_without_a_majority() {
     followers.iter().for_each(|&id| cluster.thaw(id));
     assert_eq!(server.swap(proposal).revision, 1);
     assert_eq!(late.first_map(EVENTUALLY).unwrap().shards.len(), 16);
+}
+
+/// Otherwise its pings would go unanswered during a slow commit, and it would ask for another leader.
+#[test]
+fn a_link_is_still_read_while_its_repeated_proposals_wait() {
+    // One of three commits nothing, so no frame of proposals ever ends.
+    let mut cluster = Cluster::new(3, 2);
+    cluster.start(0);
+    eventually("it listens", || TcpStream::connect(&cluster.file.coordinators[0].address).ok());
+    let entry = cluster.file.initial_map().unwrap().shards[0];
+    let (interest, proposal) = (Interest::Server(entry.home[0]), takeover(&entry, 1));
+    let mut say = vec![FromLink::Watch { interest, seen: None, told: None, has_map: true }];
+    say.extend((0..2 * MAX_PROPOSALS).map(|_| FromLink::Propose(vec![proposal])));
+    // Its refusal shows that all before it were read.
+    say.push(FromLink::Propose(vec![proposal; MAX_PROPOSALS + 1]));
+    let credential = cluster.file.credential_of(Role::Server(entry.home[0])).unwrap();
+    let said = hear_out(&cluster, &credential, Purpose::Link, &say);
+    assert!(said.contains("proposals at most"), "the last frame was never read");
 }
 
 #[test]

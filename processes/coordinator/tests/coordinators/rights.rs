@@ -1,34 +1,11 @@
 //! Who may propose, and who may speak as a coordinator.
 
-use std::net::TcpStream;
-use std::time::Instant;
-
-use onecopy_auth::{Credential, Holder, Stream};
-use onecopy_cluster::messages::{Caller, FromLink, Purpose};
+use onecopy_cluster::messages::{FromLink, Purpose};
 use onecopy_cluster::{Interest, Role};
-use onecopy_net::handshake::plain_hello;
 use onecopy_wire::map::{Change, Proposal};
-use onecopy_wire::{ServerId, Version, frame};
+use onecopy_wire::{ServerId, Version};
 
-use crate::harness::{Cluster, EVENTUALLY, Watcher, eventually, takeover};
-
-/// All that coordinator 0 says, as text, until it hangs up on this caller.
-fn hear_out(
-    cluster: &Cluster,
-    credential: &Credential,
-    purpose: Purpose,
-    say: &[FromLink],
-) -> String {
-    let socket = TcpStream::connect(&cluster.file.coordinators[0].address).unwrap();
-    let (mut bytes, deadline) = (Vec::new(), Instant::now() + EVENTUALLY);
-    let stream = Stream::dial(socket, credential, Holder::Coordinator(0), deadline).unwrap();
-    let hello = plain_hello(credential, Caller { coordinator: 0, purpose });
-    frame::encode(&hello, &mut bytes);
-    say.iter().for_each(|message| frame::encode(message, &mut bytes));
-    stream.send(&std::mem::take(&mut bytes)).unwrap();
-    while stream.receive(&mut bytes, deadline).is_ok() {}
-    String::from_utf8_lossy(&bytes).into()
-}
+use crate::harness::{Cluster, Watcher, eventually, hear_out, takeover};
 
 #[test]
 fn nobody_speaks_in_anothers_name() {
