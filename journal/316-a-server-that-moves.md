@@ -16,6 +16,7 @@ the address that it uses, it takes the new one.
 **The gateway's trims** did not follow the move at first. Trimming 16 GiB of a nearly empty volume took 1.3 s before it, and 20 s or more after. No answer was wrong.
 Each connection's `Lister` had a clone of the file that had seen no earlier map, so it kept the old address, and the trim visited every block. The file now learns
 the map once, as the gateway starts. Each later map is compared with that one, so any number of moves are followed.
-`long_trims_skip_empty_blocks_after_each_move_of_a_server` counts the servers' reads, and failed before.
+`long_trims_skip_empty_blocks_after_each_move_of_a_server` counts the servers' reads, and retries, as a slow listing is given up too. So it also listens at the old address,
+which no trim may dial. Without the fix, the very first does.
 
 Found by: a tester of the operator's tools. The slow trims were found by a tester of the fix.

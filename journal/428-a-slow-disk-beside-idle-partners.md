@@ -14,6 +14,8 @@ A batch doubles up to 256 while it takes under 100 ms, and shrinks otherwise. Th
 Reading a few blocks over and over would measure the device's cache.
 
 **Tests.** `a_slow_disk_loses_its_shards_to_an_idle_partner` runs real processes. `a_disk_that_is_four_times_slower_than_a_partner_with_few_reads_is_dropped_in_time` has the rates of the case on a clock of its own, and limits the wait.
+`no_call_waits_over_5_s_for_a_slow_disk_beside_idle_partners` has the case's limit on three real servers. Its longest call took 2.4 s, and 14.3 s without the trial reads, in one run each.
+It goes by the host's clock, so it runs only with `--ignored`.
 In the case that showed the bug, the longest call took 3.1 s. The cases of 424, 430 and 431 still held, in one run each.
 
 **Cost.** Heartbeats have one more field. While a partner has such a queue, each lane reads up to 10,000 blocks a second that nobody wants, and its callers' reads may wait about 200 ms longer.

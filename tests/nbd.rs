@@ -3,6 +3,7 @@
 mod common;
 
 use std::io::{Read, Write};
+use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::{fs, thread};
 
@@ -170,23 +171,27 @@ fn long_trims_skip_empty_blocks_after_each_move_of_a_server() {
     for port in &ports {
         cluster.terminate(server(1)).unwrap();
         let mut file = cluster.file().clone();
-        file.servers[1].address = port.address().into();
+        let old = std::mem::replace(&mut file.servers[1].address, port.address().into());
         cluster.set_file(file).unwrap();
         cluster.onecopy("update-servers --yes").ok();
         cluster.restart(server(1)).unwrap();
         cluster.settle();
-        let reads = || {
-            let status = cluster.onecopy("status").json();
-            let servers = status["servers"].as_array().unwrap().iter();
-            let counts = servers.flat_map(|it| [&it["ram_hits"], &it["flash_reads"]]);
-            counts.map(|it| it.as_u64().unwrap()).sum::<u64>()
-        };
+        // These reach every shard, so the gateway's own node has followed once they end.
+        let mut client = gateway.connect();
+        client.write(0, &vec![7; 16 * MIB]);
+        let stranger = TcpListener::bind(&old).unwrap();
+        stranger.set_nonblocking(true).unwrap();
+        assert_eq!(client.call(TRIM, 0, SIZE as usize, &[]), 0);
+        assert!(stranger.accept().is_err(), "the first trim asked at the old address");
+        assert!(client.read(0, 16 * MIB) == vec![0; 16 * MIB]);
+        let reads = || cluster.total("ram_hits") + cluster.total("flash_reads");
         // A listing that is slow is given up too.
         common::eventually("a trim visits few blocks", || {
             let before = reads();
             assert_eq!(gateway.connect().call(TRIM, 0, SIZE as usize, &[]), 0);
             reads() - before < 100
         });
+        assert!(stranger.accept().is_err(), "a later trim asked at the old address");
     }
 }
 

@@ -6,7 +6,7 @@ mod narrow;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use common::{PATIENCE, StopOnDrop, TestCluster, assert_holds, eventually, fill, pattern, server};
 use narrow::Narrow;
@@ -213,11 +213,11 @@ fn stored_blocks_of_first(cluster: &TestCluster) -> Vec<u64> {
     blocks
 }
 
-#[test]
-fn a_slow_disk_loses_its_shards_to_an_idle_partner() {
+/// Disks that take 5 ms for a read, but for that of [`FIRST`], and blocks that it leads.
+fn with_a_slow_disk(servers: u32) -> (TestCluster, Vec<u64>) {
     let (ram, flash_latency) = (Some(1 << 20), Some(Duration::from_millis(5)));
     let mut cluster =
-        TestCluster::with(&Spec { servers: Some(2), ram, flash_latency, ..Spec::default() });
+        TestCluster::with(&Spec { servers: Some(servers), ram, flash_latency, ..Spec::default() });
     let blocks = stored_blocks_of_first(&cluster);
     // It still ends enough reads a second for its queue to be excused beside an equal.
     let (mut slow, path) = (cluster.file().clone(), cluster.dir().join("slow.toml"));
@@ -227,11 +227,40 @@ fn a_slow_disk_loses_its_shards_to_an_idle_partner() {
     cluster.terminate(server(0)).unwrap();
     cluster.restart(server(0)).unwrap();
     cluster.settle();
+    (cluster, blocks)
+}
 
+#[test]
+fn a_slow_disk_loses_its_shards_to_an_idle_partner() {
+    let (cluster, blocks) = with_a_slow_disk(2);
     let control = Control::new(cluster.file());
     read_until(&open(cluster.file()), &blocks, "the slow disk leaves its shards", || {
         control.map().is_ok_and(|map| map.shards.iter().any(|it| !it.has_in_sync(FIRST)))
     });
+}
+
+/// It ends about 210 reads a second, and is asked for five thirds of that for 20 s.
+#[test]
+#[ignore = "times a failover, so it needs a quiet host"]
+fn no_call_waits_over_5_s_for_a_slow_disk_beside_idle_partners() {
+    const GAP: Duration = Duration::from_micros(1_000_000 / 350);
+    let (cluster, blocks) = with_a_slow_disk(3);
+    let volume = open(cluster.file());
+    let (mut queue, began) = (volume.client().queue(DEPTH).unwrap(), Instant::now());
+    let due = |call: u64| began + GAP * call as u32;
+    let block = |call: u64| blocks[call as usize % blocks.len()];
+    let (mut calls, mut longest) = ((0..20 * 350).peekable(), Duration::ZERO);
+    while calls.peek().is_some() || queue.in_flight() > 0 {
+        while let Some(call) = calls.next_if(|&it| due(it) <= Instant::now()) {
+            queue.submit(&volume, call, Request::Scan(block(call))).unwrap();
+        }
+        if let Some(done) = queue.wait(GAP) {
+            longest = longest.max(due(done.tag).elapsed());
+            assert!(done.result.unwrap().into_page().unwrap()[..] == pattern(block(done.tag), 1));
+        }
+    }
+    println!("the longest call took {longest:?}");
+    assert!(longest <= Duration::from_secs(5), "a call waited too long");
 }
 
 #[test]

@@ -1,13 +1,15 @@
-//! What a server does not spend: allocations on a RAM hit, and CPU time while it is idle.
+//! What a server does not spend: allocations on a RAM hit, memory on discards, and CPU time while it is idle.
 
 use std::os::unix::net::UnixStream;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use onecopy_client::{Placement, Request};
 use onecopy_server::run_until;
 
 use crate::allocator::{allocations, count_lanes, count_this_thread};
-use crate::common::{TestCluster, eventually, pattern, server};
+use crate::common::process::resident_memory_kib;
+use crate::common::{PATIENCE, TestCluster, eventually, pattern, server};
 use crate::{FIRST, assert_serves, status};
 
 #[test]
@@ -45,6 +47,33 @@ fn ram_hits_and_evictions_allocate_nothing() {
     });
     drop((volume, stopper));
     counted.join().unwrap().unwrap();
+}
+
+#[test]
+#[ignore = "writes 600,000 blocks"]
+fn rounds_of_scattered_writes_and_discards_barely_grow_a_server() {
+    const BLOCKS: u64 = 100_000;
+    const STEP: u64 = 16;
+    const DEPTH: usize = 64;
+    let cluster = TestCluster::start(3);
+    cluster.onecopy("volume create thin --size 1TiB").ok();
+    let (volume, bytes) = (cluster.client(0).volume("thin").unwrap(), pattern(0, 0));
+    let mut queue = volume.client().queue(DEPTH).unwrap();
+    let resident = [0, 1, 2, 3, 4, 5].map(|round| {
+        let range = round * 10_000_000..round * 10_000_000 + BLOCKS * STEP;
+        let mut blocks = range.clone().step_by(STEP as usize).peekable();
+        while blocks.peek().is_some() || queue.in_flight() > 0 {
+            for block in blocks.by_ref().take(DEPTH - queue.in_flight()) {
+                let write = Request::Write(block, &bytes, Placement::Uncached.into());
+                queue.submit(&volume, block, write).unwrap();
+            }
+            queue.wait(PATIENCE).expect("the writes go on ending").result.unwrap();
+        }
+        volume.discard_range(range).unwrap();
+        resident_memory_kib(cluster.pid(server(0)).unwrap())
+    });
+    println!("{resident:?} KiB");
+    assert!(resident[5] < resident[0] + (20 << 10), "it grew by 20 MiB or more");
 }
 
 #[test]
