@@ -6,7 +6,7 @@
 
 **Fix.** The term's first floor ends `awaits_merge`. From then on the old disk is behind.
 
-**Test.** `an_heir_that_goes_back_before_its_first_floor_merges_again`.
+**Test.** `an_heir_that_goes_back_before_its_first_floor_merges_again`. With the proposal ending `awaits_merge` again, it reads an old block.
 
 **Cost.** An heir that restarts within that one commit merges again, and needs its partner for that.
 

@@ -23,12 +23,13 @@ the whole ledger is the same after every entry, but for the barred placeholders:
 
 **Tests.** `every_entry_of_format_2_gives_the_ledger_that_it_gave_then` keeps one of those logs, which fails if any one kind of entry is left unconverted.
 `a_flipped_header_changes_the_rules_of_neither_format` and `the_same_entries_in_format_3_keep_its_rules` hold the border between the formats.
+Each was seen to fail: the first with no conversion, the second with the checksum's half ignored, and the third with format 3 converted too.
 
 **Cost.** Two more kinds of entry, so an earlier unreleased build refuses a log that has them.
 
 **What stays.** A log that an unreleased build has already rewritten in format 3 replays as it did there, since its servers may have seen that result. If they refuse it, `restore` is the way out.
 
 **A header that tells nothing.** A format 2 file whose header was damaged in both halves was taken for format 3. Such a file is now replayed both ways. If the maps differ after any entry, it counts as
-unreadable, and its coordinator catches up from the others. `a_log_whose_header_is_gone_counts_as_damaged_if_its_format_matters` shows it.
+unreadable, and its coordinator catches up from the others. `a_log_whose_header_is_gone_counts_as_damaged_if_its_format_matters` shows it, and fails without that comparison.
 
 Found by: a tester of the operator's tools.

@@ -20,6 +20,7 @@ The other ways in which a version comes from another disk:
 | `recover` | it writes the bytes under a new version |
 
 **Tests.** `a_node_that_has_read_merged_blocks_stops_no_shard_at_the_next_change_of_primary` with real processes, `no_merged_version_passes_for_a_lost_one` and `a_loss_that_a_disk_knows_of_is_accepted_only_as_a_risk`.
+Without the bound, the last two fail. The first of them also fails if the survey's merged version is ignored, and the other if its known loss is.
 The simulator now fails any run in which a block's latest version lies in a gap of an in-sync disk, and above the bound.
 
 **Cost.** The leader of such a shard reads its disk again in full, as after `accept-loss`.

@@ -18,4 +18,7 @@ would know nothing at a hand-back, which follows its resync at once.
 `nodes_that_have_just_closed_do_not_hold_a_deep_writer` is expected to fail. A primary could count a node that said `Goodbye` as old, but a full table drops its
 oldest writer, which may be one that will retry. Dropping the closed one first needs a new record on both disks. Neither was built.
 
+Letting a writer keep 64 receipts and not 8, out of half of the room that is kept for further writers, was tried. The test took the same 9.4 s, so that limit alone is not what holds the writer.
+The cause of that was not traced, and the change was left out.
+
 Found by: a tester of the clients' fixes.

@@ -25,6 +25,13 @@ With several lanes, some writes still time out. With 8,192 in flight to a pair t
 By the code, each lane has its own line and window, and the lanes share a disk or a link by their windows, not by the age of their calls. So the caller's whole depth gathers at the lane with the most blocks.
 `nor_does_one_if_the_server_has_several_lanes` shows it on a narrow link, and is expected to fail. The same queue passes with one lane.
 
-No fix was tried. One line for all of a server's lanes would let a hung lane hold up the others, and would have to be shared by the node's threads.
+Two fixes were tried in the simulator, and left out.
+
+| trial | result |
+|---|---|
+| A link keeps only one write in flight while another lane of its server has a much older one in line. | That test passes. But only links in one lane of a node can see each other, and by default a node with enough cores deals a server's lanes to several. By the code, a hung lane would also hold the others to one write at a time. |
+| A link whose line is old bears up to twice the queueing before its window shrinks. | That test still fails. Nor could it help where a disk is the limit, since no window follows a disk. |
+
+One line for all of a server's lanes would have to be shared by the node's threads, and tell a hung lane from a busy one. It was not built.
 
 Found by: testers of the fix.

@@ -6,6 +6,6 @@
 
 **Fix.** A shard whose primary is behind counts as unprotected, so the verdict is unavailable. `ok-to-stop` had the [same fault](539-ok-to-stop-while-behind.md).
 
-**Test.** The end of `a_late_claim_stops_a_whole_pair_unless_its_signer_is_revoked`.
+**Test.** The end of `a_late_claim_stops_a_whole_pair_unless_its_signer_is_revoked`. Without the fix, it waits in vain for that verdict.
 
 Found by: a tester of the fix of 191.

@@ -4,7 +4,7 @@
 
 **Cause and fix.** The column said only "off". It now says "off, compressed if on".
 
-**Test.** `a_volume_is_compressed_only_while_that_is_asked_for`.
+**Test.** `a_volume_is_compressed_only_while_that_is_asked_for`, which fails with the plain "off".
 
 **Cost.** None.
 

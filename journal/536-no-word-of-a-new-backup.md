@@ -4,7 +4,7 @@
 
 **Cause and fix.** The plan's next steps ended with the databases' restart. Its last line and the manual now say to make a new backup.
 
-**Test.** `a_plan_writes_nothing_to_its_backup` also wants that line.
+**Test.** `a_plan_writes_nothing_to_its_backup` also wants that line, and fails without it.
 
 **Cost.** None.
 
