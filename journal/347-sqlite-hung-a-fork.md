@@ -26,4 +26,7 @@ So it does with an older one whose number the new one took during the fork. The 
 `a_slow_fork_passes_on_no_socket_that_is_being_opened` shows it, and is expected to fail. Waiting for the fork is the hang above, and until a socket is entered the child cannot tell it from the program's own.
 The same window around the first parse of a credential is [closed](362-a-programs-own-fork-handlers.md).
 
-Found by: a tester of the fix.
+A child also keeps the sockets if its parent's very first connect came during the fork's handlers, since the C library runs no handler that was installed that late.
+`a_fork_passes_on_no_socket_of_a_first_call_that_came_during_it` is expected to fail. Installing ours as the library loads would cover C programs, but not Rust's or a `dlopen`, and was not built.
+
+Found by: a tester of the fix, and the first connect by a tester of the clients.

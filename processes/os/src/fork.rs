@@ -8,7 +8,7 @@
 
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64, AtomicUsize};
 use std::time::Duration;
 use std::{io, process, thread};
 
@@ -33,8 +33,10 @@ static CONNECTIONS: Slots<[AtomicU64; 2]> = Slots::new();
 static GATE: RwLock<()> = RwLock::new(());
 /// The pid that is forking, or zero. A child sees its parent's until it has taken over.
 static FORKING: AtomicU32 = AtomicU32::new(0);
-/// Whether one of the child's threads has begun to take over.
-static IS_TAKING_OVER: AtomicBool = AtomicBool::new(false);
+/// Stands for that pid once one of the child's threads has begun to.
+const TAKING_OVER: u32 = u32::MAX;
+/// The thread that began the last fork.
+static FORKER: AtomicUsize = AtomicUsize::new(0);
 static FORK_BEGAN: AtomicU64 = AtomicU64::new(0);
 /// Points to this process's number, which is zero until it is asked for.
 static MARK: AtomicPtr<AtomicU64> = AtomicPtr::new((&raw const PLAIN_MARK).cast_mut());
@@ -110,10 +112,14 @@ fn watch_forks() {
     static mut ONCE: libc::pthread_once_t = libc::PTHREAD_ONCE_INIT;
     // SAFETY: only this call touches `ONCE`. Unlike Rust's, it recovers from a fork in its midst.
     unsafe { libc::pthread_once(&raw mut ONCE, install) };
-    // A program's handler may run before ours in the child.
+    take_over_early();
+}
+
+/// A program's handler may run before ours in the child, and call us or fork.
+fn take_over_early() {
     let forking = FORKING.load(SeqCst);
     if forking != 0 && forking != process::id() {
-        in_child();
+        take_over_from(forking);
     }
 }
 
@@ -133,8 +139,9 @@ extern "C" fn install() {
 }
 
 extern "C" fn before_fork() {
+    take_over_early();
     std::mem::forget(GATE.write());
-    IS_TAKING_OVER.store(false, SeqCst);
+    FORKER.store(this_thread(), SeqCst);
     FORK_BEGAN.store(clock::now().0, SeqCst);
     FORKING.store(process::id(), SeqCst);
 }
@@ -146,12 +153,26 @@ extern "C" fn in_parent() {
 }
 
 extern "C" fn in_child() {
-    if FORKING.load(SeqCst) == 0 {
-        return;
+    // Another thread may have taken over, and be forking in its turn. The pid would not show
+    // that, as a child in a new namespace can have its parent's.
+    let forking = FORKING.load(SeqCst);
+    if forking != 0 && FORKER.load(SeqCst) == this_thread() {
+        take_over_from(forking);
     }
-    // A program's handler may have started threads, and each comes here at its first call.
-    if IS_TAKING_OVER.swap(true, SeqCst) {
-        while FORKING.load(SeqCst) != 0 {
+}
+
+fn this_thread() -> usize {
+    // SAFETY: it cannot fail, and a fork does not change it.
+    unsafe { libc::pthread_self() as usize }
+}
+
+/// A program's handler may have started threads, and each comes here at its first call.
+fn take_over_from(parent: u32) {
+    if parent == TAKING_OVER
+        || FORKING.compare_exchange(parent, TAKING_OVER, SeqCst, SeqCst).is_err()
+    {
+        // Not for the next fork as well, which may wait for this thread.
+        while FORKING.load(SeqCst) == TAKING_OVER {
             thread::sleep(PAUSE);
         }
         return;
