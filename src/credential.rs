@@ -124,7 +124,12 @@ fn issue(file: &ClusterFile, recipient: Recipient, global: &Global) -> Result<()
     };
     let authority = file.authority()?;
     let is_same = |pass: &Pass| pass.holder.file_name() == holder.file_name();
-    let replaced = authority.issued()?.into_iter().rfind(is_same).map(|it| it.serial.to_string());
+    let mut earlier = Vec::from_iter(authority.issued()?.into_iter().filter(is_same));
+    let replaced = earlier.pop().map(|it| it.serial.to_string());
+    // The last one may never have been handed out, and then the one in use is among these.
+    let revoked = file.listed_revocations();
+    earlier.retain(|it| !revoked.contains(&it.serial) && !it.has_expired());
+    let earlier = Vec::from_iter(earlier.iter().map(|it| it.serial.to_string()));
     let (path, pass) = authority.issue(holder, valid_for)?;
     let serial = pass.serial.to_string();
     let mut text = format!("Wrote {}: serial {serial}, for {}.", path.display(), pass.holder);
@@ -134,7 +139,13 @@ fn issue(file: &ClusterFile, recipient: Recipient, global: &Global) -> Result<()
              within a second.\nThen run: onecopy credential revoke {old}"
         );
     }
-    global.print(&serde_json::json!({ "file": path, "serial": serial, "replaces": replaced }), text)
+    for old in &earlier {
+        text += &format!("\nAn earlier one may be valid too: onecopy credential revoke {old}");
+    }
+    let row = serde_json::json!({
+        "file": path, "serial": serial, "replaces": replaced, "also_replaces": earlier
+    });
+    global.print(&row, text)
 }
 
 fn revoke(file: &ClusterFile, serial: Serial, unlisted: bool, global: &Global) -> Result<()> {

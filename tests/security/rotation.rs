@@ -29,6 +29,19 @@ fn rotate(cluster: &TestCluster, what: &str, mut is_in_use: impl FnMut(&str) -> 
 }
 
 #[test]
+fn a_repeated_issue_names_every_earlier_credential_that_is_not_revoked() {
+    let cluster = TestCluster::start(2);
+    let issue = || cluster.onecopy("credential issue node app --volumes db");
+    let serial = || issue().json()["serial"].as_str().unwrap().to_owned();
+    let [revoked, in_use, unused] = [(); 3].map(|()| serial());
+    cluster.onecopy(&format!("credential revoke {revoked}")).ok();
+    let said = issue().ok();
+    let is_named = [&revoked, &in_use, &unused].map(|it| said.contains(&format!("revoke {it}")));
+    assert_eq!(is_named, [false, true, true], "{said}");
+    assert_eq!(issue().json()["also_replaces"], serde_json::json!([in_use, unused]));
+}
+
+#[test]
 fn every_credential_is_rotated_under_load_without_an_error_or_a_restart() {
     let mut cluster = start_encrypted();
     cluster.onecopy("volume create db --size 8MiB").ok();

@@ -97,7 +97,7 @@ impl ClusterFile {
     }
 
     /// The list only adds to what the coordinators say, so it may be missing or damaged.
-    fn listed_revocations(&self) -> BTreeSet<Serial> {
+    pub fn listed_revocations(&self) -> BTreeSet<Serial> {
         let text = fs::read(self.credentials.join(REVOKED_FILE)).unwrap_or_default();
         let text = String::from_utf8_lossy(&text);
         let words = text.split(|c: char| !c.is_ascii_hexdigit());
