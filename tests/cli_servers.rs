@@ -114,6 +114,20 @@ fn taking_a_drain_back_can_be_run_again_for_the_credential() {
 }
 
 #[test]
+fn an_addition_that_stopped_before_the_credentials_file_writes_one_when_run_again() {
+    let cluster = TestCluster::start(2);
+    let before = fs::read(cluster.file_path()).unwrap();
+    let key = cluster.file().credentials.join("server-2.pem");
+    let port = Port::claim_any(1).unwrap().remove(0);
+    let line = format!("add-server {}", port.address());
+    cluster.onecopy(&line).ok();
+    fs::remove_file(&key).unwrap();
+    fs::write(cluster.file_path(), before).unwrap();
+    cluster.onecopy(&line).ok();
+    assert!(key.exists());
+}
+
+#[test]
 fn a_server_with_a_revoked_credential_that_replaces_itself_is_not_drained() {
     let mut cluster = TestCluster::start(3);
     cluster.kill(server(2));

@@ -1,0 +1,13 @@
+# 373: a repeated `add-server` could end with no key
+
+**How it showed.** Ctrl-C came between the register and the key's file. Run again, the command exited 0 and said to hand out a file that did not exist.
+
+**Cause.** It issued a credential only if the register had no usable one. The register is written first, so that every key can be revoked.
+
+**Fix.** It also issues one if the key's file is missing and the cluster file does not list the server yet.
+
+**Test.** `an_addition_that_stopped_before_the_credentials_file_writes_one_when_run_again` failed before.
+
+**Cost.** The register keeps the serial whose key was never written.
+
+Found by: a tester of the operator's tools.
