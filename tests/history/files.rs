@@ -174,11 +174,6 @@ fn a_coordinator_writes_nothing_into_a_directory_that_takes_the_place_of_its_own
 
 #[test]
 fn a_server_stops_when_its_disk_is_unmounted_lazily_or_mounted_over() {
-    let in_namespace = |script: &str| {
-        let mut command = Command::new("unshare");
-        command.args(["--map-root-user", "--mount", "sh", "-ec", script]);
-        command
-    };
     if !in_namespace("true").status().is_ok_and(|status| status.success()) {
         return eprintln!("skipped: this user may not make a mount namespace");
     }
@@ -199,4 +194,10 @@ fn a_server_stops_when_its_disk_is_unmounted_lazily_or_mounted_over() {
         assert!(log.contains("unmounted or mounted over, so this server has stopped"), "{log}");
         expect(&cluster, "v", 1);
     }
+}
+
+pub fn in_namespace(script: &str) -> Command {
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-ec", script]);
+    command
 }

@@ -4,6 +4,7 @@
 mod common;
 
 #[cfg(debug_assertions)]
+mod applying;
 mod backups;
 mod copies;
 mod cut_off;

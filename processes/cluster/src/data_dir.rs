@@ -144,13 +144,17 @@ impl DataDir {
 
     /// Durably changes what `identity.toml` says. On a full disk it stays as it is.
     pub fn amend(&self, change: impl FnOnce(&mut Identity)) -> Result<(), DataDirError> {
+        self.rewrite(change).or_else(|error| if error.is_full() { Ok(()) } else { Err(error) })
+    }
+
+    /// The same for a change that cannot wait, so a full disk is an error.
+    pub fn rewrite(&self, change: impl FnOnce(&mut Identity)) -> Result<(), DataDirError> {
         let mut identity = self.identity.lock();
         let mut changed = identity.clone();
         change(&mut changed);
-        match (changed != *identity).then(|| self.write_identity(&changed)) {
-            Some(Ok(())) => *identity = changed,
-            Some(Err(error)) if !error.is_full() => return Err(error),
-            _ => {}
+        if changed != *identity {
+            self.write_identity(&changed)?;
+            *identity = changed;
         }
         Ok(())
     }

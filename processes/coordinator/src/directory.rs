@@ -48,6 +48,12 @@ impl Directory {
         if matches!(found, Found::Damaged) {
             tracing::warn!("{log:?} is damaged, and will be replaced from another coordinator");
         }
+        // `restore apply` may have looked for the host's notes in another place.
+        if let Found::Image(image) = &found
+            && let Some(mark) = image.mark().filter(|_| image.is_just_restored())
+        {
+            set_rescued_aside(file, id, mark)?;
+        }
         let taken_in = data.path().join(TAKEN_IN);
         let taken_in = fs::read(&taken_in).ok().map(|bytes| (taken_in, bytes));
         let (mut rescued, mut found) = (None, found);

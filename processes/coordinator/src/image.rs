@@ -45,6 +45,12 @@ impl Image {
         last.filter(|id| id.index > self.snapshot.position()).unwrap_or(self.snapshot.applied)
     }
 
+    /// Whether a restore made it, and no leader has added to it since.
+    pub fn is_just_restored(&self) -> bool {
+        let last = self.last();
+        last != Ledger::origin() && last.leader_id == Ledger::origin().leader_id
+    }
+
     pub fn edit(&mut self, edit: Edit) {
         match edit {
             Edit::Vote(vote) => self.vote = vote,

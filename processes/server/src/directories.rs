@@ -74,6 +74,14 @@ impl Directories {
 
     /// The disk tier notes the epoch too, as it may outlive its flash.
     pub fn bind(&self, mark: Mark) -> Result<(), DataDirError> {
+        // No start would take a disk tier that a restore has left in the earlier history.
+        if let Some(disk) = &self.disk
+            && disk.identity().history.is_some_and(|own| own != mark.history.0)
+        {
+            disk.rewrite(|it| {
+                (it.history, it.epoch) = (Some(mark.history.0), Some(mark.epoch.id))
+            })?;
+        }
         let mut disk_first = self.disk.iter().chain([&self.data]);
         disk_first.try_for_each(|dir| dir.bind(mark.history, Some(mark.epoch.id)))
     }
