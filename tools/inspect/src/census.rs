@@ -138,6 +138,15 @@ impl Census {
         account.filter(|_| Some(status.member) == member)
     }
 
+    /// Whether some server answered before it was given a shard that it now has in sync.
+    pub fn predates_a_move(&self) -> bool {
+        self.present().filter(|it| it.hung_lanes().next().is_none()).any(|status| {
+            let told = BTreeSet::from_iter(status.shards.iter().map(|it| it.entry.shard));
+            let has = |entry: &&ShardEntry| entry.in_sync().any(|it| it == status.member);
+            self.map.shards.iter().filter(has).any(|entry| !told.contains(&entry.shard))
+        })
+    }
+
     /// Whether the shard's primary lacks an acknowledged write. The map may still have it in sync,
     /// and a mirror that has no more.
     pub fn is_behind(&self, entry: &ShardEntry) -> bool {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use onecopy_cluster::{ClusterFile, Control, CoordinatorState, CoordinatorStatus, ServerEntry};
 use onecopy_wire::inspect::Duty;
-use onecopy_wire::map::{ClusterMap, Volume};
+use onecopy_wire::map::{ClusterMap, ShardEntry, Volume};
 use onecopy_wire::{ServerId, ShardId};
 use serde::Serialize;
 
@@ -20,6 +20,8 @@ use crate::words::printable;
 
 /// Longer than partners wait for each other, so a server that misses it has failed.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
+/// How often the servers are asked again, if shards have moved since they answered.
+const RETAKES: usize = 2;
 
 /// The cluster at a glance. The field names are those of `status --json`.
 #[derive(Clone, Debug, Serialize)]
@@ -108,23 +110,35 @@ pub fn status(file: &ClusterFile) -> Status {
         let mut census = census.join().expect("the census panicked");
         let Some(current) = map.as_ref().map(|map| file.as_of(map)) else {
             let (widened, census) = widen(file, census);
-            return Status::of(&widened, census, coordinators, None);
+            return Status::of(&widened, catch_up(&widened, census, &[]), coordinators, None);
         };
         if (&current.servers, &current.revoked) != (&file.servers, &file.revoked) {
             census = Census::take(&current, PATIENCE);
         }
-        Status::of(&current, census, coordinators, map)
+        let entries = map.as_ref().map_or(&[][..], |map| &map.shards);
+        Status::of(&current, catch_up(&current, census, entries), coordinators, map)
     })
+}
+
+/// Adds the map's entries. A copy that is newer than its server's answer would pass for a missing one.
+fn catch_up(file: &ClusterFile, mut census: Census, entries: &[ShardEntry]) -> Census {
+    census.learn(entries.iter().copied());
+    for _ in 0..RETAKES {
+        if census.predates_a_move() {
+            census = Census::take(file, PATIENCE);
+            census.learn(entries.iter().copied());
+        }
+    }
+    census
 }
 
 impl Status {
     fn of(
         file: &ClusterFile,
-        mut census: Census,
+        census: Census,
         coordinators: Vec<CoordinatorStatus>,
         map: Option<ClusterMap>,
     ) -> Self {
-        census.learn(map.iter().flat_map(|map| map.shards.iter().copied()));
         let (shards, damage) = (Shards::of(&census), Damage::of(&census));
         let healthy = shards.unprotected.is_empty() && damage.is_empty();
         let stopped = |shard| shards.not_serving.binary_search(shard).is_ok();

@@ -170,3 +170,12 @@ fn a_server_is_up_while_a_move_to_it_waits_for_the_shards_first_server_to_lead()
     assert!(status.servers.iter().all(|it| it.state == ServerState::Up), "{:?}", status.warnings);
     assert!(status.healthy && !status.settled);
 }
+
+#[test]
+fn status_asks_again_if_a_server_answered_before_its_shards_moved_to_it() {
+    let fake = Fake::start(3, 1, 0);
+    fake.change(|world| world.early_statuses = 2);
+    assert_eq!(status(&fake.file).verdict, Verdict::Healthy);
+    fake.change(|world| world.early_statuses = usize::MAX);
+    assert_eq!(status(&fake.file).verdict, Verdict::Unavailable);
+}

@@ -43,6 +43,8 @@ pub struct World {
     /// It gives no status once that disk has been compared.
     pub gives_one_status: Option<ServerId>,
     has_compared: bool,
+    /// So many of server 0's next statuses are from before it was given its shards.
+    pub early_statuses: usize,
     /// The blocks that each server cannot read, and whether they are lost.
     pub owed: BTreeMap<(ServerId, BlockAddr), bool>,
     /// Blocks that move to their other place, under a new token, after every question.
@@ -163,6 +165,10 @@ impl World {
         match query {
             Query::Status if self.has_compared && self.gives_one_status == Some(server) => {
                 Answer::Unavailable("a lane is silent".into())
+            }
+            Query::Status if server == ServerId(0) && self.early_statuses > 0 => {
+                self.early_statuses -= 1;
+                Answer::Status(Box::new(ServerStatus { shards: Vec::new(), ..self.status(server) }))
             }
             Query::Status => Answer::Status(Box::new(self.status(server))),
             Query::Ram(scope) => self.frames(Place::Ram(server), scope),
