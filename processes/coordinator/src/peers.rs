@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use onecopy_auth::Credential;
 use onecopy_cluster::CoordinatorEntry;
@@ -19,7 +20,7 @@ use openraft::raft::{
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::consensus::{LogId, PATIENCE, Types, Vote};
 use crate::deposits::{Deposit, Ticket};
@@ -37,6 +38,8 @@ use crate::vetting::Vetted;
 use crate::{leading, vetting};
 
 pub const REPLACED: &str = "the process there has been replaced";
+/// A connection that has been idle for longer is not left as a spare. It may have died unnoticed.
+const FRESH: Duration = Duration::from_millis(300);
 
 /// Comes with every request.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -229,6 +232,7 @@ pub struct Peer {
     sender: Sender,
     vetted: Arc<Vetted>,
     line: Option<Line>,
+    answered: Option<Instant>,
     /// Where it looks before it dials, and leaves its connection in the end.
     spares: Option<Arc<Spares>>,
     is_hushed: Option<Arc<AtomicBool>>,
@@ -251,6 +255,7 @@ impl Peer {
             sender,
             vetted,
             line: None,
+            answered: None,
             spares: None,
             is_hushed: None,
             has_failed: false,
@@ -303,7 +308,7 @@ impl Peer {
             None => Line::dial(&self.credential, &self.entry).await?,
         };
         let answer = timeout(PATIENCE, line.ask(self.sender, request)).await??;
-        self.line = Some(line);
+        (self.line, self.answered) = (Some(line), Some(Instant::now()));
         Ok(answer)
     }
 
@@ -317,7 +322,9 @@ impl Peer {
 
 impl Drop for Peer {
     fn drop(&mut self) {
-        if let Some((spares, line)) = self.spares.as_ref().zip(self.line.take()) {
+        if let Some((spares, line)) = self.spares.as_ref().zip(self.line.take())
+            && self.answered.is_some_and(|at| at.elapsed() < FRESH)
+        {
             spares.offer(line);
         }
     }

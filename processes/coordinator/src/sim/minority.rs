@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use onecopy_wire::map::{Change, Proposal};
 use onecopy_wire::{ShardId, Version};
+use openraft::{EmptyNode, RaftNetworkFactory};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
@@ -19,8 +20,9 @@ use super::{HEALING, any_size, machine, operators, start};
 use crate::consensus::{LEADER_SILENCE, PATIENCE};
 use crate::leading;
 use crate::node::Node;
-use crate::peers::Request;
+use crate::peers::{Dialler, Request};
 use crate::probes::Fitness;
+use crate::spares::Spares;
 
 /// Between two such machines, a round trip takes 340 ms.
 const SLIGHT_DISTANCE: Duration = Duration::from_millis(85);
@@ -147,15 +149,48 @@ pub async fn distant_leader_regains_the_lead() {
 /// Every connection goes silent, and new ones work. The election must not wait for one to time out.
 pub async fn forgotten_connections() {
     calm(any_size()).await;
+    elect_on_new_connections(Duration::ZERO).await;
+}
+
+/// The same with round trips of 600 ms: for the last heartbeat, the dial and the pre-vote.
+pub async fn forgotten_distant_connections() {
+    const DISTANCE: Duration = Duration::from_millis(150);
+    calm(3).await;
+    with(|world| world.pace.0 = world.pace.0.min(Duration::from_millis(5)));
+    with(|world| world.machines.values_mut().for_each(|it| it.distance = DISTANCE));
+    sleep(Duration::from_secs(15)).await;
+    elect_on_new_connections(4 * DISTANCE).await;
+}
+
+async fn elect_on_new_connections(round_trip: Duration) {
     sleep(Duration::from_secs(2) + with(|world| world.any_span(LEADER_SILENCE))).await;
     let reign = || with(|world| world.leader()).and_then(|it| *it.reign.borrow());
     let before = reign().expect("a calm cluster has a leader");
     let nodes = with(|it| Vec::from_iter(it.machines.values().filter_map(|it| it.node.clone())));
     let has_voted = |it: &Arc<Node>| it.machine.store.image().vote.leader_id().term > before.0;
     with(|world| world.firewall_resets += 1);
-    within(LEADER_SILENCE * 3 / 2, "no pre-vote is won", || nodes.iter().any(has_voted)).await;
+    let limit = LEADER_SILENCE * 3 / 2 + round_trip * 5 / 2;
+    within(limit, "no pre-vote is won", || nodes.iter().any(has_voted)).await;
     // Two may stand at once.
-    within(PATIENCE, "nobody is elected", || reign() > Some(before)).await;
+    within(PATIENCE + 10 * round_trip, "nobody is elected", || reign() > Some(before)).await;
+    pass();
+}
+
+/// Raft drops a leader's connections when its term ends, however long they have been idle.
+pub async fn dropped_connections() {
+    calm(3).await;
+    let leader = with(|world| world.leader()).expect("a calm cluster has a leader");
+    let (peer, spares) = (leader.peers().remove(0), Arc::new(Spares::default()));
+    let (id, peers) = (peer.entry.id, vec![(peer, Arc::clone(&spares))]);
+    let mut dialler = Dialler { peers, is_hushed: Arc::default() };
+    for idle in [Duration::ZERO, PATIENCE] {
+        let mut client = dialler.new_client(id, &EmptyNode {}).await;
+        assert!(client.ask::<Fitness>(Request::Probe).await.is_ok());
+        sleep(idle).await;
+        drop(client);
+        spares.trust_for(PATIENCE);
+        assert_eq!(spares.take().is_some(), idle.is_zero(), "after {idle:?}");
+    }
     pass();
 }
 

@@ -247,6 +247,18 @@ fn an_election_does_not_wait_for_spare_connections_that_have_gone_silent() {
     always(minority::forgotten_connections);
 }
 
+/// A known issue: no probe is overdue yet when the campaign begins.
+#[test]
+#[should_panic(expected = "no pre-vote is won")]
+fn an_election_on_slow_links_does_not_wait_for_silent_spare_connections() {
+    always(minority::forgotten_distant_connections);
+}
+
+#[test]
+fn only_a_connection_that_has_just_answered_is_kept_as_a_spare() {
+    always(minority::dropped_connections);
+}
+
 #[test]
 fn a_dial_does_not_use_up_the_time_of_the_first_request() {
     always(minority::distant_dial);
