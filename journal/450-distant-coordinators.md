@@ -24,18 +24,6 @@ A cut-off leader of five makes way 400 ms later.
 
 **What is left.** A failover is five or more round trips, so it outlasts 5 s on such links. That is listed under [412](412-a-leader-on-a-slow-link.md). Heartbeats that are a second apart count as silence.
 
-## Spare connections that had gone silent
+The spare connections brought in [453](453-silent-spare-connections.md).
 
-This is bug 453. **Shown by** dropping the packets of every established connection to the coordinators, as a firewall does that has lost its state, and killing a server. The longest call took about 6 s in 6 of 33 rounds, against 3.8 s at most before there were spares.
-
-**Cause.** The campaign sent its pre-vote on a dead spare, where it used to dial. Spares were discarded only once a probe had waited for 2 s.
-
-**Fix.** None is taken while a probe is overdue, which it is 250 ms after it should have been answered. So the campaign dials.
-Discarding them at that point was not chosen: a link that has only turned slow needs them most, and takes over 10 s to replace them.
-
-**Test.** `an_election_does_not_wait_for_spare_connections_that_have_gone_silent`. On real processes the longest call took 2.7 to 3.8 s in 14 rounds.
-With only the connections between coordinators dropped it took 1.1 to 1.3 s in four rounds, against 2.5 to 4.1 s. Coordinators that were 540 or 800 ms apart still failed no write.
-
-**Cost.** A request dials if the link's round trip has just grown by over 250 ms. On a link of over about 350 ms, the doubt can come after the campaign has begun, which then waits as before.
-
-Found by: a tester of the fix of 447, and the silent spares by a tester of this fix.
+Found by: a tester of the fix of 447.

@@ -12,8 +12,16 @@
 
 **Cost.** Half a KiB for each lane. Two partners that stall in turn, and never run together, may now part.
 
-**What is left.** Beside a frozen partner, a survivor that runs for 300 ms and stalls for 1 s, again and again, does go on alone, but calls are slow or fail.
-On real processes 654 of about 1,000 calls ran into a timeout of 12 s on a heavily loaded host, and 658 before the fix. In a run under less load none failed, and the longest took 5.1 s.
-With runs of 100 ms and stalls of 350 ms, the longest took 4.8 to 5.3 s. No answer was wrong. Both servers of the pair are faulty here, and the cause has not been traced.
+## Left open
+
+Beside a frozen partner, a survivor that mostly stalls does go on alone, but calls are slow or fail. No answer was wrong.
+
+**Cause.** Only the time in which it runs counts as its partner's silence. It needs 750 ms of that, and 500 ms more if it doubts its own link, which the counts below suggest.
+In the simulator it took 6 runs of 300 ms, whether its stalls lasted 1 s or 2.5 s, and 11 to 18 runs of 100 ms.
+On real processes, with runs of 300 ms and stalls of 1 s, the longest call took 5.1 to 6.2 s in three runs. In one on a heavily loaded host, where it would get only part of each run, 654 of about 1,000 calls ran into a timeout of 12 s.
+
+**Not taken.** Counting the stalls too, after a few runs with no word. On a [starved host](602-known-issues-in-ci.md#slow-calls-on-a-starved-host) every process stalls like this, so healthy pairs would part, and their resyncs would add to the load.
+
+`a_server_that_mostly_stalls_gives_a_frozen_partner_up_in_time` is expected to fail.
 
 Found by: a question about repeated stalls, which a developer followed up, and what is left by a tester of the fix.

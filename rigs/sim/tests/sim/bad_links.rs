@@ -327,7 +327,7 @@ fn two_servers_whose_links_are_equally_slow_throw_nobody_out() {
 }
 
 /// Panics with a known issue's words only if time is all that was lost.
-fn expect_no_wait(verdict: Verdict) {
+pub fn expect_no_wait(verdict: Verdict) {
     if let Err(broken) = verdict {
         assert_eq!(broken.promise, Progress, "{broken}");
         assert!(broken.detail.contains(" ends with "), "{broken}");
@@ -411,6 +411,16 @@ fn calls_do_not_queue_when_every_servers_link_is_narrow() {
     let faults = [S0, S1].map(|server| Narrow(server, Some(125_000)));
     sim.inject(&faults).unwrap();
     expect_no_wait(sim.run_for(ms(35_000)));
+}
+
+/// A known issue: each dial is given up after 2 s. One takes a single round trip here, and several on a real network.
+#[test]
+#[should_panic(expected = "the read ended with Failed")]
+fn a_distant_node_can_dial_again() {
+    let mut sim = Sim::healthy(config()).unwrap();
+    sim.excuse(&OUTAGE);
+    sim.inject(&[Delay(N0, 1100), HangUp(S0, N0), HangUp(S1, N0)]).unwrap();
+    sim.read(0, BLOCK).unwrap();
 }
 
 /// A known issue: neither server is in every node's reach, and none passes calls on.

@@ -1,0 +1,13 @@
+# `status` called a healthy cluster unavailable while shards moved
+
+**Shown by** asking for `status` all through three drains and three additions. One answer of 268 was `degraded`. With one coordinator frozen, 13 of 63 were `unavailable` and 2 `degraded`. Every shard had both its copies throughout.
+
+**Cause.** The servers and the coordinators are asked at once, and the map comes last, a second later if a coordinator is silent. A server that had been given a shard in between had said nothing of it, so that copy counted as missing.
+
+**Fix.** If the newest entries have a process in sync for a shard that it did not report, the servers are asked again, at most twice. A server with a hung lane is left out, as it reports none of that lane's shards.
+
+**Test.** `status_asks_again_if_a_server_answered_before_its_shards_moved_to_it` fails without the fix.
+
+**Cost.** While shards move, `status` may ask each server three times, which takes 2 s more if one is silent.
+
+Found by: a remark on a drain, which a developer followed up.
