@@ -19,7 +19,7 @@ fork handler now clears the connection's callbacks and runs `ROLLBACK`. That fai
 | Reset the handle's statement | the handle keeps a pointer to the freed cursor |
 | Take SQLite's own locks around every fork | a program that forks from a callback would hang |
 
-These two were judged from how SQLite works, and not built.
+The first was tried in plain SQLite 3.35, 3.40 and 3.53, and the next read died of `SIGSEGV`. After an interrupt and an expiry the handle read on. The second was judged from how SQLite works.
 
 **Beside local files.** That rollback would also undo the parent's local and temporary files. So the child first gives them, and their journals, methods that fail.
 A WAL's index is changed through shared memory, with no call, so private copies are mapped in its place during the rollback.
@@ -31,13 +31,19 @@ cannot be half changed, with SQLite's usual allocator. Every case is tried with 
 **Under another VFS.** One on top of `unix` hid the WAL's index, so the child did not roll back. The index is now found through the `unix` file beneath, by its path and connection.
 The test's last case failed before. Where a page is larger than the index's regions of 32 KiB, whole pages are copied. No such machine was tried.
 
-**Left.** The child does not roll back in two setups. It can also replace the progress handler, or read in a fork handler that runs before ours.
+**Queries without our progress handler.** A child that set its own, or read in a fork handler that runs before ours, got the parent's row. The trace of [154](154-sqlite-lost-read-lock.md) now
+stops a query in an inherited transaction too. `a_child_is_refused_its_parents_row_under_a_progress_handler_of_its_own` and the test after it failed before.
 
+**Left.** Each test here is expected to fail.
+
+- The child has replaced both the trace and the progress handler: `a_child_is_refused_its_parents_row_under_a_trace_of_its_own_too`. SQLite then makes no call before it answers. Rolling back at every fork
+  would stop that, but would put each child that only wants to `exec` through the steps above. That was not built.
+- An earlier fork handler uses a blob handle: `a_fork_handler_from_before_the_load_is_refused_its_parents_blob_handle`. None of our code has run in the child by then, and the parent still needs the handle.
 - Another thread held the lock of the list of pages, which only a build with `SQLITE_ENABLE_MEMORY_MANAGEMENT` uses.
   `a_child_is_refused_its_parents_blob_handle_though_another_thread_was_in_the_page_cache` shows it. A handle is stopped only by closing its cursor, which
   gives pages back to that list. Holding the list's lock across the fork would hang any earlier handler that uses SQLite, as in [347](347-sqlite-hung-a-fork.md).
 - The transaction has written a file in WAL mode through a VFS that is not built on `unix`. Only that VFS knows where the index is, and asking it may wait for a vanished thread.
-  A rollback without that would spoil the parent's WAL.
+  A rollback without that would spoil the parent's WAL, and the other ways to stop a handle failed, as above. `a_child_is_refused_the_blob_handle_of_a_parent_that_writes_a_wal_through_its_own_vfs` shows it.
 
 ## PostgreSQL
 

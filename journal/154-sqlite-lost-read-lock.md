@@ -58,16 +58,31 @@ These three were judged from SQLite's interface, and not built. It has no other 
 SQLite does not show whether a database in memory is shared, so a private one counts too. With one attached, a reader that cannot write its lock pays a read of storage for each query in a transaction,
 and once it is overtaken it cannot query that database either until it has rolled back.
 
-**Left.**
+**A progress handler after all.** The trace comes too early, and can only interrupt or expire. SQLite forgets an interrupt as it prepares a query anew for a changed schema, and expiry
+stops neither a pragma nor an R*Tree. But no statement returns a row or its end without a call to the progress handler, whose refusal ends that statement alone. So the trace now marks a statement, and the handler's
+next call confirms the locks. That comes after the statement has taken its own, which also covers a freeze in between. A blob handle's start is not traced, but its row is, and is marked there.
 
-- Such a database can be read if the program has replaced the trace, as `a_programs_own_trace_lets_no_lost_lock_read_a_shared_cache` shows, or if the freeze falls between the trace and the read's
-  beginning. So it can by a statement that writes, whose commit is then refused, and with `SQLITE_ENABLE_API_ARMOR` or `SQLITE_OMIT_TRACE`.
-- So it can by a prepared query after another connection has changed that database's schema, as SQLite does not trace the second start: `a_change_of_its_schema_lets_no_lost_lock_read_a_shared_cache`.
-  By SQLite's source, a blob handle is not traced either, and beside an open cursor a pragma that opens no table, such as `user_version`, is not stopped.
-- Beside an open cursor an R*Tree can be queried, as a tester showed on SQLite 3.40 and 3.55. By its source it reads through a blob handle, which expiry does not reach. Interrupting stopped that, but broke `ROLLBACK`.
-- A connection has no hook if the program sets its own, if 512 others have one, or if SQLite was built with `SQLITE_ENABLE_API_ARMOR`. It can then commit to those two, to a file
-  under a VFS on top of `unix` once it has spilt pages or has a WAL, and to one that has no journal and is never unlocked.
-- With `journal_mode = OFF`, a file that has spilt pages commits, as does one that is not wrapped. It had all its locks at one moment, and cannot go back: in plain SQLite 3.40, such a rollback left
-  invalid page numbers in the file.
+Nothing that can commit is marked, which meets the objection above. A write inside a transaction is, if a rollback would ruin no file and no changed volume will refuse the commit. A query whose text can name no table is not,
+so `SELECT 1` still runs beside a failed cursor. The interrupt and the expiry stay, for a program that sets its own handler.
+
+`a_change_of_its_schema_lets_no_lost_lock_read_a_shared_cache` and the five after it failed before.
+
+**Expiry left half a write.** A read-only reader copied a full-text table into a temporary one, and a writer came. The table's inner query failed with `SQLITE_ABORT`, for which SQLite undoes only a statement that has a journal.
+This one had none, and `COMMIT` kept its first rows. A query inside a write is now interrupted, which rolls the transaction back. `a_write_that_a_writer_overtakes_is_not_left_half_done` failed before.
+
+**Cost of the handler.** SQLite calls it for each step. In the development build on a busy host, the best of 15 sums over 300,000 cached rows took 11.7 and 12.0 ms of CPU, against 9.9 and 10.1 before.
+Beside such a database, a reader that cannot write its lock pays a second read for each query, and one for each write and blob. A refusal's cause can be printed twice.
+
+**Left.** Each test here is expected to fail.
+
+| case | test | what was tried, or why nothing can be |
+|---|---|---|
+| The program has its own trace, or the build has `SQLITE_ENABLE_API_ARMOR` or `SQLITE_OMIT_TRACE` | `a_programs_own_trace_lets_no_lost_lock_read_a_shared_cache` | A handler that confirmed at every step was built. It stopped the query, but also `ROLLBACK`, as it is not told the statement. The sum above took 88 ms, and 265 ms with a database in memory attached. |
+| It has its own progress handler. Then only plain queries are stopped: not a blob, a write or a query after a change of schema, nor a pragma or an R*Tree beside a cursor | `a_programs_own_progress_handler_lets_no_lost_lock_open_a_blob` and the three after it | SQLite has one handler and does not give out the program's, so ours cannot call it. Interrupt and expiry are the attempts above. |
+| The freeze comes while SQLite prepares a started query anew, or before the program resumes one that was busy | `a_freeze_while_a_query_is_prepared_anew_lets_it_read_no_shared_cache` | The first start uses up the mark, and the second is not traced. Keeping the mark is the handler of the first row. |
+| There is no hook, as the program has its own, 512 others have one, or the build has `SQLITE_ENABLE_API_ARMOR`. It commits to a database in memory or not built on `unix`, to a file under a VFS on top of `unix` that has spilt pages or has a WAL, or to one that has no journal and is never unlocked | `a_programs_own_commit_hook_lets_no_lost_lock_commit_to_memory` | A progress handler was tried on `COMMIT`. SQLite 3.40 and 3.53 call it in time, but 3.35 committed and then reported an interrupt. Nor does anything but its text tell `COMMIT` from `ROLLBACK`. |
+| With `journal_mode = OFF`, a file that has spilt pages commits, as does one that is not wrapped | `a_lost_lock_commits_to_no_file_without_a_journal` | Its old pages exist nowhere. In plain SQLite 3.40, a rollback left invalid page numbers in the file. |
+
+A write outside `BEGIN`, beside a cursor that has lost its lock, is not marked either, and is left to its commit.
 
 Found by: a tester of the clients, and what the wrappers and the trace missed by testers of those fixes.

@@ -8,6 +8,9 @@
 **Not fixed.** A reader could turn to the journal's pages whenever another holds a shared lock. But readers meet in that way after any writer's crash, where the rollback is due, and a transaction
 that reads the journal's pages fails its writes as if the disk were full. The control block would have to say that a rollback has failed. This was judged from the code, and not built.
 
+Nor would it be safe alone. If the writer died before its exclusive lock, the other holder may be a reader from before, which can go on to write a journal of its own. The first would then read that
+at the old one's offsets. Today's exclusive lock is what rules such a holder out. So the wait was kept, rather than risk a wrong row.
+
 **Test.** `two_read_at_once_beside_a_journal_that_cannot_be_rolled_back` in `tests/sqlite/read_only.rs` is expected to fail.
 
 Found by: a tester of the fix for 521.

@@ -32,6 +32,7 @@ If only some disks are full, the lock may be written, and SQLite begins its roll
 Rolling back into memory would have needed no parser, but as much memory as the journal is long. A journal that the parser does not know is still refused.
 
 **Tests.** `disks_that_fill_in_a_transaction_fail_no_reads` and `nor_does_one_full_disk_that_the_lock_is_not_on` failed before. A read-only credential gains the same after a writer's crash.
+`a_journal_that_it_cannot_make_out_must_be_rolled_back_first` checks the refusal, for a damaged header and a damaged record.
 
 **Cost.** Each such transaction first reads the whole journal, and copies its pages. Where the lock can be written, each tries the rollback, so readers take turns.
 

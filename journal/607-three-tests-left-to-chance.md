@@ -14,4 +14,7 @@ Both `transfers` tests once gave up waiting for 50 transfers in 90 s, in a run w
 control block, a relay delayed each request by 20, 100 and 300 ms. In 15 s one worker made 40, 11 and 3 transfers, and three workers 25, 10 and 3. So there was none: a transfer waits for
 about 15 requests in turn, and the limit is missed once those take over about 120 ms each. The limit stays, and a failure now shows how many transfers began.
 
+SQLite's tests that spill pages are slow on a loaded host for the same reason. With a load of about 230 on 32 cores, an update of 627 pages took 0.8 s and 1,265 writes with a large cache. With a cache of 8 pages it took 53 s and 2,489 writes,
+as each page then waits for its journal record, for the journal's length and for its own write, in the order that recovery needs. `disks_that_fill_in_a_transaction_fail_no_reads` does that at three page sizes, one with 5,047 pages.
+
 Found by: full runs of the tests.

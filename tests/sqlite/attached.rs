@@ -284,50 +284,139 @@ fn a_file_that_has_spilt_pages_without_a_journal_commits_rather_than_break() {
     assert_eq!(said, ["", "500\nok"]);
 }
 
-/// Runs `lost_lock.py`, and gives what it prints.
-fn lose_the_lock_in_python(case: &str) -> String {
-    let (cluster, _shell) = bank("");
-    let mut python = Command::new("/usr/bin/python3");
-    python.args(["-c", include_str!("lost_lock.py"), &library(), case]).current_dir(cluster.dir());
-    let output = python.env("ONECOPY_CLUSTER", cluster.file_path()).output().unwrap();
-    assert!(output.status.success(), "{output:?}");
-    String::from_utf8(output.stdout).unwrap()
+/// A known issue: a rollback would ruin the file.
+#[test]
+#[ignore = "needs sqlite3"]
+#[should_panic(expected = "it committed")]
+fn a_lost_lock_commits_to_no_file_without_a_journal() {
+    let said = commit_without_the_read_lock(FILE, &["journal_mode = OFF"], MANY_ROWS, 1);
+    assert_ne!(said[0], "", "it committed");
 }
 
-#[test]
-#[ignore = "needs python3"]
-fn a_programs_own_commit_hook_lets_no_lost_lock_commit() {
-    assert_eq!(lose_the_lock_in_python("hook"), "refused\n");
-}
-
-#[test]
-#[ignore = "needs python3"]
-fn a_transaction_that_has_lost_its_lock_reads_no_shared_cache() {
-    for case in ["shared", "joined", "memory", "memdb", "table"] {
-        assert_eq!(lose_the_lock_in_python(case), "refused\n", "it read on: {case}");
+/// Runs `lost_lock.py` with each case's words.
+fn assert_refused_in_python(cases: &[&str]) {
+    for case in cases {
+        let (cluster, _shell) = bank("");
+        let mut python = Command::new("/usr/bin/python3");
+        python.args(["-c", include_str!("lost_lock.py"), &library()]).args(case.split(' '));
+        python.current_dir(cluster.dir()).env("ONECOPY_CLUSTER", cluster.file_path());
+        let output = python.output().unwrap();
+        assert!(output.status.success(), "{case}: {output:?}");
+        assert_eq!(output.stdout, b"refused\n", "it went on: {case}");
     }
 }
 
 #[test]
 #[ignore = "needs python3"]
+fn a_programs_own_commit_hook_lets_no_lost_lock_commit() {
+    assert_refused_in_python(&["private hook commit"]);
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn a_transaction_that_has_lost_its_lock_reads_no_shared_cache() {
+    assert_refused_in_python(&["shared", "joined", "memory", "memdb", "table"]);
+}
+
+#[test]
+#[ignore = "needs python3"]
 fn a_transaction_that_was_refused_a_shared_cache_rolls_back_under_an_open_cursor() {
-    assert_eq!(lose_the_lock_in_python("cursor"), "refused\n");
+    assert_refused_in_python(&["cursor"]);
 }
 
-/// A known issue: SQLite prepares the query anew, and does not trace its second start.
 #[test]
 #[ignore = "needs python3"]
-#[should_panic(expected = "it read on")]
 fn a_change_of_its_schema_lets_no_lost_lock_read_a_shared_cache() {
-    assert_eq!(lose_the_lock_in_python("schema"), "refused\n", "it read on");
+    assert_refused_in_python(&["schema"]);
 }
 
-/// A known issue: it reads under the other connection's lock, with no call to the extension.
 #[test]
 #[ignore = "needs python3"]
-#[should_panic(expected = "it read on")]
+fn nor_does_a_blob_handle() {
+    assert_refused_in_python(&["blob"]);
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn nor_does_a_pragma_beside_a_cursor() {
+    assert_refused_in_python(&["pragma cursor"]);
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn nor_does_an_rtree_beside_a_cursor() {
+    assert_refused_in_python(&["rtree cursor"]);
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn nor_does_a_freeze_after_the_query_has_started() {
+    assert_refused_in_python(&["memdb waiting"]);
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn nor_does_a_write_under_the_programs_own_commit_hook() {
+    assert_refused_in_python(&["memory hook write"]);
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn nor_does_a_plain_query_under_the_programs_own_progress_handler() {
+    assert_refused_in_python(&["progress", "progress cursor"]);
+}
+
+/// A known issue: nothing else tells of a statement's start.
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "it went on")]
 fn a_programs_own_trace_lets_no_lost_lock_read_a_shared_cache() {
-    assert_eq!(lose_the_lock_in_python("trace"), "refused\n", "it read on");
+    assert_refused_in_python(&["trace"]);
+}
+
+/// A known issue, as are the next three: only the progress handler can stop these.
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "it went on")]
+fn a_programs_own_progress_handler_lets_no_lost_lock_open_a_blob() {
+    assert_refused_in_python(&["progress blob"]);
+}
+
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "it went on")]
+fn nor_does_that_handler_let_it_run_a_pragma_beside_a_cursor() {
+    assert_refused_in_python(&["progress pragma cursor"]);
+}
+
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "it went on")]
+fn nor_does_that_handler_let_it_read_an_rtree_beside_a_cursor() {
+    assert_refused_in_python(&["progress rtree cursor"]);
+}
+
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "it went on")]
+fn nor_does_that_handler_let_it_read_after_a_change_of_schema() {
+    assert_refused_in_python(&["progress schema"]);
+}
+
+/// A known issue: SQLite does not trace the query's second start.
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "it went on")]
+fn a_freeze_while_a_query_is_prepared_anew_lets_it_read_no_shared_cache() {
+    assert_refused_in_python(&["schema prepared"]);
+}
+
+/// A known issue: such a commit makes no other call.
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "it went on")]
+fn a_programs_own_commit_hook_lets_no_lost_lock_commit_to_memory() {
+    assert_refused_in_python(&["memory hook commit"]);
 }
 
 /// Perl's binding would take that argument for a value of its own, and die.

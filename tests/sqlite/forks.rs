@@ -83,3 +83,51 @@ fn a_child_is_refused_its_parents_blob_handle_though_another_thread_was_inside_s
 fn a_child_is_refused_its_parents_blob_handle_though_another_thread_was_in_the_page_cache() {
     assert_blob_is_refused(&cluster(), "", &["6"]);
 }
+
+/// A known issue: a rollback would change the WAL's index, which only that VFS can find.
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "the child read uncommitted")]
+fn a_child_is_refused_the_blob_handle_of_a_parent_that_writes_a_wal_through_its_own_vfs() {
+    let statements = "ATTACH 'file:local.db?vfs=own' AS l; PRAGMA l.journal_mode = WAL; \
+        CREATE TABLE l.scratch (body); BEGIN; INSERT INTO scratch VALUES (randomblob(5000000))";
+    assert_blob_is_refused(&cluster(), statements, &[]);
+}
+
+fn assert_row_is_refused(case: &str) {
+    let (cluster, mut python) = (cluster(), Command::new("/usr/bin/python3"));
+    python.args(["-c", include_str!("inherited_row.py"), &library(), case]);
+    let output = python.env("ONECOPY_CLUSTER", cluster.file_path()).output().unwrap();
+    let [read, said] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+    assert!(output.status.success(), "{said}");
+    assert!(read.is_empty(), "the child read {read}");
+    assert!(said.contains("forked this one"), "{said}");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn a_child_is_refused_its_parents_row_under_a_progress_handler_of_its_own() {
+    assert_row_is_refused("progress");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn a_fork_handler_from_before_the_load_is_refused_its_parents_row() {
+    assert_row_is_refused("handler");
+}
+
+/// A known issue: it has replaced both of the calls that could stop it.
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "the child read uncommitted")]
+fn a_child_is_refused_its_parents_row_under_a_trace_of_its_own_too() {
+    assert_row_is_refused("both");
+}
+
+/// A known issue: it runs before the extension's, and the handle makes no call.
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "the child read uncommitted")]
+fn a_fork_handler_from_before_the_load_is_refused_its_parents_blob_handle() {
+    assert_row_is_refused("blob");
+}

@@ -1,7 +1,8 @@
 """Prints what a child reads through its parent's blob handle.
 
 Usage: inherited_blob.py LIBRARY HANDLE STATEMENTS [MUTEX...]. HANDLE is `read` or `write`. Another thread holds
-SQLite's static mutexes of those numbers at the fork. STATEMENTS may attach `file:local.db`, also through the VFS `shim`.
+SQLite's static mutexes of those numbers at the fork. STATEMENTS may attach `file:local.db`, also through the VFS `shim`,
+or `own`, which the extension does not see beneath.
 """
 
 import ctypes
@@ -14,7 +15,6 @@ from concurrent.futures import ThreadPoolExecutor
 library, handle, statements, *mutexes = sys.argv[1:]
 loader = sqlite3.connect(":memory:")
 loader.enable_load_extension(True)
-loader.load_extension(library)
 sqlite = ctypes.CDLL("libsqlite3.so.0")
 sqlite.sqlite3_mutex_alloc.restype = ctypes.c_void_p
 mutexes = [ctypes.c_void_p(sqlite.sqlite3_mutex_alloc(int(it))) for it in mutexes]
@@ -25,30 +25,33 @@ def local_files():
     return subprocess.run("cksum local.db*", shell=True, capture_output=True, check=False).stdout
 
 
-def add_shim():
+def add_shim(name):
     """A VFS whose files are `unix` ones under other methods."""
     words = ctypes.POINTER(ctypes.c_void_p)
     Open = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_void_p, words, ctypes.c_int, ctypes.c_void_p)
     VFS_WORDS, NAME, OPEN, METHOD_WORDS = 21, 3, 5, 19
     sqlite.sqlite3_vfs_find.restype = words
     unix = sqlite.sqlite3_vfs_find(b"unix")
+    open_unix = Open(unix[OPEN])
 
     @Open
     def open_file(_, name, file, flags, granted):
-        result = Open(unix[OPEN])(unix, name, file, flags, granted)
+        result = open_unix(unix, name, file, flags, granted)
         if result == 0:
             kept.append((ctypes.c_void_p * METHOD_WORDS)(*ctypes.cast(file[0], words)[:METHOD_WORDS]))
             file[0] = ctypes.addressof(kept[-1])
         return result
 
-    shim, name = (ctypes.c_void_p * VFS_WORDS)(*unix[:VFS_WORDS]), ctypes.create_string_buffer(b"shim")
+    shim, name = (ctypes.c_void_p * VFS_WORDS)(*unix[:VFS_WORDS]), ctypes.create_string_buffer(name)
     shim[NAME], shim[OPEN] = ctypes.addressof(name), ctypes.cast(open_file, ctypes.c_void_p)
     kept.extend([shim, name, open_file])
     sqlite.sqlite3_vfs_register(shim, 0)
 
 
 kept = []
-add_shim()
+add_shim(b"own")
+loader.load_extension(library)
+add_shim(b"shim")
 db = sqlite3.connect("file:db?vfs=onecopy", uri=True, isolation_level=None)
 db.executescript(f"DROP TABLE IF EXISTS notes; CREATE TABLE notes AS SELECT 'old and red' AS body; {statements}")
 if handle == "read":

@@ -1,22 +1,30 @@
 //! Readers that cannot write their lock.
 
 use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
 
 use onecopy_cluster::Control;
 use onecopy_wire::{BLOCK_SIZE, BlockAddr};
 use rustix::process::Signal;
 
 use crate::common::{TestCluster, eventually, server};
-use crate::shell::{Shell, signal};
+use crate::shell::{Shell, library, signal};
 use crate::{assert_sound, bank};
 
 const SPILL: &str = "PRAGMA cache_size = 8; BEGIN; UPDATE accounts SET balance = 0;";
+/// The block that the journal begins in.
+const JOURNAL: u64 = 32;
 
 fn read_only(cluster: &TestCluster) -> Shell {
+    Shell::open(&read_only_file(cluster))
+}
+
+fn read_only_file(cluster: &TestCluster) -> PathBuf {
     let issued = cluster.onecopy("credential issue node reader --volumes db --read-only").json();
     let (file, text) = (cluster.dir().join("reader.toml"), fs::read_to_string(cluster.file_path()));
     fs::write(&file, format!("credential = {}\n{}", issued["file"], text.unwrap())).unwrap();
-    Shell::open(&file)
+    file
 }
 
 fn fill_disks(cluster: &TestCluster) {
@@ -118,6 +126,41 @@ fn it_reads_past_a_silent_writer_only_until_that_goes_on_or_is_rolled_back() {
 
 #[test]
 #[ignore = "needs sqlite3"]
+fn a_journal_that_it_cannot_make_out_must_be_rolled_back_first() {
+    let (cluster, mut writer) = bank("");
+    let mut reader = read_only(&cluster);
+    assert_eq!(writer.run(&SPILL.replace("= 0;", "= 0 WHERE id < 200;")), "");
+    signal(writer.pid(), Signal::KILL);
+    let volume = cluster.client(0).volume("db").unwrap();
+    // The last byte of the magic number, and one that the first record's checksum samples.
+    for (block, at) in [(JOURNAL, 7), (JOURNAL + 1, 4 + BLOCK_SIZE - 200)] {
+        let mut bytes = *volume.read(block).unwrap();
+        let mut flip = || {
+            bytes[at] ^= 1;
+            volume.write(block, &bytes).unwrap();
+        };
+        flip();
+        let said = reader.run("SELECT sum(balance) FROM accounts;");
+        assert!(said.contains("must be rolled back") && said.contains("I/O error"), "{said}");
+        flip();
+    }
+    assert_sound(&mut Shell::open(cluster.file_path()));
+    assert_sound(&mut reader);
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn a_write_that_a_writer_overtakes_is_not_left_half_done() {
+    let (cluster, _shell) = bank("");
+    let mut python = Command::new("/usr/bin/python3");
+    python.args(["-c", include_str!("overtaken_write.py"), &library()]);
+    python.arg(read_only_file(&cluster)).env("ONECOPY_CLUSTER", cluster.file_path());
+    let output = python.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
 fn full_disks_fail_writes_and_no_reads() {
     let (cluster, mut shell) = bank("");
     fill_disks(&cluster);
@@ -150,13 +193,15 @@ fn nor_does_one_full_disk_that_the_lock_is_not_on() {
 /// A known issue: each reader needs the exclusive lock to try the rollback.
 #[test]
 #[ignore = "needs sqlite3"]
-#[should_panic(expected = "database is locked")]
+#[should_panic(expected = "the second reader was locked out")]
 fn two_read_at_once_beside_a_journal_that_cannot_be_rolled_back() {
     let (cluster, mut first) = fail_on_a_disk_that_the_lock_is_not_on();
     let mut second = Shell::open(cluster.file_path());
     first.run("ROLLBACK;");
     assert_eq!(first.run("BEGIN; SELECT count(*) FROM transfers;"), "0");
-    assert_eq!(second.run(".timeout 0\nSELECT count(*) FROM transfers;"), "0");
+    let said = second.run(".timeout 0\nSELECT count(*) FROM transfers;");
+    assert!(!said.contains("database is locked"), "the second reader was locked out");
+    assert_eq!(said, "0");
 }
 
 /// The lock can be written, so SQLite begins the rollback.

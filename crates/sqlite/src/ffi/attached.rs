@@ -98,6 +98,12 @@ pub unsafe fn writes_only_temp(db: *mut sqlite3) -> bool {
     names(db).is_some_and(|names| names.iter().filter(is_written).all(|it| **it == *c"temp"))
 }
 
+/// Whether each database that the transaction writes has a journal.
+pub unsafe fn can_roll_back(db: *mut sqlite3) -> bool {
+    let is_written = |name: &&CString| sqlite3_txn_state(db, name.as_ptr()) == SQLITE_TXN_WRITE;
+    names(db).is_some_and(|names| names.iter().filter(is_written).all(|it| has_journal(db, it)))
+}
+
 /// A WAL counts as one.
 unsafe fn has_journal(db: *mut sqlite3, name: &CStr) -> bool {
     journal_of(db, name).as_ref().is_some_and(|it| !it.pMethods.is_null())

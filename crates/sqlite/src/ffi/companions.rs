@@ -30,6 +30,10 @@ pub fn has_volume(db: *mut sqlite3) -> bool {
     BY_CONNECTION.has(db.addr())
 }
 
+pub fn is_inherited(db: *mut sqlite3) -> bool {
+    BY_CONNECTION.at(db.addr()).any(|it| it.is_inherited())
+}
+
 pub fn has_changed_volume(db: *mut sqlite3) -> bool {
     volumes(db).iter().any(|shared| shared.lock().is_ok_and(|it| it.is_changed()))
 }
