@@ -111,7 +111,8 @@ fn step(command: Command, global: &Global) -> Result<()> {
         Command::Apply { process, data, plan } => {
             let plan: Plan = load(&file, &plan, "plan")?;
             if let Some(id) = process.server.map(ServerId) {
-                onecopy_server::restore::apply(&file, id, &data, &plan.surveys, plan.mark)?;
+                let disks = (&plan.surveys[..], &plan.findings.undone[..]);
+                onecopy_server::restore::apply(&file, id, &data, disks, plan.mark)?;
             }
             if let Some(id) = process.coordinator {
                 onecopy_coordinator::restore::apply(&file, id, &data, &plan)?;

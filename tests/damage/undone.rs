@@ -12,6 +12,9 @@ use std::time::{Duration, Instant};
 use onecopy_client::{Client, Options, Placement};
 use onecopy_cluster::Control;
 use onecopy_launch::{Role, Spec};
+use onecopy_server_rules::disk::{Disk, ShardState};
+use onecopy_store::{TierOptions, Tiers};
+use onecopy_wire::peer::Record;
 use onecopy_wire::{BLOCK_SIZE, BlockAddr};
 
 use crate::common::{StopOnDrop, TestCluster, assert_holds, eventually, fill, pattern, server};
@@ -231,32 +234,66 @@ fn writes_that_one_disk_lost_and_the_other_never_stored_are_undone_when_both_res
     }
 }
 
+/// Restores the coordinators, with a plan that must name a risk.
+fn restore_at_a_risk(cluster: &mut TestCluster) {
+    let roles = cluster.processes();
+    roles.iter().for_each(|&role| cluster.kill(role));
+    let restore = |words: &str, role| {
+        cluster.onecopy(&format!("restore {words}")).arg(cluster.data_dir(role))
+    };
+    let [first, second, plan] = ["0", "1", "plan"].map(|it| cluster.dir().join(it));
+    for (id, out) in [(KEEPER, &first), (HEIR, &second)] {
+        restore(&format!("survey --server {id} --data"), server(id)).arg("--out").arg(out).ok();
+    }
+    let planning = || {
+        let command = restore("plan --coordinator 0 --backup", Role::Coordinator(0));
+        command.arg("--out").arg(&plan).arg(&first).arg(&second)
+    };
+    planning().fails("no disk has every write");
+    planning().arg("--accept-data-loss").ok();
+    for &role in roles.iter().chain(&[server(KEEPER)]) {
+        restore(&format!("apply --{role} --data"), role).arg(&plan).ok();
+    }
+    cluster.start_all().unwrap();
+}
+
+/// Leaves the disk as a resync does that has just begun, at the keeper's position.
+fn begin_refill(cluster: &TestCluster, id: u32) {
+    let open = |id| Tiers::open(cluster.data_dir(server(id)), TierOptions::default()).unwrap();
+    let keeper = open(KEEPER);
+    let states = Vec::from_iter(keeper.shards().map(|it| (it, keeper.state(it).clone())));
+    keeper.close().unwrap();
+    let mut store = open(id);
+    for (shard, ShardState { position, term, receipts, .. }) in states {
+        store.stage(
+            shard,
+            &Record::Mark { position, term, complete: false, receipts: Some(receipts) },
+        );
+    }
+    store.close().unwrap();
+}
+
 #[test]
 fn so_are_they_after_a_restore_that_names_them_as_a_risk() {
     for flash_cache in TIERS {
         let mut cluster = written_to_one_disk(flash_cache);
         erase(&cluster, KEEPER, 1);
-        let roles = cluster.processes();
-        roles.iter().for_each(|&role| cluster.kill(role));
-        let restore = |words: &str, role| {
-            cluster.onecopy(&format!("restore {words}")).arg(cluster.data_dir(role))
-        };
-        let [first, second, plan] = ["0", "1", "plan"].map(|it| cluster.dir().join(it));
-        for (id, out) in [(KEEPER, &first), (HEIR, &second)] {
-            restore(&format!("survey --server {id} --data"), server(id)).arg("--out").arg(out).ok();
-        }
-        let planning = || {
-            let command = restore("plan --coordinator 0 --backup", Role::Coordinator(0));
-            command.arg("--out").arg(&plan).arg(&first).arg(&second)
-        };
-        planning().fails("no disk has every write");
-        planning().arg("--accept-data-loss").ok();
-        for &role in &roles {
-            restore(&format!("apply --{role} --data"), role).arg(&plan).ok();
-        }
-        cluster.start_all().unwrap();
+        restore_at_a_risk(&mut cluster);
         await_repairs(&mut cluster);
         cluster.kill(server(HEIR));
+        assert_whole(&cluster);
+    }
+}
+
+/// If the keeper's disk is half filled, the shards are merged, into the other's disk or into its own.
+#[test]
+fn so_are_they_beside_a_half_filled_disk_and_in_a_restore_that_merges() {
+    for half_filled in [&[HEIR][..], &[KEEPER], &[KEEPER, HEIR]] {
+        let mut cluster = written_to_one_disk(None);
+        erase(&cluster, KEEPER, 1);
+        half_filled.iter().for_each(|&id| begin_refill(&cluster, id));
+        restore_at_a_risk(&mut cluster);
+        cluster.settle();
         assert_whole(&cluster);
     }
 }

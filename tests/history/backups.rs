@@ -772,7 +772,7 @@ fn a_disk_that_has_since_forgotten_an_empty_volume_is_still_the_surveyed_one() {
     let last = surveys[0].last_volume.0;
     let is_taken = [last - 1, last + 1].map(|surveyed| {
         surveys[0].last_volume = VolumeId(surveyed);
-        apply(file, id, dir, &surveys, Mark::start_of(HistoryId(7))).is_ok()
+        apply(file, id, dir, (&surveys, &[]), Mark::start_of(HistoryId(7))).is_ok()
     });
     assert_eq!(is_taken, [false, true]);
 }

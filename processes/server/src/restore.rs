@@ -1,7 +1,8 @@
 //! A stopped server's side of a restore of the coordinators: saying what its disk holds, and moving
 //! its directory into the history that was planned from that.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::path::Path;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use std::{fs, io, thread};
 
 use onecopy_cluster::ClusterFile;
 use onecopy_os::clock;
-use onecopy_protocol::restore::{ShardCopy, Survey};
+use onecopy_protocol::restore::{ShardCopy, Survey, Undone};
 use onecopy_server_rules::disk::{Disk, ShardState, Torn};
 use onecopy_store::Tiers;
 use onecopy_wire::block::REGIONS;
@@ -25,6 +26,8 @@ use crate::{ServerError, known, record};
 
 /// How many blocks are listed at a time.
 const PAGE: usize = 4096;
+/// More than a shard has writes in flight.
+const LATEST: usize = 4096;
 /// A passing error must not get a write undone.
 const READ_TRIES: usize = 8;
 /// How often it looks whether a read has ended.
@@ -48,7 +51,7 @@ pub fn apply(
     file: &ClusterFile,
     id: ServerId,
     data: &Path,
-    surveys: &[Survey],
+    (surveys, undone): (&[Survey], &[Undone]),
     mark: Mark,
 ) -> Result<(), ServerError> {
     let directories = open(file, id, data)?;
@@ -70,12 +73,41 @@ pub fn apply(
         directories.data.replace(&set_aside_for(mark.history), &record::encode(&(mark, origin)))?;
         bookmark::replace(&directories.data, mark)?;
     }
+    if own.is_none_or(|it| it == mark) {
+        note_as_torn(file, id, &directories, undone)?;
+    }
     Ok(directories.bind(own.unwrap_or(mark))?)
 }
 
-/// Which reads fail can differ each time, though nothing was written.
+/// A leader then undoes those writes, and a merge passes them over.
+fn note_as_torn(
+    file: &ClusterFile,
+    id: ServerId,
+    dirs: &Directories,
+    undone: &[Undone],
+) -> Result<(), ServerError> {
+    let mut store = Tiers::open(dirs.data.path(), tier_options(file, id, dirs)?)?;
+    for &Undone { shard, ref versions, .. } in undone.iter().filter(|it| it.server == id) {
+        let (torn, mut writes) = (store.torn(shard), store.uncommitted(shard));
+        writes.retain(|it| it.replaced < it.version && versions.contains(&it.version));
+        // A write over a hole lists all that was kept under it. Only the last can be the one before.
+        writes.sort_by_key(|it| (it.version, Reverse(it.replaced)));
+        writes.dedup_by_key(|it| it.version);
+        writes.retain(|write| torn.iter().all(|it| it.version != write.version));
+        store.note_undoing(shard, &writes);
+        // The notes are durable with the next record.
+        let state = store.state(shard);
+        store.stage(shard, &state.mark_with(state.receipts.clone()));
+    }
+    Ok(store.close()?)
+}
+
+/// Which reads fail can differ each time, though nothing was written, and an earlier plan may have
+/// noted some writes as torn.
 fn without_reads(mut survey: Survey) -> Survey {
-    survey.shards.values_mut().for_each(|it| it.spoiled = Version::ZERO);
+    for copy in survey.shards.values_mut() {
+        (copy.unreadable, copy.torn) = Default::default();
+    }
     survey
 }
 
@@ -101,8 +133,13 @@ fn read(file: &ClusterFile, id: ServerId, dirs: &Directories) -> Result<Survey, 
     held.extend(store.shards());
     let mut shards = BTreeMap::from_iter(held.into_iter().map(|it| (it, copy_of(&store, it))));
     shards.retain(|&id, copy| copy.position > Version::ZERO || store.shards().any(|it| it == id));
-    for (&shard, copy) in shards.iter_mut().filter(|(_, it)| it.complete) {
-        copy.spoiled = last_spoiled(&mut store, shard)?;
+    for (&shard, copy) in &mut shards {
+        let has_barriers = store.has_barriers();
+        let torn = if has_barriers { store.torn_in_doubt(shard) } else { store.torn(shard) };
+        copy.torn = torn.iter().map(|it| it.version).collect();
+        copy.unreadable = unreadable(&mut store, shard, torn)?;
+        // An earlier release acknowledged a write before it had sealed its commit.
+        copy.unreadable.extend(copy.torn.iter().filter(|_| !has_barriers));
     }
     let has_only_blocks = !shards.is_empty() && store.shards().next().is_none();
     let last_volume = store.last_volume().unwrap_or_default();
@@ -170,6 +207,7 @@ fn copy_of(store: &Tiers, shard: ShardId) -> ShardCopy {
     let ShardState { complete, term, mut position, .. } = *store.state(shard);
     let (gaps, mut merged) = (&store.state(shard).receipts.gaps, Version::ZERO);
     let mut ends = BTreeMap::<VolumeId, u64>::new();
+    let mut latest = BTreeSet::new();
     for region in 0..REGIONS {
         let mut from = Some(BlockAddr::new(VolumeId(0), 0));
         while let Some(start) = from {
@@ -183,37 +221,55 @@ fn copy_of(store: &Tiers, shard: ShardId) -> ShardCopy {
             // The state is on flash, which may have been lost or set back without the disk tier.
             if !complete {
                 position = page.iter().map(|it| it.version).fold(position, Version::max);
+                let sound = page.iter().filter(|it| store.condition(shard, it.addr).flaw.is_none());
+                latest.extend(sound.map(|it| it.version));
+                while latest.len() > LATEST {
+                    latest.pop_first();
+                }
             }
             from = page.get(PAGE - 1).map(|last| last.addr);
         }
     }
-    let (is_torn, spoiled) = (!store.torn(shard).is_empty(), Version::ZERO);
-    ShardCopy { complete, term, position, is_torn, spoiled, merged, lost: gaps.lost, ends }
+    let (latest, lost) = (Vec::from_iter(latest), gaps.lost);
+    ShardCopy { complete, term, position, latest, merged, lost, ends, ..ShardCopy::default() }
 }
 
-/// See [`ShardCopy::spoiled`].
-fn last_spoiled(store: &mut Tiers, shard: ShardId) -> Result<Version, ServerError> {
-    let (torn, mut writes) = (store.torn(shard), store.uncommitted(shard));
-    writes.retain(|it| it.replaced < it.version && torn.iter().all(|t| t.version != it.version));
-    writes.sort_by_key(|it| it.version);
-    for &Torn { addr, version, .. } in writes.iter().rev() {
-        let is_under_torn = torn.iter().any(|it| it.replaced == version);
-        for tried in 1..=READ_TRIES {
-            if store.version(shard, addr) == version {
-                store.read(shard, addr, 0);
-            } else if is_under_torn && store.replaced(shard, addr, version).is_some() {
-                store.read_replaced(shard, addr, version, 0);
-            } else {
-                break;
-            }
-            if await_read(store)? {
-                break;
-            } else if tried == READ_TRIES {
-                return Ok(version);
-            }
+/// See [`ShardCopy::unreadable`]. `bad` are its torn writes.
+fn unreadable(
+    store: &mut Tiers,
+    shard: ShardId,
+    mut bad: Vec<Torn>,
+) -> Result<Vec<Version>, ServerError> {
+    let (mut writes, mut unreadable) = (store.uncommitted(shard), Vec::new());
+    writes.retain(|it| it.replaced < it.version && bad.iter().all(|t| t.version != it.version));
+    writes.sort_by_key(|it| Reverse((it.version, it.replaced)));
+    writes.dedup_by_key(|it| it.version);
+    for write in writes {
+        let is_current = store.version(shard, write.addr) == write.version;
+        let matters = is_current || bad.iter().any(|it| it.replaced == write.version);
+        if matters && !is_readable(store, shard, write)? {
+            unreadable.push(write.version);
+            bad.push(write);
         }
     }
-    Ok(Version::ZERO)
+    Ok(unreadable)
+}
+
+fn is_readable(store: &mut Tiers, shard: ShardId, write: Torn) -> Result<bool, ServerError> {
+    let Torn { addr, version, .. } = write;
+    for _ in 0..READ_TRIES {
+        if store.version(shard, addr) == version {
+            store.read(shard, addr, 0);
+        } else if store.replaced(shard, addr, version).is_some() {
+            store.read_replaced(shard, addr, version, 0);
+        } else {
+            break;
+        }
+        if await_read(store)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Says whether the one read that is under way succeeds.

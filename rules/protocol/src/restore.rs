@@ -65,12 +65,15 @@ pub struct ShardCopy {
     pub term: Term,
     /// Its last write.
     pub position: Version,
-    /// A crash left it with writes whose bytes never landed.
+    /// The writes whose bytes a crash kept from landing.
     #[serde(default)]
-    pub is_torn: bool,
-    /// The last write that has landed and cannot be read, of those not known to have committed.
+    pub torn: Vec<Version>,
+    /// The writes that it cannot read, and that may or may not have been acknowledged.
     #[serde(default)]
-    pub spoiled: Version,
+    pub unreadable: Vec<Version>,
+    /// If it is not complete, the highest versions that it has.
+    #[serde(default)]
+    pub latest: Vec<Version>,
     /// The last version of a block that a merge brought it, and that its own history has skipped.
     #[serde(default)]
     pub merged: Version,
@@ -81,12 +84,25 @@ pub struct ShardCopy {
     pub ends: BTreeMap<VolumeId, u64>,
 }
 
+/// Unreadable writes that no other disk has stored, and that give way to the versions before them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Undone {
+    /// Whose disk lists them.
+    pub server: ServerId,
+    /// Their shard.
+    pub shard: ShardId,
+    /// The writes.
+    pub versions: Vec<Version>,
+}
+
 /// What a restore made of the backup, beyond moving it on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Findings {
     /// Shards of which no one disk is known to have every acknowledged write.
     pub behind: Vec<ShardId>,
+    /// What some of those lose.
+    pub undone: Vec<Undone>,
     /// Servers that may have been given shards, and that show none.
     pub missing: Vec<ServerId>,
     /// The other shards of those servers, which they may have gone on with alone.
@@ -138,7 +154,8 @@ pub fn rebuild(
         } else if findings.missing.iter().any(|&id| entry.involves(id)) {
             findings.doubtful.push(entry.shard);
         }
-        for (&volume, &end) in copies.kept().flat_map(|it| &it.ends) {
+        findings.undone.extend_from_slice(&copies.undone);
+        for (&volume, &end) in copies.kept().iter().flat_map(|(_, it)| &it.ends) {
             ends.entry(volume).and_modify(|it| *it = end.max(*it)).or_insert(end);
         }
         copies.rehome(entry, &map.servers);

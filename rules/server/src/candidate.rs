@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
+use onecopy_protocol::map_rules::NOBODY;
 use onecopy_protocol::timing::{LEASE, REDIAL};
 use onecopy_protocol::versions;
 use onecopy_wire::map::{Change, ShardEntry};
@@ -26,6 +27,7 @@ pub(crate) struct Candidate {
     pub is_behind: bool,
     /// The last change that it made to the disk in order to lead.
     mark: Ticket,
+    has_given_up_torn: bool,
     pub merge: Merge,
     pub unmirrored: Unmirrored,
 }
@@ -49,6 +51,7 @@ impl Candidate {
         if cx.disk.state(entry.shard).is_ahead_of(entry) {
             return None;
         }
+        self.give_up_torn(cx, entry);
         if entry.awaits_merge && !self.merge.is_done() && Guard::HeirMergesPartner.holds() {
             self.is_behind = Merge::lacks_a_source(cx, entry);
             if partner_reported_role.is_some() {
@@ -86,6 +89,19 @@ impl Candidate {
         }
         let change = Change::Members { primary: cx.host.me, mirror: None, position };
         (cx.is_durable(self.mark) && self.merge.is_durable(cx)).then_some(change)
+    }
+
+    /// After an accepted loss, a torn write must not hide the version before it. That is done once,
+    /// and before a merge, which brings the write back if another disk has it.
+    fn give_up_torn(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
+        let is_heir = entry.loss_accepted_below == entry.start
+            && entry.primary.is_some_and(|it| it.incarnation == NOBODY);
+        if is_heir && !std::mem::replace(&mut self.has_given_up_torn, true) {
+            let torn = torn::undoable(cx, entry, cx.disk.torn_in_doubt(entry.shard), Version::ZERO);
+            if !torn.is_empty() {
+                self.mark = torn::undo(cx, entry, &torn);
+            }
+        }
     }
 
     /// After an accepted loss, this disk counts as complete whatever it lacks.

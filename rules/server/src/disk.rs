@@ -284,6 +284,19 @@ pub trait Disk {
     /// reported them durable. They outlast further restarts.
     fn torn(&self, shard: ShardId) -> Vec<Torn>;
 
+    /// Those of them that may still be undone. One that has committed since, with another disk's
+    /// bytes, stays listed as torn until its block is written again.
+    fn torn_in_doubt(&self, shard: ShardId) -> Vec<Torn> {
+        let (mut torn, uncommitted) = (self.torn(shard), self.uncommitted(shard));
+        // An undo that a crash has cut short leaves a hole, under which nothing waits for a commit.
+        let is_hole =
+            |it| self.condition(shard, it).flaw.is_some_and(|it| it.cause == Cause::Missing);
+        torn.retain(|write| {
+            uncommitted.iter().any(|it| it.version == write.version) || is_hole(write.addr)
+        });
+        torn
+    }
+
     /// Notes that the next records undo these writes. If a crash leaves only some of those records,
     /// the remaining writes count as [torn](Self::torn).
     fn note_undoing(&mut self, shard: ShardId, writes: &[Torn]);

@@ -130,7 +130,11 @@ pub(crate) fn list(cx: &mut Cx<'_>, entry: &ShardEntry, heir: ServerId, at: Curs
     let has_news = cx.disk.digests(shard).get(at.region).is_some_and(|&own| own != digest)
         && !cx.disk.state(shard).is_ahead_of(entry);
     let page = if has_news { after.take_in_region(cx, shard, PAGE) } else { Vec::new() };
-    let torn = cx.disk.torn(shard);
+    // An earlier release may have kept nothing to show that a write is in doubt.
+    let torn = match cx.disk.has_barriers() {
+        true => cx.disk.torn_in_doubt(shard),
+        false => cx.disk.torn(shard),
+    };
     // A disk that was made equal to the heir of that loss has only what the shard went on with.
     let may_hold_given_up = cx.disk.state(shard).complete_position() < Some(entry.given_up.below)
         && Guard::GivenUpStaysLost.holds();

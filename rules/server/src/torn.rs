@@ -108,17 +108,27 @@ pub(crate) fn last_acknowledged(
 pub(crate) fn unacknowledged(
     cx: &Cx<'_>,
     entry: &ShardEntry,
-    (mut torn, mirrored): (Vec<Torn>, Version),
+    (torn, mirrored): (Vec<Torn>, Version),
     witnesses: &Witnesses,
 ) -> Vec<Torn> {
     let known = entry.floor.max(witnesses.highest_seen());
     let is_whole = mirrored >= known || !Guard::UndoSparesAcknowledged.holds();
+    if is_whole { undoable(cx, entry, torn, mirrored) } else { Vec::new() }
+}
+
+/// Those of the `torn` writes past `mirrored` that no other write covers, and whose version before
+/// a disk has, the last first.
+pub(crate) fn undoable(
+    cx: &Cx<'_>,
+    entry: &ShardEntry,
+    mut torn: Vec<Torn>,
+    mirrored: Version,
+) -> Vec<Torn> {
     torn.sort_by_key(|it| Reverse(it.version));
     let mut undone_to = BTreeMap::new();
     torn.retain(|it| {
         let version = undone_to.entry(it.addr).or_insert(cx.disk.version(entry.shard, it.addr));
-        let is_undone = is_whole
-            && it.version > mirrored
+        let is_undone = it.version > mirrored
             && it.version == *version
             && (it.replaced <= mirrored || cx.replaced(entry, (it.addr, it.replaced)).is_some())
             && Guard::TornWriteUndone.holds();

@@ -6,7 +6,7 @@ use onecopy_wire::former::Former;
 use onecopy_wire::map::{Servers, ShardEntry};
 use onecopy_wire::{Member, ServerId, Term, Version};
 
-use super::{ShardCopy, Survey};
+use super::{ShardCopy, Survey, Undone};
 use crate::map_rules::NOBODY;
 use crate::versions;
 
@@ -20,8 +20,8 @@ pub(super) struct Copies<'a> {
     pub is_behind: bool,
     /// The others may have blocks that the first lacks.
     merges: bool,
-    /// The first has spoiled a write past this, which no other disk has. It undoes such writes.
-    undoes_past: Option<Version>,
+    /// `apply` notes these as torn.
+    pub undone: Vec<Undone>,
 }
 
 impl<'a> Copies<'a> {
@@ -32,28 +32,41 @@ impl<'a> Copies<'a> {
         holders.sort_by_key(|(_, it)| Reverse((sure_term(it), it.position)));
         let Some(&(_, best)) = holders.first() else {
             let is_behind = entry.primary.is_some();
-            return Self { holders, is_behind, merges: false, undoes_past: None };
+            return Self { holders, is_behind, merges: false, undone: Vec::new() };
         };
         let is_behind = is_behind(entry, best, &holders);
-        // A disk that is being filled takes the new writes too, so it can repair them.
-        let kept = holders[1..].iter().map(|(_, it)| it.position).fold(entry.floor, Version::max);
-        if !is_behind && best.spoiled > kept {
-            // It may have gone on alone just then, and only the coordinators knew what it acknowledged.
-            return Self { holders, is_behind: true, merges: false, undoes_past: Some(kept) };
-        }
         // A merge takes no torn write, so the version before it is not lost under that.
-        let is_sound = |it: &ShardCopy| it.complete && it.term == best.term && !it.is_torn;
+        let is_sound = |it: &ShardCopy| it.complete && it.term == best.term && it.torn.is_empty();
         let leader = holders.iter().position(|(_, it)| is_sound(it)).unwrap_or(0);
         holders.swap(0, leader);
         holders[1..].sort_by_key(|(_, it)| Reverse(it.position));
-        let merges = holders.len() > 1 && (is_behind || leader > 0);
-        Self { holders, is_behind, merges, undoes_past: None }
+        // A leader undoes its torn writes, so it must then take back those that another disk has.
+        let (first, torn) = (holders[0], &holders[0].1.torn);
+        let has_spare = torn.iter().any(|&it| stored_elsewhere(&holders, first, it).count() > 0);
+        let merges = holders.len() > 1 && (is_behind || leader > 0 || has_spare);
+        let mut copies = Self { holders, is_behind, merges, undone: Vec::new() };
+        copies.note_unreadable(entry);
+        copies
+    }
+
+    /// A write that no disk can read is a risk, even if only one has it: that one may have gone on
+    /// alone just then, and only the coordinators knew what it acknowledged.
+    fn note_unreadable(&mut self, entry: &ShardEntry) {
+        for holder @ (server, copy) in self.kept().to_vec() {
+            let others = |version| stored_elsewhere(&self.holders, holder, version);
+            let is_lost = |&version: &_| others(version).all(|it| it.unreadable.contains(&version));
+            self.is_behind |= copy.unreadable.iter().any(is_lost);
+            let is_undone = |&version: &_| version > entry.floor && others(version).count() == 0;
+            let versions = Vec::from_iter(copy.unreadable.iter().copied().filter(is_undone));
+            if !versions.is_empty() {
+                self.undone.push(Undone { server, shard: entry.shard, versions });
+            }
+        }
     }
 
     /// Those whose blocks the shard goes on with.
-    pub fn kept(&self) -> impl Iterator<Item = &ShardCopy> {
-        let count = if self.merges { self.holders.len() } else { 1 };
-        self.holders.iter().take(count).map(|&(_, it)| it)
+    pub fn kept(&self) -> &[Holder<'a>] {
+        &self.holders[..if self.merges { self.holders.len() } else { self.holders.len().min(1) }]
     }
 
     /// The shard may have moved since its entry. Every other holder keeps its blocks until a check.
@@ -86,11 +99,11 @@ impl<'a> Copies<'a> {
         (entry.primary, entry.mirror) = (Some(Member { server, incarnation: NOBODY }), None);
         entry.awaits_merge = self.merges;
         let leader = self.holders.first().map(|&(_, it)| it).filter(|it| it.complete);
-        entry.floor = self.undoes_past.or(leader.map(|it| it.position)).unwrap_or_default();
+        entry.floor = leader.map(|it| it.position).unwrap_or_default();
         // A node that reads a merged block reports a version that the leader's history has skipped.
         // The entry may also be from before an earlier merge.
-        let goes_on_whole = !self.merges && (!self.is_behind || self.undoes_past.is_some());
-        match leader.filter(|_| goes_on_whole) {
+        // And only the heir of a loss undoes torn writes that lie below its floor.
+        match leader.filter(|it| !self.merges && !self.is_behind && it.torn.is_empty()) {
             Some(leader) if leader.merged == Version::ZERO => {}
             Some(leader) => {
                 entry.loss_accepted_below = entry.loss_accepted_below.max(leader.merged.next());
@@ -98,6 +111,21 @@ impl<'a> Copies<'a> {
             None => entry.loss_accepted_below = entry.start,
         }
     }
+}
+
+/// The other disks on which this write of `holder` has landed.
+fn stored_elsewhere<'a>(
+    holders: &[Holder<'a>],
+    (holder, own): Holder<'_>,
+    version: Version,
+) -> impl Iterator<Item = &'a ShardCopy> {
+    let others = holders.iter().filter(move |it| it.0 != holder).map(|it| it.1);
+    others.filter(move |it| !it.torn.contains(&version)).filter(move |it| match it.complete {
+        // A later term may have gone on without it.
+        true => it.term <= own.term && it.position >= version,
+        // A disk that is being filled takes the new writes too, and may lack any earlier one.
+        false => it.latest.contains(&version),
+    })
 }
 
 /// A disk that has lost a page may have lost the mark of its last term, and kept that term's writes.
@@ -132,10 +160,17 @@ mod tests {
 
     /// The restored entry of a pair that was in sync, with disks at 8 and 7, and whether it is a risk.
     fn restored(change: impl FnOnce(&mut [ShardCopy; 2])) -> (ShardEntry, bool) {
+        let (entry, is_risk, _) = planned(change);
+        (entry, is_risk)
+    }
+
+    /// The same, with the writes that are undone.
+    fn planned(change: impl FnOnce(&mut [ShardCopy; 2])) -> (ShardEntry, bool, Vec<Version>) {
         let ids = [ServerId(0), ServerId(1)];
         let [primary, mirror] = ids.map(|server| Some(Member { server, incarnation: NOBODY }));
         let unformed = ShardEntry::unformed(ShardId(0), ids);
-        let mut entry = ShardEntry { term: Term(1), primary, mirror, ..unformed };
+        let mut entry =
+            ShardEntry { term: Term(1), primary, mirror, floor: Version(2), ..unformed };
         let whole = ShardCopy { complete: true, term: entry.term, ..ShardCopy::default() };
         let mut disks = [8, 7].map(|at| ShardCopy { position: Version(at), ..whole.clone() });
         change(&mut disks);
@@ -146,32 +181,55 @@ mod tests {
         }));
         let copies = Copies::of(&surveys, &entry);
         copies.begin_term(&mut entry);
-        (entry, copies.is_behind)
+        (entry, copies.is_behind, copies.undone.into_iter().flat_map(|it| it.versions).collect())
+    }
+
+    fn at(versions: &[u64]) -> Vec<Version> {
+        versions.iter().copied().map(Version).collect()
     }
 
     #[test]
-    fn a_spoiled_write_that_no_other_disk_has_is_a_risk_and_is_left_above_the_floor() {
-        for is_torn in [false, true] {
-            let (entry, is_risk) =
-                restored(|[it, _]| (it.spoiled, it.is_torn) = (Version(8), is_torn));
-            assert!(is_risk && entry.has_in_sync(ServerId(0)) && !entry.awaits_merge);
-            assert_eq!((entry.floor, entry.loss_accepted_below), (Version(7), Version::ZERO));
+    fn a_spoiled_write_that_no_other_disk_has_is_a_risk_and_is_undone() {
+        for torn in [at(&[]), at(&[6])] {
+            let (entry, is_risk, undone) =
+                planned(|[it, _]| (it.unreadable, it.torn) = (at(&[8, 7]), torn));
+            assert_eq!((is_risk, undone, entry.loss_accepted_below), (true, at(&[8]), entry.start));
         }
-        let (entry, is_risk) = restored(|[it, _]| it.spoiled = Version(7));
-        assert_eq!((entry.floor, is_risk), (Version(8), false));
+        let (entry, is_risk, undone) = planned(|[it, _]| it.unreadable = at(&[7]));
+        assert_eq!((entry.floor, is_risk, undone), (Version(8), false, at(&[])));
     }
 
     #[test]
-    fn a_spoiled_write_that_a_half_filled_disk_has_is_not_undone() {
-        let (entry, is_risk) = restored(|[it, filling]| {
-            (it.spoiled, filling.complete) = (Version(7), false);
-        });
-        assert_eq!((entry.floor, is_risk), (Version(8), false));
+    fn a_spoiled_write_is_undone_only_if_a_half_filled_disk_lacks_it() {
+        for (latest, lacked) in [(at(&[7, 6]), at(&[])), (at(&[7]), at(&[6]))] {
+            let (entry, is_risk, undone) = planned(|[it, filling]| {
+                (it.unreadable, filling.complete, filling.latest) = (at(&[7, 6]), false, latest);
+            });
+            assert_eq!((is_risk, undone, entry.awaits_merge), (!lacked.is_empty(), lacked, false));
+        }
+    }
+
+    #[test]
+    fn a_spoiled_write_that_may_have_been_saved_twice_or_was_witnessed_is_a_risk_and_stays() {
+        let twice = planned(|disks| disks.iter_mut().for_each(|it| it.unreadable = at(&[7])));
+        let witnessed = planned(|[it, other]| (it.unreadable, other.complete) = (at(&[2]), false));
+        for (_, is_risk, undone) in [twice, witnessed] {
+            assert_eq!((is_risk, undone), (true, at(&[])));
+        }
+    }
+
+    #[test]
+    fn a_leader_undoes_its_torn_writes_and_merges_if_another_disk_has_one() {
+        for (torn, merges) in [(8, false), (7, true)] {
+            let (entry, is_risk) = restored(|[a, b]| (a.torn, b.torn) = (at(&[torn]), at(&[6])));
+            assert_eq!((entry.awaits_merge, is_risk), (merges, false));
+            assert_eq!(entry.loss_accepted_below, entry.start);
+        }
     }
 
     #[test]
     fn no_merged_version_passes_for_a_lost_one() {
-        let (torn, _) = restored(|[it, _]| it.is_torn = true);
+        let (torn, _) = restored(|[it, _]| it.torn = at(&[8]));
         let (later, _) = restored(|[it, _]| it.complete = false);
         for entry in [torn, later] {
             assert_eq!((entry.floor, entry.loss_accepted_below), (Version(7), entry.start));
@@ -182,7 +240,7 @@ mod tests {
 
     #[test]
     fn a_loss_that_a_disk_knows_of_is_accepted_only_as_a_risk() {
-        let (entry, is_risk) = restored(|[a, b]| (a.is_torn, b.lost) = (true, Version(3)));
+        let (entry, is_risk) = restored(|[a, b]| (a.torn, b.lost) = (at(&[8]), Version(3)));
         assert_eq!((entry.loss_accepted_below, is_risk), (entry.start, true));
     }
 
@@ -192,9 +250,9 @@ mod tests {
         let [primary, mirror] = ids.map(|server| Some(Member { server, incarnation: NOBODY }));
         let unformed = ShardEntry::unformed(ShardId(0), ids);
         let mut entry = ShardEntry { term: Term(1), primary, mirror, ..unformed };
-        let surveys = [(0, 8, true), (1, 7, false)].map(|(id, position, is_torn)| {
+        let surveys = [(0, 8, at(&[8])), (1, 7, at(&[]))].map(|(id, position, torn)| {
             let (term, position) = (entry.term, Version(position));
-            let copy = ShardCopy { complete: true, term, position, is_torn, ..Default::default() };
+            let copy = ShardCopy { complete: true, term, position, torn, ..Default::default() };
             Survey { server: ids[id], shards: [(entry.shard, copy)].into(), ..Survey::default() }
         });
         let copies = Copies::of(&surveys, &entry);
