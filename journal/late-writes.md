@@ -112,6 +112,12 @@ So the gateway was right, and the test now shuts its socket down.
 The plans needed `ChallengeAfterSettle` about once in 3,000 seeds, as almost any other event has a held write challenged too. One storm in ten now ends with that race
 on a quiet cluster, after all that it did before. Of the first 400 seeds, 22 find it.
 
+## A condition that two requests share
+
+A given-up write asks with the condition `UNKNOWN`, and `recover` writes with the complement of a lost version. For version zero those are the same number, so the question could land
+on a block that is lost at version zero. By reading, there is none. Only a place with bytes, or a hole, takes a flaw. An undo to zero stores an unwritten block, a merge takes only higher versions,
+and a resync's read of an unwritten block cannot fail. A salvage and a migration keep the version of a block that had bytes. Nothing was changed.
+
 ## Left as it is
 
 - A frozen node is not dead. If it wakes before its write's timeout, its caller still waits, and the write may land on a later one.

@@ -20,6 +20,7 @@ impl Version {
 
     /// As a write's condition: the block has this version, and is lost. A repair keeps the version,
     /// so that alone would let an older copy replace the repaired bytes.
+    /// For zero this is [`Self::UNKNOWN`], and still never holds: an unwritten block cannot be lost.
     #[must_use]
     pub const fn while_lost(self) -> Self {
         Self(!self.0)
