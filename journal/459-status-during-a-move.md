@@ -6,7 +6,7 @@
 
 **Fix.** If the newest entries have a process in sync for a shard that it did not report, the servers are asked again, at most twice. A server with a hung lane is left out, as it reports none of that lane's shards.
 
-**Test.** `status_asks_again_if_a_server_answered_before_its_shards_moved_to_it` fails without the fix.
+**Test.** `status_asks_again_if_a_server_answered_before_its_shards_moved_to_it` fails without the fix. With it and a frozen coordinator, all 130 answers of two runs were `healthy`.
 
 **Cost.** While shards move, `status` may ask each server three times, which takes 2 s more if one is silent.
 
