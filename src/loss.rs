@@ -78,13 +78,16 @@ pub fn declare_lost(declare: DeclareOptions, global: &Global) -> Result<()> {
             _ => Ok(()),
         }
     };
-    check(&disks)?;
-    options.agree(&stakes, &format!("Nobody hears from server {server}. Is it stopped?"))?;
     if !options.yes {
-        // It may have come back while the question waited, or a partner's disk have gone.
-        check(&partner_disks(&file, &control.map()?, server))?;
+        check(&disks)?;
     }
-    report = control.declare_lost(server, accept_data_loss)?;
+    options.agree(&stakes, &format!("Nobody hears from server {server}. Is it stopped?"))?;
+    // It may have come back while the question or the order waited, or a partner's disk have gone.
+    let mut fresh = options.yes.then_some(&disks);
+    report = control.declare_lost_if(server, accept_data_loss, || match fresh.take() {
+        Some(disks) => check(disks),
+        None => check(&partner_disks(&file, &control.map()?, server)),
+    })?;
     let next = match report.at_risk.len() {
         stuck if stuck > 0 && !accept_data_loss => format!("{stuck} shards {fate}"),
         _ if !disks.behind.is_empty() => {

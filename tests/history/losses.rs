@@ -129,6 +129,20 @@ fn a_frozen_server_that_was_declared_lost_rejoins_when_it_wakes() {
 }
 
 #[test]
+fn a_server_that_returns_after_the_check_is_not_declared_lost_on_its_word() {
+    let mut cluster = stranded();
+    let (control, mut checks) = (Control::new(cluster.file()), 0);
+    let declared = control.declare_lost_if(ServerId(0), true, || {
+        checks += 1;
+        anyhow::ensure!(checks == 1, "it is running");
+        supervise(&mut cluster);
+        Ok(())
+    });
+    assert_eq!(declared.unwrap_err().to_string(), "it is running");
+    expect(&cluster, "v", 3);
+}
+
+#[test]
 fn declaring_a_server_lost_names_the_risk_when_its_partner_is_out_of_reach_too() {
     let (mut cluster, risk) = (filled(TestCluster::start(2)), "together with server 1");
     cluster.freeze_together(vec![server(0), server(1)]).unwrap();

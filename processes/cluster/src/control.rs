@@ -113,7 +113,18 @@ impl Control {
         server: ServerId,
         accept_loss: bool,
     ) -> Result<LossReport, ControlError> {
-        let report = as_loss(self.order(Action::DeclareLost { server, accept_loss })?)?;
+        self.declare_lost_if(server, accept_loss, || Ok(()))
+    }
+
+    /// The same, if `check` passes and none of the server's shards has changed since it began.
+    /// After a change, as by the server's return, `check` runs again.
+    pub fn declare_lost_if<E: From<ControlError>>(
+        &self,
+        server: ServerId,
+        accept_loss: bool,
+        check: impl FnMut() -> Result<(), E>,
+    ) -> Result<LossReport, E> {
+        let report = as_loss(self.order_if(Action::DeclareLost { server, accept_loss }, check)?)?;
         if accept_loss && !report.at_risk.is_empty() {
             thread::sleep(LEASE);
         }
@@ -194,19 +205,33 @@ impl Control {
 
     /// Carries out `action` on whatever the map is by then.
     pub(crate) fn order(&self, action: Action) -> Result<Outcome, ControlError> {
-        let deadline = self.deadline();
+        self.order_if(action, || Ok(()))
+    }
+
+    /// Carries out `action` on a map that has passed `check`, whose time does not count.
+    fn order_if<E: From<ControlError>>(
+        &self,
+        action: Action,
+        mut check: impl FnMut() -> Result<(), E>,
+    ) -> Result<Outcome, E> {
+        let mut deadline = self.deadline();
         let mut order =
             Order { id: random::number(), basis: self.basis(&action, deadline)?, action };
         loop {
+            let began = Instant::now();
+            check()?;
+            deadline += began.elapsed();
             match self.execute(order.clone(), deadline) {
                 Err(ControlError::Refused(Refusal::Stale)) => {}
-                result => return result,
+                result => return Ok(result?),
             }
             thread::sleep(MAX_BACKOFF.mul_f64(random::fraction()));
             let basis = self.basis(&order.action, deadline)?;
             // The order may have applied unseen, and its receipt be gone by now.
             if basis.abs_diff(order.basis) >= RECEIPTS as u64 {
-                return Err(ControlError::Unavailable("the order's outcome is unknown".into()));
+                return Err(
+                    ControlError::Unavailable("the order's outcome is unknown".into()).into()
+                );
             }
             order.basis = basis;
         }
