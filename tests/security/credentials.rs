@@ -1,7 +1,7 @@
 //! A credential that is wrong in any way is refused, with the cause.
 
 use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -17,6 +17,23 @@ use crate::{cluster_with_volumes, command_for, file_for, impatient_client, issue
 fn write_private(path: &Path, text: &str) {
     fs::write(path, text).unwrap();
     fs::set_permissions(path, Permissions::from_mode(0o600)).unwrap();
+}
+
+#[test]
+fn what_root_issues_belongs_to_the_owner_of_the_authority() {
+    const OWNER: u32 = 65_534;
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped, as only root can give files away");
+    }
+    let cluster = TestCluster::start(2);
+    let keys = &cluster.file().credentials;
+    let owners_after_giving = |path: &Path| {
+        chown(path, Some(OWNER), None).unwrap();
+        cluster.onecopy("credential issue server 0").ok();
+        ["server-0.pem", "issued.crt"].map(|name| keys.join(name).metadata().unwrap().uid())
+    };
+    assert_eq!(owners_after_giving(keys), [0; 2]);
+    assert_eq!(owners_after_giving(&keys.join("authority.key")), [OWNER; 2]);
 }
 
 #[test]

@@ -25,6 +25,8 @@ pub struct Authority {
     dir: PathBuf,
     cluster: ClusterId,
     issuer: CertifiedIssuer<'static, KeyPair>,
+    /// Whose the key is. What root issues with it is that user's too.
+    owner: u32,
 }
 
 impl Authority {
@@ -48,7 +50,7 @@ impl Authority {
         // Nothing that an interrupted run left there was handed out.
         let _ = fs::remove_dir_all(&draft);
         DirBuilder::new().mode(0o700).create(&draft).map_err(failed)?;
-        write_private(&draft.join(KEY_FILE), &new_key().serialize_pem())?;
+        write_private(&draft.join(KEY_FILE), &new_key().serialize_pem(), None)?;
         let authority = Self::open(&draft, cluster)?;
         let passes = holders.into_iter().map(|holder| Pass::new(cluster, holder, None));
         authority.write_credentials(&Vec::from_iter(passes))?;
@@ -59,7 +61,7 @@ impl Authority {
     /// Opens the authority in `dir`.
     pub fn open(dir: &Path, cluster: ClusterId) -> Result<Self, CredentialError> {
         let path = dir.join(KEY_FILE);
-        let text = read_private(&path).map_err(|error| match error {
+        let (text, owner) = read_private(&path).map_err(|error| match error {
             CredentialError::Missing(path) => CredentialError::NoAuthority(path),
             other => other,
         })?;
@@ -69,7 +71,7 @@ impl Authority {
         let issuer = KeyPair::from_pem(&String::from_utf8_lossy(&text))
             .and_then(|key| CertifiedIssuer::self_signed(params, key))
             .map_err(|cause| CredentialError::Damaged { path, cause: cause.to_string() })?;
-        Ok(Self { dir: dir.into(), cluster, issuer })
+        Ok(Self { dir: dir.into(), cluster, issuer, owner })
     }
 
     /// Writes a new credential to its usual file, in place of any that is there. That one stays
@@ -98,10 +100,10 @@ impl Authority {
         let signed = Vec::from_iter(passes.iter().map(|pass| self.sign(pass)));
         let mut register = Register::read(&self.dir)?;
         signed.iter().for_each(|(certificate, _)| register.add(certificate));
-        register.save(&self.dir)?;
+        register.save(&self.dir, self.owner)?;
         passes.iter().zip(signed).try_for_each(|(pass, (certificate, key))| {
             let text = certificate + &self.issuer.pem() + &key.serialize_pem();
-            write_private(&self.dir.join(pass.holder.file_name()), &text)
+            write_private(&self.dir.join(pass.holder.file_name()), &text, Some(self.owner))
         })
     }
 

@@ -241,7 +241,7 @@ impl fmt::Debug for Credential {
 }
 
 fn read_current(path: &Path, wanted: ClusterId) -> Result<Settings, CredentialError> {
-    let text = read_private(path)?;
+    let (text, _) = read_private(path)?;
     let settings =
         Settings::parse(text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text)).map_err(
             |cause| CredentialError::Damaged { path: path.into(), cause: cause.to_string() },
@@ -257,21 +257,27 @@ fn read_current(path: &Path, wanted: ClusterId) -> Result<Settings, CredentialEr
 }
 
 /// Reads a file that holds a key. Its owner may share it with a group, but not with everyone.
-pub(crate) fn read_private(path: &Path) -> Result<Vec<u8>, CredentialError> {
+/// Also returns that owner.
+pub(crate) fn read_private(path: &Path) -> Result<(Vec<u8>, u32), CredentialError> {
     let failed = |cause: io::Error| match cause.kind() {
         io::ErrorKind::NotFound => CredentialError::Missing(path.into()),
         _ => CredentialError::Unreadable { path: path.into(), cause },
     };
     let (file, mut text) = (File::open(path).map_err(failed)?, Vec::new());
     (&file).take(MAX_FILE).read_to_end(&mut text).map_err(failed)?;
-    match file.metadata().map_err(failed)?.mode() & 0o006 {
-        0 => Ok(text),
+    let metadata = file.metadata().map_err(failed)?;
+    match metadata.mode() & 0o006 {
+        0 => Ok((text, metadata.uid())),
         _ => Err(CredentialError::Exposed(path.into())),
     }
 }
 
-/// Replaces a file in one step. At no moment can another user read it.
-pub(crate) fn write_private(path: &Path, text: &str) -> Result<(), CredentialError> {
-    durable::replace(path, text.as_bytes(), 0o600)
+/// Replaces a file in one step. At no moment can anyone but the caller and `owner` read it.
+pub(crate) fn write_private(
+    path: &Path,
+    text: &str,
+    owner: Option<u32>,
+) -> Result<(), CredentialError> {
+    durable::replace_private(path, text.as_bytes(), owner)
         .map_err(|cause| CredentialError::Write { path: path.into(), cause })
 }

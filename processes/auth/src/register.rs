@@ -55,8 +55,8 @@ impl Register {
         self.text.push_str(certificate);
     }
 
-    pub fn save(&self, dir: &Path) -> Result<(), CredentialError> {
-        write_private(&dir.join(FILE), &self.text)
+    pub fn save(&self, dir: &Path, owner: u32) -> Result<(), CredentialError> {
+        write_private(&dir.join(FILE), &self.text, Some(owner))
     }
 }
 

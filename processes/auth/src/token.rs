@@ -18,7 +18,7 @@ impl TokenDigest {
     /// Writes a new token to `path`.
     pub fn issue(path: &Path) -> Result<Self, CredentialError> {
         let token = hex(&onecopy_os::random::bytes::<24>());
-        write_private(path, &token).map(|()| Self::of(token.as_bytes()))
+        write_private(path, &token, None).map(|()| Self::of(token.as_bytes()))
     }
 
     /// The digest of a token that was shown.

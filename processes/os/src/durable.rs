@@ -36,6 +36,14 @@ pub fn replace(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
     replace_with(path, mode, |draft| draft.write_all(contents))
 }
 
+/// The same for a file that only its owner may read, who is `owner` if the caller may give it away.
+pub fn replace_private(path: &Path, contents: &[u8], owner: Option<u32>) -> io::Result<()> {
+    replace_with(path, 0o600, |draft| {
+        let _ = fchown(&*draft, owner, None);
+        draft.write_all(contents)
+    })
+}
+
 /// Replaces the contents of a file that people keep. It follows symbolic links, and keeps the
 /// file's mode, and its owner and group as far as the caller may.
 pub fn rewrite(path: &Path, contents: &[u8]) -> io::Result<()> {
