@@ -8,6 +8,10 @@
 The same rounds now cost a server 1.5 MiB each (resident memory of a debug build, from 105 to 111 MiB over four). `a_stripe_of_discards_takes_little_memory` holds the index to 32 bytes for a
 discard that is alone in its stripe, and 4 for one of a trimmed range. Such a stripe is decoded for each look-up, which was not timed.
 
+That test goes by the index's own count. `rounds_of_scattered_writes_and_discards_barely_grow_a_server` has the first case's six rounds and its limit of 20 MiB, on a real server's resident memory.
+It takes minutes, so it runs only with `--ignored`. The server grew by 14 MiB, and by 112 without the fix, in one run each on a busy host. With writes that went to its RAM, in batches of 256, it grew by 19.8 MiB.
+Both are more than the index counts, and the rest was not traced.
+
 **The cost has no bound but the volume's size**, so `discarded_blocks_take_no_memory` is expected to fail. Four things rest on that version.
 
 | what | if the version were simply forgotten |
