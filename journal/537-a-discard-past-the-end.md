@@ -11,7 +11,18 @@ Such a block has never been written or is due to be discarded, so nothing is los
 
 **Cost.** A range still takes a request for each block, until its timeout.
 
-**Still open.** A shrink discards only blocks that have data, so it recalls no cached block of zeros, and a hit never looks at the size. Such a block past the new end goes on reading as zeros,
-which is also what it holds if the volume grows again. `a_cached_block_of_zeros_is_out_of_range_after_a_shrink` is expected to fail. No fix was tried: the shrink would have to recall every copy past the end.
+## A cached block of zeros
+
+**How it showed.** After a shrink, a node went on reading a cached block of zeros past the new end.
+
+**Cause.** A shrink discards only blocks that have data, so it recalled no such copy, and a hit never looked at the size.
+
+**Fix.** A hit compares the block with the size that the node knows, in place of its test for a deleted volume, which has no blocks. A call past that size gives the frame up, and goes to the primary.
+A server tells a node of a new size before it extends a lease, as it does [of a deletion](deleted-volumes.md), and a shrink waits one lease at its end. It tells of growth too, or a node that hears no
+coordinator would keep the smaller size. Recalling every copy past the end lost, as it needs a scan of each directory.
+
+**Test.** `a_cached_block_of_zeros_is_out_of_range_after_a_shrink_whoever_hears_the_coordinators`.
+
+**Cost.** A shrink takes 1.25 s longer, and a miss looks its volume up once more. A grant that an engine holds past the end stays good, as its zeros are what the block has if the volume grows again.
 
 Found by: a tester of the clients.

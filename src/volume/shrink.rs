@@ -7,7 +7,7 @@
 use anyhow::{Context, Result};
 use onecopy_client::{Error, Request};
 use onecopy_cluster::{ClusterFile, Control, ControlError, Refusal};
-use onecopy_inspect::Lister;
+use onecopy_inspect::{Lister, await_leases};
 use onecopy_wire::BLOCK_SIZE;
 use onecopy_wire::map::Volume;
 
@@ -15,6 +15,7 @@ use super::{PATIENCE, progress};
 
 /// Finishes the volume's shrink, if it has one under way.
 pub fn finish(file: &ClusterFile, control: &Control, mut volume: Volume) -> Result<Volume> {
+    let was_shrinking = volume.shrinking;
     while volume.shrinking {
         let map = control.map()?;
         let revision = map.volumes.revision;
@@ -29,6 +30,10 @@ pub fn finish(file: &ClusterFile, control: &Control, mut volume: Volume) -> Resu
             Err(ControlError::Refused(Refusal::Stale)) => {}
             finished => volume = finished?,
         }
+    }
+    if was_shrinking {
+        // Every primary now tells the size before it extends a lease, under which zeros may be cached.
+        await_leases();
     }
     Ok(volume)
 }

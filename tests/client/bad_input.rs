@@ -6,8 +6,8 @@ use std::time::Duration;
 use onecopy_client::{BLOCK_SIZE, Client, Options, Request, Result, Version};
 use onecopy_wire::{BlockAddr, ClusterId};
 
-use crate::common::{eventually, pattern};
-use crate::{BLOCKS, NAME, Setup, assert_holds};
+use crate::common::pattern;
+use crate::{BLOCKS, Setup, assert_holds};
 
 #[track_caller]
 fn fails(result: Result<impl Debug>, cause: &str) {
@@ -43,25 +43,6 @@ fn bad_blocks_lengths_and_names_are_refused() {
     let mut queue = setup.cluster.client(0).queue(1).unwrap();
     fails(queue.submit(&volume, 0, Request::Read(0)), "another client");
     assert_holds(&volume.read(0).unwrap(), &bytes);
-}
-
-#[test]
-#[should_panic(expected = "it is read past the end")]
-fn a_cached_block_of_zeros_is_out_of_range_after_a_shrink() {
-    let setup = Setup::new();
-    let volume = setup.node(16);
-    let resize = |blocks: u64| {
-        let size = blocks * BLOCK_SIZE as u64 / 1024;
-        setup.cluster.onecopy(&format!("volume resize {NAME} --size {size}KiB --yes")).ok();
-        eventually("the node knows the size", || volume.blocks() == blocks);
-    };
-    // A lapse of the lease would hide it.
-    for _ in 0..10 {
-        volume.read(BLOCKS - 1).unwrap();
-        resize(128);
-        assert!(volume.read(BLOCKS - 1).is_err(), "it is read past the end");
-        resize(BLOCKS);
-    }
 }
 
 #[test]

@@ -156,3 +156,32 @@ fn deleting_fails_aloud_if_a_server_cannot_hear_of_it() {
         .onecopy(&format!("volume delete {NAME} --yes"))
         .fails("is deleted, but server 0 cannot hear");
 }
+
+#[test]
+fn a_cached_block_of_zeros_is_out_of_range_after_a_shrink_whoever_hears_the_coordinators() {
+    let setup = Setup::new();
+    let relays = Relays::start(&setup.cluster);
+    let cut_off = Client::connect(&relays.file(), Options::default()).unwrap();
+    let volumes = [setup.node(16), cut_off.volume(NAME).unwrap()];
+    let resize = |blocks: u64| {
+        let size = blocks * BLOCK_SIZE as u64 / 1024;
+        setup.cluster.onecopy(&format!("volume resize {NAME} --size {size}KiB --yes")).ok();
+    };
+    let lasts = [BLOCKS - 1, BLOCKS - 2];
+    volumes.iter().zip(lasts).for_each(|(volume, block)| cache(volume, block));
+    relays.cut();
+
+    resize(128);
+    for (volume, block) in volumes.iter().zip(lasts) {
+        assert!(volume.cached(block).is_none(), "it is a hit past the end");
+        let read = volume.read(block).map(drop);
+        let is_refused =
+            matches!(read, Err(Error::Failed { cause: Failure::OutOfRange { .. }, .. }));
+        assert!(is_refused, "{read:?}");
+    }
+    resize(BLOCKS);
+    for (volume, block) in volumes.iter().zip(lasts) {
+        eventually("it has grown", || volume.read(block).is_ok());
+        cache(volume, block);
+    }
+}

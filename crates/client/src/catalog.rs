@@ -24,6 +24,7 @@ impl Watch {
     }
 
     /// Zero once it is deleted.
+    #[inline]
     pub fn blocks(&self) -> u64 {
         self.blocks.load(SeqCst)
     }

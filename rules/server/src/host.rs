@@ -173,8 +173,13 @@ pub(crate) struct Cx<'a> {
 impl Cx<'_> {
     /// Takes in a list of volumes, and starts to drop the blocks that it no longer allows.
     pub fn adopt_volumes(&mut self, heard: Volumes) {
-        let Host { ram, volumes, device, .. } = self.host;
-        if merge_volumes(volumes, heard).is_some() {
+        let Host { ram, volumes, device, nodes, .. } = self.host;
+        if let Some(old) = merge_volumes(volumes, heard) {
+            let mut sizes =
+                old.by_id.iter().filter_map(|(id, it)| Some((it, volumes.by_id.get(id)?)));
+            if sizes.any(|(old, new)| old.blocks != new.blocks) {
+                nodes.last_resize = volumes.revision;
+            }
             device.purge_due = true;
             ram.set_limits(volumes);
             let staged = self.host.staged.blocks().map(|it| it.addr);

@@ -128,6 +128,8 @@ pub(crate) struct Nodes {
     last_of_others: LogicalTime,
     told_at: Time,
     last_deletion: LastDeletion,
+    /// The revision of the volumes with which it last heard of a new size.
+    pub last_resize: u64,
     /// Rises whenever the roster changes.
     pub revision: u64,
     /// How many nodes spoke lately, as of the last tick.
@@ -384,7 +386,7 @@ impl Cx<'_> {
     /// from the coordinators would otherwise go on renewing a deleted volume's frames.
     pub fn tell_of_deletions(&mut self, conn: ConnId, known: u64) {
         let (nodes, volumes) = (&mut self.host.nodes, &self.host.volumes);
-        let needed = nodes.last_deletion.revision(volumes);
+        let needed = nodes.last_deletion.revision(volumes).max(nodes.last_resize);
         if known < needed
             && let Some(it) =
                 nodes.connections.get_mut(&conn).filter(|it| it.told_deletion < needed)

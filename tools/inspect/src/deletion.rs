@@ -51,7 +51,7 @@ pub fn await_deletion(file: &ClusterFile) -> Result<Uninformed, ControlError> {
                 account.is_some_and(|it| it.duty == Duty::Serving)
             };
             if !census.nodes.is_empty() || !map.shards.iter().all(serves) {
-                thread::sleep(LEASE);
+                await_leases();
             }
             return Ok(left);
         }
@@ -61,6 +61,11 @@ pub fn await_deletion(file: &ClusterFile) -> Result<Uninformed, ControlError> {
         thread::sleep(PAUSE);
         map = control.map()?;
     }
+}
+
+/// Waits until every lease that has been given is over, or has been extended.
+pub fn await_leases() {
+    thread::sleep(LEASE);
 }
 
 fn ask_possible_primaries(file: &ClusterFile, map: &ClusterMap) -> Census {

@@ -35,7 +35,7 @@ mod words;
 
 pub use self::audit::{Audit, audit};
 pub use self::damage::{Damage, damaged_copies};
-pub use self::deletion::{Uninformed, await_deletion};
+pub use self::deletion::{Uninformed, await_deletion, await_leases};
 pub use self::discovery::discover_servers;
 pub use self::kept::{Keepers, Kept, KeptCopy, KeptKind};
 pub use self::last_copies::last_copies;

@@ -102,7 +102,8 @@ impl Volume {
         let (addr, shared) = (self.addr(block)?, &*self.client.0);
         let pool = &shared.pools[addr.shard(shared.pools.len()).0 as usize];
         let (version, bytes) = pool.hit(addr, shared.common.lease_clock.now())?;
-        if self.is_deleted() {
+        // A deleted volume has no blocks. A lease may have been extended since the node heard.
+        if block >= self.watch.blocks() {
             return None;
         }
         self.client.0.hits.mine().fetch_add(1, Relaxed);

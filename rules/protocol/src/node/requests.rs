@@ -35,6 +35,11 @@ impl<F: Frames + ?Sized> Node<F> {
         if is_deleted(&self.volumes, addr) {
             return io.net.complete(op, Outcome::Failed(Failure::UnknownVolume));
         }
+        // A shrink recalls no block of zeros. Only the primary knows whether it has grown again.
+        if self.volumes.by_id.get(&addr.volume()).is_some_and(|it| addr.block() >= it.blocks) {
+            self.drop_fetched(io, addr);
+            self.drop_frame(io, addr);
+        }
         let mut waiter = match operation {
             Operation::Turn { last_try } => {
                 return self.begin_update(io, (op, deadline), addr, last_try);
