@@ -56,11 +56,30 @@ With 12 servers, 96 shards and 8,000 writes a second, the leader took a third of
 that replaces it every 1,024 entries. The longest write around a server's kill was 177 ms, against 178 before. Watchers hear of no floor. The server that
 reported one writes its mark to `map.seen`, with no sync, and does not wait for that.
 
+## A note on each host
+
+Disks that were put back after an outage of the coordinators still served older blocks. Now each server of a pair writes the earlier of its last two barriers to a note outside its data directory, before the writes
+below it are acknowledged. Both disks hold that barrier by then, so the note is never ahead of a disk that has only crashed, and needs no sync. At a start it counts as a node's word would.
+A record names the history and the directory's path, so neither a restore nor a copy of the cluster on the same host is refused for it.
+
+| option | why it lost |
+|---|---|
+| only the primary's host | the mirror may be the one that leads after the restart |
+| a synced note | a fourth round of syncs, on a root file system that may be slow, for a power cut on top of two disks that go back |
+| a third server | a cluster of two has none, and it would need a message and a rule for choosing it |
+
+Tests: `a_pair_that_wrote_without_the_coordinators_is_exposed_when_both_disks_go_back`, and with real processes `a_pairs_hosts_expose_disks_that_lose_a_write_of_an_outage_and_pass_those_that_keep_it`.
+The note now also keeps an older disk from leading in `after_both_restart_the_disk_that_is_further_ahead_leads`, which therefore runs without it too.
+It saved the scenarios of ten `witnesses` tests as well, so their hosts now lose their notes along with their disks.
+
+It costs a file on each host, and in an outage a write to the page cache for each barrier, which was not timed. A lane makes that write itself, so it then waits for a root file system that hangs.
+
 ## Left open
 
-A pair that has gone on without the coordinators has no witness for those writes, until they answer again. If both disks go back before that, and no node that
+A pair that has gone on without the coordinators has only its hosts as witnesses, until they answer again. The note of the server that leads may be gone: its host went back whole, or lost power before it had written
+the note out, or the directory was moved. A `restore` does not read the note. If both disks go back then, and no node that
 saw the writes is left, older blocks are served. A node that is left [exposes the loss](196-a-node-was-not-believed-late.md) within 128 changes of primary.
-`a_pair_that_wrote_without_the_coordinators_is_exposed_when_both_disks_go_back` and `a_node_exposes_a_loss_after_any_number_of_changes_of_primary` are expected to fail.
+`so_it_is_when_its_hosts_go_back_too` and `a_node_exposes_a_loss_after_any_number_of_changes_of_primary` are expected to fail.
 
 **Why no rule closes it.** Take a cluster of two servers, and two runs. In both the coordinators stop, later the servers' hosts and every node lose power, and then all start again.
 
@@ -70,7 +89,6 @@ saw the writes is left, older blocks are served. A node that is left [exposes th
 The promise that healthy shards read and write with every coordinator down (guarantees, Past the assumptions) makes the pair acknowledge that write. After the start, every disk holds the same bytes in both runs.
 The first must serve, by the promise that a restart of everything costs only time. So the second serves the older block. A fix has to break one of those two promises.
 
-A third server, or a note outside the data directory, could witness some of these writes. Neither was built. Each needs a new stored state and a sync for each group of writes, and the two runs stay
-alike whenever that server is down or the whole host goes back.
+A third server could witness some more of these writes. The two runs stay alike in a cluster of two, and whenever that server is down.
 
 Found by: the review of 317d1f6.

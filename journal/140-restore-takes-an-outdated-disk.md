@@ -23,6 +23,9 @@ that only the newcomer had and nobody was told of.
 **What no plan can know.** A lone disk that was set back, if no other server has seen the map since, looks like one that stopped then. No fix exists: a cluster that did stop then leaves the same backup and the same
 disks, byte for byte, and there the plan is right. Only naming every shard that had one copy would cover both.
 
+That holds for the backup and the disks. A note outside the data directory, like [that of a pair in an outage](103-a-witness-for-every-commit.md#a-note-on-each-host), could expose a copy that is surveyed on its own host.
+It would have to be written at every commit, and was not built.
+
 The plan now says that it has not checked this. `a_plan_names_a_lone_disk_that_was_set_back_to_after_the_backup` shows it, as an expected failure.
 
 **Tried against it.** With a disk tier and an outdated mirror, either tier was set back, emptied or lost a page. The plan named the shards each time, except that a survey refuses an empty disk tier. With its flash gone,

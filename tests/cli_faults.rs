@@ -285,17 +285,46 @@ fn a_lone_disk_that_lost_only_its_very_last_write_refuses_to_serve() {
     }
 }
 
+fn back_up_pair(cluster: &mut TestCluster) -> [PathBuf; 2] {
+    [0, 1].map(|id| {
+        let backup = cluster.dir().join(format!("backup-{id}"));
+        cluster.freeze(server(id)).unwrap();
+        fs::rename(back_up(cluster, server(id)), &backup).unwrap();
+        cluster.thaw(server(id)).unwrap();
+        backup
+    })
+}
+
+#[test]
+fn a_pairs_hosts_expose_disks_that_lose_a_write_of_an_outage_and_pass_those_that_keep_it() {
+    let (mut cluster, pair) = (filled_pair(), [server(0), server(1)]);
+    let coordinators = [0, 1, 2].map(Role::Coordinator);
+    for round in [1, 2] {
+        let volume = cluster.client(0).volume("db").unwrap();
+        common::assert_holds(&volume, 0..1, round - 1);
+        cluster.settle();
+        let backups = (round == 2).then(|| back_up_pair(&mut cluster));
+        cluster.settle();
+        coordinators.iter().for_each(|&role| cluster.kill(role));
+        common::fill(&volume, 0..1, round, Placement::Uncached);
+        pair.iter().for_each(|&role| cluster.kill(role));
+        drop(volume);
+        for (&role, old) in pair.iter().zip(backups.iter().flatten()) {
+            swap_disk(&mut cluster, role, Some(old));
+        }
+        coordinators.iter().chain(&pair).for_each(|&role| cluster.restart(role).unwrap());
+        eventually("they have a leader", || {
+            cluster.onecopy("volume list").output().status.success()
+        });
+    }
+    cluster.onecopy("read db 0").fails("missing acknowledged writes");
+}
+
 #[test]
 fn a_pair_whose_disks_both_lost_their_very_last_write_refuses_to_serve() {
     let (mut cluster, pair) = (filled_pair(), [server(0), server(1)]);
     fill(&cluster, 0..1, 1);
-    let backups = [0, 1].map(|id| {
-        let backup = cluster.dir().join(format!("backup-{id}"));
-        cluster.freeze(server(id)).unwrap();
-        fs::rename(back_up(&cluster, server(id)), &backup).unwrap();
-        cluster.thaw(server(id)).unwrap();
-        backup
-    });
+    let backups = back_up_pair(&mut cluster);
     fill(&cluster, 0..1, 2);
     pair.iter().for_each(|&role| cluster.freeze(role).unwrap());
     pair.iter().zip(&backups).for_each(|(&role, old)| swap_disk(&mut cluster, role, Some(old)));

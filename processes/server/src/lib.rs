@@ -28,6 +28,7 @@ mod record;
 pub mod restore;
 mod rights;
 mod start;
+mod unwitnessed;
 
 use std::io;
 use std::os::fd::AsFd;

@@ -132,6 +132,14 @@ impl ServerNet for Network {
         self.process.map_link.is_silent(server)
     }
 
+    fn note_unwitnessed(&mut self, shard: ShardId, position: Version) {
+        self.process.unwitnessed.note(shard, position);
+    }
+
+    fn unwitnessed(&self, shard: ShardId) -> Version {
+        self.process.unwitnessed.found(shard)
+    }
+
     fn ask_lease(&mut self, request: LeaseRequest) {
         self.process.map_link.ask_lease(request);
     }

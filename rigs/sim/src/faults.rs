@@ -103,6 +103,8 @@ pub enum Fault {
     BackUp(usize),
     /// Cuts a server's power, and puts its disk back to the last copy.
     OldDisk(usize),
+    /// A stopped server's host loses its notes, as when all of it goes back.
+    LoseNotes(Host),
     /// Cuts a server's power, and gives it an empty disk.
     EmptyDisk(usize),
     /// Deletes a running server's files, and tells it. It has them until it stops.
@@ -261,6 +263,7 @@ impl Sim {
             Fault::Wear(at, wear) => self.wear(at, wear),
             Fault::BackUp(at) => self.servers[at].backup = self.servers[at].disk.durable.clone(),
             Fault::OldDisk(at) => self.swap_disk(at, self.servers[at].backup.clone()),
+            Fault::LoseNotes(host) => self.world.machine_mut(host).unwitnessed.clear(),
             Fault::EmptyDisk(at) => self.swap_disk(at, Image::default()),
             Fault::CloneDisk(at, has_same_address) => self.clone_disk(at, has_same_address)?,
             Fault::CloneNode(original, copy) => self.clone_node(original, copy)?,

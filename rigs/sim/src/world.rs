@@ -1,10 +1,11 @@
 //! All that the processes share: time, chance, the network, the map and the checkers' records.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
 use onecopy_protocol::copies::CopyEvent;
-use onecopy_wire::Time;
+use onecopy_wire::{ShardId, Time, Version};
 
 use crate::check::Verdict;
 use crate::check::copies::Ledger;
@@ -28,6 +29,8 @@ pub struct Machine {
     pub garbling: f64,
     /// Messages sent, over all its lives.
     pub sent: u64,
+    /// What its servers have noted outside their disks.
+    pub unwitnessed: BTreeMap<ShardId, Version>,
     life: u32,
     clock: Clock,
     frozen_since: Time,

@@ -120,6 +120,8 @@ pub enum Guard {
     PairedCommitWitnessed,
     /// 18: neither of a pair goes on alone with a write that has no witness, or beside the pair's lease.
     PartingIsWitnessed,
+    /// 18: the hosts of a pair note how far it has got with no witness.
+    HostNotesUnwitnessed,
     /// 18: a primary that cannot reach the witness tells it by way of its partner.
     PartnerRelaysFloor,
     /// 18: a primary that keeps raising the floor does not keep its mirror from taking over.

@@ -82,6 +82,13 @@ pub trait ServerNet {
     fn is_silent_to_majority(&self, _server: ServerId) -> bool {
         false
     }
+    /// Notes outside the data directory that both disks hold `position`, which the floor does not
+    /// cover. The note outlasts the process, and may not outlast a power cut.
+    fn note_unwitnessed(&mut self, _shard: ShardId, _position: Version) {}
+    /// The last such note of an earlier process, or zero.
+    fn unwitnessed(&self, _shard: ShardId) -> Version {
+        Version::ZERO
+    }
     /// Reports a change to a cached copy.
     fn observe(&mut self, event: CopyEvent);
 }

@@ -67,6 +67,14 @@ impl Shard {
         }
     }
 
+    /// The host's note counts as a node's word would. Call it when the process starts.
+    pub fn recall_unwitnessed(&mut self, cx: &Cx<'_>) {
+        let noted = cx.net.unwitnessed(self.entry.shard);
+        if noted > self.entry.floor && Guard::HostNotesUnwitnessed.holds() {
+            self.witnesses.note_seen(noted);
+        }
+    }
+
     pub fn partner(&self) -> ServerId {
         self.entry.partner_of(self.me)
     }
@@ -406,7 +414,12 @@ impl Shard {
             {
                 cx.note_loss(self.entry.shard, version);
             }
+            let before = mirror.marks[0];
             mirror.on_message(cx, message);
+            // The primary acknowledges only after this disk's answer to the mark.
+            if mirror.marks[0] > before.max(self.entry.floor).max(self.entry.start) {
+                cx.net.note_unwitnessed(self.entry.shard, mirror.marks[0]);
+            }
         }
     }
 

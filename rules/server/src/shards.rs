@@ -36,6 +36,7 @@ impl Shards {
                 shards.leftovers.note(cx, entry);
             }
         }
+        shards.all().for_each(|shard| shard.recall_unwitnessed(cx));
         shards
     }
 

@@ -35,6 +35,7 @@ use crate::mail::Mailbox;
 use crate::original::{self, Search};
 use crate::places::Places;
 use crate::process::{Flags, Process};
+use crate::unwitnessed::Unwitnessed;
 use crate::{ServerError, arena, known, labels, orderly_stop};
 
 /// How often a server that has no map yet looks whether it should stop.
@@ -104,6 +105,7 @@ pub fn start(
         me,
         table: LaneTable::deal(id, &map.shards, count),
         own_run,
+        unwitnessed: Unwitnessed::open(&lineage.directories, map_link.mark().history)?,
         lineage,
         map_link,
         places: Places::new(open_files, count),

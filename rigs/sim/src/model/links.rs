@@ -13,7 +13,7 @@ use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::{Reply, ToNode};
-use onecopy_wire::{LaneId, ServerId, ShardId, Time};
+use onecopy_wire::{LaneId, ServerId, ShardId, Time, Version};
 use rustc_hash::FxHashMap;
 
 use super::lane::Shared;
@@ -128,6 +128,14 @@ impl ServerNet for ServerWires<'_> {
             );
         }
         self.world.send(end, message);
+    }
+
+    fn note_unwitnessed(&mut self, shard: ShardId, position: Version) {
+        self.world.machine_mut(self.shared.host).unwitnessed.insert(shard, position);
+    }
+
+    fn unwitnessed(&self, shard: ShardId) -> Version {
+        self.world.machine(self.shared.host).unwitnessed.get(&shard).copied().unwrap_or_default()
     }
 
     fn close_node(&mut self, conn: ConnId) {

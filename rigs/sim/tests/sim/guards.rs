@@ -189,7 +189,10 @@ fn after_both_restart_the_disk_that_is_further_ahead_leads() {
     };
     // The floor keeps the older disk out, unless the pair went on without the coordinators.
     needs(Guard::FurthestDiskLeads, Progress, || scenario(&[]));
-    needs(Guard::FurthestDiskLeads, Saved, || scenario(&[Crash(Host::Coordinators)]));
+    let after_an_outage = || scenario(&[Crash(Host::Coordinators)]);
+    // The host's note then does, if it is left.
+    needs(Guard::FurthestDiskLeads, Progress, after_an_outage);
+    Guard::HostNotesUnwitnessed.without(|| needs(Guard::FurthestDiskLeads, Saved, after_an_outage));
 }
 
 #[test]

@@ -14,6 +14,8 @@ use crate::guards::needs;
 use crate::script::*;
 
 const NODES_DIE: [Fault; 3] = [Crash(Host::Node(0)), Crash(Host::Node(1)), Crash(Host::Node(2))];
+/// Otherwise the hosts would expose what a pair has written with no other witness.
+const HOSTS_FORGET: [Fault; 2] = [LoseNotes(S0), LoseNotes(S1)];
 
 /// Server 2 is server 0's partner in another shard.
 fn three_servers() -> Config {
@@ -135,7 +137,8 @@ fn a_busy_pair_that_goes_back_by_a_moment_serves_nothing_old_until_the_loss_is_a
 fn a_pair_has_its_witness_while_only_the_mirror_reaches_it() {
     needs(Guard::PartnerRelaysFloor, Fresh, || {
         let cut = [Cut(S0, Host::Coordinators), Cut(Host::Coordinators, S0)];
-        loses_its_last_write(config(), &cut, &[OldDisk(1), Rejoin(S0), Start(S1)])
+        let after = [&[OldDisk(1)], &HOSTS_FORGET[..], &[Rejoin(S0), Start(S1)]].concat();
+        loses_its_last_write(config(), &cut, &after)
     });
 }
 
@@ -247,7 +250,7 @@ fn parts_late(config: Config, survivor: usize, writes_first: bool) -> Verdict {
         sim.run_for(ms(5000))?;
     }
     sim.run_to(|sim| sim.in_sync() == [alone])?;
-    sim.inject(&[&NODES_DIE[..], &[OldDisk(survivor)]].concat())?;
+    sim.inject(&[&NODES_DIE[..], &[OldDisk(survivor)], &HOSTS_FORGET].concat())?;
     sim.repair()?;
     sim.run_for(ms(10_000))?;
     sim.perform(1, addr, Op::Read).map(drop)
@@ -349,7 +352,8 @@ fn unaware(config: Config) -> Verdict<(Sim, BlockAddr)> {
     sim.inject(&[Crash(Host::Coordinators)])?;
     sim.write(0, addr, Uncached)?;
     sim.inject(&[Freeze(Host::Node(0)), Crash(Host::Node(1)), Crash(Host::Node(2))])?;
-    sim.inject(&[OldDisk(0), OldDisk(1), Start(Host::Coordinators), Start(S0), Start(S1)])?;
+    let start = [Start(Host::Coordinators), Start(S0), Start(S1)];
+    sim.inject(&[&[OldDisk(0), OldDisk(1)], &HOSTS_FORGET[..], &start].concat())?;
     sim.run_for(ms(8000))?;
     assert_eq!((sim.in_sync(), sim.duty(0)), (vec![S0, S1], Duty::Serving));
     Ok((sim, addr))
@@ -482,21 +486,31 @@ fn a_pair_serves_on_though_the_coordinators_fail_with_its_proposal_to_part_on_it
     sim.perform(0, addr, Op::Scan).unwrap();
 }
 
-// A known issue: a pair goes on without the coordinators, and those writes have no witness.
+fn goes_back_after_an_outage(config: Config, afterwards: &[Fault]) -> Verdict {
+    let (mut sim, addr) = written(config, &[])?;
+    sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
+    sim.inject(&[Crash(Host::Coordinators)])?;
+    sim.perform(0, addr, Op::Write(Uncached))?;
+    sim.inject(&[&NODES_DIE, &[OldDisk(0), OldDisk(1)][..], afterwards].concat())?;
+    sim.repair()?;
+    sim.perform(1, addr, Op::Read).map(drop)
+}
+
+#[test]
+fn a_pair_that_wrote_without_the_coordinators_is_exposed_when_both_disks_go_back() {
+    // Here only the note of the mirror's host is read by a server that leads.
+    for afterwards in [&[][..], &[Start(Host::Coordinators), DeclareLost(0)]] {
+        needs(Guard::HostNotesUnwitnessed, Fresh, || {
+            for_each_timing(8, |config| goes_back_after_an_outage(config, afterwards))
+        });
+    }
+}
+
+// A known issue: a pair goes on without the coordinators, and only its hosts witness those writes.
 #[test]
 #[should_panic(expected = "promise: Fresh")]
-fn a_pair_that_wrote_without_the_coordinators_is_exposed_when_both_disks_go_back() {
-    let scenario = |config| {
-        let (mut sim, addr) = written(config, &[])?;
-        sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
-        sim.inject(&[Crash(Host::Coordinators)])?;
-        sim.perform(0, addr, Op::Write(Uncached))?;
-        sim.inject(&NODES_DIE)?;
-        sim.inject(&[OldDisk(0), OldDisk(1)])?;
-        sim.repair()?;
-        sim.perform(1, addr, Op::Read).map(drop)
-    };
-    for_each_timing(8, scenario).unwrap();
+fn so_it_is_when_its_hosts_go_back_too() {
+    for_each_timing(8, |config| goes_back_after_an_outage(config, &HOSTS_FORGET)).unwrap();
 }
 
 // The same known issue: a node's report is only in memory until a disk has synced it.

@@ -67,6 +67,9 @@ impl Primary {
             }
             self.witnessing.barriers = [self.witnessing.barriers[1], version];
             self.log.end_barrier();
+            if self.witnessing.barriers[0] > self.witnessing.floor {
+                cx.net.note_unwitnessed(self.shard, self.witnessing.barriers[0]);
+            }
         }
         if self.phase == Phase::Open
             && self.goes_on_unwitnessed(cx)
