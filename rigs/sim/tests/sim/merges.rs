@@ -159,3 +159,32 @@ fn the_heir_takes_the_version_under_its_partners_torn_write() -> Verdict {
     assert_eq!(sim.read(2, BLOCK)?.0, version);
     sim.finish()
 }
+
+#[test]
+fn the_heir_takes_a_write_that_was_once_torn_on_its_partner_and_has_been_repaired() -> Verdict {
+    let mut sim = Sim::healthy(config())?;
+    sim.excuse(&[Failure::DiskBehind]);
+    sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.inject(&[StallSyncs(1)])?;
+    let write = sim.call(0, BLOCK, Op::Write(Placement::Uncached))?;
+    sim.run_for(ms(20))?;
+    sim.inject(&[Wear(1, Tear)])?;
+    sim.wait(write)?;
+    sim.repair()?;
+    sim.await_health()?;
+    sim.run_to(|sim| sim.good_holders(BLOCK) == [0, 1])?;
+    let version = sim.read(0, BLOCK)?.0;
+    sim.write(0, block(1), Placement::Uncached)?;
+    sim.run_for(LEASE)?;
+
+    sim.inject(&[Crash(S1)])?;
+    sim.run_to(|sim| sim.in_sync() == [S0])?;
+    sim.inject(&[Wear(0, LoseIndex(100))])?;
+    sim.repair()?;
+    sim.run_to(|sim| sim.duty(0) == Duty::Behind)?;
+    sim.run_for(LEASE)?;
+    sim.inject(&[AcceptDiskLoss(0)])?;
+    sim.await_health()?;
+    assert_eq!(sim.read(2, BLOCK)?.0, version);
+    sim.finish()
+}
