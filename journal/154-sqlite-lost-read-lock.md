@@ -67,8 +67,7 @@ so `SELECT 1` still runs beside a failed cursor. The interrupt and the expiry st
 
 `a_change_of_its_schema_lets_no_lost_lock_read_a_shared_cache` and the five after it failed before.
 
-**Expiry left half a write.** A read-only reader copied a full-text table into a temporary one, and a writer came. The table's inner query failed with `SQLITE_ABORT`, for which SQLite undoes only a statement that has a journal.
-This one had none, and `COMMIT` kept its first rows. A query inside a write is now interrupted, which rolls the transaction back. `a_write_that_a_writer_overtakes_is_not_left_half_done` failed before.
+Expiry also [left half a write](173-sqlite-kept-half-a-write.md).
 
 **Cost of the handler.** SQLite calls it for each step. In the development build on a busy host, the best of 15 sums over 300,000 cached rows took 11.7 and 12.0 ms of CPU, against 9.9 and 10.1 before.
 Beside such a database, a reader that cannot write its lock pays a second read for each query, and one for each write and blob. A refusal's cause can be printed twice.

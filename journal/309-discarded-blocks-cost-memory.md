@@ -10,7 +10,7 @@ discard that is alone in its stripe, and 4 for one of a trimmed range. Such a st
 
 That test goes by the index's own count. `rounds_of_scattered_writes_and_discards_barely_grow_a_server` has the first case's six rounds and its limit of 20 MiB, on a real server's resident memory.
 It takes minutes, so it runs only with `--ignored`. The server grew by 14 MiB, and by 112 without the fix, in one run each on a busy host. With writes that went to its RAM, in batches of 256, it grew by 19.8 MiB.
-Both are more than the index counts, and the rest was not traced.
+Both are more than the index counts, about 44 bytes a discard by an estimate from the first, and the rest was not traced.
 
 **The cost has no bound but the volume's size**, so `discarded_blocks_take_no_memory` is expected to fail. Four things rest on that version.
 
