@@ -456,3 +456,90 @@ fn a_stamp_that_names_no_tablespace_still_opens() {
     }
     assert_starts_whole(&site);
 }
+
+/// Leaves what a crash before the commit of `CREATE TABLESPACE` does, in the directory `other`.
+/// Returns its OID, which is also the next to be given out.
+fn leave_an_orphan(site: &Site) -> u32 {
+    let control = site.sh(&format!("pg_controldata data-{FIRST} | sed -n 's/.*NextOID: *//p'"));
+    let oid = control.parse().unwrap();
+    site.sh("mkdir other other/$(basename tablespace/PG_17_*); touch other/use_onecopy");
+    site.sh(&format!("ln -s $PWD/other data-{FIRST}/pg_tblspc/{oid}"));
+    site.sh(&format!("touch data-{FIRST}/onecopy_tablespaces/{oid}.volume"));
+    oid
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_tablespace_that_was_never_committed_is_forgotten_at_the_retry() {
+    let site = Site::new("1GiB");
+    set_up(&site).end(Signal::INT);
+    leave_an_orphan(&site);
+    let postgres = Instance::start(&site, FIRST);
+    sql(&site, "CHECKPOINT");
+    site.sh("rm -r other");
+    create_tablespace(&site, "other", "elsewhere");
+    sql(&site, "ALTER TABLE t SET TABLESPACE other; CHECKPOINT");
+    postgres.end(Signal::INT);
+    assert_starts_whole(&site);
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_start_that_misses_such_a_tablespace_names_what_to_remove() {
+    let site = Site::new("1GiB");
+    set_up(&site).end(Signal::INT);
+    let oid = leave_an_orphan(&site);
+    site.sh("rm -r other");
+    let (link, record) = (format!("pg_tblspc/{oid}"), format!("onecopy_tablespaces/{oid}.volume"));
+    site.assert_refused(FIRST, &[&format!("remove \"{link}\" and \"{record}\"")]);
+    site.sh(&format!("cd data-{FIRST}; rm {link} {record}"));
+    assert_starts_whole(&site);
+}
+
+/// A known issue: a start cannot read the catalog, so this looks like a link that was lost.
+#[test]
+#[ignore = "builds PostgreSQL"]
+#[should_panic(expected = "the start is refused")]
+fn removing_the_link_of_a_tablespace_that_was_never_committed_is_enough() {
+    let site = Site::new("1GiB");
+    set_up(&site).end(Signal::INT);
+    let oid = leave_an_orphan(&site);
+    site.sh(&format!("rm -r other data-{FIRST}/pg_tblspc/{oid}"));
+    assert!(Instance::try_start(&site, FIRST, &[]).is_some(), "the start is refused");
+}
+
+/// Moves a new tablespace on the volume into `pg_tblspc`, and returns its path there.
+fn start_with_one_in_place(site: &Site) -> (Instance, String) {
+    let postgres = set_up(site);
+    create_tablespace(site, "other", "other");
+    let oid = sql(site, "SELECT oid FROM pg_tablespace WHERE spcname = 'other'");
+    postgres.end(Signal::INT);
+    let path = format!("data-{FIRST}/pg_tblspc/{oid}");
+    site.sh(&format!("rm {path}; mv other {path}"));
+    site.set(FIRST, "allow_in_place_tablespaces = on");
+    (Instance::start(site, FIRST), path)
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn an_in_place_tablespace_can_be_dropped() {
+    let site = Site::new("1GiB");
+    let (postgres, path) = start_with_one_in_place(&site);
+    sql(&site, "DROP TABLESPACE other");
+    assert!(!site.path(&path).exists());
+    postgres.end(Signal::QUIT);
+    assert_starts_whole(&site);
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn redo_passes_the_drop_of_an_in_place_tablespace_that_has_a_stray_file() {
+    let site = Site::new("1GiB");
+    let (postgres, path) = start_with_one_in_place(&site);
+    site.sh(&format!("cp -a {path} kept; touch $(echo kept/PG_17_*)/stray"));
+    sql(&site, "DROP TABLESPACE other");
+    postgres.end(Signal::QUIT);
+    // As a standby has it, before it replays the drop.
+    site.sh(&format!("mv kept {path}"));
+    assert_starts_whole(&site);
+}
