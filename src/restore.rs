@@ -151,9 +151,16 @@ fn plan(file: &ClusterFile, options: PlanOptions, global: &Global) -> Result<()>
     ];
     let volumes = volumes.into_iter().filter(|(_, names)| !names.is_empty());
     lines.extend(volumes.map(|(what, names)| format!("{what}: {}", names.join(", "))));
+    let unnoted = plan.surveys.iter().filter(|it| it.noted.is_empty()).map(|it| it.server);
+    lines.extend(name_some("server", &Vec::from_iter(unnoted)).map(|it| {
+        format!(
+            "no host's note was found for {it}; survey a disk on its own host and path, with the \
+             server's ONECOPY_STATE"
+        )
+    }));
     lines.push(
-        "not checked: whether a surveyed disk is itself an older copy, such as a snapshot; its \
-         later writes are lost, even in shards that are not named here"
+        "not checked: whether a surveyed disk is itself an older copy, such as a snapshot, unless \
+         its host's note is later; its later writes are lost, even in shards that are not named here"
             .into(),
     );
     lines.push(

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::Write;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -688,24 +688,89 @@ fn a_plan_names_disks_that_lack_only_the_last_write_before_the_backup() {
     assert!((0..3).any(is_named));
 }
 
-// A known issue: it looks like a disk that stopped when its copy was made.
-#[test]
-#[should_panic(expected = "the plan names no shard")]
-fn a_plan_names_a_lone_disk_that_was_set_back_to_after_the_backup() {
+fn floors_note(cluster: &TestCluster) -> (PathBuf, Vec<u8>) {
+    HostNotes::new(cluster.file(), server(0)).read("floors").unwrap()
+}
+
+/// Server 0 has gone on alone, past its spare disk. Returns its host's note as of that copy too.
+fn with_an_older_lone_disk() -> (TestCluster, Vec<u8>) {
     let mut cluster = filled(TestCluster::start(2));
     back_up(&cluster);
     cluster.kill(server(1));
     write(&cluster, "v", 2);
     cluster.kill(server(0));
-    let disk = cluster.data_dir(server(0));
+    let (disk, (_, old_note)) = (cluster.data_dir(server(0)), floors_note(&cluster));
     copy(disk, &disk.with_extension("spare"));
     cluster.restart(server(0)).unwrap();
     write(&cluster, "v", 3);
+    let before = floors_note(&cluster);
+    eventually("the host notes later writes", || {
+        write(&cluster, "v", 3);
+        floors_note(&cluster) != before
+    });
     lose_coordinators(&mut cluster);
-    swap_disk(&mut cluster, server(0));
-    let planned = || plan(&cluster, &backup(&cluster), &[0, 1]).arg("--accept-data-loss");
+    (cluster, old_note)
+}
+
+fn assert_plan_names_a_shard(cluster: &TestCluster) {
+    let planned = || plan(cluster, &backup(cluster), &[0, 1]).arg("--accept-data-loss");
     assert!(planned().ok().contains("itself an older copy"));
     assert!(!planned().json()["behind"].as_array().unwrap().is_empty(), "the plan names no shard");
+}
+
+#[test]
+fn a_plan_names_a_lone_disk_that_was_set_back_to_after_the_backup() {
+    let (mut cluster, _) = with_an_older_lone_disk();
+    plan(&cluster, &backup(&cluster), &[0, 1]).ok();
+    swap_disk(&mut cluster, server(0));
+    assert_plan_names_a_shard(&cluster);
+    let backup = backup(&cluster);
+    restore_despite(&mut cluster, &backup, "no disk has every write");
+    expect(&cluster, "v", 2);
+}
+
+// A known issue: it looks like a host that stopped when its copy was made.
+#[test]
+#[should_panic(expected = "the plan names no shard")]
+fn a_plan_names_an_older_disk_whose_hosts_note_is_no_later() {
+    let (mut cluster, old_note) = with_an_older_lone_disk();
+    swap_disk(&mut cluster, server(0));
+    fs::write(floors_note(&cluster).0, old_note).unwrap();
+    assert_plan_names_a_shard(&cluster);
+}
+
+// A known issue: it looks like a copy of the cluster, which must not be held to the original's note.
+#[test]
+#[should_panic(expected = "the plan names no shard")]
+fn a_plan_names_an_older_disk_that_is_surveyed_at_another_path() {
+    let (cluster, _) = with_an_older_lone_disk();
+    let disk = cluster.data_dir(server(0));
+    fs::remove_dir_all(disk).unwrap();
+    symlink(disk.with_extension("spare"), disk).unwrap();
+    assert!(plan(&cluster, &backup(&cluster), &[0, 1]).ok().contains("was found for server 0"));
+    assert_plan_names_a_shard(&cluster);
+}
+
+#[test]
+fn a_plan_names_a_pairs_disks_that_lack_a_write_of_an_outage() {
+    let mut cluster = filled(TestCluster::start(2));
+    let (disks, volume) = ([0, 1].map(server), cluster.client(0).volume("v").unwrap());
+    back_up(&cluster);
+    for role in disks {
+        let disk = cluster.data_dir(role);
+        cluster.freeze(role).unwrap();
+        copy(disk, &disk.with_extension("spare"));
+        cluster.thaw(role).unwrap();
+    }
+    cluster.settle();
+    assert_holds(&volume, 0..1, 1);
+    COORDINATORS.into_iter().for_each(|role| cluster.kill(role));
+    fill(&volume, 0..1, 2, Placement::Uncached);
+    lose_coordinators(&mut cluster);
+    drop(volume);
+    plan(&cluster, &backup(&cluster), &[0, 1]).ok();
+    disks.into_iter().for_each(|role| swap_disk(&mut cluster, role));
+    assert_plan_names_a_shard(&cluster);
 }
 
 #[test]

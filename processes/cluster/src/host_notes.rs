@@ -11,6 +11,8 @@ use crate::{ClusterFile, Role};
 
 /// Names the one directory for the notes.
 const STATE_VAR: &str = "ONECOPY_STATE";
+/// What the package's units set it to. An operator's shell may lack it.
+const PACKAGED_STATE: &str = "/var/lib/onecopy-state";
 const HAS_RUN: &str = "ran";
 
 /// One process's small files. Each goes to the first of some directories that can be written.
@@ -58,6 +60,12 @@ impl HostNotes {
     pub fn read(&self, kind: &str) -> Option<(PathBuf, Vec<u8>)> {
         let mut paths = self.places.iter().map(|place| self.path(place, kind));
         paths.find_map(|path| fs::read(&path).ok().map(|bytes| (path, bytes)))
+    }
+
+    /// That note from each place that has one, and from where a packaged service keeps it.
+    pub fn read_every(&self, kind: &str) -> Vec<Vec<u8>> {
+        let places = self.places.iter().map(PathBuf::as_path).chain([Path::new(PACKAGED_STATE)]);
+        places.flat_map(|place| fs::read(self.path(place, kind))).collect()
     }
 
     /// Replaces it durably, and says where it is.

@@ -23,12 +23,12 @@ mod original;
 mod origins;
 mod partners;
 mod places;
+mod positions;
 mod process;
 mod record;
 pub mod restore;
 mod rights;
 mod start;
-mod unwitnessed;
 
 use std::io;
 use std::os::fd::AsFd;

@@ -14,14 +14,14 @@ use crate::complaints::Complaints;
 use crate::lineage::Lineage;
 use crate::mail::{Letter, Mailbox};
 use crate::places::Places;
-use crate::unwitnessed::Unwitnessed;
+use crate::positions::PositionNote;
 
 pub struct Process {
     pub me: Member,
     pub table: LaneTable,
     pub own_run: OwnRun,
     pub lineage: Arc<Lineage>,
-    pub unwitnessed: Unwitnessed,
+    pub unwitnessed: PositionNote,
     pub map_link: MapLink,
     pub places: Places,
     pub complaints: Complaints,

@@ -22,7 +22,7 @@ use crate::bookmark::{self, Found};
 use crate::directories::Directories;
 use crate::lineage::Lineage;
 use crate::start::tier_options;
-use crate::{ServerError, known, record};
+use crate::{ServerError, known, positions, record};
 
 /// How many blocks are listed at a time.
 const PAGE: usize = 4096;
@@ -43,7 +43,11 @@ pub fn survey(file: &ClusterFile, id: ServerId, data: &Path) -> Result<Survey, S
     if origin_before_plan(&directories)?.is_none() {
         Lineage::read(Arc::clone(&directories))?;
     }
-    read(file, id, &directories)
+    let mut survey = read(file, id, &directories)?;
+    if let Some(history) = survey.history {
+        survey.noted = positions::noted(&directories, history)?;
+    }
+    Ok(survey)
 }
 
 /// Moves the directory to `mark`, if it is still as one of `surveys` shows it.
@@ -103,8 +107,9 @@ fn note_as_torn(
 }
 
 /// Which reads fail can differ each time, though nothing was written, and an earlier plan may have
-/// noted some writes as torn.
+/// noted some writes as torn. The host's notes are no part of the disk.
 fn without_reads(mut survey: Survey) -> Survey {
+    survey.noted.clear();
     for copy in survey.shards.values_mut() {
         (copy.unreadable, copy.torn) = Default::default();
     }
@@ -154,6 +159,7 @@ fn read(file: &ClusterFile, id: ServerId, dirs: &Directories) -> Result<Survey, 
         shards,
         has_only_blocks,
         plans,
+        noted: BTreeMap::new(),
     })
 }
 

@@ -40,6 +40,9 @@ pub struct Survey {
     /// Where the plans begin that were applied to it since it last ran.
     #[serde(default)]
     pub plans: Vec<Mark>,
+    /// How far its host has noted that each shard got. An older copy of a disk is behind that.
+    #[serde(default)]
+    pub noted: BTreeMap<ShardId, Version>,
 }
 
 impl Survey {
@@ -148,6 +151,10 @@ pub fn rebuild(
 
     let mut ends = BTreeMap::new();
     for entry in &mut map.shards {
+        // A later backup would show as much. What an accepted loss gave up is no risk again.
+        let noted = surveys.iter().filter_map(|it| it.noted.get(&entry.shard).copied());
+        let noted = noted.filter(|&it| it >= entry.loss_accepted_below);
+        entry.floor = noted.fold(entry.floor, Version::max);
         let copies = Copies::of(surveys, entry);
         if copies.is_behind {
             findings.behind.push(entry.shard);

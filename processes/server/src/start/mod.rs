@@ -34,8 +34,8 @@ use crate::lineage::Lineage;
 use crate::mail::Mailbox;
 use crate::original::{self, Search};
 use crate::places::Places;
+use crate::positions::{self, PositionNote, UNWITNESSED};
 use crate::process::{Flags, Process};
-use crate::unwitnessed::Unwitnessed;
 use crate::{ServerError, arena, known, labels, orderly_stop};
 
 /// How often a server that has no map yet looks whether it should stop.
@@ -81,8 +81,9 @@ pub fn start(
 
     let poller = Poller::new(Duration::ZERO)?;
     let own_run = OwnRun::new(Run::starting(me, own_address.into()));
+    let (floors, floor_writer) = positions::floor_channel();
     let (map_link, map_updates) =
-        follow_map(file, credential.clone(), &own_run, &lineage, poller.waker())?;
+        follow_map(file, credential.clone(), &own_run, &lineage, floors, poller.waker())?;
     let map = match wait_for_map(&map_link, &own_run, &lineage, &store, stop) {
         Ok(Some(map)) => map,
         stopped_or_refused => {
@@ -97,6 +98,8 @@ pub fn start(
     }
     check_domain(file, id, &map)?;
     lineage.begin(|| map_link.mark(), parts.iter().map(|it| it.poller.waker()).collect())?;
+    let history = map_link.mark().history;
+    floor_writer.start(&lineage.directories, history, &map.shards)?;
     if !map.servers.by_id.contains_key(&id) {
         tracing::warn!("server {id} gets no shards until you run `onecopy add-server` for it");
     }
@@ -105,7 +108,7 @@ pub fn start(
         me,
         table: LaneTable::deal(id, &map.shards, count),
         own_run,
-        unwitnessed: Unwitnessed::open(&lineage.directories, map_link.mark().history)?,
+        unwitnessed: PositionNote::open(&lineage.directories, history, UNWITNESSED)?,
         lineage,
         map_link,
         places: Places::new(open_files, count),
