@@ -77,7 +77,7 @@ It costs a file on each host, and in an outage a write to the page cache for eac
 ## Left open
 
 A pair that has gone on without the coordinators has only its hosts as witnesses, until they answer again. The note of the server that leads may be gone: its host went back whole, or lost power before it had written
-the note out, or the directory was moved. A `restore` does not read the note. If both disks go back then, and no node that
+the note out, or the directory was moved. A `restore` [reads the note too](140-restore-takes-an-outdated-disk.md), and is as blind without it. If both disks go back then, and no node that
 saw the writes is left, older blocks are served. A node that is left [exposes the loss](196-a-node-was-not-believed-late.md) within 128 changes of primary.
 `so_it_is_when_its_hosts_go_back_too` and `a_node_exposes_a_loss_after_any_number_of_changes_of_primary` are expected to fail.
 

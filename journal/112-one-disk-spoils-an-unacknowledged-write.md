@@ -46,4 +46,17 @@ Undoing those too was tried. It passes that case, and serves an old block in `a_
 Such a release acknowledged a write once both disks had it, and recorded that nowhere for 100 ms. So the disk and the map are the same whether the write was acknowledged or not. Only the lost disk
 and the dead writer could tell, and no fix exists. The older bytes are kept, and `recover` offers them.
 
+**A restore, and release 0.2.0.** Real servers of two earlier builds were killed with 30 writes on one disk alone, and 13 of those were spoiled. Each row ran once.
+
+| stored by | then | the 13 blocks |
+|---|---|---|
+| 317d1f6 | `restore`, with or without the partner's disk | the plan [names the risk](197-restore-buries-blocks-under-spoiled-writes.md), and they read their acknowledged versions |
+| 0.2.0 | `restore`, with or without it | unreadable, and the plan names no risk for them; from the partner's disk, `recover` brought all back |
+| 0.2.0 | both restart | unreadable; `recover` lists the partner's versions |
+
+With either build, writes that both disks had and one spoiled were repaired, not undone.
+
+**Still open: format 1**, which keeps nothing of what a write replaced. Both undos work from that list. While the partner's disk is there a fix is possible, and none was tried: the leader would read every block that is past its partner's position,
+and take the partner's version for each that fails. `spoiled_writes_of_format_1_are_undone_when_both_restart` and `spoiled_writes_of_format_1_are_undone_by_a_restore` are expected to fail. They empty the list of a present store.
+
 Found by: a test with one bad disk under real servers. The remainders, by attempts to break the fix.

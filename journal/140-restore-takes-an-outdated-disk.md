@@ -20,13 +20,28 @@ had left listed in a reused slot. It now reads the bytes too.
 **Cost.** A shard that merges waits for its other holders. A crash during a resync can make the plan ask for `--accept-data-loss`, for a write
 that only the newcomer had and nobody was told of.
 
-**What no plan can know.** A lone disk that was set back, if no other server has seen the map since, looks like one that stopped then. No fix exists: a cluster that did stop then leaves the same backup and the same
-disks, byte for byte, and there the plan is right. Only naming every shard that had one copy would cover both.
+**A disk that no other had seen further than** still passed for the latest. A cluster that stopped when the copy was made leaves the same backup and disks, so only something outside them can tell.
+A server now notes the map's floors on its host, beside [the writes that had no witness](103-a-witness-for-every-commit.md#a-note-on-each-host). A survey reads both notes, and the plan takes them as it would a later backup's floors.
+A floor follows the disks, so no crash leaves a note ahead of them. The survey also looks in the package's place, since a shell may [lack the units' variable](374-a-restore-missed-the-rescued-map.md), and the plan names each server that had no note.
 
-That holds for the backup and the disks. A note outside the data directory, like [that of a pair in an outage](103-a-witness-for-every-commit.md#a-note-on-each-host), could expose a copy that is surveyed on its own host.
-It would have to be written at every commit, and was not built.
+| option | why it lost |
+|---|---|
+| a lane notes each commit | a hung root disk would stop every write |
+| a start reads the floors' note too | the map has the same floors, and a map that was set back has its own guards |
+| keep the highest floor ever noted | an accepted loss lowers it, and so does a cluster that is put back whole on purpose |
+| believe a note of any path | a copy of the cluster on the same host would be held to the original's writes |
 
-The plan now says that it has not checked this. `a_plan_names_a_lone_disk_that_was_set_back_to_after_the_backup` shows it, as an expected failure.
+`a_plan_names_a_lone_disk_that_was_set_back_to_after_the_backup` was the expected failure, and `a_plan_names_a_pairs_disks_that_lack_a_write_of_an_outage` is new. Both first plan from the true disks, with no risk.
+Three servers kept their notes in the package's place, and were killed six times under load, three of them in an outage. Surveys without the variable named no risk each time, and 24 shards for older copies.
+
+It costs a thread, a file, and at most ten writes a second to the page cache for each busy shard, which was not timed. A spoiled write that the note shows as acknowledged is no longer undone, and needs `recover`, as with a current backup.
+
+**What no plan can know.** The note may be no later than the copy. Its host may be another, or went back too, or lost power before the note was written out, or died within 100 ms of the shard's first write since the copy.
+Or it may be of another directory: the copy is surveyed at another path, or is from before an earlier restore. A copy of the cluster looks the same, and must pass.
+In the first kind, a cluster that stopped at the copy leaves the same backup, disks and notes, and there the plan is right. A note that is synced before each acknowledgement would cover the power cut and the 100 ms,
+but every write would then depend on the root disk, and another host would still know nothing. Only naming every shard would cover all.
+
+The plan says that it has not checked this. `a_plan_names_an_older_disk_whose_hosts_note_is_no_later` and `a_plan_names_an_older_disk_that_is_surveyed_at_another_path` are expected to fail.
 
 **Tried against it.** With a disk tier and an outdated mirror, either tier was set back, emptied or lost a page. The plan named the shards each time, except that a survey refuses an empty disk tier. With its flash gone,
 though, a disk tier showed no shard, since the shards' states are on flash, and the restore put all 1,024 blocks back to the mirror's. A survey now lists every shard that has blocks, and an incomplete

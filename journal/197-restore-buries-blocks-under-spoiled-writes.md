@@ -42,11 +42,12 @@ another disk has. That also holds for `accept-loss`. The floor is the leader's p
 | `apply` makes the holes itself | a second plan could no longer use the disk as it was surveyed |
 
 **Tests.** `so_are_they_beside_a_half_filled_disk_and_in_a_restore_that_merges` with real processes, and the unit tests of `restore/shards.rs`.
+Each of its three variants was run once alone against 53984cc, which has only the first form. With the partner half filled, the plan named no risk. In both that merge, all 171 spoiled blocks stayed unreadable.
 
 **Cost.** `apply` opens the store once more. A leader that undoes anything reads its disk again in full, as after `accept-loss`, and no longer waits 3.25 s.
 
 **What is not undone.** A write that the floor covers, or that two disks have stored, was or may well have been acknowledged. If no disk can read it, the risk is named, and the block fails its reads until `recover`.
-By the code, an earlier release's writes (112) are undone too, if their disk kept the version before. No run has shown that.
+An earlier build's writes are undone too, if their disk kept the version before, which [0.2.0 did not](112-one-disk-spoils-an-unacknowledged-write.md).
 A survey reads only the writes that are in doubt, so it is no scrub.
 
 Found by: a tester of the fix of 196.

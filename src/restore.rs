@@ -152,7 +152,7 @@ fn plan(file: &ClusterFile, options: PlanOptions, global: &Global) -> Result<()>
     let volumes = volumes.into_iter().filter(|(_, names)| !names.is_empty());
     lines.extend(volumes.map(|(what, names)| format!("{what}: {}", names.join(", "))));
     let unnoted = plan.surveys.iter().filter(|it| it.noted.is_empty()).map(|it| it.server);
-    lines.extend(name_some("server", &Vec::from_iter(unnoted)).map(|it| {
+    lines.extend(name_some("server", unnoted).map(|it| {
         format!(
             "no host's note was found for {it}; survey a disk on its own host and path, with the \
              server's ONECOPY_STATE"

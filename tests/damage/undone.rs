@@ -15,9 +15,11 @@ use onecopy_launch::{Role, Spec};
 use onecopy_server_rules::disk::{Disk, ShardState};
 use onecopy_store::{TierOptions, Tiers};
 use onecopy_wire::peer::Record;
-use onecopy_wire::{BLOCK_SIZE, BlockAddr};
+use onecopy_wire::{BLOCK_SIZE, BlockAddr, Version};
 
-use crate::common::{StopOnDrop, TestCluster, assert_holds, eventually, fill, pattern, server};
+use crate::common::{
+    Onecopy, StopOnDrop, TestCluster, assert_holds, eventually, fill, pattern, server,
+};
 use crate::failing_reads::inject;
 use crate::{BLOCKS, add, assert_whole, kill_coordinators, staged, start};
 
@@ -236,6 +238,11 @@ fn writes_that_one_disk_lost_and_the_other_never_stored_are_undone_when_both_res
 
 /// Restores the coordinators, with a plan that must name a risk.
 fn restore_at_a_risk(cluster: &mut TestCluster) {
+    restore_after(cluster, |planning| _ = planning.fails("no disk has every write"));
+}
+
+/// `check` gets the command that plans, before any risk is accepted.
+fn restore_after(cluster: &mut TestCluster, check: impl FnOnce(Onecopy)) {
     let roles = cluster.processes();
     roles.iter().for_each(|&role| cluster.kill(role));
     let restore = |words: &str, role| {
@@ -249,7 +256,7 @@ fn restore_at_a_risk(cluster: &mut TestCluster) {
         let command = restore("plan --coordinator 0 --backup", Role::Coordinator(0));
         command.arg("--out").arg(&plan).arg(&first).arg(&second)
     };
-    planning().fails("no disk has every write");
+    check(planning());
     planning().arg("--accept-data-loss").ok();
     for &role in roles.iter().chain(&[server(KEEPER)]) {
         restore(&format!("apply --{role} --data"), role).arg(&plan).ok();
@@ -296,6 +303,44 @@ fn so_are_they_beside_a_half_filled_disk_and_in_a_restore_that_merges() {
         cluster.settle();
         assert_whole(&cluster);
     }
+}
+
+/// As a store of format 1 is once converted: it has kept nothing of what its last writes replaced.
+fn spoiled_with_nothing_kept() -> TestCluster {
+    let cluster = written_to_one_disk(None);
+    let mut store = Tiers::open(cluster.data_dir(server(KEEPER)), TierOptions::default()).unwrap();
+    for shard in Vec::from_iter(store.shards()) {
+        let state = store.state(shard).clone();
+        store.note_committed(shard, Version::ZERO..=state.position);
+        store.stage(shard, &state.mark_with(state.receipts.clone()));
+    }
+    store.close().unwrap();
+    erase(&cluster, KEEPER, 1);
+    cluster
+}
+
+fn assert_written_are_readable(cluster: &TestCluster) {
+    let has_mirrors = || onecopy_inspect::status(cluster.file()).shards.unprotected.is_empty();
+    let volume = cluster.client(0).volume("db").unwrap();
+    eventually("both serve", || volume.read_many([1]).is_ok() && has_mirrors());
+    assert!(volume.read_many(written()).is_ok(), "the versions before are buried");
+}
+
+// A known issue, like the next: nothing lists those writes as in doubt.
+#[test]
+#[should_panic(expected = "the versions before are buried")]
+fn spoiled_writes_of_format_1_are_undone_when_both_restart() {
+    let mut cluster = spoiled_with_nothing_kept();
+    [KEEPER, HEIR].into_iter().for_each(|id| restart_in_lanes(&mut cluster, id, 2));
+    assert_written_are_readable(&cluster);
+}
+
+#[test]
+#[should_panic(expected = "the versions before are buried")]
+fn spoiled_writes_of_format_1_are_undone_by_a_restore() {
+    let mut cluster = spoiled_with_nothing_kept();
+    restore_after(&mut cluster, drop);
+    assert_written_are_readable(&cluster);
 }
 
 #[test]
