@@ -7,8 +7,8 @@ use onecopy_protocol::node::OpId;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::{self, *};
 use onecopy_sim::{Config, Done, Ending, Function, Host, Op, Sim, Verdict, ms, run_seed};
-use onecopy_wire::sequence::TURN;
-use onecopy_wire::session::Placement::Keep;
+use onecopy_wire::sequence::{LONGEST_TURN, TURN};
+use onecopy_wire::session::Placement::{self, Keep};
 
 use crate::guards::needs;
 use crate::script::*;
@@ -325,5 +325,84 @@ fn a_contender_gives_the_turn_back_though_its_race_ends_while_it_waits() -> Verd
     sim.inject(&[ResumeDisk(0)])?;
     assert!(matches!(sim.wait(contender)?, Done::Conflict(_)));
     assert!(time_writes(&mut sim, [(1, Op::Write(Keep))])? < TURN * 3 / 4);
+    Ok(())
+}
+
+/// A cluster whose nodes are all `round_trip` milliseconds from the servers.
+fn distant(config: Config, round_trip: u64) -> Verdict<Sim> {
+    let nodes = 0..config.nodes;
+    let mut sim = calm(config)?;
+    // By degrees, as a sudden delay is a silence.
+    for millis in [round_trip / 4, round_trip / 2] {
+        sim.inject(&Vec::from_iter(nodes.clone().map(|it| Delay(Host::Node(it), millis))))?;
+        sim.run_for(ms(1000))?;
+    }
+    Ok(sim)
+}
+
+/// Each node repeats its calls for 12 s, and follows a read with a write on that condition.
+/// Tells how often each wrote. The simulator holds every call to 5 s.
+fn repeat_calls(sim: &mut Sim, scripts: &[&[Op]]) -> Verdict<Vec<u32>> {
+    let (mut calls, mut wins) = (vec![None; scripts.len()], vec![0; scripts.len()]);
+    for _ in 0..1200 {
+        for (node, call) in calls.iter_mut().enumerate() {
+            match call.map(|it| sim.result(it)) {
+                Some(None) => {}
+                Some(Some(Done::Read(at, _))) => {
+                    *call = Some(sim.call(node, BLOCK, Op::WriteIf(at))?);
+                }
+                done => {
+                    wins[node] += u32::from(matches!(done, Some(Some(Done::Written(_)))));
+                    for &op in scripts[node] {
+                        *call = Some(sim.call(node, BLOCK, op)?);
+                    }
+                }
+            }
+        }
+        sim.run_for(ms(10))?;
+    }
+    Ok(wins)
+}
+
+#[test]
+fn writes_from_further_away_than_a_turn_lasts_get_past_updates() -> Verdict {
+    let write = Op::Write(Keep);
+    for round_trip in [130, 200, 400] {
+        for (writers, script) in [(1, &[write][..]), (5, &[write]), (3, &[write; 8])] {
+            let mut sim = distant(Config { nodes: writers + 1, ..config() }, round_trip)?;
+            let scripts = [vec![&[QUICK][..]], vec![script; writers]].concat();
+            let wins = repeat_calls(&mut sim, &scripts)?;
+            assert!(wins.iter().all(|&wins| wins >= 2), "{wins:?} at {round_trip} ms");
+            sim.finish()?;
+        }
+    }
+    Ok(())
+}
+
+/// A known issue: a loser's node gives the turn back before its read has been answered.
+#[test]
+#[should_panic(expected = "a loop starved")]
+fn distant_loops_of_conditional_writes_all_win() {
+    let mut sim = distant(Config { nodes: 5, ..config() }, 200).unwrap();
+    let wins = repeat_calls(&mut sim, &[&[Op::Read][..]; 5]).unwrap();
+    assert!(wins.iter().all(|&wins| wins > 0), "a loop starved: {wins:?}");
+}
+
+#[test]
+fn a_distant_writer_that_freezes_in_its_longer_turn_costs_a_second_at_most() -> Verdict {
+    for frozen_after in (0..2000).step_by(200) {
+        let mut sim = calm(config())?;
+        sim.inject(&[Delay(Host::Node(0), 200)])?;
+        sim.call(0, BLOCK, Op::Write(Placement::Uncached))?;
+        let began = sim.now();
+        let slow = update(ms(60), Ending::Write);
+        while sim.now() - began < ms(frozen_after) {
+            time_writes(&mut sim, [(1, slow), (2, slow)])?;
+        }
+        sim.inject(&[Freeze(Host::Node(0))])?;
+        for _ in 0..4 {
+            assert!(time_writes(&mut sim, [(1, QUICK), (2, QUICK)])? < LONGEST_TURN + ms(100));
+        }
+    }
     Ok(())
 }

@@ -29,8 +29,8 @@ const LEAST_CREDIT: Duration = Duration::from_millis(2);
 /// What a request waits in line for. A write's bytes are not kept.
 #[derive(Clone, Copy)]
 enum Want {
-    /// The block's bytes, and this long to write it.
-    Bytes(Duration),
+    /// The block's bytes, to update it.
+    Bytes,
     /// To be sent again, unless its condition has failed by then.
     Write(Option<Version>, WriteKind),
 }
@@ -39,6 +39,8 @@ enum Want {
 struct Waiter {
     caller: Caller,
     want: Want,
+    /// How long its turn is to last.
+    length: Duration,
     /// A write's share of the time that updates have kept the line waiting.
     credit: Duration,
 }
@@ -48,24 +50,38 @@ struct Turn {
     /// Who has it, and until when.
     holder: Option<(ConnId, Time)>,
     is_for_update: bool,
+    /// Whether it was given for a write that has yet to come.
+    awaits_write: bool,
     given: Time,
     /// How long its holder may keep it for a batch of plain writes.
     credit: Duration,
     line: VecDeque<Waiter>,
 }
 
-/// The blocks whose turn a node has or waits for.
 #[derive(Default)]
-pub(super) struct Turns(FxHashMap<BlockAddr, Turn>);
+pub(super) struct Turns {
+    /// The blocks whose turn a node has or waits for.
+    by_block: FxHashMap<BlockAddr, Turn>,
+    /// When each turn was given that has lately run out before its write came. This outlasts the
+    /// block's line, which may empty and form again while that write is on its way.
+    missed: FxHashMap<(ConnId, BlockAddr), Time>,
+}
 
 impl Turns {
     pub fn callers(&self) -> impl Iterator<Item = Caller> {
-        self.0.values().flat_map(|turn| &turn.line).map(|waiter| waiter.caller)
+        self.by_block.values().flat_map(|turn| &turn.line).map(|waiter| waiter.caller)
     }
 
     /// Whether the block's next write is to be another connection's.
     pub fn bars(&self, conn: ConnId, addr: BlockAddr) -> bool {
-        self.0.get(&addr).is_some_and(|turn| !turn.is_held_by(conn))
+        self.by_block.get(&addr).is_some_and(|turn| !turn.is_held_by(conn))
+    }
+
+    /// How long a turn the write that has just come would need. One that has missed its last gets
+    /// twice the time that it took, or a distant node would miss them all.
+    fn take_length(&mut self, now: Time, caller: Caller) -> Duration {
+        let given = self.missed.remove(&(caller.sender.conn, caller.addr));
+        given.map_or(TURN, |given| (2 * (now - given)).clamp(TURN, LONGEST_TURN))
     }
 }
 
@@ -112,15 +128,15 @@ impl Primary {
         if self.phase != Phase::Open {
             return cx.turn_away(caller, Reply::Busy);
         }
-        let (want, conn) = (Want::Bytes(length.min(LONGEST_TURN)), caller.sender.conn);
+        let (want, length, conn) = (Want::Bytes, length.min(LONGEST_TURN), caller.sender.conn);
         // A turn that it got for a write serves, and one that it had for updates is over.
-        let turn = self.turns.0.get_mut(&caller.addr).filter(|turn| turn.is_held_by(conn));
+        let turn = self.turns.by_block.get_mut(&caller.addr).filter(|turn| turn.is_held_by(conn));
         if let Some(turn) = turn.filter(|it| !it.is_for_update && !it.has_in_line(conn, want)) {
-            turn.line.push_front(Waiter { caller, want, credit: Duration::ZERO });
+            turn.line.push_front(Waiter { caller, want, length, credit: Duration::ZERO });
             return self.end_turn(cx, conn, caller.addr);
         }
         self.end_turn(cx, conn, caller.addr);
-        self.join_line(cx, caller, want);
+        self.join_line(cx, caller, want, length);
     }
 
     /// Whether a write that has not been ordered before is kept from that for now. If so, this sees
@@ -132,7 +148,8 @@ impl Primary {
         write: &Write<'_>,
     ) -> bool {
         let (addr, kind) = (caller.addr, write.sequence.kind);
-        let turn = self.turns.0.get(&addr);
+        let length = self.turns.take_length(cx.now, caller);
+        let turn = self.turns.by_block.get(&addr);
         if turn.map_or(kind != WriteKind::Contender, |it| it.is_held_by(caller.sender.conn)) {
             return false;
         }
@@ -142,7 +159,7 @@ impl Primary {
             WriteKind::Update => self.tell_last_version(cx, caller),
             WriteKind::Plain if has_lost => return false,
             WriteKind::Contender if !has_lost && !is_taken => return false,
-            _ => self.join_line(cx, caller, Want::Write(write.if_version, kind)),
+            _ => self.join_line(cx, caller, Want::Write(write.if_version, kind), length),
         }
         true
     }
@@ -150,9 +167,11 @@ impl Primary {
     /// A write has been ordered, or has failed for another reason than its condition.
     pub(super) fn note_turn_used(&mut self, cx: &mut Cx<'_>, caller: Caller, kind: WriteKind) {
         let Caller { sender, addr, .. } = caller;
-        let Some(turn) = self.turns.0.get_mut(&addr).filter(|it| it.is_held_by(sender.conn)) else {
+        let Some(turn) = self.turns.by_block.get_mut(&addr).filter(|it| it.is_held_by(sender.conn))
+        else {
             return;
         };
+        turn.awaits_write = false;
         match kind {
             WriteKind::Update => turn.extend(cx.now),
             WriteKind::Batched | WriteKind::Streamed if turn.admits_batch(cx.now, kind) => {}
@@ -162,7 +181,8 @@ impl Primary {
 
     /// Gives the turn to the next in line, if this connection has it.
     pub fn end_turn(&mut self, cx: &mut Cx<'_>, conn: ConnId, addr: BlockAddr) {
-        if let Some(turn) = self.turns.0.get_mut(&addr).filter(|turn| turn.is_held_by(conn)) {
+        if let Some(turn) = self.turns.by_block.get_mut(&addr).filter(|turn| turn.is_held_by(conn))
+        {
             turn.holder = None;
             self.give_turn(cx, addr);
         }
@@ -171,7 +191,11 @@ impl Primary {
     /// A node that is frozen or cut off costs each line one turn.
     pub(super) fn expire_turns(&mut self, cx: &mut Cx<'_>) {
         let now = cx.now;
-        for (&addr, turn) in &mut self.turns.0 {
+        self.turns.missed.retain(|_, given| now - *given < 2 * LONGEST_TURN);
+        for (&addr, turn) in &mut self.turns.by_block {
+            if let Some((conn, _)) = turn.holder.filter(|it| turn.awaits_write && it.1 <= now) {
+                self.turns.missed.insert((conn, addr), turn.given);
+            }
             // Its holder may be waiting for that commit.
             if turn.is_for_update && !self.transits.writes(addr).is_empty() {
                 turn.extend(now);
@@ -190,35 +214,37 @@ impl Primary {
 
     /// `change` says whether the turn may now be given.
     fn change_turns(&mut self, cx: &mut Cx<'_>, change: impl Fn(&mut Turn) -> bool) {
-        let free = self.turns.0.iter_mut().filter_map(|(&addr, it)| change(it).then_some(addr));
+        let free =
+            self.turns.by_block.iter_mut().filter_map(|(&addr, it)| change(it).then_some(addr));
         for addr in free.collect::<Vec<_>>() {
             self.give_turn(cx, addr);
         }
     }
 
-    fn join_line(&mut self, cx: &mut Cx<'_>, caller: Caller, want: Want) {
-        if self.turns.0.len() >= MAX_TURNS && !self.turns.0.contains_key(&caller.addr) {
+    fn join_line(&mut self, cx: &mut Cx<'_>, caller: Caller, want: Want, length: Duration) {
+        if self.turns.by_block.len() >= MAX_TURNS && !self.turns.by_block.contains_key(&caller.addr)
+        {
             return cx.turn_away(caller, Reply::Busy);
         }
-        let turn = self.turns.0.entry(caller.addr).or_default();
+        let turn = self.turns.by_block.entry(caller.addr).or_default();
         // So asking again and again takes no memory.
         if turn.has_in_line(caller.sender.conn, want) {
             return cx.turn_away(caller, Reply::Busy);
         }
-        turn.line.push_back(Waiter { caller, want, credit: Duration::ZERO });
+        turn.line.push_back(Waiter { caller, want, length, credit: Duration::ZERO });
         self.give_turn(cx, caller.addr);
     }
 
     /// Serves the line until someone has the turn, or must wait for a write under way.
     pub(super) fn give_turn(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
-        if let Some(turn) = self.turns.0.get_mut(&addr).filter(|turn| turn.holder.is_none())
+        if let Some(turn) = self.turns.by_block.get_mut(&addr).filter(|turn| turn.holder.is_none())
             && take(&mut turn.is_for_update)
         {
             turn.credit_writes(cx.now);
         }
-        while let Some(turn) = self.turns.0.get(&addr).filter(|turn| turn.holder.is_none()) {
-            let Some(&Waiter { caller, want, credit }) = turn.line.front() else {
-                self.turns.0.remove(&addr);
+        while let Some(turn) = self.turns.by_block.get(&addr).filter(|turn| turn.holder.is_none()) {
+            let Some(&Waiter { caller, want, length, credit }) = turn.line.front() else {
+                self.turns.by_block.remove(&addr);
                 return;
             };
             let last = self.last_version(cx, addr);
@@ -231,23 +257,23 @@ impl Primary {
                 && self.may_answer(cx.now, caller.sender)
                 && !is_deleted(&cx.host.volumes, addr);
             // Its node lets the loser try again only after its updates.
-            let has_updates = turn.has_in_line(caller.sender.conn, Want::Bytes(TURN));
+            let has_updates = turn.has_in_line(caller.sender.conn, Want::Bytes);
             let length = match want {
                 _ if !may_serve => None,
-                Want::Bytes(length) => Some(length),
                 Want::Write(_, kind) if has_lost && (kind == WriteKind::Plain || has_updates) => {
                     None
                 }
-                Want::Write(..) => Some(TURN),
+                _ => Some(length),
             };
-            let turn = self.turns.0.get_mut(&addr).expect("it was just found");
+            let turn = self.turns.by_block.get_mut(&addr).expect("it was just found");
             turn.line.pop_front();
             (turn.given, turn.credit) = (cx.now, credit);
-            turn.is_for_update = matches!(want, Want::Bytes(_));
+            turn.is_for_update = matches!(want, Want::Bytes);
+            turn.awaits_write = !turn.is_for_update;
             turn.holder = length.map(|length| (caller.sender.conn, cx.now + length));
             match want {
                 _ if !may_serve => cx.turn_away(caller, Reply::Busy),
-                Want::Bytes(_) => self.lend_last_version(cx, caller, last),
+                Want::Bytes => self.lend_last_version(cx, caller, last),
                 Want::Write(..) if has_lost => cx.reply(caller, None, Reply::Conflict(last)),
                 Want::Write(..) => cx.reply(caller, None, Reply::Again),
             }
