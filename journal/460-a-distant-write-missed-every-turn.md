@@ -9,7 +9,7 @@ So the write went to the back, the next missed its turn likewise, and the line n
 This holds for every kind of write in the line. The note lasts 2 s and outlasts the line, which may empty and form again meanwhile. The wire is unchanged.
 
 **Tests.** `writes_from_further_away_than_a_turn_lasts_get_past_updates` fails without the fix.
-`a_distant_writer_that_freezes_in_its_longer_turn_costs_a_second_at_most` checks its cost.
+`a_distant_writer_that_freezes_in_its_longer_turn_costs_a_second_at_most` checks its cost. In one rerun of the first case the longest call took 1.9 s, down from 10 to 16 s.
 
 **Cost.** A node that freezes just after it has missed a turn holds the line for up to 1 s, where it was 100 ms.
 
@@ -19,6 +19,7 @@ A distant write still misses one turn, and then holds the line for a round trip.
 
 A loop of `write_if` can starve at such a distance, though each of its calls ends. A loser is told with the turn, but by the code its node gives that back once the read
 has taken 50 ms (`READ_PATIENCE`). Of five loops at 200 ms, one won nothing in 12 s, before the fix and after it. In one run beside two updating nodes,
-a loop won before the fix, and not in 12 s after it; that was not traced. `distant_loops_of_conditional_writes_all_win` is an expected failure.
+a loop won before the fix, and not in 12 s after it; that was not traced.
+`distant_loops_of_conditional_writes_all_win` and `a_distant_loop_of_conditional_writes_wins_beside_updates` are expected failures.
 
 Found by: the check of the promises under load, and the loop of `write_if` by a test of the fix.

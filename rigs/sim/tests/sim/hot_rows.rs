@@ -389,6 +389,14 @@ fn distant_loops_of_conditional_writes_all_win() {
 }
 
 #[test]
+#[should_panic(expected = "the loop starved")]
+fn a_distant_loop_of_conditional_writes_wins_beside_updates() {
+    let mut sim = distant(config(), 200).unwrap();
+    let wins = repeat_calls(&mut sim, &[&[QUICK], &[QUICK], &[Op::Read]]).unwrap();
+    assert!(wins[2] > 0, "the loop starved: {wins:?}");
+}
+
+#[test]
 fn a_distant_writer_that_freezes_in_its_longer_turn_costs_a_second_at_most() -> Verdict {
     for frozen_after in (0..2000).step_by(200) {
         let mut sim = calm(config())?;
