@@ -1,9 +1,13 @@
 //! A server is paused, and wakes with its partner down and all the coordinators restarted.
 
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::AtomicIsize;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use onecopy_client::{Client, Options};
+use onecopy_launch::{Spec, Threads};
 
 use crate::common::{TestCluster, eventually, server};
 use crate::restored::Route;
@@ -52,6 +56,61 @@ fn it_serves_nothing_old_under_coordinators_from_a_backup() {
     COORDINATORS.into_iter().for_each(|role| swap_disk(&mut cluster, role));
     fs::remove_dir_all(cluster.file().credentials.join("state")).unwrap();
     expect_it_to_wait(&mut cluster);
+}
+
+/// The partner tells its new lanes in place of a welcome, and is heard no more.
+#[test]
+fn nor_if_its_partner_was_back_with_other_lanes() {
+    let (servers, ram, threads) = (Some(2), Some(16 << 20), Some(Threads::Each(1)));
+    let mut cluster = TestCluster::with(&Spec { servers, ram, threads, ..Spec::default() });
+    let (route, dials_left) = (Route::new(), Arc::new(AtomicIsize::new(isize::MAX)));
+    let ([mut routed, mut recut], left) =
+        ([0; 2].map(|_| cluster.file().clone()), dials_left.clone());
+    let partner = routed.servers[1].address.clone();
+    routed.servers[1].address = route.to_if(partner, move || left.fetch_sub(1, SeqCst) > 0);
+    routed.coordinators.iter_mut().for_each(|it| it.address = route.to(it.address.clone()));
+    recut.servers[1].threads = Some(4);
+    let paths = ["routed.toml", "recut.toml"].map(|name| cluster.dir().join(name));
+    routed.save(&paths[0]).unwrap();
+    recut.save(&paths[1]).unwrap();
+    cluster.set_cluster_file(server(0), &paths[0]);
+    cluster.terminate(server(0)).unwrap();
+    cluster.restart(server(0)).unwrap();
+    cluster.settle();
+    let mut cluster = filled(cluster);
+    cluster.freeze_together(COORDINATORS).unwrap();
+    for role in COORDINATORS {
+        copy(cluster.data_dir(role), &cluster.data_dir(role).with_extension("spare"));
+    }
+    cluster.freeze(server(0)).unwrap();
+    route.reset();
+    COORDINATORS.into_iter().for_each(|role| cluster.thaw(role).unwrap());
+    write(&cluster, "v", 2);
+    cluster.kill(server(1));
+    cluster.set_cluster_file(server(1), &paths[1]);
+    cluster.restart(server(1)).unwrap();
+    expect(&cluster, "v", 2);
+    COORDINATORS.into_iter().for_each(|role| swap_disk(&mut cluster, role));
+    fs::remove_dir_all(cluster.file().credentials.join("state")).unwrap();
+
+    // A shorter one is no pause.
+    std::thread::sleep(Duration::from_secs(1));
+    dials_left.store(1, SeqCst);
+    cluster.thaw(server(0)).unwrap();
+    eventually("server 0 dials again", || dials_left.load(SeqCst) < 0);
+    cluster.kill(server(1));
+    COORDINATORS.into_iter().for_each(|role| cluster.restart(role).unwrap());
+    let client = Client::connect(cluster.file(), Options::default()).unwrap();
+    let volume = &client.volume("v").unwrap().with_timeout(Duration::from_secs(2));
+    eventually("server 0 says why it waits", || {
+        let log = fs::read_to_string(cluster.log_path(server(0))).unwrap();
+        std::thread::scope(|scope| {
+            for block in BLOCKS.step_by(8) {
+                scope.spawn(move || assert!(volume.read(block).is_err(), "it took a shard over"));
+            }
+        });
+        log.contains("this server was paused")
+    });
 }
 
 fn waiting_after_a_plain_restart() -> TestCluster {

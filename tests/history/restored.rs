@@ -44,10 +44,15 @@ impl Route {
     }
 
     pub fn to(&self, target: Address) -> Address {
+        self.to_if(target, || true)
+    }
+
+    /// Asks `admits` at each connection, and closes those that it refuses.
+    pub fn to_if(&self, target: Address, admits: impl Fn() -> bool + Send + 'static) -> Address {
         let (listener, route) = (TcpListener::bind("127.0.0.1:0").unwrap(), self.clone());
         let address = listener.local_addr().unwrap().into();
         thread::spawn(move || {
-            for near in listener.incoming().flatten() {
+            for near in listener.incoming().flatten().filter(|_| admits()) {
                 let Some(open) = &mut *route.0.lock().unwrap() else { return };
                 let Ok(far) = TcpStream::connect(&target) else { continue };
                 for (from, to) in [(&near, &far), (&far, &near)] {

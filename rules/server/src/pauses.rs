@@ -22,6 +22,15 @@ pub(crate) struct Pauses {
     before: BTreeMap<ServerLane, Epoch>,
 }
 
+impl Pauses {
+    /// A partner's `new` link takes the place of an `old` one, and so is in the same doubt.
+    pub fn carry_over(&mut self, old: ServerLane, new: ServerLane) {
+        if let Some(&epoch) = self.before.get(&old) {
+            self.before.insert(new, epoch);
+        }
+    }
+}
+
 impl Host {
     /// Call it at each tick.
     pub fn note_awake(&mut self, now: Time, epoch: Option<Epoch>) {
