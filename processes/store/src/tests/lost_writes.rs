@@ -201,6 +201,30 @@ fn an_older_disk_that_is_mounted_by_mistake_costs_only_the_shards_that_were_resy
 }
 
 #[test]
+fn a_loss_that_is_noted_on_an_older_disk_is_no_resync() {
+    let (mut rig, [flash, disk]) = tiers();
+    let older = Medium::of(disk.image());
+    rig.write(0..100);
+    let [flash, right] = [flash.image(), disk.image()].map(Medium::of);
+    let mut astray = open(&[flash.clone(), older]);
+    let lost = Version(u64::from(u32::MAX));
+    for shard in shards() {
+        let mut receipts = astray.state(shard).receipts.clone();
+        receipts.gaps.lost = lost;
+        let mark = astray.state(shard).mark_with(receipts);
+        astray.stage(shard, &mark);
+    }
+    astray.close().unwrap();
+
+    let tiers = open(&[flash.image(), right.image()].map(Medium::of));
+    assert!(shards().all(|shard| tiers.state(shard).complete), "the right disk is of no use");
+    assert!(shards().all(|shard| tiers.state(shard).receipts.gaps.lost == lost));
+    let mut back = Rig::of(tiers, rig.model.clone(), rig.counter);
+    (0..100).map(block).for_each(|addr| back.read(addr));
+    back.settle();
+}
+
+#[test]
 fn a_shard_that_was_held_back_leaves_flash_again_once_it_is_resynced() {
     let (mut rig, [flash, disk]) = tiers();
     let older = disk.image();

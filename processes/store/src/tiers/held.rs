@@ -47,7 +47,7 @@ impl Held {
 impl Backing {
     /// Call it before a record is staged, or a hole. A resync begins with a mark.
     pub fn note_change(&mut self, flash: &mut Store, shard: ShardId, record: Option<&Record<'_>>) {
-        if !self.held.has(shard) {
+        if !self.held.has(shard) || record.is_some_and(|it| only_notes_loss(flash, shard, it)) {
             return;
         }
         note_changed(flash, shard);
@@ -67,6 +67,15 @@ impl Backing {
         }
         self.held.released.extend((!blocks.is_empty()).then_some((shard, blocks)));
     }
+}
+
+/// Such a mark begins no resync, and is as true with the right disk.
+fn only_notes_loss(flash: &Store, shard: ShardId, record: &Record<'_>) -> bool {
+    let Record::Mark { receipts: Some(noted), .. } = record else { return false };
+    let state = flash.state(shard);
+    let mut receipts = state.receipts.clone();
+    receipts.gaps.lost = noted.gaps.lost;
+    noted.gaps.lost > state.receipts.gaps.lost && *record == state.mark_with(receipts)
 }
 
 /// Notes flash's `stamps` for the disk that the shard is complete with.
