@@ -9,9 +9,12 @@
 
 **Test.** `a_server_that_returns_after_the_check_is_not_declared_lost_on_its_word` fails if the order is retried without the check.
 
+**What the first fix missed.** A cut during the checks made the coordinators' silence pass for the server's, and with `--force` a server that had never stopped was given up: 479 of 600 blocks went back.
+A round of questions now counts as silent only if most coordinators answer it, and the same script loses none. `coordinators_that_do_not_answer_are_no_sign_that_a_server_has_stopped` failed before.
+
 **Cost.** The command takes longer while that server's shards keep changing. With `--yes`, it prints the stakes before a refusal.
 
 **Limit.** A server that has woken but changed no shard yet cannot be told from one that wakes just after the order. It then loses what the operator agreed to give up.
 `accept-loss` is unchanged: it merges every disk that answers, so one that returns meanwhile costs only what `--force` gave up.
 
-Found by: a tester of the operator's tools.
+Found by: a tester of the operator's tools, and the rest by a tester of the fix.

@@ -141,7 +141,7 @@ fn check_stopped(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> Resu
         is_out_of_reach(file, map, server)?,
         "server {server} is running; only a stopped server can be declared lost"
     );
-    if let Some(names) = who_hears(file, server) {
+    if let Some(names) = who_hears(file, server)? {
         bail!(
             "server {server} is running, out of this host's reach, as {names} can hear it; \
              mend the network, or stop the server before you declare it lost"

@@ -2,13 +2,13 @@
 
 use std::fs;
 
-use onecopy_cluster::Control;
-use onecopy_inspect::{ServerState, status};
+use onecopy_cluster::{Control, ControlError};
+use onecopy_inspect::{ServerState, status, who_hears};
 use onecopy_launch::Role;
 use onecopy_wire::ServerId;
 
 use crate::common::{Onecopy, TestCluster, eventually, pattern, server};
-use crate::{copy, expect, filled, kill_all, supervise, swap_disk, write};
+use crate::{COORDINATORS, copy, expect, filled, kill_all, supervise, swap_disk, write};
 
 fn await_state(cluster: &TestCluster, id: usize, state: ServerState) {
     eventually(&format!("server {id} is {state:?}"), || {
@@ -140,6 +140,14 @@ fn a_server_that_returns_after_the_check_is_not_declared_lost_on_its_word() {
     });
     assert_eq!(declared.unwrap_err().to_string(), "it is running");
     expect(&cluster, "v", 3);
+}
+
+#[test]
+fn coordinators_that_do_not_answer_are_no_sign_that_a_server_has_stopped() {
+    let mut cluster = TestCluster::start(2);
+    COORDINATORS.into_iter().chain([server(1)]).for_each(|role| cluster.kill(role));
+    let heard = who_hears(cluster.file(), ServerId(0));
+    assert!(matches!(heard, Err(ControlError::Unavailable(_))), "{heard:?}");
 }
 
 #[test]

@@ -90,17 +90,21 @@ impl Control {
     }
 
     /// How long ago each coordinator last heard from `server`, for those that answer and ever have.
-    pub fn last_heard(&self, server: ServerId) -> Vec<(u32, Duration)> {
+    /// `None` unless a majority answers.
+    pub fn last_heard(&self, server: ServerId) -> Option<Vec<(u32, Duration)>> {
         let (roster, deadline) = (&self.racers.roster, Instant::now() + STATUS_TIMEOUT);
         let ask = |entry: &CoordinatorEntry| {
             let (credential, call) = (self.racers.credential().ok()?, Call::LastHeard(server));
             match connection::call(&credential, roster, entry, &call, deadline) {
-                Ok((Answer::LastHeard(ago), _)) => Some((entry.id, ago?)),
+                Ok((Answer::LastHeard(ago), _)) => Some((entry.id, ago)),
                 _ => None,
             }
         };
-        let heard = ask_all(&roster.voter_set().members, ask).into_iter().flatten();
-        heard.filter(|&(id, _)| roster.has_report(id)).collect()
+        let members = roster.voter_set().members;
+        let answers = ask_all(&members, ask).into_iter().flatten();
+        let answers = Vec::from_iter(answers.filter(|&(id, _)| roster.has_report(id)));
+        let heard = answers.iter().filter_map(|&(id, ago)| Some((id, ago?)));
+        (answers.len() > members.len() / 2).then(|| heard.collect())
     }
 
     /// Asks one coordinator how it is, whether or not it is a member.

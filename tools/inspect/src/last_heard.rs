@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use onecopy_cluster::{ClusterFile, Control, ServerEntry};
+use onecopy_cluster::{ClusterFile, Control, ControlError, ServerEntry};
 use onecopy_net::NetError;
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::{NodeId, ServerId};
@@ -24,23 +24,28 @@ struct Hearers {
     coordinators: Vec<u32>,
     partners: Vec<ServerId>,
     nodes: BTreeSet<NodeId>,
+    /// Whether most coordinators answered.
+    has_majority: bool,
 }
 
 /// Names the coordinators, partners and nodes that go on hearing from `server`, if any do. It waits
 /// a few seconds, so that the last words of one that has just stopped do not count. One silent round
-/// is not enough, as a hearer may only have been slow to answer.
-pub fn who_hears(file: &ClusterFile, server: ServerId) -> Option<String> {
+/// is not enough, as a hearer may only have been slow to answer. Nor does a round count as silent
+/// unless most coordinators answer it.
+pub fn who_hears(file: &ClusterFile, server: ServerId) -> Result<Option<String>, ControlError> {
     let (control, began) = (Control::new(file), Instant::now());
-    let mut was_silent = Hearers::ask(file, &control, server).names().is_none();
+    let mut was_silent = Hearers::ask(file, &control, server).is_silent();
     loop {
         thread::sleep(PAUSE);
         let is_last = began.elapsed() > LATELY + PAUSE;
-        let names = Hearers::ask(file, &control, server).names();
-        let is_certain = if names.is_some() { is_last } else { was_silent };
+        let hearers = Hearers::ask(file, &control, server);
+        let is_certain = if hearers.is_silent() { was_silent } else { is_last };
         if is_certain {
-            return names;
+            let unasked = || ControlError::Unavailable(format!("about server {server}"));
+            let names = hearers.names();
+            return (names.is_some() || hearers.has_majority).then_some(names).ok_or_else(unasked);
         }
-        was_silent = names.is_none();
+        was_silent = hearers.is_silent();
     }
 }
 
@@ -55,8 +60,10 @@ pub fn refusal_by(file: &ClusterFile, server: &ServerEntry) -> Option<String> {
 
 impl Hearers {
     fn ask(file: &ClusterFile, control: &Control, server: ServerId) -> Self {
-        let heard = control.last_heard(server).into_iter().filter(|&(_, ago)| ago < LATELY);
-        let mut all = Self { coordinators: heard.map(|(id, _)| id).collect(), ..Self::default() };
+        let answers = control.last_heard(server);
+        let mut all = Self { has_majority: answers.is_some(), ..Self::default() };
+        let heard = answers.into_iter().flatten().filter(|&(_, ago)| ago < LATELY);
+        all.coordinators.extend(heard.map(|(id, _)| id));
         let others = Vec::from_iter(file.servers.iter().filter(|it| it.id != server));
         let answers = parallel::map(&others, |other| {
             let nodes = match ask(file, other, &Query::Status) {
@@ -78,6 +85,10 @@ impl Hearers {
         });
         all.nodes.extend(nodes.into_iter().flatten());
         all
+    }
+
+    fn is_silent(&self) -> bool {
+        self.has_majority && self.names().is_none()
     }
 
     fn names(&self) -> Option<String> {
