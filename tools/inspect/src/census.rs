@@ -138,12 +138,18 @@ impl Census {
         account.filter(|_| Some(status.member) == member)
     }
 
-    /// Whether some server answered before it was given a shard that it now has in sync.
+    /// Whether some server answered before it was given a shard that it now has in sync, or before
+    /// that shard's lead passed to another.
     pub fn predates_a_move(&self) -> bool {
         self.present().filter(|it| it.hung_lanes().next().is_none()).any(|status| {
-            let told = BTreeSet::from_iter(status.shards.iter().map(|it| it.entry.shard));
+            let told =
+                BTreeSet::from_iter(status.shards.iter().map(|it| (it.entry.shard, it.entry.term)));
             let has = |entry: &&ShardEntry| entry.in_sync().any(|it| it == status.member);
-            self.map.shards.iter().filter(has).any(|entry| !told.contains(&entry.shard))
+            self.map
+                .shards
+                .iter()
+                .filter(has)
+                .any(|entry| !told.contains(&(entry.shard, entry.term)))
         })
     }
 

@@ -121,7 +121,7 @@ pub fn status(file: &ClusterFile) -> Status {
 }
 
 /// Adds the map's entries. A copy that is newer than its server's answer would pass for a missing one.
-fn catch_up(file: &ClusterFile, mut census: Census, entries: &[ShardEntry]) -> Census {
+pub(crate) fn catch_up(file: &ClusterFile, mut census: Census, entries: &[ShardEntry]) -> Census {
     census.learn(entries.iter().copied());
     for _ in 0..RETAKES {
         if census.predates_a_move() {

@@ -179,3 +179,13 @@ fn status_asks_again_if_a_server_answered_before_its_shards_moved_to_it() {
     fake.change(|world| world.early_statuses = usize::MAX);
     assert_eq!(status(&fake.file).verdict, Verdict::Unavailable);
 }
+
+#[test]
+fn so_it_does_if_one_answered_before_the_lead_passed_to_it() {
+    let fake = Fake::start(3, 1, 0);
+    fake.change(|world| world.map.shards.iter_mut().for_each(|entry| entry.mirror = None));
+    fake.change(|world| world.mirrors_statuses = 2);
+    assert_eq!(status(&fake.file).verdict, Verdict::Degraded);
+    fake.change(|world| world.mirrors_statuses = usize::MAX);
+    assert_eq!(status(&fake.file).verdict, Verdict::Unavailable);
+}

@@ -45,6 +45,8 @@ pub struct World {
     has_compared: bool,
     /// So many of server 0's next statuses are from before it was given its shards.
     pub early_statuses: usize,
+    /// So many are from an earlier term, in which it only mirrored.
+    pub mirrors_statuses: usize,
     /// The blocks that each server cannot read, and whether they are lost.
     pub owed: BTreeMap<(ServerId, BlockAddr), bool>,
     /// Blocks that move to their other place, under a new token, after every question.
@@ -169,6 +171,17 @@ impl World {
             Query::Status if server == ServerId(0) && self.early_statuses > 0 => {
                 self.early_statuses -= 1;
                 Answer::Status(Box::new(ServerStatus { shards: Vec::new(), ..self.status(server) }))
+            }
+            Query::Status if server == ServerId(0) && self.mirrors_statuses > 0 => {
+                self.mirrors_statuses -= 1;
+                let mut status = self.status(server);
+                for shard in status.shards.iter_mut().filter(|it| it.duty == Duty::Serving) {
+                    let entry = &mut shard.entry;
+                    (entry.primary, entry.mirror) = (Some(member(entry.home[1])), entry.primary);
+                    (entry.term.0, entry.revision) = (entry.term.0 - 1, entry.revision - 1);
+                    shard.duty = Duty::Mirroring;
+                }
+                Answer::Status(Box::new(status))
             }
             Query::Status => Answer::Status(Box::new(self.status(server))),
             Query::Ram(scope) => self.frames(Place::Ram(server), scope),
