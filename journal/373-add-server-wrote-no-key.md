@@ -4,9 +4,9 @@
 
 **Cause.** It issued a credential only if the register had no usable one. The register is written first, so that every key can be revoked.
 
-**Fix.** It also issues one if the key's file is missing and the cluster file does not list the server yet.
+**Fix.** It also issues one if the key's file is missing and the cluster file does not list the server yet. A tester of that showed the same gap when a drain is taken back, so it does too if the file's key is revoked.
 
-**Test.** `an_addition_that_stopped_before_the_credentials_file_writes_one_when_run_again` failed before.
+**Test.** `an_addition_that_stopped_before_the_credentials_file_writes_one_when_run_again` failed before. `taking_a_drain_back_can_be_run_again_for_the_credential` has the second case.
 
 **Cost.** The register keeps the serial whose key was never written.
 

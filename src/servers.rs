@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use onecopy_auth::{Holder, Pass};
+use onecopy_auth::Pass;
 use onecopy_cluster::{ClusterFile, Control, ControlError, Refusal, Role, ServerEntry};
 use onecopy_inspect::{count, name_some};
 use onecopy_os::durable;
@@ -114,8 +114,8 @@ fn try_add(AddOptions { host, domain, replaces }: &AddOptions, global: &Global) 
         it.holder == Role::Server(id).into() && !revoked.contains(&it.serial) && !it.has_expired()
     };
     // A credential is registered before its file is written.
-    let own_file = file.credentials.join(Holder::Server(id).file_name());
-    let lacks_file = !is_listed && !own_file.exists();
+    let own = file.credential_of(Role::Server(id));
+    let lacks_file = own.map_or(!is_listed, |it| revoked.contains(&it.serial()));
     let issuer = match authority {
         Some(it) if info.is_none() || lacks_file || !it.issued()?.iter().any(is_usable) => Some(it),
         _ => None,

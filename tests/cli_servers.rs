@@ -108,8 +108,14 @@ fn taking_a_drain_back_can_be_run_again_for_the_credential() {
     // An interrupted run leaves the server in the map, with no credential that works.
     Control::new(cluster.file()).revoke(old.serial).unwrap();
     let line = format!("add-server {}", cluster.file().servers[2].address);
+    let key = cluster.file().credentials.join("server-2.pem");
+    let revoked = fs::read(&key).unwrap();
     cluster.onecopy(&line).ok();
     assert_eq!(issued().len(), before.len() + 1);
+    // Another stopped between the register and the file.
+    fs::write(&key, &revoked).unwrap();
+    cluster.onecopy(&line).ok();
+    assert_ne!(fs::read(&key).unwrap(), revoked);
     cluster.onecopy(&line).fails("already has");
 }
 
