@@ -5,6 +5,7 @@ mod common;
 
 #[cfg(debug_assertions)]
 mod applying;
+#[cfg(debug_assertions)]
 mod backups;
 mod copies;
 mod cut_off;

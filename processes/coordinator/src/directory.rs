@@ -51,8 +51,9 @@ impl Directory {
         // `restore apply` may have looked for the host's notes in another place.
         if let Found::Image(image) = &found
             && let Some(mark) = image.mark().filter(|_| image.is_just_restored())
+            && let Err(error) = set_rescued_aside(file, id, mark)
         {
-            set_rescued_aside(file, id, mark)?;
+            tracing::warn!("{error}");
         }
         let taken_in = data.path().join(TAKEN_IN);
         let taken_in = fs::read(&taken_in).ok().map(|bytes| (taken_in, bytes));
