@@ -62,26 +62,28 @@ and once it is overtaken it cannot query that database either until it has rolle
 stops neither a pragma nor an R*Tree. But no statement returns a row or its end without a call to the progress handler, whose refusal ends that statement alone. So the trace now marks a statement, and the handler's
 next call confirms the locks. That comes after the statement has taken its own, which also covers a freeze in between. A blob handle's start is not traced, but its row is, and is marked there.
 
-Nothing that can commit is marked, which meets the objection above. A write inside a transaction is, if a rollback would ruin no file and no changed volume will refuse the commit. A query whose text can name no table is not,
+Nothing that can commit is marked, which meets the objection above. Nor is a write, since [174](174-sqlite-kept-a-failed-insert.md), or a query inside a commit, since [377](377-sqlite-refused-a-temporary-commit.md). A query whose text can name no table is not,
 so `SELECT 1` still runs beside a failed cursor. The interrupt and the expiry stay, for a program that sets its own handler.
 
-`a_change_of_its_schema_lets_no_lost_lock_read_a_shared_cache` and the five after it failed before.
+`a_change_of_its_schema_lets_no_lost_lock_read_a_shared_cache` and the four after it failed before.
+
+A tester found two more faults. Without storage, the trace and the handler each waited out the timeout, so the mark now carries the trace's refusal: `a_refused_query_tries_its_lock_once`.
+A busy handler that queried another connection cleared the thread's one mark, so a thread now keeps those of four connections: `nor_does_a_busy_handler_that_queries_another_connection`.
 
 Expiry also [left half a write](173-sqlite-kept-half-a-write.md).
 
 **Cost of the handler.** SQLite calls it for each step. In the development build on a busy host, the best of 15 sums over 300,000 cached rows took 11.7 and 12.0 ms of CPU, against 9.9 and 10.1 before.
-Beside such a database, a reader that cannot write its lock pays a second read for each query, and one for each write and blob. A refusal's cause can be printed twice.
+Beside such a database, a reader that cannot write its lock pays a second read for each query, and one for each blob.
 
 **Left.** Each test here is expected to fail.
 
 | case | test | what was tried, or why nothing can be |
 |---|---|---|
 | The program has its own trace, or the build has `SQLITE_ENABLE_API_ARMOR` or `SQLITE_OMIT_TRACE` | `a_programs_own_trace_lets_no_lost_lock_read_a_shared_cache` | A handler that confirmed at every step was built. It stopped the query, but also `ROLLBACK`, as it is not told the statement. The sum above took 88 ms, and 265 ms with a database in memory attached. |
-| It has its own progress handler. Then only plain queries are stopped: not a blob, a write or a query after a change of schema, nor a pragma or an R*Tree beside a cursor | `a_programs_own_progress_handler_lets_no_lost_lock_open_a_blob` and the three after it | SQLite has one handler and does not give out the program's, so ours cannot call it. Interrupt and expiry are the attempts above. |
+| It has its own progress handler. Then only plain queries are stopped: not a blob or a query after a change of schema, nor a pragma or an R*Tree beside a cursor | `a_programs_own_progress_handler_lets_no_lost_lock_open_a_blob` and the three after it | SQLite has one handler and does not give out the program's, so ours cannot call it. Interrupt and expiry are the attempts above. |
+| The statement writes, and is left to its commit. Beside an unfinished write to a file with no journal, so are a blob and a query that another statement runs | `nor_does_a_write_under_the_programs_own_commit_hook` | Marking writes was built, and [kept an `INSERT` that had failed](174-sqlite-kept-a-failed-insert.md). |
 | The freeze comes while SQLite prepares a started query anew, or before the program resumes one that was busy | `a_freeze_while_a_query_is_prepared_anew_lets_it_read_no_shared_cache` | The first start uses up the mark, and the second is not traced. Keeping the mark is the handler of the first row. |
 | There is no hook, as the program has its own, 512 others have one, or the build has `SQLITE_ENABLE_API_ARMOR`. It commits to a database in memory or not built on `unix`, to a file under a VFS on top of `unix` that has spilt pages or has a WAL, or to one that has no journal and is never unlocked | `a_programs_own_commit_hook_lets_no_lost_lock_commit_to_memory` | A progress handler was tried on `COMMIT`. SQLite 3.40 and 3.53 call it in time, but 3.35 committed and then reported an interrupt. Nor does anything but its text tell `COMMIT` from `ROLLBACK`. |
 | With `journal_mode = OFF`, a file that has spilt pages commits, as does one that is not wrapped | `a_lost_lock_commits_to_no_file_without_a_journal` | Its old pages exist nowhere. In plain SQLite 3.40, a rollback left invalid page numbers in the file. |
-
-A write outside `BEGIN`, beside a cursor that has lost its lock, is not marked either, and is left to its commit.
 
 Found by: a tester of the clients, and what the wrappers and the trace missed by testers of those fixes.

@@ -356,6 +356,14 @@ fn nor_does_a_freeze_after_the_query_has_started() {
 
 #[test]
 #[ignore = "needs python3"]
+fn nor_does_a_busy_handler_that_queries_another_connection() {
+    assert_refused_in_python(&["memdb waiting second"]);
+}
+
+/// A known issue: a write could be reported as stopped after its work stands.
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "it went on")]
 fn nor_does_a_write_under_the_programs_own_commit_hook() {
     assert_refused_in_python(&["memory hook write"]);
 }

@@ -6,6 +6,7 @@
 - With `cursor` one is open meanwhile, with `table` it has read another table before, and with `schema` another
   connection makes a table after the query is prepared.
 - It freezes between statements, or while the query is `waiting` for the database or is `prepared` anew.
+  With `second`, its busy handler queries another connection.
 """
 
 import ctypes
@@ -65,6 +66,10 @@ def lose_the_lock():
 def on_busy(_):
     lose_the_lock()
     other.execute("COMMIT")
+    if "second" in case:
+        second = sqlite3.connect("file:db?vfs=onecopy", uri=True, isolation_level=None, timeout=60)
+        second.executescript("ATTACH ':memory:' AS m; BEGIN; SELECT * FROM transfers; SELECT * FROM transfers")
+        second.close()
     return 1
 
 
@@ -131,8 +136,8 @@ else:
     is_allowed = reads() or reads() or succeeds("SELECT * FROM t")
 assert freezes, "it did not freeze"
 print("allowed" if is_allowed else "refused")
-if not is_allowed:
-    has_ended = "commit" in case or "write" in case
+if not (is_allowed and "commit" in case):
+    has_ended = not is_allowed and ("commit" in case or "write" in case)
     assert sqlite.sqlite3_get_autocommit(db) if has_ended else succeeds("ROLLBACK; SELECT 1"), "it did not roll back"
     assert other.execute("SELECT * FROM t").fetchall() == [("kept",)]
     sqlite.sqlite3_reset(cursor)

@@ -148,15 +148,47 @@ fn a_journal_that_it_cannot_make_out_must_be_rolled_back_first() {
     assert_sound(&mut reader);
 }
 
+/// Gives what the script has printed as errors.
+fn run_as_reader(script: &str, arguments: &[&str]) -> String {
+    let (cluster, _shell) = bank("");
+    let mut python = Command::new("/usr/bin/python3");
+    python.args(["-c", script, &library()]).arg(read_only_file(&cluster)).args(arguments);
+    python.current_dir(cluster.dir()).env("ONECOPY_CLUSTER", cluster.file_path());
+    let output = python.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8_lossy(&output.stderr).into()
+}
+
 #[test]
 #[ignore = "needs python3"]
 fn a_write_that_a_writer_overtakes_is_not_left_half_done() {
-    let (cluster, _shell) = bank("");
-    let mut python = Command::new("/usr/bin/python3");
-    python.args(["-c", include_str!("overtaken_write.py"), &library()]);
-    python.arg(read_only_file(&cluster)).env("ONECOPY_CLUSTER", cluster.file_path());
-    let output = python.output().unwrap();
-    assert!(output.status.success(), "{output:?}");
+    run_as_reader(include_str!("overtaken_write.py"), &[]);
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn an_overtaken_write_with_a_trigger_stands_only_if_it_succeeds() {
+    run_as_reader(include_str!("overtaken_reader.py"), &["trigger"]);
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn an_overtaken_reader_commits_to_a_temporary_full_text_table() {
+    run_as_reader(include_str!("overtaken_reader.py"), &["commit"]);
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn an_overtaken_write_ruins_no_file_without_a_journal() {
+    run_as_reader(include_str!("overtaken_reader.py"), &["spilt"]);
+}
+
+/// Without storage, each try would wait out the timeout.
+#[test]
+#[ignore = "needs python3"]
+fn a_refused_query_tries_its_lock_once() {
+    let said = run_as_reader(include_str!("overtaken_reader.py"), &["query"]);
+    assert_eq!(said.lines().count(), 1, "{said}");
 }
 
 #[test]

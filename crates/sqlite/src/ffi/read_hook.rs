@@ -13,9 +13,32 @@ use libsqlite3_sys::*;
 
 use super::{attached, code, companions, running_statements};
 
+/// Tells the next call of a connection's progress handler to confirm its locks.
+#[derive(Clone, Copy)]
+struct Mark {
+    db: *mut sqlite3,
+    /// The trace has failed to, and a second try could wait as long.
+    is_refused: bool,
+}
+
 thread_local! {
-    /// The connection whose locks the next call of its progress handler confirms.
-    static DUE: Cell<*mut sqlite3> = const { Cell::new(ptr::null_mut()) };
+    /// The latest first. A busy handler can run other connections while one is marked.
+    static MARKS: Cell<[Option<Mark>; 4]> = const { Cell::new([None; 4]) };
+}
+
+fn put_mark(mark: Mark) {
+    let mut marks = MARKS.get();
+    let free = marks.iter().position(Option::is_none).unwrap_or(marks.len() - 1);
+    marks[..=free].rotate_right(1);
+    marks[0] = Some(mark);
+    MARKS.set(marks);
+}
+
+fn take_mark(db: *mut sqlite3) -> Option<Mark> {
+    let mut marks = MARKS.get();
+    let mark = marks.iter_mut().find_map(|it| it.take_if(|mark| mark.db == db))?;
+    MARKS.set(marks);
+    Some(mark)
 }
 
 pub unsafe fn set(db: *mut sqlite3) {
@@ -32,7 +55,7 @@ unsafe extern "C" fn trace(
     event: c_uint,
     _: *mut c_void,
     at: *mut c_void,
-    _: *mut c_void,
+    text: *mut c_void,
 ) -> c_int {
     let statement = at.cast::<sqlite3_stmt>();
     // A blob handle is a statement with no text. Only its row is traced.
@@ -41,15 +64,19 @@ unsafe extern "C" fn trace(
         return SQLITE_OK;
     }
     let db = sqlite3_db_handle(statement);
+    take_mark(db);
+    // A statement that another runs is traced as a comment. A blob handle does not show that.
+    let may_be_inner = is_row || !ptr::eq(text.cast(), sqlite3_sql(statement));
     let is_query = !is_row && sqlite3_stmt_readonly(statement) != 0;
     // A forked child can also read its parent's private pages with no call.
     let is_due = sqlite3_txn_state(db, ptr::null()) != SQLITE_TXN_NONE
         && (attached::may_read_unseen(db) || is_query && companions::is_inherited(db))
-        && may_stop(db, statement, is_row);
-    if is_due && is_query {
-        stop_without_progress(db, statement);
+        && may_stop(db, statement, is_row)
+        && (!may_be_inner || may_stop_outer(db));
+    let is_refused = is_due && is_query && stop_without_progress(db, statement);
+    if is_due && (!is_query || may_name_table(statement)) {
+        put_mark(Mark { db, is_refused });
     }
-    DUE.set(if is_due && (!is_query || may_name_table(statement)) { db } else { ptr::null_mut() });
     SQLITE_OK
 }
 
@@ -62,40 +89,54 @@ unsafe fn may_name_table(query: *mut sqlite3_stmt) -> bool {
     }
 }
 
-/// `ROLLBACK` must go through, and a statement that has committed must not be reported as stopped.
+/// `ROLLBACK` must go through. A write is left to its commit: each of its triggers is traced too,
+/// and the next call of the progress handler may then come after its work stands.
 unsafe fn may_stop(db: *mut sqlite3, statement: *mut sqlite3_stmt, is_blob: bool) -> bool {
-    let may_commit = sqlite3_get_autocommit(db) != 0;
-    let gives_rows = is_blob || sqlite3_column_count(statement) > 0;
-    if sqlite3_stmt_readonly(statement) != 0 {
-        // A full-text table reads blobs as it commits, which has its own checks.
-        let is_committing = may_commit && sqlite3_txn_state(db, ptr::null()) == SQLITE_TXN_WRITE;
-        return gives_rows && !(is_blob && is_committing);
+    match sqlite3_stmt_readonly(statement) != 0 {
+        true => is_blob || sqlite3_column_count(statement) > 0,
+        false => is_blob && may_stop_write(db),
     }
-    // SQLite rolls back a transaction whose write is stopped. A changed volume refuses its own commit.
-    !may_commit
-        && attached::can_roll_back(db)
-        && (gives_rows || !companions::has_changed_volume(db))
+}
+
+/// SQLite then rolls back the transaction. A write outside one may be committing.
+unsafe fn may_stop_write(db: *mut sqlite3) -> bool {
+    sqlite3_get_autocommit(db) == 0 && attached::can_roll_back(db)
+}
+
+/// A full-text table runs queries inside a write, a `COMMIT` or a `SAVEPOINT`, which fail with them.
+unsafe fn may_stop_outer(db: *mut sqlite3) -> bool {
+    running_statements(db).all(|it| match sqlite3_stmt_readonly(it) != 0 {
+        true => sqlite3_column_count(it) > 0 || sqlite3_sql(it).is_null(),
+        false => may_stop_write(db),
+    })
 }
 
 unsafe extern "C" fn progress(db: *mut c_void) -> c_int {
-    if DUE.get() != db.cast() {
-        return SQLITE_OK;
+    match take_mark(db.cast()) {
+        None => SQLITE_OK,
+        Some(Mark { is_refused: true, .. }) => SQLITE_INTERRUPT,
+        Some(Mark { db, .. }) => code(companions::confirm_all(db), SQLITE_INTERRUPT),
     }
-    DUE.set(ptr::null_mut());
-    code(companions::confirm_all(db.cast()), SQLITE_INTERRUPT)
 }
 
-/// Stops most queries though the program has set a progress handler of its own.
-unsafe fn stop_without_progress(db: *mut sqlite3, query: *mut sqlite3_stmt) {
-    if code(companions::confirm_all(db), SQLITE_INTERRUPT) != SQLITE_OK {
-        // An interrupt lasts until no statement runs, so beside a cursor it would stop `ROLLBACK`.
-        // But a write that fails by expiry can keep the rows that it has written.
-        let is_in_write = running_statements(db).any(|it| sqlite3_stmt_readonly(it) == 0);
-        match is_in_write || running_statements(db).all(|it| it == query) {
-            true => sqlite3_interrupt(db),
-            false => expire_statements(db),
-        }
+/// Stops most queries though the program has set a progress handler of its own. Gives whether a lock
+/// could not be confirmed.
+unsafe fn stop_without_progress(db: *mut sqlite3, query: *mut sqlite3_stmt) -> bool {
+    if code(companions::confirm_all(db), SQLITE_INTERRUPT) == SQLITE_OK {
+        return false;
     }
+    // An interrupt lasts until no statement runs, so beside a cursor it would stop `ROLLBACK`.
+    // But a write that fails by expiry can keep the rows that it has written.
+    if running_statements(db).any(|it| sqlite3_stmt_readonly(it) == 0) {
+        if attached::can_roll_back(db) {
+            sqlite3_interrupt(db);
+        }
+    } else if running_statements(db).all(|it| it == query) {
+        sqlite3_interrupt(db);
+    } else {
+        expire_statements(db);
+    }
+    true
 }
 
 /// Those that are running fail with `SQLITE_ABORT` as they open a table, and the rest are prepared
