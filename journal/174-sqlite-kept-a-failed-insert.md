@@ -10,7 +10,7 @@ Where that rollback would ruin a file with `journal_mode = OFF`, such a query is
 
 Marking only a write's own start was not built. SQLite's interface has no sure way to tell that from the start of a foreign key's action.
 
-**Tests.** `an_overtaken_write_with_a_trigger_stands_only_if_it_succeeds` and `an_overtaken_write_ruins_no_file_without_a_journal`.
+**Tests.** `an_overtaken_write_with_a_trigger_stands_only_if_it_succeeds` and `an_overtaken_write_ruins_no_file_without_a_journal` failed before. In the second, the file failed its integrity check.
 
 **Cost.** A write can again read such a database after a lost lock. That case of 154 is open again.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A query inside `COMMIT`, `SAVEPOINT` or a write that commits by itself is not stopped. The commit has its own checks.
 
-**Test.** `an_overtaken_reader_commits_to_a_temporary_full_text_table`, with FTS5 and FTS4.
+**Test.** `an_overtaken_reader_commits_to_a_temporary_full_text_table`, with FTS5 and FTS4, failed before.
 
 **Cost.** None measured.
 
