@@ -33,7 +33,7 @@ if it had a later one. Reading the code showed two more. A leader's own torn wri
 that had once been torn on its source, though it had been repaired and committed since.
 
 **Fix.** A survey lists each write that it cannot read, on any disk, and the last 4,096 versions of a disk that is not complete. The plan names a risk for each that no other disk can supply. Those above the floor
-that no other disk has stored go into the plan, and `apply` notes them as torn. A merge already passed torn writes over. The heir of a loss now undoes its own before it merges, so the merge brings back any that
+that no other disk has stored go into the plan, and are [noted as torn](195-a-second-plan-undid-readable-writes.md). A merge already passed torn writes over. The heir of a loss now undoes its own before it merges, so the merge brings back any that
 another disk has. That also holds for `accept-loss`. The floor is the leader's position again, so a read that fails only after the survey undoes nothing.
 
 | option | why it lost |
@@ -44,7 +44,7 @@ another disk has. That also holds for `accept-loss`. The floor is the leader's p
 **Tests.** `so_are_they_beside_a_half_filled_disk_and_in_a_restore_that_merges` with real processes, and the unit tests of `restore/shards.rs`.
 Each of its three variants was run once alone against 53984cc, which has only the first form. With the partner half filled, the plan named no risk. In both that merge, all 171 spoiled blocks stayed unreadable.
 
-**Cost.** `apply` opens the store once more. A leader that undoes anything reads its disk again in full, as after `accept-loss`, and no longer waits 3.25 s.
+**Cost.** The store is opened once more. A leader that undoes anything reads its disk again in full, as after `accept-loss`, and no longer waits 3.25 s.
 
 **What is not undone.** A write that the floor covers, or that two disks have stored, was or may well have been acknowledged. If no disk can read it, the risk is named, and the block fails its reads until `recover`.
 An earlier build's writes are undone too, if their disk kept the version before, which [0.2.0 did not](112-one-disk-spoils-an-unacknowledged-write.md).

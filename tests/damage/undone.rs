@@ -243,12 +243,18 @@ fn restore_at_a_risk(cluster: &mut TestCluster) {
 
 /// `check` gets the command that plans, before any risk is accepted.
 fn restore_after(cluster: &mut TestCluster, check: impl FnOnce(Onecopy)) {
+    plan_and_apply(cluster, check);
+    cluster.start_all().unwrap();
+}
+
+fn plan_and_apply(cluster: &mut TestCluster, check: impl FnOnce(Onecopy)) {
     let roles = cluster.processes();
     roles.iter().for_each(|&role| cluster.kill(role));
     let restore = |words: &str, role| {
         cluster.onecopy(&format!("restore {words}")).arg(cluster.data_dir(role))
     };
-    let [first, second, plan] = ["0", "1", "plan"].map(|it| cluster.dir().join(it));
+    let files = tempfile::tempdir().unwrap();
+    let [first, second, plan] = ["0", "1", "plan"].map(|it| files.path().join(it));
     for (id, out) in [(KEEPER, &first), (HEIR, &second)] {
         restore(&format!("survey --server {id} --data"), server(id)).arg("--out").arg(out).ok();
     }
@@ -261,7 +267,6 @@ fn restore_after(cluster: &mut TestCluster, check: impl FnOnce(Onecopy)) {
     for &role in roles.iter().chain(&[server(KEEPER)]) {
         restore(&format!("apply --{role} --data"), role).arg(&plan).ok();
     }
-    cluster.start_all().unwrap();
 }
 
 /// Leaves the disk as a resync does that has just begun, at the keeper's position.
@@ -290,6 +295,37 @@ fn so_are_they_after_a_restore_that_names_them_as_a_risk() {
         cluster.kill(server(HEIR));
         assert_whole(&cluster);
     }
+}
+
+#[test]
+fn a_second_plan_keeps_the_writes_that_can_be_read_again() {
+    let mut cluster = written_to_one_disk(None);
+    let spoiled = slots(&cluster, KEEPER, 1);
+    erase(&cluster, KEEPER, 1);
+    plan_and_apply(&mut cluster, |planning| _ = planning.fails("no disk has every write"));
+    for (block, path, at) in spoiled {
+        let file = File::options().write(true).open(path).unwrap();
+        file.write_all_at(&pattern(block, 1), at).and_then(|()| file.sync_all()).unwrap();
+    }
+    restore_after(&mut cluster, drop);
+    cluster.settle();
+    let volume = cluster.client(0).volume("db").unwrap();
+    written().for_each(|block| assert_holds(&volume, block..block + 1, 1));
+}
+
+#[test]
+fn a_second_plan_names_the_risk_again_after_a_start_that_reached_no_coordinator() {
+    let mut cluster = written_to_one_disk(None);
+    erase(&cluster, KEEPER, 1);
+    plan_and_apply(&mut cluster, drop);
+    let log = cluster.log_path(server(KEEPER)).to_owned();
+    let warnings =
+        || fs::read_to_string(&log).unwrap().matches("still waiting for the map").count();
+    let before = warnings();
+    cluster.restart(server(KEEPER)).unwrap();
+    eventually("it waits for the map", || warnings() > before);
+    restore_at_a_risk(&mut cluster);
+    await_repairs(&mut cluster);
 }
 
 /// If the keeper's disk is half filled, the shards are merged, into the other's disk or into its own.

@@ -24,6 +24,8 @@ use crate::lineage::Lineage;
 use crate::start::tier_options;
 use crate::{ServerError, known, positions, record};
 
+/// The file with the mark of the last plan that had writes of this disk to undo, and those writes.
+const UNDONE: &str = "restore.undone";
 /// How many blocks are listed at a time.
 const PAGE: usize = 4096;
 /// More than a shard has writes in flight.
@@ -77,21 +79,27 @@ pub fn apply(
         directories.data.replace(&set_aside_for(mark.history), &record::encode(&(mark, origin)))?;
         bookmark::replace(&directories.data, mark)?;
     }
-    if own.is_none_or(|it| it == mark) {
-        note_as_torn(file, id, &directories, undone)?;
+    let undone = Vec::from_iter(undone.iter().filter(|it| it.server == id));
+    // The store stays as it was surveyed, since another plan may yet take this one's place.
+    if own.is_none_or(|it| it == mark) && !undone.is_empty() {
+        directories.data.replace(UNDONE, &record::encode(&(mark, undone)))?;
     }
     Ok(directories.bind(own.unwrap_or(mark))?)
 }
 
-/// A leader then undoes those writes, and a merge passes them over.
-fn note_as_torn(
+/// At the first start under a plan, notes as torn the writes that it gives up. A leader then undoes
+/// them, and a merge passes them over.
+pub(crate) fn note_undone_as_torn(
     file: &ClusterFile,
     id: ServerId,
     dirs: &Directories,
-    undone: &[Undone],
 ) -> Result<(), ServerError> {
+    let Some((mark, undone)) = read_undone(dirs) else { return Ok(()) };
+    if mark_of(dirs)? != Some(mark) {
+        return Ok(());
+    }
     let mut store = Tiers::open(dirs.data.path(), tier_options(file, id, dirs)?)?;
-    for &Undone { shard, ref versions, .. } in undone.iter().filter(|it| it.server == id) {
+    for Undone { shard, versions, .. } in undone {
         let (torn, mut writes) = (store.torn(shard), store.uncommitted(shard));
         writes.retain(|it| it.replaced < it.version && versions.contains(&it.version));
         // A write over a hole lists all that was kept under it. Only the last can be the one before.
@@ -104,6 +112,10 @@ fn note_as_torn(
         store.stage(shard, &state.mark_with(state.receipts.clone()));
     }
     Ok(store.close()?)
+}
+
+fn read_undone(dirs: &Directories) -> Option<(Mark, Vec<Undone>)> {
+    record::parse(&fs::read(dirs.data.path().join(UNDONE)).ok()?)
 }
 
 /// Which reads fail can differ each time, though nothing was written, and an earlier plan may have
@@ -138,13 +150,17 @@ fn read(file: &ClusterFile, id: ServerId, dirs: &Directories) -> Result<Survey, 
     held.extend(store.shards());
     let mut shards = BTreeMap::from_iter(held.into_iter().map(|it| (it, copy_of(&store, it))));
     shards.retain(|&id, copy| copy.position > Version::ZERO || store.shards().any(|it| it == id));
+    let (_, undone) = read_undone(dirs).unzip();
     for (&shard, copy) in &mut shards {
         let has_barriers = store.has_barriers();
         let torn = if has_barriers { store.torn_in_doubt(shard) } else { store.torn(shard) };
         copy.torn = torn.iter().map(|it| it.version).collect();
         copy.unreadable = unreadable(&mut store, shard, torn)?;
-        // An earlier release acknowledged a write before it had sealed its commit.
-        copy.unreadable.extend(copy.torn.iter().filter(|_| !has_barriers));
+        // An earlier release acknowledged a write before it had sealed its commit. One that is torn
+        // by a plan's word may have been acknowledged too.
+        let is_given_up =
+            |it| undone.iter().flatten().any(|of| of.shard == shard && of.versions.contains(it));
+        copy.unreadable.extend(copy.torn.iter().filter(|&it| !has_barriers || is_given_up(it)));
     }
     let has_only_blocks = !shards.is_empty() && store.shards().next().is_none();
     let last_volume = store.last_volume().unwrap_or_default();

@@ -36,7 +36,7 @@ use crate::original::{self, Search};
 use crate::places::Places;
 use crate::positions::{self, PositionNote, UNWITNESSED};
 use crate::process::{Flags, Process};
-use crate::{ServerError, arena, known, labels, orderly_stop};
+use crate::{ServerError, arena, known, labels, orderly_stop, restore};
 
 /// How often a server that has no map yet looks whether it should stop.
 const STOP_CHECK: Duration = Duration::from_millis(100);
@@ -71,6 +71,7 @@ pub fn start(
     search.finish()?;
     // Opening the store writes to it, so directories that do not belong together are refused first.
     let lineage = Lineage::read(directories)?;
+    restore::note_undone_as_torn(file, id, &lineage.directories)?;
     let options = tier_options(file, id, &lineage.directories)?;
     let was_closed = orderly_stop::take(&lineage.directories);
     let mut store = Tiers::open(lineage.directories.data.path(), options)?;

@@ -20,7 +20,7 @@ pub(super) struct Copies<'a> {
     pub is_behind: bool,
     /// The others may have blocks that the first lacks.
     merges: bool,
-    /// `apply` notes these as torn.
+    /// Their servers note these as torn when they start.
     pub undone: Vec<Undone>,
 }
 
@@ -190,10 +190,12 @@ mod tests {
 
     #[test]
     fn a_spoiled_write_that_no_other_disk_has_is_a_risk_and_is_undone() {
-        for torn in [at(&[]), at(&[6])] {
+        // A disk that has a torn write as well is merged into its partner's.
+        for (torn, leader, merges) in [(at(&[]), 0, false), (at(&[6]), 1, true)] {
             let (entry, is_risk, undone) =
                 planned(|[it, _]| (it.unreadable, it.torn) = (at(&[8, 7]), torn));
             assert_eq!((is_risk, undone, entry.loss_accepted_below), (true, at(&[8]), entry.start));
+            assert_eq!((entry.has_in_sync(ServerId(leader)), entry.awaits_merge), (true, merges));
         }
         let (entry, is_risk, undone) = planned(|[it, _]| it.unreadable = at(&[7]));
         assert_eq!((entry.floor, is_risk, undone), (Version(8), false, at(&[])));
