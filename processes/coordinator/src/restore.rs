@@ -198,14 +198,23 @@ fn replay(image: Image, surveys: &[Survey]) -> Ledger {
     let seen = surveys.iter().filter_map(|it| it.mark).filter(|&mark| image.holds(mark));
     let founded = image.founding().map(|(_, index)| index);
     let mut proven = seen.map(|mark| mark.position).chain(founded).fold(image.committed, u64::max);
-    // Format 1 does not say how far it has committed.
+    // Format 1 does not say how far it has committed. But an order for a volume names the committed
+    // list that it builds on, which speaks for each change to that list except the last.
+    let mut unproven_changes = image.entries.range(proven + 1..).filter(|(_, entry)| {
+        matches!(&entry.payload, EntryPayload::Normal(it)
+            if matches!(&it.command, Command::Overwrite(update, _) if update.volumes.is_some()))
+    });
+    let doubted = unproven_changes.next_back().map(|(&index, _)| index);
     if image.commands_after(proven).any(|it| matches!(it, Command::Overwrite(..))) {
         proven = u64::MAX;
     }
     let Image { snapshot: mut ledger, mut entries, .. } = image;
     entries.retain(|&index, _| index <= proven);
     for entry in entries.split_off(&(ledger.position() + 1)).into_values() {
-        let EntryPayload::Normal(stamped) = entry.payload else { continue };
+        let EntryPayload::Normal(mut stamped) = entry.payload else { continue };
+        if let Command::Overwrite(update, _) = &mut stamped.command {
+            update.volumes.take_if(|_| doubted == Some(entry.log_id.index));
+        }
         let ends_set = stamped.command.ends_set();
         ledger.apply(entry.log_id, Some(stamped));
         if ends_set {
@@ -218,11 +227,40 @@ fn replay(image: Image, surveys: &[Survey]) -> Ledger {
 #[cfg(test)]
 mod tests {
     use onecopy_protocol::map_rules::{Action, Order};
+    use onecopy_wire::map::{MapUpdate, Volumes};
 
     use super::*;
     use crate::consensus::Entry;
     use crate::image::Edit;
     use crate::ledger::Stamped;
+
+    fn image_of(commands: impl IntoIterator<Item = Command>, author: u64) -> Image {
+        let entries = commands.into_iter().zip(1..).map(|(command, index)| Entry {
+            log_id: LogId { index, ..Ledger::origin() },
+            payload: EntryPayload::Normal(Stamped { command, author, unix_seconds: 0 }),
+        });
+        let mut image = Image::blank([0, 1, 2].into());
+        image.edit(Edit::Append(entries.collect()));
+        image
+    }
+
+    #[test]
+    fn the_last_change_to_the_volumes_in_format_1_is_dropped_unless_it_is_known_to_have_committed()
+    {
+        let overwrite = |revision: Option<u64>| {
+            let volumes = revision.map(|revision| Volumes { revision, ..Volumes::default() });
+            let update = MapUpdate { volumes, ..ClusterMap::default().into() };
+            Command::Overwrite(update, BTreeSet::new())
+        };
+        let form = Command::Form(HistoryId(1), ClusterMap::default());
+        let commands = [form].into_iter().chain([Some(1), Some(2), None].map(overwrite));
+        let mut image = image_of(commands, 7);
+        for (committed, revision) in [(1, 1), (3, 2)] {
+            image.edit(Edit::Committed(committed));
+            let ledger = replay(image.clone(), &[]);
+            assert_eq!((ledger.state.map().volumes.revision, ledger.position()), (revision, 4));
+        }
+    }
 
     #[test]
     fn an_order_in_a_backup_counts_only_if_it_is_known_to_have_committed() {
@@ -233,12 +271,7 @@ mod tests {
         };
         let commands =
             [Command::Form(history, ClusterMap::default()), create(0, "a"), create(1, "b")];
-        let entries = commands.into_iter().zip(1..).map(|(command, index)| Entry {
-            log_id: LogId { index, ..Ledger::origin() },
-            payload: EntryPayload::Normal(Stamped { command, author, unix_seconds: 0 }),
-        });
-        let mut image = Image::blank([0, 1, 2].into());
-        image.edit(Edit::Append(entries.collect()));
+        let mut image = image_of(commands, author);
         image.edit(Edit::Committed(2));
         let volumes = |position, author| {
             let mark = Some(Mark { position, author, ..Mark::start_of(history) });

@@ -18,7 +18,8 @@ pub(super) fn name(
     let is_current = findings.uninformed.is_empty();
     for (&id, &blocks) in ends {
         match volumes.by_id.get_mut(&id) {
-            None if id <= last_proven => {}
+            // Only the servers can confirm a deletion in a log of format 1.
+            None if id <= last_proven && is_current => {}
             // An import that has finished unknown to the list would be replaced by the next one.
             Some(volume) if id <= last_proven && (is_current || !volume.importing) => {
                 if blocks <= volume.blocks {
@@ -74,5 +75,22 @@ fn recovered(volumes: &Volumes, id: VolumeId, blocks: u64) -> Volume {
         shrinking: false,
         importing: false,
         attachment: None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use onecopy_wire::ServerId;
+
+    use super::*;
+
+    #[test]
+    fn blocks_are_not_left_to_be_erased_by_a_list_that_no_server_confirms() {
+        for (uninformed, kept) in [(vec![], 0), (vec![ServerId(0)], 1)] {
+            let (mut volumes, id) = (Volumes::default(), VolumeId(1));
+            let mut findings = Findings { uninformed, ..Findings::default() };
+            name(&mut volumes, &[(id, 8)].into(), &[], id, &mut findings);
+            assert_eq!((volumes.by_id.len(), findings.recovered.len()), (kept, kept));
+        }
     }
 }
