@@ -689,7 +689,9 @@ fn a_plan_names_disks_that_lack_only_the_last_write_before_the_backup() {
 }
 
 fn floors_note(cluster: &TestCluster) -> (PathBuf, Vec<u8>) {
-    HostNotes::new(cluster.file(), server(0)).read("floors").unwrap()
+    let path = cluster.data_dir(server(0)).canonicalize().unwrap();
+    let name = format!("{:08x}.floors", onecopy_wire::crc32c(path.as_os_str().as_encoded_bytes()));
+    HostNotes::new(cluster.file(), server(0)).read(&name).unwrap()
 }
 
 /// Server 0 has gone on alone, past its spare disk. Returns its host's note as of that copy too.

@@ -8,8 +8,7 @@ use std::fs::File;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender, TryRecvError};
 use std::time::Duration;
 use std::{io, mem, thread};
 
@@ -25,8 +24,11 @@ use crate::record;
 pub const UNWITNESSED: &str = "unwitnessed";
 /// The map's floors, which only a restore reads.
 const FLOORS: &str = "floors";
+const KINDS: [&str; 2] = [UNWITNESSED, FLOORS];
 /// The least time between two notes of a shard's floor.
 const FLOOR_GAP: Duration = Duration::from_millis(100);
+/// How long a lane waits for a note. Its partner suspects it only after much longer.
+const PATIENCE: Duration = Duration::from_millis(200);
 /// The bytes for each shard's record.
 const SLOT: usize = 64;
 
@@ -34,60 +36,100 @@ const SLOT: usize = 64;
 type Owner = (HistoryId, u32);
 type Positions = BTreeMap<ShardId, Version>;
 
-pub struct PositionNote {
+struct NoteFile {
     owner: Owner,
-    /// As it was at the start.
-    found: Positions,
     file: Option<File>,
-    has_warned: AtomicBool,
+    has_warned: bool,
 }
 
-impl PositionNote {
-    /// A server runs without the note if that cannot be kept.
-    pub fn open(directories: &Directories, history: HistoryId, kind: &str) -> io::Result<Self> {
+impl NoteFile {
+    /// Also returns what it holds. A server runs without the note if that cannot be kept.
+    fn open(
+        directories: &Directories,
+        history: HistoryId,
+        kind: &str,
+    ) -> io::Result<(Self, Positions)> {
         let owner = owner_of(directories, history)?;
-        let (path, found) = match directories.notes.read(kind) {
+        let name = name_of(kind, owner);
+        let (path, found) = match directories.notes.read(&name) {
             Some((path, found)) => (Ok(path), records(&found, owner).collect()),
-            None => (directories.notes.write(kind, &[]), Positions::new()),
+            None => (directories.notes.write(&name, &[]), Positions::new()),
         };
         let file = path.and_then(|it| File::options().write(true).open(it)).inspect_err(warn).ok();
-        Ok(Self { owner, found, file, has_warned: false.into() })
+        Ok((Self { owner, file, has_warned: false }, found))
     }
 
-    pub fn found(&self, shard: ShardId) -> Version {
-        self.found.get(&shard).copied().unwrap_or_default()
-    }
-
-    pub fn note(&self, shard: ShardId, position: Version) {
+    fn write(&mut self, shard: ShardId, position: Version) {
         let record = record::encode(&(self.owner, position));
         assert!(record.len() <= SLOT, "a record fits its slot");
         if let Some(file) = &self.file
             && let Err(cause) = file.write_all_at(&record, u64::from(shard.0) * SLOT as u64)
-            && !self.has_warned.swap(true, Ordering::Relaxed)
+            && !mem::replace(&mut self.has_warned, true)
         {
             warn(&cause);
         }
     }
 }
 
-/// Hands floors to a [`FloorWriter`], and never waits for it.
-pub struct FloorSender(Arc<Mutex<Positions>>, SyncSender<()>);
-/// Notes them on a thread of its own, as the root file system may hang.
-pub struct FloorWriter(Arc<Mutex<Positions>>, Receiver<()>);
-
-pub fn floor_channel() -> (FloorSender, FloorWriter) {
-    let (unwritten, (bell, rung)) = (Arc::default(), mpsc::sync_channel(1));
-    (FloorSender(Arc::clone(&unwritten), bell), FloorWriter(unwritten, rung))
+/// Makes the missing notes at their full size, as the file system may be full when a record is due.
+fn reserve(directories: &Directories, history: HistoryId, shards: usize) -> io::Result<()> {
+    let owner = owner_of(directories, history)?;
+    for name in KINDS.map(|kind| name_of(kind, owner)) {
+        if directories.notes.read(&name).is_none() {
+            let _ = directories.notes.write(&name, &vec![0; shards * SLOT]).inspect_err(warn);
+        }
+    }
+    Ok(())
 }
 
-impl FloorSender {
-    pub fn send(&self, entries: &[ShardEntry]) {
-        self.0.lock().extend(entries.iter().map(|it| (it.shard, it.floor)));
+#[derive(Default)]
+struct Backlog {
+    unwritten: Positions,
+    /// Each is dropped once the positions that came with it are written.
+    waiters: Vec<SyncSender<()>>,
+    /// A wait has run out, and the writer has not caught up since.
+    is_late: bool,
+}
+
+/// Hands positions to a [`NoteWriter`].
+pub struct NoteSender(Arc<Mutex<Backlog>>, SyncSender<()>);
+/// Notes them on a thread of its own, as the root file system may hang.
+pub struct NoteWriter(Arc<Mutex<Backlog>>, Receiver<()>);
+
+pub fn floor_channel() -> (NoteSender, NoteWriter) {
+    let (backlog, (bell, rung)) = (Arc::default(), mpsc::sync_channel(1));
+    (NoteSender(Arc::clone(&backlog), bell), NoteWriter(backlog, rung))
+}
+
+impl NoteSender {
+    /// It never waits.
+    pub fn send_floors(&self, entries: &[ShardEntry]) {
+        self.0.lock().unwritten.extend(entries.iter().map(|it| (it.shard, it.floor)));
         let _ = self.1.try_send(());
+    }
+
+    /// Waits until it is written, unless the writer is late.
+    fn send_and_wait(&self, shard: ShardId, position: Version, patience: Duration) {
+        let (waiter, written) = mpsc::sync_channel(0);
+        let mut backlog = self.0.lock();
+        backlog.unwritten.insert(shard, position);
+        let waiter = (!backlog.is_late).then_some(waiter);
+        backlog.waiters.extend(waiter);
+        drop(backlog);
+        let _ = self.1.try_send(());
+        if written.recv_timeout(patience) == Err(RecvTimeoutError::Timeout) {
+            // The writer may have caught up just now, and would then never clear the flag.
+            let mut backlog = self.0.lock();
+            let is_unwritten = written.try_recv() == Err(TryRecvError::Empty);
+            if is_unwritten && !mem::replace(&mut backlog.is_late, true) {
+                drop(backlog);
+                warn(&io::Error::other("its file system is slow, so writes go on ahead of it"));
+            }
+        }
     }
 }
 
-impl FloorWriter {
+impl NoteWriter {
     /// Call it once the `first` map is accepted, or a refused one would wipe the true floors out.
     pub fn start(
         self,
@@ -95,23 +137,67 @@ impl FloorWriter {
         history: HistoryId,
         first: &[ShardEntry],
     ) -> io::Result<()> {
-        let (Self(unwritten, rung), note) = (self, PositionNote::open(dirs, history, FLOORS)?);
-        first.iter().for_each(|it| note.note(it.shard, it.floor));
-        thread::Builder::new().name("floor-notes".into()).spawn(move || {
+        reserve(dirs, history, first.len())?;
+        let (mut file, _) = NoteFile::open(dirs, history, FLOORS)?;
+        first.iter().for_each(|it| file.write(it.shard, it.floor));
+        self.spawn(FLOORS, FLOOR_GAP, move |shard, floor| file.write(shard, floor))
+    }
+
+    fn spawn(
+        self,
+        name: &str,
+        gap: Duration,
+        mut write: impl FnMut(ShardId, Version) + Send + 'static,
+    ) -> io::Result<()> {
+        let Self(backlog, rung) = self;
+        thread::Builder::new().name(name.into()).spawn(move || {
             for () in rung {
-                let floors = mem::take(&mut *unwritten.lock());
-                floors.into_iter().for_each(|(shard, floor)| note.note(shard, floor));
-                thread::sleep(FLOOR_GAP);
+                let mut taken = backlog.lock();
+                let (due, waiters) =
+                    (mem::take(&mut taken.unwritten), mem::take(&mut taken.waiters));
+                drop(taken);
+                due.into_iter().for_each(|(shard, position)| write(shard, position));
+                let mut left = backlog.lock();
+                drop(waiters);
+                left.is_late &= !left.unwritten.is_empty();
+                drop(left);
+                thread::sleep(gap);
             }
         })?;
         Ok(())
     }
 }
 
+/// A note that the lanes keep.
+pub struct PositionNote {
+    /// As it was at the start.
+    found: Positions,
+    sender: NoteSender,
+}
+
+impl PositionNote {
+    pub fn open(dirs: &Directories, history: HistoryId, kind: &str) -> io::Result<Self> {
+        let (mut file, found) = NoteFile::open(dirs, history, kind)?;
+        let (sender, writer) = floor_channel();
+        writer.spawn(kind, Duration::ZERO, move |shard, at| file.write(shard, at))?;
+        Ok(Self { found, sender })
+    }
+
+    pub fn found(&self, shard: ShardId) -> Version {
+        self.found.get(&shard).copied().unwrap_or_default()
+    }
+
+    /// It precedes the acknowledgement, unless the file system is too slow for a lane to wait.
+    pub fn note(&self, shard: ShardId, position: Version) {
+        self.sender.send_and_wait(shard, position, PATIENCE);
+    }
+}
+
 /// The furthest that any note of this host shows for each shard.
 pub fn noted(directories: &Directories, history: HistoryId) -> io::Result<Positions> {
     let (owner, mut furthest) = (owner_of(directories, history)?, Positions::new());
-    for note in [UNWITNESSED, FLOORS].into_iter().flat_map(|it| directories.notes.read_every(it)) {
+    let names = KINDS.map(|kind| name_of(kind, owner));
+    for note in names.iter().flat_map(|it| directories.notes.read_every(it)) {
         for (shard, position) in records(&note, owner) {
             furthest.entry(shard).and_modify(|it| *it = position.max(*it)).or_insert(position);
         }
@@ -124,6 +210,11 @@ fn owner_of(directories: &Directories, history: HistoryId) -> io::Result<Owner> 
     Ok((history, crc32c(path.as_os_str().as_bytes())))
 }
 
+/// Each directory has its own files, so that no copy overwrites the original's records.
+fn name_of(kind: &str, (_, path_sum): Owner) -> String {
+    format!("{path_sum:08x}.{kind}")
+}
+
 fn records(note: &[u8], owner: Owner) -> impl Iterator<Item = (ShardId, Version)> {
     note.chunks(SLOT).zip(0..).filter_map(move |(slot, shard)| {
         let (writer, position) = record::parse::<(Owner, Version)>(slot)?;
@@ -133,4 +224,115 @@ fn records(note: &[u8], owner: Owner) -> impl Iterator<Item = (ShardId, Version)
 
 fn warn(cause: &io::Error) {
     tracing::warn!("cannot keep this host's note of how far the shards have got: {cause}");
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::os::unix::fs::{MetadataExt, symlink};
+    use std::time::Instant;
+
+    use onecopy_cluster::ClusterFile;
+    use onecopy_wire::ServerId;
+
+    use super::*;
+
+    const HISTORY: HistoryId = HistoryId(1);
+    const SHARD: ShardId = ShardId(3);
+    const SHARDS: usize = 200;
+    const LONG: Duration = Duration::from_secs(60);
+
+    fn host() -> (tempfile::TempDir, ClusterFile) {
+        let dir = tempfile::tempdir().unwrap();
+        let file = ClusterFile { credentials: dir.path().into(), ..ClusterFile::new([], []) };
+        (dir, file)
+    }
+
+    fn directories(file: &ClusterFile, data: &str) -> Arc<Directories> {
+        let path = file.credentials.join(data);
+        fs::create_dir_all(&path).unwrap();
+        Directories::open(file, ServerId(0), &path).unwrap()
+    }
+
+    fn note(dirs: &Directories, position: u64) {
+        let note = PositionNote::open(dirs, HISTORY, UNWITNESSED).unwrap();
+        note.sender.send_and_wait(SHARD, Version(position), LONG);
+    }
+
+    fn found(dirs: &Directories) -> Version {
+        PositionNote::open(dirs, HISTORY, UNWITNESSED).unwrap().found(SHARD)
+    }
+
+    /// Each write takes a permit, and then reports its position.
+    fn hanging() -> (PositionNote, mpsc::Sender<()>, Receiver<Version>) {
+        let (sender, writer) = floor_channel();
+        let ((permit, permits), (report, written)) = (mpsc::channel(), mpsc::channel());
+        let write = move |_, position| {
+            if permits.recv().is_ok() {
+                report.send(position).unwrap();
+            }
+        };
+        writer.spawn("hanging", Duration::ZERO, write).unwrap();
+        (PositionNote { found: Positions::new(), sender }, permit, written)
+    }
+
+    #[test]
+    fn a_lane_waits_once_for_a_note_that_hangs_and_again_when_it_has_caught_up() {
+        let (note, permit, written) = hanging();
+        note.note(SHARD, Version(1));
+        let began = Instant::now();
+        note.sender.send_and_wait(SHARD, Version(2), LONG);
+        assert!(began.elapsed() < LONG, "it waited again");
+
+        (0..3).for_each(|_| permit.send(()).unwrap());
+        while written.recv_timeout(LONG).unwrap() != Version(2) {}
+        while note.sender.0.lock().is_late {
+            assert!(began.elapsed() < LONG, "it stays late");
+            thread::yield_now();
+        }
+        note.sender.send_and_wait(SHARD, Version(3), LONG);
+        assert_eq!(written.try_recv(), Ok(Version(3)));
+    }
+
+    #[test]
+    fn a_note_has_its_space_before_its_first_record() {
+        let (_dir, file) = host();
+        let dirs = directories(&file, "data");
+        reserve(&dirs, HISTORY, SHARDS).unwrap();
+        assert_eq!(found(&dirs), Version::ZERO);
+        let name = name_of(UNWITNESSED, owner_of(&dirs, HISTORY).unwrap());
+        let made = dirs.notes.read(&name).unwrap().0.metadata().unwrap();
+        assert_eq!(made.size(), (SHARDS * SLOT) as u64);
+    }
+
+    #[test]
+    fn a_copy_on_the_same_host_leaves_the_originals_note_alone() {
+        let (_dir, file) = host();
+        let (original, copy) = (directories(&file, "data"), directories(&file, "copy"));
+        note(&original, 5);
+        assert_eq!(found(&copy), Version::ZERO);
+        note(&copy, 7);
+        assert_eq!((found(&original), found(&copy)), (Version(5), Version(7)));
+    }
+
+    // A known issue: it looks like a copy of the cluster.
+    #[test]
+    #[should_panic(expected = "the note is ignored")]
+    fn a_snapshot_behind_a_symlink_is_held_to_the_note() {
+        let (dir, file) = host();
+        note(&directories(&file, "data"), 5);
+        fs::rename(dir.path().join("data"), dir.path().join("newer")).unwrap();
+        fs::create_dir(dir.path().join("snapshot")).unwrap();
+        symlink("snapshot", dir.path().join("data")).unwrap();
+        assert_eq!(found(&directories(&file, "data")), Version(5), "the note is ignored");
+    }
+
+    // A known issue: to wait for it would stop the pair.
+    #[test]
+    #[should_panic(expected = "the note is behind")]
+    fn a_note_that_hangs_still_precedes_the_acknowledgement() {
+        let (note, _permit, written) = hanging();
+        note.note(SHARD, Version(1));
+        assert_eq!(written.try_recv(), Ok(Version(1)), "the note is behind");
+    }
 }

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 
 use crate::front::add_update;
 use crate::lineage::Lineage;
-use crate::positions::FloorSender;
+use crate::positions::NoteSender;
 
 /// With this many updates unread, later ones are merged.
 const MAX_UPDATES: usize = 256;
@@ -50,7 +50,7 @@ pub fn follow_map(
     credential: Credential,
     own_run: &OwnRun,
     lineage: &Arc<Lineage>,
-    floors: FloorSender,
+    floors: NoteSender,
     waker: Waker,
 ) -> io::Result<(MapLink, Receiver<MapUpdate>)> {
     let (seen, lineage) = (lineage.seen, Arc::downgrade(lineage));
@@ -87,7 +87,7 @@ pub fn follow_map(
         if marked.floors_in(mark, &update).is_some_and(|floors| sender.try_send(floors).is_ok()) {
             waker.wake();
         }
-        floors.send(&update.shards);
+        floors.send_floors(&update.shards);
         let mut unmarked = unmarked.lock();
         let (latest, sum) = unmarked.get_or_insert_default();
         *latest = mark;
