@@ -244,9 +244,8 @@ mod tests {
         image
     }
 
-    #[test]
-    fn the_last_change_to_the_volumes_in_format_1_is_dropped_unless_it_is_known_to_have_committed()
-    {
+    /// The list's revision after a replay of two changes to it in format 1, and one to another part.
+    fn revision_from_format_1(committed: u64) -> u64 {
         let overwrite = |revision: Option<u64>| {
             let volumes = revision.map(|revision| Volumes { revision, ..Volumes::default() });
             let update = MapUpdate { volumes, ..ClusterMap::default().into() };
@@ -255,11 +254,22 @@ mod tests {
         let form = Command::Form(HistoryId(1), ClusterMap::default());
         let commands = [form].into_iter().chain([Some(1), Some(2), None].map(overwrite));
         let mut image = image_of(commands, 7);
-        for (committed, revision) in [(1, 1), (3, 2)] {
-            image.edit(Edit::Committed(committed));
-            let ledger = replay(image.clone(), &[]);
-            assert_eq!((ledger.state.map().volumes.revision, ledger.position()), (revision, 4));
-        }
+        image.edit(Edit::Committed(committed));
+        let ledger = replay(image, &[]);
+        assert_eq!(ledger.position(), 4);
+        ledger.state.map().volumes.revision
+    }
+
+    #[test]
+    fn the_last_volume_order_in_format_1_is_dropped_unless_it_is_known_to_have_committed() {
+        assert_eq!([1, 3].map(revision_from_format_1), [1, 2]);
+    }
+
+    // A known issue: this log is also that of a leader whose first order did commit.
+    #[test]
+    #[should_panic(expected = "the first order was carried out")]
+    fn two_volume_orders_that_a_deposed_leader_took_in_format_1_are_both_dropped() {
+        assert_eq!(revision_from_format_1(1), 0, "the first order was carried out");
     }
 
     #[test]
