@@ -56,7 +56,17 @@ and the dead writer could tell, and no fix exists. The older bytes are kept, and
 
 With either build, writes that both disks had and one spoiled were repaired, not undone.
 
-**Still open: format 1**, which keeps nothing of what a write replaced. Both undos work from that list. While the partner's disk is there a fix is possible, and none was tried: the leader would read every block that is past its partner's position,
-and take the partner's version for each that fails. `spoiled_writes_of_format_1_are_undone_when_both_restart` and `spoiled_writes_of_format_1_are_undone_by_a_restore` are expected to fail. They empty the list of a present store.
+**Still open: format 1**, which keeps nothing of what a write replaced. The idea was that the leader reads every block past its partner's position, and takes the partner's version for each that fails.
+It was not built, as it is unsound. Release 0.2.0 needed no witness, noted no commit on disk, and raised a pair's floor every 5 s. So a partner that never stored a write looks like one that stored it and was set back.
+Real 0.2.0 servers were killed both ways, once each, with the partner's directory put back to a copy from before the writes. With a frozen partner, none of 13 spoiled writes had been acknowledged. With a running one, all 32 had,
+also with the coordinators up. Each time those blocks were unreadable and `recover` offered the partner's older version, which that fix would have served silently.
+`spoiled_writes_of_format_1_are_undone_when_both_restart` and `spoiled_writes_of_format_1_are_undone_by_a_restore` are expected to fail. They empty the list of a present store.
+A restore could name the risk, if its survey read the latest unconfirmed blocks. That was not tried.
+
+**A pair undid what an earlier release had acknowledged.** The same test, with 317d1f6 killed just after its acknowledgements, read older versions of 6 of 16 acknowledged and spoiled blocks, with no error.
+Only a lone server asked whether its store has barriers. Now a pair does too, before it undoes a sealed write: `a_pair_undoes_no_sealed_write_that_an_earlier_release_acknowledged`.
+The cost is that such writes need `recover` even if they were never acknowledged, so `a_pair_undoes_a_spoiled_write_of_an_earlier_release` is expected to fail.
+A pair still undoes the torn writes of an earlier release's unsealed commit, or a mere power cut before an upgrade would leave unreadable blocks. If one of those was acknowledged, then spoiled,
+and the partner was set back too, the older block is served. That is from reading the code: no run showed it, and it has no test.
 
 Found by: a test with one bad disk under real servers. The remainders, by attempts to break the fix.

@@ -63,6 +63,10 @@ fn try_to_read(cx: &mut Cx<'_>, entry: &ShardEntry, (addr, version): Wanted) -> 
 /// pair may have acknowledged what lies before those with no coordinator in reach.
 fn unwitnessed(cx: &Cx<'_>, entry: &ShardEntry) -> Vec<Torn> {
     let spares = Guard::UndoSparesAcknowledged.holds();
+    // An earlier release needed no witness or barrier, and the other disk may have been set back.
+    if spares && !cx.disk.has_barriers() {
+        return Vec::new();
+    }
     let floor = if spares { entry.floor } else { Version::ZERO };
     let mut kept: BTreeMap<(Version, BlockAddr), Vec<Version>> = BTreeMap::new();
     for Torn { addr, version, replaced } in cx.disk.uncommitted(entry.shard) {

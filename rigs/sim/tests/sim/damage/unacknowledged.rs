@@ -269,6 +269,37 @@ fn a_server_that_goes_on_alone_undoes_a_spoiled_write_of_an_earlier_release() {
     rot_an_unmirrored_write(config(), &[], &[Wear(0, LackBarriers), DeclareLost(1)]).unwrap();
 }
 
+/// The primary stops at once and cannot read the write, and the mirror is set back to before it.
+fn spoil_what_an_earlier_release_acknowledged() -> Verdict {
+    let mut sim = Sim::healthy(config())?;
+    sim.excuse(&[Failure::Corrupt]);
+    sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.run_for(ms(1000))?;
+    sim.inject(&[BackUp(1), Crash(Host::Coordinators)])?;
+    Guard::PairedCommitWitnessed.without(|| sim.write(0, BLOCK, Placement::Uncached))?;
+    sim.inject(&[Crash(WRITER), Wear(0, Tear), OldDisk(1), Wear(0, LackBarriers)])?;
+    sim.repair()?;
+    sim.run_for(ms(20_000))?;
+    let done = scan(&mut sim, BLOCK)?;
+    ensure(done == Done::Failed(Failure::Corrupt), Promise::Saved, || format!("it reads {done:?}"))
+}
+
+#[test]
+fn a_pair_undoes_no_sealed_write_that_an_earlier_release_acknowledged() {
+    needs(
+        Guard::UndoSparesAcknowledged,
+        Promise::Saved,
+        spoil_what_an_earlier_release_acknowledged,
+    );
+}
+
+// A known issue: it leaves the same disks and the same map as the last test.
+#[test]
+#[should_panic(expected = "promise: Saved")]
+fn a_pair_undoes_a_spoiled_write_of_an_earlier_release() {
+    rot_an_unmirrored_write(config(), &[], &[Wear(0, LackBarriers)]).unwrap();
+}
+
 /// An undo is several records, and those that have landed leave a gap in the versions.
 #[test]
 fn an_undo_outlasts_a_power_cut() {
