@@ -63,9 +63,7 @@ also with the coordinators up. Each time those blocks were unreadable and `recov
 `spoiled_writes_of_format_1_are_undone_when_both_restart` and `spoiled_writes_of_format_1_are_undone_by_a_restore` are expected to fail. They empty the list of a present store.
 A restore could name the risk, if its survey read the latest unconfirmed blocks. That was not tried.
 
-**A pair undid what an earlier release had acknowledged.** The same test, with 317d1f6 killed just after its acknowledgements, read older versions of 6 of 16 acknowledged and spoiled blocks, with no error.
-Only a lone server asked whether its store has barriers. Now a pair does too, before it undoes a sealed write: `a_pair_undoes_no_sealed_write_that_an_earlier_release_acknowledged`.
-The cost is that such writes need `recover` even if they were never acknowledged, so `a_pair_undoes_a_spoiled_write_of_an_earlier_release` is expected to fail.
+The same test showed [175](175-a-pair-undid-an-earlier-releases-writes.md). Since its fix, `a_pair_undoes_a_spoiled_write_of_an_earlier_release` is expected to fail.
 A pair still undoes the torn writes of an earlier release's unsealed commit, or a mere power cut before an upgrade would leave unreadable blocks. If one of those was acknowledged, then spoiled,
 and the partner was set back too, the older block is served. That is from reading the code: no run showed it, and it has no test.
 
