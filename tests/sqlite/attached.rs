@@ -370,6 +370,13 @@ fn nor_does_a_write_under_the_programs_own_commit_hook() {
 
 #[test]
 #[ignore = "needs python3"]
+#[should_panic(expected = "it went on")]
+fn nor_does_a_blob_handle_beside_an_unfinished_write_with_no_journal() {
+    assert_refused_in_python(&["blob unfinished"]);
+}
+
+#[test]
+#[ignore = "needs python3"]
 fn nor_does_a_plain_query_under_the_programs_own_progress_handler() {
     assert_refused_in_python(&["progress", "progress cursor"]);
 }

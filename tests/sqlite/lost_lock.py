@@ -4,7 +4,7 @@
 - It sets a `hook`, `trace` or `progress` handler of its own.
 - It runs a query, a `pragma` or one of an `rtree`, opens a `blob`, or runs a `write`. With `commit` it has written before.
 - With `cursor` one is open meanwhile, with `table` it has read another table before, and with `schema` another
-  connection makes a table after the query is prepared.
+  connection makes a table after the query is prepared. With `unfinished` a write to a file with no journal is open.
 - It freezes between statements, or while the query is `waiting` for the database or is `prepared` anew.
   With `second`, its busy handler queries another connection.
 """
@@ -106,10 +106,14 @@ statements = {
     "write": "INSERT INTO t SELECT * FROM t",
 }
 query, cursor = prepare(choose(statements, "SELECT * FROM t")), prepare("SELECT * FROM accounts")
+if "unfinished" in case:
+    assert succeeds("ATTACH 'file:bare.db?vfs=unix' AS bare; PRAGMA bare.journal_mode = OFF; CREATE TABLE bare.u (x)")
+    sqlite.sqlite3_finalize(cursor)
+    cursor = prepare("INSERT INTO u VALUES (1), (2) RETURNING x")
 assert succeeds("BEGIN; SELECT * FROM transfers")
 if "commit" in case:
     assert succeeds("INSERT INTO t VALUES (1)")
-if "cursor" in case:
+if "cursor" in case or "unfinished" in case:
     assert sqlite.sqlite3_step(cursor) == ROW
 if "table" in case or "schema" in case:
     other.execute("CREATE TABLE another (x)")
@@ -136,7 +140,7 @@ else:
     is_allowed = reads() or reads() or succeeds("SELECT * FROM t")
 assert freezes, "it did not freeze"
 print("allowed" if is_allowed else "refused")
-if not (is_allowed and "commit" in case):
+if not (is_allowed and ("commit" in case or "unfinished" in case)):
     has_ended = not is_allowed and ("commit" in case or "write" in case)
     assert sqlite.sqlite3_get_autocommit(db) if has_ended else succeeds("ROLLBACK; SELECT 1"), "it did not roll back"
     assert other.execute("SELECT * FROM t").fetchall() == [("kept",)]

@@ -33,6 +33,8 @@ pub enum Wear {
     Migrate,
     /// Its last writes may be those of an earlier release, which had no barriers.
     LackBarriers,
+    /// The writes that it has just torn have no seal, as an earlier release acknowledged without one.
+    LackSeal,
 }
 
 /// The lasting faults of a disk, as chances.
@@ -78,6 +80,10 @@ impl Sim {
             Wear::LoseIndex(percent) => self.lose_index(at, chance(percent)),
             Wear::Migrate => self.migrate(at),
             Wear::LackBarriers => self.servers[at].disk.lacks_barriers = true,
+            Wear::LackSeal => {
+                let disk = &mut self.servers[at].disk;
+                disk.torn.append(&mut disk.unnoted);
+            }
         }
     }
 

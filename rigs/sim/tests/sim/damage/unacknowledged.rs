@@ -270,7 +270,7 @@ fn a_server_that_goes_on_alone_undoes_a_spoiled_write_of_an_earlier_release() {
 }
 
 /// The primary stops at once and cannot read the write, and the mirror is set back to before it.
-fn spoil_what_an_earlier_release_acknowledged() -> Verdict {
+fn spoil_what_an_earlier_release_acknowledged(faults: &[Fault]) -> Verdict {
     let mut sim = Sim::healthy(config())?;
     sim.excuse(&[Failure::Corrupt]);
     sim.write(0, BLOCK, Placement::Uncached)?;
@@ -278,6 +278,7 @@ fn spoil_what_an_earlier_release_acknowledged() -> Verdict {
     sim.inject(&[BackUp(1), Crash(Host::Coordinators)])?;
     Guard::PairedCommitWitnessed.without(|| sim.write(0, BLOCK, Placement::Uncached))?;
     sim.inject(&[Crash(WRITER), Wear(0, Tear), OldDisk(1), Wear(0, LackBarriers)])?;
+    sim.inject(faults)?;
     sim.repair()?;
     sim.run_for(ms(20_000))?;
     let done = scan(&mut sim, BLOCK)?;
@@ -286,11 +287,16 @@ fn spoil_what_an_earlier_release_acknowledged() -> Verdict {
 
 #[test]
 fn a_pair_undoes_no_sealed_write_that_an_earlier_release_acknowledged() {
-    needs(
-        Guard::UndoSparesAcknowledged,
-        Promise::Saved,
-        spoil_what_an_earlier_release_acknowledged,
-    );
+    needs(Guard::UndoSparesAcknowledged, Promise::Saved, || {
+        spoil_what_an_earlier_release_acknowledged(&[])
+    });
+}
+
+// A known issue: it looks like a write that a power cut tore.
+#[test]
+#[should_panic(expected = "promise: Saved")]
+fn nor_one_that_it_acknowledged_before_any_seal() {
+    spoil_what_an_earlier_release_acknowledged(&[Wear(0, LackSeal)]).unwrap();
 }
 
 // A known issue: it leaves the same disks and the same map as the last test.
