@@ -9,7 +9,7 @@ use onecopy_protocol::timing::{LEASE, REDIAL};
 use onecopy_protocol::versions;
 use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{Record, ReportedRole};
-use onecopy_wire::{Member, Version};
+use onecopy_wire::{Member, Time, Version};
 
 use crate::Server;
 use crate::disk::{ShardState, Ticket};
@@ -25,6 +25,8 @@ const FORMING_PATIENCE: Duration = Duration::from_secs(3);
 pub(crate) struct Candidate {
     /// It is this server's turn to lead, but its disk has lost acknowledged writes.
     pub is_behind: bool,
+    /// Since when it has been behind only for want of a server to merge from.
+    lacks_source_since: Option<Time>,
     /// The last change that it made to the disk in order to lead.
     mark: Ticket,
     has_given_up_torn: bool,
@@ -37,6 +39,11 @@ impl Candidate {
         self.mark != Ticket::default() || self.merge.has_staged()
     }
 
+    /// Whether callers are told that it is behind. A server to merge from may just be dialling.
+    pub fn refuses(&self, now: Time) -> bool {
+        self.is_behind && self.lacks_source_since.is_none_or(|since| now - since > LEASE + REDIAL)
+    }
+
     pub fn review(
         &mut self,
         cx: &mut Cx<'_>,
@@ -45,6 +52,7 @@ impl Candidate {
         witnesses: &Witnesses,
     ) -> Option<Change> {
         self.is_behind = false;
+        let lacked_source_since = self.lacks_source_since.take();
         if !has_turn(cx, entry, partner_reported_role) {
             return None;
         }
@@ -54,6 +62,7 @@ impl Candidate {
         self.give_up_torn(cx, entry);
         if entry.awaits_merge && !self.merge.is_done() && Guard::HeirMergesPartner.holds() {
             self.is_behind = Merge::lacks_a_source(cx, entry);
+            self.lacks_source_since = self.is_behind.then(|| lacked_source_since.unwrap_or(cx.now));
             if partner_reported_role.is_some() {
                 self.merge.ask(cx, entry);
             }

@@ -332,7 +332,10 @@ impl Shard {
                 }
                 primary.on_request(cx, caller, request);
             }
-            Role::Outside(candidate) if candidate.is_behind => {
+            // A later term may have begun with an accepted loss.
+            Role::Outside(candidate)
+                if candidate.refuses(cx.now) && request.term <= self.entry.term =>
+            {
                 cx.reply(caller, None, Reply::Failed(Failure::DiskBehind));
             }
             _ => cx.turn_away(caller, Reply::NotPrimary(self.entry)),

@@ -5,7 +5,7 @@ use onecopy_protocol::timing::LEASE;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::*;
 use onecopy_sim::Wear::{LoseIndex, Tear};
-use onecopy_sim::{Config, Host, Load, Op, Sim, Verdict, ensure, ms};
+use onecopy_sim::{Config, Done, Host, Load, Op, Sim, Verdict, ensure, ms};
 use onecopy_wire::Version;
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::session::{Failure, Placement};
@@ -42,6 +42,30 @@ fn the_heir_takes_what_only_its_partner_has() {
         sim.inject(&[AcceptDiskLoss(0)])?;
         read_all_and_finish(sim)
     });
+}
+
+/// Reads just after a loss was accepted, while the heir's links to `others` are down for a moment.
+fn read_as_the_heir_misses(others: &[Host]) -> Verdict {
+    let mut sim = both_damaged(config())?;
+    others.iter().try_for_each(|&other| sim.inject(&[Cut(S0, other), Cut(other, S0)]))?;
+    sim.run_for(LEASE)?;
+    sim.inject(&[AcceptDiskLoss(0)])?;
+    sim.run_for(ms(200))?;
+    let call = sim.call(1, block(BLOCKS), Op::Scan)?;
+    sim.run_for(ms(300))?;
+    sim.repair()?;
+    let done = sim.wait(call)?;
+    ensure(matches!(done, Done::Read(..)), Progress, || format!("the read gives {done:?}"))
+}
+
+#[test]
+fn a_read_waits_for_an_heir_that_has_yet_to_hear_of_the_accepted_loss() -> Verdict {
+    read_as_the_heir_misses(&[Host::Coordinators, S1])
+}
+
+#[test]
+fn a_read_waits_for_an_heir_that_has_yet_to_reach_its_partner() -> Verdict {
+    read_as_the_heir_misses(&[S1])
 }
 
 #[test]
