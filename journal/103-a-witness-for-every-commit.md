@@ -81,6 +81,8 @@ is now made at its full size (`a_note_has_its_space_before_its_first_record`). T
 The third is open: a snapshot that comes back behind a symlink has another real path. A note by the path as given would catch it. But a link that is switched to a copy of the cluster and back
 would then have the original refused for the copy's writes. `a_snapshot_behind_a_symlink_is_held_to_the_note` is expected to fail.
 
+At first a server did not start if its directory had no real path, as in another mount namespace. Two tests of full disks showed that, and the path as given now stands in.
+
 ## Left open
 
 A pair that has gone on without the coordinators has only its hosts as witnesses, until they answer again. The note of the server that leads may be gone: its host went back whole, or lost power before it had written

@@ -206,7 +206,9 @@ pub fn noted(directories: &Directories, history: HistoryId) -> io::Result<Positi
 }
 
 fn owner_of(directories: &Directories, history: HistoryId) -> io::Result<Owner> {
-    let path = directories.data.path().canonicalize()?;
+    // A directory in another mount namespace has no real path here.
+    let path = directories.data.path();
+    let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
     Ok((history, crc32c(path.as_os_str().as_bytes())))
 }
 
