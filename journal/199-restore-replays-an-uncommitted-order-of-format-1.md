@@ -5,19 +5,16 @@ With `volume create`, another volume's blocks showed under the name that had nev
 
 **Cause.** Format 1 does not say how far it has committed, so the fix of [149](149-restore-replays-an-uncommitted-order.md) replayed all of it.
 
-**Fix.** An order for a volume names the revision of a committed list. So the last change to the volumes is the one that nothing speaks for, and the replay drops it.
-A deposed leader may have taken a later order that fitted its revision by chance. So if any server is `uninformed`, a volume that has blocks and is not listed is also kept, as `recovered-ID`.
-In that rare case a name or size can still be wrong, which is part of the risk that the plan names. Such a log is the same as one whose earlier order committed.
-This comes of reading the code, and no run has shown it. The expected failure is `two_volume_orders_that_a_deposed_leader_took_in_format_1_are_both_dropped`.
+**Fix.** If any server is `uninformed`, a volume that has blocks and is not listed is kept, as `recovered-ID`. So no order erases a block.
 
-| option | why it lost |
-|---|---|
-| stop at the snapshot | every volume that was made since would lose its name |
-| drop the last change only if it destroys | an id that was given twice would show one volume's blocks under another's name |
+**What failed.** The first fix also dropped the log's last change to the volumes, which nothing speaks for. But that order has nearly always committed. So a deleted volume came back, which
+`every_block_of_every_archive_reads_back_after_a_restore` caught, and the newest volume lost its name. That part was undone. Stopping at the snapshot would cost every name since.
 
-**Tests.** `the_last_volume_order_in_format_1_is_dropped_unless_it_is_known_to_have_committed` and `blocks_are_not_left_to_be_erased_by_a_list_that_no_server_confirms`.
+**Still open.** A name or a size can be wrong, which is part of the risk that the plan names. Such a log is the same as one whose order committed.
+`volume_orders_that_a_deposed_leader_took_in_format_1_are_dropped` is expected to fail.
 
-**Cost.** A log of 0.2.0 restores as if it were one order older, though that order has usually committed. If it was a `create`, that volume comes back as `recovered-ID`.
-With `uninformed` servers, so do a deleted volume's blocks that a disk had yet to erase.
+**Test.** `blocks_are_not_left_to_be_erased_by_a_list_that_no_server_confirms`.
+
+**Cost.** With `uninformed` servers, a deleted volume's blocks that a disk had yet to erase come back as `recovered-ID`.
 
 Found by: a tester of `restore`.

@@ -198,23 +198,14 @@ fn replay(image: Image, surveys: &[Survey]) -> Ledger {
     let seen = surveys.iter().filter_map(|it| it.mark).filter(|&mark| image.holds(mark));
     let founded = image.founding().map(|(_, index)| index);
     let mut proven = seen.map(|mark| mark.position).chain(founded).fold(image.committed, u64::max);
-    // Format 1 does not say how far it has committed. But an order for a volume names the committed
-    // list that it builds on, which speaks for each change to that list except the last.
-    let mut unproven_changes = image.entries.range(proven + 1..).filter(|(_, entry)| {
-        matches!(&entry.payload, EntryPayload::Normal(it)
-            if matches!(&it.command, Command::Overwrite(update, _) if update.volumes.is_some()))
-    });
-    let doubted = unproven_changes.next_back().map(|(&index, _)| index);
+    // Format 1 does not say how far it has committed.
     if image.commands_after(proven).any(|it| matches!(it, Command::Overwrite(..))) {
         proven = u64::MAX;
     }
     let Image { snapshot: mut ledger, mut entries, .. } = image;
     entries.retain(|&index, _| index <= proven);
     for entry in entries.split_off(&(ledger.position() + 1)).into_values() {
-        let EntryPayload::Normal(mut stamped) = entry.payload else { continue };
-        if let Command::Overwrite(update, _) = &mut stamped.command {
-            update.volumes.take_if(|_| doubted == Some(entry.log_id.index));
-        }
+        let EntryPayload::Normal(stamped) = entry.payload else { continue };
         let ends_set = stamped.command.ends_set();
         ledger.apply(entry.log_id, Some(stamped));
         if ends_set {
@@ -245,7 +236,7 @@ mod tests {
     }
 
     /// The list's revision after a replay of two changes to it in format 1, and one to another part.
-    fn revision_from_format_1(committed: u64) -> u64 {
+    fn revision_from_format_1() -> u64 {
         let overwrite = |revision: Option<u64>| {
             let volumes = revision.map(|revision| Volumes { revision, ..Volumes::default() });
             let update = MapUpdate { volumes, ..ClusterMap::default().into() };
@@ -254,22 +245,22 @@ mod tests {
         let form = Command::Form(HistoryId(1), ClusterMap::default());
         let commands = [form].into_iter().chain([Some(1), Some(2), None].map(overwrite));
         let mut image = image_of(commands, 7);
-        image.edit(Edit::Committed(committed));
+        image.edit(Edit::Committed(1));
         let ledger = replay(image, &[]);
         assert_eq!(ledger.position(), 4);
         ledger.state.map().volumes.revision
     }
 
     #[test]
-    fn the_last_volume_order_in_format_1_is_dropped_unless_it_is_known_to_have_committed() {
-        assert_eq!([1, 3].map(revision_from_format_1), [1, 2]);
+    fn every_order_in_format_1_is_replayed() {
+        assert_eq!(revision_from_format_1(), 2);
     }
 
-    // A known issue: this log is also that of a leader whose first order did commit.
+    // A known issue: this log is also that of a leader whose orders did commit.
     #[test]
-    #[should_panic(expected = "the first order was carried out")]
-    fn two_volume_orders_that_a_deposed_leader_took_in_format_1_are_both_dropped() {
-        assert_eq!(revision_from_format_1(1), 0, "the first order was carried out");
+    #[should_panic(expected = "an order was carried out")]
+    fn volume_orders_that_a_deposed_leader_took_in_format_1_are_dropped() {
+        assert_eq!(revision_from_format_1(), 0, "an order was carried out");
     }
 
     #[test]
