@@ -9,7 +9,7 @@
 **Test.** `status_asks_again_if_a_server_answered_before_its_shards_moved_to_it` fails without the fix. With it and a frozen coordinator, all 130 answers of two runs were `healthy`.
 
 **What that missed.** A tester of it saw the same after a hand-over, where the heir had answered as a mirror. So a shard's term now counts too, and `so_it_does_if_one_answered_before_the_lead_passed_to_it` failed before.
-`ok-to-stop` took its own census, and wrongly refused 9 of 611 times while shards moved. It now asks again in the same way, and refused none of 1,384. That use has no test of its own.
+`ok-to-stop` took its own census, and wrongly refused 9 of 611 times while shards moved. It now asks again in the same way, and refused none of 1,384. `ok_to_stop_asks_again_if_a_partner_answered_before_its_shards_moved_to_it` fails without that.
 
 **Cost.** While shards move, `status` may ask each server three times, which takes 2 s more if one is silent.
 

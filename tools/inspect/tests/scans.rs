@@ -4,7 +4,7 @@ mod fake;
 
 use fake::{COMMITTED, Fake, Place, block};
 use onecopy_inspect::{
-    Audit, Holder, ServerState, Tier, Verdict, audit, locate, lost_blocks, status,
+    Audit, Holder, ServerState, Tier, Verdict, audit, last_copies, locate, lost_blocks, status,
 };
 use onecopy_wire::{NodeId, ServerId, ShardId, Version};
 
@@ -188,4 +188,11 @@ fn so_it_does_if_one_answered_before_the_lead_passed_to_it() {
     assert_eq!(status(&fake.file).verdict, Verdict::Degraded);
     fake.change(|world| world.mirrors_statuses = usize::MAX);
     assert_eq!(status(&fake.file).verdict, Verdict::Unavailable);
+}
+
+#[test]
+fn ok_to_stop_asks_again_if_a_partner_answered_before_its_shards_moved_to_it() {
+    let fake = Fake::with_coordinator(2);
+    fake.change(|world| world.early_statuses = 1);
+    assert_eq!(last_copies(&fake.file, &[ServerId(1)]).unwrap(), []);
 }

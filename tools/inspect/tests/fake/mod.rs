@@ -8,7 +8,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use onecopy_auth::Stream;
-use onecopy_cluster::{Address, ClusterFile, Role};
+use onecopy_cluster::messages::{self, Reply, Welcome};
+use onecopy_cluster::{Address, ClusterFile, Role, VoterSet};
 use onecopy_wire::frame::{self, Greeting};
 use onecopy_wire::inspect::*;
 use onecopy_wire::map::{ClusterMap, ShardEntry};
@@ -72,13 +73,32 @@ fn member(server: ServerId) -> Member {
 impl Fake {
     /// A sound cluster, in which even blocks are in storage RAM and odd ones in database nodes.
     pub fn start(servers: usize, nodes: u64, blocks: u64) -> Self {
+        Self::start_under(None, servers, nodes, blocks)
+    }
+
+    /// An empty one, with a coordinator that gives the map.
+    pub fn with_coordinator(servers: usize) -> Self {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let fake = Self::start_under(Some(listener.local_addr().unwrap().into()), servers, 1, 0);
+        let credential = fake.file.credential_of(Role::Coordinator(0)).unwrap();
+        let world = fake.world.clone();
+        thread::spawn(move || {
+            for socket in listener.incoming().flatten() {
+                let (stream, world) = (Stream::accept(socket, &credential).unwrap(), world.clone());
+                thread::spawn(move || give_maps(&stream, &world));
+            }
+        });
+        fake
+    }
+
+    fn start_under(coordinator: Option<Address>, servers: usize, nodes: u64, blocks: u64) -> Self {
         let most = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
         let listen = |_| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
         let listeners = Vec::from_iter((0..servers).map(listen));
         let addresses = listeners.iter().map(|it| Address::from(it.local_addr().unwrap()));
         let dir = tempfile::tempdir().unwrap();
-        let file = ClusterFile::new([], addresses).at(dir.path().join("cluster.toml"));
+        let file = ClusterFile::new(coordinator, addresses).at(dir.path().join("cluster.toml"));
         file.create_credentials().unwrap();
         let mut world = World { map: file.initial_map().unwrap(), nodes, ..World::default() };
         for entry in &mut world.map.shards {
@@ -122,6 +142,19 @@ fn serve(stream: Stream, server: ServerId, world: &Mutex<World>) -> io::Result<(
             world.caches.get_mut(&from).unwrap().remove(&addr);
             world.put(addr, matches!(from, Place::Node(_)));
         }
+    }
+}
+
+fn give_maps(stream: &Stream, world: &Mutex<World>) -> io::Result<()> {
+    let voter_set = VoterSet { generation: 0, members: Vec::new() };
+    let mut reply = Vec::new();
+    let welcome = Welcome { voter_set, epoch: Default::default(), leads: true };
+    frame::encode(&Reply::Message(welcome), &mut reply);
+    loop {
+        read_frame(stream)?;
+        stream.send(&std::mem::take(&mut reply))?;
+        let map = messages::Answer::Map(world.lock().unwrap().map.clone());
+        frame::encode(&Reply::Message(map), &mut reply);
     }
 }
 
