@@ -78,15 +78,16 @@ A tester found three ways past the note. A copy of the cluster on the same host 
 (`a_copy_on_the_same_host_leaves_the_originals_note_alone`). Each path that a server has used leaves its small files behind. A file system that filled after the start had no page for the first record, so the file
 is now made at its full size (`a_note_has_its_space_before_its_first_record`). That does not help on one that copies on write.
 
-The third is open: a snapshot that comes back behind a symlink has another real path. A note by the path as given would catch it. But a link that is switched to a copy of the cluster and back
-would then have the original refused for the copy's writes. `a_snapshot_behind_a_symlink_is_held_to_the_note` is expected to fail.
+The third was a snapshot that comes back behind a symlink, and so has another real path. A server now keeps its notes under the path as given too, and believes the later.
+`a_snapshot_behind_a_symlink_is_held_to_the_note` and `a_link_that_is_switched_to_an_older_directory_is_held_to_the_note` fail without that. Behind a symlink it costs a second file and write.
+A link that is switched to a copy of the cluster and back has the original refused for the copy's unwitnessed writes, until `accept-loss`, as a copy that was mounted at that path always had.
 
 At first a server did not start if its directory had no real path, as in another mount namespace. Two tests of full disks showed that, and the path as given now stands in.
 
 ## Left open
 
 A pair that has gone on without the coordinators has only its hosts as witnesses, until they answer again. The note of the server that leads may be gone: its host went back whole, or lost power before it had written
-the note out, or the note hung or could not be written, or the directory's real path has changed. A `restore` [reads the note too](140-restore-takes-an-outdated-disk.md), and is as blind without it. If both disks go back then, and no node that
+the note out, or the note hung or could not be written, or the server is started on another path. A `restore` [reads the note too](140-restore-takes-an-outdated-disk.md), and is as blind without it. If both disks go back then, and no node that
 saw the writes is left, older blocks are served. A node that is left [exposes the loss](196-a-node-was-not-believed-late.md) within 128 changes of primary.
 `so_it_is_when_its_hosts_go_back_too` and `a_node_exposes_a_loss_after_any_number_of_changes_of_primary` are expected to fail.
 

@@ -3,10 +3,11 @@
 //! They lie outside the data directory, so they expose a disk that is put back. They are written only
 //! after the disks, and never synced: a power cut may leave them behind those, and never ahead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender, TryRecvError};
 use std::time::Duration;
@@ -36,45 +37,52 @@ const SLOT: usize = 64;
 type Owner = (HistoryId, u32);
 type Positions = BTreeMap<ShardId, Version>;
 
-struct NoteFile {
-    owner: Owner,
-    file: Option<File>,
+/// One kind of note, with a file for each path of the data directory.
+struct NoteFiles {
+    files: Vec<(Owner, File)>,
     has_warned: bool,
 }
 
-impl NoteFile {
+impl NoteFiles {
     /// Also returns what it holds. A server runs without the note if that cannot be kept.
     fn open(
         directories: &Directories,
         history: HistoryId,
         kind: &str,
     ) -> io::Result<(Self, Positions)> {
-        let owner = owner_of(directories, history)?;
-        let name = name_of(kind, owner);
-        let (path, found) = match directories.notes.read(&name) {
-            Some((path, found)) => (Ok(path), records(&found, owner).collect()),
-            None => (directories.notes.write(&name, &[]), Positions::new()),
-        };
-        let file = path.and_then(|it| File::options().write(true).open(it)).inspect_err(warn).ok();
-        Ok((Self { owner, file, has_warned: false }, found))
+        let (mut files, mut furthest) = (Vec::new(), Positions::new());
+        for owner in owners_of(directories, history)? {
+            let name = name_of(kind, owner);
+            let path = match directories.notes.read(&name) {
+                Some((path, found)) => {
+                    raise(&mut furthest, &found, owner);
+                    Ok(path)
+                }
+                None => directories.notes.write(&name, &[]),
+            };
+            let file = path.and_then(|it| File::options().write(true).open(it));
+            files.extend(file.inspect_err(warn).map(|it| (owner, it)));
+        }
+        Ok((Self { files, has_warned: false }, furthest))
     }
 
     fn write(&mut self, shard: ShardId, position: Version) {
-        let record = record::encode(&(self.owner, position));
-        assert!(record.len() <= SLOT, "a record fits its slot");
-        if let Some(file) = &self.file
-            && let Err(cause) = file.write_all_at(&record, u64::from(shard.0) * SLOT as u64)
-            && !mem::replace(&mut self.has_warned, true)
-        {
-            warn(&cause);
+        for (owner, file) in &self.files {
+            let record = record::encode(&(*owner, position));
+            assert!(record.len() <= SLOT, "a record fits its slot");
+            if let Err(cause) = file.write_all_at(&record, u64::from(shard.0) * SLOT as u64)
+                && !mem::replace(&mut self.has_warned, true)
+            {
+                warn(&cause);
+            }
         }
     }
 }
 
 /// Makes the missing notes at their full size, as the file system may be full when a record is due.
 fn reserve(directories: &Directories, history: HistoryId, shards: usize) -> io::Result<()> {
-    let owner = owner_of(directories, history)?;
-    for name in KINDS.map(|kind| name_of(kind, owner)) {
+    let owners = owners_of(directories, history)?;
+    for name in owners.into_iter().flat_map(|owner| KINDS.map(|kind| name_of(kind, owner))) {
         if directories.notes.read(&name).is_none() {
             let _ = directories.notes.write(&name, &vec![0; shards * SLOT]).inspect_err(warn);
         }
@@ -138,9 +146,9 @@ impl NoteWriter {
         first: &[ShardEntry],
     ) -> io::Result<()> {
         reserve(dirs, history, first.len())?;
-        let (mut file, _) = NoteFile::open(dirs, history, FLOORS)?;
-        first.iter().for_each(|it| file.write(it.shard, it.floor));
-        self.spawn(FLOORS, FLOOR_GAP, move |shard, floor| file.write(shard, floor))
+        let (mut files, _) = NoteFiles::open(dirs, history, FLOORS)?;
+        first.iter().for_each(|it| files.write(it.shard, it.floor));
+        self.spawn(FLOORS, FLOOR_GAP, move |shard, floor| files.write(shard, floor))
     }
 
     fn spawn(
@@ -177,9 +185,9 @@ pub struct PositionNote {
 
 impl PositionNote {
     pub fn open(dirs: &Directories, history: HistoryId, kind: &str) -> io::Result<Self> {
-        let (mut file, found) = NoteFile::open(dirs, history, kind)?;
+        let (mut files, found) = NoteFiles::open(dirs, history, kind)?;
         let (sender, writer) = floor_channel();
-        writer.spawn(kind, Duration::ZERO, move |shard, at| file.write(shard, at))?;
+        writer.spawn(kind, Duration::ZERO, move |shard, at| files.write(shard, at))?;
         Ok(Self { found, sender })
     }
 
@@ -195,21 +203,23 @@ impl PositionNote {
 
 /// The furthest that any note of this host shows for each shard.
 pub fn noted(directories: &Directories, history: HistoryId) -> io::Result<Positions> {
-    let (owner, mut furthest) = (owner_of(directories, history)?, Positions::new());
-    let names = KINDS.map(|kind| name_of(kind, owner));
-    for note in names.iter().flat_map(|it| directories.notes.read_every(it)) {
-        for (shard, position) in records(&note, owner) {
-            furthest.entry(shard).and_modify(|it| *it = position.max(*it)).or_insert(position);
+    let mut furthest = Positions::new();
+    for owner in owners_of(directories, history)? {
+        let names = KINDS.map(|kind| name_of(kind, owner));
+        for note in names.iter().flat_map(|it| directories.notes.read_every(it)) {
+            raise(&mut furthest, &note, owner);
         }
     }
     Ok(furthest)
 }
 
-fn owner_of(directories: &Directories, history: HistoryId) -> io::Result<Owner> {
+/// By the path as given, since a symlink may be switched to a snapshot, and by the real one, since
+/// a command may come by another link.
+fn owners_of(directories: &Directories, history: HistoryId) -> io::Result<BTreeSet<Owner>> {
+    let given: PathBuf = std::path::absolute(directories.data.path())?.components().collect();
     // A directory in another mount namespace has no real path here.
-    let path = directories.data.path();
-    let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
-    Ok((history, crc32c(path.as_os_str().as_bytes())))
+    let paths = given.canonicalize().into_iter().chain([given]);
+    Ok(paths.map(|path| (history, crc32c(path.as_os_str().as_bytes()))).collect())
 }
 
 /// Each directory has its own files, so that no copy overwrites the original's records.
@@ -217,11 +227,16 @@ fn name_of(kind: &str, (_, path_sum): Owner) -> String {
     format!("{path_sum:08x}.{kind}")
 }
 
-fn records(note: &[u8], owner: Owner) -> impl Iterator<Item = (ShardId, Version)> {
-    note.chunks(SLOT).zip(0..).filter_map(move |(slot, shard)| {
-        let (writer, position) = record::parse::<(Owner, Version)>(slot)?;
-        (writer == owner).then_some((ShardId(shard), position))
-    })
+/// Raises `furthest` to the owner's records in `note`.
+fn raise(furthest: &mut Positions, note: &[u8], owner: Owner) {
+    for (slot, shard) in note.chunks(SLOT).zip(0..) {
+        if let Some((writer, position)) = record::parse::<(Owner, Version)>(slot)
+            && writer == owner
+        {
+            let known = furthest.entry(ShardId(shard)).or_insert(position);
+            *known = position.max(*known);
+        }
+    }
 }
 
 fn warn(cause: &io::Error) {
@@ -302,7 +317,7 @@ mod tests {
         let dirs = directories(&file, "data");
         reserve(&dirs, HISTORY, SHARDS).unwrap();
         assert_eq!(found(&dirs), Version::ZERO);
-        let name = name_of(UNWITNESSED, owner_of(&dirs, HISTORY).unwrap());
+        let name = name_of(UNWITNESSED, owners_of(&dirs, HISTORY).unwrap().pop_first().unwrap());
         let made = dirs.notes.read(&name).unwrap().0.metadata().unwrap();
         assert_eq!(made.size(), (SHARDS * SLOT) as u64);
     }
@@ -317,9 +332,7 @@ mod tests {
         assert_eq!((found(&original), found(&copy)), (Version(5), Version(7)));
     }
 
-    // A known issue: it looks like a copy of the cluster.
     #[test]
-    #[should_panic(expected = "the note is ignored")]
     fn a_snapshot_behind_a_symlink_is_held_to_the_note() {
         let (dir, file) = host();
         note(&directories(&file, "data"), 5);
@@ -327,6 +340,23 @@ mod tests {
         fs::create_dir(dir.path().join("snapshot")).unwrap();
         symlink("snapshot", dir.path().join("data")).unwrap();
         assert_eq!(found(&directories(&file, "data")), Version(5), "the note is ignored");
+    }
+
+    #[test]
+    fn a_link_that_is_switched_to_an_older_directory_is_held_to_the_note() {
+        let (dir, file) = host();
+        let link = dir.path().join("current");
+        let switch_to = |target| {
+            fs::create_dir(dir.path().join(target)).unwrap();
+            let _ = fs::remove_file(&link);
+            symlink(target, &link).unwrap();
+        };
+        switch_to("newer");
+        note(&directories(&file, "current"), 5);
+        switch_to("older");
+        assert_eq!(found(&directories(&file, "current/")), Version(5));
+        assert_eq!(noted(&directories(&file, "current"), HISTORY).unwrap()[&SHARD], Version(5));
+        assert_eq!(found(&directories(&file, "newer")), Version(5), "by its real path");
     }
 
     // A known issue: to wait for it would stop the pair.
