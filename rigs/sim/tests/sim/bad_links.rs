@@ -247,6 +247,21 @@ fn a_drain_that_waits_for_a_newcomer_that_no_node_has_found_says_so() -> Verdict
     })
 }
 
+#[test]
+fn a_drain_ends_though_the_server_that_stays_had_dropped_an_idle_connection_unseen() -> Verdict {
+    for_each_timing(TIMINGS, |config| {
+        let mut sim = Sim::healthy(Config { servers: 3, nodes: 1, ..config })?;
+        sim.set_load(Some(Load::default()));
+        sim.run_for(ms(4000))?;
+        sim.inject(&[HangUp(N0, S1)])?;
+        sim.run_for(ms(4000))?;
+        sim.inject(&[Drain(0)])?;
+        sim.run_for(ms(15_000))?;
+        assert_eq!(sim.in_sync(), [S1, S2]);
+        sim.finish()
+    })
+}
+
 /// A known issue: the leaver and the newcomer would be a pair in one domain.
 #[test]
 #[should_panic(expected = "the move waits")]

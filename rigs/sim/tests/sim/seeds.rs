@@ -37,6 +37,7 @@ const REGRESSIONS: &[u64] = &[
     2_000_002_416,
     4_000_001_230,
     4_000_004_195,
+    5_007_702_439,
 ];
 
 fn run_all(seeds: impl ParallelIterator<Item = u64>) {
@@ -83,6 +84,13 @@ fn seeds_that_once_failed_pass() {
             panic!("{violation}\nsee it with `cargo run -p onecopy-sim replay {seed} --one-lane`");
         }
     });
+}
+
+/// A known issue: nothing shows that its link still drops large packets.
+#[test]
+#[should_panic(expected = "Progress")]
+fn a_server_that_is_taken_back_with_nothing_to_copy_holds_no_write_up() {
+    run_all([7_709_242].into_par_iter());
 }
 
 #[test]

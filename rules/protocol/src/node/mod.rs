@@ -278,6 +278,10 @@ impl<F: Frames + ?Sized> Node<F> {
         if let Some(newcomer) = entry.mirror.filter(|_| entry.mirror != old.mirror) {
             self.link(self.lanes.locate(newcomer.server, entry.shard)).is_in_doubt = true;
         }
+        // It gets the lead only once a node has found it.
+        if entry.home[0] != old.home[0] {
+            self.link(self.lanes.locate(entry.home[0], entry.shard)).is_in_doubt = true;
+        }
         if old.term == entry.term {
             return false;
         }

@@ -1,0 +1,12 @@
+# 466: a link that drops large packets is tried again
+
+**Shown by** seed 7709242, the only one of its range in 40,000. One server's link dropped large packets, and a write took 5.5 s. It succeeded, and no answer was wrong. It was not staged on real processes.
+
+**Cause.** The partner took the shards over. They had nothing to copy, so the resync needed no large packet, and the server was a mirror again after 1.1 s. The first write stalled their link.
+Each then missed the other, and this time the bad one went on alone. The shard had to be copied and taken from it once more, and the seed's timed fence made each takeover wait.
+
+**Not fixed.** A resync would have to prove that the link carries a block, which changes the wire. No fix was tried. It is akin to [461](461-a-narrow-link-is-tried-again.md).
+
+**Test.** `a_server_that_is_taken_back_with_nothing_to_copy_holds_no_write_up` is an expected failure.
+
+Found by: a search of 100,000 seeds.
