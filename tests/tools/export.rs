@@ -123,6 +123,8 @@ fn whatever_exits_0_beside_a_writer_is_of_one_moment() {
     let volume = cluster.client(0).volume("db").unwrap();
     fill(&volume, 0..64, 0, Placement::Uncached);
     let (stop, round) = (AtomicBool::new(false), AtomicU32::new(0));
+    // Some pauses must outlast an export, however slow the host.
+    let export_millis = AtomicU32::new(0);
     thread::scope(|scope| {
         let _stop = StopOnDrop(&stop);
         scope.spawn(|| {
@@ -130,14 +132,16 @@ fn whatever_exits_0_beside_a_writer_is_of_one_moment() {
                 round.fetch_add((block == 0).into(), SeqCst);
                 volume.write(block, &pattern(block, round.load(SeqCst))).unwrap();
                 if rand::random_ratio(1, 50) {
-                    let pause = std::time::Duration::from_millis(rand::random_range(0..400));
-                    thread::sleep(pause);
+                    let millis = rand::random_range(0..400.max(4 * export_millis.load(SeqCst)));
+                    thread::sleep(std::time::Duration::from_millis(millis.into()));
                 }
             }
         });
         let (mut whole, mut refused) = (0, 0);
         eventually("both outcomes have come often", || {
+            let began = std::time::Instant::now();
             let output = cluster.onecopy("volume export db -").output();
+            export_millis.store(began.elapsed().as_millis() as u32, SeqCst);
             if output.status.success() {
                 let is_at = |round, next| {
                     output.stdout == [image(0..next, round + 1), image(next..64, round)].concat()
