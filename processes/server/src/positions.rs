@@ -359,6 +359,17 @@ mod tests {
         assert_eq!(found(&directories(&file, "newer")), Version(5), "by its real path");
     }
 
+    // A known issue: not to wait would leave more writes with no note.
+    #[test]
+    #[should_panic(expected = "the waits add up")]
+    fn a_lane_waits_no_longer_for_a_slow_note_than_for_one_that_hangs() {
+        let (sender, writer) = floor_channel();
+        writer.spawn("slow", Duration::ZERO, |_, _| thread::sleep(PATIENCE / 2)).unwrap();
+        let (note, began) = (PositionNote { found: Positions::new(), sender }, Instant::now());
+        (0..8).for_each(|shard| note.note(ShardId(shard), Version(1)));
+        assert!(began.elapsed() < PATIENCE, "the waits add up");
+    }
+
     // A known issue: to wait for it would stop the pair.
     #[test]
     #[should_panic(expected = "the note is behind")]
