@@ -92,6 +92,11 @@ impl Catalog {
                 state.receipts.gaps = gaps.into();
                 self.states.insert(shard.id(), state);
             }
+            Entry::Mark { shard, state, gaps, gone } => {
+                let known = self.states.entry(shard.id()).or_default();
+                *known = state.on_top_of(std::mem::take(&mut known.receipts), &gone);
+                known.receipts.gaps = gaps.into();
+            }
             Entry::Stripe { shard, first, mut places } => {
                 self.index.swap(shard.id(), BlockAddr(first), &mut places);
             }

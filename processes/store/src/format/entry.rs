@@ -2,6 +2,7 @@
 
 use onecopy_server_rules::disk::ShardState;
 use onecopy_wire::ShardId;
+use onecopy_wire::receipts::Receipts;
 use serde::{Deserialize, Serialize};
 
 use super::{Place, StoredGaps, StoredState, StoredWrite};
@@ -108,6 +109,14 @@ pub enum Entry {
         state: Box<StoredState>,
         gaps: StoredGaps,
     },
+    /// A shard's state, with only those writers whose receipts have changed. All of them could take
+    /// more room than a full disk has left.
+    Mark {
+        shard: ShardKey,
+        state: Box<StoredState>,
+        gaps: StoredGaps,
+        gone: Vec<u64>,
+    },
 }
 
 impl Entry {
@@ -119,11 +128,28 @@ impl Entry {
         }
     }
 
+    /// Leads to `state` from the one before, which had the `earlier` receipts, or else the same.
+    pub fn mark(shard: ShardId, state: &ShardState, earlier: Option<&Receipts>) -> Self {
+        let (writers, before) = (state.receipts.parts().0, earlier.map(|it| it.parts().0));
+        let is_new = |node: &_, now: &_| before.is_some_and(|it| it.get(node) != Some(now));
+        if writers.iter().all(|(node, now)| is_new(node, now)) {
+            return Self::state(shard, state);
+        }
+        let gone = before.into_iter().flatten().filter(|(node, _)| !writers.contains_key(node));
+        Self::Mark {
+            shard: shard.into(),
+            state: Box::new(StoredState::with_writers(state, is_new)),
+            gaps: (&state.receipts.gaps).into(),
+            gone: gone.map(|(node, _)| node.0).collect(),
+        }
+    }
+
     pub fn shard(&self) -> Option<ShardKey> {
         match *self {
             Self::Block { shard, .. }
             | Self::State { shard, .. }
             | Self::StateWithGaps { shard, .. }
+            | Self::Mark { shard, .. }
             | Self::Stripe { shard, .. }
             | Self::Committed { shard, .. }
             | Self::Replaced { shard, .. }
@@ -139,7 +165,7 @@ impl Entry {
     /// Whether it uses a field that this build always leaves at zero, and so would misread.
     fn is_from_later_build(&self) -> bool {
         self.shard().is_some_and(|shard| shard.splits != 0)
-            || matches!(self, Self::State { state, .. } | Self::StateWithGaps { state, .. } if state.forgotten_blocks != 0)
+            || matches!(self, Self::State { state, .. } | Self::StateWithGaps { state, .. } | Self::Mark { state, .. } if state.forgotten_blocks != 0)
     }
 }
 

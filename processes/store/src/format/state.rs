@@ -75,7 +75,14 @@ impl From<StoredWrite> for WriteId {
 }
 
 impl From<&ShardState> for StoredState {
-    fn from(ShardState { position, term, complete, receipts }: &ShardState) -> Self {
+    fn from(state: &ShardState) -> Self {
+        Self::with_writers(state, |_, _| true)
+    }
+}
+
+impl StoredState {
+    pub fn with_writers(state: &ShardState, is_chosen: impl Fn(&NodeId, &Writer) -> bool) -> Self {
+        let ShardState { position, term, complete, receipts } = state;
         let writer = |(node, writer): (&NodeId, &Writer)| StoredWriter {
             node: node.0,
             confirmed_below: writer.confirmed_below,
@@ -95,8 +102,22 @@ impl From<&ShardState> for StoredState {
             complete: *complete,
             forgotten_blocks: 0,
             forgotten_receipts: forgotten.0,
-            writers: writers.iter().map(writer).collect(),
+            writers: writers.iter().filter(|it| is_chosen(it.0, it.1)).map(writer).collect(),
         }
+    }
+
+    /// Keeps the `earlier` writers that it does not name, unless they are `gone`.
+    pub fn on_top_of(self, earlier: Receipts, gone: &[u64]) -> ShardState {
+        let state = ShardState::from(self);
+        let ((changed, forgotten), before) = (state.receipts.parts(), earlier.parts());
+        // A start may replay very many barriers.
+        if changed.is_empty() && gone.is_empty() && forgotten == before.1 {
+            return ShardState { receipts: earlier, ..state };
+        }
+        let mut writers = before.0.clone();
+        gone.iter().for_each(|&node| _ = writers.remove(&NodeId(node)));
+        writers.extend(changed.clone());
+        ShardState { receipts: Receipts::from_parts(writers, forgotten), ..state }
     }
 }
 

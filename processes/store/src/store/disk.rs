@@ -31,12 +31,14 @@ impl Store {
 
     pub(crate) fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
         let state = self.catalog.states.entry(shard).or_default();
+        let replaces_receipts = matches!(record, Record::Mark { receipts: Some(_), .. });
+        let earlier = replaces_receipts.then(|| std::mem::take(&mut state.receipts));
         state.note(record);
         let (addr, version, id, content) = match *record {
             Record::Write { addr, version, id, content } => (addr, version, Some(id), content),
             Record::Copy { addr, version, content } => (addr, version, None, content),
             Record::Mark { .. } => {
-                let entry = Entry::state(shard, state);
+                let entry = Entry::mark(shard, state, earlier.as_ref());
                 return self.stage_entry(&entry);
             }
         };

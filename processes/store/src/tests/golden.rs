@@ -3,7 +3,8 @@
 
 use onecopy_server_rules::disk::{Cause, Disk, Flaw, ShardState};
 use onecopy_wire::peer::Record;
-use onecopy_wire::{ShardId, Term, Version, VolumeId, checksum};
+use onecopy_wire::receipts::WriteId;
+use onecopy_wire::{NodeId, ShardId, Term, Version, VolumeId, checksum};
 
 use super::driver::{Driver, block};
 use super::medium::{Image, Medium};
@@ -57,6 +58,17 @@ fn a_known_history_gives_known_bytes() {
     state.receipts.gaps.lost = Version(4);
     let with_gaps = postcard::to_stdvec(&Entry::state(ShardId(2), &state)).unwrap();
     assert_eq!(with_gaps, [11, 2, 0, 1, 9, 1, 0, 0, 0, 1, 0, 9, 4]);
+    let id = |node| WriteId {
+        node: NodeId(node),
+        number: 0,
+        confirmed_below: 0,
+        fingerprint: Default::default(),
+    };
+    state.receipts.record(id(6), Version(1));
+    let mut earlier = state.receipts.clone();
+    earlier.record(id(7), Version(2));
+    let mark = postcard::to_stdvec(&Entry::mark(ShardId(2), &state, Some(&earlier))).unwrap();
+    assert_eq!(mark, [12, 2, 0, 1, 9, 1, 0, 0, 0, 1, 0, 9, 4, 1, 7]);
     let write =
         Entry::Block { shard, addr: 3, place: Place::ERASED, write: None, replaced: Some(place) };
     assert_eq!(postcard::to_stdvec(&write).unwrap(), [0, 2, 0, 3, 1, 0, 1, 2, 5]);

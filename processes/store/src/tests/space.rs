@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_server_rules::disk::Disk;
-use onecopy_wire::{BlockAddr, Version, VolumeId};
+use onecopy_wire::peer::Record;
+use onecopy_wire::receipts::{Receipts, WriteId};
+use onecopy_wire::{BlockAddr, NodeId, ShardId, Term, Version, VolumeId};
 
 use super::driver::{Driver, block};
 use super::medium::{Image, Medium};
@@ -53,6 +55,49 @@ fn full_store() -> (Arc<Medium>, Driver, u64) {
     }
     assert!(count > 5000 - RESERVE - 400);
     (medium, driver, count)
+}
+
+/// As programs leave them that end with a queue of writes.
+fn receipts_of(nodes: std::ops::Range<u64>) -> Receipts {
+    let mut receipts = Receipts::default();
+    for (node, number) in nodes.flat_map(|node| (0..100).map(move |number| (node, number))) {
+        let fingerprint = Default::default();
+        let id = WriteId { node: NodeId(node), number, confirmed_below: 0, fingerprint };
+        receipts.record(id, Version(node * 100 + number));
+    }
+    receipts
+}
+
+#[test]
+fn a_full_store_takes_marks_however_many_receipts_their_shard_has() {
+    const SHARD: ShardId = ShardId(0);
+    let medium = Medium::of(Image::default());
+    medium.state.lock().max_slots = Some(5000);
+    let mut driver = Driver::on(&medium);
+    let mark = |driver: &mut Driver, step, receipts| {
+        let (position, term) = (Version((1 << 20) + 2 * step), Term(step / 8));
+        driver.store.stage(SHARD, &Record::Mark { position, term, complete: true, receipts })
+    };
+    let (store, first) = (&mut driver.store, receipts_of(0..300));
+    store.stage(SHARD, &store.state(SHARD).mark_with(first));
+    for number in 0.. {
+        let (addr, seed) = (block(number), Some(number));
+        let copy = Change::Copy(addr, (Version(number + 1), seed));
+        let ticket = copy.with_record(|shard, it| driver.store.stage(shard, it)).unwrap();
+        driver.poll_until(Duration::from_millis(5), |store| store.durable() >= ticket);
+        driver.store.publish(ticket);
+        if driver.store.is_full() && !driver.store.has_room() {
+            break;
+        }
+    }
+    // Barriers, new terms, and resyncs that bring one writer and drop another.
+    let resync = |step: u64| step.is_multiple_of(4).then(|| receipts_of(step..step + 300));
+    let last = (1..=30).map(|step| mark(&mut driver, step, resync(step))).last().unwrap();
+    (0..200).for_each(|_| driver.poll(Duration::from_millis(5)));
+    assert!(driver.store.durable() >= last, "the journal has run out of space");
+    let state = driver.store.state(SHARD).clone();
+    driver.store.close().unwrap();
+    assert!(*medium.open().unwrap().state(SHARD) == state);
 }
 
 #[test]
