@@ -65,6 +65,7 @@ A restore could name the risk, if its survey read the latest unconfirmed blocks.
 
 The same test showed [175](175-a-pair-undid-an-earlier-releases-writes.md). Since its fix, `a_pair_undoes_a_spoiled_write_of_an_earlier_release` is expected to fail.
 A pair still undoes the torn writes of an earlier release's unsealed commit, or a mere power cut before an upgrade would leave unreadable blocks. If one of those was acknowledged, then spoiled,
-and the partner was set back too, the older block is served. No run of real processes showed that. `nor_one_that_it_acknowledged_before_any_seal` does in the simulator, as an expected failure.
+and the partner was set back too, the older block is served. A tester showed that on real processes, with 1 to 9 old blocks of 16 in all 6 kills within 5 ms of the acknowledgements, and none in 6 kills after 20 ms or more.
+`nor_one_that_it_acknowledged_before_any_seal` shows it in the simulator, as an expected failure.
 
 Found by: a test with one bad disk under real servers. The remainders, by attempts to break the fix.

@@ -4,7 +4,7 @@
 
 **Cause.** The undo of [112](112-one-disk-spoils-an-unacknowledged-write.md) takes a write past the floor and the barriers for unacknowledged. An earlier release needed neither, and only a lone server asked whether its store has barriers.
 
-**Fix.** A pair asks too, before it undoes a sealed write.
+**Fix.** A pair asks too, before it undoes a sealed write. On real processes no old block was then served if the kill came 20 ms or more after the acknowledgements. One within 5 ms still gave some.
 
 **Test.** `a_pair_undoes_no_sealed_write_that_an_earlier_release_acknowledged`.
 

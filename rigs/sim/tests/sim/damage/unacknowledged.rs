@@ -299,7 +299,7 @@ fn nor_one_that_it_acknowledged_before_any_seal() {
     spoil_what_an_earlier_release_acknowledged(&[Wear(0, LackSeal)]).unwrap();
 }
 
-// A known issue: it leaves the same disks and the same map as the last test.
+// A known issue: it leaves the same disks and the same map as an acknowledged write.
 #[test]
 #[should_panic(expected = "promise: Saved")]
 fn a_pair_undoes_a_spoiled_write_of_an_earlier_release() {
