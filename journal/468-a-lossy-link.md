@@ -1,0 +1,12 @@
+# 468: a server with a lossy link keeps its shards for a while
+
+**Shown by** four servers under 1,200 calls a second, one of which lost 40% of its packets. In 1 of 10 runs, calls took up to 5.8 s, and in the check of the promises one write took 6.5 s.
+No call failed, and no answer was wrong. 317d1f6 was worse, with up to 12.3 s.
+
+**Cause**, by reading and not traced. A partner is given up for silence or lateness on one lane's link. Each connection backs off on its own, so some heartbeats pass in time while other connections stall.
+
+**Not fixed.** No fix was tried.
+
+**Test.** `tests/known_issues/failover/lossy_server.py` is expected to fail. It depends on chance, and did in 2 of 4 runs.
+
+Found by: the check of the promises under load.
