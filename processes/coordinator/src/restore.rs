@@ -13,7 +13,7 @@ use onecopy_protocol::map_rules::MapState;
 pub use onecopy_protocol::restore::{Findings, Survey};
 use onecopy_protocol::restore::{learn, rebuild};
 use onecopy_wire::history::{Epoch, HistoryId, Mark};
-use onecopy_wire::map::{ClusterMap, ServerInfo};
+use onecopy_wire::map::{ClusterMap, MapUpdate, ServerInfo};
 use onecopy_wire::{Serial, ServerId, VolumeId};
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
@@ -78,12 +78,15 @@ pub fn plan(
     surveys: Vec<Survey>,
     is_vouched: bool,
 ) -> Result<Plan, RestoreError> {
-    let (ledger, revoked) = read_backup(backup, &surveys)?;
+    let (Replayed { ledger, mut doubted }, revoked) = read_backup(backup, &surveys)?;
     DataDir::check_unused(backup, file.id, Role::Coordinator(id))?;
     let disks = Vec::from_iter(surveys.iter().map(|it| it.seen_from(ledger.history)));
     let kinship = Kinship::check(&ledger, &disks, is_vouched)?;
     let (mut map, last_proven) = last_known_map(&ledger, &kinship);
     map.revoked = revoked;
+    if kinship.kin().any(|it| it.known.volumes.as_ref() == Some(&map.volumes)) {
+        doubted.clear();
+    }
     for Survey { server, .. } in surveys.iter().filter(|it| !it.shards.is_empty()) {
         if !map.servers.by_id.contains_key(server) {
             let entry = file.server(*server)?;
@@ -100,7 +103,7 @@ pub fn plan(
         superseded: kinship.superseded(),
         ..Findings::default()
     };
-    rebuild(&mut map, &disks, last_proven, &mut findings);
+    rebuild(&mut map, &disks, last_proven, &doubted, &mut findings);
 
     let author = random::number();
     let epoch = Epoch { id: author, last_volume: map.volumes.last_id };
@@ -145,25 +148,28 @@ impl Plan {
 
 /// The backup's ledger in the surveys' history, and all that it knows to be revoked. If earlier
 /// plans were applied to it, that is the map which they set aside.
-fn read_backup(dir: &Path, surveys: &[Survey]) -> Result<(Ledger, BTreeSet<Serial>), RestoreError> {
+fn read_backup(
+    dir: &Path,
+    surveys: &[Survey],
+) -> Result<(Replayed, BTreeSet<Serial>), RestoreError> {
     let mut revoked = BTreeSet::new();
     let mut read = |name: &str| match log_file::read(&dir.join(name))? {
         Found::Image(image) => {
             revoked.extend(image.revoked());
-            Ok(Some(replay(*image, surveys)).filter(Ledger::is_formed))
+            Ok(Some(replay(*image, surveys)).filter(|it| it.ledger.is_formed()))
         }
         Found::Nothing | Found::Damaged => Ok::<_, RestoreError>(None),
     };
-    let mut ledger = read(log_file::NAME)?.ok_or_else(|| RestoreError::NoMap(dir.into()))?;
+    let mut backup = read(log_file::NAME)?.ok_or_else(|| RestoreError::NoMap(dir.into()))?;
     let mut passed = BTreeSet::new();
-    while let Some(history) = ledger.history.filter(|&it| passed.insert(it))
+    while let Some(history) = backup.ledger.history.filter(|&it| passed.insert(it))
         && surveys.iter().all(|it| it.shards.is_empty() || it.history != Some(history))
         && surveys.iter().any(|it| it.history.is_some())
         && let Some(earlier) = read(&set_aside_for(history))?
     {
-        ledger = earlier;
+        backup = earlier;
     }
-    Ok((ledger, revoked))
+    Ok((backup, revoked))
 }
 
 fn set_aside_for(history: HistoryId) -> String {
@@ -192,33 +198,46 @@ fn last_known_map(backup: &Ledger, kinship: &Kinship<'_>) -> (ClusterMap, Volume
     (map, last_proven)
 }
 
+struct Replayed {
+    ledger: Ledger,
+    /// The volumes that it has deleted or shrunk by an order that may not have committed.
+    doubted: BTreeSet<VolumeId>,
+}
+
 /// The ledger as far as `image` or a server knows it to be committed. The other coordinators may have
 /// gone on without the rest.
-fn replay(image: Image, surveys: &[Survey]) -> Ledger {
+fn replay(image: Image, surveys: &[Survey]) -> Replayed {
     let seen = surveys.iter().filter_map(|it| it.mark).filter(|&mark| image.holds(mark));
     let founded = image.founding().map(|(_, index)| index);
-    let mut proven = seen.map(|mark| mark.position).chain(founded).fold(image.committed, u64::max);
+    let proven = seen.map(|mark| mark.position).chain(founded).fold(image.committed, u64::max);
     // Format 1 does not say how far it has committed.
-    if image.commands_after(proven).any(|it| matches!(it, Command::Overwrite(..))) {
-        proven = u64::MAX;
-    }
+    let is_format_1 = image.commands_after(proven).any(|it| matches!(it, Command::Overwrite(..)));
     let Image { snapshot: mut ledger, mut entries, .. } = image;
-    entries.retain(|&index, _| index <= proven);
+    entries.retain(|&index, _| index <= proven || is_format_1);
+    let mut doubted = BTreeSet::new();
     for entry in entries.split_off(&(ledger.position() + 1)).into_values() {
         let EntryPayload::Normal(stamped) = entry.payload else { continue };
+        if let Command::Overwrite(MapUpdate { volumes: Some(after), .. }, _) = &stamped.command
+            && entry.log_id.index > proven
+        {
+            let before = ledger.state.map().volumes.by_id.values();
+            let cut = before
+                .filter(|old| after.by_id.get(&old.id).is_none_or(|it| it.blocks < old.blocks));
+            doubted.extend(cut.map(|it| it.id));
+        }
         let ends_set = stamped.command.ends_set();
         ledger.apply(entry.log_id, Some(stamped));
         if ends_set {
             break;
         }
     }
-    ledger
+    Replayed { ledger, doubted }
 }
 
 #[cfg(test)]
 mod tests {
     use onecopy_protocol::map_rules::{Action, Order};
-    use onecopy_wire::map::{MapUpdate, Volumes};
+    use onecopy_wire::map::{Volume, Volumes};
 
     use super::*;
     use crate::consensus::Entry;
@@ -246,7 +265,7 @@ mod tests {
         let commands = [form].into_iter().chain([Some(1), Some(2), None].map(overwrite));
         let mut image = image_of(commands, 7);
         image.edit(Edit::Committed(1));
-        let ledger = replay(image, &[]);
+        let ledger = replay(image, &[]).ledger;
         assert_eq!(ledger.position(), 4);
         ledger.state.map().volumes.revision
     }
@@ -254,6 +273,41 @@ mod tests {
     #[test]
     fn every_order_in_format_1_is_replayed() {
         assert_eq!(revision_from_format_1(), 2);
+    }
+
+    #[test]
+    fn a_delete_or_a_shrink_in_format_1_is_doubted_until_a_server_has_seen_it() {
+        let volume = |&(id, blocks): &(u32, u64)| Volume {
+            id: VolumeId(id),
+            name: id.to_string(),
+            blocks,
+            victim_cache: true,
+            compression: false,
+            ram_limit: None,
+            shrinking: false,
+            importing: false,
+            attachment: None,
+        };
+        let list = |sizes: &[(u32, u64)]| {
+            let by_id = sizes.iter().map(volume).map(|it| (it.id, it)).collect();
+            let volumes = Some(Volumes { by_id, ..Volumes::default() });
+            Command::Overwrite(MapUpdate { volumes, ..MapUpdate::default() }, BTreeSet::new())
+        };
+        let (history, author) = (HistoryId(1), 7);
+        let commands = [
+            Command::Form(history, ClusterMap::default()),
+            list(&[(1, 8), (2, 8), (3, 8)]),
+            list(&[(2, 8), (3, 8)]),
+            list(&[(2, 4), (3, 8)]),
+            list(&[(2, 4), (3, 9)]),
+        ];
+        let image = image_of(commands, author);
+        let doubted = |position| {
+            let mark = Some(Mark { position, author, ..Mark::start_of(history) });
+            let replayed = replay(image.clone(), &[Survey { mark, ..Survey::default() }]);
+            Vec::from_iter(replayed.doubted.iter().map(|it| it.0))
+        };
+        assert_eq!([1, 3, 4].map(doubted), [vec![1, 2], vec![2], vec![]]);
     }
 
     // A known issue: this log is also that of a leader whose orders did commit.
@@ -276,7 +330,7 @@ mod tests {
         image.edit(Edit::Committed(2));
         let volumes = |position, author| {
             let mark = Some(Mark { position, author, ..Mark::start_of(history) });
-            let ledger = replay(image.clone(), &[Survey { mark, ..Survey::default() }]);
+            let ledger = replay(image.clone(), &[Survey { mark, ..Survey::default() }]).ledger;
             ledger.state.map().volumes.by_id.len()
         };
         assert_eq!(

@@ -5,7 +5,7 @@
 mod shards;
 mod volumes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use onecopy_wire::history::{HistoryId, Mark};
 use onecopy_wire::map::{ClusterMap, ShardEntry, Standing};
@@ -138,11 +138,13 @@ pub fn learn(map: &mut ClusterMap, known: &LastKnown) {
 }
 
 /// Moves `map` past all that `surveys` show, and adds to `findings`. It must list their servers.
-/// Its volumes after `last_proven` may have been given the ids of others.
+/// Its volumes after `last_proven` may have been given the ids of others. The `doubted` ones keep
+/// their blocks, as the order that deleted or shrank them may never have committed.
 pub fn rebuild(
     map: &mut ClusterMap,
     surveys: &[Survey],
     last_proven: VolumeId,
+    doubted: &BTreeSet<VolumeId>,
     findings: &mut Findings,
 ) {
     let servers = map.servers.by_id.keys().copied();
@@ -177,7 +179,7 @@ pub fn rebuild(
         }
         map.servers.revision += 1;
     }
-    volumes::name(&mut map.volumes, &ends, surveys, last_proven, findings);
+    volumes::name(&mut map.volumes, &ends, surveys, last_proven, doubted, findings);
     let stored = surveys.iter().map(|it| it.last_volume);
     map.volumes.last_id = stored.fold(map.volumes.last_id, VolumeId::max);
     let generations = map.shards.iter().map(|it| it.generation);
@@ -225,7 +227,7 @@ mod tests {
                 Survey { server: ServerId(id), shards, ..Survey::default() }
             }));
             let mut findings = Findings::default();
-            rebuild(&mut map, &surveys, VolumeId(0), &mut findings);
+            rebuild(&mut map, &surveys, VolumeId(0), &[].into(), &mut findings);
             findings.missing
         };
         assert_eq!(missing(false, 2), [drained]);

@@ -274,7 +274,7 @@ mod tests {
             let shards = [(entry.shard, copy)].into();
             Survey { server: ServerId(id), shards, ..Survey::default() }
         }));
-        rebuild(&mut map, &surveys, VolumeId(0), &mut Findings::default());
+        rebuild(&mut map, &surveys, VolumeId(0), &[].into(), &mut Findings::default());
         let mut asked = Vec::from_iter(map.shards[0].sources_of(ServerId(0), &map.servers));
         asked.sort();
         assert!(map.shards[0].awaits_merge);

@@ -1,6 +1,6 @@
 //! Fits the last known list of volumes to the blocks that the disks hold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use onecopy_wire::VolumeId;
 use onecopy_wire::map::{Volume, Volumes};
@@ -13,13 +13,15 @@ pub(super) fn name(
     ends: &BTreeMap<VolumeId, u64>,
     surveys: &[Survey],
     last_proven: VolumeId,
+    doubted: &BTreeSet<VolumeId>,
     findings: &mut Findings,
 ) {
     let is_current = findings.uninformed.is_empty();
     for (&id, &blocks) in ends {
+        // Only the servers can confirm a deletion or a shrink in a log of format 1.
+        let may_erase = is_current && !doubted.contains(&id);
         match volumes.by_id.get_mut(&id) {
-            // Only the servers can confirm a deletion in a log of format 1.
-            None if id <= last_proven && is_current => {}
+            None if id <= last_proven && may_erase => {}
             // An import that has finished unknown to the list would be replaced by the next one.
             Some(volume) if id <= last_proven && (is_current || !volume.importing) => {
                 if blocks <= volume.blocks {
@@ -28,7 +30,7 @@ pub(super) fn name(
                 // No primary takes a write past the size that it knows, so a shrink cut them off.
                 let may_have_grown =
                     !findings.missing.is_empty() && surveys.iter().any(|it| has_outgrown(it, id));
-                if is_current && (volume.shrinking || !may_have_grown) {
+                if may_erase && (volume.shrinking || !may_have_grown) {
                     volume.shrinking = true;
                 } else {
                     (volume.blocks, volume.shrinking) = (blocks, false);
@@ -89,8 +91,23 @@ mod tests {
         for (uninformed, kept) in [(vec![], 0), (vec![ServerId(0)], 1)] {
             let (mut volumes, id) = (Volumes::default(), VolumeId(1));
             let mut findings = Findings { uninformed, ..Findings::default() };
-            name(&mut volumes, &[(id, 8)].into(), &[], id, &mut findings);
+            name(&mut volumes, &[(id, 8)].into(), &[], id, &[].into(), &mut findings);
             assert_eq!((volumes.by_id.len(), findings.recovered.len()), (kept, kept));
         }
+    }
+
+    #[test]
+    fn a_doubted_delete_or_shrink_cuts_off_no_block() {
+        let [deleted, shrunk] = [1, 2].map(VolumeId);
+        let sizes = |doubted: BTreeSet<VolumeId>| {
+            let mut volumes = Volumes::default();
+            let volume = Volume { shrinking: true, ..recovered(&volumes, shrunk, 4) };
+            volumes.by_id.insert(shrunk, volume);
+            let ends = [(deleted, 8), (shrunk, 8)].into();
+            name(&mut volumes, &ends, &[], shrunk, &doubted, &mut Findings::default());
+            Vec::from_iter(volumes.by_id.values().map(|it| (it.id, it.blocks, it.shrinking)))
+        };
+        assert_eq!(sizes([].into()), [(shrunk, 4, true)]);
+        assert_eq!(sizes([deleted, shrunk].into()), [(deleted, 8, false), (shrunk, 8, false)]);
     }
 }
