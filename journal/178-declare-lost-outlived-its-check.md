@@ -12,6 +12,9 @@
 **What the first fix missed.** A cut during the checks made the coordinators' silence pass for the server's, and with `--force` a server that had never stopped was given up: 479 of 600 blocks went back.
 A round of questions now counts as silent only if most coordinators answer it, and the same script loses none. `coordinators_that_do_not_answer_are_no_sign_that_a_server_has_stopped` failed before.
 
+**What that broke.** A round asked only the cluster file's coordinators, and one answer cannot vouch for a newer set. So with an old file that listed one running coordinator, the command found no majority, and refused.
+A round now also asks the members that an earlier answer has named, and counts a majority of the set that it believes. `a_server_is_declared_lost_with_an_old_file_that_lists_one_running_coordinator` failed before.
+
 **Cost.** The command takes longer while that server's shards keep changing. With `--yes`, it prints the stakes before a refusal.
 
 **Limit.** A server that has woken but changed no shard yet cannot be told from one that wakes just after the order. It then loses what the operator agreed to give up.

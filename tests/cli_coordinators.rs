@@ -10,8 +10,10 @@ use std::thread;
 
 use common::{TestCluster, assert_holds, eventually, fill, server};
 use onecopy_client::Placement;
-use onecopy_cluster::ClusterFile;
+use onecopy_cluster::{ClusterFile, ControlError};
+use onecopy_inspect::who_hears;
 use onecopy_launch::{Port, Process, Role};
+use onecopy_wire::ServerId;
 use serde_json::json;
 
 const BLOCKS: u64 = 256;
@@ -73,6 +75,23 @@ fn every_coordinator_moves_under_load_and_a_server_still_fails_over() {
     assert!(fs::read_to_string(&path).unwrap().starts_with("# ours"));
     let listed = ClusterFile::load(&path).unwrap().coordinators;
     assert_eq!(Vec::from_iter(listed.iter().map(|it| it.id)), [3, 4, 5]);
+}
+
+#[test]
+fn a_server_is_declared_lost_with_an_old_file_that_lists_one_running_coordinator() {
+    let (mut cluster, ports) = (TestCluster::start(2), Port::claim_any(1).unwrap());
+    let old_file = cluster.dir().join("old.toml");
+    fs::copy(cluster.file_path(), &old_file).unwrap();
+    let added = add(&cluster, &[3], &ports, "--replaces 0");
+    cluster.onecopy("status --wait 90s").ok();
+    (0..2).map(Role::Coordinator).chain([server(1)]).for_each(|role| cluster.kill(role));
+    eventually("it is declared lost", || {
+        cluster.onecopy("declare-lost 1 --yes").cluster(&old_file).output().status.success()
+    });
+
+    drop(added);
+    let heard = who_hears(&ClusterFile::load(&old_file).unwrap(), ServerId(1));
+    assert!(matches!(heard, Err(ControlError::Unavailable(_))), "{heard:?}");
 }
 
 #[test]

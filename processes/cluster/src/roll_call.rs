@@ -90,7 +90,7 @@ impl Control {
     }
 
     /// How long ago each coordinator last heard from `server`, for those that answer and ever have.
-    /// `None` unless a majority answers.
+    /// `None` unless a majority answers. Members that it learns of are asked from the next call on.
     pub fn last_heard(&self, server: ServerId) -> Option<Vec<(u32, Duration)>> {
         let (roster, deadline) = (&self.racers.roster, Instant::now() + STATUS_TIMEOUT);
         let ask = |entry: &CoordinatorEntry| {
@@ -100,11 +100,12 @@ impl Control {
                 _ => None,
             }
         };
-        let members = roster.voter_set().members;
-        let answers = ask_all(&members, ask).into_iter().flatten();
+        let answers = ask_all(&roster.to_dial(), ask).into_iter().flatten();
         let answers = Vec::from_iter(answers.filter(|&(id, _)| roster.has_report(id)));
         let heard = answers.iter().filter_map(|&(id, ago)| Some((id, ago?)));
-        (answers.len() > members.len() / 2).then(|| heard.collect())
+        let members = roster.voter_set().ids();
+        let answered = answers.iter().filter(|(id, _)| members.contains(id)).count();
+        (answered > members.len() / 2).then(|| heard.collect())
     }
 
     /// Asks one coordinator how it is, whether or not it is a member.
