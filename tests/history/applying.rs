@@ -3,7 +3,7 @@
 use std::fs;
 
 use onecopy_cluster::{CoordinatorState, HostNotes};
-use onecopy_launch::Spec;
+use onecopy_launch::{Role, Spec};
 
 use crate::backups::{apply, backup, lose_coordinators, plan, servers};
 use crate::common::{BINARY, TestCluster, eventually, server};
@@ -30,6 +30,26 @@ fn a_rescued_map_that_the_restore_did_not_find_is_not_taken_up_after_it() {
     let (role, rescued) = (COORDINATORS[0], fs::read(backup(&cluster).join("map.log")).unwrap());
     HostNotes::new(cluster.file(), role).write("map", &rescued).unwrap();
     supervise(&mut cluster);
+    assert_follows_from_an_empty_directory(&mut cluster, role);
+}
+
+#[test]
+fn a_rescued_map_that_the_first_start_could_not_set_aside_is_set_aside_by_the_next() {
+    let mut cluster = planned(&Spec { servers: Some(2), ..Spec::default() });
+    apply_all(&cluster);
+    let (role, rescued) = (COORDINATORS[0], fs::read(backup(&cluster).join("map.log")).unwrap());
+    let note = HostNotes::new(cluster.file(), role).write("map", &rescued).unwrap();
+    let obstacle = note.with_extension("parted");
+    fs::create_dir(&obstacle).unwrap();
+    supervise(&mut cluster);
+    cluster.kill(role);
+    fs::remove_dir(obstacle).unwrap();
+    supervise(&mut cluster);
+    assert!(!note.exists() && !cluster.data_dir(role).join("restored").exists());
+    assert_follows_from_an_empty_directory(&mut cluster, role);
+}
+
+fn assert_follows_from_an_empty_directory(cluster: &mut TestCluster, role: Role) {
     cluster.kill(role);
     fs::remove_dir_all(cluster.data_dir(role)).unwrap();
     cluster.restart(role).unwrap();

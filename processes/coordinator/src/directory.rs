@@ -23,6 +23,8 @@ const RESCUED: &str = "map";
 const PARTED: &str = "parted";
 /// A rescued map that has been moved into the directory.
 const TAKEN_IN: &str = "map.rescued";
+/// Where a restore began, for as long as a map that was rescued before it could not be set aside.
+const RESTORED: &str = "restored";
 const COMMITTED: &str = "mark";
 /// Names the host's boot, for as long as the note of the last commit may not be on its disk.
 const RUNNING: &str = "boot";
@@ -39,7 +41,7 @@ pub struct Directory {
 }
 
 impl Directory {
-    /// Locks it and reads it, and changes nothing in it.
+    /// Locks it and reads it, and changes no map in it.
     pub fn open(file: &ClusterFile, id: u32, path: &Path) -> Result<(Self, Found), Error> {
         let data = Arc::new(DataDir::open(path, file.id, Role::Coordinator(id))?);
         let notes = HostNotes::new(file, Role::Coordinator(id));
@@ -48,12 +50,8 @@ impl Directory {
         if matches!(found, Found::Damaged) {
             tracing::warn!("{log:?} is damaged, and will be replaced from another coordinator");
         }
-        // `restore apply` may have looked for the host's notes in another place.
-        if let Found::Image(image) = &found
-            && let Some(mark) = image.mark().filter(|_| image.is_just_restored())
-            && let Err(error) = set_rescued_aside(file, id, mark)
-        {
-            tracing::warn!("{error}");
+        if let Found::Image(image) = &found {
+            finish_restore(file, id, &data, image);
         }
         let taken_in = data.path().join(TAKEN_IN);
         let taken_in = fs::read(&taken_in).ok().map(|bytes| (taken_in, bytes));
@@ -207,6 +205,22 @@ pub fn set_rescued_aside(file: &ClusterFile, id: u32, mark: Mark) -> Result<(), 
         Some((path, image)) if !image.holds(mark) => fs::rename(&path, path.with_extension(PARTED))
             .map_err(|cause| Error::Disk { path, cause }),
         _ => Ok(()),
+    }
+}
+
+/// `restore apply` may have looked for the host's notes in another place. If they cannot be changed
+/// now, each later start tries again.
+fn finish_restore(file: &ClusterFile, id: u32, data: &DataDir, image: &Image) {
+    let reminder = data.path().join(RESTORED);
+    let reminded = || log_file::take_record(&mut &fs::read(&reminder).ok()?[..]);
+    let began = image.mark().filter(|_| image.is_just_restored()).or_else(reminded);
+    let Some(mark) = began.filter(|&it| image.holds(it)) else { return };
+    let Err(error) = set_rescued_aside(file, id, mark) else {
+        return drop(fs::remove_file(&reminder));
+    };
+    tracing::warn!("a map from before the restore is still saved, so delete that file: {error}");
+    if let Err(cause) = replace_file(&reminder, &log_file::record(&mark)) {
+        tracing::warn!("cannot write {reminder:?}: {cause}");
     }
 }
 
