@@ -746,10 +746,21 @@ fn a_plan_names_an_older_disk_whose_hosts_note_is_no_later() {
 #[should_panic(expected = "the plan names no shard")]
 fn a_plan_names_an_older_disk_that_is_surveyed_at_another_path() {
     let (cluster, _) = with_an_older_lone_disk();
+    let (disk, out) = (cluster.data_dir(server(0)), cluster.dir().join("survey-0"));
+    let survey = cluster.onecopy("restore survey --server 0 --data");
+    survey.arg(disk.with_extension("spare")).arg("--out").arg(&out).ok();
+    let planned = || plan(&cluster, &backup(&cluster), &[1]).arg(&out).arg("--accept-data-loss");
+    let said = planned().ok();
+    assert!(said.contains("was found for server 0") && said.contains("itself an older copy"));
+    assert!(!planned().json()["behind"].as_array().unwrap().is_empty(), "the plan names no shard");
+}
+
+#[test]
+fn a_plan_names_an_older_disk_behind_a_symlink() {
+    let (cluster, _) = with_an_older_lone_disk();
     let disk = cluster.data_dir(server(0));
     fs::remove_dir_all(disk).unwrap();
     symlink(disk.with_extension("spare"), disk).unwrap();
-    assert!(plan(&cluster, &backup(&cluster), &[0, 1]).ok().contains("was found for server 0"));
     assert_plan_names_a_shard(&cluster);
 }
 
