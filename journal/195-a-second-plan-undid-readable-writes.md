@@ -12,4 +12,14 @@ Once a server has started under the plan, even with no coordinator up, they stay
 
 **Cost.** One more small file, only where a plan undoes something. The store's extra opening moves from `apply` to that server's first start.
 
-Found by: a tester of the fix of 197.
+## A damaged list
+
+The fix took a `restore.undone` that could not be read for no file. With one bit flipped before the first start, 171 blocks failed their reads, as in 197. No answer was wrong.
+
+Until the server has run in the plan's history, it now refuses to start on such a file, and `apply` writes the list again, even an empty one.
+A survey in that time reports every torn write as unreadable, since any of them may have been given up. Later the file is not needed, and its damage stops nothing.
+
+`a_damaged_list_of_undone_writes_stops_the_first_start_until_the_plan_is_applied_again` and `a_second_plan_names_the_risk_though_the_list_of_undone_writes_is_damaged` fail without this.
+A list that has been removed still passes for none.
+
+Found by: a tester of the fix of 197, and the damaged list by a tester of this fix.

@@ -16,6 +16,7 @@ use onecopy_server_rules::disk::{Disk, ShardState};
 use onecopy_store::{TierOptions, Tiers};
 use onecopy_wire::peer::Record;
 use onecopy_wire::{BLOCK_SIZE, BlockAddr, Version};
+use tempfile::TempDir;
 
 use crate::common::{
     Onecopy, StopOnDrop, TestCluster, assert_holds, eventually, fill, pattern, server,
@@ -247,7 +248,8 @@ fn restore_after(cluster: &mut TestCluster, check: impl FnOnce(Onecopy)) {
     cluster.start_all().unwrap();
 }
 
-fn plan_and_apply(cluster: &mut TestCluster, check: impl FnOnce(Onecopy)) {
+/// Gives the directory that has the plan.
+fn plan_and_apply(cluster: &mut TestCluster, check: impl FnOnce(Onecopy)) -> TempDir {
     let roles = cluster.processes();
     roles.iter().for_each(|&role| cluster.kill(role));
     let restore = |words: &str, role| {
@@ -267,6 +269,7 @@ fn plan_and_apply(cluster: &mut TestCluster, check: impl FnOnce(Onecopy)) {
     for &role in roles.iter().chain(&[server(KEEPER)]) {
         restore(&format!("apply --{role} --data"), role).arg(&plan).ok();
     }
+    files
 }
 
 /// Leaves the disk as a resync does that has just begun, at the keeper's position.
@@ -313,8 +316,8 @@ fn a_second_plan_keeps_the_writes_that_can_be_read_again() {
     written().for_each(|block| assert_holds(&volume, block..block + 1, 1));
 }
 
-#[test]
-fn a_second_plan_names_the_risk_again_after_a_start_that_reached_no_coordinator() {
+/// The keeper has noted a plan's writes as torn, but has not run in its history.
+fn started_with_no_coordinator() -> TestCluster {
     let mut cluster = written_to_one_disk(None);
     erase(&cluster, KEEPER, 1);
     plan_and_apply(&mut cluster, drop);
@@ -324,7 +327,49 @@ fn a_second_plan_names_the_risk_again_after_a_start_that_reached_no_coordinator(
     let before = warnings();
     cluster.restart(server(KEEPER)).unwrap();
     eventually("it waits for the map", || warnings() > before);
+    cluster
+}
+
+#[test]
+fn a_second_plan_names_the_risk_again_after_a_start_that_reached_no_coordinator() {
+    let mut cluster = started_with_no_coordinator();
     restore_at_a_risk(&mut cluster);
+    await_repairs(&mut cluster);
+}
+
+fn damage_list(cluster: &TestCluster) {
+    let path = cluster.data_dir(server(KEEPER)).join("restore.undone");
+    let mut list = fs::read(&path).unwrap();
+    *list.last_mut().unwrap() ^= 1;
+    fs::write(path, list).unwrap();
+}
+
+#[test]
+fn a_second_plan_names_the_risk_though_the_list_of_undone_writes_is_damaged() {
+    let mut cluster = started_with_no_coordinator();
+    damage_list(&cluster);
+    restore_at_a_risk(&mut cluster);
+    await_repairs(&mut cluster);
+}
+
+#[test]
+fn a_damaged_list_of_undone_writes_stops_the_first_start_until_the_plan_is_applied_again() {
+    let mut cluster = written_to_one_disk(None);
+    erase(&cluster, KEEPER, 1);
+    let files = plan_and_apply(&mut cluster, drop);
+    damage_list(&cluster);
+    let on_keeper = |line: String| cluster.onecopy(&line).arg(cluster.data_dir(server(KEEPER)));
+    let mut refused = on_keeper(format!("server --id {KEEPER} --data")).spawn();
+    eventually("the start is refused", || refused.try_wait().unwrap().is_some());
+    let said = String::from_utf8(refused.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("onecopy restore apply"), "{said}");
+    on_keeper(format!("restore apply --server {KEEPER} --data"))
+        .arg(files.path().join("plan"))
+        .ok();
+    cluster.start_all().unwrap();
+    await_repairs(&mut cluster);
+    damage_list(&cluster);
+    start_keeper(&mut cluster, 2);
     await_repairs(&mut cluster);
 }
 

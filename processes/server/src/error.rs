@@ -89,6 +89,11 @@ pub enum ServerError {
     )]
     NotSurveyed(PathBuf),
     #[error(
+        "cannot read {path}, which lists the writes that a restore undoes: {cause}; run \
+         `onecopy restore apply` with the plan on this directory again"
+    )]
+    UndoneUnreadable { path: PathBuf, cause: io::Error },
+    #[error(
         "server {id} already runs as another process, with the address {address}, so this one \
          is a copy and stops; remove it, or stop the other first if this one is to replace it"
     )]

@@ -81,7 +81,8 @@ pub fn apply(
     }
     let undone = Vec::from_iter(undone.iter().filter(|it| it.server == id));
     // The store stays as it was surveyed, since another plan may yet take this one's place.
-    if own.is_none_or(|it| it == mark) && !undone.is_empty() {
+    let needs_list = !undone.is_empty() || read_undone(&directories).is_err();
+    if own.is_none_or(|it| it == mark) && needs_list {
         directories.data.replace(UNDONE, &record::encode(&(mark, undone)))?;
     }
     Ok(directories.bind(own.unwrap_or(mark))?)
@@ -94,7 +95,17 @@ pub(crate) fn note_undone_as_torn(
     id: ServerId,
     dirs: &Directories,
 ) -> Result<(), ServerError> {
-    let Some((mark, undone)) = read_undone(dirs) else { return Ok(()) };
+    let (mark, undone) = match read_undone(dirs) {
+        Ok(Some(list)) => list,
+        Err(cause) if origin_before_plan(dirs)?.is_some() => {
+            return Err(ServerError::UndoneUnreadable {
+                path: dirs.data.path().join(UNDONE),
+                cause,
+            });
+        }
+        // Once the server has run in the plan's history, the list has done its work.
+        Ok(None) | Err(_) => return Ok(()),
+    };
     if mark_of(dirs)? != Some(mark) {
         return Ok(());
     }
@@ -114,8 +125,12 @@ pub(crate) fn note_undone_as_torn(
     Ok(store.close()?)
 }
 
-fn read_undone(dirs: &Directories) -> Option<(Mark, Vec<Undone>)> {
-    record::parse(&fs::read(dirs.data.path().join(UNDONE)).ok()?)
+fn read_undone(dirs: &Directories) -> io::Result<Option<(Mark, Vec<Undone>)>> {
+    match fs::read(dirs.data.path().join(UNDONE)) {
+        Ok(bytes) => record::parse(&bytes).map(Some).ok_or(io::Error::other("it is damaged")),
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(cause) => Err(cause),
+    }
 }
 
 /// Which reads fail can differ each time, though nothing was written, and an earlier plan may have
@@ -150,7 +165,9 @@ fn read(file: &ClusterFile, id: ServerId, dirs: &Directories) -> Result<Survey, 
     held.extend(store.shards());
     let mut shards = BTreeMap::from_iter(held.into_iter().map(|it| (it, copy_of(&store, it))));
     shards.retain(|&id, copy| copy.position > Version::ZERO || store.shards().any(|it| it == id));
-    let (_, undone) = read_undone(dirs).unzip();
+    let list = read_undone(dirs);
+    let is_list_lost = list.is_err() && before.is_some();
+    let (_, undone) = list.unwrap_or_default().unzip();
     for (&shard, copy) in &mut shards {
         let has_barriers = store.has_barriers();
         let torn = if has_barriers { store.torn_in_doubt(shard) } else { store.torn(shard) };
@@ -160,7 +177,8 @@ fn read(file: &ClusterFile, id: ServerId, dirs: &Directories) -> Result<Survey, 
         // by a plan's word may have been acknowledged too.
         let is_given_up =
             |it| undone.iter().flatten().any(|of| of.shard == shard && of.versions.contains(it));
-        copy.unreadable.extend(copy.torn.iter().filter(|&it| !has_barriers || is_given_up(it)));
+        let is_risk = |&it: &_| !has_barriers || is_list_lost || is_given_up(it);
+        copy.unreadable.extend(copy.torn.iter().filter(is_risk));
     }
     let has_only_blocks = !shards.is_empty() && store.shards().next().is_none();
     let last_volume = store.last_volume().unwrap_or_default();
