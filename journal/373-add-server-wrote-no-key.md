@@ -10,4 +10,8 @@
 
 **Cost.** The register keeps the serial whose key was never written.
 
-Found by: a tester of the operator's tools.
+**A gap.** If a drain is taken back after the old key's file was removed, the interrupted run leaves what a finished one does once its key has gone to its host.
+The second run said only "already has server 2". It still issues nothing, as it cannot tell the two apart, but its refusal now names `credential issue server 2`, which mends it.
+The second test has that case too, and failed before.
+
+Found by: a tester of the operator's tools, and the gap by a tester of the fix.

@@ -127,6 +127,10 @@ fn try_add(AddOptions { host, domain, replaces }: &AddOptions, global: &Global) 
     let added = (!is_in_map).then_some(&entry);
     let moving = match control.change_servers(added, replaces.map(ServerId).as_slice()) {
         Err(ControlError::Refused(Refusal::ServerExists(_))) if info.is_none() => return Ok(false),
+        // A key that was never written looks like one that has been taken to its host.
+        Err(refusal @ ControlError::Refused(Refusal::ServerExists(_))) => bail!(
+            "{refusal}; if it lacks a key that works, run `onecopy credential issue server {id}`"
+        ),
         moving => moving?,
     };
     if let Some(authority) = issuer {

@@ -117,6 +117,11 @@ fn taking_a_drain_back_can_be_run_again_for_the_credential() {
     cluster.onecopy(&line).ok();
     assert_ne!(fs::read(&key).unwrap(), revoked);
     cluster.onecopy(&line).fails("already has");
+    // Or the old file had been removed by then.
+    fs::remove_file(&key).unwrap();
+    cluster.onecopy(&line).fails("`onecopy credential issue server 2`");
+    cluster.onecopy("credential issue server 2").ok();
+    assert!(key.exists());
 }
 
 #[test]
