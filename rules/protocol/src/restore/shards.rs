@@ -191,11 +191,12 @@ mod tests {
     #[test]
     fn a_spoiled_write_that_no_other_disk_has_is_a_risk_and_is_undone() {
         // A disk that has a torn write as well is merged into its partner's.
-        for (torn, leader, merges) in [(at(&[]), 0, false), (at(&[6]), 1, true)] {
+        for (torn, leader, floor, merges) in [(at(&[]), 0, 8, false), (at(&[6]), 1, 7, true)] {
             let (entry, is_risk, undone) =
                 planned(|[it, _]| (it.unreadable, it.torn) = (at(&[8, 7]), torn));
             assert_eq!((is_risk, undone, entry.loss_accepted_below), (true, at(&[8]), entry.start));
             assert_eq!((entry.has_in_sync(ServerId(leader)), entry.awaits_merge), (true, merges));
+            assert_eq!(entry.floor, Version(floor));
         }
         let (entry, is_risk, undone) = planned(|[it, _]| it.unreadable = at(&[7]));
         assert_eq!((entry.floor, is_risk, undone), (Version(8), false, at(&[])));
@@ -208,6 +209,7 @@ mod tests {
                 (it.unreadable, filling.complete, filling.latest) = (at(&[7, 6]), false, latest);
             });
             assert_eq!((is_risk, undone, entry.awaits_merge), (!lacked.is_empty(), lacked, false));
+            assert_eq!(entry.floor, Version(8));
         }
     }
 
