@@ -16,6 +16,7 @@ This holds for every kind of write in the line. The note lasts 2 s and outlasts 
 ## Left open
 
 A distant write still misses one turn, and then holds the line for a round trip. So its wait grows by that and 100 ms for each distant node in line.
+So does that of any call behind them, which is [464](464-distant-writers-hold-up-an-update.md).
 
 A loop of `write_if` can starve at such a distance, though each of its calls ends. A loser is told with the turn, but by the code its node gives that back once the read
 has taken 50 ms (`READ_PATIENCE`). Of five loops at 200 ms, one won nothing in 12 s, before the fix and after it. In one run beside two updating nodes,

@@ -396,6 +396,16 @@ fn a_distant_loop_of_conditional_writes_wins_beside_updates() {
     assert!(wins[2] > 0, "the loop starved: {wins:?}");
 }
 
+/// A known issue: each writer misses a turn, and then holds the line for a round trip.
+#[test]
+#[should_panic(expected = "a call waited: Violation { promise: Progress")]
+fn many_distant_writers_and_a_near_update_all_end_in_time() {
+    let mut sim = distant(Config { nodes: 17, ..config() }, 380).unwrap();
+    sim.inject(&[Delay(Host::Node(0), 0)]).unwrap();
+    let scripts = [vec![&[QUICK][..]], vec![&[Op::Write(Keep)][..]; 16]].concat();
+    repeat_calls(&mut sim, &scripts).expect("a call waited");
+}
+
 #[test]
 fn a_distant_writer_that_freezes_in_its_longer_turn_costs_a_second_at_most() -> Verdict {
     for frozen_after in (0..2000).step_by(200) {
