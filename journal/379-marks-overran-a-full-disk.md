@@ -12,6 +12,6 @@ That commit then lay past the file's end, and nothing could free space without a
 
 **Cost.** Format 3 has one more [kind of entry](../docs/disk-format.md), which earlier builds cannot read.
 
-**Limit.** A resync to a full disk still writes the receipts of every program that wrote while that server was away. That was not staged.
+**Limit.** A [compaction](360-a-compaction-overran-a-full-disk.md) and a [resync](361-a-resync-overruns-a-full-disk.md) had the same fault.
 
 Found by: a tester of the core, on real processes.

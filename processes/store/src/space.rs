@@ -140,7 +140,7 @@ impl Space {
 
     /// Keeps room for both copies of that many bytes of entries.
     pub fn keep_for_compaction(&mut self, bytes: u64) {
-        self.for_compaction = 2 * (bytes / PAGE_BYTES as u64) as i64;
+        self.for_compaction = slots_for_entries(bytes);
     }
 
     /// The free slots that the file has.
@@ -165,7 +165,12 @@ impl Space {
 
     /// Whether the journal may take entries that could wait.
     pub fn has_room_for_upkeep(&self) -> bool {
-        self.unused() > JOURNAL_RESERVE / 4
+        self.has_room_for_upkeep_after(0)
+    }
+
+    /// The same, once it has taken that many bytes of entries.
+    pub fn has_room_for_upkeep_after(&self, bytes: u64) -> bool {
+        self.unused() - slots_for_entries(bytes) > JOURNAL_RESERVE / 4
     }
 
     pub fn can_give_back(&self) -> bool {
@@ -245,6 +250,10 @@ impl Resize {
             }
         }
     }
+}
+
+fn slots_for_entries(bytes: u64) -> i64 {
+    2 * (bytes / PAGE_BYTES as u64) as i64
 }
 
 pub fn is_no_space(cause: &io::Error) -> bool {

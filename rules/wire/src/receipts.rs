@@ -108,6 +108,11 @@ impl Receipts {
         (&self.writers, self.forgotten)
     }
 
+    /// How many all the writers have.
+    pub fn count(&self) -> usize {
+        self.total
+    }
+
     /// The reverse of [`Self::parts`].
     pub fn from_parts(writers: BTreeMap<NodeId, Writer>, forgotten: Version) -> Self {
         let total = writers.values().map(|writer| writer.unconfirmed.len()).sum();

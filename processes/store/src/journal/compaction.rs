@@ -6,13 +6,14 @@
 
 use std::time::Duration;
 
+use onecopy_wire::receipts::Receipts;
 use onecopy_wire::{ShardId, Time};
 
 use super::stand_in::{Replay, StandIn, Step};
 use super::{GROUP_ENTRY_BYTES, Journal};
 use crate::catalog::{Catalog, Facts};
 use crate::format::{Entry, Position};
-use crate::index::{Cursor, Index};
+use crate::index::Cursor;
 use crate::space::Space;
 
 /// A shorter journal is not worth a compaction.
@@ -20,6 +21,9 @@ const SHORT_BYTES: u64 = 256 << 10;
 /// The most that repeating a stripe takes, and each of its blocks.
 const STRIPE_BYTES: u64 = 36;
 const BLOCK_BYTES: u64 = 28;
+/// The same for a writer in a shard's state, and each of its receipts.
+const WRITER_BYTES: u64 = 30;
+const RECEIPT_BYTES: u64 = 28;
 /// A commit is followed by a step of this many times its changes, so that a compaction is mostly itself,
 const PACE: usize = 8;
 /// and this much more,
@@ -31,9 +35,23 @@ const LONGEST_STEP_BYTES: usize = PACE * GROUP_ENTRY_BYTES + MENDING_STEP_BYTES;
 /// A lane that leaves a step untaken for this long gets a [`StandIn`].
 const HUNG_AFTER: Duration = Duration::from_secs(2);
 
-/// The most that repeating an index takes.
-pub fn bytes_to_repeat(index: &Index) -> u64 {
-    index.stripe_count() as u64 * STRIPE_BYTES + index.block_count() as u64 * BLOCK_BYTES
+/// The most that repeating a lane's catalog takes.
+#[derive(Clone, Copy, Default)]
+pub struct RepeatBytes {
+    index: u64,
+    receipts: u64,
+}
+
+pub fn bytes_to_repeat(Catalog { index, states, .. }: &Catalog) -> RepeatBytes {
+    let receipts = states.values().map(|it| &it.receipts);
+    let bytes = |it: &Receipts| {
+        it.parts().0.len() as u64 * WRITER_BYTES + it.count() as u64 * RECEIPT_BYTES
+    };
+    RepeatBytes {
+        index: index.stripe_count() as u64 * STRIPE_BYTES
+            + index.block_count() as u64 * BLOCK_BYTES,
+        receipts: receipts.map(bytes).sum(),
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -50,10 +68,11 @@ enum Stage {
 #[derive(Default)]
 pub struct Compaction {
     stage: Stage,
-    /// [`bytes_to_repeat`] of each lane's index.
-    pub index_bytes: Vec<u64>,
-    /// What the last compaction took to repeat the shards' states and the staged blocks.
+    pub lane_bytes: Vec<RepeatBytes>,
+    /// What the last compaction took to repeat all but the indexes and the shards' states.
     preamble_bytes: u64,
+    /// The present turn's states are repeated.
+    has_states: bool,
     /// The journal's length after the last compaction.
     compacted_bytes: u64,
     /// What is left of the present step.
@@ -79,8 +98,8 @@ impl Compaction {
     /// free some can still be written.
     pub fn is_due(&self, journal: &Journal, space: &Space) -> bool {
         match self.stage {
-            Stage::Resting => self.is_wanted(journal, space) && can_add(journal, space),
-            Stage::Repeating(..) => self.step_bytes == 0 && can_add(journal, space),
+            Stage::Resting => self.is_wanted(journal, space) && self.can_add(journal, space),
+            Stage::Repeating(..) => self.step_bytes == 0 && self.can_add(journal, space),
             Stage::Through(..) => !journal.read_back.is_missing_pages(),
         }
     }
@@ -95,12 +114,24 @@ impl Compaction {
     }
 
     fn needed_bytes(&self) -> u64 {
-        self.preamble_bytes + self.index_bytes.iter().sum::<u64>()
+        self.preamble_bytes + self.lane_bytes.iter().map(|it| it.index + it.receipts).sum::<u64>()
     }
 
-    /// Takes [`bytes_to_repeat`] of a lane's index.
-    pub fn note_index(&mut self, lane: usize, bytes: u64, space: &mut Space) {
-        self.index_bytes[lane] = bytes;
+    fn can_add(&self, journal: &Journal, space: &Space) -> bool {
+        self.has_room(space) && !journal.read_back.is_missing_pages()
+    }
+
+    /// A lane repeats its states at once, and a commit that does not fit would stop the store.
+    fn has_room(&self, space: &Space) -> bool {
+        let lanes = match self.stage {
+            Stage::Repeating(_, lane) => &self.lane_bytes[lane + usize::from(self.has_states)..],
+            _ => &self.lane_bytes,
+        };
+        space.has_room_for_upkeep_after(lanes.iter().map(|it| it.receipts).sum())
+    }
+
+    pub fn note_catalog(&mut self, lane: usize, bytes: RepeatBytes, space: &mut Space) {
+        self.lane_bytes[lane] = bytes;
         // Changes go on meanwhile.
         space.keep_for_compaction(self.needed_bytes() * (PACE as u64 + 1) / PACE as u64);
     }
@@ -125,7 +156,7 @@ impl Compaction {
             }
             self.compacted_bytes = journal.closed_bytes();
         }
-        if matches!(self.stage, Stage::Repeating(..)) && can_add(journal, space) {
+        if matches!(self.stage, Stage::Repeating(..)) && self.can_add(journal, space) {
             let least = if self.damaged.is_some() { MENDING_STEP_BYTES } else { STEP_BYTES };
             let step_bytes = self.step_bytes + PACE * journal.change_bytes() + least;
             self.step_bytes = step_bytes.min(LONGEST_STEP_BYTES);
@@ -140,9 +171,21 @@ impl Compaction {
         }
     }
 
+    /// Whether the lane may begin its turn now. If not, the step has ended.
+    pub fn may_begin_turn(&mut self, space: &Space) -> bool {
+        if !self.has_room(space) {
+            self.step_bytes = 0;
+        }
+        self.step_bytes > 0
+    }
+
     /// Adds one of the entries that begin a lane's turn, which are not spread over steps.
     pub fn add_preamble(&mut self, entry: &Entry, journal: &mut Journal, space: &mut Space) {
-        self.preamble_bytes += journal.add_entry(entry, space) as u64;
+        let bytes = journal.add_entry(entry, space) as u64;
+        match entry {
+            Entry::State { .. } | Entry::StateWithGaps { .. } => self.has_states = true,
+            _ => self.preamble_bytes += bytes,
+        }
     }
 
     /// Adds the next stripe in the index's order, or says that the step has ended.
@@ -153,7 +196,7 @@ impl Compaction {
         space: &mut Space,
     ) -> bool {
         self.repeat_from = self.repeat_from.max(*at);
-        let goes_on = self.step_bytes > 0 && space.has_room_for_upkeep();
+        let goes_on = self.step_bytes > 0 && self.has_room(space);
         self.step_bytes = match goes_on {
             true => self.step_bytes.saturating_sub(journal.add_entry(entry, space)),
             false => 0,
@@ -166,8 +209,8 @@ impl Compaction {
         let Stage::Repeating(start, lane) = self.stage else { unreachable!("a lane has its turn") };
         self.stage = Stage::Repeating(start, lane + 1);
         (self.turn, self.waiting_since, self.stand_in) = (self.turn + 1, None, None);
-        self.repeat_from = Cursor::default();
-        if lane + 1 == self.index_bytes.len() {
+        (self.repeat_from, self.has_states) = (Cursor::default(), false);
+        if lane + 1 == self.lane_bytes.len() {
             (self.stage, self.step_bytes) = (Stage::Through(start, journal.open_commit()), 0);
         }
     }
@@ -225,8 +268,4 @@ impl Compaction {
             false => self.stand_in = Some(stand_in),
         }
     }
-}
-
-fn can_add(journal: &Journal, space: &Space) -> bool {
-    space.has_room_for_upkeep() && !journal.read_back.is_missing_pages()
 }

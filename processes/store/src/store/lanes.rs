@@ -27,7 +27,7 @@ impl Store {
     ) -> io::Result<Self> {
         let (lane, wakeup) = shared.add_lane(catalog.shards())?;
         let needs_rereading = shared.with(|state| {
-            state.compaction.note_index(lane, bytes_to_repeat(&catalog.index), &mut state.space);
+            state.compaction.note_catalog(lane, bytes_to_repeat(&catalog), &mut state.space);
             state.facts.needs_rereading
         });
         let loader = Loader::new(shared.clone(), workers.clone(), wakeup.bell.clone());
@@ -69,8 +69,8 @@ impl Store {
         let mut lanes = Vec::with_capacity(count);
         for lane in 1..count {
             let catalog = self.catalog.extract(|shard| lane_of(shard) == lane);
-            let left = bytes_to_repeat(&self.catalog.index);
-            self.shared.with(|state| state.compaction.note_index(0, left, &mut state.space));
+            let left = bytes_to_repeat(&self.catalog);
+            self.shared.with(|state| state.compaction.note_catalog(0, left, &mut state.space));
             let shared = (self.shared.clone(), self.workers.clone());
             let store = Self::new_lane(shared, self.reads.slow_tier.clone(), catalog);
             lanes.push(store.map_err(|cause| Unusable::Io(cause).at(&self.shared.path))?);

@@ -56,11 +56,11 @@ impl Store {
     }
 
     fn exchange_news(&mut self, now: Time) {
-        let (lane, index_bytes) = (self.lane, bytes_to_repeat(&self.catalog.index));
+        let (lane, bytes) = (self.lane, bytes_to_repeat(&self.catalog));
         self.has_added = false;
         let mut news = self.shared.with(|state| {
             self.slots.retired.drain(..).for_each(|(slot, it)| state.space.retire(slot, it));
-            state.compaction.note_index(lane, index_bytes, &mut state.space);
+            state.compaction.note_catalog(lane, bytes, &mut state.space);
             state.compaction.note_life(lane);
             state.tend(now);
             state.news(lane, now)
@@ -150,7 +150,11 @@ impl Store {
         let in_turn = |work: &dyn Fn(&mut State) -> bool| {
             self.shared.with(|state| state.compaction.turn == turn && work(state))
         };
-        if self.begun_turn.replace(turn) != Some(turn) {
+        if self.begun_turn != Some(turn) {
+            if !in_turn(&|state| state.compaction.may_begin_turn(&state.space)) {
+                return;
+            }
+            self.begun_turn = Some(turn);
             for entry in self.catalog.preamble() {
                 in_turn(&|State { compaction, journal, space, .. }| {
                     compaction.add_preamble(&entry, journal, space);

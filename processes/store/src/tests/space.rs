@@ -3,15 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onecopy_server_rules::disk::Disk;
+use onecopy_server_rules::disk::{Disk, Ticket};
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::{Receipts, WriteId};
 use onecopy_wire::{BlockAddr, NodeId, ShardId, Term, Version, VolumeId};
 
 use super::driver::{Driver, block};
 use super::medium::{Image, Medium};
-use super::model::Change;
-use super::model::SHARDS;
+use super::model::{Change, SHARDS};
 use super::read_back::open;
 use super::tier_rig::{DISK, FLASH_BLOCKS, Rig};
 use crate::format::PAGES_AHEAD;
@@ -57,6 +56,8 @@ fn full_store() -> (Arc<Medium>, Driver, u64) {
     (medium, driver, count)
 }
 
+const SHARD: ShardId = ShardId(0);
+
 /// As programs leave them that end with a queue of writes.
 fn receipts_of(nodes: std::ops::Range<u64>) -> Receipts {
     let mut receipts = Receipts::default();
@@ -68,21 +69,15 @@ fn receipts_of(nodes: std::ops::Range<u64>) -> Receipts {
     receipts
 }
 
-#[test]
-fn a_full_store_takes_marks_however_many_receipts_their_shard_has() {
-    const SHARD: ShardId = ShardId(0);
+/// It is not compared with the model, which knows only its own receipts.
+fn filled_beside(receipts: Receipts) -> (Arc<Medium>, Driver) {
     let medium = Medium::of(Image::default());
     medium.state.lock().max_slots = Some(5000);
     let mut driver = Driver::on(&medium);
-    let mark = |driver: &mut Driver, step, receipts| {
-        let (position, term) = (Version((1 << 20) + 2 * step), Term(step / 8));
-        driver.store.stage(SHARD, &Record::Mark { position, term, complete: true, receipts })
-    };
-    let (store, first) = (&mut driver.store, receipts_of(0..300));
-    store.stage(SHARD, &store.state(SHARD).mark_with(first));
+    let mark = driver.store.state(SHARD).mark_with(receipts);
+    driver.store.stage(SHARD, &mark);
     for number in 0.. {
-        let (addr, seed) = (block(number), Some(number));
-        let copy = Change::Copy(addr, (Version(number + 1), seed));
+        let copy = Change::Copy(block(number), (Version(number + 1), Some(number)));
         let ticket = copy.with_record(|shard, it| driver.store.stage(shard, it)).unwrap();
         driver.poll_until(Duration::from_millis(5), |store| store.durable() >= ticket);
         driver.store.publish(ticket);
@@ -90,14 +85,78 @@ fn a_full_store_takes_marks_however_many_receipts_their_shard_has() {
             break;
         }
     }
-    // Barriers, new terms, and resyncs that bring one writer and drop another.
+    (medium, driver)
+}
+
+fn assert_stored(driver: &mut Driver, ticket: Ticket) {
+    (0..50).for_each(|_| driver.poll(Duration::from_millis(5)));
+    assert!(driver.store.durable() >= ticket, "the journal has run out of space");
+}
+
+fn mark(driver: &mut Driver, step: u64, receipts: Option<Receipts>) -> Ticket {
+    let (position, term) = (Version((1 << 20) + 2 * step), Term(step / 8));
+    driver.store.stage(SHARD, &Record::Mark { position, term, complete: true, receipts })
+}
+
+#[test]
+fn a_full_store_takes_marks_however_many_receipts_their_shard_has() {
+    let (medium, mut driver) = filled_beside(receipts_of(0..300));
+    // Barriers, new terms, and resyncs that bring some writers and drop others.
     let resync = |step: u64| step.is_multiple_of(4).then(|| receipts_of(step..step + 300));
     let last = (1..=30).map(|step| mark(&mut driver, step, resync(step))).last().unwrap();
-    (0..200).for_each(|_| driver.poll(Duration::from_millis(5)));
-    assert!(driver.store.durable() >= last, "the journal has run out of space");
+    assert_stored(&mut driver, last);
     let state = driver.store.state(SHARD).clone();
     driver.store.close().unwrap();
     assert!(*medium.open().unwrap().state(SHARD) == state);
+}
+
+// A known issue: nothing asks for room before a resync begins.
+#[test]
+#[should_panic(expected = "the journal has run out of space")]
+fn a_full_store_takes_resyncs_that_bring_many_new_receipts() {
+    let (_, mut driver) = filled_beside(Receipts::default());
+    let resyncs = (1..=8)
+        .map(|step| mark(&mut driver, step, Some(receipts_of(step * 300..step * 300 + 300))));
+    let last = resyncs.last().unwrap();
+    assert_stored(&mut driver, last);
+}
+
+#[test]
+fn a_compaction_waits_for_room_for_the_receipts_that_came_once_the_disk_was_full() {
+    let (medium, mut driver, count) = full_store();
+    let mut versions = (1 << 50..).map(Version);
+    let mut discard = |driver: &mut Driver, node, blocks: Vec<(ShardId, BlockAddr)>| {
+        let mut tickets = Vec::new();
+        for ((shard, addr), version) in blocks.into_iter().zip(&mut versions) {
+            let fingerprint = Default::default();
+            let id = WriteId { node, number: version.0, confirmed_below: 0, fingerprint };
+            if driver.store.has_room_to_discard(shard, addr) {
+                let record = Record::Write { addr, version, id, content: None };
+                tickets.push(driver.store.stage(shard, &record));
+            }
+        }
+        tickets.last().inspect(|&&last| assert_stored(driver, last));
+        tickets.into_iter().for_each(|ticket| driver.store.publish(ticket));
+        (0..16).for_each(|it| {
+            driver.store.note_committed(ShardId(it), Version::ZERO..=Version(u64::MAX))
+        });
+    };
+    let with_shard = |number, shards| (block(number).shard(shards), block(number));
+    for node in (0..500).map(NodeId) {
+        discard(&mut driver, node, (10_000..11_000).map(|it| with_shard(it, 16)).collect());
+    }
+    driver.store.close().unwrap();
+    let mut driver = Driver::restarted(0, medium.open().unwrap(), Default::default());
+    for first in (0..count).step_by(200) {
+        discard(
+            &mut driver,
+            NodeId(0),
+            (first..first + 200).map(|it| with_shard(it, SHARDS)).collect(),
+        );
+    }
+    assert!(!(0..count).any(|it| {
+        driver.store.flash.index().get(with_shard(it, SHARDS).0, block(it)).slot().is_some()
+    }));
 }
 
 #[test]

@@ -122,7 +122,7 @@ impl State {
     pub(super) fn add_lane(&mut self, shards: impl Iterator<Item = ShardId>) -> usize {
         let lane = self.lane_count();
         assert!(lane < MAX_LANES, "a store has at most {MAX_LANES} lanes");
-        self.compaction.index_bytes.push(0);
+        self.compaction.lane_bytes.push(Default::default());
         if self.facts.needs_rereading {
             self.rereading.add(LaneSet::of(lane));
         }
@@ -131,7 +131,7 @@ impl State {
     }
 
     pub fn lane_count(&self) -> usize {
-        self.compaction.index_bytes.len()
+        self.compaction.lane_bytes.len()
     }
 
     pub fn is_full(&self) -> bool {
