@@ -75,6 +75,73 @@ fn converse(command: &mut Command) -> (Child, impl FnMut(&str, &str) -> String +
     (child, ask)
 }
 
+/// What a transaction in `db` does first, and a read that it then makes with the lease and without.
+const READS: [(&str, &str); 7] = [
+    ("", r"\lo_export 4242 /dev/null"),
+    ("", "CALL p(NULL);"),
+    ("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ;", "CALL p(NULL);"),
+    ("", "DO $$BEGIN ASSERT lo_get(4242) = 'old'; END$$;"),
+    ("", "DO $$BEGIN ASSERT nextval('s') > 0; END$$;"),
+    ("DECLARE c CURSOR FOR SELECT nextval('s') FROM t;", "FETCH c;"),
+    ("", "COPY t TO STDOUT;"),
+];
+/// Each is a session's first use of the volume.
+const FIRST_READS: [&str; 2] =
+    ["COPY part TO STDOUT;", "INSERT INTO whole VALUES (1) ON CONFLICT DO NOTHING;"];
+const NO_ERROR: &str = "ERROR: none";
+
+/// Opens a session and runs `first`. The function runs more, and gives the first error.
+fn session(site: &Site, database: &str, first: &str) -> impl FnMut(&str) -> String + use<> {
+    let psql = format!("exec psql -XqAt {database} 2>&1");
+    let (_, mut talk) = converse(site.command("sh -c").arg(psql));
+    let mut ask = move |lines: &str| {
+        let error = talk(&format!("{lines}\n\\echo {NO_ERROR}"), "ERROR");
+        if error != NO_ERROR {
+            talk("", NO_ERROR);
+        }
+        error
+    };
+    assert_eq!(ask(first), NO_ERROR, "{first}");
+    ask
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn without_a_lease_every_way_to_read_waits_and_a_rollback_does_not() {
+    let site = Site::new("1GiB");
+    let postgres = site.set_up("autovacuum = off");
+    let objects = "CREATE TABLE t AS VALUES (1), (2); CREATE SEQUENCE s;
+        SELECT lo_from_bytea(4242, 'old');
+        CREATE PROCEDURE p(INOUT r bytea) LANGUAGE plpgsql AS 'BEGIN r := lo_get(4242); END';";
+    let mut writer = session(&site, "db", objects);
+    let partitions = "CREATE TABLE whole (n int UNIQUE) PARTITION BY LIST (n);
+        SET default_tablespace = volume; CREATE TABLE part PARTITION OF whole DEFAULT;
+        INSERT INTO whole VALUES (1); CHECKPOINT";
+    ok(&mut site.psql(FIRST, "postgres", partitions));
+    assert_eq!(writer("BEGIN; INSERT INTO t VALUES (3); SAVEPOINT s;"), NO_ERROR);
+    let readers =
+        READS.map(|(first, read)| (read, session(&site, "db", &format!("BEGIN; {first}\n{read}"))));
+    let newcomers = FIRST_READS.map(|read| (read, session(&site, "postgres", "BEGIN;")));
+
+    let agent = postgres.child("onecopy-postgres-agent");
+    freeze(&[agent]).unwrap();
+    // A lease ends by the clock, however slow the host is.
+    thread::sleep(Duration::from_secs(3));
+    let mut answered = Vec::new();
+    for (read, mut ask) in readers.into_iter().chain(newcomers) {
+        if !ask(&format!("SET statement_timeout = '1s';\n{read}")).contains("statement timeout") {
+            answered.push(read);
+        }
+        assert_eq!(ask("ROLLBACK;"), NO_ERROR);
+    }
+    assert_eq!(writer("ROLLBACK TO s; ROLLBACK;"), NO_ERROR);
+
+    kill_process(agent, Signal::CONT).unwrap();
+    assert!(answered.is_empty(), "these did not wait: {answered:#?}");
+    assert_eq!(writer("CALL p(NULL);"), NO_ERROR);
+    postgres.end(Signal::INT);
+}
+
 /// PostgreSQL cuts only those of a relation's files that are still open since it read their size.
 #[test]
 #[ignore = "builds PostgreSQL"]

@@ -8,7 +8,6 @@
 #include "storage/ipc.h"
 #include "utils/builtins.h"
 #include "utils/guc.h"
-#include "utils/lsyscache.h"
 
 #include "onecopy.h"
 
@@ -21,7 +20,7 @@ bool		uses_volume;
 static char *cluster;
 static char *volume;
 static shmem_startup_hook_type next_shmem_startup;
-static ExecutorCheckPerms_hook_type next_statement_start;
+static ExecutorRun_hook_type next_run_query;
 
 void
 check(int elevel, Failure failure)
@@ -75,7 +74,7 @@ start_agent(void)
 }
 
 /*
- * Shared buffers are current while the lease is.  So a snapshot that was taken
+ * Shared buffers are current while the lease is.  So a read that was asked for
  * before this returns is current, and so is a commit that was made before.
  */
 static void
@@ -88,21 +87,23 @@ await_lease(void)
 	}
 }
 
-/* Runs as each query or COPY starts, maybe before it has opened its relations. */
-static bool
-statement_start(List *range_table, List *relations, bool report)
+/* Runs for each snapshot, and as a relation is opened, which may be the first on the volume. */
+void
+begin_read(Oid tablespace)
 {
 	if (!onecopy_lease_is_live(agent))
 	{
-		foreach_node(RTEPermissionInfo, relation, relations)
-		{
-			Oid			tablespace = get_rel_tablespace(relation->relid);
-
-			uses_volume |= TablespaceIsOnVolume(tablespace ? tablespace : MyDatabaseTableSpace);
-		}
+		uses_volume |= OidIsValid(tablespace) && TablespaceIsOnVolume(tablespace);
 		await_lease();
 	}
-	return !next_statement_start || next_statement_start(range_table, relations, report);
+}
+
+/* A cursor goes on with no new snapshot, and may read what none covers, such as a sequence. */
+static void
+run_query(QueryDesc *query, ScanDirection direction, uint64 count, bool execute_once)
+{
+	await_lease();
+	next_run_query(query, direction, count, execute_once);
 }
 
 static void
@@ -133,8 +134,8 @@ _PG_init(void)
 	RegisterXactCallback(transaction_event, NULL);
 	next_shmem_startup = shmem_startup_hook;
 	shmem_startup_hook = start_agent;
-	next_statement_start = ExecutorCheckPerms_hook;
-	ExecutorCheckPerms_hook = statement_start;
+	next_run_query = ExecutorRun_hook ? ExecutorRun_hook : standard_ExecutorRun;
+	ExecutorRun_hook = run_query;
 }
 
 Datum

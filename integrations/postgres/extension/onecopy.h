@@ -43,5 +43,6 @@ extern bool uses_volume;
 extern const VolumeSmgr onecopy_smgr;
 
 extern void check(int elevel, Failure);
+extern void begin_read(Oid tablespace);
 
 #endif

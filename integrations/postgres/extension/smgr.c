@@ -292,6 +292,7 @@ const VolumeSmgr onecopy_smgr = {
 	.claim_buffer = claim_buffer,
 	.evict_buffer = evict_buffer,
 	.forget_buffer = forget_buffer,
+	.begin_read = begin_read,
 	.checkpoint = checkpoint,
 	.end_transaction = end_transaction,
 	.drop_database = drop_database,
