@@ -10,6 +10,9 @@ Where both did, no restart and no `volume delete` ended it. No answer was wrong.
 **Test.** `a_compaction_waits_for_room_for_the_receipts_that_came_once_the_disk_was_full` fails without the fix. Two smaller forms of it did not, as three shards' receipts never outgrew the reserve.
 In three reruns of the first case no server hung. Their shards had one copy after the restart, and two again once the volume was deleted.
 
+**More space did not always help.** After such a hang, a deletion and a restart, a server stayed hung with 655 MiB free. The file grew only if its reserve was short, though a commit lay past its end.
+It now grows for that too. `the_file_grows_for_a_commit_past_its_end_though_slots_have_come_free_since` failed before.
+
 **Cost.** The reserve takes 63 bytes for each receipt, which is at most 2 MiB for a shard.
 
 Found by: a tester of the fix for [379](379-marks-overran-a-full-disk.md).

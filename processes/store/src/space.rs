@@ -158,6 +158,11 @@ impl Space {
         self.spare() < RESERVE as i64
     }
 
+    /// A commit may wait for slots past the file's end, however many others have come free since.
+    pub fn wants_growth(&self) -> bool {
+        self.is_short() || self.frontier > self.capacity
+    }
+
     /// Whether a block may take a slot once that many others have.
     pub fn has_room_after(&self, others: usize) -> bool {
         self.spare() > JOURNAL_RESERVE + others as i64

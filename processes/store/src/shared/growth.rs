@@ -29,7 +29,7 @@ impl Growth {
     }
 
     fn grow_deadline(&self, space: &Space) -> Option<Time> {
-        (space.is_short() && !self.is_running).then_some(self.retry_at)
+        (space.wants_growth() && !self.is_running).then_some(self.retry_at)
     }
 
     fn give_back_deadline(&self, space: &Space) -> Option<Time> {
@@ -40,7 +40,7 @@ impl Growth {
     /// The next step towards a whole reserve, if one is due.
     pub fn grow(&mut self, now: Time, space: &Space, is_memory: bool) -> Option<Resize> {
         // With a whole reserve nothing asks for space again, so an old refusal would never end.
-        self.refused &= space.is_short() || now < self.retry_at;
+        self.refused &= space.wants_growth() || now < self.retry_at;
         self.grow_deadline(space).filter(|&deadline| deadline <= now)?;
         let resize = space.next_growth(self.in_steps, is_memory);
         self.is_running = resize.is_some();

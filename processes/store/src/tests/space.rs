@@ -115,10 +115,26 @@ fn a_full_store_takes_marks_however_many_receipts_their_shard_has() {
 #[should_panic(expected = "the journal has run out of space")]
 fn a_full_store_takes_resyncs_that_bring_many_new_receipts() {
     let (_, mut driver) = filled_beside(Receipts::default());
-    let resyncs = (1..=8)
-        .map(|step| mark(&mut driver, step, Some(receipts_of(step * 300..step * 300 + 300))));
-    let last = resyncs.last().unwrap();
+    let last = overrun(&mut driver);
     assert_stored(&mut driver, last);
+}
+
+fn overrun(driver: &mut Driver) -> Ticket {
+    let others = |step| Some(receipts_of(step * 300..step * 300 + 300));
+    (1..=8).map(|step| mark(driver, step, others(step))).last().unwrap()
+}
+
+#[test]
+fn the_file_grows_for_a_commit_past_its_end_though_slots_have_come_free_since() {
+    for polls in 0..6 {
+        let (medium, mut driver) = filled_beside(Receipts::default());
+        driver.store.drop_volumes(&|_| true);
+        (0..polls).for_each(|_| driver.poll(Duration::from_millis(5)));
+        let last = overrun(&mut driver);
+        (0..50).for_each(|_| driver.poll(Duration::from_millis(5)));
+        medium.state.lock().max_slots = None;
+        assert_stored(&mut driver, last);
+    }
 }
 
 #[test]
