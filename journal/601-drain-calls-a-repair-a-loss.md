@@ -24,4 +24,4 @@ Found by: the review of 317d1f6.
 ## A later one
 
 `whatever_exits_0_beside_a_writer_is_of_one_moment` once gave up waiting for ten outcomes of each kind, at a load average of over 300. An export succeeds only within a pause of the writer, and those lasted under 400 ms.
-They may now last up to four times as long as the last export took. Its checks are unchanged.
+While successes are the rarer, they may now last up to four times as long as the last export took. Its checks are unchanged. A tester showed that always doing so ran short of refusals.

@@ -123,7 +123,7 @@ fn whatever_exits_0_beside_a_writer_is_of_one_moment() {
     let volume = cluster.client(0).volume("db").unwrap();
     fill(&volume, 0..64, 0, Placement::Uncached);
     let (stop, round) = (AtomicBool::new(false), AtomicU32::new(0));
-    // Some pauses must outlast an export, however slow the host.
+    // While whole images are the rarer, some pauses outlast an export, however slow the host.
     let export_millis = AtomicU32::new(0);
     thread::scope(|scope| {
         let _stop = StopOnDrop(&stop);
@@ -141,7 +141,8 @@ fn whatever_exits_0_beside_a_writer_is_of_one_moment() {
         eventually("both outcomes have come often", || {
             let began = std::time::Instant::now();
             let output = cluster.onecopy("volume export db -").output();
-            export_millis.store(began.elapsed().as_millis() as u32, SeqCst);
+            let millis = if whole < refused { began.elapsed().as_millis() as u32 } else { 0 };
+            export_millis.store(millis, SeqCst);
             if output.status.success() {
                 let is_at = |round, next| {
                     output.stdout == [image(0..next, round + 1), image(next..64, round)].concat()
