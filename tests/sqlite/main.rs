@@ -22,6 +22,7 @@ mod lossy;
 mod raw_node;
 mod read_only;
 mod shell;
+mod swallowed;
 mod transfers;
 #[path = "../server/wire.rs"]
 #[allow(dead_code, reason = "these tests use a part of it")]

@@ -149,7 +149,7 @@ fn a_journal_that_it_cannot_make_out_must_be_rolled_back_first() {
 }
 
 /// Gives what the script has printed as errors.
-fn run_as_reader(script: &str, arguments: &[&str]) -> String {
+pub fn run_as_reader(script: &str, arguments: &[&str]) -> String {
     let (cluster, _shell) = bank("");
     let mut python = Command::new("/usr/bin/python3");
     python.args(["-c", script, &library()]).arg(read_only_file(&cluster)).args(arguments);

@@ -58,6 +58,8 @@ pub enum Error {
     Unlocked(String),
     #[error("a write needs a journal on the volume; set journal_mode to DELETE or TRUNCATE")]
     NoJournal,
+    #[error("there is not enough memory to serialize the database; use a backup")]
+    NoMemory,
     #[error("cannot start a thread: {0}")]
     Thread(#[from] std::io::Error),
     #[error(transparent)]

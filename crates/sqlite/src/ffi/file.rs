@@ -7,6 +7,7 @@ use libsqlite3_sys::*;
 use onecopy_client::{BLOCK_SIZE, Page};
 use onecopy_os::thread::without_cancellation;
 
+use super::serialize::{self, Image};
 use super::{attached, checks, closing_code, code, companions, set_hooks};
 use crate::control::{File, Level};
 use crate::database::Database;
@@ -22,12 +23,21 @@ pub struct Handle {
     connection: *const *mut sqlite3,
     /// The pages that SQLite is reading in place.
     pinned: Vec<Page>,
+    /// What `sqlite3_serialize` is reading.
+    image: Option<Image>,
 }
 
 impl Handle {
     pub fn new(database: SharedDatabase, file: File, registration: Option<Registration>) -> Self {
         let registrations = Vec::from_iter(registration);
-        Self { registrations, database, file, connection: ptr::null(), pinned: Vec::new() }
+        Self {
+            registrations,
+            database,
+            file,
+            connection: ptr::null(),
+            pinned: Vec::new(),
+            image: None,
+        }
     }
 }
 
@@ -92,6 +102,28 @@ unsafe fn change(
     with(file, |it, file| it.change(|it| work(it, file)))
 }
 
+/// Call it as `sqlite3_serialize` begins on `file`. Does nothing unless that is a locked volume.
+pub unsafe fn take_image(file: *mut sqlite3_file) -> Result<()> {
+    if database_in(file).is_some() {
+        handle(file).image = None;
+        let image = with(file, |it, _| if it.lock.is_held() { Image::take(it) } else { Ok(None) });
+        handle(file).image = image?;
+    }
+    Ok(())
+}
+
+unsafe fn is_being_serialized(file: *mut sqlite3_file) -> bool {
+    handle(file).connection.as_ref().is_some_and(|&db| serialize::is_running(db, file))
+}
+
+/// Drops one whose call has ended.
+unsafe fn image<'a>(file: *mut sqlite3_file) -> Option<&'a mut Image> {
+    if handle(file).image.is_some() && !is_being_serialized(file) {
+        handle(file).image = None;
+    }
+    handle(file).image.as_mut()
+}
+
 /// As [`code`], for a read of `file`.
 unsafe fn read_code(file: *mut sqlite3_file, result: Result<()>, otherwise: c_int) -> c_int {
     if let Err(error) = &result
@@ -115,6 +147,17 @@ unsafe extern "C" fn read(
     offset: i64,
 ) -> c_int {
     let into = slice::from_raw_parts_mut(into.cast(), size as usize);
+    // A transaction begins with the first page, once any journal has been rolled back.
+    if offset == 0
+        && is_being_serialized(file)
+        && let Err(error) = take_image(file)
+    {
+        return code(Err(error), SQLITE_IOERR_READ);
+    }
+    if let Some(bytes) = image(file).and_then(|it| it.get(offset as usize, into.len())) {
+        into.copy_from_slice(bytes);
+        return SQLITE_OK;
+    }
     match with(file, |it, file| it.read(file, offset as u64, into)) {
         Ok(false) => SQLITE_IOERR_SHORT_READ,
         result => read_code(file, result.map(drop), SQLITE_IOERR_READ),
@@ -128,6 +171,9 @@ unsafe extern "C" fn write(
     offset: i64,
 ) -> c_int {
     let from = slice::from_raw_parts(from.cast(), size as usize);
+    if let Some(image) = image(file) {
+        image.write(offset as usize, from);
+    }
     code(change(file, |it, file| it.write(file, offset as u64, from)), SQLITE_IOERR_WRITE)
 }
 
@@ -182,6 +228,7 @@ unsafe fn has_volume_as_main(connection: *mut sqlite3) -> bool {
 }
 
 unsafe extern "C" fn unlock(file: *mut sqlite3_file, level: c_int) -> c_int {
+    handle(file).image = None;
     let unlocked = with(file, |it, _| {
         it.unlock(level == SQLITE_LOCK_SHARED);
         Ok(())
@@ -260,8 +307,11 @@ unsafe extern "C" fn fetch(
     size: c_int,
     at: *mut *mut c_void,
 ) -> c_int {
-    let Handle { database, pinned, .. } = handle(file);
     *at = ptr::null_mut();
+    if image(file).is_some() {
+        return SQLITE_OK;
+    }
+    let Handle { database, pinned, .. } = handle(file);
     let page = without_cancellation(|| database.lock()?.pin(offset as u64, size as usize));
     let lend = |page: Page| {
         *at = page[offset as usize % BLOCK_SIZE..].as_ptr().cast_mut().cast();

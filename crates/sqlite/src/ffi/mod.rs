@@ -12,9 +12,11 @@ mod copies;
 mod file;
 mod forks;
 mod inert;
+mod leftover;
 mod local;
 mod read_hook;
 mod schemas;
+mod serialize;
 mod vfs;
 
 use std::ffi::{CString, c_char, c_int};

@@ -4,6 +4,7 @@
 //! SQLite makes no call as such a read begins. So a trace sees each statement start, and a progress
 //! handler, which SQLite calls once the statement has its locks and before it gives any result, then
 //! confirms the volumes'. As with [`super::commit_hook`], the program's own replace them.
+//! The trace also serves [`leftover`] and [`serialize`].
 
 use std::cell::Cell;
 use std::ffi::{CStr, c_int, c_uint, c_void};
@@ -11,7 +12,7 @@ use std::ptr;
 
 use libsqlite3_sys::*;
 
-use super::{attached, code, companions, running_statements};
+use super::{attached, code, companions, file, leftover, running_statements, serialize};
 
 /// Tells the next call of a connection's progress handler to confirm its locks.
 #[derive(Clone, Copy)]
@@ -43,7 +44,7 @@ fn take_mark(db: *mut sqlite3) -> Option<Mark> {
 
 pub unsafe fn set(db: *mut sqlite3) {
     if sqlite3_compileoption_used(c"OMIT_TRACE".as_ptr()) == 0 {
-        let events = (SQLITE_TRACE_STMT | SQLITE_TRACE_ROW) as c_uint;
+        let events = (SQLITE_TRACE_STMT | SQLITE_TRACE_ROW | SQLITE_TRACE_PROFILE) as c_uint;
         sqlite3_trace_v2(db, events, Some(trace), ptr::null_mut());
         if sqlite3_compileoption_used(c"OMIT_PROGRESS_CALLBACK".as_ptr()) == 0 {
             sqlite3_progress_handler(db, 1, Some(progress), db.cast());
@@ -58,6 +59,10 @@ unsafe extern "C" fn trace(
     text: *mut c_void,
 ) -> c_int {
     let statement = at.cast::<sqlite3_stmt>();
+    if event == SQLITE_TRACE_PROFILE as c_uint {
+        leftover::end_after(statement);
+        return SQLITE_OK;
+    }
     // A blob handle is a statement with no text. Only its row is traced.
     let is_row = event == SQLITE_TRACE_ROW as c_uint;
     if is_row && !sqlite3_sql(statement).is_null() {
@@ -65,6 +70,13 @@ unsafe extern "C" fn trace(
     }
     let db = sqlite3_db_handle(statement);
     take_mark(db);
+    if !is_row && leftover::stop_if_lost(db, statement) {
+        return SQLITE_OK;
+    }
+    if !may_serialize(db, statement) {
+        put_mark(Mark { db, is_refused: true });
+        return SQLITE_OK;
+    }
     // A statement that another runs is traced as a comment. A blob handle does not show that.
     let may_be_inner = is_row || !ptr::eq(text.cast(), sqlite3_sql(statement));
     let is_query = !is_row && sqlite3_stmt_readonly(statement) != 0;
@@ -78,6 +90,18 @@ unsafe extern "C" fn trace(
         put_mark(Mark { db, is_refused });
     }
     SQLITE_OK
+}
+
+/// Inside a transaction, the step of `sqlite3_serialize` makes no call to the volume.
+unsafe fn may_serialize(db: *mut sqlite3, statement: *mut sqlite3_stmt) -> bool {
+    let Some(name) = serialize::schema_of(statement) else { return true };
+    let is_read =
+        code(file::take_image(attached::file_of(db, &name)), SQLITE_INTERRUPT) == SQLITE_OK;
+    // The progress handler may be the program's. An interrupt would stop other statements too.
+    if !is_read && running_statements(db).all(|it| it == statement) {
+        sqlite3_interrupt(db);
+    }
+    is_read
 }
 
 /// A query with none of these words reads no database, and may run on beside a failed cursor.

@@ -1,0 +1,78 @@
+//! Failures that SQLite itself passes over.
+
+use crate::read_only::run_as_reader;
+
+fn serialize(case: &str) {
+    run_as_reader(include_str!("serialize.py"), &[case]);
+}
+
+fn after_a_failed_commit(case: &str) {
+    run_as_reader(include_str!("failed_commit.py"), &[case]);
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn a_serialized_image_is_whole_though_a_writer_comes() {
+    serialize("during");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn an_overtaken_transaction_is_not_serialized() {
+    serialize("before");
+}
+
+/// A known issue: inside a transaction, only the trace sees the call begin.
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "the image has zeroed pages")]
+fn nor_is_it_serialized_under_the_programs_own_trace() {
+    serialize("traced");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn a_serialized_image_has_the_transactions_own_changes() {
+    serialize("uncommitted");
+}
+
+/// A known issue: after a spill has failed, SQLite asks the volume for no page.
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "the image has zeroed pages")]
+fn a_serialized_image_is_whole_though_a_spill_fails() {
+    serialize("spilling");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn counting_the_pages_reads_none() {
+    serialize("counted");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn a_failed_commit_leaves_no_old_answer() {
+    after_a_failed_commit("query");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn nor_does_it_leave_one_to_the_next_transaction() {
+    after_a_failed_commit("begin");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn nor_does_a_commit_that_fails_as_its_statement_is_reset() {
+    after_a_failed_commit("reset");
+    after_a_failed_commit("reset_and_begin");
+}
+
+/// A known issue: only the trace sees the commit end.
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "the answer is old")]
+fn nor_does_a_failed_commit_under_the_programs_own_trace() {
+    after_a_failed_commit("traced");
+}
