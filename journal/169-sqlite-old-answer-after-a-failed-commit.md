@@ -19,4 +19,7 @@ Confirming only queries was built first. It passes over `BEGIN`, which carries t
 **Left.** A program's own trace replaces this one, and SQLite makes no other call after the commit or before the answer. `nor_does_a_failed_commit_under_the_programs_own_trace` is expected to fail.
 A blob handle that is opened first after a failed reset is not stopped, which was read from the code and not run.
 
+**A comparison with plain SQLite** over 670 random cases differed in four, before the fix and after it. In two a blob write to a local database was undone at its close, and in one a transaction at a cursor's close.
+Python seems to drop the result of both calls, which was not checked. In the fourth a query was interrupted once.
+
 Found by: a tester of the clients.
