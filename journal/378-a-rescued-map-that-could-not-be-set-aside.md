@@ -13,7 +13,7 @@ The warning now says to delete the rescued map.
 | refuse to start | read-only notes would keep a restored cluster down |
 | set aside any rescued map of another history | that one may be the true map, and the directory a copy's |
 
-**Test.** `a_rescued_map_that_the_first_start_could_not_set_aside_is_set_aside_by_the_next` failed before.
+**Test.** `a_rescued_map_that_the_first_start_could_not_set_aside_is_set_aside_by_the_next` failed before. It once failed on a busy host too, as it looked before that coordinator had started. It now waits for that.
 
 **Cost.** None.
 

@@ -29,7 +29,7 @@ fn a_rescued_map_that_the_restore_did_not_find_is_not_taken_up_after_it() {
     apply_all(&cluster);
     let (role, rescued) = (COORDINATORS[0], fs::read(backup(&cluster).join("map.log")).unwrap());
     HostNotes::new(cluster.file(), role).write("map", &rescued).unwrap();
-    supervise(&mut cluster);
+    start_with_first_coordinator(&mut cluster);
     assert_follows_from_an_empty_directory(&mut cluster, role);
 }
 
@@ -41,10 +41,10 @@ fn a_rescued_map_that_the_first_start_could_not_set_aside_is_set_aside_by_the_ne
     let note = HostNotes::new(cluster.file(), role).write("map", &rescued).unwrap();
     let obstacle = note.with_extension("parted");
     fs::create_dir(&obstacle).unwrap();
-    supervise(&mut cluster);
+    start_with_first_coordinator(&mut cluster);
     cluster.kill(role);
     fs::remove_dir(obstacle).unwrap();
-    supervise(&mut cluster);
+    start_with_first_coordinator(&mut cluster);
     assert!(!note.exists() && !cluster.data_dir(role).join("restored").exists());
     assert_follows_from_an_empty_directory(&mut cluster, role);
 }
@@ -53,6 +53,16 @@ fn assert_follows_from_an_empty_directory(cluster: &mut TestCluster, role: Role)
     cluster.kill(role);
     fs::remove_dir_all(cluster.data_dir(role)).unwrap();
     cluster.restart(role).unwrap();
+    await_first_coordinator(cluster);
+}
+
+/// The cluster can settle before that one has started.
+fn start_with_first_coordinator(cluster: &mut TestCluster) {
+    supervise(cluster);
+    await_first_coordinator(cluster);
+}
+
+fn await_first_coordinator(cluster: &TestCluster) {
     eventually("it follows", || {
         let state = onecopy_inspect::status(cluster.file()).coordinators[0].state;
         matches!(state, CoordinatorState::Follower | CoordinatorState::Leader)
