@@ -6,7 +6,10 @@ A real server closes an idle connection after a cut of about 100 s. With that ti
 
 **Cause.** A server gets the lead only once a node has found it. The node took its idle connection for open, and tried it only when a server became a mirror.
 
-**Fix.** It also tries it when a server becomes a shard's first. That costs one renewal. The wire is unchanged.
+**Fix.** It also tries it when a mirror becomes its shard's first. That costs one renewal. The wire is unchanged.
+
+At first it did so for every new first server, which the run on real processes used. That changed the timing of the random moves, and none of the 3,000 seeds of `random_moves_lose_a_last_copy_if_nobody_keeps_it`
+then needed its guard, where 6 of 9,000 did. The other renewals were of no use, and are gone. That test is unchanged, and passes by one seed.
 
 **Tests.** `a_drain_ends_though_the_server_that_stays_had_dropped_an_idle_connection_unseen` and that seed fail without the fix.
 

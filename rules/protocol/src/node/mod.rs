@@ -275,12 +275,12 @@ impl<F: Frames + ?Sized> Node<F> {
         if !self.has_shard(entry.shard) {
             return false;
         }
-        if let Some(newcomer) = entry.mirror.filter(|_| entry.mirror != old.mirror) {
-            self.link(self.lanes.locate(newcomer.server, entry.shard)).is_in_doubt = true;
-        }
-        // It gets the lead only once a node has found it.
-        if entry.home[0] != old.home[0] {
-            self.link(self.lanes.locate(entry.home[0], entry.shard)).is_in_doubt = true;
+        // A mirror gets the lead only once a node has found it.
+        let is_to_lead = |server| entry.home[0] == server && old.home[0] != server;
+        if let Some(mirror) = entry.mirror
+            && (entry.mirror != old.mirror || is_to_lead(mirror.server))
+        {
+            self.link(self.lanes.locate(mirror.server, entry.shard)).is_in_doubt = true;
         }
         if old.term == entry.term {
             return false;
