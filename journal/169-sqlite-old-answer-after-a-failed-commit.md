@@ -22,4 +22,6 @@ A blob handle that is opened first after a failed reset is not stopped, which wa
 **A comparison with plain SQLite** over 670 random cases differed in four, before the fix and after it. In two a blob write to a local database was undone at its close, and in one a transaction at a cursor's close.
 Python seems to drop the result of both calls, which was not checked. In the fourth a query was interrupted once.
 
+Nobody but its author has tried to break this fix.
+
 Found by: a tester of the clients.

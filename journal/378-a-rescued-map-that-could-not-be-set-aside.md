@@ -19,4 +19,6 @@ The warning now says to delete the rescued map.
 
 **Limit.** If the directory is lost before any start finds the notes writable, the old map is still taken up, unless the operator has deleted it.
 
+Nobody but its author has tried to break this fix.
+
 Found by: a tester of the fixes to servers and coordinators.

@@ -406,6 +406,15 @@ fn many_distant_writers_and_a_near_update_all_end_in_time() {
     repeat_calls(&mut sim, &scripts).expect("a call waited");
 }
 
+/// A known issue: each turn then serves one caller. Functions of 1 ms take under 2 s in all.
+#[test]
+#[should_panic(expected = "a call waited: Violation { promise: Progress")]
+fn many_slow_updates_of_one_block_all_end_in_time() {
+    let config = Config { nodes: 4, sync_delay: ms(20), network_delay: ms(10), ..config() };
+    let calls = (0..160).map(|call| (call % 4, update(ms(6), Ending::Write)));
+    time_writes(&mut calm(config).unwrap(), calls).expect("a call waited");
+}
+
 #[test]
 fn a_distant_writer_that_freezes_in_its_longer_turn_costs_a_second_at_most() -> Verdict {
     for frozen_after in (0..2000).step_by(200) {
