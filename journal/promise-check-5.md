@@ -136,3 +136,21 @@ The last column was measured at a85b1cc and not repeated. "Held" speaks only for
 | UP1 | held | a killed cluster of 0.2.0, and two more upgrades, three times each | case 304 |
 | UP2 | held | Commands were refused both ways, and 0.2.0 changed only `lock` in today's directories. | case 506 |
 | UP3 | broken: 115 | Two wrong pages were served when the other copy had rotted. When it was sound, both reads failed and `recover` showed both copies. | |
+
+## After the last change
+
+The load check ran in full at 9604bd8, with the same judge. It was started and read by an author of the code, and not by a checker. In 20 million calls there was no wrong answer and no second copy. One block was lost to two faults.
+
+| run | seeds | rounds | episodes | calls | flagged |
+|---|---|---|---|---|---|
+| debug, 1,200 s | 97000000 on | 51 | 351 | 9,335,001 | P6 U3 D1 V1 V3 V5 V9 M1 |
+| release, 1,200 s | 98000000 on | 55 | 386 | 10,962,108 | P6 D1 V3 V9 G1 M1 |
+
+- **G1.** One read failed as corrupt, which is known issue [128](128-damage-behind-a-pass.md).
+- **Waits.** 26 calls took 5.2 to 19.6 s, and each succeeded. All but two were updates, as in 469. Most came in the five minutes in which the runs at c45776f shared these cores.
+- **D1.** Nine calls ended up to 0.56 s past their deadlines, where the judge allows 0.5 s.
+
+Six of the debug build's flagged seeds were repeated on four cores each, and flagged nothing. Of the verdicts above, D1 is now broken, on a starved host, and V7, M2 and M6 held.
+Case 432 ran out of its 240 s twice more. When it held, its set-up alone took 188 s in the one run that was read.
+
+A search of 100,000 simulator seeds over all six ranges failed only for [466](466-a-link-that-drops-large-packets-is-tried-again.md).

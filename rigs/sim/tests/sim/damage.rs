@@ -95,6 +95,27 @@ fn a_disk_that_has_shown_damage_is_whole_again_before_its_mirror_rots() {
     });
 }
 
+/// A known issue: the failures that a pass meets start no other.
+#[test]
+#[should_panic(expected = "a block is lost")]
+fn so_is_one_that_rots_again_while_it_is_being_read() {
+    let scenario = |wait| {
+        let mut sim = filled(config())?;
+        sim.inject(&[Wear(0, Rot(60))])?;
+        blocks().take(30).try_for_each(|addr| scan(&mut sim, addr).map(drop))?;
+        sim.run_for(ms(wait))?;
+        if sim.status(0).unwrap().is_rereading {
+            sim.inject(&[Wear(0, Rot(60))])?;
+        }
+        sim.run_for(ms(6000))?;
+        sim.inject(&[Wear(1, Rot(100))])?;
+        blocks().try_for_each(|addr| sim.read(1, addr).map(drop))
+    };
+    (0..50).step_by(5).for_each(|wait| {
+        scenario(wait).unwrap_or_else(|it| panic!("a block is lost at {wait}: {it}"))
+    });
+}
+
 /// A backup that was copied piece by piece lists blocks that it lacks.
 #[test]
 fn a_disk_that_was_set_back_is_read_in_full_before_it_counts_as_sound() {
