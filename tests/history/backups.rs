@@ -752,6 +752,8 @@ fn a_plan_names_an_older_disk_that_is_surveyed_at_another_path() {
     let planned = || plan(&cluster, &backup(&cluster), &[1]).arg(&out).arg("--accept-data-loss");
     let said = planned().ok();
     assert!(said.contains("was found for server 0") && said.contains("itself an older copy"));
+    let unforced = plan(&cluster, &backup(&cluster), &[1]).arg(&out).ok();
+    assert!(unforced.contains("was found for server 0"));
     assert!(!planned().json()["behind"].as_array().unwrap().is_empty(), "the plan names no shard");
 }
 
