@@ -22,6 +22,6 @@ A program that writes the pragma in those exact bytes pays for one read of the d
 | The program has its own trace | `nor_is_it_serialized_under_the_programs_own_trace` | The step makes no other call. The VFS hears of the pragma as it is prepared, but without its text, so every `page_count` would have to read the database. |
 | The transaction's changes overfill `cache_size`, and a spill fails during the call | `a_serialized_image_is_whole_though_a_spill_fails` | SQLite then asks for no more pages. A flush during the step would take the exclusive lock of every attached database that is written. To refuse spills as busy would also refuse a commit beside such a statement. Both were judged from the source, and not built. |
 
-Nobody but its author has tried to break this fix.
+A reviewer read the fix, and ran nothing.
 
 Found by: a tester of the clients.

@@ -15,6 +15,6 @@ It now grows for that too. `the_file_grows_for_a_commit_past_its_end_though_slot
 
 **Cost.** The reserve takes 63 bytes for each receipt, which is at most 2 MiB for a shard.
 
-Nobody but its author has tried to break this fix.
+A reviewer read the fix, and ran nothing. By that reading, the stand-in for a hung lane still repeats receipts without asking for room.
 
 Found by: a tester of the fix for [379](379-marks-overran-a-full-disk.md).

@@ -139,7 +139,7 @@ The last column was measured at a85b1cc and not repeated. "Held" speaks only for
 
 ## After the last change
 
-The load check ran in full at 9604bd8, with the same judge. It was started and read by an author of the code, and not by a checker. In 20 million calls there was no wrong answer and no second copy. One block was lost to two faults.
+The load check ran in full at 9604bd8, with the same judge. Only the SQLite extension changed later, which it does not load. It was started and read by an author of the code, and not by a checker. In 20 million calls there was no wrong answer and no second copy. One block was lost to two faults.
 
 | run | seeds | rounds | episodes | calls | flagged |
 |---|---|---|---|---|---|

@@ -49,6 +49,15 @@ def traced():
     fail_to_commit()
 
 
+def ignored():
+    db.executescript("BEGIN; INSERT INTO words VALUES ('b'); INSERT INTO words VALUES ('c')")
+    lose_the_lock()
+    db.set_authorizer(lambda action, *_: sqlite3.SQLITE_IGNORE if action == sqlite3.SQLITE_PRAGMA else 0)
+    assert answer("COMMIT") == "disk I/O error"
+    db.set_authorizer(lambda *_: 0)
+    assert answer("PRAGMA user_version") != [(1,)], "the answer is old"
+
+
 def fail_in_a_reset():
     cursor = db.execute("INSERT INTO words VALUES ('b'), ('c') RETURNING 1")
     lose_the_lock()
@@ -68,7 +77,7 @@ def reset_and_begin():
 db.executescript(
     "PRAGMA user_version = 1; CREATE VIRTUAL TABLE words USING fts5 (word); INSERT INTO words VALUES ('a')"
 )
-{it.__name__: it for it in [query, begin, traced, reset, reset_and_begin]}[case]()
+{it.__name__: it for it in [query, begin, traced, ignored, reset, reset_and_begin]}[case]()
 version = answer("PRAGMA user_version")
 assert version != [(1,)], "the answer is old"
 assert version == [(2,)], version

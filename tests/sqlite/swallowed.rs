@@ -69,6 +69,12 @@ fn nor_does_a_commit_that_fails_as_its_statement_is_reset() {
     after_a_failed_commit("reset_and_begin");
 }
 
+#[test]
+#[ignore = "needs python3"]
+fn nor_does_one_whose_authorizer_ignores_pragmas() {
+    after_a_failed_commit("ignored");
+}
+
 /// A known issue: only the trace sees the commit end.
 #[test]
 #[ignore = "needs python3"]

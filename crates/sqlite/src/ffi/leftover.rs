@@ -3,6 +3,7 @@
 //! A full-text table or an R*Tree may have a blob handle open during the rollback, and SQLite keeps
 //! the locks for its sake. The next statement would take no new ones, and read old pages.
 
+use std::cell::Cell;
 use std::ffi::CString;
 use std::ptr;
 
@@ -10,6 +11,11 @@ use libsqlite3_sys::*;
 
 use super::schemas::names;
 use super::{code, companions, running_statements};
+
+thread_local! {
+    /// An authorizer can make the pragma a statement that ends nothing, and that is traced too.
+    static IS_ENDING: Cell<bool> = const { Cell::new(false) };
+}
 
 /// Whether the connection has a read transaction that no `BEGIN` and no statement but `own` is using.
 unsafe fn exists(db: *mut sqlite3, own: *mut sqlite3_stmt) -> bool {
@@ -33,7 +39,7 @@ pub unsafe fn stop_if_lost(db: *mut sqlite3, starting: *mut sqlite3_stmt) -> boo
 pub unsafe fn end_after(ended: *mut sqlite3_stmt) {
     let db = sqlite3_db_handle(ended);
     let is_query = sqlite3_stmt_readonly(ended) != 0 && sqlite3_column_count(ended) > 0;
-    if is_query || !exists(db, ptr::null_mut()) {
+    if is_query || IS_ENDING.get() || !exists(db, ptr::null_mut()) {
         return;
     }
     // Any query ends it, even by failing. This one takes no lock and reads no page.
@@ -41,6 +47,8 @@ pub unsafe fn end_after(ended: *mut sqlite3_stmt) {
     if let Some(name) = names(db).into_iter().flatten().find(is_locked) {
         let name = name.to_string_lossy().replace('"', "\"\"");
         let query = CString::new(format!("PRAGMA \"{name}\".user_version")).unwrap_or_default();
+        IS_ENDING.set(true);
         sqlite3_exec(db, query.as_ptr(), None, ptr::null_mut(), ptr::null_mut());
+        IS_ENDING.set(false);
     }
 }
