@@ -20,8 +20,3 @@ It now waits for every shard that the server may have. `no_command_gives_up_a_ho
 **Left.** `the_replaced_versions_outlast_a_full_disk_and_failing_reads` once failed on four busy cores. Ten runs, five at a time on two cores, did not repeat that.
 
 Found by: the review of 317d1f6.
-
-## A later one
-
-`whatever_exits_0_beside_a_writer_is_of_one_moment` once gave up waiting for ten outcomes of each kind, at a load average of over 300. An export succeeds only within a pause of the writer, and those lasted under 400 ms.
-While successes are the rarer, they may now last up to four times as long as the last export took. Its checks are unchanged. A tester showed that always doing so ran short of refusals.

@@ -7,6 +7,7 @@ pub mod process;
 
 use std::ops::{Deref, DerefMut, Range};
 use std::path::{Path, PathBuf};
+use std::process::Output;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -168,6 +169,11 @@ pub fn pattern(number: u64, round: u32) -> Vec<u8> {
     format!("<block {number} round {round}>").bytes().cycle().take(BLOCK_SIZE).collect()
 }
 
+/// Each block's [`pattern`] for `round`, one after the other.
+pub fn image(blocks: Range<u64>, round: u32) -> Vec<u8> {
+    blocks.flat_map(|block| pattern(block, round)).collect()
+}
+
 /// Writes each block's [`pattern`] for `round`.
 #[track_caller]
 pub fn fill(volume: &Volume, blocks: Range<u64>, round: u32, placement: Placement) {
@@ -194,6 +200,12 @@ fn entries(dir: &Path) -> Vec<PathBuf> {
     let mut paths = Vec::from_iter(fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()));
     paths.sort();
     paths
+}
+
+#[track_caller]
+pub fn assert_fails(output: &Output, cause: &str) {
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && said.contains(cause), "{}: {said}", output.status);
 }
 
 /// Waits until `condition` holds.

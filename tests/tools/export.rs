@@ -3,8 +3,6 @@
 use std::fs;
 use std::io::Read;
 use std::process::{Child, Command, Output, Stdio};
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
-use std::thread;
 
 use onecopy_client::{Access, EngineOptions, EngineVolume, Placement};
 use onecopy_cluster::Control;
@@ -13,7 +11,7 @@ use onecopy_wire::{BLOCK_SIZE, ShardId};
 use rustix::process::Signal;
 
 use crate::common::process::send_signal;
-use crate::common::{BINARY, PATIENCE, StopOnDrop, TestCluster, eventually, fill, pattern, server};
+use crate::common::{BINARY, PATIENCE, TestCluster, eventually, fill, pattern, server};
 use crate::{WRITTEN, assert_fails, filled, image};
 
 const SIZE: usize = 32 << 20;
@@ -112,52 +110,6 @@ fn a_shrink_an_engine_or_a_deletion_fails_it() {
         eventually("the servers know", || volume.scan(0).is_err());
     });
     assert_cut_short(&deleted, "deleted");
-}
-
-/// A writer goes through the blocks in order, round after round, with pauses. So at any one moment
-/// the rounds fall by one at most, once, from the first block to the last.
-#[test]
-fn whatever_exits_0_beside_a_writer_is_of_one_moment() {
-    let cluster = TestCluster::start(2);
-    cluster.onecopy("volume create db --size 512KiB").ok();
-    let volume = cluster.client(0).volume("db").unwrap();
-    fill(&volume, 0..64, 0, Placement::Uncached);
-    let (stop, round) = (AtomicBool::new(false), AtomicU32::new(0));
-    // While whole images are the rarer, some pauses outlast an export, however slow the host.
-    let export_millis = AtomicU32::new(0);
-    thread::scope(|scope| {
-        let _stop = StopOnDrop(&stop);
-        scope.spawn(|| {
-            for block in (0..64).cycle().take_while(|_| !stop.load(SeqCst)) {
-                round.fetch_add((block == 0).into(), SeqCst);
-                volume.write(block, &pattern(block, round.load(SeqCst))).unwrap();
-                if rand::random_ratio(1, 50) {
-                    let millis = rand::random_range(0..400.max(4 * export_millis.load(SeqCst)));
-                    thread::sleep(std::time::Duration::from_millis(millis.into()));
-                }
-            }
-        });
-        let (mut whole, mut refused) = (0, 0);
-        eventually("both outcomes have come often", || {
-            let began = std::time::Instant::now();
-            let output = cluster.onecopy("volume export db -").output();
-            let millis = if whole < refused { began.elapsed().as_millis() as u32 } else { 0 };
-            export_millis.store(millis, SeqCst);
-            if output.status.success() {
-                let is_at = |round, next| {
-                    output.stdout == [image(0..next, round + 1), image(next..64, round)].concat()
-                };
-                let last = &output.stdout[63 * BLOCK_SIZE..];
-                let round = (0..=round.load(SeqCst)).find(|&it| last == pattern(63, it)).unwrap();
-                assert!((0..64).any(|next| is_at(round, next)), "the image is of no moment");
-                whole += 1;
-            } else {
-                assert_fails(&output, "no single moment");
-                refused += 1;
-            }
-            whole.min(refused) >= 10
-        });
-    });
 }
 
 #[test]

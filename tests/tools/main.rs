@@ -12,9 +12,8 @@ mod names;
 mod streams;
 
 use std::ops::Range;
-use std::process::Output;
 
-use common::{TestCluster, eventually, fill, pattern};
+use common::{TestCluster, assert_fails, eventually, fill, image};
 use onecopy_client::{Placement, Volume};
 
 /// Several times what a command holds in its buffers, so that a pipe stops it halfway.
@@ -27,14 +26,4 @@ fn filled(cluster: &TestCluster) -> Volume {
     fill(&volume, WRITTEN, 0, Placement::Uncached);
     eventually("both copies are in sync", || onecopy_inspect::status(cluster.file()).settled);
     volume
-}
-
-fn image(blocks: Range<u64>, round: u32) -> Vec<u8> {
-    blocks.flat_map(|block| pattern(block, round)).collect()
-}
-
-#[track_caller]
-fn assert_fails(output: &Output, cause: &str) {
-    let said = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.code() == Some(1) && said.contains(cause), "{}: {said}", output.status);
 }
