@@ -24,7 +24,7 @@ const BACKLOG: u64 = 32;
 
 #[derive(Default)]
 pub(crate) struct Rereading {
-    /// Since the last pass ended.
+    /// Since the last pass began, as damage that is still spreading may lie behind it.
     failures: u32,
     /// The last pass that this lane has begun, that it has finished, and that all lanes have.
     begun: u32,
@@ -101,7 +101,7 @@ impl Shards {
             if is_first {
                 tracing::warn!("some blocks are damaged or in doubt; reading all the others too");
             }
-            rereading.begun += 1;
+            (rereading.begun, rereading.failures) = (rereading.begun + 1, 0);
             cx.disk.set_needs_rereading(true);
             self.all().for_each(|shard| shard.unread = Some(Cursor::default()));
         }
@@ -115,8 +115,8 @@ impl Shards {
             if is_first {
                 tracing::info!("every block of the disk has been read");
             }
-            cx.disk.set_needs_rereading(false);
-            (rereading.ended, rereading.failures) = (rereading.begun, 0);
+            rereading.ended = rereading.begun;
+            cx.disk.set_needs_rereading(rereading.is_due());
             rereading.budget = Budget::default();
         }
     }

@@ -95,9 +95,7 @@ fn a_disk_that_has_shown_damage_is_whole_again_before_its_mirror_rots() {
     });
 }
 
-/// A known issue: the failures that a pass meets start no other.
 #[test]
-#[should_panic(expected = "a block is lost")]
 fn so_is_one_that_rots_again_while_it_is_being_read() {
     let scenario = |wait| {
         let mut sim = filled(config())?;
