@@ -5,6 +5,8 @@
 **Cause.** The partner took the shards over. They had nothing to copy, so the resync needed no large packet, and the server was a mirror again after 1.1 s. The first write stalled their link.
 Each then missed the other, and this time the bad one went on alone. The shard had to be copied and taken from it once more, and the seed's timed fence made each takeover wait.
 
+Seed 8804241 has the same fault. That server handed the shard over after 4.6 s and stayed its mirror, and the write waited another second for it to be dropped.
+
 **Not fixed.** A resync would have to prove that the link carries a block, which changes the wire. No fix was tried. It is akin to [461](461-a-narrow-link-is-tried-again.md).
 
 **Test.** `a_server_that_is_taken_back_with_nothing_to_copy_holds_no_write_up` is an expected failure.

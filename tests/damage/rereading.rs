@@ -46,9 +46,14 @@ fn a_restart_does_not_end_the_search() {
 
     restart_at_rate(&mut cluster, usual);
     cluster.settle();
+    let passes = |cluster: &TestCluster| {
+        logs(cluster.dir()).matches("every block of the disk has been read").count()
+    };
+    let ended = passes(&cluster);
+    assert!(matches!(ended, 1 | 2), "only a pass that meets rot has a second: {ended}");
     restart_at_rate(&mut cluster, CRAWL);
     cluster.settle();
-    assert_eq!(logs(cluster.dir()).matches("every block of the disk has been read").count(), 1);
+    assert_eq!(passes(&cluster), ended);
     cluster.kill(server(1));
     assert_whole(&cluster);
 }

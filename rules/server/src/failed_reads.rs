@@ -10,7 +10,7 @@ use onecopy_wire::block::{REGIONS, mix};
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{BlockAddr, ShardId, Time};
 
-use crate::disk::Stored;
+use crate::disk::{Loaded, Stored};
 use crate::host::Cx;
 use crate::purpose::{Load, Purpose};
 
@@ -64,9 +64,10 @@ impl FailedReads {
 
 impl Cx<'_> {
     /// Counts a read of a block that was not known to be damaged, or one that succeeded.
-    pub fn count_read(&mut self, has_failed: bool) {
+    pub fn count_read(&mut self, loaded: Loaded<'_>) {
+        let has_failed = loaded.content().is_none();
         if has_failed {
-            self.host.device.rereading.note_failure();
+            self.host.device.rereading.note_failure(loaded);
         }
         let is_rereading = self.host.device.rereading.is_due();
         if self.host.device.failed_reads.note(has_failed, is_rereading) {

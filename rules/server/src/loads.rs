@@ -29,7 +29,8 @@ impl Shards {
             }
         }
         if load.purpose == Purpose::Probe {
-            return cx.count_read(matches!(loaded, Loaded::Unreadable));
+            let has_failed = matches!(loaded, Loaded::Unreadable);
+            return cx.count_read(if has_failed { loaded } else { Loaded::Zeros });
         }
         let Load { addr, version, purpose, .. } = load;
         if let Purpose::Supply { to, is_confirmed } | Purpose::SupplyReplaced { to, is_confirmed } =
@@ -115,7 +116,7 @@ impl Shard {
         cx.host.counters.failed_reads +=
             u64::from(has_failed && cause.is_none_or(|it| it == Cause::Unreadable));
         if !has_failed || cause.is_none() {
-            cx.count_read(has_failed);
+            cx.count_read(loaded);
         }
         let noted = match (has_failed, cause) {
             (true, None) => Some(Flaw { cause: Cause::Unreadable, is_lost: false }),

@@ -7,7 +7,7 @@
 use onecopy_protocol::guard::Guard;
 
 use crate::cursor::Cursor;
-use crate::disk::Stored;
+use crate::disk::{Loaded, Stored};
 use crate::host::Cx;
 use crate::pace::Budget;
 use crate::purpose::{Load, Purpose};
@@ -36,8 +36,12 @@ pub(crate) struct Rereading {
 
 impl Rereading {
     /// A block that was not known to be damaged could not be read.
-    pub fn note_failure(&mut self) {
-        self.failures = self.failures.saturating_add(1);
+    ///
+    /// During a pass only wrong bytes count. Errors may pass, and each pass would meet new ones.
+    pub fn note_failure(&mut self, loaded: Loaded<'_>) {
+        if matches!(loaded, Loaded::Damaged) || !self.is_under_way() {
+            self.failures = self.failures.saturating_add(1);
+        }
     }
 
     /// A restart cut a pass short, or the store was not closed.

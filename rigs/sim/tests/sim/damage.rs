@@ -95,15 +95,14 @@ fn a_disk_that_has_shown_damage_is_whole_again_before_its_mirror_rots() {
     });
 }
 
-#[test]
-fn so_is_one_that_rots_again_while_it_is_being_read() {
+fn wear_again_during_a_pass(wear: onecopy_sim::Wear) {
     let scenario = |wait| {
         let mut sim = filled(config())?;
-        sim.inject(&[Wear(0, Rot(60))])?;
+        sim.inject(&[Wear(0, wear)])?;
         blocks().take(30).try_for_each(|addr| scan(&mut sim, addr).map(drop))?;
         sim.run_for(ms(wait))?;
         if sim.status(0).unwrap().is_rereading {
-            sim.inject(&[Wear(0, Rot(60))])?;
+            sim.inject(&[Wear(0, wear)])?;
         }
         sim.run_for(ms(6000))?;
         sim.inject(&[Wear(1, Rot(100))])?;
@@ -112,6 +111,31 @@ fn so_is_one_that_rots_again_while_it_is_being_read() {
     (0..50).step_by(5).for_each(|wait| {
         scenario(wait).unwrap_or_else(|it| panic!("a block is lost at {wait}: {it}"))
     });
+}
+
+#[test]
+fn so_is_one_that_rots_again_while_it_is_being_read() {
+    wear_again_during_a_pass(Rot(60));
+}
+
+/// A known issue: the errors that a pass meets start no other.
+#[test]
+#[should_panic(expected = "a block is lost")]
+fn so_is_one_that_gets_more_bad_sectors_while_it_is_being_read() {
+    wear_again_during_a_pass(BadSectors(60));
+}
+
+#[test]
+fn a_disk_whose_reads_fail_now_and_then_is_not_read_for_ever() -> Verdict {
+    let mut sim = filled(config())?;
+    sim.inject(&[Wear(0, FailReads(30))])?;
+    let is_rereading = |sim: &mut Sim| sim.status(0).unwrap().is_rereading;
+    let mut unread = blocks();
+    while !is_rereading(&mut sim) {
+        scan(&mut sim, unread.next().expect("eight reads fail"))?;
+    }
+    sim.run_to(|sim| !is_rereading(sim))?;
+    sim.finish()
 }
 
 /// A backup that was copied piece by piece lists blocks that it lacks.
