@@ -113,11 +113,17 @@ impl Image {
 
     /// Every credential that an administrator has revoked, even if the entry may not be committed.
     pub fn revoked(&self) -> BTreeSet<Serial> {
-        let logged = self.commands_after(self.snapshot.position()).filter_map(|it| match *it {
-            Command::Execute(Order { action: Action::Revoke(serial), .. }) => Some(serial),
-            _ => None,
-        });
-        logged.chain(self.snapshot.state.map().revoked.iter().copied()).collect()
+        let mut revoked = self.snapshot.state.map().revoked.clone();
+        for command in self.commands_after(self.snapshot.position()) {
+            match command {
+                Command::Execute(Order { action: Action::Revoke(serial), .. }) => {
+                    revoked.insert(*serial);
+                }
+                Command::Overwrite(update, _) => revoked.extend(&update.revoked),
+                _ => {}
+            }
+        }
+        revoked
     }
 
     /// Those after the snapshot, up to and with `last`.

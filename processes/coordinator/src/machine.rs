@@ -6,7 +6,6 @@ use std::sync::Arc;
 use futures_util::{Stream, TryStreamExt};
 use onecopy_auth::Credential;
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::map_rules::Outcome;
 use onecopy_wire::history::Epoch;
 use openraft::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::storage::{EntryResponder, RaftStateMachine};
@@ -93,8 +92,9 @@ impl RaftStateMachine<Types> for Machine {
             }
             let mut applied = None;
             self.ledger.send_if_modified(|ledger| {
+                let known = ledger.state.map().revoked.len();
                 applied = ledger.apply(entry.log_id, command);
-                if applied == Some(Ok(Outcome::Revoked)) {
+                if ledger.state.map().revoked.len() > known {
                     self.credential.note_revoked(&ledger.state.map().revoked);
                 }
                 ledger.last_change() == ledger.position()

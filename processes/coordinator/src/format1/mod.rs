@@ -119,6 +119,13 @@ mod tests {
     }
 
     #[test]
+    fn revocations_count_though_no_snapshot_has_them() {
+        let wanted = image(AT_END).revoked();
+        assert!(!wanted.is_subset(&image(FROM_START).snapshot.state.map().revoked));
+        assert_eq!(image(FROM_START).revoked(), wanted);
+    }
+
+    #[test]
     fn a_torn_log_keeps_its_whole_records() {
         assert_eq!(image(&FROM_MIDDLE[..FROM_MIDDLE.len() - 1]).last().index, 699);
     }
