@@ -128,6 +128,7 @@ fn when_both_mirrors_lost_a_page_nothing_is_served_until_that_is_accepted() {
     eventually("it knows", || state(&cluster) == "behind");
     cluster.onecopy("read db 0").fails("missing acknowledged writes");
     cluster.onecopy("accept-loss 0 --yes").fails("declare-lost");
+    cluster.onecopy("accept-loss 0 --dry-run").fails("declare-lost");
 
     cluster.terminate(server(1)).unwrap();
     cluster.onecopy("declare-lost 1 --yes").ok();
