@@ -19,6 +19,6 @@ The warning now says to delete the rescued map.
 
 **Limit.** If the directory is lost before any start finds the notes writable, the old map is still taken up, unless the operator has deleted it.
 
-Nobody but its author has tried to break this fix.
+A tester tried this fix on real processes, and it held in both runs.
 
 Found by: a tester of the fixes to servers and coordinators.
