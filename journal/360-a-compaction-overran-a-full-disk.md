@@ -15,6 +15,7 @@ It now grows for that too. `the_file_grows_for_a_commit_past_its_end_though_slot
 
 **Cost.** The reserve takes 63 bytes for each receipt, which is at most 2 MiB for a shard.
 
-A reviewer read the fix, and ran nothing. By that reading, the stand-in for a hung lane still repeats receipts without asking for room.
+A tester repeated such bursts in six runs on tmpfs, with 11 restarts of both servers, and saw no hang and no wrong read. Full stores from 0.2.0, and one from 317d1f6 with many receipts, had one copy after their upgrade until space was freed.
+By a reading of the code, the stand-in for a hung lane still repeats receipts without asking for room. That was not staged, nor was a kill during a compaction.
 
 Found by: a tester of the fix for [379](379-marks-overran-a-full-disk.md).
