@@ -70,6 +70,16 @@ fn a_lane_that_hangs_fails_over_as_soon_as_a_server_does_and_takes_no_other_with
     })
 }
 
+/// A known issue: one that waits for a processor looks like one that hangs.
+#[test]
+#[should_panic(expected = "a healthy server was thrown out")]
+fn a_lane_that_is_starved_for_over_a_second_keeps_its_shards() {
+    let mut sim = pair(config()).unwrap();
+    sim.inject(&[PauseLane(0, 1)]).unwrap();
+    sim.call(0, block_of(&sim, 1), Op::Read).unwrap();
+    sim.run_without_failover(ms(1500)).unwrap();
+}
+
 #[test]
 fn a_lane_that_wakes_answers_nothing_stale() -> Verdict {
     for_each_timing(10, |config| {
