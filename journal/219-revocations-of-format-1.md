@@ -8,5 +8,6 @@ A `restore` from a current backup of 0.2.0 made the credential valid again, in 3
 **Fix.** That list includes those of an `Overwrite`, and the state machine passes the set on whenever it has grown. It costs nothing.
 
 **Test.** `revocations_count_though_no_snapshot_has_them` reads a log that 0.2.0 wrote, and fails without the first part. The second part has no test of its own. Both first cases now refuse the credential, in one run each.
+A second tester had a coordinator down, emptied or restored, and each refused it in 6 of 6 runs.
 
 Found by: a tester.

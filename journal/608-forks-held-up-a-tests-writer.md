@@ -7,6 +7,6 @@ After its fork the writer mostly stood still for about 50 ms, which is as long a
 
 **What failed.** Two earlier changes guessed that whole exports were lacking, and lengthened the writer's pauses. Neither had been measured in the whole suite, and the test failed again. Both are undone.
 
-**Fix.** The test is as it was at 53984cc, with the same limit, pauses and checks, in a test binary of its own: `tests/export_race.rs`. It takes 3 to 4.5 s of its 90 s, in six runs at a load average of 65.
+**Fix.** The test is as it was at 53984cc, with the same limit, pauses and checks, in a test binary of its own: `tests/export_race.rs`. It takes 3 to 4.5 s of its 90 s, in six runs at a load average of 65. A tester found it as strict as before.
 
 Found by: CI.

@@ -24,8 +24,12 @@ const BACKLOG: u64 = 32;
 
 #[derive(Default)]
 pub(crate) struct Rereading {
-    /// Since the last pass began, as damage that is still spreading may lie behind it.
+    /// Since the last pass ended.
     failures: u32,
+    /// The pass has met wrong bytes, so rot may still be spreading behind it.
+    needs_repeat: bool,
+    /// The last pass began for that reason, in some lane.
+    is_repeat: bool,
     /// The last pass that this lane has begun, that it has finished, and that all lanes have.
     begun: u32,
     read: u32,
@@ -37,10 +41,11 @@ pub(crate) struct Rereading {
 impl Rereading {
     /// A block that was not known to be damaged could not be read.
     ///
-    /// During a pass only wrong bytes count. Errors may pass, and each pass would meet new ones.
+    /// Errors repeat no pass, and wrong bytes only once, or a flaky disk would never rest.
     pub fn note_failure(&mut self, loaded: Loaded<'_>) {
-        if matches!(loaded, Loaded::Damaged) || !self.is_under_way() {
-            self.failures = self.failures.saturating_add(1);
+        match self.is_under_way() {
+            true => self.needs_repeat |= matches!(loaded, Loaded::Damaged) && !self.is_repeat,
+            false => self.failures = self.failures.saturating_add(1),
         }
     }
 
@@ -51,12 +56,13 @@ impl Rereading {
 
     /// Whether the disk is likely to have damage that nobody has met.
     pub fn is_due(&self) -> bool {
-        (self.failures >= FAILURES || self.is_under_way()) && Guard::DamagedDiskIsReread.holds()
+        (self.failures >= FAILURES || self.needs_repeat || self.is_under_way())
+            && Guard::DamagedDiskIsReread.holds()
     }
 
     pub fn progress(&self) -> RereadingProgress {
-        let failures = if self.is_under_way() { 0 } else { self.failures };
-        RereadingProgress { failures, begun: self.begun, read: self.read }
+        let Self { failures, is_repeat, begun, read, .. } = *self;
+        RereadingProgress { failures, is_repeat, begun, read }
     }
 
     fn is_under_way(&self) -> bool {
@@ -69,8 +75,16 @@ impl Rereading {
         let idle = others().filter(|it| it.rereading.begun == self.begun);
         let failures =
             idle.map(|it| it.rereading.failures).fold(self.failures, u32::saturating_add);
-        (failures >= FAILURES || others().any(|it| it.rereading.begun > self.begun))
+        let is_behind = others().any(|it| it.rereading.begun > self.begun);
+        (failures >= FAILURES || self.needs_repeat || is_behind)
             && Guard::DamagedDiskIsReread.holds()
+    }
+
+    fn begin(&mut self, siblings: &Siblings) {
+        self.begun += 1;
+        let repeats = |it: &LaneReport| it.rereading.begun == self.begun && it.rereading.is_repeat;
+        self.is_repeat = self.needs_repeat || siblings.last().flatten().any(repeats);
+        (self.failures, self.needs_repeat) = (0, false);
     }
 
     /// Whether every lane has read its blocks. Until then each keeps the store's note.
@@ -105,7 +119,7 @@ impl Shards {
             if is_first {
                 tracing::warn!("some blocks are damaged or in doubt; reading all the others too");
             }
-            (rereading.begun, rereading.failures) = (rereading.begun + 1, 0);
+            rereading.begin(&cx.host.siblings);
             cx.disk.set_needs_rereading(true);
             self.all().for_each(|shard| shard.unread = Some(Cursor::default()));
         }

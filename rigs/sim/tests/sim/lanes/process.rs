@@ -145,6 +145,33 @@ fn failed_reads_add_up_over_the_lanes_and_have_all_of_them_reread() {
 }
 
 #[test]
+fn a_disk_does_not_count_as_sound_between_a_pass_and_its_repeat() -> Verdict {
+    let (mut sim, [one, other]) = filled(config(), 40)?;
+    let damaged = [&one[26..], &other[34..]].concat();
+    sim.inject(&Vec::from_iter(damaged.iter().map(|&it| Damage(0, it))))?;
+    damaged[..8].iter().try_for_each(|&addr| sim.read(0, addr).map(drop))?;
+    let is_rereading = |sim: &mut Sim| sim.status(0).unwrap().is_rereading;
+    sim.run_to(is_rereading)?;
+    sim.run_to(|sim| !is_rereading(sim))?;
+    assert!(!sim.run_until(ms(2000), is_rereading)?);
+    ensure_repaired(&sim, &damaged)
+}
+
+#[test]
+fn a_disk_on_which_every_pass_meets_wrong_bytes_is_not_read_for_ever() -> Verdict {
+    let (mut sim, [read, _]) = filled(config(), 40)?;
+    sim.inject(&[Wear(0, Wear::Rot(60))])?;
+    read.iter().try_for_each(|&addr| sim.read(0, addr).map(drop))?;
+    let (is_rereading, began) = (|sim: &mut Sim| sim.status(0).unwrap().is_rereading, sim.now());
+    assert!(is_rereading(&mut sim));
+    while sim.run_for(ms(5)).map(|()| is_rereading(&mut sim))? {
+        assert!(sim.now() - began < ms(3000), "it never rests");
+        sim.inject(&[Wear(0, Wear::Rot(30))])?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_restart_rereads_the_disk_until_its_last_lane_has() {
     let scenario = || {
         let (mut sim, [met, unmet]) = filled(config(), 40)?;
