@@ -13,6 +13,7 @@ library, case = sys.argv[1:]
 READ_WRITE_CREATE_URI = 0x46
 WAL = 0x80000
 Open = CFUNCTYPE(c_int, c_void_p, c_void_p, POINTER(c_void_p), c_int, c_void_p)
+Now = CFUNCTYPE(c_int, c_void_p, c_void_p)
 kept = []
 
 
@@ -23,7 +24,9 @@ class Vfs(ctypes.Structure):
         ("name", c_char_p),
         ("data", c_void_p),
         ("open", Open),
-        ("rest", c_void_p * 15),
+        ("methods", c_void_p * 11),
+        ("now", Now),
+        ("system_calls", c_void_p * 3),
     ]
 
 
@@ -80,6 +83,24 @@ def use_shim(open_file):
     volume = open_volume(system)
     for main in (None, volume, None):
         use_file(system, "shim", main)
+
+
+def use_default_shim():
+    """The default VFS finds its state through the pointer that it is called with."""
+    system.sqlite3_vfs_find.restype = POINTER(Vfs)
+    unix = system.sqlite3_vfs_find(b"unix")
+    shim, callers = Vfs.from_buffer_copy(unix.contents), set()
+
+    def now(vfs, time):
+        callers.add(vfs)
+        return unix.contents.now(unix, time)
+
+    shim.name, shim.now = b"shim", Now(now)
+    system.sqlite3_vfs_register(byref(shim), 1)
+    kept.append(shim)
+    load(system)
+    run(system, open_volume(system), "SELECT date('now')")
+    assert callers <= {ctypes.addressof(shim)}, "the shim was called with another VFS"
 
 
 def copy_name(open_with_unix, name, _, flags):
@@ -176,6 +197,7 @@ system = ctypes.CDLL("libsqlite3.so.0")
 {
     "name": lambda: use_shim(copy_name),
     "methods": lambda: use_shim(copy_methods),
+    "default": use_default_shim,
     "sqlites": use_three_sqlites,
     "fork": use_fork_handlers,
     "volumes": use_volumes_in_fork_handlers,

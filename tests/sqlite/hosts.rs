@@ -27,6 +27,12 @@ fn a_vfs_on_top_of_unix_may_copy_a_files_methods() {
 
 #[test]
 #[ignore = "needs python3"]
+fn the_default_vfs_may_be_a_shim_with_state_of_its_own() {
+    assert_works("default");
+}
+
+#[test]
+#[ignore = "needs python3"]
 fn each_copy_of_sqlite_in_a_process_can_load_the_extension() {
     assert_works("sqlites");
 }

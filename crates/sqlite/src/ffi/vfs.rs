@@ -25,6 +25,9 @@ static BY_JOURNAL: Registry = Registry::new();
 
 pub unsafe fn create() -> *mut sqlite3_vfs {
     let local = sqlite3_vfs_find(ptr::null());
+    // The default may be a shim, whose methods would look for its state in this VFS. SQLite's own
+    // clock, sleep, randomness and loader keep none.
+    let system = sqlite3_vfs_find(c"unix-none".as_ptr()).as_ref().unwrap_or(&*local);
     Box::into_raw(Box::new(sqlite3_vfs {
         iVersion: 2,
         szOsFile: (*local).szOsFile.max(size_of::<OpenFile>() as c_int),
@@ -35,7 +38,7 @@ pub unsafe fn create() -> *mut sqlite3_vfs {
         xDelete: Some(delete),
         xAccess: Some(access),
         xFullPathname: Some(full_pathname),
-        ..*local
+        ..*system
     }))
 }
 
