@@ -15,6 +15,15 @@ It is made at the transaction's read of the first page, or by the trace if the v
 **Cost.** The call needs the database's size in memory once more. Python calls twice, first for the size alone, so it reads the database twice.
 A program that writes the pragma in those exact bytes pays for one read of the database, unless that has 2 GiB or more, which SQLite cannot serialize.
 
+**What the fix missed.** A tester tried it on the real system, and got zeros in two more ways.
+
+| case | cause | fix | test, which failed before |
+|---|---|---|---|
+| Inside `BEGIN`, after another process had changed a schema of several pages: about 3,000 of 4,050 pages | SQLite stops the statement, reads the schema and restarts it untraced. Those reads dropped the copy, as the statement was not running. | The copy is kept until the statement is finalized, or the lock changes. | `a_serialized_image_is_whole_though_the_schema_has_changed` |
+| The program has its own progress handler and an open cursor: 4,007 of 4,008 | The trace spared the cursor, and left the refusal to a handler that was gone. | It interrupts all the same, unless that would roll back an unfinished write to a file with no journal. | `nor_is_it_serialized_beside_a_cursor_under_the_programs_own_progress_handler` |
+
+So a call that fails now interrupts the connection's cursors. A program that keeps a statement with those exact bytes keeps the copy's memory until its transaction ends.
+
 **Left.** Both cases are inside a transaction that has its lock already, and each test is expected to fail.
 
 | case | test | why |
@@ -22,6 +31,6 @@ A program that writes the pragma in those exact bytes pays for one read of the d
 | The program has its own trace | `nor_is_it_serialized_under_the_programs_own_trace` | The step makes no other call. The VFS hears of the pragma as it is prepared, but without its text, so every `page_count` would have to read the database. |
 | The transaction's changes overfill `cache_size`, and a spill fails during the call | `a_serialized_image_is_whole_though_a_spill_fails` | SQLite then asks for no more pages. A flush during the step would take the exclusive lock of every attached database that is written. To refuse spills as busy would also refuse a commit beside such a statement. Both were judged from the source, and not built. |
 
-A reviewer read the fix, and ran nothing.
+Beside that unfinished write, the program's own handler still lets zeros through. That was read from the code and not run.
 
-Found by: a tester of the clients.
+Found by: a tester of the clients, and what the fix missed by a tester of it.

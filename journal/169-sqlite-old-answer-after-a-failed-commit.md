@@ -23,6 +23,30 @@ A blob handle that is opened first after a failed reset is not stopped, which wa
 Python seems to drop the result of both calls, which was not checked. In the fourth a query was interrupted once.
 
 **What the fix broke.** If an authorizer ignored pragmas, that one ended nothing and was traced in turn, until the stack overflowed. A reviewer saw that by reading. It now runs once, and
-`nor_does_one_whose_authorizer_ignores_pragmas` crashed before. By the same reading, `SELECT 1` may be interrupted again and again after a failed reset, until a statement reads a database. That was not run.
+`nor_does_one_whose_authorizer_ignores_pragmas` crashed before. It also caused [381](381-sqlite-interrupted-every-ping.md), and made [380](380-sqlite-crashed-under-a-default-shim.md) worse.
 
-Found by: a tester of the clients.
+## Beside a cursor
+
+**How it showed.** A tester tried the fix on the real system. With a cursor open on a temporary table or `json_each`, statements after a lost lock gave old answers, with no full-text table and no trace of the program's.
+At the default settings only the first page was old. With `page_size = 16384` or `mmap_size = 0`, rows were too. SQLite 3.37.1 also let `BEGIN` pass the interrupt after a failed reset.
+
+**Cause.** SQLite ends no read transaction while any statement runs, so the next takes no lock and finds its pages in SQLite's cache.
+
+**Fix.** Outside `BEGIN`, the trace drops those pages as a statement starts under a volume's lock. A read of the volume then fails, and a statement that reads none runs on.
+The first page cannot be dropped, so a query whose text names the schema's table or a pragma of the header confirms the locks. So does a blob handle beside a cursor, as its start is not traced.
+Confirming every statement was not built. It would refuse an overtaken reader its temporary tables.
+
+**Tests.** `a_failed_commit_leaves_no_old_answer_beside_a_cursor` and the two after it failed before. 3.37.1 was tried with the tester's script alone.
+
+**Cost.** Beside a cursor, each statement reads its pages anew, those of attached files too. A reader that cannot write its lock pays a read of storage for each such query or blob.
+Once it is overtaken they are interrupted, and the queries even inside `BEGIN`, as nothing shows whether the lock is older than that.
+
+**Left.** Each test is expected to fail.
+
+| case | test | why |
+|---|---|---|
+| The header or a blob, under the program's own progress handler | `nor_does_it_get_an_old_header_under_its_own_progress_handler` | An interrupt would end the cursor and stop `ROLLBACK`, and expiry stops no pragma, as [154](154-sqlite-lost-read-lock.md) found. |
+| A backup, if SQLite has every page in its cache | `nor_does_it_back_up_old_pages` | It makes no call. Dropping the pages as each statement ends would miss a query that is reset, and was not built. |
+| The schema is old, so a new table is not found. After a failed reset, that lasts until any statement has run | `a_new_table_is_found_after_a_commit_has_failed_in_a_reset` | SQLite makes no call as it fails to prepare a statement. |
+
+Found by: a tester of the clients, and the cursor's case by a tester of the fix.

@@ -18,7 +18,7 @@ db = sqlite3.connect("file:db?vfs=onecopy", uri=True, isolation_level=None, time
 def lose_the_lock():
     writer = ["sqlite3", ":memory:", f".load {library}", ".open file:db?vfs=onecopy", ".timeout 60000"]
     freeze = f'kill -STOP {os.getpid()}; "$@"; status=$?; kill -CONT {os.getpid()}; exit $status'
-    subprocess.run(["sh", "-c", freeze, "sh", *writer, "PRAGMA user_version = 2"], check=True)
+    subprocess.run(["sh", "-c", freeze, "sh", *writer, "PRAGMA user_version = 2; CREATE TABLE later (a)"], check=True)
 
 
 def answer(sql):
@@ -69,6 +69,26 @@ def reset():
     assert answer("PRAGMA user_version") != [(1,)], "the answer is old"
 
 
+def reset_and_ping():
+    fail_in_a_reset()
+    assert answer("SELECT 1") == [(1,)]
+
+
+def reset_and_new_table():
+    fail_in_a_reset()
+    assert answer("SELECT * FROM later") == [], "the schema is old"
+
+
+def beside_a_cursor():
+    cursor = db.execute("SELECT value FROM json_each('[1, 2, 3]')")
+    fail_to_commit()
+    assert answer("PRAGMA user_version") != [(1,)], "the answer is old"
+    db.execute("BEGIN")
+    assert answer("PRAGMA user_version") != [(1,)], "the answer is old"
+    cursor.close()
+    db.rollback()
+
+
 def reset_and_begin():
     fail_in_a_reset()
     answer("BEGIN")
@@ -77,7 +97,8 @@ def reset_and_begin():
 db.executescript(
     "PRAGMA user_version = 1; CREATE VIRTUAL TABLE words USING fts5 (word); INSERT INTO words VALUES ('a')"
 )
-{it.__name__: it for it in [query, begin, traced, ignored, reset, reset_and_begin]}[case]()
+cases = [query, begin, traced, ignored, reset, reset_and_ping, reset_and_new_table, reset_and_begin, beside_a_cursor]
+{it.__name__: it for it in cases}[case]()
 version = answer("PRAGMA user_version")
 assert version != [(1,)], "the answer is old"
 assert version == [(2,)], version

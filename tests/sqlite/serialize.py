@@ -3,10 +3,12 @@
 Usage: serialize.py LIBRARY READ_ONLY_CLUSTER_FILE CASE. The case is one of the functions below.
 """
 
+import ctypes
 import os
 import sqlite3
 import subprocess
 import sys
+from ctypes import CFUNCTYPE, byref, c_char_p, c_int, c_int64, c_void_p
 
 library, cluster, case = sys.argv[1:]
 loader = sqlite3.connect(":memory:")
@@ -51,6 +53,48 @@ def before():
         assert total(db) is None
         db.execute("ROLLBACK")
         assert total(db) == 500_000
+
+
+def cursor():
+    db.set_progress_handler(lambda: 0, 1000)
+    rows = db.execute("SELECT id FROM accounts")
+    overtake()
+    assert total(db) is None
+    rows.close()
+    assert total(db) == 500_000
+
+
+def changed_schema():
+    """A writer comes once SQLite has restarted the call's statement. Python's own method would call twice."""
+    sqlite, reader, size, pragmas = ctypes.CDLL("libsqlite3.so.0"), c_void_p(), c_int64(), []
+    sqlite.sqlite3_next_stmt.restype = sqlite.sqlite3_serialize.restype = c_void_p
+    sqlite.sqlite3_sql.restype = c_char_p
+
+    @CFUNCTYPE(c_int, c_void_p, c_int)
+    def authorize(_, action):
+        if action == sqlite3.SQLITE_PRAGMA:
+            pragmas.append("prepared")
+        return sqlite3.SQLITE_OK
+
+    @CFUNCTYPE(c_int)
+    def progress():
+        latest = c_void_p(sqlite.sqlite3_next_stmt(reader, None))
+        if len(pragmas) == 2 and sqlite.sqlite3_sql(latest) == b'PRAGMA "main".page_count':
+            pragmas.append("overtaken")
+            overtake()
+        return 0
+
+    uri, flags = f"file:db?vfs=onecopy&cluster={cluster}".encode(), 0x42
+    assert sqlite.sqlite3_open_v2(uri, byref(reader), flags, None) == 0
+    start = b"PRAGMA busy_timeout = 60000; SELECT * FROM transfers; BEGIN"
+    assert sqlite.sqlite3_exec(reader, start, None, None, None) == 0
+    writer.execute(f"CREATE TABLE wide ({', '.join(f'column_{it} TEXT' for it in range(1000))})")
+    sqlite.sqlite3_set_authorizer(reader, authorize, None)
+    sqlite.sqlite3_progress_handler(reader, 1, progress, None)
+    image = sqlite.sqlite3_serialize(reader, b"main", byref(size), 0)
+    assert image and pragmas == ["prepared", "prepared", "overtaken"], pragmas
+    assert bytes(8192) not in ctypes.string_at(image, size.value), "the image has zeroed pages"
+    sqlite.sqlite3_close(reader)
 
 
 def traced():
@@ -100,6 +144,6 @@ def counted():
         assert db.execute(sql).fetchone()[0] > 500
 
 
-{it.__name__: it for it in [during, before, traced, uncommitted, spilling, counted]}[case]()
+{it.__name__: it for it in [during, before, cursor, changed_schema, traced, uncommitted, spilling, counted]}[case]()
 db.close()
 writer.close()

@@ -6,6 +6,10 @@ fn serialize(case: &str) {
     run_as_reader(include_str!("serialize.py"), &[case]);
 }
 
+fn beside_a_cursor(case: &str) {
+    run_as_reader(include_str!("beside_a_cursor.py"), &[case]);
+}
+
 fn after_a_failed_commit(case: &str) {
     run_as_reader(include_str!("failed_commit.py"), &[case]);
 }
@@ -20,6 +24,18 @@ fn a_serialized_image_is_whole_though_a_writer_comes() {
 #[ignore = "needs python3"]
 fn an_overtaken_transaction_is_not_serialized() {
     serialize("before");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn nor_is_it_serialized_beside_a_cursor_under_the_programs_own_progress_handler() {
+    serialize("cursor");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn a_serialized_image_is_whole_though_the_schema_has_changed() {
+    serialize("changed_schema");
 }
 
 /// A known issue: inside a transaction, only the trace sees the call begin.
@@ -81,4 +97,53 @@ fn nor_does_one_whose_authorizer_ignores_pragmas() {
 #[should_panic(expected = "the answer is old")]
 fn nor_does_a_failed_commit_under_the_programs_own_trace() {
     after_a_failed_commit("traced");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn a_query_of_no_table_runs_after_a_commit_has_failed_in_a_reset() {
+    after_a_failed_commit("reset_and_ping");
+}
+
+/// A known issue: SQLite makes no call as it fails to prepare a statement.
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "the schema is old")]
+fn a_new_table_is_found_after_a_commit_has_failed_in_a_reset() {
+    after_a_failed_commit("reset_and_new_table");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn a_failed_commit_leaves_no_old_answer_beside_a_cursor() {
+    after_a_failed_commit("beside_a_cursor");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn an_overtaken_reader_gets_no_old_answer_beside_a_cursor() {
+    beside_a_cursor("query");
+    beside_a_cursor("begin");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn nor_does_it_get_an_old_blob() {
+    beside_a_cursor("blob");
+}
+
+/// A known issue: only the progress handler can stop one statement alone.
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "the answer is old")]
+fn nor_does_it_get_an_old_header_under_its_own_progress_handler() {
+    beside_a_cursor("own_handler");
+}
+
+/// A known issue: a backup is no statement, and this one finds every page among SQLite's own.
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "the answer is old")]
+fn nor_does_it_back_up_old_pages() {
+    beside_a_cursor("backup");
 }

@@ -2,12 +2,10 @@
 //!
 //! SQLite's checker turns a failed read into a finding, and the statement succeeds.
 
-use std::ffi::CStr;
-
 use libsqlite3_sys::*;
 use onecopy_client::Failure;
 
-use super::running_statements;
+use super::{has_any_word, running_statements};
 use crate::error::Error;
 
 /// Interrupts a check that `db` is running, unless the read's `error` is damage.
@@ -23,10 +21,6 @@ pub unsafe fn stop_after(error: &Error, db: *mut sqlite3) {
 /// A pragma's table-valued function runs the pragma as a statement of its own. Another statement
 /// that has these words only fails with another code.
 unsafe fn is_check(statement: *mut sqlite3_stmt) -> bool {
-    let text = sqlite3_sql(statement);
-    !text.is_null() && {
-        let text = CStr::from_ptr(text).to_string_lossy().to_ascii_lowercase();
-        text.contains("pragma")
-            && (text.contains("integrity_check") || text.contains("quick_check"))
-    }
+    has_any_word(statement, &["pragma"])
+        && has_any_word(statement, &["integrity_check", "quick_check"])
 }

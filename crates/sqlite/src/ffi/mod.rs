@@ -19,7 +19,7 @@ mod schemas;
 mod serialize;
 mod vfs;
 
-use std::ffi::{CString, c_char, c_int};
+use std::ffi::{CStr, CString, c_char, c_int};
 use std::{iter, mem, ptr};
 
 use libsqlite3_sys::*;
@@ -82,11 +82,23 @@ unsafe fn set_hooks(db: *mut sqlite3, file: *mut sqlite3_file) {
     }
 }
 
-/// Those that have begun, and have neither ended nor been reset.
-unsafe fn running_statements(db: *mut sqlite3) -> impl Iterator<Item = *mut sqlite3_stmt> {
+unsafe fn statements(db: *mut sqlite3) -> impl Iterator<Item = *mut sqlite3_stmt> {
     let next = move |after| Some(sqlite3_next_stmt(db, after)).filter(|it| !it.is_null());
     iter::successors(next(ptr::null_mut()), move |&it| next(it))
-        .filter(|&it| sqlite3_stmt_busy(it) != 0)
+}
+
+/// Those that have begun, and have neither ended nor been reset.
+unsafe fn running_statements(db: *mut sqlite3) -> impl Iterator<Item = *mut sqlite3_stmt> {
+    statements(db).filter(|&it| sqlite3_stmt_busy(it) != 0)
+}
+
+/// Whether its text has one of the lower-case `words`, in any case and even inside another.
+unsafe fn has_any_word(statement: *mut sqlite3_stmt, words: &[&str]) -> bool {
+    let text = sqlite3_sql(statement);
+    !text.is_null() && {
+        let text = CStr::from_ptr(text).to_string_lossy().to_ascii_lowercase();
+        words.iter().any(|word| text.contains(word))
+    }
 }
 
 /// As [`code`], for a call that closing a connection makes. A child that only exits says nothing.

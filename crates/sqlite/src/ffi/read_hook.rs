@@ -7,12 +7,14 @@
 //! The trace also serves [`leftover`] and [`serialize`].
 
 use std::cell::Cell;
-use std::ffi::{CStr, c_int, c_uint, c_void};
+use std::ffi::{c_int, c_uint, c_void};
 use std::ptr;
 
 use libsqlite3_sys::*;
 
-use super::{attached, code, companions, file, leftover, running_statements, serialize};
+use super::{
+    attached, code, companions, file, has_any_word, leftover, running_statements, serialize,
+};
 
 /// Tells the next call of a connection's progress handler to confirm its locks.
 #[derive(Clone, Copy)]
@@ -70,19 +72,26 @@ unsafe extern "C" fn trace(
     }
     let db = sqlite3_db_handle(statement);
     take_mark(db);
-    if !is_row && leftover::stop_if_lost(db, statement) {
+    // A statement that another runs is traced as a comment. A blob handle does not show that.
+    let may_be_inner = is_row || !ptr::eq(text.cast(), sqlite3_sql(statement));
+    if !may_be_inner {
+        leftover::drop_pages(db);
+    }
+    let is_plain_query = !may_be_inner && only_returns_rows(statement);
+    let reads_nothing = || is_plain_query && !may_name_table(statement);
+    if !is_row && !reads_nothing() && leftover::stop_if_lost(db, statement) {
         return SQLITE_OK;
     }
-    if !may_serialize(db, statement) {
+    if !may_serialize(db, statement) || is_plain_query && leftover::is_header_old(db, statement) {
         put_mark(Mark { db, is_refused: true });
         return SQLITE_OK;
     }
-    // A statement that another runs is traced as a comment. A blob handle does not show that.
-    let may_be_inner = is_row || !ptr::eq(text.cast(), sqlite3_sql(statement));
     let is_query = !is_row && sqlite3_stmt_readonly(statement) != 0;
     // A forked child can also read its parent's private pages with no call.
     let is_due = sqlite3_txn_state(db, ptr::null()) != SQLITE_TXN_NONE
-        && (attached::may_read_unseen(db) || is_query && companions::is_inherited(db))
+        && (attached::may_read_unseen(db)
+            || is_query && companions::is_inherited(db)
+            || is_row && leftover::is_beside_cursor(db, statement))
         && may_stop(db, statement, is_row)
         && (!may_be_inner || may_stop_outer(db));
     let is_refused = is_due && is_query && stop_without_progress(db, statement);
@@ -97,8 +106,9 @@ unsafe fn may_serialize(db: *mut sqlite3, statement: *mut sqlite3_stmt) -> bool 
     let Some(name) = serialize::schema_of(statement) else { return true };
     let is_read =
         code(file::take_image(attached::file_of(db, &name)), SQLITE_INTERRUPT) == SQLITE_OK;
-    // The progress handler may be the program's. An interrupt would stop other statements too.
-    if !is_read && running_statements(db).all(|it| it == statement) {
+    // The progress handler may be the program's. An interrupt also rolls back an unfinished write.
+    let is_writing = || running_statements(db).any(|it| sqlite3_stmt_readonly(it) == 0);
+    if !is_read && (!is_writing() || attached::can_roll_back(db)) {
         sqlite3_interrupt(db);
     }
     is_read
@@ -106,11 +116,11 @@ unsafe fn may_serialize(db: *mut sqlite3, statement: *mut sqlite3_stmt) -> bool 
 
 /// A query with none of these words reads no database, and may run on beside a failed cursor.
 unsafe fn may_name_table(query: *mut sqlite3_stmt) -> bool {
-    let text = sqlite3_sql(query);
-    text.is_null() || {
-        let text = CStr::from_ptr(text).to_string_lossy().to_ascii_lowercase();
-        ["from", "in", "pragma"].iter().any(|word| text.contains(word))
-    }
+    sqlite3_sql(query).is_null() || has_any_word(query, &["from", "in", "pragma"])
+}
+
+unsafe fn only_returns_rows(statement: *mut sqlite3_stmt) -> bool {
+    sqlite3_stmt_readonly(statement) != 0 && sqlite3_column_count(statement) > 0
 }
 
 /// `ROLLBACK` must go through. A write is left to its commit: each of its triggers is traced too,

@@ -8,7 +8,7 @@ use std::ffi::{CStr, CString};
 use libsqlite3_sys::*;
 use onecopy_client::BLOCK_SIZE;
 
-use super::{attached, running_statements};
+use super::{attached, running_statements, statements};
 use crate::control::File;
 use crate::database::Database;
 use crate::error::{Error, Result};
@@ -24,8 +24,17 @@ pub unsafe fn schema_of(statement: *mut sqlite3_stmt) -> Option<CString> {
 }
 
 pub unsafe fn is_running(db: *mut sqlite3, file: *mut sqlite3_file) -> bool {
-    let mut schemas = running_statements(db).filter_map(|it| schema_of(it));
-    schemas.any(|name| attached::file_of(db, &name) == file)
+    running_statements(db).any(|it| serializes(it, file))
+}
+
+/// The statement does not run while SQLite reads a changed schema for it, and then restarts untraced.
+pub unsafe fn is_prepared(db: *mut sqlite3, file: *mut sqlite3_file) -> bool {
+    statements(db).any(|it| serializes(it, file))
+}
+
+unsafe fn serializes(statement: *mut sqlite3_stmt, file: *mut sqlite3_file) -> bool {
+    let db = sqlite3_db_handle(statement);
+    schema_of(statement).is_some_and(|name| attached::file_of(db, &name) == file)
 }
 
 /// The bytes of a database's file, all read under one lock.
