@@ -393,6 +393,38 @@ fn a_directory_that_only_the_start_makes_room_in_does_not_stop_it() {
     assert!(!site.path(obstacle).exists());
 }
 
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_start_that_cannot_write_its_stamp_removes_temporary_files_and_nothing_else() {
+    let site = Site::new("1GiB");
+    set_up(&site).end(Signal::QUIT);
+    let data = format!("data-{FIRST}");
+    let in_each_tablespace = |line: &str| {
+        site.sh(&format!("for it in {data}/base tablespace/PG_17_*; do (cd $it; {line}); done"))
+    };
+    in_each_tablespace("mkdir -p pgsql_tmp; touch pgsql_tmp/notes 5/t_1 5/t1 5/t1_x");
+    let list = || in_each_tablespace("find . | sort");
+    let others = list();
+    in_each_tablespace(
+        "touch 5/t3_16400 5/t3_16400.1 5/t3_16400_fsm; cd pgsql_tmp; touch pgsql_tmp7.0
+         mkdir pgsql_tmp7.1.fileset; touch pgsql_tmp7.1.fileset/0.0",
+    );
+    let all = list();
+
+    // A refused start may be beside an instance that uses them.
+    site.set(FIRST, "onecopy.volume = missing");
+    site.assert_refused(FIRST, &["missing"]);
+    assert_eq!(list(), all);
+    site.set(FIRST, "onecopy.volume = pg");
+
+    // As on a full disk, the stamp's draft cannot be made.
+    site.sh(&format!("cd {data}; rm -f onecopy_stamp.new; mkdir onecopy_stamp.new"));
+    site.assert_refused(FIRST, &["onecopy_stamp"]);
+    assert_eq!(list(), others);
+    site.sh(&format!("rmdir {data}/onecopy_stamp.new"));
+    assert_starts_whole(&site);
+}
+
 /// Makes, drops and makes a tablespace in the directory `other`. Returns the first one's OID.
 fn use_a_directory_twice(site: &Site) -> String {
     create_tablespace(site, "first", "other");

@@ -23,6 +23,7 @@ mod record;
 mod relay;
 mod stamp;
 mod tablespaces;
+mod temporary;
 
 use std::convert::Infallible;
 use std::os::fd::AsFd;

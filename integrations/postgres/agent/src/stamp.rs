@@ -9,6 +9,7 @@
 
 use std::convert::Infallible;
 use std::fs::File;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ use crate::gate::StampedWal;
 use crate::place::Place;
 use crate::record::Record;
 use crate::tablespaces::{self, Unstamped};
+use crate::temporary;
 
 /// These are in the extent of the first table.
 const BLOCK: u64 = 1;
@@ -87,13 +89,24 @@ impl Stamper {
         let directories = Directories::new(channel, record.tablespaces.clone());
         let record = Mutex::new(record);
         let this = Self { volume, record, channel, stamped, directories, _directory_lock: lock };
-        match this.checkpoint() {
-            // Its disk may be full of temporary files, which PostgreSQL removes only after this.
-            // The stamp that it has holds until a checkpoint completes.
-            Err(error) if error.is::<Unstamped>() => this.renew(&new_stamp())?,
+        match this.stamp_at_start() {
+            // The data directory's disk may be full.
+            Err(error) if error.is::<io::Error>() => {
+                temporary::remove_all();
+                this.stamp_at_start()?;
+            }
             outcome => outcome?,
         }
         Ok(Arc::new(this))
+    }
+
+    fn stamp_at_start(&self) -> Result<()> {
+        match self.checkpoint() {
+            // Its disk may be full of temporary files, which PostgreSQL removes only after this.
+            // The stamp that it has holds until a checkpoint completes.
+            Err(error) if error.is::<Unstamped>() => self.renew(&new_stamp()),
+            outcome => outcome,
+        }
     }
 
     /// Changes the stamp for the gate, and when time has passed.
