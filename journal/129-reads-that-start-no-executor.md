@@ -25,6 +25,6 @@ A check at each buffer hit would wait with other buffers locked, where nothing c
 
 **Test.** `without_a_lease_every_way_to_read_waits_and_a_rollback_does_not`, in `tests/postgres/outages.rs`, tries nine reads. Seven did not wait before.
 
-A reviewer read the fix, and ran nothing. By that reading, a wait as a TOAST table is opened under a buffer's lock cannot be cancelled, and `pg_relation_size` now waits in an outage too.
+A tester ran 86 kinds of read after a takeover, which all waited, and found [470](470-a-wait-under-locks.md). `pg_relation_size` now waits in an outage too.
 
 Found by: a tester of the clients.

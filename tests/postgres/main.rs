@@ -19,3 +19,4 @@ mod space;
 #[path = "../common/trace.rs"]
 #[allow(dead_code, reason = "these tests use a part of it")]
 mod trace;
+mod waits;

@@ -88,10 +88,10 @@ const READS: [(&str, &str); 7] = [
 /// Each is a session's first use of the volume.
 const FIRST_READS: [&str; 2] =
     ["COPY part TO STDOUT;", "INSERT INTO whole VALUES (1) ON CONFLICT DO NOTHING;"];
-const NO_ERROR: &str = "ERROR: none";
+pub const NO_ERROR: &str = "ERROR: none";
 
 /// Opens a session and runs `first`. The function runs more, and gives the first error.
-fn session(site: &Site, database: &str, first: &str) -> impl FnMut(&str) -> String + use<> {
+pub fn session(site: &Site, database: &str, first: &str) -> impl FnMut(&str) -> String + use<> {
     let psql = format!("exec psql -XqAt {database} 2>&1");
     let (_, mut talk) = converse(site.command("sh -c").arg(psql));
     let mut ask = move |lines: &str| {

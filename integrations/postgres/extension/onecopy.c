@@ -87,13 +87,29 @@ await_lease(void)
 	}
 }
 
+/*
+ * A serializable check or a TOAST fetch comes here under an LWLock, where a wait
+ * could not be cancelled and would hold up others.  Its statement has waited already.
+ */
+static void
+await_lease_unless_locked(void)
+{
+	if (INTERRUPTS_CAN_BE_PROCESSED())
+		await_lease();
+}
+
 /* Runs for each snapshot, and as a relation is opened, which may be the first on the volume. */
 void
 begin_read(Oid tablespace)
 {
-	if (!onecopy_lease_is_live(agent))
+	if (onecopy_lease_is_live(agent))
+		return;
+	if (uses_volume)
+		await_lease_unless_locked();
+	else if (OidIsValid(tablespace) && TablespaceIsOnVolume(tablespace))
 	{
-		uses_volume |= OidIsValid(tablespace) && TablespaceIsOnVolume(tablespace);
+		/* This statement has not waited yet, so it must, even under a lock. */
+		uses_volume = true;
 		await_lease();
 	}
 }
@@ -102,7 +118,7 @@ begin_read(Oid tablespace)
 static void
 run_query(QueryDesc *query, ScanDirection direction, uint64 count, bool execute_once)
 {
-	await_lease();
+	await_lease_unless_locked();
 	next_run_query(query, direction, count, execute_once);
 }
 

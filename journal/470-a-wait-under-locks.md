@@ -1,0 +1,20 @@
+# PostgreSQL waited for its lease under a lock
+
+**How it showed.** All servers froze while a serializable statement ran. It could not be cancelled, and other serializable sessions hung behind
+it, even those with only local tables. A `DELETE` of toasted rows under `REPLICA IDENTITY FULL` could not be cancelled either.
+
+**Cause.** The fix for 129 waits in `GetTransactionSnapshot` and `relation_open`. Checks for serializable conflicts call the first under LWLocks, and a
+fetch of an old row's TOAST values calls the second under a buffer's lock. An LWLock holds interrupts off.
+
+**Fix.** A read does not wait where interrupts are held off. Its statement has waited at its snapshot, so its rows were current at a moment after it
+was sent. The next statement and the commit wait as before.
+
+**What failed.** The first patch skipped every such wait. But a session that has not used the volume passes its snapshot with no lease, and an index's
+support function can then open a table on the volume under a buffer's lock. That could give an old row, so a first use always waits.
+The first test raced a `statement_timeout` against the freeze. It now holds the statement at an advisory lock.
+
+**Cost.** None in speed. That first use under a lock cannot be cancelled, like a read of a page in an outage.
+
+**Test.** `a_statement_that_loses_the_lease_midway_can_be_cancelled` and `a_first_use_of_the_volume_waits_even_under_a_lock`, in `tests/postgres/waits.rs`.
+
+Found by: a tester.
