@@ -10,7 +10,7 @@ fetch of an old row's TOAST values calls the second under a buffer's lock. An LW
 was sent. The next statement and the commit wait as before.
 
 **What failed.** The first patch skipped every such wait. But a session that has not used the volume passes its snapshot with no lease, and an index's
-support function can then open a table on the volume under a buffer's lock. That could give an old row, so a first use always waits.
+support function can then open a table on the volume under a buffer's lock. A test showed that query answering with no lease, so a first use always waits.
 The first test raced a `statement_timeout` against the freeze. It now holds the statement at an advisory lock.
 
 **Cost.** None in speed. That first use under a lock cannot be cancelled, like a read of a page in an outage.
