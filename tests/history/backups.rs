@@ -106,7 +106,7 @@ fn restore_from(cluster: &mut TestCluster, backup: &Path) -> String {
 }
 
 /// The same, for a plan that must first be refused for `risk`.
-fn restore_despite(cluster: &mut TestCluster, backup: &Path, risk: &str) -> String {
+pub fn restore_despite(cluster: &mut TestCluster, backup: &Path, risk: &str) -> String {
     plan(cluster, backup, &servers(cluster)).fails(risk);
     let said = plan(cluster, backup, &servers(cluster)).arg("--accept-data-loss").ok();
     assert!(said.contains(risk), "{said}");

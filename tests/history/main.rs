@@ -11,6 +11,8 @@ mod copies;
 mod cut_off;
 mod domains;
 #[cfg(debug_assertions)]
+mod dropped;
+#[cfg(debug_assertions)]
 mod epochs;
 mod files;
 mod foundings;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use onecopy_protocol::map_rules::{Action, LossReport};
 use onecopy_protocol::node::OpId;
-use onecopy_server_rules::disk::Torn;
+use onecopy_server_rules::disk::{ShardState, Torn};
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Version};
 
@@ -51,8 +51,14 @@ impl Sim {
         self.order(Action::AcceptDiskLoss(server, alone))
     }
 
-    /// A disk's blocks, after the versions that it has kept under a torn write or a hole.
-    fn landed_on(&self, server: ServerId, shard: ShardId) -> Vec<(BlockAddr, Cell)> {
+    /// A disk's blocks, after the versions that it has kept under a torn write, a hole, or a write
+    /// that the `heir` has dropped.
+    fn landed_on(
+        &self,
+        server: ServerId,
+        shard: ShardId,
+        heir: &ShardState,
+    ) -> Vec<(BlockAddr, Cell)> {
         let disk = &self.servers[server.0 as usize].disk;
         let image = disk.durable.shard(shard);
         let is_needed = |it: &&Replaced| {
@@ -62,6 +68,7 @@ impl Sim {
             };
             now.is_hole() && now.version == it.cell.version
                 || disk.torn.iter().any(|(_, torn)| is_over(torn))
+                || it.until.is_some_and(|write| heir.has_dropped(write))
         };
         let kept = image.replaced.iter().filter(is_needed).map(|it| (it.addr, it.cell));
         kept.chain(image.blocks().iter().map(|(&addr, &cell)| (addr, cell))).collect()
@@ -79,7 +86,8 @@ impl Sim {
             let image = |id: &ServerId| self.servers[id.0 as usize].disk.durable.shard(entry.shard);
             let own = image(&disks[0]);
             kept.extend(own.blocks().iter().map(|(&addr, cell)| (addr, cell.version)));
-            let theirs = disks[1..].iter().flat_map(|&id| self.landed_on(id, entry.shard));
+            let theirs =
+                disks[1..].iter().flat_map(|&id| self.landed_on(id, entry.shard, &own.state));
             let newer = theirs.filter(|&(addr, cell)| cell.version > own.cell(addr).version);
             for (addr, cell) in Vec::from_iter(newer) {
                 // The heir owes it for a while.

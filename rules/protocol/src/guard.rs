@@ -280,6 +280,8 @@ pub enum Guard {
     HeirMergesPartner,
     /// 53: it takes no write that an earlier loss gave up.
     GivenUpStaysLost,
+    /// 53: nor one that a failover dropped.
+    DroppedStaysDropped,
     /// 53: an heir that goes on alone with an incomplete disk gives up every earlier version.
     IncompleteHeirGivesUpAll,
     /// 54: a version that an uncommitted write has replaced still repairs other copies.

@@ -4,6 +4,7 @@
 //! Each such block becomes a hole at the other's version. A repair then fetches the bytes, and a
 //! resync leaves the other's alone. The map says when a merge is due, so a crash only repeats it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
@@ -20,6 +21,12 @@ use crate::host::Cx;
 
 /// A source that has yet to hear of the loss ignores a question, so it is asked again after this.
 const PATIENCE: Duration = Duration::from_millis(500);
+
+/// The most replaced versions that a listing considers, so that it fits in a frame.
+const MAX_REPLACED: usize = 16 * PAGE;
+
+/// A block, a version of it, and whether that is a discard.
+type Listed = (BlockAddr, Version, bool);
 
 /// The heir's progress through its sources' blocks.
 #[derive(Default)]
@@ -94,7 +101,8 @@ impl Merge {
         if !is_asked || (usize::from(listing.region), listing.from) != (region, from) {
             return;
         }
-        for (addr, version, is_discarded) in listing.blocks {
+        for versions in listing.blocks.chunk_by(|a, b| a.0 == b.0) {
+            let (addr, version, is_discarded) = last_not_dropped(cx, entry, versions);
             if is_wanted(cx, entry, addr, version) {
                 self.staged = match is_discarded {
                     true => cx.apply(entry.shard, &Record::Copy { addr, version, content: None }),
@@ -114,6 +122,15 @@ impl Merge {
         cx.host.review_due |= self.is_done();
         self.ask(cx, entry);
     }
+}
+
+/// The newest of one block's `versions` that no failover has dropped. The source knows of no doubt
+/// about the oldest, so that counts whatever this disk's history says.
+fn last_not_dropped(cx: &Cx<'_>, entry: &ShardEntry, versions: &[Listed]) -> Listed {
+    let (oldest, in_doubt) = versions.split_last().expect("a block is listed with a version");
+    let state = cx.disk.state(entry.shard);
+    let stands = |it: &&Listed| it.1 != Version::ZERO && !state.has_dropped(it.1);
+    *in_doubt.iter().find(stands).unwrap_or(oldest)
 }
 
 fn is_wanted(cx: &Cx<'_>, entry: &ShardEntry, addr: BlockAddr, version: Version) -> bool {
@@ -138,12 +155,25 @@ pub(crate) fn list(cx: &mut Cx<'_>, entry: &ShardEntry, heir: ServerId, at: Curs
     // A disk that was made equal to the heir of that loss has only what the shard went on with.
     let may_hold_given_up = cx.disk.state(shard).complete_position() < Some(entry.given_up.below)
         && Guard::GivenUpStaysLost.holds();
-    let blocks = (page.into_iter().filter_map(|it| last_landed(cx, entry, &torn, it)))
-        .filter(|&(_, version, _)| !(may_hold_given_up && entry.given_up.contains(version)));
+    let is_given_up = |version| may_hold_given_up && entry.given_up.contains(version);
+    let uncommitted = cx.disk.uncommitted(shard).into_iter().take(MAX_REPLACED);
+    let kept = BTreeSet::from_iter(uncommitted.map(|it| (it.addr, it.replaced)));
+    let mut blocks = Vec::new();
+    let landed = page.into_iter().filter_map(|it| last_landed(cx, entry, &torn, it));
+    for block @ (addr, last, _) in landed.filter(|it| !is_given_up(it.1)) {
+        blocks.push(block);
+        // A failover may have dropped the last write, which must then not hide these.
+        for &(_, version) in kept.range((addr, Version::ZERO)..(addr, last)).rev() {
+            let is_offered = cx.replaced(entry, (addr, version)).is_some()
+                && !torn.iter().any(|it| (it.addr, it.version) == (addr, version))
+                && !is_given_up(version);
+            blocks.push((addr, if is_offered { version } else { Version::ZERO }, false));
+        }
+    }
     let listing = MergeListing {
         region: at.region as u16,
         from: at.from,
-        blocks: blocks.collect(),
+        blocks,
         next: (has_news && after.region == at.region).then_some(after.from),
     };
     cx.tell_partner(
@@ -155,12 +185,7 @@ pub(crate) fn list(cx: &mut Cx<'_>, entry: &ShardEntry, heir: ServerId, at: Curs
 
 /// The block as a listing shows it. A version whose bytes never landed here must not hide an older
 /// one, whether the heir can read that or this disk has kept it.
-fn last_landed(
-    cx: &Cx<'_>,
-    entry: &ShardEntry,
-    torn: &[Torn],
-    block: Stored,
-) -> Option<(BlockAddr, Version, bool)> {
+fn last_landed(cx: &Cx<'_>, entry: &ShardEntry, torn: &[Torn], block: Stored) -> Option<Listed> {
     let Stored { addr, mut version, discarded } = block;
     while let Some(write) =
         torn.iter().find(|it| (it.addr, it.version) == (addr, version) && it.replaced < version)

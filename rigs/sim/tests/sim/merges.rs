@@ -5,7 +5,7 @@ use onecopy_protocol::timing::LEASE;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::*;
 use onecopy_sim::Wear::{LoseIndex, Tear};
-use onecopy_sim::{Config, Done, Host, Load, Op, Sim, Verdict, ensure, ms};
+use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Sim, Verdict, ensure, ms};
 use onecopy_wire::Version;
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::session::{Failure, Placement};
@@ -211,4 +211,55 @@ fn the_heir_takes_a_write_that_was_once_torn_on_its_partner_and_has_been_repaire
     sim.await_health()?;
     assert_eq!(sim.read(2, BLOCK)?.0, version);
     sim.finish()
+}
+
+/// Server 0 dies with unanswered writes on its disk alone: two over `BLOCK`, and one of an empty
+/// block. Server 1 goes on without them. Also returns the version of `BLOCK` that was acknowledged.
+fn after_dropped_writes(config: Config) -> Verdict<(Sim, Version)> {
+    let mut sim = Sim::healthy(config)?;
+    sim.excuse(&[Failure::DiskBehind]);
+    sim.inject(&[BackUp(1)])?;
+    let version = sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.inject(&[Cut(S0, S1), Cut(S0, Host::Coordinators)])?;
+    for (node, addr) in [(0, BLOCK), (0, block(1)), (1, BLOCK)] {
+        sim.call(node, addr, Op::Write(Placement::Uncached))?;
+    }
+    sim.run_for(ms(100))?;
+    sim.inject(&[Crash(Host::Node(0)), Crash(Host::Node(1)), PowerCut(S0)])?;
+    sim.run_to(|sim| sim.in_sync() == [S1] && sim.duty(1) == Duty::Serving)?;
+    Ok((sim, version))
+}
+
+/// Server 1's disk suffers `harm`, and takes what server 0 has.
+fn merge_after_dropped_writes(config: Config, harm: Fault) -> Verdict {
+    let (mut sim, version) = after_dropped_writes(config)?;
+    let read = |sim: &mut Sim| {
+        let found = [sim.read(2, BLOCK)?.0, sim.read(2, block(1))?.0];
+        ensure(found == [version, Version::ZERO], Once, || format!("the reads give {found:?}"))
+    };
+    read(&mut sim)?;
+    sim.inject(&[harm])?;
+    sim.repair()?;
+    sim.run_to(|sim| sim.duty(1) == Duty::Behind)?;
+    sim.run_for(LEASE)?;
+    sim.inject(&[AcceptDiskLoss(1)])?;
+    sim.await_health()?;
+    read(&mut sim)?;
+    sim.finish()
+}
+
+#[test]
+fn a_merge_brings_back_no_write_that_a_failover_dropped_and_takes_the_version_under_it() {
+    for lost in [0, 100] {
+        needs(Guard::DroppedStaysDropped, Once, || {
+            for_each_timing(10, |it| merge_after_dropped_writes(it, Wear(1, LoseIndex(lost))))
+        });
+    }
+}
+
+// Known issue 127: no disk shows any more that the writes were dropped.
+#[test]
+#[should_panic(expected = "the reads give")]
+fn an_heir_whose_disk_is_from_before_a_failover_takes_no_write_that_it_dropped() {
+    merge_after_dropped_writes(config(), OldDisk(1)).unwrap();
 }
