@@ -25,6 +25,9 @@ The simulator used to excuse the loss of the version under a dropped write, and 
 **Left.** The disk that leads must know of the failover. It does not if it is the deposed one, as when every later disk is incomplete, or if it was set back to before. An operator has then accepted a loss of that shard.
 `a_deposed_primary_with_the_only_complete_disk_keeps_no_dropped_write` and `an_heir_whose_disk_is_from_before_a_failover_takes_no_write_that_it_dropped` are expected to fail.
 
+Nor does any disk know if the cluster died before the heir's mark, which waits for the fence. The heir answers reads meanwhile. A restore then lets the deposed disk lead, as it is further, and names no risk.
+A first form of the tests met that by chance. The heir's disk looks like one that was set back, so preferring it could cost acknowledged writes. `a_deposed_primary_does_not_lead_before_its_heir_has_marked_the_term` is expected to fail.
+
 **What failed.** A plan that let the later, incomplete disk lead passed the first of those. But a leader keeps its own holes, where a source's are passed over, so a block that had been readable failed its reads. That was undone.
 Surveys that carry the gaps would let the plan undo the deposed disk's writes, at the price of a new field in their format. That was not tried. In the second case no disk has the gap any more, and the writes look like acknowledged ones that the heir has lost.
 

@@ -8,9 +8,9 @@ use onecopy_wire::receipts::WriteId;
 use onecopy_wire::{BLOCK_SIZE, BlockAddr, Content, NodeId, ServerId, ShardId, Version};
 
 use crate::backups::{backup, lose_coordinators, restore_despite};
-use crate::common::{TestCluster, server};
+use crate::common::{TestCluster, scratch, server};
 use crate::restored::back_up;
-use crate::{BLOCKS, expect, filled};
+use crate::{BLOCKS, copy, expect, filled};
 
 /// A cluster that has stopped after server 1 took over from server 0.
 struct Deposed {
@@ -35,31 +35,30 @@ impl Deposed {
         let shard = entry_of(blocks[0]).shard;
         cluster.settle();
         cluster.kill(server(0));
-        expect(&cluster, "v", 1);
+        // Unlike a read, this waits until the new term's mark is durable.
+        cluster.client(0).volume("v").unwrap().discard(blocks[1]).unwrap();
         lose_coordinators(&mut cluster);
 
-        let store = open(&cluster, 1);
-        let heir = store.state(shard).clone();
-        store.close().unwrap();
+        let heir = with_store(&cluster, 1, |store| store.state(shard).clone());
         let &(mut version, _) = heir.receipts.gaps.between.last().unwrap();
-        let mut store = open(&cluster, 0);
-        for block in blocks {
-            version = version.max(store.state(shard).position).next();
-            let (addr, content) = (BlockAddr::new(volume, block), Content::of(&[7; BLOCK_SIZE]));
-            let (node, fingerprint) = (NodeId(1), Default::default());
-            let id = WriteId { node, number: block, confirmed_below: 0, fingerprint };
-            store.stage(shard, &Record::Write { addr, version, id, content: Some(content) });
-        }
-        store.close().unwrap();
+        with_store(&cluster, 0, |store| {
+            for block in blocks {
+                version = version.max(store.state(shard).position).next();
+                let (addr, content) =
+                    (BlockAddr::new(volume, block), Content::of(&[7; BLOCK_SIZE]));
+                let (node, fingerprint) = (NodeId(1), Default::default());
+                let id = WriteId { node, number: block, confirmed_below: 0, fingerprint };
+                store.stage(shard, &Record::Write { addr, version, id, content: Some(content) });
+            }
+        });
         Self { cluster, shard, empty: blocks[1], heir }
     }
 
     /// Leaves the server's copy incomplete, and with the heir's history up to `position`.
     fn mark_incomplete(&self, id: u32, position: Version) {
         let (term, receipts) = (self.heir.term, Some(self.heir.receipts.clone()));
-        let mut store = open(&self.cluster, id);
-        store.stage(self.shard, &Record::Mark { position, term, complete: false, receipts });
-        store.close().unwrap();
+        let mark = Record::Mark { position, term, complete: false, receipts };
+        with_store(&self.cluster, id, |store| store.stage(self.shard, &mark));
     }
 
     /// Says whether the empty block has server 0's write afterwards.
@@ -77,8 +76,15 @@ impl Deposed {
     }
 }
 
-fn open(cluster: &TestCluster, id: u32) -> Tiers {
-    Tiers::open(cluster.data_dir(server(id)), TierOptions::default()).unwrap()
+/// It works on a copy, as another test's child may inherit the store's lock for a moment.
+fn with_store<T>(cluster: &TestCluster, id: u32, work: impl FnOnce(&mut Tiers) -> T) -> T {
+    let (dir, spare) = (cluster.data_dir(server(id)), scratch());
+    copy(dir, spare.path());
+    let mut store = Tiers::open(spare.path(), TierOptions::default()).unwrap();
+    let result = work(&mut store);
+    store.close().unwrap();
+    copy(&spare.path().join("blocks"), &dir.join("blocks"));
+    result
 }
 
 #[test]
@@ -92,11 +98,11 @@ fn a_restore_merges_no_write_that_a_failover_dropped() {
 #[test]
 fn but_it_merges_one_that_its_disk_knows_to_have_committed() {
     let mut deposed = Deposed::new();
-    let mut store = open(&deposed.cluster, 0);
-    let state = store.state(deposed.shard).clone();
-    store.note_committed(deposed.shard, Version::ZERO..=state.position);
-    store.stage(deposed.shard, &state.mark_with(state.receipts.clone()));
-    store.close().unwrap();
+    with_store(&deposed.cluster, 0, |store| {
+        let state = store.state(deposed.shard).clone();
+        store.note_committed(deposed.shard, Version::ZERO..=state.position);
+        store.stage(deposed.shard, &state.mark_with(state.receipts.clone()));
+    });
     deposed.mark_incomplete(0, deposed.heir.position.next());
     assert!(deposed.restore_revives());
 }

@@ -264,6 +264,21 @@ mod tests {
         assert_eq!((entry.primary, entry.awaits_merge, copies.is_behind), (mirror, true, false));
     }
 
+    // Known issue 127: an heir answers reads before it marks its term, and its disk looks set back.
+    #[test]
+    #[should_panic(expected = "the deposed primary leads")]
+    fn a_deposed_primary_does_not_lead_before_its_heir_has_marked_the_term() {
+        let ids = [ServerId(0), ServerId(1)];
+        let primary = Some(Member { server: ids[1], incarnation: NOBODY });
+        let entry = ShardEntry { term: Term(2), primary, ..ShardEntry::unformed(ShardId(0), ids) };
+        let surveys = [(ids[0], 8), (ids[1], 7)].map(|(server, position)| {
+            let (term, position) = (Term(1), Version(position));
+            let copy = ShardCopy { complete: true, term, position, ..Default::default() };
+            Survey { server, shards: [(entry.shard, copy)].into(), ..Survey::default() }
+        });
+        assert_eq!(Copies::of(&surveys, &entry).kept()[0].0, ids[1], "the deposed primary leads");
+    }
+
     #[test]
     fn a_merge_asks_each_of_nine_holders_and_no_disk_that_was_not_surveyed() {
         let entry = ShardEntry::unformed(ShardId(0), [ServerId(0), ServerId(1)]);
