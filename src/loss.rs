@@ -174,9 +174,13 @@ pub fn accept_loss(options: Options, global: &Global) -> Result<()> {
     let fate =
         "go on with the newest copy of each block on any disk that answers, LOSING what all lack";
     let stakes = at_risk(&report, fate);
-    let is_behind = state(&file, server)? == Behind;
     ensure!(
-        !(is_behind && report.at_risk.is_empty()),
+        state(&file, server)? == Behind,
+        "server {server} does not report a disk that is behind, so there is no loss to accept; \
+         see `onecopy status`"
+    );
+    ensure!(
+        !report.at_risk.is_empty(),
         "the partner of server {server} was in sync too, and its disk is no better; to go on from \
          server {server}, stop the partner, run `onecopy declare-lost` for it, start it again, \
          and repeat this"
@@ -184,11 +188,6 @@ pub fn accept_loss(options: Options, global: &Global) -> Result<()> {
     if options.dry_run {
         return print(global, &report, &disks, false, &stakes);
     }
-    ensure!(
-        is_behind,
-        "server {server} does not report a disk that is behind, so there is no loss to accept; \
-         see `onecopy status`"
-    );
     check_merges_all(&disks, options.force)?;
     options.agree(&stakes, &format!("Is there no newer disk for server {server}?"))?;
     if !options.yes {

@@ -242,6 +242,7 @@ fn a_declaration_without_accepting_the_loss_keeps_the_writes_for_the_disks_retur
 fn an_emptied_last_disk_refuses_to_serve_until_the_loss_is_accepted() {
     let mut cluster = filled_pair();
     cluster.onecopy("accept-loss 0 --yes").fails("no loss to accept");
+    cluster.onecopy("accept-loss 0 --dry-run").fails("no loss to accept");
     strand_writes_on_server_0(&mut cluster);
     swap_disk(&mut cluster, server(0), None);
     cluster.restart(server(0)).unwrap();

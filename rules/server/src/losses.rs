@@ -23,10 +23,11 @@ impl ShardState {
 
     /// Whether a failover went on without this version, and nothing shows that it had committed.
     /// The gap of an accepted loss proves nothing, as a merge brings versions into it.
+    /// An incomplete disk may have lost the write's retry, whose bytes were acknowledged.
     pub fn has_dropped(&self, version: Version) -> bool {
         let gaps = &self.receipts.gaps;
         gaps.around(version).is_some_and(|(position, mark)| {
-            gaps.lost <= position && !versions::may_span_loss(position, mark)
+            self.complete && gaps.lost <= position && !versions::may_span_loss(position, mark)
         }) && Guard::DroppedStaysDropped.holds()
     }
 
@@ -56,10 +57,11 @@ mod tests {
     fn only_a_failovers_gap_with_no_known_loss_shows_a_write_as_dropped() {
         let (position, write) = (Version(8), Version(9));
         let is_dropped = |mark, lost| {
-            let mut state = ShardState::default();
+            let mut state = ShardState { complete: true, ..ShardState::default() };
             state.receipts.gaps.add(position, mark);
             state.receipts.gaps.lost = lost;
             assert!(!state.has_dropped(position) && !state.has_dropped(mark));
+            assert!(!ShardState { complete: false, ..state.clone() }.has_dropped(write));
             state.has_dropped(write)
         };
         let failover = Version(1 << 38);

@@ -28,8 +28,6 @@ pub(crate) struct Rereading {
     failures: u32,
     /// The pass has met wrong bytes, so rot may still be spreading behind it.
     needs_repeat: bool,
-    /// The last pass began for that reason, in some lane.
-    is_repeat: bool,
     /// The last pass that this lane has begun, that it has finished, and that all lanes have.
     begun: u32,
     read: u32,
@@ -41,10 +39,10 @@ pub(crate) struct Rereading {
 impl Rereading {
     /// A block that was not known to be damaged could not be read.
     ///
-    /// Errors repeat no pass, and wrong bytes only once, or a flaky disk would never rest.
+    /// Errors repeat no pass: they may be passing ones, of which each pass would meet more.
     pub fn note_failure(&mut self, loaded: Loaded<'_>) {
         match self.is_under_way() {
-            true => self.needs_repeat |= matches!(loaded, Loaded::Damaged) && !self.is_repeat,
+            true => self.needs_repeat |= matches!(loaded, Loaded::Damaged),
             false => self.failures = self.failures.saturating_add(1),
         }
     }
@@ -61,8 +59,7 @@ impl Rereading {
     }
 
     pub fn progress(&self) -> RereadingProgress {
-        let Self { failures, is_repeat, begun, read, .. } = *self;
-        RereadingProgress { failures, is_repeat, begun, read }
+        RereadingProgress { failures: self.failures, begun: self.begun, read: self.read }
     }
 
     fn is_under_way(&self) -> bool {
@@ -78,13 +75,6 @@ impl Rereading {
         let is_behind = others().any(|it| it.rereading.begun > self.begun);
         (failures >= FAILURES || self.needs_repeat || is_behind)
             && Guard::DamagedDiskIsReread.holds()
-    }
-
-    fn begin(&mut self, siblings: &Siblings) {
-        self.begun += 1;
-        let repeats = |it: &LaneReport| it.rereading.begun == self.begun && it.rereading.is_repeat;
-        self.is_repeat = self.needs_repeat || siblings.last().flatten().any(repeats);
-        (self.failures, self.needs_repeat) = (0, false);
     }
 
     /// Whether every lane has read its blocks. Until then each keeps the store's note.
@@ -119,7 +109,8 @@ impl Shards {
             if is_first {
                 tracing::warn!("some blocks are damaged or in doubt; reading all the others too");
             }
-            rereading.begin(&cx.host.siblings);
+            rereading.begun += 1;
+            (rereading.failures, rereading.needs_repeat) = (0, false);
             cx.disk.set_needs_rereading(true);
             self.all().for_each(|shard| shard.unread = Some(Cursor::default()));
         }

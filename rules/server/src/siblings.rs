@@ -76,8 +76,6 @@ pub(crate) struct RereadingProgress {
     /// The last pass that the lane has begun, and the last in which it has read all its blocks.
     pub begun: u32,
     pub read: u32,
-    /// Whether the last pass follows one that met wrong bytes.
-    pub is_repeat: bool,
 }
 
 /// The last report of each other lane.

@@ -118,6 +118,24 @@ fn so_is_one_that_rots_again_while_it_is_being_read() {
     wear_again_during_a_pass(Rot(60));
 }
 
+#[test]
+fn so_is_one_that_rots_again_during_the_repeat() -> Verdict {
+    let mut config = config();
+    config.server.resync_blocks_per_s = 100;
+    let mut sim = filled(config)?;
+    let rot_and_meet = |sim: &mut Sim| {
+        sim.inject(&[Wear(0, Rot(60))])?;
+        blocks().take(30).try_for_each(|addr| scan(sim, addr).map(drop))
+    };
+    rot_and_meet(&mut sim)?;
+    sim.run_for(ms(1500))?;
+    assert!(sim.status(0).unwrap().is_rereading, "the repeat has ended");
+    rot_and_meet(&mut sim)?;
+    sim.run_for(ms(6000))?;
+    assert_all_good_on(&sim, [0, 1]);
+    sim.finish()
+}
+
 /// A known issue: the errors that a pass meets start no other.
 #[test]
 #[should_panic(expected = "a block is lost")]
