@@ -15,6 +15,8 @@ The other disk was then erased, and one block could not be read until it was dis
 | A pass was repeated only once. | A second tester let the disk rot during that repeat, and lost over 300 blocks in 3 of 3 runs. | `so_is_one_that_rots_again_during_the_repeat` |
 | It took eight failures, summed over the lanes. | A tester got a yes from `ok-to-stop` in the 25 ms between two passes, and lost 18 to 29 blocks. | `a_disk_does_not_count_as_sound_between_a_pass_and_its_repeat` |
 
+With the fix as it is, the testers' scripts left no block rotten in 3 of 3 runs with rot during the repeat.
+
 **Cost.** A disk on which a pass finds rot is read at least twice before it counts as sound, and one whose reads are wrong by chance [may never](474-a-disk-that-never-reads-clean.md). `a_restart_does_not_end_the_search` counted one pass.
 It now allows the repeat, and still none after a restart. The tester found it as strict for its purpose.
 

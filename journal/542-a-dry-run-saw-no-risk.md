@@ -5,7 +5,8 @@
 **Cause.** The dry run returned before that check.
 
 **Fix.** It makes both checks of the real command. A tester showed that one was not enough beside a frozen partner. So it now asks for the cluster's status first, and waits as long for a silent process as `status` does.
+With three servers, shards whose two disks were both old were left out, or listed as `survived`. They now count as at risk, and the text says what they need.
 
-**Test.** `when_both_mirrors_lost_a_page_nothing_is_served_until_that_is_accepted` fails without it.
+**Tests.** `when_both_mirrors_lost_a_page_nothing_is_served_until_that_is_accepted` fails without the first part, and `a_shard_whose_two_disks_are_both_old_is_not_said_to_survive` looks for that text.
 
 Found by: a tester.

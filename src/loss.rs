@@ -173,7 +173,13 @@ pub fn accept_loss(options: Options, global: &Global) -> Result<()> {
     let mut disks = partner_disks(&file, &control.map()?, server);
     let fate =
         "go on with the newest copy of each block on any disk that answers, LOSING what all lack";
-    let stakes = at_risk(&report, fate);
+    let stopped = name_some("shard", &disks.behind).map_or_else(String::new, |shards| {
+        format!(
+            "\nAT RISK too, as their mirror's disk is no better: {shards}\n  \
+             they stay stopped until it is declared lost, and this is repeated"
+        )
+    });
+    let stakes = at_risk(&report, fate) + &stopped;
     ensure!(
         state(&file, server)? == Behind,
         "server {server} does not report a disk that is behind, so there is no loss to accept; \
@@ -186,7 +192,7 @@ pub fn accept_loss(options: Options, global: &Global) -> Result<()> {
          and repeat this"
     );
     if options.dry_run {
-        return print(global, &report, &disks, false, &stakes);
+        return print(global, &with_behind(report, &disks.behind), &disks, false, &stakes);
     }
     check_merges_all(&disks, options.force)?;
     options.agree(&stakes, &format!("Is there no newer disk for server {server}?"))?;
@@ -202,12 +208,12 @@ pub fn accept_loss(options: Options, global: &Global) -> Result<()> {
     let theirs = control.prefer_partners(server, &disks.better)?.at_risk;
     let mut report = control.accept_disk_loss(server, &disks.alone)?;
     let text = format!(
-        "{} shards go on from the disk of server {server}, and {} from its partners'",
+        "{} shards go on from the disk of server {server}, and {} from its partners'{stopped}",
         report.at_risk.len(),
         theirs.len()
     );
     report.at_risk.extend(theirs);
-    print(global, &report, &disks, true, &text)
+    print(global, &with_behind(report, &disks.behind), &disks, true, &text)
 }
 
 fn check_merges_all(disks: &PartnerDisks, is_forced: bool) -> Result<()> {

@@ -50,6 +50,25 @@ fn accepting_the_loss_of_an_old_or_empty_disk_keeps_the_partners_better_copy() {
 }
 
 #[test]
+fn a_shard_whose_two_disks_are_both_old_is_not_said_to_survive() {
+    let (mut cluster, old) = (filled(TestCluster::start(3)), [server(0), server(1)]);
+    for role in old {
+        cluster.kill(role);
+        copy(cluster.data_dir(role), &cluster.data_dir(role).with_extension("spare"));
+        supervise(&mut cluster);
+    }
+    cluster.kill(server(2));
+    write(&cluster, "v", 2);
+    cluster.freeze_together(old).unwrap();
+    old.into_iter().for_each(|role| swap_disk(&mut cluster, role));
+    old.into_iter().for_each(|role| cluster.restart(role).unwrap());
+    eventually("the dry run names them", || {
+        let said = cluster.onecopy("accept-loss 0 --dry-run").output().stdout;
+        String::from_utf8_lossy(&said).contains("their mirror's disk is no better")
+    });
+}
+
+#[test]
 fn a_last_copy_is_not_given_up_for_an_empty_disk_or_one_that_nobody_has_seen() {
     let mut cluster = stranded();
     let declare = "declare-lost 0 --accept-data-loss --yes";
