@@ -4,7 +4,7 @@ use std::thread;
 use std::time::Duration;
 
 use onecopy_launch::freeze;
-use rustix::process::{Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::common::eventually;
 use crate::instance::{FIRST, Instance};
@@ -77,22 +77,53 @@ fn a_statement_that_loses_the_lease_midway_can_be_cancelled() {
     postgres.end(Signal::INT);
 }
 
+/// A B-tree compares keys while it has a buffer locked.
+const PEEKING_INDEX: &str = "CREATE TABLE t TABLESPACE volume AS SELECT 1 AS n;
+    CREATE FUNCTION compare(int, int) RETURNS int STABLE LANGUAGE sql
+        AS 'SELECT btint4cmp($1, $2) FROM public.t';
+    CREATE OPERATOR CLASS peeking FOR TYPE int USING btree
+        AS OPERATOR 3 =, FUNCTION 1 compare(int, int);
+    CREATE TABLE local AS TABLE t; CREATE INDEX ON local (n peeking)";
+
 #[test]
 #[ignore = "builds PostgreSQL"]
 fn a_first_use_of_the_volume_waits_even_under_a_lock() {
     let site = Site::new("1GiB");
     let postgres = site.set_up(&format!("{QUIET}\nenable_seqscan = off"));
-    // A B-tree compares keys while it has a buffer locked.
-    let objects = "CREATE TABLE t TABLESPACE volume AS SELECT 1 AS n;
-        CREATE FUNCTION compare(int, int) RETURNS int STABLE LANGUAGE sql
-            AS 'SELECT btint4cmp($1, $2) FROM public.t';
-        CREATE OPERATOR CLASS peeking FOR TYPE int USING btree
-            AS OPERATOR 3 =, FUNCTION 1 compare(int, int);
-        CREATE TABLE local AS TABLE t; CREATE INDEX ON local (n peeking)";
-    sql(&site, objects);
+    sql(&site, PEEKING_INDEX);
     let mut reader = session(&site, "postgres", "BEGIN;");
     let reading = without_a_lease(&postgres, || {
         let reading = thread::spawn(move || reader("SELECT FROM local WHERE n = 1;"));
+        thread::sleep(HEAD_START);
+        assert!(!reading.is_finished(), "it did not wait");
+        reading
+    });
+    assert_eq!(reading.join().unwrap(), NO_ERROR);
+    postgres.end(Signal::INT);
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_read_under_a_lock_waits_if_its_statement_caught_the_cancel_of_its_first_wait() {
+    let site = Site::new("1GiB");
+    let postgres = site.set_up(&format!("{QUIET}\nenable_seqscan = off"));
+    sql(&site, PEEKING_INDEX);
+    // The advisory lock shows that a cancel would be caught.
+    let function = "CREATE FUNCTION catch() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN
+        PERFORM pg_advisory_lock(1); PERFORM FROM t; RETURN 1;
+        EXCEPTION WHEN query_canceled THEN RETURN 1; END';";
+    let mut reader = session(&site, "postgres", &format!("{function} BEGIN;"));
+    let reading = without_a_lease(&postgres, || {
+        let reading =
+            thread::spawn(move || reader("SELECT FROM local WHERE n = (SELECT catch());"));
+        let mut backend = String::new();
+        eventually("the function runs", || {
+            backend = sql(&site, "SELECT pid FROM pg_locks WHERE locktype = 'advisory'");
+            !backend.is_empty()
+        });
+        thread::sleep(HEAD_START);
+        // `pg_cancel_backend` signals twice, and only one cancel is caught.
+        kill_process(Pid::from_raw(backend.parse().unwrap()).unwrap(), Signal::INT).unwrap();
         thread::sleep(HEAD_START);
         assert!(!reading.is_finished(), "it did not wait");
         reading

@@ -87,30 +87,33 @@ await_lease(void)
 	}
 }
 
-/*
- * A serializable check or a TOAST fetch comes here under an LWLock, where a wait
- * could not be cancelled and would hold up others.  Its statement has waited already.
- */
-static void
-await_lease_unless_locked(void)
-{
-	if (INTERRUPTS_CAN_BE_PROCESSED())
-		await_lease();
-}
-
 /* Runs for each snapshot, and as a relation is opened, which may be the first on the volume. */
 void
 begin_read(Oid tablespace)
 {
+	/* Whether the last read that was free to wait has seen a live lease. */
+	static bool has_waited;
+
 	if (onecopy_lease_is_live(agent))
-		return;
-	if (uses_volume)
-		await_lease_unless_locked();
-	else if (OidIsValid(tablespace) && TablespaceIsOnVolume(tablespace))
 	{
-		/* This statement has not waited yet, so it must, even under a lock. */
+		has_waited = true;
+		return;
+	}
+
+	/*
+	 * A serializable check or a TOAST fetch comes here under an LWLock, where a wait cannot
+	 * be cancelled and holds up others.  So it waits only if its statement has not.
+	 */
+	if (INTERRUPTS_CAN_BE_PROCESSED())
+		has_waited = false;
+	else if (has_waited)
+		return;
+	if ((uses_volume && INTERRUPTS_CAN_BE_PROCESSED()) ||
+		(OidIsValid(tablespace) && TablespaceIsOnVolume(tablespace)))
+	{
 		uses_volume = true;
 		await_lease();
+		has_waited = true;
 	}
 }
 
@@ -118,7 +121,7 @@ begin_read(Oid tablespace)
 static void
 run_query(QueryDesc *query, ScanDirection direction, uint64 count, bool execute_once)
 {
-	await_lease_unless_locked();
+	begin_read(InvalidOid);
 	next_run_query(query, direction, count, execute_once);
 }
 
