@@ -17,3 +17,9 @@ that still runs in that directory. Removing them at each of the agent's starts w
 outlasts the second try. The tester's case, on a full tmpfs, covers that try, and is not in CI.
 
 Found by: a tester.
+
+## Left open
+
+A local table, logged or not, can fill that disk too, and the agent may not remove it. PostgreSQL then does not start, even after a clean stop, until a few KiB
+are freed there. One without a volume starts. The stamp is saved through a new file, so a fix needs space that is reserved for it. None has been tried.
+`a_start_needs_no_new_file_for_its_stamp` is expected to fail. It too puts a directory in the draft's place, and fills no disk.

@@ -425,6 +425,17 @@ fn a_start_that_cannot_write_its_stamp_removes_temporary_files_and_nothing_else(
     assert_starts_whole(&site);
 }
 
+#[test]
+#[ignore = "builds PostgreSQL"]
+#[should_panic(expected = "the stamp needs a new file")]
+fn a_start_needs_no_new_file_for_its_stamp() {
+    let site = Site::new("1GiB");
+    set_up(&site).end(Signal::INT);
+    // As on a disk that a local table has filled, the stamp's draft cannot be made.
+    site.sh(&format!("cd data-{FIRST}; rm -f onecopy_stamp.new; mkdir onecopy_stamp.new"));
+    assert!(Instance::try_start(&site, FIRST, &[]).is_some(), "the stamp needs a new file");
+}
+
 /// Makes, drops and makes a tablespace in the directory `other`. Returns the first one's OID.
 fn use_a_directory_twice(site: &Site) -> String {
     create_tablespace(site, "first", "other");
