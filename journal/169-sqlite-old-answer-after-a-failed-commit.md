@@ -32,19 +32,16 @@ At the default settings only the first page was old. With `page_size = 16384` or
 
 **Cause.** SQLite ends no read transaction while any statement runs, so the next takes no lock and finds its pages in SQLite's cache.
 
-**Fix.** Outside `BEGIN`, the trace drops those pages as a statement starts under a volume's lock. A read of the volume then fails, and a statement that reads none runs on.
-The first page cannot be dropped, so a query whose text names the schema's table or a pragma of the header confirms the locks. So does a blob handle beside a cursor, as its start is not traced.
-Confirming every statement was not built. It would refuse an overtaken reader its temporary tables.
+**Tried, and undone.** Outside `BEGIN`, the trace dropped those pages as a statement started, and a query that named the header or the schema confirmed the locks, as did a blob handle.
+A second tester showed that it could not drop the pages that a cursor holds, so old rows remained, and that it refused an overtaken reader its temporary full-text tables and blobs.
+Worse, another thread's statement dropped the pages under `sqlite3_serialize`: 16 of 3,430 images had zeroed pages, and 2 of 18 runs crashed. With it undone, none of 7,260 had.
+Confirming the locks at every statement was not built. It would refuse an overtaken reader all its temporary tables.
 
-**Tests.** `a_failed_commit_leaves_no_old_answer_beside_a_cursor` and the two after it failed before. 3.37.1 was tried with the tester's script alone.
-
-**Cost.** Beside a cursor, each statement reads its pages anew, those of attached files too. A reader that cannot write its lock pays a read of storage for each such query or blob.
-Once it is overtaken they are interrupted, and the queries even inside `BEGIN`, as nothing shows whether the lock is older than that.
-
-**Left.** Each test is expected to fail.
+**Left.** Each test is expected to fail. SQLite 3.37.1's `BEGIN` has none, as the tests use the system's SQLite.
 
 | case | test | why |
 |---|---|---|
+| Statements and blobs beside a cursor | `a_failed_commit_leaves_no_old_answer_beside_a_cursor` and the two after it | See above. |
 | The header or a blob, under the program's own progress handler | `nor_does_it_get_an_old_header_under_its_own_progress_handler` | An interrupt would end the cursor and stop `ROLLBACK`, and expiry stops no pragma, as [154](154-sqlite-lost-read-lock.md) found. |
 | A backup, if SQLite has every page in its cache | `nor_does_it_back_up_old_pages` | It makes no call. Dropping the pages as each statement ends would miss a query that is reset, and was not built. |
 | The schema is old, so a new table is not found. After a failed reset, that lasts until any statement has run | `a_new_table_is_found_after_a_commit_has_failed_in_a_reset` | SQLite makes no call as it fails to prepare a statement. |

@@ -4,7 +4,9 @@
 
 **Cause.** The fix of [169](169-sqlite-old-answer-after-a-failed-commit.md) interrupts a statement that starts in the leftover transaction, and took any query's end to end that. One that reads no database does not.
 
-**Fix.** A query that can name no table is not interrupted, and the leftover transaction is ended after any statement.
+**Fix.** The leftover transaction is ended after any statement, so only the first is interrupted.
+
+**What failed.** At first a query that can name no table was let through. A tester showed that a function in it could then read an old header.
 
 **Test.** `a_query_of_no_table_runs_after_a_commit_has_failed_in_a_reset` failed before.
 

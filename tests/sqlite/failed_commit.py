@@ -71,6 +71,7 @@ def reset():
 
 def reset_and_ping():
     fail_in_a_reset()
+    answer("SELECT 1")  # The first statement may be interrupted.
     assert answer("SELECT 1") == [(1,)]
 
 

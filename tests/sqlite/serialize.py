@@ -80,8 +80,8 @@ def changed_schema():
     def progress():
         latest = c_void_p(sqlite.sqlite3_next_stmt(reader, None))
         if len(pragmas) == 2 and sqlite.sqlite3_sql(latest) == b'PRAGMA "main".page_count':
-            pragmas.append("overtaken")
             overtake()
+            pragmas.append("overtaken")
         return 0
 
     uri, flags = f"file:db?vfs=onecopy&cluster={cluster}".encode(), 0x42

@@ -112,11 +112,6 @@ pub unsafe fn take_image(file: *mut sqlite3_file) -> Result<()> {
     Ok(())
 }
 
-/// `file` must be a volume.
-pub unsafe fn drop_image(file: *mut sqlite3_file) {
-    handle(file).image = None;
-}
-
 unsafe fn is_being_serialized(file: *mut sqlite3_file) -> bool {
     handle(file).connection.as_ref().is_some_and(|&db| serialize::is_running(db, file))
 }
@@ -125,7 +120,7 @@ unsafe fn is_being_serialized(file: *mut sqlite3_file) -> bool {
 unsafe fn image<'a>(file: *mut sqlite3_file) -> Option<&'a mut Image> {
     let is_in_use = |&db| serialize::is_prepared(db, file);
     if handle(file).image.is_some() && !handle(file).connection.as_ref().is_some_and(is_in_use) {
-        drop_image(file);
+        handle(file).image = None;
     }
     handle(file).image.as_mut()
 }

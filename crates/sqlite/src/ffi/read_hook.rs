@@ -72,26 +72,19 @@ unsafe extern "C" fn trace(
     }
     let db = sqlite3_db_handle(statement);
     take_mark(db);
-    // A statement that another runs is traced as a comment. A blob handle does not show that.
-    let may_be_inner = is_row || !ptr::eq(text.cast(), sqlite3_sql(statement));
-    if !may_be_inner {
-        leftover::drop_pages(db);
-    }
-    let is_plain_query = !may_be_inner && only_returns_rows(statement);
-    let reads_nothing = || is_plain_query && !may_name_table(statement);
-    if !is_row && !reads_nothing() && leftover::stop_if_lost(db, statement) {
+    if !is_row && leftover::stop_if_lost(db, statement) {
         return SQLITE_OK;
     }
-    if !may_serialize(db, statement) || is_plain_query && leftover::is_header_old(db, statement) {
+    if !may_serialize(db, statement) {
         put_mark(Mark { db, is_refused: true });
         return SQLITE_OK;
     }
+    // A statement that another runs is traced as a comment. A blob handle does not show that.
+    let may_be_inner = is_row || !ptr::eq(text.cast(), sqlite3_sql(statement));
     let is_query = !is_row && sqlite3_stmt_readonly(statement) != 0;
     // A forked child can also read its parent's private pages with no call.
     let is_due = sqlite3_txn_state(db, ptr::null()) != SQLITE_TXN_NONE
-        && (attached::may_read_unseen(db)
-            || is_query && companions::is_inherited(db)
-            || is_row && leftover::is_beside_cursor(db, statement))
+        && (attached::may_read_unseen(db) || is_query && companions::is_inherited(db))
         && may_stop(db, statement, is_row)
         && (!may_be_inner || may_stop_outer(db));
     let is_refused = is_due && is_query && stop_without_progress(db, statement);
@@ -117,10 +110,6 @@ unsafe fn may_serialize(db: *mut sqlite3, statement: *mut sqlite3_stmt) -> bool 
 /// A query with none of these words reads no database, and may run on beside a failed cursor.
 unsafe fn may_name_table(query: *mut sqlite3_stmt) -> bool {
     sqlite3_sql(query).is_null() || has_any_word(query, &["from", "in", "pragma"])
-}
-
-unsafe fn only_returns_rows(statement: *mut sqlite3_stmt) -> bool {
-    sqlite3_stmt_readonly(statement) != 0 && sqlite3_column_count(statement) > 0
 }
 
 /// `ROLLBACK` must go through. A write is left to its commit: each of its triggers is traced too,
