@@ -22,7 +22,9 @@ The simulator used to excuse the loss of the version under a dropped write, and 
 
 **Cost.** A listing has a further row for each version that is kept under an uncommitted write. No encoding has changed, and the fix needs both servers on this build.
 A disk notes commits up to 100 ms late. So if an heir went back unseen, as in [103](103-a-witness-for-every-commit.md), and a loss of its disk is accepted later, that merge no longer brings back the last of the writes that 103 lost.
-A tester lost 16 of 64 that way, in 3 of 3 runs. The fix is kept, as the old bug needed no old disk and named no risk.
+Two testers lost 16 of 64 that way in five runs, and all 64 in one. The second also lost 24 of 24 acknowledged retries, in 4 of 4 runs, with a copy of the heir's disk from between the failover and those retries.
+The earlier build kept both kinds. `an_heir_that_went_back_to_before_a_retry_takes_the_write_from_the_deposed_disk` is expected to fail. Holding the heir to the floor from before the loss could end that, and was not tried.
+The fix is kept, as the old bug needed no old disk and named no risk. No test shows any more that the version under a dropped write is taken.
 
 **Left.** The disk that leads must know of the failover. It does not if it is the deposed one, as when every later disk is incomplete, or if it was set back to before. An operator has then accepted a loss of that shard.
 `a_deposed_primary_with_the_only_complete_disk_keeps_no_dropped_write` and `an_heir_whose_disk_is_from_before_a_failover_takes_no_write_that_it_dropped` are expected to fail.

@@ -9,5 +9,6 @@ At one in two, 5 of 5 drains of the partner failed. Draining the bad server work
 The fix of 128 is kept, as lost blocks are worse. Reading each wrong block again before its repair could tell the two apart, and was not built.
 
 **Test.** `a_disk_on_which_every_pass_meets_wrong_bytes_is_not_read_for_ever` is an expected failure. It uses fresh rot, as the simulator has no reads that are wrong by chance.
+So it shows only the endless passes, and a right fix would not make it pass.
 
 Found by: a tester of the fix of 128.

@@ -9,4 +9,6 @@ With three servers, shards whose two disks were both old were left out, or liste
 
 **Tests.** `when_both_mirrors_lost_a_page_nothing_is_served_until_that_is_accepted` fails without the first part, and `a_shard_whose_two_disks_are_both_old_is_not_said_to_survive` looks for that text.
 
+**Left.** Beside a mirror that does not answer, its shards are still listed as `survived`, and also as `unproven`. The text omits them. That has no test.
+
 Found by: a tester.

@@ -1,7 +1,7 @@
 # Promise check 6
 
 The 103 promises that were listed at 317d1f6 were checked at 1d3f7dae, and again at 5ccbe687, after that day's fixes. 66 held at 5ccbe687, 5 more held at 1d3f7dae and were not checked again, 31 are broken, and 1 was not checked.
-No record shows a wrong answer, a lost write or a second copy. Staged cases gave wrong answers or lost data at 5ccbe687 only for known issues. One flag is new: an interrupted `add-coordinator` hung when it was run again.
+No record shows a wrong answer, a lost write or a second copy. Staged cases gave wrong answers or lost data at 5ccbe687 only for known issues. One flag is new: an interrupted `add-coordinator` hung when it was run again. That is [365](365-add-coordinator-overtaken-by-its-first-run.md), whose fix came after this check.
 The checkers wrote none of the product's code. The SQLite and PostgreSQL extensions changed after 5ccbe687, up to c74a913d, and this check does not cover that.
 
 ## Method

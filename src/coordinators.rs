@@ -51,8 +51,10 @@ pub fn drain(DrainOptions { ids }: DrainOptions, global: &Global) -> Result<()> 
 fn change(add: &[Address], drain: &[u32], global: &Global) -> Result<()> {
     let (path, file) = (global.cluster_path()?, global.cluster_file()?);
     let (control, draft) = (Control::new(&file), path.with_added_extension("next"));
-    let old = control.voter_set()?;
+    // In this order, as an interrupted run's change may commit in between.
     let highest_id = control.highest_coordinator_id()?;
+    let old = control.voter_set()?;
+    let highest_id = old.members.iter().map(|it| it.id).fold(highest_id, u32::max);
     let mut drafted = ClusterFile::load(&draft).map(|it| it.coordinators).unwrap_or_default();
     // An interrupted run may have made its change, and left the old file or only the draft.
     let is_draft_left = drafted == old.members;

@@ -271,3 +271,29 @@ fn an_heir_that_has_lost_its_index_takes_no_write_that_it_dropped() {
 fn an_heir_whose_disk_is_from_before_a_failover_takes_no_write_that_it_dropped() {
     merge_after_dropped_writes(config(), &[], OldDisk(1)).unwrap();
 }
+
+// Known issue 127: the heir's old disk shows the failover, and not the retry.
+#[test]
+#[should_panic(expected = "the retried write is lost")]
+fn an_heir_that_went_back_to_before_a_retry_takes_the_write_from_the_deposed_disk() {
+    let scenario = || {
+        let mut sim = Sim::healthy(config())?;
+        sim.excuse(&[Failure::DiskBehind]);
+        sim.inject(&[Cut(S0, S1), Cut(S0, Host::Coordinators)])?;
+        let write = sim.call(0, BLOCK, Op::Write(Placement::Uncached))?;
+        sim.run_for(ms(100))?;
+        sim.inject(&[Freeze(Host::Node(0)), PowerCut(S0)])?;
+        sim.run_to(|sim| sim.in_sync() == [S1] && sim.duty(1) == Duty::Serving)?;
+        sim.write(2, block(1), Placement::Uncached)?;
+        sim.inject(&[BackUp(1), Thaw(Host::Node(0))])?;
+        assert!(matches!(sim.wait(write)?, Done::Written(_)));
+        sim.inject(&[OldDisk(1)])?;
+        sim.repair()?;
+        sim.run_to(|sim| sim.duty(1) == Duty::Behind)?;
+        sim.run_for(LEASE)?;
+        sim.inject(&[AcceptDiskLoss(1)])?;
+        sim.await_health()?;
+        sim.read(2, BLOCK)
+    };
+    assert_ne!(scenario().unwrap().0, Version::ZERO, "the retried write is lost");
+}
