@@ -51,6 +51,12 @@ impl Shards {
         if purpose.is_of_replaced() {
             return;
         }
+        // A dispute also bars the reads that were under way.
+        let id = shard.entry.shard;
+        let is_barred = cx.disk.damage(id).owed > 0
+            && cx.disk.condition(id, addr).is_disputed()
+            && cx.disk.version(id, addr) == version;
+        let loaded = if is_barred { Loaded::Damaged } else { loaded };
         shard.note_read(cx, load, loaded);
         match loaded.content().is_none().then(|| shard.inherited.find((addr, version))).flatten() {
             Some(block) => {

@@ -159,3 +159,23 @@ fn a_good_copy_whose_reads_fail_for_a_while_is_not_replaced_by_a_wrong_page() {
             .without(|| needs(Guard::UnconfirmedIsCompared, Promise::Saved, scenario));
     }
 }
+
+/// The partner answers late, while the primary is reading its own copy again.
+#[test]
+fn a_read_that_a_dispute_overtakes_gives_no_wrong_page() -> Verdict {
+    for_each_timing(10, |mut config| {
+        config.server.resync_blocks_per_s = 10;
+        config.read_delay = ms(20);
+        let late = ms(1000 + 5 * config.seed);
+        let mut sim = with_wrong_pages(config, 0)?;
+        sim.excuse(&[Failure::Corrupt, Failure::Unavailable]);
+        migrate(&mut sim, &[0, 1])?;
+        sim.run_to(|sim| sim.in_sync() == [S0, S1] && sim.duty(0) == Duty::Serving)?;
+        sim.inject(&[StallReads(1)])?;
+        let reads = blocks().map(|addr| sim.call(1, addr, Op::Scan));
+        let reads = reads.collect::<Verdict<Vec<_>>>()?;
+        sim.run_for(late)?;
+        sim.inject(&[ResumeDisk(1)])?;
+        reads.into_iter().try_for_each(|read| sim.wait(read).map(drop))
+    })
+}
