@@ -17,4 +17,7 @@ about 15 requests in turn, and the limit is missed once those take over about 12
 SQLite's tests that spill pages are slow on a loaded host for the same reason. With a load of about 230 on 32 cores, an update of 627 pages took 0.8 s and 1,265 writes with a large cache. With a cache of 8 pages it took 53 s and 2,489 writes,
 as each page then waits for its journal record, for the journal's length and for its own write, in the order that recovery needs. `disks_that_fill_in_a_transaction_fail_no_reads` does that at three page sizes, one with 5,047 pages.
 
+`a_survivor_with_an_old_disk_refuses_until_the_loss_is_accepted` once failed on a loaded host, as `accept-loss` had no answer from a partner that the test had only just started. That refusal is right.
+The test now waits for the partner first, and keeps its assertions.
+
 Found by: full runs of the tests.

@@ -74,6 +74,8 @@ fn a_survivor_with_an_old_disk_refuses_until_the_loss_is_accepted() {
     rig.spawn(Server(0));
     rig.spawn(Server(1));
     assert_refuses(&rig, "disk-behind");
+    // The command refuses while the partner is still starting.
+    assert!(within_a_minute(|| rig.cli.json("status")["servers"][1]["state"] == "waiting"));
     rig.cli.ok("accept-loss 0 --yes");
     assert_eq!(read_all(&rig), BLOCKS.map(|_| Ok(Outcome::Read(1))));
 }
