@@ -13,7 +13,7 @@ use tracing_subscriber::EnvFilter;
 /// Lines that may wait.
 const QUEUE: usize = 4096;
 /// How long an exit or a panic waits for them.
-const PATIENCE: Duration = Duration::from_secs(5);
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
 static ENTRIES: OnceLock<Sender<Entry>> = OnceLock::new();
 static DROPPED: AtomicU64 = AtomicU64::new(0);
@@ -64,7 +64,7 @@ pub fn end(last_words: String) {
 }
 
 fn write_awaited(text: String, is_last: bool) {
-    let ((written, done), give_up) = (bounded(0), Instant::now() + PATIENCE);
+    let ((written, done), give_up) = (bounded(0), Instant::now() + FLUSH_TIMEOUT);
     if let Some(entries) = ENTRIES.get() {
         let _ = entries.send_deadline(Entry::Awaited { text, written, is_last }, give_up);
         let _ = done.recv_deadline(give_up);

@@ -175,7 +175,7 @@ pub fn drain(DrainOptions { servers, wait }: DrainOptions, global: &Global) -> R
 
 /// Waits until no shard needs these servers, or says why some still do.
 ///
-/// They keep a shard while its holders owe any block, which a repair normally ends in a moment.
+/// They keep a shard while its holders have a damaged block, which a repair normally ends in a moment.
 fn await_release(
     file: &ClusterFile,
     control: &Control,

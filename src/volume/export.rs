@@ -14,7 +14,7 @@ use onecopy_wire::{BLOCK_SIZE, BlockAddr, ZERO_BLOCK};
 
 use super::destination::Destination;
 use super::show::Copied;
-use super::{BATCH, PATIENCE, progress};
+use super::{BATCH, PRIMARY_TIMEOUT, progress};
 use crate::global::Global;
 use crate::output::remark;
 
@@ -79,10 +79,10 @@ pub fn run(options: &Options, file: &ClusterFile, global: &Global) -> Result<()>
 
 impl Export<'_> {
     fn run(mut self, file: &ClusterFile) -> Result<Copied> {
-        let (id, mut lister) = (self.volume.id(), Lister::new(file, PATIENCE)?);
+        let (id, mut lister) = (self.volume.id(), Lister::new(file, PRIMARY_TIMEOUT)?);
         let before = lister.list(id, EVERY_BLOCK)?;
         // This is the image's moment, so it has the volume's size as of now.
-        let volumes = Control::new(file).with_timeout(PATIENCE).volumes()?;
+        let volumes = Control::new(file).with_timeout(PRIMARY_TIMEOUT).volumes()?;
         let record = volumes.by_id.get(&id).ok_or(ListError::Deleted)?;
         ensure!(record.attachment.is_none(), Failure::Attached);
         self.copy(record, &before)?;

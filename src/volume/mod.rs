@@ -23,7 +23,7 @@ use crate::global::Global;
 use crate::output::{confirm, size};
 
 /// How long a shard may be without a primary that answers. A failover takes 5 s at most.
-const PATIENCE: Duration = Duration::from_secs(20);
+const PRIMARY_TIMEOUT: Duration = Duration::from_secs(20);
 /// How many blocks an export or an import has in flight.
 const BATCH: usize = 512;
 

@@ -11,7 +11,7 @@ use onecopy_inspect::{Lister, await_leases};
 use onecopy_wire::BLOCK_SIZE;
 use onecopy_wire::map::Volume;
 
-use super::{PATIENCE, progress};
+use super::{PRIMARY_TIMEOUT, progress};
 
 /// Finishes the volume's shrink, if it has one under way.
 pub fn finish(file: &ClusterFile, control: &Control, mut volume: Volume) -> Result<Volume> {
@@ -40,7 +40,7 @@ pub fn finish(file: &ClusterFile, control: &Control, mut volume: Volume) -> Resu
 
 fn sweep(file: &ClusterFile, shrunk: &Volume, revision: u64) -> Result<()> {
     let (volume, progress) = (crate::block::open_again(file, shrunk)?, progress(None)?);
-    Lister::new(file, PATIENCE)?.each_shard(|lister, shard| {
+    Lister::new(file, PRIMARY_TIMEOUT)?.each_shard(|lister, shard| {
         let mut clear_to = None;
         loop {
             let left = lister.past_end((shard, shrunk.id), revision, &mut clear_to)?;

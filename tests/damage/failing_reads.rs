@@ -29,15 +29,16 @@ fn reads_that_fail_during_a_resync_leave_no_block_with_one_copy() {
     fs::remove_dir_all(cluster.data_dir(server(1))).unwrap();
     inject(&cluster, 0, "fail-reads 100");
     cluster.restart(server(1)).unwrap();
-    let all_are_holes = |cluster: &TestCluster| report(cluster, 1)["damaged_copies"] == BLOCKS.end;
-    eventually("it owes every block", || all_are_holes(&cluster));
+    let all_are_missing =
+        |cluster: &TestCluster| report(cluster, 1)["damaged_copies"] == BLOCKS.end;
+    eventually("every block is damaged", || all_are_missing(&cluster));
     cluster.terminate(server(1)).unwrap();
     cluster.restart(server(1)).unwrap();
-    eventually("it remembers them", || all_are_holes(&cluster));
+    eventually("it remembers them", || all_are_missing(&cluster));
     cluster.onecopy("ok-to-stop 0").fails("do not stop");
 
     inject(&cluster, 0, "fail-reads 10");
-    eventually("it owes none", || report(&cluster, 1)["damaged_copies"] == 0);
+    eventually("none is damaged", || report(&cluster, 1)["damaged_copies"] == 0);
     inject(&cluster, 0, "");
     cluster.settle();
     cluster.kill(server(0));

@@ -29,17 +29,17 @@ fn restart_at_rate(cluster: &mut TestCluster, resync_rate: u64) {
 
 #[test]
 fn a_restart_does_not_end_the_search() {
-    const CRAWL: u64 = 64 << 10;
+    const SLOW: u64 = 64 << 10;
     let mut cluster = filled(2);
     let usual = cluster.file().resync_rate;
     let searched = |cluster: &TestCluster| status(cluster.file()).damage.rereading;
-    restart_at_rate(&mut cluster, CRAWL);
+    restart_at_rate(&mut cluster, SLOW);
     cluster.settle();
     rot(&cluster, 0, BLOCKS.filter(|block| block % 2 == 1));
     common::assert_holds(&cluster.client(0).volume("db").unwrap(), 0..BLOCKS.end / 4, 0);
     eventually("the search has begun", || logs(cluster.dir()).contains("reading all the others"));
 
-    restart_at_rate(&mut cluster, CRAWL);
+    restart_at_rate(&mut cluster, SLOW);
     eventually("it is back", || cluster.onecopy("status").json()["servers"][0]["pid"].is_u64());
     assert_eq!(searched(&cluster), [ServerId(0)]);
     cluster.onecopy("ok-to-stop 1").fails("do not stop");
@@ -51,7 +51,7 @@ fn a_restart_does_not_end_the_search() {
     };
     let ended = passes(&cluster);
     assert!(matches!(ended, 1 | 2), "only a pass that meets rot has a second: {ended}");
-    restart_at_rate(&mut cluster, CRAWL);
+    restart_at_rate(&mut cluster, SLOW);
     cluster.settle();
     assert_eq!(passes(&cluster), ended);
     cluster.kill(server(1));

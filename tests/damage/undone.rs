@@ -211,7 +211,7 @@ fn a_server_that_was_replaced_meanwhile_still_supplies_them() {
         let (id, _port) = add(&cluster, &format!("--replaces {KEEPER}"));
         let _added = start(&cluster, id);
         under_load(&mut cluster, |cluster| {
-            eventually("the newcomer has holes", || {
+            eventually("the newcomer has missing versions", || {
                 let status = onecopy_inspect::status(cluster.file());
                 status.shards.unprotected.is_empty() && status.damage.damaged_copies > 0
             });

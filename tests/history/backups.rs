@@ -16,7 +16,7 @@ use onecopy_cluster::{Control, HostNotes, ServerEntry};
 use onecopy_launch::{LocalCluster, Process, Role, Spec, spawn_tied};
 use onecopy_server_rules::disk::Disk;
 use onecopy_store::{DISK_DIR, Target, TierOptions, Tiers, damage, offsets_of};
-use onecopy_wire::history::{HistoryId, Mark};
+use onecopy_wire::history::{HistoryId, MapMark};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{BlockAddr, Serial, ServerId, Version, VolumeId};
 use tempfile::TempDir;
@@ -852,7 +852,7 @@ fn a_disk_that_has_since_forgotten_an_empty_volume_is_still_the_surveyed_one() {
     let last = surveys[0].last_volume.0;
     let is_taken = [last - 1, last + 1].map(|surveyed| {
         surveys[0].last_volume = VolumeId(surveyed);
-        apply(file, id, dir, (&surveys, &[]), Mark::start_of(HistoryId(7))).is_ok()
+        apply(file, id, dir, (&surveys, &[]), MapMark::start_of(HistoryId(7))).is_ok()
     });
     assert_eq!(is_taken, [false, true]);
 }

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use onecopy_cluster::{Interest, MapLink, OwnRun};
 use onecopy_launch::{Port, Process};
-use onecopy_protocol::runs::{Reach, Run};
+use onecopy_map_rules::runs::{Reach, Run};
 use onecopy_wire::ServerId;
 use tempfile::TempDir;
 

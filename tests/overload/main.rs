@@ -157,7 +157,7 @@ fn a_disk_that_reads_far_slower_than_its_partners_is_dropped_once_its_queue_is_l
         TestCluster::with(&Spec { servers: Some(2), ram: Some(1 << 20), ..Spec::default() });
     let path = cluster.dir().join("slow.toml");
     let mut slow = cluster.file().clone();
-    // About 210 reads a second, which is not yet crawling by itself.
+    // About 210 reads a second, which is not yet slow by itself.
     slow.flash_latency = Duration::from_millis(600);
     slow.save(&path).unwrap();
     let blocks = Vec::from_iter(0..=*blocks_of_first(&cluster, 2500).last().unwrap());

@@ -11,11 +11,11 @@ use std::{fmt, io, mem};
 use onecopy_auth::Credential;
 use onecopy_cluster::{ClusterFile, Control, Interest, MapLink};
 use onecopy_net::Poller;
+use onecopy_node_rules::Frames;
 use onecopy_os::sync::Mutex;
 use onecopy_os::thread::{self, Thread};
 use onecopy_pool::{Budget, Page, Pool, Reader, Striped};
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::node::Frames;
 use onecopy_wire::NodeId;
 
 use crate::hub::{Hub, background};

@@ -4,7 +4,7 @@ use std::io;
 
 use onecopy_auth::{AuthError, CredentialError};
 use onecopy_cluster::ControlError;
-use onecopy_protocol::map_rules::Refusal;
+use onecopy_map_rules::Refusal;
 use onecopy_wire::session::Failure;
 use onecopy_wire::{BLOCK_SIZE, Version};
 

@@ -10,9 +10,9 @@ use onecopy_auth::Credential;
 use onecopy_cluster::ClusterFile;
 use onecopy_copy_log::{CopyLog, Owner};
 use onecopy_net::{Inbox, LinkEvent, Links, NetError, Poller, Waker};
+use onecopy_node_rules::{Node, NodeSettings, Shares};
 use onecopy_os::{clock, random};
 use onecopy_pool::{Budget, Pool, Reader};
-use onecopy_protocol::node::{Node, NodeSettings, Shares};
 use onecopy_protocol::settings::Population;
 use onecopy_wire::frame::Caller;
 use onecopy_wire::lanes::{KnownLanes, LaneTable, Route};
@@ -24,7 +24,7 @@ use crate::runtime::{AnyFrames, Common, Runtime};
 use crate::{Error, Options, Result};
 
 /// A server that has not told its lanes by then is taken to have as many as the others.
-const PATIENCE: Duration = Duration::from_millis(100);
+const LANE_TABLE_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// What a node starts from.
 pub(crate) struct Site<'a> {
@@ -109,7 +109,7 @@ fn ask(
     let entries =
         servers.iter().filter_map(|&id| Some((id, file.server(id).ok()?.address.as_str())));
     let dial = |(id, address)| links.dial(address, id, caller.clone(), id);
-    let (mut open, give_up) = (entries.map(dial).count(), clock::now() + PATIENCE);
+    let (mut open, give_up) = (entries.map(dial).count(), clock::now() + LANE_TABLE_TIMEOUT);
     while open > 0 && clock::now() < give_up {
         links.begin_round(poller.wait(give_up.min(links.deadline()))?);
         while let Some((_, server, event)) = links.next_event(&mut inbox) {

@@ -12,7 +12,7 @@
 //! # Ok(()) }
 //! ```
 //!
-//! The rules are in [`onecopy_protocol::node`]. This crate gives them sockets, a clock and threads,
+//! The rules are in [`onecopy_node_rules`]. This crate gives them sockets, a clock and threads,
 //! and keeps these true:
 //! - A hit takes no lock and makes no system call.
 //! - An operation runs to its end whether or not its caller still waits, so no grant is orphaned.

@@ -10,8 +10,8 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::task::{Poll, Waker};
 
+use onecopy_node_rules::Update;
 use onecopy_os::sync::Mutex;
-use onecopy_protocol::node::Update;
 
 use crate::{Completion, Grant};
 

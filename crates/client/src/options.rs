@@ -4,7 +4,7 @@ use std::num::NonZero;
 use std::thread;
 use std::time::Duration;
 
-use onecopy_protocol::node::{MAX_NODE_LANES, NodeSettings};
+use onecopy_node_rules::{MAX_NODE_LANES, NodeSettings};
 use onecopy_protocol::settings::{Population, ReadAhead};
 use onecopy_wire::BLOCK_SIZE;
 

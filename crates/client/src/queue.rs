@@ -6,8 +6,8 @@ use std::task::{Poll, Wake, Waker};
 use std::time::Duration;
 use std::{fmt, io, mem};
 
+use onecopy_node_rules::Operation;
 use onecopy_os::{Bell, clock};
-use onecopy_protocol::node::Operation;
 use onecopy_wire::Time;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};

@@ -12,7 +12,7 @@ const BLOCK: u64 = BLOCK_SIZE as u64;
 /// For fewer bytes, a look at each block is quicker than a question to each shard.
 const LONG: u64 = 64 << 20;
 /// The connection waits meanwhile, so a silent server is left to the block-by-block way.
-const PATIENCE: Duration = Duration::from_millis(300);
+const LISTING_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// One connection's way to the servers' listings.
 pub struct Thin {
@@ -34,7 +34,8 @@ impl Thin {
         if bytes.end - bytes.start < LONG {
             return None;
         }
-        let mut lister = self.lister.take().or_else(|| Lister::new(&self.file, PATIENCE).ok())?;
+        let mut lister =
+            self.lister.take().or_else(|| Lister::new(&self.file, LISTING_TIMEOUT).ok())?;
         let last = (bytes.end - 1) / BLOCK;
         let mut blocks = lister.with_data(volume, bytes.start / BLOCK..last).ok()?;
         // A visit to the last block finds out if the volume has shrunk.

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use onecopy_node_rules::{Frame, Frames};
 use onecopy_pool::Pool;
 use onecopy_protocol::copies::LeaseKey;
-use onecopy_protocol::node::{Frame, Frames};
 use onecopy_wire::block::mix;
 use onecopy_wire::{Block, BlockAddr, ShardId, Time, Token, UNREAD, Version, ZERO_BLOCK};
 use parking_lot::RwLock;

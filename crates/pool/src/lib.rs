@@ -11,8 +11,8 @@
 //! All `unsafe` code is in the `arena` module.
 
 mod arena;
-mod badges;
 mod budget;
+mod grant_slots;
 mod index;
 mod leases;
 mod pool;
@@ -24,8 +24,8 @@ mod sync;
 mod tests;
 
 pub use arena::Page;
-pub use badges::Checker;
 pub use budget::Budget;
+pub use grant_slots::Checker;
 pub use pool::{Pool, Reader};
 pub use register::Register;
 pub use striped::{Padded, Striped};

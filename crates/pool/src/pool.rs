@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::{io, iter};
 
+use onecopy_node_rules::{Frame, Frames};
 use onecopy_policy::{FramePolicy, FrameQueue};
 use onecopy_protocol::copies::LeaseKey;
-use onecopy_protocol::node::{Frame, Frames};
 use onecopy_wire::{Block, BlockAddr, Time, Version};
 use slab::Slab;
 

@@ -3,15 +3,15 @@
 use std::io;
 use std::sync::Arc;
 
+use onecopy_node_rules::{Frame, Frames, Grant};
 use onecopy_protocol::copies::LeaseKey;
-use onecopy_protocol::node::{Frame, Frames, Grant};
 use onecopy_wire::{Block, BlockAddr, Time, Version};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use crate::arena::{Allocator, Page};
-use crate::badges::{Checker, Issuer};
 use crate::budget::{Account, Budget};
+use crate::grant_slots::{Checker, Issuer};
 
 const MAX_CAPACITY: usize = 1 << 28;
 /// Buffers for bytes on their way to or from the engine. More are mapped if need be.

@@ -5,8 +5,8 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use onecopy_node_rules::Frame;
 use onecopy_policy::{Cache, FramePolicy, FrameQueue};
-use onecopy_protocol::node::Frame;
 use slab::Slab;
 
 use crate::Page;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
+use onecopy_node_rules::{Frame, Frames};
 use onecopy_protocol::copies::LeaseKey;
-use onecopy_protocol::node::{Frame, Frames};
 use onecopy_wire::{BLOCK_SIZE, BlockAddr, ShardId, Time, Token, UNREAD, Version};
 use shuttle::thread;
 

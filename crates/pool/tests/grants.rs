@@ -2,9 +2,9 @@
 
 use std::collections::HashSet;
 
+use onecopy_node_rules::{Frame, Frames, Grant};
 use onecopy_pool::Register;
 use onecopy_protocol::copies::LeaseKey;
-use onecopy_protocol::node::{Frame, Frames, Grant};
 use onecopy_wire::{BlockAddr, ShardId, Time, Token, UNREAD, Version, VolumeId, ZERO_BLOCK};
 
 const LEASE: LeaseKey = LeaseKey { shard: ShardId(0), epoch: 1 };

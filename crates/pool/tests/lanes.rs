@@ -1,8 +1,8 @@
 //! Several lanes' pools as one cache.
 
+use onecopy_node_rules::{Frame, Frames};
 use onecopy_pool::{Budget, Page, Pool, Register};
 use onecopy_protocol::copies::LeaseKey;
-use onecopy_protocol::node::{Frame, Frames};
 use onecopy_wire::block::mix;
 use onecopy_wire::{BlockAddr, ShardId, Time, Token, UNREAD, Version, ZERO_BLOCK};
 use rand::rngs::StdRng;

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use onecopy_node_rules::{Frame, Frames};
 use onecopy_pool::{Page, Pool};
 use onecopy_protocol::copies::LeaseKey;
-use onecopy_protocol::node::{Frame, Frames};
 use onecopy_wire::{BLOCK_SIZE, BlockAddr, ShardId, Time, Token, UNREAD, Version};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};

@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use onecopy_node_rules::{Frame, Frames};
 use onecopy_pool::{Pool, Reader};
 use onecopy_protocol::copies::LeaseKey;
-use onecopy_protocol::node::{Frame, Frames};
 use onecopy_wire::{BLOCK_SIZE, Block, BlockAddr, ShardId, Time, Token, UNREAD, Version};
 
 fn lease(epoch: u32) -> LeaseKey {

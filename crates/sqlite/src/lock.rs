@@ -20,7 +20,7 @@ const LINGER: Duration = Duration::from_millis(2);
 /// Such a reader looks this often for a writer that waits.
 const COURTESY: Duration = Duration::from_millis(5);
 /// How long a live holder is waited for, if it cannot be waiting for this connection.
-const PATIENCE: Duration = Duration::from_millis(100);
+const HOLDER_WAIT: Duration = Duration::from_millis(100);
 /// A holder counts as alive for this long after it was seen to be.
 const SIGN_OF_LIFE: Duration = HEARTBEAT.saturating_mul(3);
 const FIRST_PAUSE: Duration = Duration::from_micros(100);
@@ -145,7 +145,7 @@ impl Lock {
                 Level::Reserved | Level::Pending => {
                     is_alive || blockers.iter().any(|it| it.level >= Level::Pending)
                 }
-                Level::Shared | Level::Exclusive => is_alive && clock::now() - began > PATIENCE,
+                Level::Shared | Level::Exclusive => is_alive && clock::now() - began > HOLDER_WAIT,
             };
             if gives_up {
                 if is_alive {

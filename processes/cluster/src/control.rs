@@ -7,11 +7,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use onecopy_auth::Credential;
+use onecopy_map_rules::{Action, LossReport, NewServer, Order, Outcome, RECEIPTS, Refusal};
 use onecopy_os::random;
 use onecopy_os::sync::Mutex;
-use onecopy_protocol::map_rules::{
-    Action, LossReport, NewServer, Order, Outcome, RECEIPTS, Refusal,
-};
 use onecopy_protocol::timing::LEASE;
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{Serial, ServerId, ShardId};

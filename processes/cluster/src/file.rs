@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use onecopy_auth::{Encryption, TokenDigest};
 use onecopy_os::random;
-use onecopy_protocol::map_rules;
 use onecopy_protocol::settings::{Fence, Population, ReadAhead, ServerSettings, Sharing};
 use onecopy_wire::map::{ClusterMap, ServerInfo, Servers};
 use onecopy_wire::{BLOCK_SIZE, ClusterId, Serial, ServerId};
@@ -199,7 +198,7 @@ impl ClusterFile {
 
     /// The map that a new cluster of these servers starts with.
     pub fn initial_map(&self) -> Result<ClusterMap, FileError> {
-        let mut map = map_rules::initial_map(&self.failure_domains()?)?;
+        let mut map = onecopy_map_rules::initial_map(&self.failure_domains()?)?;
         for entry in &self.servers {
             let (address, domain) = (entry.address.to_string(), entry.plain_domain());
             map.servers

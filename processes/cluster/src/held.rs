@@ -33,7 +33,7 @@ impl Gone {
 }
 
 #[derive(Debug)]
-struct Held {
+struct OpenFile {
     /// It stays open, so that no other can be given its inode's number.
     _file: File,
     inode: (u64, u64),
@@ -41,15 +41,17 @@ struct Held {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct HeldFiles(BTreeMap<PathBuf, Held>);
+pub(crate) struct HeldFiles(BTreeMap<PathBuf, OpenFile>);
 
 impl HeldFiles {
     /// Takes the file that is at `path` now for the right one.
     pub fn hold(&mut self, path: PathBuf) -> io::Result<()> {
         let file = durable::open(&path, File::options().read(true))?;
         let found = file.metadata()?;
-        self.0
-            .insert(path, Held { _file: file, inode: (found.dev(), found.ino()), least_length: 0 });
+        self.0.insert(
+            path,
+            OpenFile { _file: file, inode: (found.dev(), found.ino()), least_length: 0 },
+        );
         Ok(())
     }
 

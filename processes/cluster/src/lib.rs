@@ -26,7 +26,7 @@ mod threads;
 pub mod units;
 mod validation;
 
-pub use onecopy_protocol::map_rules::{LossReport, Refusal, check_volume_name};
+pub use onecopy_map_rules::{LossReport, Refusal, check_volume_name};
 
 pub use self::address::Address;
 pub use self::control::{Control, ControlError};

@@ -6,11 +6,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use onecopy_protocol::lone_lease::{LeaseRequest, Promise};
-use onecopy_protocol::map_rules::{Action, Order, Outcome, Refusal};
-use onecopy_protocol::runs::Run;
+use onecopy_map_rules::lone_lease::{LeaseRequest, Promise};
+use onecopy_map_rules::runs::Run;
+use onecopy_map_rules::{Action, Order, Outcome, Refusal};
 use onecopy_wire::history::Epoch;
-pub use onecopy_wire::history::Mark;
+pub use onecopy_wire::history::MapMark;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, Volumes};
 use onecopy_wire::proof::Attestation;
 use onecopy_wire::{Serial, ServerId};
@@ -139,9 +139,9 @@ pub enum FromLink {
         /// Which changes.
         interest: Interest,
         /// How far its process has ever seen the map. The leader's history must pass through this.
-        seen: Option<Mark>,
+        seen: Option<MapMark>,
         /// How far a partner of its server has. It must pass through this too.
-        told: Option<Mark>,
+        told: Option<MapMark>,
         /// Whether it has the map up to there. If not, the first update is the whole map.
         has_map: bool,
     },
@@ -160,7 +160,7 @@ pub enum FromLink {
     /// A call, with a number for its answer.
     Call(u64, Call),
     /// A server that has seen the map this far asks any coordinator for its lone primaries' lease.
-    AskLease(Mark, LeaseRequest),
+    AskLease(MapMark, LeaseRequest),
     /// A server has proposals and hears no leader, so it asks this coordinator to lead.
     Stranded,
     /// Asks the leader to show that a majority still follows it.
@@ -175,7 +175,7 @@ pub enum ToLink {
     /// It does not lead, for this reason. Any watch has ended.
     NotLeading(String),
     /// Everything of interest that changed up to this mark.
-    Update(Mark, MapUpdate),
+    Update(MapMark, MapUpdate),
     /// Nothing has changed.
     StillHere,
     /// Refuses a watch: this history lacks what the process has seen.

@@ -1,6 +1,6 @@
 //! Servers whose entry in the cluster file has changed since the map took it.
 
-use onecopy_protocol::map_rules::{Action, NewServer, Outcome};
+use onecopy_map_rules::{Action, NewServer, Outcome};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{ServerId, ShardId};
 

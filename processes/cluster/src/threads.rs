@@ -1,6 +1,6 @@
 //! How many lanes a server runs.
 
-use onecopy_protocol::map_rules::SHARDS_LED;
+use onecopy_map_rules::SHARDS_LED;
 
 use crate::{ClusterFile, ServerEntry};
 

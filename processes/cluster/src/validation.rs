@@ -5,7 +5,7 @@ use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use onecopy_protocol::map_rules::{self, PlacementError};
+use onecopy_map_rules::PlacementError;
 use onecopy_wire::{BLOCK_SIZE, ServerId};
 
 use crate::{Address, ClusterFile, MAX_THREADS};
@@ -85,7 +85,7 @@ impl ClusterFile {
         if self.remirror_after < LEAST_REMIRROR_AFTER {
             return Err(FileError::HastyRemirror);
         }
-        Ok(map_rules::check_servers(&self.failure_domains()?)?)
+        Ok(onecopy_map_rules::check_servers(&self.failure_domains()?)?)
     }
 }
 

@@ -3,10 +3,10 @@
 use futures_util::FutureExt;
 use onecopy_auth::{AuthError, Holder};
 use onecopy_cluster::messages::{Answer, Call, MAX_REQUEST};
-use onecopy_protocol::map_rules::Order;
+use onecopy_map_rules::Order;
 use tokio::time::timeout;
 
-use crate::consensus::PATIENCE;
+use crate::consensus::PEER_TIMEOUT;
 use crate::framed::{Ended, Framed};
 use crate::ledger::{Command, Ledger};
 use crate::node::Node;
@@ -15,7 +15,7 @@ use crate::{rights, succession};
 /// Answers calls until the caller has none.
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
     loop {
-        let call = timeout(PATIENCE, framed.receive(MAX_REQUEST)).await??;
+        let call = timeout(PEER_TIMEOUT, framed.receive(MAX_REQUEST)).await??;
         check(&framed.peer().holder, &call)?;
         framed.reply(answer(node, call).await.unwrap_or_else(Answer::TryAgain)).await?;
     }

@@ -25,7 +25,7 @@ pub type LogId = alias::LogIdOf<Types>;
 pub type Vote = alias::VoteOf<Types>;
 
 /// How long a request may wait for another coordinator, or for a commit.
-pub const PATIENCE: Duration = Duration::from_secs(2);
+pub const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 /// A follower campaigns after this much silence, and up to a fifth more. It is also Raft's lease, so
 /// a leader whose heartbeats come often enough to keep the lead can commit.
 pub const LEADER_SILENCE: Duration = Duration::from_millis(1000);
@@ -45,7 +45,7 @@ pub fn config() -> Config {
         enable_pre_vote: Some(true),
         broadcast_submitted_on_append: Some(true),
         backoff: Some("10ms 20ms ...200ms".into()),
-        install_snapshot_timeout: PATIENCE.as_millis() as u64,
+        install_snapshot_timeout: PEER_TIMEOUT.as_millis() as u64,
         max_payload_entries: 64,
         snapshot_policy: SnapshotPolicy::LogsSinceLast(1024),
         max_in_snapshot_log_to_keep: 256,

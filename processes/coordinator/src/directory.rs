@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use onecopy_cluster::{ClusterFile, DataDir, Gone, HostNotes, Role, replace_file};
-use onecopy_wire::history::{HistoryId, Mark};
+use onecopy_wire::history::{HistoryId, MapMark};
 
 use crate::Error;
 use crate::image::Image;
@@ -92,17 +92,17 @@ impl Directory {
 
     /// How far this coordinator had committed when it last ran on this host, on whatever disk.
     /// If the host went down under it, that may be any point.
-    pub fn remembered(&self) -> Option<Mark> {
+    pub fn remembered(&self) -> Option<MapMark> {
         let mark = self.read_mark(COMMITTED)?;
-        Some(if self.went_down() { Mark { position: u64::MAX, ..mark } } else { mark })
+        Some(if self.went_down() { MapMark { position: u64::MAX, ..mark } } else { mark })
     }
 
     /// Where the set of coordinators last changed, if this one has seen that on this host.
-    pub fn set_began(&self) -> Option<Mark> {
+    pub fn set_began(&self) -> Option<MapMark> {
         self.read_mark(SET_BEGAN)
     }
 
-    fn read_mark(&self, kind: &str) -> Option<Mark> {
+    fn read_mark(&self, kind: &str) -> Option<MapMark> {
         log_file::take_record(&mut &self.notes.read(kind)?.1[..])
     }
 
@@ -111,7 +111,7 @@ impl Directory {
     }
 
     /// Call it once the directory durably holds the change.
-    pub fn note_set(&self, mark: Mark) {
+    pub fn note_set(&self, mark: MapMark) {
         if let Err(cause) = self.notes.write(SET_BEGAN, &log_file::record(&mark)) {
             tracing::warn!("cannot keep this host's note of the set of coordinators: {cause}");
         }
@@ -125,7 +125,7 @@ impl Directory {
     }
 
     /// Makes the note of the last commit durable, so that it holds after a reboot too.
-    pub fn note_stopped(&self, committed: Option<Mark>) {
+    pub fn note_stopped(&self, committed: Option<MapMark>) {
         let Some((running, _)) = self.notes.read(RUNNING) else { return };
         let mark = committed.or_else(|| self.remembered());
         if mark.is_none_or(|mark| self.notes.write(COMMITTED, &log_file::record(&mark)).is_ok()) {
@@ -134,7 +134,7 @@ impl Directory {
     }
 
     /// Starts to remember that, at `mark`.
-    pub fn remember(&self, mark: Mark) -> io::Result<Memory> {
+    pub fn remember(&self, mark: MapMark) -> io::Result<Memory> {
         let path = self.notes.write(COMMITTED, &log_file::record(&mark))?;
         if self.went_down() {
             self.notes.write(RUNNING, &boot_id())?;
@@ -186,11 +186,11 @@ impl Directory {
 /// The host's note of the last commit. It is written at once and not synced, so it holds until a reboot.
 pub struct Memory {
     file: File,
-    written: Mark,
+    written: MapMark,
 }
 
 impl Memory {
-    pub fn advance(&mut self, mark: Mark) -> io::Result<()> {
+    pub fn advance(&mut self, mark: MapMark) -> io::Result<()> {
         if std::mem::replace(&mut self.written, mark) != mark {
             self.file.write_all_at(&log_file::record(&mark), 0)?;
         }
@@ -199,7 +199,7 @@ impl Memory {
 }
 
 /// Keeps any start from taking up a map that this host rescued before a restore to `mark`.
-pub fn set_rescued_aside(file: &ClusterFile, id: u32, mark: Mark) -> Result<(), Error> {
+pub fn set_rescued_aside(file: &ClusterFile, id: u32, mark: MapMark) -> Result<(), Error> {
     let note = HostNotes::new(file, Role::Coordinator(id)).read(RESCUED);
     match note.and_then(|it| better_than(&Found::Nothing, it)) {
         Some((path, image)) if !image.holds(mark) => fs::rename(&path, path.with_extension(PARTED))

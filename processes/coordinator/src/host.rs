@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::consensus::PATIENCE;
+use crate::consensus::PEER_TIMEOUT;
 use crate::framed::{Ended, Framed};
 use crate::peers::{Request, Sender, rejected};
 
@@ -29,17 +29,17 @@ impl Line {
     /// Each step has its own time limit, as all of them together outlast one on a slow link.
     pub async fn dial(credential: &Credential, to: &CoordinatorEntry) -> Result<Self, Ended> {
         let address = to.address.clone();
-        let address = timeout(PATIENCE, spawn_blocking(move || address.resolve()))
+        let address = timeout(PEER_TIMEOUT, spawn_blocking(move || address.resolve()))
             .await?
             .map_err(rejected)??;
-        let stream = timeout(PATIENCE, TcpStream::connect(address)).await??;
+        let stream = timeout(PEER_TIMEOUT, TcpStream::connect(address)).await??;
         let mut line = Self(Framed::dialled(stream, credential, to.id)?);
-        timeout(PATIENCE, line.0.shake_hands()).await??;
+        timeout(PEER_TIMEOUT, line.0.shake_hands()).await??;
         let hello = handshake::plain_hello(
             credential,
             Caller { coordinator: to.id, purpose: Purpose::Peer },
         );
-        timeout(PATIENCE, line.exchange::<Welcome>(hello)).await??;
+        timeout(PEER_TIMEOUT, line.exchange::<Welcome>(hello)).await??;
         Ok(line)
     }
 

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use onecopy_protocol::map_rules::{Action, Order};
+use onecopy_map_rules::{Action, Order};
 use onecopy_wire::Serial;
-use onecopy_wire::history::{HistoryId, Mark};
+use onecopy_wire::history::{HistoryId, MapMark};
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
@@ -78,19 +78,19 @@ impl Image {
     }
 
     /// The last point that it knows to be committed, without its epoch. None until it is founded.
-    pub fn mark(&self) -> Option<Mark> {
+    pub fn mark(&self) -> Option<MapMark> {
         let (history, _) = self.founding().filter(|(_, index)| *index <= self.committed)?;
         // Raft may commit entries after the one that ends the set, but they never take effect.
         let ends_set = |(_, it): &(u64, &Stamped)| it.command.ends_set();
         let committed = || self.commands(self.committed);
         let last = committed().find(ends_set).or_else(|| committed().next_back());
-        let Mark { position, author, .. } = self.snapshot.mark();
+        let MapMark { position, author, .. } = self.snapshot.mark();
         let (position, author) = last.map_or((position, author), |(at, it)| (at, it.author));
-        Some(Mark { position, author, ..Mark::start_of(history) })
+        Some(MapMark { position, author, ..MapMark::start_of(history) })
     }
 
     /// Whether it descends from `mark`, so that nothing is lost if it replaces the image at `mark`.
-    pub fn holds(&self, mark: Mark) -> bool {
+    pub fn holds(&self, mark: MapMark) -> bool {
         if mark.position <= self.snapshot.position() {
             return self.snapshot.has_passed(mark);
         }
@@ -100,7 +100,7 @@ impl Image {
 
     /// Whether it can tell that `mark` will never be in its history. Of two images that have parted,
     /// the one that is further ahead can.
-    pub fn contradicts(&self, mark: Mark) -> bool {
+    pub fn contradicts(&self, mark: MapMark) -> bool {
         self.mark().is_some_and(|own| {
             own.history != mark.history || mark.position <= own.position && !self.holds(mark)
         })

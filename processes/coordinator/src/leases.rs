@@ -1,16 +1,16 @@
-//! Gives leases to primaries that have no mirror. See [`onecopy_protocol::lone_lease`].
+//! Gives leases to primaries that have no mirror. See [`onecopy_map_rules::lone_lease`].
 
+use onecopy_map_rules::lone_lease::{self, Giver, LeaseRequest, LoneTerm, Promise};
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::lone_lease::{self, Giver, LeaseRequest, LoneTerm, Promise};
 use onecopy_wire::Member;
-use onecopy_wire::history::Mark;
+use onecopy_wire::history::MapMark;
 
 use crate::leading;
 use crate::ledger::Command;
 use crate::node::Node;
 
 /// What it can promise a process that has `seen` the map, whether or not it leads or has a leader.
-pub fn promise(node: &Node, seen: Mark, request: LeaseRequest) -> Option<Promise> {
+pub fn promise(node: &Node, seen: MapMark, request: LeaseRequest) -> Option<Promise> {
     // One that recovers may have forgotten an entry that committed with its help.
     if node.raft().is_err() && Guard::GiverHasCaughtUp.holds() {
         return None;

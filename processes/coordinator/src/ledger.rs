@@ -7,8 +7,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::fmt;
 
 use onecopy_cluster::{Interest, VoterSet};
-use onecopy_protocol::map_rules::{MapState, Order, Outcome, Refusal};
-use onecopy_wire::history::{Epoch, HistoryId, Mark};
+use onecopy_map_rules::{MapState, Order, Outcome, Refusal};
+use onecopy_wire::history::{Epoch, HistoryId, MapMark};
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, ShardEntry};
 use onecopy_wire::{Member, ServerId, ShardId, VolumeId};
 use serde::{Deserialize, Serialize};
@@ -161,13 +161,13 @@ impl Ledger {
     }
 
     /// Where a watcher stands that has heard everything.
-    pub fn mark(&self) -> Mark {
+    pub fn mark(&self) -> MapMark {
         let (position, author) = self.authors.back().copied().unwrap_or_default();
-        Mark { position, author, history: self.history.unwrap_or_default(), epoch: self.epoch }
+        MapMark { position, author, history: self.history.unwrap_or_default(), epoch: self.epoch }
     }
 
     /// Whether `mark` is part of this history. One too old to check gets the benefit of the doubt.
-    pub fn has_passed(&self, mark: Mark) -> bool {
+    pub fn has_passed(&self, mark: MapMark) -> bool {
         match self.authors.iter().position(|(last, _)| *last >= mark.position) {
             _ if self.history != Some(mark.history) => false,
             Some(0) if self.authors.len() == AUTHORS || mark.position == 0 => true,
@@ -231,9 +231,9 @@ impl Ledger {
     }
 
     /// What a watcher at `since` has missed, or with none the whole map.
-    pub fn changes(&self, since: Option<Mark>, interest: Interest) -> MapUpdate {
+    pub fn changes(&self, since: Option<MapMark>, interest: Interest) -> MapUpdate {
         let ClusterMap { shards, volumes, servers, revoked } = self.state.map();
-        let Some(Mark { position: since, .. }) = since else {
+        let Some(MapMark { position: since, .. }) = since else {
             return self.state.map().clone().into();
         };
         let changed = self.by_change.iter().rev().take_while(|(position, _)| *position > since);
@@ -340,6 +340,6 @@ mod tests {
         let ledger = written_by(1..1000);
         assert_eq!(ledger.authors.len(), AUTHORS);
         assert!(ledger.has_passed(written_by([1]).mark()));
-        assert!(!ledger.has_passed(Mark { history: HistoryId(2), ..written_by([1]).mark() }));
+        assert!(!ledger.has_passed(MapMark { history: HistoryId(2), ..written_by([1]).mark() }));
     }
 }

@@ -7,7 +7,6 @@
 
 mod calls;
 mod consensus;
-mod deposits;
 mod directory;
 mod error;
 mod format1;
@@ -32,6 +31,7 @@ mod recovery;
 pub mod restore;
 mod rights;
 mod runs;
+mod shutdown_images;
 #[cfg(test)]
 mod sim;
 mod spares;

@@ -9,10 +9,10 @@ use futures_util::{FutureExt, StreamExt};
 use onecopy_auth::Holder;
 use onecopy_cluster::Interest;
 use onecopy_cluster::messages::{
-    Answer, FromLink, KEEPALIVE, MAX_PROPOSALS, MAX_REQUEST, Mark, ToLink,
+    Answer, FromLink, KEEPALIVE, MAX_PROPOSALS, MAX_REQUEST, MapMark, ToLink,
 };
-use onecopy_protocol::lone_lease::{LeaseRequest, MAX_TERMS};
-use onecopy_protocol::runs::Run;
+use onecopy_map_rules::lone_lease::{LeaseRequest, MAX_TERMS};
+use onecopy_map_rules::runs::Run;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{Change, MapUpdate, Proposal, ShardEntry};
 use onecopy_wire::{ServerId, ShardId, Version};
@@ -225,7 +225,7 @@ struct Link<'a> {
     node: &'a Node,
     framed: &'a mut Framed,
     /// What it wants, and how far it has been told.
-    watch: Option<(Interest, Option<Mark>)>,
+    watch: Option<(Interest, Option<MapMark>)>,
     server_lock: ServerLock,
     /// The server's process, until its watch shows that it is of our history.
     introduced: Option<Run>,
@@ -281,7 +281,7 @@ impl Link<'_> {
         self.framed.reply(ToLink::Silent(servers)).await
     }
 
-    async fn give_lease(&mut self, seen: Mark, request: LeaseRequest) -> Result<(), Ended> {
+    async fn give_lease(&mut self, seen: MapMark, request: LeaseRequest) -> Result<(), Ended> {
         let (holder, server) = (&self.framed.peer().holder, request.primary.server);
         if *holder != Holder::Server(server) {
             return Err(holder.may_not(format!("being server {server}")).into());
@@ -299,8 +299,8 @@ impl Link<'_> {
     async fn start(
         &mut self,
         interest: Interest,
-        seen: Option<Mark>,
-        told: Option<Mark>,
+        seen: Option<MapMark>,
+        told: Option<MapMark>,
         has_map: bool,
     ) -> Result<(), Ended> {
         let ledger = &self.node.machine.ledger;

@@ -17,8 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::consensus::{self, LEADER_SILENCE, PATIENCE, Raft, Types};
-use crate::deposits::Deposits;
+use crate::consensus::{self, LEADER_SILENCE, PEER_TIMEOUT, Raft, Types};
 use crate::image::Image;
 use crate::leading::{self, Proposals};
 use crate::ledger::{Applied, Command, Stamped};
@@ -28,6 +27,7 @@ use crate::machine::Machine;
 use crate::peers::{Dialler, Peer, Sender};
 use crate::probes::{self, RoundTrips};
 use crate::runs::Runs;
+use crate::shutdown_images::ShutdownImages;
 use crate::store::Store;
 use crate::vetting::Vetted;
 use crate::{Error, host, recovery, succession};
@@ -60,7 +60,7 @@ pub struct Node {
     pub proposals: Proposals,
     pub runs: Runs,
     pub vetted: Arc<Vetted>,
-    pub deposits: Deposits,
+    pub shutdown_images: ShutdownImages,
     pub refusers: Refusers,
     pub heartbeats: Heartbeats,
     pub round_trips: RoundTrips,
@@ -104,7 +104,7 @@ impl Node {
             proposals: Proposals::default(),
             runs: Runs::default(),
             vetted: Arc::default(),
-            deposits: Deposits::default(),
+            shutdown_images: ShutdownImages::default(),
             refusers: Refusers::default(),
             heartbeats: Heartbeats::default(),
             round_trips: RoundTrips::default(),
@@ -188,15 +188,15 @@ impl Node {
 
     /// Commits and applies an entry. After an error it may still commit.
     pub async fn commit(&self, command: Command) -> Result<Applied, String> {
-        self.commit_within(PATIENCE, command).await
+        self.commit_within(PEER_TIMEOUT, command).await
     }
 
     /// The same, but it waits longer for slow disks while a majority answers.
     pub async fn commit_patiently(&self, command: Command) -> Result<Applied, String> {
         let loses_majority = async {
-            sleep(PATIENCE).await;
+            sleep(PEER_TIMEOUT).await;
             while self.state().0 == CoordinatorState::Leader {
-                sleep(PATIENCE / 20).await;
+                sleep(PEER_TIMEOUT / 20).await;
             }
         };
         tokio::select! {
@@ -226,7 +226,7 @@ impl Node {
 
     /// The same, for a failover, where nobody waits to be told that there is no majority.
     pub async fn confirm_patiently(&self) -> Result<(), String> {
-        self.confirm_within(PATIENCE).await
+        self.confirm_within(PEER_TIMEOUT).await
     }
 
     /// To a majority, as last measured. Zero if none answers soon enough to be led.
@@ -238,7 +238,7 @@ impl Node {
     async fn confirm_within(&self, limit: Duration) -> Result<(), String> {
         let option = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(limit);
         let read = self.raft()?.ensure_linearizable(option);
-        match timeout(PATIENCE, read).await {
+        match timeout(PEER_TIMEOUT, read).await {
             Ok(Ok(_)) if self.machine.ledger.borrow().is_formed() => Ok(()),
             _ => Err(self.why_not_leading()),
         }

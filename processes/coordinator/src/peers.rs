@@ -9,7 +9,7 @@ use onecopy_auth::Credential;
 use onecopy_cluster::CoordinatorEntry;
 use onecopy_cluster::messages::MAX_REPLY;
 use onecopy_protocol::guard::Guard;
-use onecopy_wire::history::Mark;
+use onecopy_wire::history::MapMark;
 use openraft::alias::SnapshotOf;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -22,8 +22,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
-use crate::consensus::{LogId, PATIENCE, Types, Vote};
-use crate::deposits::{Deposit, Ticket};
+use crate::consensus::{LogId, PEER_TIMEOUT, Types, Vote};
 use crate::framed::{Ended, Framed};
 use crate::host::Line;
 use crate::image::Image;
@@ -33,6 +32,7 @@ use crate::machine::as_snapshot;
 use crate::node::Node;
 use crate::probes::Fitness;
 use crate::recovery::{self, Progress};
+use crate::shutdown_images::{ShutdownImage, ShutdownPermit};
 use crate::spares::Spares;
 use crate::vetting::Vetted;
 use crate::{leading, vetting};
@@ -62,7 +62,7 @@ pub enum Request {
     /// The receiver's [`Vote`].
     Snapshot(Vote, Box<Ledger>),
     /// [`Progress`]. The asker says how far it has committed.
-    Progress(Option<Mark>),
+    Progress(Option<MapMark>),
     /// Nothing, if the receiver would take the asker's other requests.
     Vet,
     /// The receiver's image as it is.
@@ -71,11 +71,11 @@ pub enum Request {
     ConfirmedImage,
     /// [`TransferLeaderResponse`].
     TakeOver(TransferLeaderRequest<Types>),
-    /// A [`Ticket`], if the receiver votes.
-    Ticket,
+    /// A [`ShutdownPermit`], if the receiver votes.
+    ShutdownPermit,
     /// Nothing. The asker is about to exit.
-    Deposit(Ticket, Box<Deposit>),
-    /// The [`Deposit`] of the asker's last process, if there is one.
+    ShutdownImage(ShutdownPermit, Box<ShutdownImage>),
+    /// The [`ShutdownImage`] of the asker's last process, if there is one.
     Withdraw,
     /// Nothing. The asker wants the lead.
     PassLead,
@@ -93,8 +93,8 @@ impl Request {
     fn is_between_voters(&self) -> bool {
         use Request::*;
         match self {
-            Append(_) | Vote(_) | PreVote(_) | Snapshot(..) | TakeOver(_) | Ticket
-            | Deposit(..) | PassLead => true,
+            Append(_) | Vote(_) | PreVote(_) | Snapshot(..) | TakeOver(_) | ShutdownPermit
+            | ShutdownImage(..) | PassLead => true,
             Progress(_) | Vet | Image | ConfirmedImage | Withdraw | Dismiss(_) | Introduce(_)
             | RunIn(_) | Probe => false,
         }
@@ -120,11 +120,11 @@ pub enum Response {
     Vetted(()),
     Image(Box<Image>),
     TakesOver(TransferLeaderResponse<Types>),
-    Ticket(Ticket),
+    ShutdownPermit(ShutdownPermit),
     Kept(()),
     Run(u64),
     Considered(()),
-    Withdrawn(Option<Box<Deposit>>),
+    Withdrawn(Option<Box<ShutdownImage>>),
     Probed(Fitness),
 }
 
@@ -143,7 +143,7 @@ pub async fn answer(node: &Node, sender: Sender, request: Request) -> Result<Res
     let generation = sender.generation;
     // One that has yet to learn of this set cannot vote in it, and comes back under another run.
     if generation == node.voter_set.generation && !matches!(request, Request::Image) {
-        node.deposits.note(sender);
+        node.shutdown_images.note(sender);
     }
     node.is_outdated.fetch_or(generation > node.voter_set.generation, Relaxed);
     let is_foreign = generation != node.voter_set.generation && Guard::RequestsNameSet.holds();
@@ -186,14 +186,14 @@ pub async fn answer(node: &Node, sender: Sender, request: Request) -> Result<Res
             Response::TakesOver(raft()?.handle_transfer_leader(request).await.map_err(rejected)?)
         }
         Request::Progress(asker) => Response::Progress(Progress::towards(node, asker).into()),
-        Request::Ticket => {
-            Response::Ticket(raft().map(|_| node.deposits.ticket(node.run, sender))?)
+        Request::ShutdownPermit => {
+            Response::ShutdownPermit(raft().map(|_| node.shutdown_images.ticket(node.run, sender))?)
         }
-        Request::Deposit(ticket, deposit) => {
-            node.deposits.keep(node.run, sender, ticket, deposit);
+        Request::ShutdownImage(ticket, shutdown_image) => {
+            node.shutdown_images.keep(node.run, sender, ticket, shutdown_image);
             Response::Kept(())
         }
-        Request::Withdraw => Response::Withdrawn(node.deposits.hand_out(sender)),
+        Request::Withdraw => Response::Withdrawn(node.shutdown_images.hand_out(sender)),
         Request::PassLead => {
             leading::pass_lead(node, raft()?, sender.id).await;
             Response::Considered(())
@@ -307,7 +307,7 @@ impl Peer {
             Some(line) => line,
             None => Line::dial(&self.credential, &self.entry).await?,
         };
-        let answer = timeout(PATIENCE, line.ask(self.sender, request)).await??;
+        let answer = timeout(PEER_TIMEOUT, line.ask(self.sender, request)).await??;
         (self.line, self.answered) = (Some(line), Some(Instant::now()));
         Ok(answer)
     }

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::consensus::{PATIENCE, Raft};
+use crate::consensus::{PEER_TIMEOUT, Raft};
 use crate::node::Node;
 use crate::peers::{Peer, Request};
 use crate::spares::Spares;
@@ -74,7 +74,7 @@ fn pause_before_resigning(own: Duration, heirs: Duration) -> Option<Duration> {
     if own <= SLOW_ROUND_TRIP || own <= BEARABLE_ROUND_TRIP && heirs >= own / 5 * 4 {
         return None;
     }
-    Some(if heirs <= SLOW_ROUND_TRIP { PATIENCE } else { AFTER_SLOW_LINKS })
+    Some(if heirs <= SLOW_ROUND_TRIP { PEER_TIMEOUT } else { AFTER_SLOW_LINKS })
 }
 
 /// Probes the other voters and keeps their spare connections sound. Passes the lead on while a

@@ -7,7 +7,7 @@
 //! - **A leader** that has just committed an entry without it. That entry follows all that the
 //!   coordinator acknowledged, and its holders refuse any candidate that it voted for.
 //! - **Its own last process**, if that stopped in good order and left its image with others (see
-//!   `deposits`), when no leader can commit without it.
+//!   `shutdown images`), when no leader can commit without it.
 //! - **Its own memory**, if a new set was handed to this very process, and to a majority of those
 //!   that answer (see `founders`).
 //! - **The most advanced log of all**, with the highest vote of all, failing those. That takes an
@@ -22,7 +22,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use onecopy_cluster::CoordinatorEntry;
 use onecopy_protocol::guard::Guard;
-use onecopy_wire::history::Mark;
+use onecopy_wire::history::MapMark;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -35,7 +35,7 @@ use crate::lineage::{Lineage, UNRELATED};
 use crate::node::Node;
 use crate::peers::{Peer, REPLACED, Request, rejected};
 use crate::vetting::Sightings;
-use crate::{deposits, succession};
+use crate::{shutdown_images, succession};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
@@ -58,9 +58,9 @@ pub struct Progress {
     leading: bool,
     earlier_run: Option<String>,
     cold_start: Option<u64>,
-    committed: Option<Mark>,
-    remembered: Option<Mark>,
-    set_began: Option<Mark>,
+    committed: Option<MapMark>,
+    remembered: Option<MapMark>,
+    set_began: Option<MapMark>,
     /// What it has committed rules out what the asker has.
     contradicts: bool,
     vote: Vote,
@@ -81,7 +81,7 @@ impl Progress {
         Self::towards(node, None)
     }
 
-    pub fn towards(node: &Node, asker: Option<Mark>) -> Self {
+    pub fn towards(node: &Node, asker: Option<MapMark>) -> Self {
         let raft = node.raft().ok();
         let image = node.machine.store.image();
         Self {
@@ -194,10 +194,11 @@ impl Recovery<'_> {
         }
         let voting = self.peers.iter_mut().zip(&answers);
         let voting = voting.filter(|(_, answer)| answer.as_ref().is_ok_and(|it| it.voting));
-        if let Some(deposit) = deposits::withdraw(voting.map(|(peer, _)| peer)).await {
-            check_descent(self.node, &deposit.image)?;
-            deposit.cold_start.map(|index| self.node.cold_start.set(index));
-            return Ok(deposit.image);
+        if let Some(shutdown_image) = shutdown_images::withdraw(voting.map(|(peer, _)| peer)).await
+        {
+            check_descent(self.node, &shutdown_image.image)?;
+            shutdown_image.cold_start.map(|index| self.node.cold_start.set(index));
+            return Ok(shutdown_image.image);
         }
         if let Some(obstacle) = without_leader
             && !self.may_do_without_leader(&answers).await

@@ -1,6 +1,6 @@
 //! The coordinators' side of a restore from a backup: making the plan, and installing its map.
 
-mod kinship;
+mod same_cluster;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::fs;
@@ -8,17 +8,17 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use onecopy_cluster::{ClusterFile, DataDir, DataDirError, FileError, Role};
+use onecopy_map_rules::MapState;
+pub use onecopy_map_rules::restore::{Findings, Survey};
+use onecopy_map_rules::restore::{learn, rebuild};
 use onecopy_os::random;
-use onecopy_protocol::map_rules::MapState;
-pub use onecopy_protocol::restore::{Findings, Survey};
-use onecopy_protocol::restore::{learn, rebuild};
-use onecopy_wire::history::{Epoch, HistoryId, Mark};
+use onecopy_wire::history::{Epoch, HistoryId, MapMark};
 use onecopy_wire::map::{ClusterMap, MapUpdate, ServerInfo};
 use onecopy_wire::{Serial, ServerId, VolumeId};
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
-use self::kinship::Kinship;
+use self::same_cluster::SameCluster;
 use crate::consensus::{self, LogId, Vote};
 use crate::image::Image;
 use crate::ledger::{Command, Ledger};
@@ -28,7 +28,7 @@ use crate::log_file::{self, Found};
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Plan {
     /// Where the history begins.
-    pub mark: Mark,
+    pub mark: MapMark,
     /// The disks, as the map takes them to be.
     pub surveys: Vec<Survey>,
     /// What the operator should know of it.
@@ -81,10 +81,10 @@ pub fn plan(
     let (Replayed { ledger, mut doubted }, revoked) = read_backup(backup, &surveys)?;
     DataDir::check_unused(backup, file.id, Role::Coordinator(id))?;
     let disks = Vec::from_iter(surveys.iter().map(|it| it.seen_from(ledger.history)));
-    let kinship = Kinship::check(&ledger, &disks, is_vouched)?;
-    let (mut map, last_proven) = last_known_map(&ledger, &kinship);
+    let same_cluster = SameCluster::check(&ledger, &disks, is_vouched)?;
+    let (mut map, last_proven) = last_known_map(&ledger, &same_cluster);
     map.revoked = revoked;
-    if kinship.kin().any(|it| it.known.volumes.as_ref() == Some(&map.volumes)) {
+    if same_cluster.kin().any(|it| it.known.volumes.as_ref() == Some(&map.volumes)) {
         doubted.clear();
     }
     for Survey { server, .. } in surveys.iter().filter(|it| !it.shards.is_empty()) {
@@ -99,15 +99,15 @@ pub fn plan(
     let listed = file.servers.iter().map(|it| it.id);
     let mut findings = Findings {
         missing: listed.filter(|id| !map.servers.by_id.contains_key(id)).collect(),
-        uninformed: kinship.uninformed(),
-        superseded: kinship.superseded(),
+        uninformed: same_cluster.uninformed(),
+        superseded: same_cluster.superseded(),
         ..Findings::default()
     };
     rebuild(&mut map, &disks, last_proven, &doubted, &mut findings);
 
     let author = random::number();
     let epoch = Epoch { id: author, last_volume: map.volumes.last_id };
-    let mark = Mark { position: 1, author, history: HistoryId(author), epoch };
+    let mark = MapMark { position: 1, author, history: HistoryId(author), epoch };
     let voters = consensus::voters(file);
     let highest_id = voters.iter().copied().fold(ledger.highest_id, u32::max);
     Ok(Plan { mark, surveys, findings, map, voters, highest_id })
@@ -136,7 +136,7 @@ pub fn apply(file: &ClusterFile, id: u32, data: &Path, plan: &Plan) -> Result<()
 
 impl Plan {
     fn image(&self) -> Image {
-        let Mark { position, author, history, epoch } = self.mark;
+        let MapMark { position, author, history, epoch } = self.mark;
         let applied = LogId { index: position, ..Ledger::origin() };
         let authors = VecDeque::from([(position, author)]);
         let mut ledger = Ledger::at(applied, MapState::new(self.map.clone()), authors);
@@ -177,13 +177,13 @@ fn set_aside_for(history: HistoryId) -> String {
 }
 
 /// The newest of each part of the map, and the last id that surely names the volume on the disks.
-fn last_known_map(backup: &Ledger, kinship: &Kinship<'_>) -> (ClusterMap, VolumeId) {
+fn last_known_map(backup: &Ledger, same_cluster: &SameCluster<'_>) -> (ClusterMap, VolumeId) {
     let mut map = backup.state.map().clone();
     let mut unserved_after = None;
-    if kinship.has_parted() {
+    if same_cluster.has_parted() {
         // A backup that has run gives the same revisions and ids to other things.
-        match kinship.kin().filter(|it| it.known.volumes.is_some()).max_by_key(|it| it.mark) {
-            Some(survey) if kinship.uninformed().is_empty() => {
+        match same_cluster.kin().filter(|it| it.known.volumes.is_some()).max_by_key(|it| it.mark) {
+            Some(survey) if same_cluster.uninformed().is_empty() => {
                 map = ClusterMap {
                     shards: survey.known.shards.values().copied().collect(),
                     ..ClusterMap::default()
@@ -193,7 +193,7 @@ fn last_known_map(backup: &Ledger, kinship: &Kinship<'_>) -> (ClusterMap, Volume
             _ => unserved_after = backup.unserved_after,
         }
     }
-    kinship.kin().for_each(|it| learn(&mut map, &it.known));
+    same_cluster.kin().for_each(|it| learn(&mut map, &it.known));
     let last_proven = unserved_after.unwrap_or(map.volumes.last_id);
     (map, last_proven)
 }
@@ -236,7 +236,7 @@ fn replay(image: Image, surveys: &[Survey]) -> Replayed {
 
 #[cfg(test)]
 mod tests {
-    use onecopy_protocol::map_rules::{Action, Order};
+    use onecopy_map_rules::{Action, Order};
     use onecopy_wire::map::{Volume, Volumes};
 
     use super::*;
@@ -303,7 +303,7 @@ mod tests {
         ];
         let image = image_of(commands, author);
         let doubted = |position| {
-            let mark = Some(Mark { position, author, ..Mark::start_of(history) });
+            let mark = Some(MapMark { position, author, ..MapMark::start_of(history) });
             let replayed = replay(image.clone(), &[Survey { mark, ..Survey::default() }]);
             Vec::from_iter(replayed.doubted.iter().map(|it| it.0))
         };
@@ -329,7 +329,7 @@ mod tests {
         let mut image = image_of(commands, author);
         image.edit(Edit::Committed(2));
         let volumes = |position, author| {
-            let mark = Some(Mark { position, author, ..Mark::start_of(history) });
+            let mark = Some(MapMark { position, author, ..MapMark::start_of(history) });
             let ledger = replay(image.clone(), &[Survey { mark, ..Survey::default() }]).ledger;
             ledger.state.map().volumes.by_id.len()
         };

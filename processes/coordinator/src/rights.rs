@@ -2,8 +2,8 @@
 
 use onecopy_auth::{AuthError, Holder};
 use onecopy_cluster::messages::Purpose;
-use onecopy_protocol::map_rules::{Action, VolumeEdit, check_volume_name};
-use onecopy_protocol::runs::Run;
+use onecopy_map_rules::runs::Run;
+use onecopy_map_rules::{Action, VolumeEdit, check_volume_name};
 use onecopy_wire::ServerId;
 use onecopy_wire::map::{Change, ClusterMap, Proposal};
 

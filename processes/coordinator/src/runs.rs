@@ -1,11 +1,11 @@
-//! Lets one process of each server watch the map and propose. See [`onecopy_protocol::runs`].
+//! Lets one process of each server watch the map and propose. See [`onecopy_map_rules::runs`].
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use onecopy_cluster::messages::ToLink;
+use onecopy_map_rules::runs::{CHALLENGE_PATIENCE, Run};
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::runs::{CHALLENGE_PATIENCE, Run};
 use onecopy_wire::ServerId;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};

@@ -7,7 +7,7 @@ use std::ops::RangeBounds;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use onecopy_wire::history::Mark;
+use onecopy_wire::history::MapMark;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::{Mutex, MutexGuard};
@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::Error;
-use crate::consensus::{Entry, LogId, PATIENCE, Types, Vote};
+use crate::consensus::{Entry, LogId, PEER_TIMEOUT, Types, Vote};
 use crate::founders::Founders;
 use crate::image::{Edit, Image};
 use crate::ledger::Ledger;
@@ -30,9 +30,9 @@ pub struct Store {
     /// Why the cluster must have been founded before, though this may be blank.
     pub earlier_run: Arc<OnceLock<String>>,
     /// How far its host remembers it to have committed.
-    pub remembered: Option<Mark>,
+    pub remembered: Option<MapMark>,
     /// Where its host remembers the last change of the set of coordinators.
-    pub set_began: Option<Mark>,
+    pub set_began: Option<MapMark>,
     pub founders: Arc<Founders>,
     /// The id that Raft votes under.
     pub voter: Option<u32>,
@@ -110,9 +110,9 @@ impl Store {
 
     fn after_vote(&self, done: oneshot::Sender<io::Result<()>>) -> Done {
         let (began, until) = (Instant::now(), Arc::clone(&self.electing_until));
-        *until.lock() = Some(began + PATIENCE);
+        *until.lock() = Some(began + PEER_TIMEOUT);
         Box::new(move |result| {
-            *until.lock() = Some(began + (began.elapsed() * 2).min(PATIENCE * 2));
+            *until.lock() = Some(began + (began.elapsed() * 2).min(PEER_TIMEOUT * 2));
             drop(done.send(result));
         })
     }

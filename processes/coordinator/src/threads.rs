@@ -8,7 +8,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 
 use onecopy_cluster::DataDir;
-use onecopy_wire::history::Mark;
+use onecopy_wire::history::MapMark;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::timeout;
@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use crate::directory::Directory;
 use crate::image::Image;
 use crate::node::Node;
-use crate::{Error, deposits, leading, listener, recovery};
+use crate::{Error, leading, listener, recovery, shutdown_images};
 
 /// What lasts from one generation to the next.
 pub struct Threads {
@@ -90,7 +90,7 @@ impl Threads {
         if is_stopping && matches!(ended, Ok(None)) {
             // Others that are stopping too must not wait for an answer here.
             self.socket = None;
-            self.block_on(deposits::leave(&node));
+            self.block_on(shutdown_images::leave(&node));
             directory.note_stopped(voted_to(&node));
         }
         Ok(ended?.filter(|_| !is_stopping))
@@ -129,7 +129,7 @@ async fn watch(mut directory: Directory, node: Arc<Node>) {
 }
 
 /// How far it has committed, once it votes.
-fn voted_to(node: &Node) -> Option<Mark> {
+fn voted_to(node: &Node) -> Option<MapMark> {
     let ledger = node.machine.ledger.borrow();
     (ledger.is_formed() && node.raft().is_ok()).then(|| ledger.mark())
 }

@@ -11,7 +11,7 @@ use onecopy_os::{clock, thread};
 use onecopy_wire::Time;
 
 /// How long a dial waits for a fresh answer, if there is an old one.
-const PATIENCE: Duration = Duration::from_millis(100);
+const LOOKUP_WAIT: Duration = Duration::from_millis(100);
 /// While a look-up hangs, no other of that name begins for this long.
 const RETRY: Duration = Duration::from_secs(5);
 
@@ -34,7 +34,7 @@ fn look_up_by(name: &str, ask: Ask) -> io::Result<SocketAddr> {
     let Some((last, is_due)) = recall(name) else { return learn(name, ask) };
     let ((sender, answer), name) = (mpsc::channel(), name.to_owned());
     if is_due && thread::spawn("resolver", move || drop(sender.send(learn(&name, ask)))).is_ok() {
-        return Ok(answer.recv_timeout(PATIENCE).ok().and_then(Result::ok).unwrap_or(last));
+        return Ok(answer.recv_timeout(LOOKUP_WAIT).ok().and_then(Result::ok).unwrap_or(last));
     }
     Ok(last)
 }
@@ -106,13 +106,13 @@ mod tests {
     #[test]
     fn a_host_that_has_moved_is_found_though_the_name_server_is_slow() {
         let slow: Ask = |_| {
-            std::thread::sleep(3 * PATIENCE);
+            std::thread::sleep(3 * LOOKUP_WAIT);
             Ok(([10, 0, 0, 2], 7400).into())
         };
         let (old, give_up) = (look_up_by("moved:7400", first).unwrap(), clock::now() + 12 * RETRY);
         while look_up_by("moved:7400", slow).unwrap() == old {
             assert!(clock::now() < give_up, "it keeps the old address");
-            std::thread::sleep(PATIENCE);
+            std::thread::sleep(LOOKUP_WAIT);
         }
     }
 }

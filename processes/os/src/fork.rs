@@ -24,7 +24,7 @@ use crate::sync::RwLock;
 type FileId = [u64; 2];
 
 /// A fork that takes longer may be waiting for the caller.
-const PATIENCE: Duration = Duration::from_millis(250);
+const FORK_WAIT: Duration = Duration::from_millis(250);
 const PAUSE: Duration = Duration::from_micros(200);
 
 /// By descriptor plus one, the [`FileId`] of the connection that it last stood for.
@@ -81,7 +81,7 @@ impl Origin {
 fn without_forks<T>(work: impl FnOnce() -> T) -> T {
     watch_forks();
     let is_overdue =
-        || FORKING.load(SeqCst) != 0 && Time(FORK_BEGAN.load(SeqCst)) + PATIENCE < clock::now();
+        || FORKING.load(SeqCst) != 0 && Time(FORK_BEGAN.load(SeqCst)) + FORK_WAIT < clock::now();
     let _no_forks = loop {
         match GATE.try_read() {
             None if !is_overdue() => thread::sleep(PAUSE),

@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use onecopy_cluster::{DataDir, DataDirError};
-use onecopy_wire::history::{Epoch, HistoryId, Mark};
+use onecopy_wire::history::{Epoch, HistoryId, MapMark};
 use onecopy_wire::{VolumeId, crc32c};
 
 pub const NAME: &str = "map.seen";
@@ -25,7 +25,7 @@ pub enum Found {
     /// It is new, or the file was deleted.
     Nothing,
     Damaged,
-    Mark(Mark),
+    Mark(MapMark),
 }
 
 pub fn read(dir: &Path) -> io::Result<Found> {
@@ -47,19 +47,19 @@ fn start_of(dir: &DataDir) -> i64 {
 }
 
 /// Durably marks `mark`, whatever was marked before.
-pub fn replace(dir: &DataDir, mark: Mark) -> Result<(), DataDirError> {
+pub fn replace(dir: &DataDir, mark: MapMark) -> Result<(), DataDirError> {
     dir.replace(NAME, &whole(mark, start_of(dir)))
 }
 
 pub struct Bookmark {
     file: File,
-    pub mark: Mark,
+    pub mark: MapMark,
     start: i64,
 }
 
 impl Bookmark {
     /// Durably marks the map that the server starts on.
-    pub fn open(dir: &DataDir, mark: Mark) -> Result<Self, DataDirError> {
+    pub fn open(dir: &DataDir, mark: MapMark) -> Result<Self, DataDirError> {
         let path = dir.path().join(NAME);
         // With one slot torn, a second tear must not find the other being written.
         let is_whole = |bytes: Vec<u8>| bytes.len() == SIZE && slots(&bytes).count() == SLOTS.len();
@@ -75,7 +75,7 @@ impl Bookmark {
     }
 
     /// An earlier mark changes nothing, except that the latest is synced.
-    pub fn advance(&mut self, mark: Mark, durably: bool) -> io::Result<()> {
+    pub fn advance(&mut self, mark: MapMark, durably: bool) -> io::Result<()> {
         self.mark = self.mark.max(mark);
         let [any, durable] = SLOTS.map(|offset| offset as u64);
         self.file.write_all_at(&encode(self.mark, self.start), any)?;
@@ -88,30 +88,33 @@ impl Bookmark {
     }
 }
 
-fn whole(mark: Mark, start: i64) -> Vec<u8> {
+fn whole(mark: MapMark, start: i64) -> Vec<u8> {
     let mut bytes = encode(mark, start);
     bytes.resize(SLOTS[1], 0);
     [bytes, encode(mark, start)].concat()
 }
 
-fn parse(bytes: &[u8]) -> Option<Mark> {
+fn parse(bytes: &[u8]) -> Option<MapMark> {
     slots(bytes).map(|(mark, _)| mark).max().or_else(|| {
         // The whole file of release 0.2.0.
         let [position, author] = numbers(bytes)?;
-        Some(Mark { position, author, ..Mark::start_of(HistoryId::UNNAMED) })
+        Some(MapMark { position, author, ..MapMark::start_of(HistoryId::UNNAMED) })
     })
 }
 
-fn slots(bytes: &[u8]) -> impl Iterator<Item = (Mark, i64)> {
+fn slots(bytes: &[u8]) -> impl Iterator<Item = (MapMark, i64)> {
     SLOTS.into_iter().filter_map(|at| {
         let [position, author, history, id, last_volume, start] =
             numbers(bytes.get(at..at + SLOT)?)?;
         let epoch = Epoch { id, last_volume: VolumeId(last_volume.try_into().ok()?) };
-        Some((Mark { position, author, history: HistoryId(history), epoch }, start.cast_signed()))
+        Some((
+            MapMark { position, author, history: HistoryId(history), epoch },
+            start.cast_signed(),
+        ))
     })
 }
 
-fn encode(Mark { position, author, history, epoch }: Mark, start: i64) -> Vec<u8> {
+fn encode(MapMark { position, author, history, epoch }: MapMark, start: i64) -> Vec<u8> {
     let numbers =
         [position, author, history.0, epoch.id, epoch.last_volume.0.into(), start.cast_unsigned()];
     let mut bytes = numbers.map(u64::to_le_bytes).concat();
@@ -131,13 +134,13 @@ fn numbers<const N: usize>(bytes: &[u8]) -> Option<[u64; N]> {
 mod tests {
     use super::*;
 
-    const OLD: Mark = Mark {
+    const OLD: MapMark = MapMark {
         position: 7,
         author: u64::MAX - 1,
         history: HistoryId(3),
         epoch: Epoch { id: 4, last_volume: VolumeId(5) },
     };
-    const NEW: Mark = Mark { position: 8, author: 9, ..OLD };
+    const NEW: MapMark = MapMark { position: 8, author: 9, ..OLD };
 
     #[test]
     fn a_tear_in_either_slot_leaves_the_other() {
@@ -159,7 +162,7 @@ mod tests {
     fn the_earlier_format_is_read_and_any_damage_to_it_is_noticed() {
         let mut bytes = [7, 8].map(u64::to_le_bytes).concat();
         bytes.extend(crc32c(&bytes).to_le_bytes());
-        assert_eq!(parse(&bytes), Some(Mark { position: 7, author: 8, ..Mark::default() }));
+        assert_eq!(parse(&bytes), Some(MapMark { position: 7, author: 8, ..MapMark::default() }));
         for at in 0..bytes.len() {
             let mut flipped = bytes.clone();
             flipped[at] ^= 1;

@@ -7,7 +7,7 @@ use std::thread;
 use onecopy_cluster::{ClusterFile, DataDir, DataDirError, Gone, HostNotes, Role};
 use onecopy_store::{Tiers, Watch};
 use onecopy_wire::ServerId;
-use onecopy_wire::history::{HistoryId, Mark};
+use onecopy_wire::history::{HistoryId, MapMark};
 use parking_lot::Mutex;
 
 use crate::ServerError;
@@ -73,7 +73,7 @@ impl Directories {
     }
 
     /// The disk tier notes the epoch too, as it may outlive its flash.
-    pub fn bind(&self, mark: Mark) -> Result<(), DataDirError> {
+    pub fn bind(&self, mark: MapMark) -> Result<(), DataDirError> {
         // No start would take a disk tier that a restore has left in the earlier history.
         if let Some(disk) = &self.disk
             && disk.identity().history.is_some_and(|own| own != mark.history.0)

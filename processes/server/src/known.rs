@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use onecopy_cluster::{DataDir, DataDirError};
-use onecopy_protocol::last_known::LastKnown;
+use onecopy_map_rules::last_known::LastKnown;
 
 use crate::record::{encode, parse};
 

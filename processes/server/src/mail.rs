@@ -6,9 +6,9 @@ use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 
 use arc_swap::ArcSwapOption;
 use onecopy_auth::Access;
+use onecopy_map_rules::lone_lease::Promise;
 use onecopy_net::{Released, Waker};
 use onecopy_os::clock;
-use onecopy_protocol::lone_lease::Promise;
 use onecopy_server_rules::LaneReport;
 use onecopy_wire::Time;
 use onecopy_wire::frame::Caller;

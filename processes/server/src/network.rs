@@ -4,10 +4,10 @@ use std::fmt;
 use std::sync::Arc;
 
 use onecopy_copy_log::CopyLog;
+use onecopy_map_rules::fate::Fate;
+use onecopy_map_rules::lone_lease::LeaseRequest;
 use onecopy_net::{LinkId, Links};
 use onecopy_protocol::copies::CopyEvent;
-use onecopy_protocol::fate::Fate;
-use onecopy_protocol::lone_lease::LeaseRequest;
 use onecopy_server_rules::{ConnId, LaneReport, ServerNet};
 use onecopy_wire::history::Epoch;
 use onecopy_wire::lanes::{Route, ServerLane};

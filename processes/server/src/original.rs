@@ -15,7 +15,7 @@ use onecopy_wire::Member;
 use crate::ServerError;
 
 /// A free address refuses at once. Only a dead host or a frozen process takes this long.
-const PATIENCE: Duration = Duration::from_millis(500);
+const DIAL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A dial in the background, since a name server may take any time.
 pub struct Search {
@@ -29,7 +29,7 @@ impl Search {
         let (address, credential) = (address.to_owned(), credential.clone());
         let (sender, found) = mpsc::channel();
         thread::Builder::new().name("find-original".into()).spawn(move || {
-            if admin::runs_at(&address, me, &credential, PATIENCE) {
+            if admin::runs_at(&address, me, &credential, DIAL_TIMEOUT) {
                 let _ = sender.send(ServerError::AlreadyRuns { id: me.server, address });
             }
         })?;
@@ -38,7 +38,9 @@ impl Search {
 
     /// Fails if another process answered.
     pub fn finish(self) -> Result<(), ServerError> {
-        self.found.recv_timeout(PATIENCE.saturating_sub(self.started.elapsed())).map_or(Ok(()), Err)
+        self.found
+            .recv_timeout(DIAL_TIMEOUT.saturating_sub(self.started.elapsed()))
+            .map_or(Ok(()), Err)
     }
 }
 

@@ -29,7 +29,7 @@ const KINDS: [&str; 2] = [UNWITNESSED, FLOORS];
 /// The least time between two notes of a shard's floor.
 const FLOOR_GAP: Duration = Duration::from_millis(100);
 /// How long a lane waits for a note. Its partner suspects it only after much longer.
-const PATIENCE: Duration = Duration::from_millis(200);
+const NOTE_WAIT: Duration = Duration::from_millis(200);
 /// The bytes for each shard's record.
 const SLOT: usize = 64;
 
@@ -197,7 +197,7 @@ impl PositionNote {
 
     /// It precedes the acknowledgement, unless the file system is too slow for a lane to wait.
     pub fn note(&self, shard: ShardId, position: Version) {
-        self.sender.send_and_wait(shard, position, PATIENCE);
+        self.sender.send_and_wait(shard, position, NOTE_WAIT);
     }
 }
 
@@ -364,10 +364,10 @@ mod tests {
     #[should_panic(expected = "the waits add up")]
     fn a_lane_waits_no_longer_for_a_slow_note_than_for_one_that_hangs() {
         let (sender, writer) = floor_channel();
-        writer.spawn("slow", Duration::ZERO, |_, _| thread::sleep(PATIENCE / 2)).unwrap();
+        writer.spawn("slow", Duration::ZERO, |_, _| thread::sleep(NOTE_WAIT / 2)).unwrap();
         let (note, began) = (PositionNote { found: Positions::new(), sender }, Instant::now());
         (0..8).for_each(|shard| note.note(ShardId(shard), Version(1)));
-        assert!(began.elapsed() < PATIENCE, "the waits add up");
+        assert!(began.elapsed() < NOTE_WAIT, "the waits add up");
     }
 
     // A known issue: to wait for it would stop the pair.

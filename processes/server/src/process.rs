@@ -4,15 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use onecopy_cluster::{MapLink, OwnRun};
-use onecopy_protocol::lone_lease::Promise;
+use onecopy_map_rules::lone_lease::Promise;
 use onecopy_server_rules::RamPool;
 use onecopy_wire::Member;
 use onecopy_wire::lanes::LaneTable;
 use parking_lot::Mutex;
 
 use crate::complaints::Complaints;
-use crate::lineage::Lineage;
 use crate::mail::{Letter, Mailbox};
+use crate::map_ancestry::MapAncestry;
 use crate::places::Places;
 use crate::positions::PositionNote;
 
@@ -20,7 +20,7 @@ pub struct Process {
     pub me: Member,
     pub table: LaneTable,
     pub own_run: OwnRun,
-    pub lineage: Arc<Lineage>,
+    pub map_ancestry: Arc<MapAncestry>,
     pub unwitnessed: PositionNote,
     pub map_link: MapLink,
     pub places: Places,

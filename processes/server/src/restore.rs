@@ -10,17 +10,17 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 use onecopy_cluster::ClusterFile;
+use onecopy_map_rules::restore::{ShardCopy, Survey, Undone};
 use onecopy_os::clock;
-use onecopy_protocol::restore::{ShardCopy, Survey, Undone};
 use onecopy_server_rules::disk::{Disk, ShardState, Torn};
 use onecopy_store::Tiers;
 use onecopy_wire::block::REGIONS;
-use onecopy_wire::history::{Epoch, HistoryId, Mark};
+use onecopy_wire::history::{Epoch, HistoryId, MapMark};
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Version, VolumeId};
 
 use crate::bookmark::{self, Found};
 use crate::directories::Directories;
-use crate::lineage::Lineage;
+use crate::map_ancestry::MapAncestry;
 use crate::start::tier_options;
 use crate::{ServerError, known, positions, record};
 
@@ -36,14 +36,14 @@ const READ_TRIES: usize = 8;
 const READ_POLL: Duration = Duration::from_micros(100);
 
 /// A survey's history, epoch and mark.
-type Origin = (Option<HistoryId>, Option<u64>, Option<Mark>);
+type Origin = (Option<HistoryId>, Option<u64>, Option<MapMark>);
 
 /// What the directory of stopped server `id` holds.
 pub fn survey(file: &ClusterFile, id: ServerId, data: &Path) -> Result<Survey, ServerError> {
     let directories = open(file, id, data)?;
     // An `apply` that was cut short leaves the files in two histories.
     if origin_before_plan(&directories)?.is_none() {
-        Lineage::read(Arc::clone(&directories))?;
+        MapAncestry::read(Arc::clone(&directories))?;
     }
     let mut survey = read(file, id, &directories)?;
     if let Some(history) = survey.history {
@@ -58,7 +58,7 @@ pub fn apply(
     id: ServerId,
     data: &Path,
     (surveys, undone): (&[Survey], &[Undone]),
-    mark: Mark,
+    mark: MapMark,
 ) -> Result<(), ServerError> {
     let directories = open(file, id, data)?;
     let found = read(file, id, &directories)?;
@@ -113,7 +113,7 @@ pub(crate) fn note_undone_as_torn(
     for Undone { shard, versions, .. } in undone {
         let (torn, mut writes) = (store.torn(shard), store.uncommitted(shard));
         writes.retain(|it| it.replaced < it.version && versions.contains(&it.version));
-        // A write over a hole lists all that was kept under it. Only the last can be the one before.
+        // A write over a missing version lists all that was kept under it. Only the last can be the one before.
         writes.sort_by_key(|it| (it.version, Reverse(it.replaced)));
         writes.dedup_by_key(|it| it.version);
         writes.retain(|write| torn.iter().all(|it| it.version != write.version));
@@ -125,7 +125,7 @@ pub(crate) fn note_undone_as_torn(
     Ok(store.close()?)
 }
 
-fn read_undone(dirs: &Directories) -> io::Result<Option<(Mark, Vec<Undone>)>> {
+fn read_undone(dirs: &Directories) -> io::Result<Option<(MapMark, Vec<Undone>)>> {
     match fs::read(dirs.data.path().join(UNDONE)) {
         Ok(bytes) => record::parse(&bytes).map(Some).ok_or(io::Error::other("it is damaged")),
         Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
@@ -197,7 +197,7 @@ fn read(file: &ClusterFile, id: ServerId, dirs: &Directories) -> Result<Survey, 
     })
 }
 
-fn mark_of(dirs: &Directories) -> Result<Option<Mark>, ServerError> {
+fn mark_of(dirs: &Directories) -> Result<Option<MapMark>, ServerError> {
     Ok(match bookmark::read(dirs.data.path())? {
         Found::Mark(mark) => Some(mark),
         Found::Nothing | Found::Damaged => None,
@@ -223,7 +223,7 @@ fn origin_before_plan(dirs: &Directories) -> Result<Option<Origin>, ServerError>
 }
 
 /// The marks of the plans that took the directory as it was at `origin`.
-fn plans_from(dirs: &Directories, origin: Origin) -> io::Result<Vec<Mark>> {
+fn plans_from(dirs: &Directories, origin: Origin) -> io::Result<Vec<MapMark>> {
     let mut plans = Vec::new();
     for entry in fs::read_dir(dirs.data.path())? {
         let entry = entry?;
@@ -235,7 +235,7 @@ fn plans_from(dirs: &Directories, origin: Origin) -> io::Result<Vec<Mark>> {
     Ok(plans)
 }
 
-fn read_set_aside(path: &Path) -> Option<(Mark, Origin)> {
+fn read_set_aside(path: &Path) -> Option<(MapMark, Origin)> {
     record::parse(&fs::read(path).ok()?)
 }
 

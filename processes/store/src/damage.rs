@@ -54,7 +54,7 @@ pub fn damage_blocks(
 /// What is wrong in a store's file.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Findings {
-    /// Those that cannot be read, do not match their checksums, or are holes.
+    /// Those that cannot be read, do not match their checksums, or are missing.
     pub blocks: Vec<BlockAddr>,
     /// How many copies of heads and journal pages are bad.
     pub bookkeeping: u64,
@@ -79,7 +79,7 @@ pub(crate) fn findings(device: &dyn Device) -> Result<Findings, Unusable> {
     let is_intact =
         |it: Location| load(device, it.slot).is_ok_and(|bytes| it.sum.matches(&bytes.0));
     let damaged = (before.index.blocks())
-        .filter(|(_, _, place)| place.is_hole() || !place.location().is_none_or(is_intact));
+        .filter(|(_, _, place)| place.is_missing() || !place.location().is_none_or(is_intact));
     let mut damaged = Vec::from_iter(damaged);
     // The slot of a block that was overwritten meanwhile may be another's by now.
     let after = catalog(device)?;

@@ -11,12 +11,12 @@ use crate::device::Slot;
 use crate::format::{Entry, Place};
 use crate::index::Index;
 
-/// A hole at a kept version has other bytes under it.
+/// A missing version at a kept version has other bytes under it.
 type Key = (ShardId, BlockAddr, Version, Option<Slot>);
 
 struct Kept {
     place: Place,
-    /// The version whose commit ends it. `None` while the block is a hole.
+    /// The version whose commit ends it. `None` while the block is missing.
     until: Option<Version>,
 }
 
@@ -43,7 +43,7 @@ impl Replaced {
         let of_block = keys(shard, addr..=addr);
         match replaced {
             Some(old) => {
-                if old.is_hole() {
+                if old.is_missing() {
                     // The block has that version again, so nobody will ask for the kept one.
                     let is_back = |key: &Key, _: &mut _| key.2 == new.version;
                     self.0.extract_if(of_block.clone(), is_back).filter_map(slot).for_each(free);
@@ -52,7 +52,9 @@ impl Replaced {
                 }
                 self.keep(shard, addr, old, Some(new.version));
             }
-            None if new.is_hole() => self.0.range_mut(of_block).for_each(|(_, it)| it.until = None),
+            None if new.is_missing() => {
+                self.0.range_mut(of_block).for_each(|(_, it)| it.until = None)
+            }
             None => self.0.extract_if(of_block, |_, _| true).filter_map(slot).for_each(free),
         }
     }
@@ -82,11 +84,11 @@ impl Replaced {
         self.0.retain(|_, it| is_kept(it.place));
     }
 
-    /// For when the entries that replaced some holes were lost.
-    pub fn end_holes(&mut self, index: &Index) {
+    /// For when the entries that replaced some missing versions were lost.
+    pub fn end_missing(&mut self, index: &Index) {
         for (&(shard, addr, ..), kept) in &mut self.0 {
             let place = index.get(shard, addr);
-            kept.until = kept.until.or((!place.is_hole()).then_some(place.version));
+            kept.until = kept.until.or((!place.is_missing()).then_some(place.version));
         }
     }
 
@@ -151,18 +153,18 @@ mod tests {
     use crate::format::{Body, Location, Sum};
 
     #[test]
-    fn filling_a_hole_frees_what_was_kept_of_its_own_version_only() {
+    fn filling_a_missing_version_frees_what_was_kept_of_its_own_version_only() {
         let at = |version, slot| {
             Place::sound(Version(version), Body::At(Location { slot, sum: Sum::Checksum(0) }))
         };
         let (mut replaced, block, mut freed) =
             (Replaced::default(), (ShardId(0), BlockAddr(0)), Vec::new());
-        let hole = Place::hole(Version(2), at(3, 30).location());
+        let missing = Place::missing(Version(2), at(3, 30).location());
         let steps = [
             (at(2, 20), Some(at(1, 10))),
             (at(3, 30), Some(at(2, 20))),
-            (hole, None),
-            (at(2, 21), Some(hole)),
+            (missing, None),
+            (at(2, 21), Some(missing)),
         ];
         for (new, old) in steps {
             replaced.note_block(block, new, old, |slot| freed.push(slot));

@@ -18,7 +18,7 @@ use onecopy_net::socket::{self, ClosedPort};
 use crate::progress::note;
 
 /// For a handshake, for a write, and for a run that does not listen yet.
-const PATIENCE: Duration = Duration::from_secs(60);
+const REMOTE_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_millis(100);
 
 /// One end of a connection.
@@ -31,9 +31,9 @@ impl Line {
     /// Joins the run at `address`, waiting for it to start if need be.
     pub fn dial(address: &str, cluster: &ClusterFile) -> Result<Self> {
         let credential = with_revocations(cluster)?.client_credential()?;
-        let (address, give_up) = (socket::resolve(address)?, Instant::now() + PATIENCE);
+        let (address, give_up) = (socket::resolve(address)?, Instant::now() + REMOTE_TIMEOUT);
         let socket = loop {
-            match TcpStream::connect_timeout(&address, PATIENCE) {
+            match TcpStream::connect_timeout(&address, REMOTE_TIMEOUT) {
                 Err(_) if Instant::now() < give_up => thread::sleep(RETRY),
                 outcome => break outcome?,
             }
@@ -43,7 +43,7 @@ impl Line {
             socket,
             &credential,
             role(cluster).into(),
-            Instant::now() + PATIENCE,
+            Instant::now() + REMOTE_TIMEOUT,
         )?)
     }
 
@@ -53,7 +53,8 @@ impl Line {
     }
 
     fn accept(socket: TcpStream, credential: &Credential) -> Result<Self> {
-        let (stream, deadline) = (Stream::accept(socket, credential)?, Instant::now() + PATIENCE);
+        let (stream, deadline) =
+            (Stream::accept(socket, credential)?, Instant::now() + REMOTE_TIMEOUT);
         let pass = loop {
             match stream.peer() {
                 Some(pass) => break pass,
@@ -66,7 +67,7 @@ impl Line {
     }
 
     fn new(stream: Stream) -> Result<Self> {
-        stream.socket().set_write_timeout(Some(PATIENCE))?;
+        stream.socket().set_write_timeout(Some(REMOTE_TIMEOUT))?;
         Ok(Self { stream: Arc::new(stream), unread: io::Cursor::default() })
     }
 }
@@ -76,7 +77,7 @@ impl Read for Line {
         while self.unread.position() == self.unread.get_ref().len() as u64 {
             self.unread = io::Cursor::default();
             // Either end may have nothing to say for long. The kernel notices one that is gone.
-            match self.stream.receive(self.unread.get_mut(), Instant::now() + PATIENCE) {
+            match self.stream.receive(self.unread.get_mut(), Instant::now() + REMOTE_TIMEOUT) {
                 Err(error) if error.kind() == ErrorKind::TimedOut => {}
                 outcome => outcome?,
             }

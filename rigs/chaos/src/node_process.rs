@@ -18,7 +18,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::node::Task;
 
 /// Far past the promised limit, so that a slow failover is measured instead of cut short.
-const PATIENCE: Duration = Duration::from_secs(45);
+const CALL_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// Dropping it kills the process.
 pub struct NodeProcess {
@@ -30,7 +30,7 @@ pub struct NodeProcess {
 impl NodeProcess {
     pub fn start(task: Task) -> Result<Self> {
         let (line, theirs) = UnixStream::pair()?;
-        line.set_read_timeout(Some(PATIENCE))?;
+        line.set_read_timeout(Some(CALL_TIMEOUT))?;
         let log = File::options().create(true).append(true).open(log_path(&task))?;
         let mut command = Command::new(env::current_exe()?);
         command.args(["chaos", "node", &serde_json::to_string(&task)?]);
@@ -55,8 +55,9 @@ impl NodeProcess {
 
     /// Waits until each of `nodes` has read and written every shard.
     pub fn await_service(nodes: &[&Self]) -> Result<()> {
-        let failed =
-            |node: &Self| node.trouble(&format!("has stopped, or was not served for {PATIENCE:?}"));
+        let failed = |node: &Self| {
+            node.trouble(&format!("has stopped, or was not served for {CALL_TIMEOUT:?}"))
+        };
         for node in nodes {
             (&node.line).write_all(b"?").with_context(|| failed(node))?;
         }

@@ -13,7 +13,7 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result};
 use clap::{Parser, ValueEnum};
-use onecopy_compare::{PATIENCE, Report, bench, start_edited};
+use onecopy_compare::{CLUSTER_TIMEOUT, Report, bench, start_edited};
 use onecopy_launch::{LocalCluster, Role, Spec, cores};
 use onecopy_wire::ServerId;
 use tempfile::TempDir;
@@ -74,7 +74,7 @@ fn main() -> Result<()> {
             report.figure("/latency_us/write/max")? / 1e3,
         );
         cluster.restart(VICTIM)?;
-        cluster.wait_until_settled(PATIENCE)?;
+        cluster.wait_until_settled(CLUSTER_TIMEOUT)?;
     }
     Ok(())
 }
@@ -131,7 +131,7 @@ fn inject(cluster: &mut LocalCluster, fault: Fault) -> Result<Option<Duration>> 
             lose_disk(cluster)?;
             let started = Instant::now();
             cluster.restart(VICTIM)?;
-            while started.elapsed() < PATIENCE {
+            while started.elapsed() < CLUSTER_TIMEOUT {
                 thread::sleep(STATUS_GAP);
                 if onecopy_inspect::status(cluster.file()).settled {
                     break;

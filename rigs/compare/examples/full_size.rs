@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use onecopy_client::{Client, ClusterFile, Options, Request, Source, Volume};
 use onecopy_cluster::{Control, parse_size};
-use onecopy_compare::PATIENCE;
+use onecopy_compare::CLUSTER_TIMEOUT;
 use onecopy_launch::{LocalCluster, Role, Spec};
 use onecopy_net::admin::ServerClient;
 use onecopy_wire::inspect::Query;
@@ -49,7 +49,7 @@ fn main() -> Result<()> {
     let small_memory = memory(&cluster)?;
     let started = Instant::now();
     cluster.restart(SERVER)?;
-    cluster.wait_until_settled(PATIENCE)?;
+    cluster.wait_until_settled(CLUSTER_TIMEOUT)?;
     println!("start, resync and hand-back: {:.1?}", started.elapsed());
 
     let control = Control::new(&file);
@@ -72,7 +72,7 @@ fn main() -> Result<()> {
     cluster.freeze(SERVER)?;
     thread::sleep(AFTERMATH);
     cluster.thaw(SERVER)?;
-    watch(&file, "it is deposed", || Ok(cluster.wait_until_settled(PATIENCE)?))?;
+    watch(&file, "it is deposed", || Ok(cluster.wait_until_settled(CLUSTER_TIMEOUT)?))?;
     Ok(())
 }
 
@@ -95,7 +95,7 @@ fn fill(file: &ClusterFile, blocks: &[u64], cache: u64) -> Result<Vec<Volume>> {
         let mut queue = volume.client().queue(16)?;
         for &block in share {
             if queue.is_full() {
-                queue.wait(PATIENCE).context("no answer")?.result?;
+                queue.wait(CLUSTER_TIMEOUT).context("no answer")?.result?;
             }
             queue.submit(&volume, 0, Request::Read(block))?;
         }
@@ -129,7 +129,8 @@ fn watch<T>(file: &ClusterFile, name: &str, event: impl FnOnce() -> Result<T>) -
     let probe = || {
         let started = Instant::now();
         let (address, credential) = (&file.server(LARGE)?.address, file.client_credential()?);
-        let mut server = ServerClient::connect(address.as_str(), LARGE, &credential, PATIENCE)?;
+        let mut server =
+            ServerClient::connect(address.as_str(), LARGE, &credential, CLUSTER_TIMEOUT)?;
         let mut longest = started.elapsed();
         while !is_over.load(Relaxed) {
             let started = Instant::now();

@@ -10,7 +10,7 @@ use onecopy_launch::{LocalCluster, Spec};
 use serde_json::Value;
 
 /// The limit on every wait for a cluster.
-pub const PATIENCE: Duration = Duration::from_secs(300);
+pub const CLUSTER_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Starts a cluster whose file `edit` has changed, and waits until it has settled.
 pub fn start_edited(
@@ -24,7 +24,7 @@ pub fn start_edited(
     edit(&mut file);
     file.save(cluster.file_path())?;
     cluster.start_all()?;
-    cluster.wait_until_settled(PATIENCE)?;
+    cluster.wait_until_settled(CLUSTER_TIMEOUT)?;
     Ok(cluster)
 }
 

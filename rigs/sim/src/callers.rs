@@ -7,8 +7,8 @@ mod updates;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use onecopy_node_rules::{OpId, Operation, Outcome};
 use onecopy_pool::Page;
-use onecopy_protocol::node::{OpId, Operation, Outcome};
 use onecopy_wire::session::{Failure, Placement, Reason, Source};
 use onecopy_wire::{BlockAddr, Time, Version};
 pub use updates::{Ending, Function};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use onecopy_protocol::node::NodeSettings;
+use onecopy_node_rules::NodeSettings;
 use onecopy_protocol::settings::{Fence, Population, ServerSettings, Sharing};
 use onecopy_wire::block::STRIPE_BLOCKS;
 use onecopy_wire::{BlockAddr, ServerId, Version, VolumeId};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use onecopy_protocol::map_rules::{Action, NewServer, VolumeEdit};
+use onecopy_map_rules::{Action, NewServer, VolumeEdit};
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::map::Share;
 use onecopy_wire::{BlockAddr, Member, ServerId, ShardId};
@@ -86,8 +86,8 @@ pub enum Fault {
     /// A server's disk finishes no syncs.
     StallSyncs(usize),
     /// A server's disk still works, but takes most of a second for each record.
-    Crawl(usize),
-    /// Ends stalls and crawling.
+    SlowDisk(usize),
+    /// Ends stalls and slowness.
     ResumeDisk(usize),
     /// Fills a server's disk, or frees space on it.
     DiskFull(usize, bool),
@@ -254,7 +254,7 @@ impl Sim {
             Fault::RepeatNotice(node) => self.nodes[node].repeat_notice(world),
             Fault::StallReads(at) => self.servers[at].reads_stall = true,
             Fault::StallSyncs(at) => self.servers[at].syncs_stall = true,
-            Fault::Crawl(at) => self.servers[at].crawls = true,
+            Fault::SlowDisk(at) => self.servers[at].is_slow = true,
             Fault::ResumeDisk(at) => self.servers[at].resume_disk(world),
             Fault::DiskFull(at, full) => self.servers[at].disk.full = full,
             Fault::SmallReserve(at) => self.servers[at].disk.reserve = Some(1),

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use onecopy_protocol::map_rules::{Action, LossReport};
-use onecopy_protocol::node::OpId;
+use onecopy_map_rules::{Action, LossReport};
+use onecopy_node_rules::OpId;
 use onecopy_server_rules::disk::{ShardState, Torn};
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Version};
@@ -51,7 +51,7 @@ impl Sim {
         self.order(Action::AcceptDiskLoss(server, alone))
     }
 
-    /// A disk's blocks, after the versions that it has kept under a torn write, a hole, or a write
+    /// A disk's blocks, after the versions that it has kept under a torn write, a missing version, or a write
     /// that the `heir` has dropped.
     fn landed_on(
         &self,
@@ -66,7 +66,7 @@ impl Sim {
             let is_over = |torn: &Torn| {
                 (torn.addr, torn.version, torn.replaced) == (it.addr, now.version, it.cell.version)
             };
-            now.is_hole() && now.version == it.cell.version
+            now.is_missing() && now.version == it.cell.version
                 || disk.torn.iter().any(|(_, torn)| is_over(torn))
                 || it.until.is_some_and(|write| heir.has_dropped(write))
         };
@@ -90,7 +90,7 @@ impl Sim {
                 disks[1..].iter().flat_map(|&id| self.landed_on(id, entry.shard, &own.state));
             let newer = theirs.filter(|&(addr, cell)| cell.version > own.cell(addr).version);
             for (addr, cell) in Vec::from_iter(newer) {
-                // The heir owes it for a while.
+                // It is damaged on the heir for a while.
                 self.note_harm(addr, cell.version);
                 self.world.history.note_survivor(addr, cell.version);
                 if cell.is_good() && self.world.history.stamp_at(addr, cell.version).is_some() {

@@ -1,7 +1,7 @@
 //! What `volume resize` does to the first volume. Whatever a shrink cuts off must be gone from
 //! every disk in sync before the volume can grow again.
 
-use onecopy_protocol::map_rules::VolumeEdit;
+use onecopy_map_rules::VolumeEdit;
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{BlockAddr, ShardId, Term, Version, VolumeId};

@@ -6,8 +6,8 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
-use onecopy_protocol::lone_lease::{LeaseRequest, Promise};
-use onecopy_protocol::node::OpId;
+use onecopy_map_rules::lone_lease::{LeaseRequest, Promise};
+use onecopy_node_rules::OpId;
 use onecopy_server_rules::disk::Ticket;
 use onecopy_wire::BlockAddr;
 use onecopy_wire::frame::Caller;

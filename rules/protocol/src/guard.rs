@@ -135,7 +135,7 @@ pub enum Guard {
     /// 19: it compares the logs only once the same processes have answered twice.
     RecoveryAsksTwice,
     /// 19: the image that one leaves as it stops serves only its very next process.
-    DepositServesOnce,
+    ShutdownImageServesOnce,
     /// 34: a set does not start on disks from before a change that one of its hosts remembers.
     EndedSetStaysEnded,
     /// 19: a set of coordinators applies nothing after the entry that names the next.
@@ -172,7 +172,7 @@ pub enum Guard {
     FilelessServerDefers,
     /// 19: an older map is ignored.
     MapNeverGoesBack,
-    /// 20: a server whose disk hangs or crawls leaves service.
+    /// 20: a server whose disk hangs or is slow leaves service.
     HungDiskFails,
     /// 30: only one process of a server may propose, and a second one exits.
     OneRunProposes,
@@ -216,8 +216,8 @@ pub enum Guard {
     ResyncSparesOwnCopy,
     /// 45: a block leaves flash only once its copy has been read back from the disk behind.
     DemotionIsReadBack,
-    /// 44: a block that a disk owes is asked for until it is repaired.
-    OwedIsAskedAgain,
+    /// 44: a damaged block is asked for until it is repaired.
+    DamagedIsAskedAgain,
     /// 48: an unacknowledged write that a crash tore is undone before its disk leads.
     TornWriteUndone,
     /// 48: a disk reads the writes that only it has before it leads.
@@ -288,8 +288,8 @@ pub enum Guard {
     ReplacedIsSupplied,
     /// 54: a newcomer keeps what its writes of earlier terms replaced until its resync has ended.
     NewcomerKeepsReplaced,
-    /// 54: a disk does not fill a hole from its own kept copy, which that would free.
-    HoleFilledFromElsewhere,
+    /// 54: a disk does not fill a missing version from its own kept copy, which that would free.
+    MissingFilledFromElsewhere,
     /// 55: a server lets in only callers who go by its own table of lanes.
     CallerKnowsLanes,
     /// 56: a lane judges who is deaf by what all the lanes of its process hear.

@@ -1,4 +1,4 @@
-//! The rules of database nodes and of the map, and what they share with the servers' rules. Each is
+//! What the rules of the nodes, the servers and the map share. Each of those is
 //! a state machine that takes events and the time.
 //!
 //! They touch no socket, file or clock: the server, the client library and the simulator supply
@@ -7,16 +7,9 @@
 
 pub mod ahead;
 pub mod copies;
-pub mod fate;
 pub mod guard;
 pub mod known_map;
-pub mod last_known;
-pub mod lone_lease;
-pub mod map_rules;
-pub mod node;
 pub mod places;
-pub mod restore;
-pub mod runs;
 pub mod settings;
 pub mod timing;
 pub mod versions;

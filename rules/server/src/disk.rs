@@ -82,7 +82,7 @@ pub struct Stored {
     pub discarded: bool,
 }
 
-/// Why a disk owes a block: it knows the version, and cannot be relied on for the bytes.
+/// Why a block is damaged: its disk knows the version, and cannot be relied on for the bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cause {
     /// A read failed. The bytes stay, and reads go to the device as before.
@@ -90,11 +90,11 @@ pub enum Cause {
     /// Its bytes pass their own check, and differ from the other holder's. They stay, and read as
     /// [`Loaded::Damaged`].
     Disputed,
-    /// A hole: the bytes never arrived. It reads as [`Loaded::Damaged`].
+    /// A missing version: the bytes never arrived. It reads as [`Loaded::Damaged`].
     Missing,
 }
 
-/// What is noted of a block that a disk owes.
+/// What is noted of a damaged block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Flaw {
     /// Why.
@@ -106,7 +106,7 @@ pub struct Flaw {
 /// How far a stored block can be relied on. A write or a copy sets it to the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Condition {
-    /// If it is owed.
+    /// If it is damaged.
     pub flaw: Option<Flaw>,
     /// It is from the store's format 1, and only a CRC vouches for it. A read checks that CRC, and
     /// returns a checksum computed just then.
@@ -226,7 +226,7 @@ pub trait Disk {
     ///
     /// A write or a copy of a later version keeps what it replaces, across crashes too, until such
     /// a call names it. A repair changes nothing of that. Any other copy ends all that is kept of
-    /// its block. What is kept of a hole stays, and then waits for the version that replaces the hole.
+    /// its block. What is kept of a missing version stays, and then waits for the version that replaces the missing version.
     fn note_committed(&mut self, shard: ShardId, versions: RangeInclusive<Version>);
 
     /// The condition of a replaced version, if it is kept and no flaw bars it.
@@ -258,16 +258,16 @@ pub trait Disk {
     /// The first `limit` published blocks of a region at or above `from`, in address order.
     fn list(&self, shard: ShardId, region: usize, from: BlockAddr, limit: usize) -> Vec<Stored>;
 
-    /// Stages a hole at `version`, to be published like a copy. Any bytes that the block has keep
-    /// their space until a write or a copy replaces the hole, as they may be its last good ones.
-    fn stage_hole(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket;
+    /// Stages a missing version at `version`, to be published like a copy. Any bytes that the block has keep
+    /// their space until a write or a copy replaces the missing version, as they may be its last good ones.
+    fn stage_missing(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket;
 
     /// The condition of the block's published version.
     fn condition(&self, shard: ShardId, addr: BlockAddr) -> Condition;
 
     /// Notes or clears a flaw of the published version, which is no discard and has no record
     /// waiting to be published. It shows at once, and is durable soon unless the disk is full.
-    /// Only a write or a copy ends a hole.
+    /// Only a write or a copy ends a missing version.
     fn set_flaw(&mut self, shard: ShardId, addr: BlockAddr, flaw: Option<Flaw>);
 
     /// Gives an unconfirmed block its checksum, on the terms of [`Self::set_flaw`].
@@ -275,7 +275,7 @@ pub trait Disk {
 
     /// The first `limit` published blocks with a flaw that lie past `after`, in an order that stays
     /// the same. `after` need not have a flaw any more.
-    fn owed(&self, shard: ShardId, after: Option<BlockAddr>, limit: usize) -> Vec<BlockAddr>;
+    fn damaged(&self, shard: ShardId, after: Option<BlockAddr>, limit: usize) -> Vec<BlockAddr>;
 
     /// How many published blocks are in each condition. It is cheap: every heartbeat asks.
     fn damage(&self, shard: ShardId) -> Damage;
@@ -288,11 +288,11 @@ pub trait Disk {
     /// bytes, stays listed as torn until its block is written again.
     fn torn_in_doubt(&self, shard: ShardId) -> Vec<Torn> {
         let (mut torn, uncommitted) = (self.torn(shard), self.uncommitted(shard));
-        // An undo that a crash has cut short leaves a hole, under which nothing waits for a commit.
-        let is_hole =
+        // An undo that a crash has cut short leaves a missing version, under which nothing waits for a commit.
+        let is_missing =
             |it| self.condition(shard, it).flaw.is_some_and(|it| it.cause == Cause::Missing);
         torn.retain(|write| {
-            uncommitted.iter().any(|it| it.version == write.version) || is_hole(write.addr)
+            uncommitted.iter().any(|it| it.version == write.version) || is_missing(write.addr)
         });
         torn
     }
@@ -302,7 +302,7 @@ pub trait Disk {
     fn note_undoing(&mut self, shard: ShardId, writes: &[Torn]);
 
     /// Each version that is kept, with the one whose commit ends that. Besides what a write
-    /// replaced, it may list for that write what was kept under a hole, or by a repair.
+    /// replaced, it may list for that write what was kept under a missing version, or by a repair.
     fn uncommitted(&self, shard: ShardId) -> Vec<Torn>;
 
     /// Whether those, and the torn ones, all come from a release that acknowledges a write only once

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use onecopy_map_rules::fate::Fate;
+use onecopy_map_rules::lone_lease::LeaseRequest;
 use onecopy_protocol::copies::CopyEvent;
-use onecopy_protocol::fate::Fate;
-use onecopy_protocol::lone_lease::LeaseRequest;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
@@ -13,7 +13,7 @@ use onecopy_wire::session::ToNode;
 use onecopy_wire::{ServerId, ShardId, Time, Version};
 
 use crate::disk::Disk;
-use crate::siblings::LaneReport;
+use crate::lane::siblings::LaneReport;
 
 /// A database node's connection. Never reused within a process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -8,69 +8,36 @@
 //!
 //! A process has one [`Server`] for each of its lanes, each over its own share of the shards.
 
-mod attendance;
-mod candidate;
-mod compare;
-mod contests;
-mod cursor;
-mod device;
+mod cache;
 pub mod disk;
-mod failed_reads;
-mod fence;
-mod from_lanes;
-mod from_nodes;
-mod from_peers;
-mod host;
-mod index;
+mod health;
 mod inspect;
 mod io;
-mod leaving;
-mod leftovers;
-mod linking;
-mod listing;
-mod loads;
-mod lookahead;
-mod losses;
-mod merge;
+mod lane;
 mod mirror;
-mod nodes;
-mod pace;
-mod partner;
-mod partners;
-mod pauses;
-mod presence;
 mod primary;
-mod purpose;
-mod ram;
-mod reach;
 mod repair;
-mod rereading;
+mod replication;
+mod sessions;
 mod shard;
-mod shards;
-mod siblings;
-mod supply;
-mod suspicion;
-mod sweep;
-mod torn;
-mod witness;
 
 use std::ops::DerefMut;
 
-pub use contests::Ruling;
+pub use self::cache::ram::{RamPool, ram_bytes};
+pub use self::lane::siblings::LaneReport;
+pub use self::replication::linking::lane_for;
+pub use self::sessions::contests::Ruling;
 pub use io::{ConnId, ServerIo, ServerNet};
-pub use linking::lane_for;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::settings::ServerSettings;
 use onecopy_wire::lanes::LaneTable;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Volumes};
 use onecopy_wire::{LaneId, Member, NodeId, ShardId, Version};
 pub use primary::{Contention, Readership};
-pub use ram::{RamPool, ram_bytes};
-pub use siblings::LaneReport;
 
-use self::host::{Cx, Host};
+use self::lane::host::{Cx, Host};
+use self::lane::shards::Shards;
 use self::shard::Shard;
-use self::shards::Shards;
 use crate::disk::{Loaded, Ticket};
 
 /// The memory of storage RAM: a whole number of blocks, possibly none.

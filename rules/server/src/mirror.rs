@@ -17,9 +17,9 @@ use onecopy_wire::{BlockAddr, Content, ServerId, ShardId, Term, Time, Version, b
 
 use self::shunning::Shunning;
 use crate::disk::{Loaded, Ticket};
-use crate::fence::PreviousTerm;
-use crate::host::Cx;
-use crate::repair::Wanted;
+use crate::lane::host::Cx;
+use crate::repair::search::Wanted;
+use crate::replication::fence::PreviousTerm;
 
 /// More writes than a primary can commit while one proposal is on its way.
 const HEAD_START: u64 = 1 << 20;
@@ -207,8 +207,8 @@ impl Mirror {
                 Some((ticket, _)) => self.acknowledge(ticket, Ack::Copy),
                 None => self.tell(cx, ToPrimary::Diverged),
             },
-            ToMirror::SyncHole(addr, version) => {
-                self.acknowledge(cx.apply_hole(self.shard, addr, version), Ack::Copy);
+            ToMirror::SyncMissing(addr, version) => {
+                self.acknowledge(cx.apply_missing(self.shard, addr, version), Ack::Copy);
             }
             ToMirror::Scrub(addr, version, sample) => self.scrub(cx, addr, version, sample),
             ToMirror::Lost(_) => {}
@@ -237,7 +237,7 @@ impl Mirror {
         }
     }
 
-    /// Takes a block back to a copy's version, unless it has been written since. It becomes a hole
+    /// Takes a block back to a copy's version, unless it has been written since. It becomes missing
     /// only if the read back failed: after a crash, the next resync would take one for the copy.
     pub fn undo_to_copy(&self, cx: &mut Cx<'_>, wanted: Wanted, loaded: Loaded<'_>) {
         let (addr, version) = wanted;
@@ -247,12 +247,12 @@ impl Mirror {
                 Loaded::Data(it) => {
                     cx.apply(self.shard, &Record::Copy { addr, version, content: Some(it) })
                 }
-                _ => cx.apply_hole(self.shard, addr, version),
+                _ => cx.apply_missing(self.shard, addr, version),
             };
         }
     }
 
-    /// A repair has been stored, or has failed and left its block owed.
+    /// A repair has been stored, or has failed and left its block damaged.
     pub fn on_read_back(&mut self, cx: &mut Cx<'_>, wanted: Wanted) {
         if let Some(at) = self.reading_back.iter().position(|it| it.0 == wanted) {
             self.reading_back.swap_remove(at);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use onecopy_protocol::fate::{Fate, leaves_one, named_mirror};
+use onecopy_map_rules::fate::{Fate, leaves_one, named_mirror};
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::known_map::merge_entry;
 use onecopy_wire::lanes::ServerLane;
@@ -11,15 +11,15 @@ use onecopy_wire::peer::{PeerMessage, ReportedRole, ShardBeat, ToMirror};
 use onecopy_wire::session::{Failure, Reply, Request};
 use onecopy_wire::{Member, NodeId, ServerId, Term, Time, Version};
 
-use crate::candidate::Candidate;
-use crate::cursor::Cursor;
-use crate::fence::{PreviousTerm, Witnesses};
-use crate::host::Cx;
+use crate::lane::host::Cx;
 use crate::mirror::{Inherited, Mirror};
-use crate::nodes::Caller;
-use crate::partner::ReportedRoles;
 use crate::primary::Primary;
-use crate::repair::Repairs;
+use crate::repair::cursor::Cursor;
+use crate::repair::search::Repairs;
+use crate::replication::candidate::Candidate;
+use crate::replication::fence::{NodeReports, PreviousTerm};
+use crate::replication::partner::ReportedRoles;
+use crate::sessions::nodes::Caller;
 
 /// How soon a proposal that had no effect is made again.
 const PROPOSAL_GAP: Duration = Duration::from_millis(200);
@@ -41,7 +41,7 @@ pub(crate) struct Shard {
     pub unread: Option<Cursor>,
     me: ServerId,
     reported_roles: ReportedRoles,
-    witnesses: Witnesses,
+    node_reports: NodeReports,
     /// This process has been in sync with a partner, so its disk is no longer in doubt.
     pub was_paired: bool,
     /// When the members were last proposed, at the present revision.
@@ -60,7 +60,7 @@ impl Shard {
             unread: None,
             me,
             reported_roles: ReportedRoles::new(),
-            witnesses: Witnesses::default(),
+            node_reports: NodeReports::default(),
             was_paired: false,
             proposed: None,
             is_parting: false,
@@ -71,7 +71,7 @@ impl Shard {
     pub fn recall_unwitnessed(&mut self, cx: &Cx<'_>) {
         let noted = cx.net.unwitnessed(self.entry.shard);
         if noted > self.entry.floor && Guard::HostNotesUnwitnessed.holds() {
-            self.witnesses.note_seen(noted);
+            self.node_reports.note_seen(noted);
         }
     }
 
@@ -155,7 +155,7 @@ impl Shard {
         }
         if !self.was_paired && entry.mirror.is_some() && entry.in_sync().any(|it| Some(it) == me) {
             self.was_paired = true;
-            self.witnesses.forget_versions();
+            self.node_reports.forget_versions();
         }
         let is_planned = cx.host.partners.of(old.shard, old.partner_of(self.me)).is_leaving();
         if entry.primary == me && entry.mirror.is_none() && old.mirror.is_some() && !is_planned {
@@ -218,13 +218,15 @@ impl Shard {
         let (entry, reported_role) =
             (&self.entry, self.reported_roles.get(&self.partner()).copied());
         let change = match &mut self.role {
-            Role::Outside(candidate) => candidate.review(cx, entry, reported_role, &self.witnesses),
+            Role::Outside(candidate) => {
+                candidate.review(cx, entry, reported_role, &self.node_reports)
+            }
             Role::Mirror(mirror) => {
                 mirror.close_gap(cx);
                 mirror.review(cx, entry, reported_role)
             }
             Role::Primary(primary) => {
-                primary.review(cx, entry, &self.reported_roles, &mut self.witnesses)
+                primary.review(cx, entry, &self.reported_roles, &mut self.node_reports)
             }
         };
         let change = change.filter(|&it| cx.may_propose(&self.entry, it));
@@ -343,13 +345,13 @@ impl Shard {
     }
 
     pub fn on_witness(&mut self, cx: &mut Cx<'_>, node: NodeId, term: Term, seen: Version) {
-        self.witnesses.note(node, term, seen);
+        self.node_reports.note(node, term, seen);
         if cx.disk.state(self.entry.shard).has_skipped(&self.entry, seen) {
             cx.note_loss(self.entry.shard, seen);
         }
         // The node's next request may come before a review.
         if let Role::Primary(primary) = &mut self.role {
-            primary.check_for_loss(cx, &self.entry, &self.witnesses);
+            primary.check_for_loss(cx, &self.entry, &self.node_reports);
         }
         cx.host.review_due = true;
     }
@@ -409,7 +411,7 @@ impl Shard {
         if let Role::Mirror(mirror) = &mut self.role
             && (self.entry.primary, self.entry.term) == (Some(sender), term)
         {
-            if let ToMirror::SyncHole(..) = message {
+            if let ToMirror::SyncMissing(..) = message {
                 self.repairs.hurry();
             }
             if let ToMirror::Lost(version) = message

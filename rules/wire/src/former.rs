@@ -40,7 +40,7 @@ impl Former {
     }
 
     /// Adds a server that may hold some of the shard. In a full list it takes the place of the last
-    /// to leave, since a block that has been owed through all those moves can only be on an earlier one.
+    /// to leave, since a block that has been damaged through all those moves can only be on an earlier one.
     pub fn push_front(&mut self, server: ServerId) {
         self.remove(server);
         let is_full = self.iter().count() == LISTED;

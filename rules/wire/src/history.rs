@@ -36,7 +36,7 @@ pub struct Epoch {
 
 /// A point in the map's history. Of two points in one history, the later is the greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Mark {
+pub struct MapMark {
     /// An index into the coordinators' log.
     pub position: u64,
     /// The process that wrote that entry. Coordinators whose disks were all set back use the same
@@ -48,7 +48,7 @@ pub struct Mark {
     pub epoch: Epoch,
 }
 
-impl Mark {
+impl MapMark {
     /// The point that every map of `history` has passed.
     pub fn start_of(history: HistoryId) -> Self {
         Self { history, ..Self::default() }

@@ -53,8 +53,8 @@ pub enum Query {
         /// Where the page before ended.
         after: Option<BlockAddr>,
     },
-    /// Up to [`PAGE`] of the blocks that the server owes. Answered by [`Answer::Owed`].
-    Owed {
+    /// Up to [`PAGE`] of the server's damaged blocks. Answered by [`Answer::Damaged`].
+    Damaged {
         /// A shard that the server stores.
         shard: ShardId,
         /// The last block of the page before.
@@ -124,8 +124,8 @@ pub enum Answer {
         /// The XOR of [`BlockAddr::digest`] over the page's stretch, discarded blocks included.
         digest: u64,
     },
-    /// See [`Query::Owed`]. A page that is not full is the last.
-    Owed(Vec<OwedBlock>),
+    /// See [`Query::Damaged`]. A page that is not full is the last.
+    Damaged(Vec<DamagedBlock>),
     /// See [`Query::Kept`]. `None` if the disk has no bytes that it can read.
     Kept(Option<KeptBytes>),
     /// Why there is no answer just now.
@@ -143,7 +143,7 @@ pub enum Answer {
 /// What one disk's index says of the bytes of up to [`PAGE`] blocks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChecksumPage {
-    /// Those that are neither discarded, owed nor unconfirmed.
+    /// Those that are neither discarded, damaged nor unconfirmed.
     pub rows: Vec<(BlockAddr, Version, Checksum)>,
     /// Where the next page starts.
     pub next: Option<(u16, BlockAddr)>,
@@ -151,7 +151,7 @@ pub struct ChecksumPage {
 
 /// A block of which a server has no copy that it can read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OwedBlock {
+pub struct DamagedBlock {
     /// The block.
     pub addr: BlockAddr,
     /// The version that it should have.
@@ -163,7 +163,7 @@ pub struct OwedBlock {
 /// A block's bytes on one disk. They passed the check that is stored with them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeptBytes {
-    /// `None` under a hole, whose own version has taken the place of theirs.
+    /// `None` under a missing version, whose own version has taken the place of theirs.
     pub version: Option<Version>,
     /// They differ from another holder's of the same version.
     pub is_disputed: bool,
@@ -177,10 +177,10 @@ pub struct KeptBytes {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Damage {
     /// Those that it cannot read, and keeps asking the other holders for.
-    pub owed: u64,
+    pub damaged: u64,
     /// Those of them that no other holder could supply either.
     pub lost: u64,
-    /// Those from the store's format 1 that are not owed, and have yet to be compared with the
+    /// Those from the store's format 1 that are not damaged, and have yet to be compared with the
     /// other holder's.
     pub unconfirmed: u64,
 }

@@ -411,7 +411,7 @@ pub enum Change {
     Floor(Version),
     /// The holders have read all their blocks since the last former holder left.
     Checked {
-        /// They owe none, so the former holders may free theirs.
+        /// None is damaged, so the former holders may free theirs.
         is_whole: bool,
     },
     /// The primary has gone too long without this server, which should be taking its writes.
@@ -419,7 +419,7 @@ pub enum Change {
     /// The proposer is absent no more. The shard plays no part. The revision is that of the servers
     /// if it has freed every shard that has left it, and otherwise zero.
     Returned(ServerId),
-    /// The holders have read all their blocks and owe none, so the former holders may free theirs.
+    /// The holders have read all their blocks and none is damaged, so the former holders may free theirs.
     /// Earlier releases wrote `Checked`, which forgets who may hold writes that were given up.
     Released,
     /// A server takes back its proposal to go on alone. The new revision voids it.

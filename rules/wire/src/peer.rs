@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::history::Mark;
+use crate::history::MapMark;
 use crate::inspect::Damage;
 use crate::map::{Proposal, ShardEntry, Volumes};
 use crate::receipts::{Receipts, WriteId};
@@ -31,7 +31,7 @@ pub enum PeerMessage<'a> {
     /// Answers that.
     Supply(BlockAddr, Version, #[serde(borrow)] Supply<'a>),
     /// How far the sender has seen the map. It comes before any record that rests on that.
-    Seen(Mark),
+    Seen(MapMark),
     /// A step of the merge that this revision of a shard's entry awaits.
     Merge(ShardId, u64, MergeStep),
     /// A primary's floor, for its partner to propose. A heartbeat says when the map has it.
@@ -141,8 +141,8 @@ pub enum DiskSpeed {
     #[default]
     Normal,
     /// Some work has waited as long as it would at a hung disk.
-    Crawling,
-    /// It crawled a moment ago.
+    Slow,
+    /// It was slow a moment ago.
     OnProbation,
 }
 
@@ -259,7 +259,7 @@ pub enum ToMirror<'a> {
     /// A [`Record::Copy`] of a block that differs.
     SyncCopy(Record<'a>),
     /// A block that differs, and that no holder in reach could read.
-    SyncHole(BlockAddr, Version),
+    SyncMissing(BlockAddr, Version),
     /// Nothing differs any more, except in the volumes that these show as deleted.
     SyncEnd(Volumes),
     /// Asks it to check that it has this version of a block, with this checksum.

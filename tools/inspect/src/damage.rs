@@ -69,12 +69,14 @@ impl Damage {
 
 /// Whether the server can supply every block of its copy of the shard by itself, as far as it knows.
 pub(crate) fn is_sound(status: &ServerStatus, shard: &ShardStatus) -> bool {
-    !status.fails_reads && !status.is_rereading && shard.damage.owed + shard.damage.unconfirmed == 0
+    !status.fails_reads
+        && !status.is_rereading
+        && shard.damage.damaged + shard.damage.unconfirmed == 0
 }
 
 /// How many blocks the server should have and cannot read.
 pub fn damaged_copies(status: &ServerStatus) -> u64 {
-    held(status).map(|shard| shard.damage.owed).sum()
+    held(status).map(|shard| shard.damage.damaged).sum()
 }
 
 /// Leaves out the shards that have moved away, whose copies here nobody repairs.

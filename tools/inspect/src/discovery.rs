@@ -6,11 +6,11 @@ use onecopy_wire::inspect::{Answer, Query};
 
 use crate::census::{Census, dial};
 use crate::parallel;
-use crate::status::PATIENCE;
+use crate::status::ANSWER_TIMEOUT;
 
 /// The file, with the servers that its own servers share shards with, and so on.
 pub fn discover_servers(file: &ClusterFile) -> ClusterFile {
-    widen(file, Census::take(file, PATIENCE)).0
+    widen(file, Census::take(file, ANSWER_TIMEOUT)).0
 }
 
 /// Goes on from a census of `file`.
@@ -32,12 +32,12 @@ pub(crate) fn widen(file: &ClusterFile, mut census: Census) -> (ClusterFile, Cen
             return (file, census);
         }
         file.servers.extend(found);
-        census = Census::take(&file, PATIENCE);
+        census = Census::take(&file, ANSWER_TIMEOUT);
     }
 }
 
 fn addresses_known_to(file: &ClusterFile, server: &ServerEntry) -> Vec<(ServerId, String)> {
-    match dial(file, server, PATIENCE).and_then(|mut link| link.ask(&Query::Addresses)) {
+    match dial(file, server, ANSWER_TIMEOUT).and_then(|mut link| link.ask(&Query::Addresses)) {
         Ok(Answer::Addresses(addresses)) => addresses,
         _ => Vec::new(),
     }

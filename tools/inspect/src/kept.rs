@@ -12,7 +12,7 @@ use onecopy_wire::{Block, BlockAddr, ServerId, Version, checksum};
 use serde::Serialize;
 
 use crate::census::{Census, dial};
-use crate::status::PATIENCE;
+use crate::status::ANSWER_TIMEOUT;
 
 /// Longer than the fence that follows a restart.
 const LEADER_PATIENCE: Duration = Duration::from_secs(10);
@@ -38,7 +38,7 @@ pub struct KeptCopy {
     pub server: ServerId,
     /// What it is.
     pub kind: KeptKind,
-    /// Its version, unless a hole has replaced that.
+    /// Its version, unless a missing version has replaced that.
     pub version: Option<Version>,
     /// The block.
     pub bytes: Box<Block>,
@@ -64,7 +64,7 @@ pub struct Keepers {
 impl Keepers {
     /// Connects to every server that is up.
     pub fn connect(file: &ClusterFile) -> Self {
-        let census = Census::take(file, PATIENCE);
+        let census = Census::take(file, ANSWER_TIMEOUT);
         let present = file.servers.iter().filter(|it| census.servers[&it.id].is_ok());
         let links = present.filter_map(|it| Some((it.id, dial(file, it, DEFAULT_TIMEOUT).ok()?)));
         let (links, servers) = (links.collect(), census.servers.into_keys().collect());

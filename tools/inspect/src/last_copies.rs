@@ -8,7 +8,7 @@ use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{Member, ServerId, ShardId};
 
 use crate::census::Census;
-use crate::status::{PATIENCE, catch_up};
+use crate::status::{ANSWER_TIMEOUT, catch_up};
 
 /// A node takes up to 3 s to find a server again, and its last complaint counts for 5 s more.
 const COMPLAINT_PATIENCE: Duration = Duration::from_secs(10);
@@ -27,7 +27,7 @@ pub fn last_copies(
     loop {
         let map = Control::new(file).map()?;
         let current = file.as_of(&map);
-        let census = catch_up(&current, Census::take(&current, PATIENCE), &map.shards);
+        let census = catch_up(&current, Census::take(&current, ANSWER_TIMEOUT), &map.shards);
         let last = resting_on(&census, stopping, |member| {
             census.can_go_on_alone(member) && !census.is_sought(member)
         });

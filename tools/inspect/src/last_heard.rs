@@ -10,7 +10,7 @@ use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::{NodeId, ServerId};
 
 use crate::census::dial;
-use crate::status::PATIENCE;
+use crate::status::ANSWER_TIMEOUT;
 use crate::{name_some, parallel};
 
 /// A server that runs speaks to all who can hear it several times in this span.
@@ -52,7 +52,7 @@ pub fn who_hears(file: &ClusterFile, server: ServerId) -> Result<Option<String>,
 /// Why `server` turns the tool away, as one of another release does. Only a process that has shown
 /// its credential gets that far.
 pub fn refusal_by(file: &ClusterFile, server: &ServerEntry) -> Option<String> {
-    match dial(file, server, PATIENCE) {
+    match dial(file, server, ANSWER_TIMEOUT) {
         Err(NetError::Refused(reason)) => Some(reason),
         _ => None,
     }
@@ -102,7 +102,7 @@ impl Hearers {
 }
 
 fn ask(file: &ClusterFile, server: &ServerEntry, query: &Query) -> Option<Answer> {
-    let answer = dial(file, server, PATIENCE).ok()?.ask(query).ok();
+    let answer = dial(file, server, ANSWER_TIMEOUT).ok()?.ask(query).ok();
     answer.filter(|answer| !matches!(answer, Answer::Unavailable(_)))
 }
 

@@ -9,7 +9,7 @@ use onecopy_wire::{BlockAddr, ServerId, ShardId, VolumeId};
 use roaring::{MultiOps, RoaringTreemap};
 
 use crate::census::{Census, Silence, dial};
-use crate::status::PATIENCE;
+use crate::status::ANSWER_TIMEOUT;
 
 /// The blocks that reads or the scrub have found lost.
 #[derive(Debug, Default)]
@@ -24,16 +24,16 @@ pub struct LostBlocks {
 
 /// Asks each shard's in-sync servers. It needs no coordinator.
 pub fn lost_blocks(file: &ClusterFile) -> LostBlocks {
-    let (census, mut lost) = (Census::take(file, PATIENCE), LostBlocks::default());
+    let (census, mut lost) = (Census::take(file, ANSWER_TIMEOUT), LostBlocks::default());
     for entry in &census.map.shards {
         let account = |member| Some((member, census.account(Some(member), entry.shard)?.damage));
         let holders = Vec::from_iter(entry.in_sync().filter_map(account));
-        let all_owe = holders.iter().all(|(_, damage)| damage.owed > 0);
+        let all_damaged = holders.iter().all(|(_, damage)| damage.damaged > 0);
         let (mut is_known, mut lists) = (false, Vec::new());
         for (member, damage) in holders {
-            let list = match all_owe || damage.lost > 0 {
-                true => Owed::ask(file, member.server, entry.shard),
-                false => Ok(Owed::default()),
+            let list = match all_damaged || damage.lost > 0 {
+                true => Damaged::ask(file, member.server, entry.shard),
+                false => Ok(Damaged::default()),
             };
             is_known |= list.is_ok() && entry.primary == Some(member);
             lists.extend(list);
@@ -51,26 +51,26 @@ pub fn lost_blocks(file: &ClusterFile) -> LostBlocks {
 
 /// The addresses of the blocks that one server cannot read.
 #[derive(Default)]
-struct Owed {
+struct Damaged {
     all: RoaringTreemap,
     lost: RoaringTreemap,
 }
 
-impl Owed {
+impl Damaged {
     fn ask(file: &ClusterFile, server: ServerId, shard: ShardId) -> Result<Self, Silence> {
         let entry = file.server(server).expect("it has answered the census");
         let (mut link, mut after) = (dial(file, entry, DEFAULT_TIMEOUT)?, None);
-        let mut owed = Self::default();
+        let mut damaged = Self::default();
         loop {
-            let page = match link.ask(&Query::Owed { shard, after })? {
-                Answer::Owed(page) => page,
+            let page = match link.ask(&Query::Damaged { shard, after })? {
+                Answer::Damaged(page) => page,
                 other => return Err(other.into()),
             };
-            owed.all.extend(page.iter().map(|it| it.addr.0));
-            owed.lost.extend(page.iter().filter(|it| it.is_lost).map(|it| it.addr.0));
+            damaged.all.extend(page.iter().map(|it| it.addr.0));
+            damaged.lost.extend(page.iter().filter(|it| it.is_lost).map(|it| it.addr.0));
             after = page.get(PAGE - 1).map(|it| it.addr);
             if after.is_none() {
-                return Ok(owed);
+                return Ok(damaged);
             }
         }
     }

@@ -8,7 +8,7 @@ use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{ServerId, ShardId};
 
 use crate::census::Census;
-use crate::status::PATIENCE;
+use crate::status::ANSWER_TIMEOUT;
 
 /// The other disks of a server's shards.
 #[derive(Debug, Default)]
@@ -37,7 +37,7 @@ pub struct PartnerDisks {
 
 /// Asks `server` and its partners.
 pub fn partner_disks(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> PartnerDisks {
-    let census = Census::take(file, PATIENCE);
+    let census = Census::take(file, ANSWER_TIMEOUT);
     let disk = |server, shard| {
         let status = census.servers.get(&server)?.as_ref().ok()?;
         status.shards.iter().find(|it| it.entry.shard == shard)

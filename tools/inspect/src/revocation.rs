@@ -12,7 +12,7 @@ use crate::parallel;
 
 const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
 /// Time for an election, a restart or a slow disk.
-const PATIENCE: Duration = Duration::from_secs(10);
+const SPREAD_TIMEOUT: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(20);
 
 /// Returns the processes that may still accept the credential, and why. Those that are `shut_out`
@@ -39,7 +39,7 @@ pub fn spread_revocation(
         let coordinators = coordinators.map(|(id, why)| (Role::Coordinator(id), why));
         let all = failures.into_iter().flatten().chain(coordinators);
         let left = Vec::from_iter(all.filter(|&(role, _)| !shut_out(role)));
-        if left.is_empty() || began.elapsed() > PATIENCE {
+        if left.is_empty() || began.elapsed() > SPREAD_TIMEOUT {
             return left;
         }
         servers.retain(|server| left.iter().any(|&(role, _)| role == Role::Server(server.id)));

@@ -19,7 +19,7 @@ use crate::warnings::{Warning, warnings};
 use crate::words::printable;
 
 /// Longer than partners wait for each other, so a server that misses it has failed.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
+pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often the servers are asked again, if shards have moved since they answered.
 const RETAKES: usize = 2;
 
@@ -103,8 +103,8 @@ pub struct Resync {
 /// Asks every server and coordinator at once. Takes a second or two if some are silent.
 pub fn status(file: &ClusterFile) -> Status {
     thread::scope(|scope| {
-        let census = scope.spawn(|| Census::take(file, PATIENCE));
-        let control = Control::new(file).with_timeout(PATIENCE);
+        let census = scope.spawn(|| Census::take(file, ANSWER_TIMEOUT));
+        let control = Control::new(file).with_timeout(ANSWER_TIMEOUT);
         let coordinators = control.coordinators();
         let map = coordinators.iter().any(|it| it.leader).then(|| control.map().ok()).flatten();
         let mut census = census.join().expect("the census panicked");
@@ -113,7 +113,7 @@ pub fn status(file: &ClusterFile) -> Status {
             return Status::of(&widened, catch_up(&widened, census, &[]), coordinators, None);
         };
         if (&current.servers, &current.revoked) != (&file.servers, &file.revoked) {
-            census = Census::take(&current, PATIENCE);
+            census = Census::take(&current, ANSWER_TIMEOUT);
         }
         let entries = map.as_ref().map_or(&[][..], |map| &map.shards);
         Status::of(&current, catch_up(&current, census, entries), coordinators, map)
@@ -125,7 +125,7 @@ pub(crate) fn catch_up(file: &ClusterFile, mut census: Census, entries: &[ShardE
     census.learn(entries.iter().copied());
     for _ in 0..RETAKES {
         if census.predates_a_move() {
-            census = Census::take(file, PATIENCE);
+            census = Census::take(file, ANSWER_TIMEOUT);
             census.learn(entries.iter().copied());
         }
     }

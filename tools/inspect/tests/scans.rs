@@ -131,9 +131,9 @@ fn every_lost_block_is_listed_once_and_a_repairable_one_is_only_counted() {
     let lost = 0..40_000;
     fake.change(|world| {
         for server in [0, 1].map(ServerId) {
-            world.owed.extend(lost.clone().map(|number| ((server, block(number)), true)));
+            world.damaged.extend(lost.clone().map(|number| ((server, block(number)), true)));
         }
-        world.owed.insert((ServerId(1), block(50_000)), false);
+        world.damaged.insert((ServerId(1), block(50_000)), false);
     });
     let found = lost_blocks(&fake.file);
     assert!(found.unknown.is_empty() && found.by_volume[&block(0).volume()].iter().eq(lost));

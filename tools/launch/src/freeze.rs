@@ -5,7 +5,7 @@ use std::{fs, io, thread};
 
 use rustix::process::{Pid, Signal, kill_process};
 
-const PATIENCE: Duration = Duration::from_secs(90);
+const FREEZE_TIMEOUT: Duration = Duration::from_secs(90);
 const POLL: Duration = Duration::from_micros(200);
 
 /// Sends SIGSTOP to all at once, and returns when none of their threads runs.
@@ -15,7 +15,7 @@ pub fn freeze(processes: &[Pid]) -> io::Result<()> {
     processes.iter().try_for_each(|&process| kill_process(process, Signal::STOP))?;
     let started = Instant::now();
     while processes.iter().any(has_running_thread) {
-        if started.elapsed() > PATIENCE {
+        if started.elapsed() > FREEZE_TIMEOUT {
             return Err(io::ErrorKind::TimedOut.into());
         }
         thread::sleep(POLL);

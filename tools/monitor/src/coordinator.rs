@@ -9,7 +9,7 @@ use onecopy_wire::map::{ClusterMap, ShardEntry};
 use crate::metrics::Metrics;
 use crate::{Health, Reading};
 
-const PATIENCE: Duration = Duration::from_secs(1);
+const READING_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub fn reader(mut file: ClusterFile, entry: CoordinatorEntry) -> impl FnMut() -> Reading {
     let id = entry.id;
@@ -18,7 +18,7 @@ pub fn reader(mut file: ClusterFile, entry: CoordinatorEntry) -> impl FnMut() ->
         let mut metrics = Metrics::of("coordinator", id);
         let health = match file.credential_of(Role::Coordinator(id)) {
             Ok(credential) => ask(
-                &Control::with_credential(&file, credential).with_timeout(PATIENCE),
+                &Control::with_credential(&file, credential).with_timeout(READING_TIMEOUT),
                 &file.coordinators[0],
                 &mut metrics,
             ),

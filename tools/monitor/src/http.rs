@@ -10,7 +10,7 @@ use onecopy_net::Strangers;
 
 const MAX_CALLERS: usize = 32;
 const MAX_REQUEST: usize = 8 << 10;
-const PATIENCE: Duration = Duration::from_secs(3);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 const PLACE_RETRY: Duration = Duration::from_millis(1);
 
@@ -71,7 +71,7 @@ fn answer(mut stream: &TcpStream, respond: &dyn Fn(&Request) -> Response) -> io:
     };
     let head =
         format!("Content-Type: {kind}\r\nContent-Length: {}\r\nConnection: close", body.len());
-    stream.set_write_timeout(Some(PATIENCE))?;
+    stream.set_write_timeout(Some(REQUEST_TIMEOUT))?;
     stream.write_all(format!("HTTP/1.1 {status}\r\n{head}\r\n\r\n{body}").as_bytes())
 }
 
@@ -80,7 +80,7 @@ fn read_request(mut stream: &TcpStream) -> io::Result<Option<Request>> {
     let (started, mut bytes, mut length) = (Instant::now(), [0; MAX_REQUEST], 0);
     loop {
         // Once no time is left, this fails.
-        stream.set_read_timeout(Some(PATIENCE.saturating_sub(started.elapsed())))?;
+        stream.set_read_timeout(Some(REQUEST_TIMEOUT.saturating_sub(started.elapsed())))?;
         let count = stream.read(&mut bytes[length..])?;
         length += count;
         let mut headers = [httparse::EMPTY_HEADER; 64];

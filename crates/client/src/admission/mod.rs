@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
+use onecopy_node_rules::Operation;
 use onecopy_os::clock;
-use onecopy_protocol::node::Operation;
 use onecopy_wire::map::Volumes;
 use onecopy_wire::{Block, BlockAddr, Time};
 pub(crate) use remainder::{Remainder, convert};

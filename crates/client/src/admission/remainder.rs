@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use onecopy_protocol::node::Operation;
+use onecopy_node_rules::Operation;
 use onecopy_wire::session::Placement;
 use onecopy_wire::{Block, BlockAddr, Time, VolumeId};
 

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use onecopy_protocol::node::Operation;
+use onecopy_node_rules::Operation;
 use onecopy_wire::map::Volumes;
 use onecopy_wire::{Block, BlockAddr, Time};
 

@@ -5,11 +5,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use onecopy_cluster::ControlError;
+use onecopy_map_rules::{Refusal, VolumeRef};
+use onecopy_node_rules::AttachmentState;
 use onecopy_os::random;
 use onecopy_os::sync::Mutex;
 use onecopy_pool::Register;
-use onecopy_protocol::map_rules::{Refusal, VolumeRef};
-use onecopy_protocol::node::AttachmentState;
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::session::Failure;
 use onecopy_wire::{BlockAddr, VolumeId};

@@ -13,10 +13,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+pub use onecopy_node_rules::Grant;
+use onecopy_node_rules::Operation;
 use onecopy_os::sync::Mutex;
 use onecopy_pool::Checker;
-pub use onecopy_protocol::node::Grant;
-use onecopy_protocol::node::Operation;
 use onecopy_wire::Time;
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::session::Reason;

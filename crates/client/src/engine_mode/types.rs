@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use onecopy_protocol::node::Grant;
+use onecopy_node_rules::Grant;
 use onecopy_wire::Version;
 
 use crate::{Options, Page, Result, WriteOptions};

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use onecopy_cluster::Control;
 use onecopy_net::Poller;
+use onecopy_node_rules::Node;
 use onecopy_os::clock;
-use onecopy_protocol::node::Node;
 use onecopy_wire::map::MapUpdate;
 use onecopy_wire::session::ToServer;
 
@@ -33,15 +33,15 @@ pub(crate) fn run(hub: &Hub, mut poller: Poller, updates: Receiver<MapUpdate>) {
 
 fn serve(hub: &Hub, poller: &mut Poller, updates: Receiver<MapUpdate>) -> io::Result<()> {
     while !hub.common.is_closed() {
-        let next_look = hub.attendance.look_in(clock::now(), || hub.next_due.get());
+        let next_look = hub.socket_owner.look_in(clock::now(), || hub.next_due.get());
         let arrived = !poller.wait(next_look.min(hub.alarm.get()))?.is_empty();
         updates.try_iter().for_each(|update| hub.on_map(&update));
         hub.common.take_chores().into_iter().for_each(|chore| do_chore(hub, chore));
-        let (now, summoned) = (clock::now(), hub.attendance.take_summons());
+        let (now, summoned) = (clock::now(), hub.socket_owner.take_summons());
         hub.heed_alarm(now);
         if arrived || summoned || now >= hub.next_due.get() {
             let has_woken = hub.take_turn(now);
-            if (has_woken || summoned) && hub.attendance.background_listens() {
+            if (has_woken || summoned) && hub.socket_owner.background_listens() {
                 poller.stay_awake(clock::now());
             }
         }
@@ -105,7 +105,7 @@ pub(crate) fn confirm_sizes(hub: &Hub, control: &Control, bell: Receiver<()>) {
 
 /// Waits for the servers to hang up, as closing a socket with unread bytes would reset it.
 fn linger(hub: &Hub, poller: &mut Poller) -> io::Result<()> {
-    let _dependant = hub.attendance.depend();
+    let _dependant = hub.socket_owner.depend();
     let give_up = clock::now() + GOODBYE;
     while hub.each_lane(|runtime| runtime.has_links()).any(|it| it) && clock::now() < give_up {
         poller.wait(give_up.min(hub.next_due.get()))?;

@@ -3,8 +3,8 @@
 use std::thread;
 use std::time::Duration;
 
+use onecopy_node_rules::Operation;
 use onecopy_os::clock;
-use onecopy_protocol::node::Operation;
 use onecopy_wire::{Block, BlockAddr};
 
 use super::Hub;
@@ -76,7 +76,7 @@ impl Hub {
     /// Has the background thread send, within milliseconds, what is being held back.
     pub fn send_soon(&self) {
         if !self.is_inherited() {
-            self.attendance.note_activity(clock::now());
+            self.socket_owner.note_activity(clock::now());
         }
     }
 
@@ -163,7 +163,7 @@ impl Hub {
     fn dispatch(&self, mut progress: Progress) {
         if self.driver == Driver::Caller {
             self.serve(&mut progress);
-            self.attendance.note_activity(clock::now());
+            self.socket_owner.note_activity(clock::now());
         } else if !progress.asked.is_empty() {
             self.hand_off(progress.asked);
         }

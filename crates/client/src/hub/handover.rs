@@ -49,7 +49,7 @@ pub(super) struct Handover<T, J> {
     held: Padded<Mutex<(T, Vec<J>)>>,
 }
 
-pub(super) type Held<'a, T, J> = MutexGuard<'a, (T, Vec<J>)>;
+pub(super) type Locked<'a, T, J> = MutexGuard<'a, (T, Vec<J>)>;
 
 impl<T, J> Handover<T, J> {
     pub fn new(value: T) -> Self {
@@ -76,7 +76,7 @@ impl<T, J> Handover<T, J> {
 
     /// Unless another thread holds it, gives it to `round` with what was left, for as long as more is
     /// asked. Tells whether it stopped early, and so left that to the caller.
-    pub fn serve(&self, mut round: impl FnMut(Held<'_, T, J>, Duties)) -> bool {
+    pub fn serve(&self, mut round: impl FnMut(Locked<'_, T, J>, Duties)) -> bool {
         for _ in 0..MOST_ROUNDS {
             let Some(mut held) = self.try_lock() else { return false };
             let duties = self.collect(&mut held);
@@ -88,16 +88,16 @@ impl<T, J> Handover<T, J> {
         true
     }
 
-    pub fn try_lock(&self) -> Option<Held<'_, T, J>> {
+    pub fn try_lock(&self) -> Option<Locked<'_, T, J>> {
         self.held.0.try_lock()
     }
 
-    pub fn lock(&self) -> Held<'_, T, J> {
+    pub fn lock(&self) -> Locked<'_, T, J> {
         self.held.0.lock()
     }
 
     /// Takes the duties, and then the jobs that were left before them into `held`.
-    pub fn collect(&self, held: &mut Held<'_, T, J>) -> Duties {
+    pub fn collect(&self, held: &mut Locked<'_, T, J>) -> Duties {
         let Left { jobs, duties } = &self.left.0;
         let duties = if duties.load(Relaxed) == 0 { 0 } else { duties.swap(0, SeqCst) };
         assert!(held.1.is_empty(), "the last jobs were taken in");

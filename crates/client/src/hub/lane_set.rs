@@ -4,8 +4,8 @@ use std::iter;
 use std::ops::BitOrAssign;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
+use onecopy_node_rules::MAX_NODE_LANES;
 use onecopy_pool::Padded;
-use onecopy_protocol::node::MAX_NODE_LANES;
 use onecopy_wire::Time;
 
 use crate::sync::{AtomicU32, AtomicU64};

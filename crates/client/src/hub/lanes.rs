@@ -9,7 +9,7 @@ use onecopy_os::{clock, spin};
 use onecopy_wire::Time;
 
 use super::Hub;
-use super::handover::{Duties, Handover, Held};
+use super::handover::{Duties, Handover, Locked};
 use super::lane_set::LaneSet;
 use crate::runtime::{Job, Runtime};
 use crate::sync::AtomicU64;
@@ -54,7 +54,7 @@ impl Hub {
     fn with_held<R>(
         &self,
         lane: usize,
-        mut held: Held<'_, Runtime, Job>,
+        mut held: Locked<'_, Runtime, Job>,
         work: impl FnOnce(&mut Runtime) -> R,
     ) -> R {
         let mut progress = Progress::default();
@@ -124,7 +124,7 @@ impl Hub {
     /// ended, so the caller has them fail what they were left.
     pub(super) fn hand_off(&self, lanes: LaneSet) {
         self.offered.add(lanes);
-        self.attendance.summon();
+        self.socket_owner.summon();
         if self.common.is_closed() {
             let mut progress = Progress::default();
             while let Some(lane) = self.offered.take_any() {
@@ -157,7 +157,7 @@ impl Hub {
     }
 
     /// A round takes microseconds, and a thread that sleeps on the lock loses far more.
-    fn lock(&self, lane: usize) -> Held<'_, Runtime, Job> {
+    fn lock(&self, lane: usize) -> Locked<'_, Runtime, Job> {
         let runtime = &self.lanes[lane].runtime;
         runtime
             .try_lock()
@@ -169,7 +169,7 @@ impl Hub {
     fn end_round(
         &self,
         index: usize,
-        mut held: Held<'_, Runtime, Job>,
+        mut held: Locked<'_, Runtime, Job>,
         duties: Duties,
         progress: &mut Progress,
     ) {
@@ -214,7 +214,7 @@ impl Hub {
     }
 }
 
-fn take_in(held: &mut Held<'_, Runtime, Job>) {
+fn take_in(held: &mut Locked<'_, Runtime, Job>) {
     let (runtime, jobs) = &mut **held;
     runtime.begin_round(clock::now());
     jobs.drain(..).for_each(|job| runtime.take_in(job));

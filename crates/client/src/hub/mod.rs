@@ -5,7 +5,6 @@
 //! lanes, or a lane and the admission queue.
 
 mod ahead;
-mod attendance;
 pub(crate) mod background;
 mod calls;
 mod handover;
@@ -13,6 +12,7 @@ mod lane_set;
 mod lanes;
 mod roll;
 mod signal;
+mod socket_owner;
 #[cfg(test)]
 mod tests;
 mod wait;
@@ -23,18 +23,18 @@ use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
 pub(crate) use ahead::Runs;
-use attendance::{Attendance, Sentry};
-pub(crate) use attendance::{is_attending, watch_sockets};
 pub(crate) use lane_set::LaneSet;
 use lane_set::{Earliest, Offered};
 use lanes::Lane;
 use onecopy_net::{Poller, Waker};
+use onecopy_node_rules::{AttachmentState, Shares};
 use onecopy_os::fork::Origin;
 use onecopy_os::sync::Mutex;
 use onecopy_pool::{Budget, Padded};
-use onecopy_protocol::node::{AttachmentState, Shares};
 use onecopy_wire::Time;
 use onecopy_wire::map::MapUpdate;
+use socket_owner::{Sentry, SocketOwner};
+pub(crate) use socket_owner::{is_attending, watch_sockets};
 pub(crate) use wait::{Waiter, cooperate};
 
 use crate::admission::{Admission, Room};
@@ -74,7 +74,7 @@ pub(crate) struct Hub {
     next_due: Earliest,
     /// The background thread wakes by then, for an operation's deadline.
     alarm: Earliest,
-    attendance: Attendance,
+    socket_owner: SocketOwner,
     sentry: Sentry,
     driver: Driver,
     poll: Duration,
@@ -96,7 +96,7 @@ impl Hub {
             offered: Offered::default(),
             next_due: Earliest::new(Time::ZERO),
             alarm: Earliest::new(Time::NEVER),
-            attendance: Attendance::new(common.background.clone(), sockets.clone())?,
+            socket_owner: SocketOwner::new(common.background.clone(), sockets.clone())?,
             sentry: Sentry::new(&sockets)?,
             sockets,
             watchers: Arc::default(),
@@ -139,6 +139,6 @@ impl Hub {
         self.common.note_closed();
         self.admit(Admission::close);
         self.each_lane(Runtime::close).for_each(drop);
-        self.attendance.summon();
+        self.socket_owner.summon();
     }
 }

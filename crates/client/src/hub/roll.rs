@@ -32,7 +32,7 @@ pub(super) struct Roll<L> {
     /// Both counts, so that of two who change them, one sees the other.
     count: Padded<AtomicU64>,
     background_listens: AtomicBool,
-    /// Held while that changes.
+    /// Locked while that changes.
     background: Mutex<L>,
 }
 

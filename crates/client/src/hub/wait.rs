@@ -11,8 +11,8 @@ use onecopy_os::{clock, spin};
 use onecopy_wire::Time;
 
 use super::Hub;
-use super::attendance::Attendant;
 use super::signal::Signal;
+use super::socket_owner::Attendant;
 use crate::Driver;
 
 /// A thread that waits, and does the node's I/O meanwhile.
@@ -60,7 +60,7 @@ impl<'a> Waiter<'a> {
     /// Tells whether callers do the I/O at all.
     fn attend(&mut self) -> bool {
         if self.attendant.is_none() && self.hub.driver == Driver::Caller {
-            self.attendant = Some(self.hub.attendance.attend(self.back_soon));
+            self.attendant = Some(self.hub.socket_owner.attend(self.back_soon));
         }
         self.attendant.is_some()
     }
@@ -69,7 +69,7 @@ impl<'a> Waiter<'a> {
         let mut now = clock::now();
         if self.hub.driver != Driver::Caller {
             return self.await_others(deadline - now) || self.park(deadline);
-        } else if self.attendant.is_none() && !self.hub.attendance.wants_poller() {
+        } else if self.attendant.is_none() && !self.hub.socket_owner.wants_poller() {
             // The busier the node, the more of its callers come by, so this scales with the work.
             self.hub.take_turn(now);
             return self.signal.take() || self.park(deadline);
@@ -93,9 +93,9 @@ impl<'a> Waiter<'a> {
 
     /// Polls the signal for a while, unless so many wait that they would take each other's cores.
     fn await_others(&self, limit: Duration) -> bool {
-        let _dependant = self.hub.attendance.depend();
+        let _dependant = self.hub.socket_owner.depend();
         let is_raised = || self.signal.take().then_some(());
-        !self.hub.attendance.is_crowded()
+        !self.hub.socket_owner.is_crowded()
             && spin::until(limit.min(self.hub.poll), is_raised).is_some()
     }
 
@@ -119,7 +119,7 @@ impl<'a> Waiter<'a> {
     }
 
     fn park(&mut self, deadline: Time) -> bool {
-        let _dependant = self.hub.attendance.depend();
+        let _dependant = self.hub.socket_owner.depend();
         self.attendant = None;
         while !self.signal.take() {
             let left = deadline - clock::now();
@@ -152,11 +152,11 @@ impl Hub {
                 let now = clock::now();
                 let in_time = now < *poll_until.get_or_insert(now + self.poll);
                 if in_time && self.driver == Driver::Caller && spin::pays(now) {
-                    let _attendant = self.attendance.attend(true);
+                    let _attendant = self.socket_owner.attend(true);
                     self.take_turn(spin::give_way(now));
                     context.waker().wake_by_ref();
                 } else {
-                    dependant = Some(self.attendance.depend());
+                    dependant = Some(self.socket_owner.depend());
                 }
             }
             poll

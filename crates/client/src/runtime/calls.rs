@@ -3,7 +3,7 @@
 use std::mem;
 use std::task::Waker;
 
-use onecopy_protocol::node::{Grant, OpId, Outcome};
+use onecopy_node_rules::{Grant, OpId, Outcome};
 use onecopy_wire::Version;
 use onecopy_wire::session::{Failure, Source};
 use slab::Slab;

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use onecopy_auth::Credential;
 use onecopy_net::{LinkId, Waker};
+use onecopy_node_rules::{AttachmentState, Rank};
 use onecopy_os::sync::Mutex;
 use onecopy_os::{LeaseClock, clock};
-use onecopy_protocol::node::{AttachmentState, Rank};
 use onecopy_wire::inspect::Scope;
 use onecopy_wire::lanes::{LaneTable, ServerLane};
 use onecopy_wire::map::Volumes;

@@ -3,8 +3,8 @@
 use std::mem;
 
 use onecopy_net::{LinkEvent, LinkId, NetError};
+use onecopy_node_rules::{Node, NodeNet};
 use onecopy_os::clock;
-use onecopy_protocol::node::{Node, NodeNet};
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::frame;
 use onecopy_wire::lanes::ServerLane;

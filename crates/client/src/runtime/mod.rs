@@ -15,12 +15,12 @@ pub(crate) use common::{Asker, Chore, Common, Question};
 use onecopy_cluster::ClusterFile;
 use onecopy_copy_log::CopyLog;
 use onecopy_net::{Inbox, Links, Poller, Ready};
+use onecopy_node_rules::{
+    AttachmentState, Frames, Grant, Node, NodeIo, NodeNet, Operation, Outcome, Update,
+};
 use onecopy_pool::Page;
 use onecopy_protocol::ahead::Hint;
 use onecopy_protocol::known_map::has_victim_cache;
-use onecopy_protocol::node::{
-    AttachmentState, Frames, Grant, Node, NodeIo, NodeNet, Operation, Outcome, Update,
-};
 use onecopy_protocol::settings::ReadAhead;
 use onecopy_wire::map::MapUpdate;
 use onecopy_wire::session::{Failure, Reason, ToServer};

@@ -13,7 +13,7 @@ const GRACE: Duration = Duration::from_secs(2);
 /// What all lanes have heard from the servers that they cannot use.
 #[derive(Default)]
 pub(super) struct Refusals {
-    run: Run,
+    run: Streak,
     /// The lanes that had a connection at their last tick.
     connected: FxHashSet<usize>,
     /// The server that last turned the node away, and why, until it lets it in.
@@ -53,9 +53,9 @@ impl Refusals {
 
 /// The first and the latest refusal of a run in which no server was connected.
 #[derive(Default)]
-struct Run(Option<(Time, Time)>);
+struct Streak(Option<(Time, Time)>);
 
-impl Run {
+impl Streak {
     fn note(&mut self, now: Time) {
         self.0 = Some((self.0.map_or(now, |(first, _)| first), now));
     }
@@ -78,7 +78,7 @@ mod tests {
     #[test]
     fn only_a_lasting_run_with_no_connection_is_final() {
         let refused = |seconds: &[u64]| {
-            let mut refusals = Run::default();
+            let mut refusals = Streak::default();
             seconds.iter().for_each(|&second| refusals.note(at(second)));
             refusals
         };

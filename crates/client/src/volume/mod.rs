@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use onecopy_protocol::node::Operation;
+use onecopy_node_rules::Operation;
 use onecopy_wire::session::{Failure, Placement, Source};
 use onecopy_wire::{Block, BlockAddr, Time, VolumeId};
 pub use update::{Change, Updated};

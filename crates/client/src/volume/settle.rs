@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use onecopy_protocol::node::Operation;
+use onecopy_node_rules::Operation;
 use onecopy_wire::block::STRIPE_BLOCKS;
 use onecopy_wire::{BlockAddr, ShardId};
 

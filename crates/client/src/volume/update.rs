@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use onecopy_node_rules::{Operation, Update};
 use onecopy_os::clock;
-use onecopy_protocol::node::{Operation, Update};
 use onecopy_wire::{Block, BlockAddr, Time, Version};
 
 use super::Volume;

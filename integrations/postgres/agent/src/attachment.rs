@@ -23,7 +23,7 @@ use crate::stamp::{self, BLANK, OTHER_DATA, OTHER_DIRECTORY, OTHER_MOMENT, WITNE
 use crate::tablespaces::{self, Stamps};
 
 /// Storage that does not answer is waited for, as a disk would be.
-pub const PATIENCE: Duration = Duration::from_hours(365 * 24);
+pub const STORAGE_TIMEOUT: Duration = Duration::from_hours(365 * 24);
 
 /// The servers heard the volume's holder lately. It may be this instance's own agent, if that died
 /// while the network was cut, so this may pass. A true successor changes the stamp, which does not.
@@ -38,7 +38,7 @@ pub fn open(file: &ClusterFile, name: &str, buffers: usize) -> Result<(EngineVol
     let node = Options {
         cache: ((buffers + SLOTS) * BLOCK_SIZE) as u64,
         label: format!("postgres {}", parent_id()),
-        timeout: PATIENCE,
+        timeout: STORAGE_TIMEOUT,
         // All backends' reads pass through one thread here, and its hits count only storage RAM.
         read_ahead: Some(onecopy_client::ReadAhead::Off),
         ..Options::default()

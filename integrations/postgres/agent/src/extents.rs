@@ -11,7 +11,7 @@ use onecopy_client::{BLOCK_SIZE, EngineCompletion, EngineRequest, EngineVolume, 
 use onecopy_postgres_channel::Fork;
 use onecopy_wire::ZERO_BLOCK;
 
-use crate::attachment::PATIENCE;
+use crate::attachment::STORAGE_TIMEOUT;
 
 /// Blocks in an extent.
 pub const EXTENT: u64 = 128;
@@ -161,7 +161,8 @@ fn read_lists(volume: &EngineVolume) -> Result<BTreeMap<u64, Vec<u8>>> {
             queue.submit(group, EngineRequest::ReadUncached(first_block(group * GROUP)))?;
         }
         for _ in batch {
-            let EngineCompletion { tag, result } = queue.wait(PATIENCE).context("no answer")?;
+            let EngineCompletion { tag, result } =
+                queue.wait(STORAGE_TIMEOUT).context("no answer")?;
             let page = result?.page.expect("a read gives a page");
             if page[..] != ZERO_BLOCK {
                 lists.insert(tag, page.to_vec());

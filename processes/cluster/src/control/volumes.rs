@@ -1,9 +1,9 @@
 //! An operator's calls that read and change volumes.
 
-use onecopy_os::random;
-use onecopy_protocol::map_rules::{
+use onecopy_map_rules::{
     Action, Order, Outcome, Refusal, VolumeEdit, VolumeRef, check_volume_name,
 };
+use onecopy_os::random;
 use onecopy_wire::NodeId;
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::map::{Share, Volume, Volumes};

@@ -14,13 +14,13 @@ use crate::messages::KEEPALIVE;
 /// How long an answer counts, unless the next comes sooner.
 const ANSWER_LIFE: Duration = KEEPALIVE.saturating_mul(2);
 
-pub(super) struct Hearing {
+pub(super) struct LastAnswers {
     started: Time,
     /// By coordinator, when it last answered, and the servers that it missed then.
     answers: BTreeMap<u32, (Time, Vec<ServerId>)>,
 }
 
-impl Hearing {
+impl LastAnswers {
     pub fn new() -> Self {
         Self { started: clock::now(), answers: BTreeMap::new() }
     }

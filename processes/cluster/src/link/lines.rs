@@ -9,7 +9,7 @@ use onecopy_wire::map::{ClusterMap, MapUpdate};
 
 use super::Shared;
 use crate::connection::{self, Failure, after};
-use crate::messages::{FromLink, KEEPALIVE, Mark, Purpose, Reign, ToLink};
+use crate::messages::{FromLink, KEEPALIVE, MapMark, Purpose, Reign, ToLink};
 use crate::{ControlError, CoordinatorEntry};
 
 /// A coordinator that has been silent for this long is dialled again.
@@ -158,7 +158,7 @@ impl Shared {
         Failure::Rejected(refusal().to_string())
     }
 
-    fn deliver(&self, mark: Mark, update: MapUpdate) {
+    fn deliver(&self, mark: MapMark, update: MapUpdate) {
         self.credential.note_revoked(&update.revoked);
         let mut state = self.state.lock();
         (state.mark, state.refusal) = (state.mark.max(Some(mark)), None);

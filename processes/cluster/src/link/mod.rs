@@ -16,22 +16,22 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use onecopy_auth::Credential;
+use onecopy_map_rules::fate::Fate;
 use onecopy_net::Connection;
 use onecopy_os::clock;
 use onecopy_os::sync::{Condvar, Mutex};
-use onecopy_protocol::fate::Fate;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, ShardEntry};
 use onecopy_wire::{ServerId, ShardId, Time};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::calls::LinkCalls;
-use self::hearing::Hearing;
+use self::hearing::LastAnswers;
 pub use self::own_run::OwnRun;
 use self::proposals::Proposals;
 use self::stranded::Stranded;
 use crate::connection::{Failure, after};
-use crate::messages::{Answer, FromLink, KEEPALIVE, MAX_PROPOSALS, Mark, Reign};
+use crate::messages::{Answer, FromLink, KEEPALIVE, MAX_PROPOSALS, MapMark, Reign};
 use crate::race::FirstTry;
 use crate::roster::Roster;
 use crate::{ClusterFile, Control, ControlError, CoordinatorEntry};
@@ -60,7 +60,7 @@ impl Interest {
 /// A standing connection to the coordinators. Dropping it ends its threads.
 pub struct MapLink(Arc<Shared>);
 
-type OnUpdate = Box<dyn FnMut(Mark, MapUpdate) + Send>;
+type OnUpdate = Box<dyn FnMut(MapMark, MapUpdate) + Send>;
 
 struct Shared {
     credential: Credential,
@@ -77,9 +77,9 @@ struct Shared {
 
 struct State {
     first_map: Option<ClusterMap>,
-    mark: Option<Mark>,
+    mark: Option<MapMark>,
     /// How far a partner has seen the map.
-    told: Option<Mark>,
+    told: Option<MapMark>,
     /// Why it took no map from the last leader that it asked.
     refusal: Option<fn() -> ControlError>,
     /// By id, each coordinator's connection, and its reign if it says that it leads.
@@ -87,7 +87,7 @@ struct State {
     /// For each coordinator that has a thread, why the first map has not come from it.
     failures: BTreeMap<u32, (CoordinatorEntry, Failure)>,
     proposals: Proposals,
-    hearing: Hearing,
+    hearing: LastAnswers,
     leader_heard: Time,
     stranded: Option<Stranded>,
     /// By number, the calls that are waited for.
@@ -124,9 +124,9 @@ impl MapLink {
         file: &ClusterFile,
         credential: Credential,
         interest: Interest,
-        seen: Option<Mark>,
+        seen: Option<MapMark>,
         own_run: Option<OwnRun>,
-        on_update: impl FnMut(Mark, MapUpdate) + Send + 'static,
+        on_update: impl FnMut(MapMark, MapUpdate) + Send + 'static,
     ) -> Self {
         let shared = Arc::new(Shared {
             credential,
@@ -143,7 +143,7 @@ impl MapLink {
                 lines: BTreeMap::new(),
                 failures: BTreeMap::new(),
                 proposals: Proposals::default(),
-                hearing: Hearing::new(),
+                hearing: LastAnswers::new(),
                 leader_heard: clock::now(),
                 stranded: None,
                 answers: BTreeMap::new(),
@@ -165,12 +165,12 @@ impl MapLink {
     }
 
     /// How far it has seen the map's history.
-    pub fn mark(&self) -> Mark {
+    pub fn mark(&self) -> MapMark {
         self.0.state.lock().mark.unwrap_or_default()
     }
 
     /// From now on it also takes no map that does not descend from `mark`, which a partner has seen.
-    pub fn require(&self, mark: Mark) {
+    pub fn require(&self, mark: MapMark) {
         let mut state = self.0.state.lock();
         state.told = state.told.max(Some(mark));
     }

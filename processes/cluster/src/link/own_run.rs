@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use onecopy_map_rules::runs::{Reach, Run};
 use onecopy_os::sync::Mutex;
-use onecopy_protocol::runs::{Reach, Run};
 use onecopy_wire::Member;
 
 /// Shared by a server and its [`super::MapLink`].

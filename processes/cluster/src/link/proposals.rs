@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use onecopy_protocol::fate::{Fate, leaves_one, named_mirror};
+use onecopy_map_rules::fate::{Fate, leaves_one, named_mirror};
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{Change, Proposal};
 use onecopy_wire::{ServerId, ShardId};
@@ -11,7 +11,7 @@ use onecopy_wire::{ServerId, ShardId};
 /// A proposal that has waited this long for the leader's voice may no longer be wanted.
 pub(super) const PROPOSAL_LIFE: Duration = Duration::from_millis(500);
 
-struct Held {
+struct HeldProposal {
     proposal: Proposal,
     made: Instant,
     needs_majority: bool,
@@ -19,7 +19,7 @@ struct Held {
     epoch: Option<Epoch>,
 }
 
-impl Held {
+impl HeldProposal {
     fn is_live(&self, now: Instant) -> bool {
         now - self.made < PROPOSAL_LIFE
     }
@@ -29,7 +29,7 @@ impl Held {
 pub(super) struct Proposals {
     /// Each shard's latest floor and latest other proposal. The floors come last, as one may rule a
     /// new primary out.
-    held: BTreeMap<(bool, ShardId), Held>,
+    held: BTreeMap<(bool, ShardId), HeldProposal>,
     /// By shard and mirror, the last revision at which a proposal of that has left.
     left: BTreeMap<(ShardId, Option<ServerId>), u64>,
     /// The epoch in which it last warned that one was dropped.
@@ -41,7 +41,8 @@ impl Proposals {
         for &proposal in proposals {
             let key = (matches!(proposal.change, Change::Floor(_)), proposal.shard);
             let needs_majority = are_moves || leaves_one(proposal.change);
-            self.held.insert(key, Held { proposal, made: now, needs_majority, epoch: None });
+            self.held
+                .insert(key, HeldProposal { proposal, made: now, needs_majority, epoch: None });
         }
     }
 
@@ -92,7 +93,7 @@ impl Proposals {
         now: Instant,
     ) -> Fate {
         let may_leave =
-            |it: &Held| it.is_live(now) && named_mirror(it.proposal.change) == Some(mirror);
+            |it: &HeldProposal| it.is_live(now) && named_mirror(it.proposal.change) == Some(mirror);
         if self.left.get(&(shard, mirror)).is_some_and(|&last| last >= revision) {
             Fate::Sent
         } else if self.held.get(&(false, shard)).is_some_and(may_leave) {

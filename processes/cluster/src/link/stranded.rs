@@ -9,7 +9,7 @@ use super::proposals::PROPOSAL_LIFE;
 use crate::messages::FromLink;
 
 /// How long proposals wait for the leader's voice, and how soon the next coordinator is asked.
-const PATIENCE: Duration = Duration::from_millis(750);
+const LEADER_SILENCE: Duration = Duration::from_millis(750);
 
 /// An unbroken run of proposals during which no leader was heard.
 #[derive(Clone, Copy)]
@@ -24,7 +24,7 @@ impl State {
     pub(super) fn review_stranding(&mut self, now: Instant) {
         // After a longer gap, it may be this process that stood still.
         let unbroken = self.stranded.filter(|it| now - it.last_proposal < PROPOSAL_LIFE);
-        let next_plea = if self.leader().is_some() { now + PATIENCE } else { now };
+        let next_plea = if self.leader().is_some() { now + LEADER_SILENCE } else { now };
         let Stranded { mut next_plea, mut pleas, .. } =
             unbroken.unwrap_or(Stranded { last_proposal: now, next_plea, pleas: 0 });
         // Every leader would refuse a server that one has refused.
@@ -33,7 +33,7 @@ impl State {
             if let Some((line, _)) = followers.cycle().nth(pleas) {
                 line.send_or_hang_up(&FromLink::Stranded);
             }
-            (next_plea, pleas) = (now + PATIENCE, pleas + 1);
+            (next_plea, pleas) = (now + LEADER_SILENCE, pleas + 1);
         }
         self.stranded = Some(Stranded { last_proposal: now, next_plea, pleas });
     }

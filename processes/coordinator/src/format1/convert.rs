@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use onecopy_cluster::{CoordinatorEntry, VoterSet};
-use onecopy_protocol::map_rules::MapState;
+use onecopy_map_rules::MapState;
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::map::{

@@ -3,7 +3,7 @@
 //! Every coordinator converts alone and at its own point of the log, so each entry is converted by
 //! what it says, and by nothing else.
 
-use onecopy_protocol::map_rules::{Action, NOBODY, Order};
+use onecopy_map_rules::{Action, NOBODY, Order};
 use openraft::EntryPayload;
 
 use crate::image::Image;

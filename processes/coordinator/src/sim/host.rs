@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::scheduler::{self, Owner};
 use super::world::with;
-use crate::consensus::PATIENCE;
+use crate::consensus::PEER_TIMEOUT;
 use crate::framed::Ended;
 use crate::node::Node;
 use crate::peers::{self, Request, Sender};
@@ -42,7 +42,7 @@ impl Line {
     pub async fn dial(_: &Credential, to: &CoordinatorEntry) -> Result<Self, Ended> {
         let route = scheduler::running().machine().map(|from| (from, to.id));
         let to = route.and_then(|it| with(|world| world.routes.get(&it).copied())).unwrap_or(to.id);
-        let run = timeout(PATIENCE, visit(to, |node| async move { node.run })).await??;
+        let run = timeout(PEER_TIMEOUT, visit(to, |node| async move { node.run })).await??;
         Ok(Self { to, run, firewall_resets: with(|world| world.firewall_resets) })
     }
 

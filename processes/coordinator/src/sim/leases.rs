@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use onecopy_cluster::messages::{Answer, Call, Mark};
-use onecopy_protocol::lone_lease::{LeaseRequest, LoneTerm, Promises};
-use onecopy_protocol::map_rules::{Action, Order};
+use onecopy_cluster::messages::{Answer, Call, MapMark};
+use onecopy_map_rules::lone_lease::{LeaseRequest, LoneTerm, Promises};
+use onecopy_map_rules::{Action, Order};
 use onecopy_protocol::timing::{HEARTBEAT, LEASE, after_drift};
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
 use onecopy_wire::{Incarnation, Member, Time};
@@ -32,7 +32,7 @@ struct Holder {
     primary: Member,
     term: LoneTerm,
     /// Without one it passes for a process of whichever epoch a coordinator is in.
-    seen: Option<Mark>,
+    seen: Option<MapMark>,
     promises: Promises,
     leased_until: Time,
     /// When some coordinator was first seen to have applied the end of its term.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_cluster::ClusterFile;
-use onecopy_wire::history::Mark;
+use onecopy_wire::history::MapMark;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
@@ -15,7 +15,7 @@ use super::world::with;
 use crate::log_file::{self, Change, Done, Found};
 use crate::node::Node;
 use crate::store::Store;
-use crate::{Error, consensus, deposits, leading};
+use crate::{Error, consensus, leading, shutdown_images};
 
 pub struct Machine {
     /// What its next process starts with.
@@ -26,8 +26,8 @@ pub struct Machine {
     /// Something outside its disk shows that it ran before.
     pub has_run: bool,
     /// How far its host remembers it to have committed.
-    pub remembered: Option<Mark>,
-    pub set_began: Option<Mark>,
+    pub remembered: Option<MapMark>,
+    pub set_began: Option<MapMark>,
     /// Earlier states of the disk.
     pub backups: Vec<Vec<u8>>,
     /// Its disk was set back, and it has not voted since.
@@ -118,8 +118,11 @@ pub async fn stop(id: u32) {
     let has_lived = scheduler::spawn(Owner::Generation(id), resignation).await.is_ok();
     crash(id);
     if has_lived {
-        let _ =
-            scheduler::spawn(Owner::Process(id), async move { deposits::leave(&node).await }).await;
+        let _ = scheduler::spawn(
+            Owner::Process(id),
+            async move { shutdown_images::leave(&node).await },
+        )
+        .await;
     }
 }
 

@@ -17,7 +17,7 @@ use super::restarts::{calm, cut};
 use super::scheduler::{self, Owner};
 use super::world::with;
 use super::{HEALING, any_size, machine, operators, start};
-use crate::consensus::{LEADER_SILENCE, PATIENCE};
+use crate::consensus::{LEADER_SILENCE, PEER_TIMEOUT};
 use crate::leading;
 use crate::node::Node;
 use crate::peers::{Dialler, Request};
@@ -135,9 +135,9 @@ pub async fn distant_leader_regains_the_lead() {
     for _ in 0..2 {
         let Some(heir) = near_leader() else { return };
         // It can win only with the whole log.
-        sleep(PATIENCE).await;
+        sleep(PEER_TIMEOUT).await;
         let _ = heir.raft().expect("it leads").trigger().transfer_leader(distant).await;
-        sleep(PATIENCE).await;
+        sleep(PEER_TIMEOUT).await;
         within(RESIGNING, "it keeps a lead that it was handed", || near_leader().is_some()).await;
     }
     if timeout(Duration::from_secs(5), operators::create_volume()).await.is_err() {
@@ -172,7 +172,7 @@ async fn elect_on_new_connections(round_trip: Duration) {
     let limit = LEADER_SILENCE * 3 / 2 + round_trip * 5 / 2;
     within(limit, "no pre-vote is won", || nodes.iter().any(has_voted)).await;
     // Two may stand at once.
-    within(PATIENCE + 10 * round_trip, "nobody is elected", || reign() > Some(before)).await;
+    within(PEER_TIMEOUT + 10 * round_trip, "nobody is elected", || reign() > Some(before)).await;
     pass();
 }
 
@@ -183,12 +183,12 @@ pub async fn dropped_connections() {
     let (peer, spares) = (leader.peers().remove(0), Arc::new(Spares::default()));
     let (id, peers) = (peer.entry.id, vec![(peer, Arc::clone(&spares))]);
     let mut dialler = Dialler { peers, is_hushed: Arc::default() };
-    for idle in [Duration::ZERO, PATIENCE] {
+    for idle in [Duration::ZERO, PEER_TIMEOUT] {
         let mut client = dialler.new_client(id, &EmptyNode {}).await;
         assert!(client.ask::<Fitness>(Request::Probe).await.is_ok());
         sleep(idle).await;
         drop(client);
-        spares.trust_for(PATIENCE);
+        spares.trust_for(PEER_TIMEOUT);
         assert_eq!(spares.take().is_some(), idle.is_zero(), "after {idle:?}");
     }
     pass();
@@ -199,7 +199,7 @@ pub async fn distant_dial() {
     calm(3).await;
     let leader = with(|world| world.leader()).expect("a calm cluster has a leader");
     let mut peer = leader.peers().remove(0);
-    with(|world| world.machine(peer.entry.id).distance = PATIENCE / 3);
+    with(|world| world.machine(peer.entry.id).distance = PEER_TIMEOUT / 3);
     if peer.ask::<Fitness>(Request::Probe).await.is_err() {
         with(|world| world.broken("slow: it cannot be dialled".into()));
     }
@@ -366,7 +366,7 @@ pub async fn repeats_on_slow_disks() {
 /// Every sync takes longer than a request may, and each proposal follows the answer to the last.
 pub async fn steady_proposals_on_slow_disks() {
     calm(3).await;
-    with(|world| world.machines.values_mut().for_each(|it| it.slow = PATIENCE * 5 / 4));
+    with(|world| world.machines.values_mut().for_each(|it| it.slow = PEER_TIMEOUT * 5 / 4));
     let leader = with(|world| world.leader()).expect("a calm cluster has a leader");
     for floor in 1..=5 {
         let change = Change::Floor(Version(floor));

@@ -436,7 +436,7 @@ fn recovery_covers_every_vote_and_entry_that_may_have_been_promised() {
 #[test]
 #[cfg(debug_assertions)]
 fn each_guard_of_a_restart_is_missed_when_it_is_off() {
-    needs(Guard::DepositServesOnce, "lost", restarts::second_successor);
+    needs(Guard::ShutdownImageServesOnce, "lost", restarts::second_successor);
     needs(Guard::MajorityVetsSuccessor, "lost", restarts::replaced_while_frozen);
     needs(Guard::MajorityVetsSuccessor, "lost", restarts::address_goes_back);
     needs(Guard::MajorityVetsSuccessor, "lost", restarts::address_goes_back_after_a_restart);

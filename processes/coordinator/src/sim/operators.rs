@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::select_all;
 use onecopy_cluster::messages::{Answer, Call};
 use onecopy_cluster::{ClusterFile, CoordinatorEntry, VoterSet};
-use onecopy_protocol::map_rules::{Action, Order, Outcome, Refusal};
+use onecopy_map_rules::{Action, Order, Outcome, Refusal};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::{sleep, timeout};

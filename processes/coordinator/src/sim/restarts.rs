@@ -203,7 +203,7 @@ pub async fn replaced_without_a_leader() {
     pass();
 }
 
-/// One leaves a deposit, comes back, helps to commit what the keeper misses, and crashes. Its next
+/// One leaves a shutdown image, comes back, helps to commit what the keeper misses, and crashes. Its next
 /// process has an old disk, and reaches only that keeper.
 pub async fn second_successor() {
     let [id, keeper, third] = calm(3).await[..] else { unreachable!() };

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_auth::Credential;
-use onecopy_cluster::messages::Mark;
+use onecopy_cluster::messages::MapMark;
 use onecopy_cluster::{ClusterFile, CoordinatorState};
 use onecopy_wire::VolumeId;
 use rand::rngs::StdRng;
@@ -47,7 +47,7 @@ pub struct World {
     pub sets: Vec<BTreeSet<u32>>,
     pub acknowledged: BTreeMap<VolumeId, String>,
     /// What each position of the log has stood for: an entry, a generation and a list of volumes.
-    history: BTreeMap<u64, (LogId, Mark, u64, u64)>,
+    history: BTreeMap<u64, (LogId, MapMark, u64, u64)>,
     /// Signalled when a change or a recovery takes a step, for faults to aim at.
     pub tender: Arc<Notify>,
     pub faults: u64,

@@ -4,8 +4,8 @@ use std::fmt::Display;
 use std::sync::atomic::Ordering::Relaxed;
 
 use onecopy_auth::Holder;
+use onecopy_map_rules::runs::Reach;
 use onecopy_net::LinkId;
-use onecopy_protocol::runs::Reach;
 use onecopy_server_rules::lane_for;
 use onecopy_wire::frame::{Caller, Greeting, PartnerHello};
 

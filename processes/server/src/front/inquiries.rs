@@ -18,7 +18,7 @@ use crate::mail::{Letter, Question};
 use crate::rights;
 
 /// For a read of a disk that hangs. Tools give up sooner, and this frees their places.
-const PATIENCE: Duration = Duration::from_secs(10);
+const INQUIRY_TIMEOUT: Duration = Duration::from_secs(10);
 
 struct Inquiry {
     tool: LinkId,
@@ -60,7 +60,7 @@ impl Front {
             Query::Digests(shard)
             | Query::PastEnd { shard, .. }
             | Query::Stored { shard, .. }
-            | Query::Owed { shard, .. }
+            | Query::Damaged { shard, .. }
             | Query::Checksums(shard, _)
             | Query::Kept(shard, _) => {
                 let lane = self.process.table.lane_of(shard).0.into();
@@ -72,7 +72,7 @@ impl Front {
         };
         self.links.set_deferred(tool, true);
         self.inquiries.asked += 1;
-        let (deadline, answers) = (clock::now() + PATIENCE, BTreeMap::new());
+        let (deadline, answers) = (clock::now() + INQUIRY_TIMEOUT, BTreeMap::new());
         let inquiry = Inquiry { tool, query, deadline, lanes, answers, is_relayed: false };
         self.ask_lanes(self.inquiries.asked, inquiry);
     }
@@ -102,7 +102,7 @@ impl Front {
             self.describe_process(status);
         }
         if let (Query::Revoke(serial, _), Answer::Revoked) = (&inquiry.query, &answer)
-            && !self.process.lineage.has_kept(*serial)
+            && !self.process.map_ancestry.has_kept(*serial)
         {
             answer = Answer::Unavailable("the revocation is not on its disk yet".into());
         }
@@ -192,7 +192,7 @@ impl Front {
     fn describe_process(&self, status: &mut ServerStatus) {
         let process = &self.process;
         status.pid = std::process::id();
-        status.files_gone = process.lineage.directories.gone().map(ToString::to_string);
+        status.files_gone = process.map_ancestry.directories.gone().map(ToString::to_string);
         status.refused_map = process.map_link.refusal().map(|it| it.to_string());
         status.revoked = self.links.credential().revoked_beyond(0).into_iter().flatten().collect();
         status.refused_copy = process.own_run.last_copy().map(|(at, ago)| (at, ago.as_secs()));

@@ -82,9 +82,9 @@ impl Front {
         }
         drop((self.gate, self.links));
         let ended = self.lanes.end();
-        self.process.lineage.directories.check().map_err(ServerError::Gone)?;
+        self.process.map_ancestry.directories.check().map_err(ServerError::Gone)?;
         ended?;
-        orderly_stop::note(&self.process.lineage.directories);
+        orderly_stop::note(&self.process.map_ancestry.directories);
         tracing::info!("server {} has stopped", self.process.me.server);
         Ok(())
     }
@@ -146,8 +146,9 @@ impl Front {
         let now = clock::now();
         self.next_tick = now + TICK;
         original::check_not_displaced(&self.process.own_run)?;
-        self.process.lineage.check_written()?;
-        if let Some(gone) = self.process.lineage.directories.gone().filter(|_| !self.is_evacuating)
+        self.process.map_ancestry.check_written()?;
+        if let Some(gone) =
+            self.process.map_ancestry.directories.gone().filter(|_| !self.is_evacuating)
         {
             tracing::warn!(
                 "{gone}; this server takes no more writes, and stops once its partners have its shards"

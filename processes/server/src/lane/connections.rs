@@ -2,8 +2,8 @@
 
 use std::fmt::Display;
 
+use onecopy_map_rules::runs::Reach;
 use onecopy_net::{LinkId, NetError, Released};
-use onecopy_protocol::runs::Reach;
 use onecopy_server_rules::{ConnId, Ruling};
 use onecopy_wire::frame::{Caller, Greeting, PartnerHello};
 use onecopy_wire::lanes::ServerLane;

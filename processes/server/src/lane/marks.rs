@@ -11,7 +11,7 @@ use onecopy_protocol::guard::Guard;
 use onecopy_server_rules::ServerNet;
 use onecopy_server_rules::disk::Ticket;
 use onecopy_wire::Time;
-use onecopy_wire::history::{Epoch, Mark};
+use onecopy_wire::history::{Epoch, MapMark};
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::MapUpdate;
 use onecopy_wire::peer::PeerMessage;
@@ -26,16 +26,16 @@ pub struct Marks {
     /// The epoch that the partners were last told.
     epoch: Epoch,
     /// The latest mark that a partner of the same epoch has told of.
-    awaited: Mark,
+    awaited: MapMark,
     /// Writes that are durable, and the mark that their acknowledgement waits for.
-    held: Option<(Ticket, Mark)>,
+    held: Option<(Ticket, MapMark)>,
     /// The partners whose mark is of another epoch, and since when.
-    foreign: BTreeMap<ServerLane, (Mark, Time)>,
+    foreign: BTreeMap<ServerLane, (MapMark, Time)>,
 }
 
 impl Marks {
     /// A write waits only for the marks that came before it, or a run of them would starve it.
-    fn release(&mut self, stored: Ticket, is_durable: impl Fn(Mark) -> bool) -> Option<Ticket> {
+    fn release(&mut self, stored: Ticket, is_durable: impl Fn(MapMark) -> bool) -> Option<Ticket> {
         let (ticket, mark) = *self.held.get_or_insert((stored, self.awaited));
         self.held.take_if(|_| is_durable(mark)).map(|_| ticket)
     }
@@ -53,7 +53,7 @@ impl Lane {
     /// The next ticket that the machine may take as durable.
     pub(super) fn next_durable(&mut self) -> Option<Ticket> {
         let stored = Some(self.machine.store.durable()).filter(|&it| it > self.durable)?;
-        self.marks.release(stored, |mark| self.process.lineage.is_durable(mark))
+        self.marks.release(stored, |mark| self.process.map_ancestry.is_durable(mark))
     }
 
     /// Call it before anything else is sent on a new link.
@@ -62,16 +62,16 @@ impl Lane {
         self.tell_mark(partner);
     }
 
-    pub(super) fn on_mark(&mut self, partner: ServerLane, mark: Mark) {
+    pub(super) fn on_mark(&mut self, partner: ServerLane, mark: MapMark) {
         let link = &self.process.map_link;
         if mark.epoch != link.mark().epoch {
             self.marks.foreign.entry(partner).or_insert((mark, clock::now())).0 = mark;
             return;
         }
         self.marks.foreign.remove(&partner);
-        if !self.process.lineage.is_durable(mark) && Guard::MirrorTakesMark.holds() {
+        if !self.process.map_ancestry.is_durable(mark) && Guard::MirrorTakesMark.holds() {
             link.require(mark);
-            self.process.lineage.tell(mark);
+            self.process.map_ancestry.tell(mark);
             self.marks.awaited = self.marks.awaited.max(mark);
         }
     }

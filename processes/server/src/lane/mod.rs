@@ -247,14 +247,14 @@ impl Lane {
         if self.process.flags.was_dialled.load(Relaxed) {
             self.machine.server.note_dialled();
         }
-        if !self.is_evacuating && self.process.lineage.directories.gone().is_some() {
+        if !self.is_evacuating && self.process.map_ancestry.directories.gone().is_some() {
             self.is_evacuating = true;
             self.machine.apply(Server::evacuate);
         }
         self.review_marks(now);
         let reports = self.process.mailboxes.iter().filter_map(|it| it.report.load_full());
         reports.for_each(|report| self.machine.server.on_report(report));
-        let recording_since = self.process.lineage.writing_since();
+        let recording_since = self.process.map_ancestry.writing_since();
         self.machine.server.note_disk(self.machine.store.queueing(), recording_since);
         self.machine.apply(Server::tick);
         if let Some(mut pool) = self.process.ram_pool.try_lock() {

@@ -11,7 +11,7 @@ use onecopy_wire::inspect::Answer;
 use crate::mail::{News, ToFront};
 
 /// How long a node may take to answer. Tools wait longer than this.
-const PATIENCE: Duration = Duration::from_secs(2);
+const RELAY_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct Relay {
     number: u64,
@@ -32,7 +32,7 @@ impl Relays {
 
     /// A node has been asked, and its answer will carry `number`.
     pub fn begin(&mut self, number: u64, node: LinkId, now: Time) {
-        self.waiting.push(Relay { number, node, deadline: now + PATIENCE });
+        self.waiting.push(Relay { number, node, deadline: now + RELAY_TIMEOUT });
         self.to_front.tell(News::Relayed(number));
     }
 

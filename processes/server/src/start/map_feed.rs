@@ -14,12 +14,12 @@ use onecopy_auth::Credential;
 use onecopy_cluster::{ClusterFile, Interest, MapLink, OwnRun};
 use onecopy_net::Waker;
 use onecopy_wire::ShardId;
-use onecopy_wire::history::{Epoch, Mark};
+use onecopy_wire::history::{Epoch, MapMark};
 use onecopy_wire::map::{MapUpdate, ShardEntry};
 use parking_lot::Mutex;
 
 use crate::front::add_update;
-use crate::lineage::Lineage;
+use crate::map_ancestry::MapAncestry;
 use crate::positions::NoteSender;
 
 /// With this many updates unread, later ones are merged.
@@ -32,12 +32,12 @@ const REVOCATION_CHECK: Duration = Duration::from_millis(100);
 struct Marked(Mutex<BTreeMap<ShardId, (Epoch, u64)>>);
 
 impl Marked {
-    fn note(&self, mark: Mark, entries: &[ShardEntry]) {
+    fn note(&self, mark: MapMark, entries: &[ShardEntry]) {
         self.0.lock().extend(entries.iter().map(|it| (it.shard, (mark.epoch, it.revision))));
     }
 
     /// The entries that have no news but their floor.
-    fn floors_in(&self, mark: Mark, update: &MapUpdate) -> Option<MapUpdate> {
+    fn floors_in(&self, mark: MapMark, update: &MapUpdate) -> Option<MapUpdate> {
         let marked = self.0.lock();
         let is_marked = |it: &ShardEntry| marked.get(&it.shard) == Some(&(mark.epoch, it.revision));
         let shards = Vec::from_iter(update.shards.iter().copied().filter(is_marked));
@@ -49,30 +49,30 @@ pub fn follow_map(
     file: &ClusterFile,
     credential: Credential,
     own_run: &OwnRun,
-    lineage: &Arc<Lineage>,
+    map_ancestry: &Arc<MapAncestry>,
     floors: NoteSender,
     waker: Waker,
 ) -> io::Result<(MapLink, Receiver<MapUpdate>)> {
-    let (seen, lineage) = (lineage.seen, Arc::downgrade(lineage));
+    let (seen, map_ancestry) = (map_ancestry.seen, Arc::downgrade(map_ancestry));
     let ((sender, updates), (bell, rung)) =
         (mpsc::sync_channel(MAX_UPDATES), mpsc::sync_channel(1));
-    let unmarked = Arc::new(Mutex::new(None::<(Mark, MapUpdate)>));
+    let unmarked = Arc::new(Mutex::new(None::<(MapMark, MapUpdate)>));
     let (waiting, own) = (Arc::clone(&unmarked), credential.clone());
     let marked = Arc::new(Marked::default());
     let shortcut = (Arc::clone(&marked), sender.clone(), waker.clone());
     thread::Builder::new().name("map-feed".into()).spawn(move || {
         let mut kept = 0;
         while rung.recv_timeout(REVOCATION_CHECK) != Err(RecvTimeoutError::Disconnected)
-            && let Some(lineage) = lineage.upgrade()
+            && let Some(map_ancestry) = map_ancestry.upgrade()
         {
             let next = waiting.lock().take();
-            let next = next.filter(|(mark, update)| lineage.advance(*mark, update));
+            let next = next.filter(|(mark, update)| map_ancestry.advance(*mark, update));
             if let Some(revoked) = own.revoked_beyond(kept) {
                 kept = revoked.len();
-                lineage.keep_revoked(revoked);
+                map_ancestry.keep_revoked(revoked);
             }
             // A wait for the front must not keep the directories locked.
-            drop(lineage);
+            drop(map_ancestry);
             if let Some((mark, update)) = next
                 && sender.send(update.clone()).is_ok()
             {

@@ -13,10 +13,10 @@ use std::time::{Duration, Instant};
 
 use onecopy_cluster::{ClusterFile, ControlError, MapLink, OwnRun, Role};
 use onecopy_copy_log::{CopyLog, Owner};
+use onecopy_map_rules::runs::Run;
 use onecopy_net::{Links, Poller, socket};
 use onecopy_os::random;
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::runs::Run;
 use onecopy_server_rules::Arena;
 use onecopy_server_rules::disk::Disk;
 use onecopy_store::{StoreOptions, TierOptions, Tiers};
@@ -30,8 +30,8 @@ use self::map_feed::follow_map;
 use crate::complaints::Complaints;
 use crate::directories::Directories;
 use crate::front::Front;
-use crate::lineage::Lineage;
 use crate::mail::Mailbox;
+use crate::map_ancestry::MapAncestry;
 use crate::original::{self, Search};
 use crate::places::Places;
 use crate::positions::{self, PositionNote, UNWITNESSED};
@@ -70,27 +70,27 @@ pub fn start(
     let (mailboxes, parts) = prepare_lanes(file, me, arenas)?;
     search.finish()?;
     // Opening the store writes to it, so directories that do not belong together are refused first.
-    let lineage = Lineage::read(directories)?;
-    restore::note_undone_as_torn(file, id, &lineage.directories)?;
-    let options = tier_options(file, id, &lineage.directories)?;
-    let was_closed = orderly_stop::take(&lineage.directories);
-    let mut store = Tiers::open(lineage.directories.data.path(), options)?;
+    let map_ancestry = MapAncestry::read(directories)?;
+    restore::note_undone_as_torn(file, id, &map_ancestry.directories)?;
+    let options = tier_options(file, id, &map_ancestry.directories)?;
+    let was_closed = orderly_stop::take(&map_ancestry.directories);
+    let mut store = Tiers::open(map_ancestry.directories.data.path(), options)?;
     if !was_closed && store.last_volume().is_some() && Guard::OldDiskIsReread.holds() {
         store.set_needs_rereading(true);
     }
-    lineage.directories.hold_store(&store)?;
+    map_ancestry.directories.hold_store(&store)?;
 
     let poller = Poller::new(Duration::ZERO)?;
     let own_run = OwnRun::new(Run::starting(me, own_address.into()));
     let (floors, floor_writer) = positions::floor_channel();
     let (map_link, map_updates) =
-        follow_map(file, credential.clone(), &own_run, &lineage, floors, poller.waker())?;
-    let map = match wait_for_map(&map_link, &own_run, &lineage, &store, stop) {
+        follow_map(file, credential.clone(), &own_run, &map_ancestry, floors, poller.waker())?;
+    let map = match wait_for_map(&map_link, &own_run, &map_ancestry, &store, stop) {
         Ok(Some(map)) => map,
         stopped_or_refused => {
             drop(map_updates);
             store.close()?;
-            orderly_stop::note(&lineage.directories);
+            orderly_stop::note(&map_ancestry.directories);
             return stopped_or_refused.map(|_| None);
         }
     };
@@ -98,9 +98,9 @@ pub fn start(
         Search::start(&info.address, me, &credential)?.finish()?;
     }
     check_domain(file, id, &map)?;
-    lineage.begin(|| map_link.mark(), parts.iter().map(|it| it.poller.waker()).collect())?;
+    map_ancestry.begin(|| map_link.mark(), parts.iter().map(|it| it.poller.waker()).collect())?;
     let history = map_link.mark().history;
-    floor_writer.start(&lineage.directories, history, &map.shards)?;
+    floor_writer.start(&map_ancestry.directories, history, &map.shards)?;
     if !map.servers.by_id.contains_key(&id) {
         tracing::warn!("server {id} gets no shards until you run `onecopy add-server` for it");
     }
@@ -109,8 +109,8 @@ pub fn start(
         me,
         table: LaneTable::deal(id, &map.shards, count),
         own_run,
-        unwitnessed: PositionNote::open(&lineage.directories, history, UNWITNESSED)?,
-        lineage,
+        unwitnessed: PositionNote::open(&map_ancestry.directories, history, UNWITNESSED)?,
+        map_ancestry,
         map_link,
         places: Places::new(open_files, count),
         complaints: Complaints::default(),
@@ -200,18 +200,24 @@ pub fn tier_options(
 fn wait_for_map(
     link: &MapLink,
     own_run: &OwnRun,
-    lineage: &Lineage,
+    map_ancestry: &MapAncestry,
     store: &Tiers,
     stop: BorrowedFd<'_>,
 ) -> Result<Option<ClusterMap>, ServerError> {
     let mut checks = 0u64;
     while !is_readable(stop)? {
         original::check_not_displaced(own_run)?;
-        lineage.directories.gone().cloned().map_or(Ok(()), |gone| Err(ServerError::Gone(gone)))?;
+        map_ancestry
+            .directories
+            .gone()
+            .cloned()
+            .map_or(Ok(()), |gone| Err(ServerError::Gone(gone)))?;
         checks += 1;
         let began = Instant::now();
         match link.first_map(STOP_CHECK) {
-            Ok(map) => return lineage.check(&map, link.mark().epoch, store).map(|()| Some(map)),
+            Ok(map) => {
+                return map_ancestry.check(&map, link.mark().epoch, store).map(|()| Some(map));
+            }
             Err(ControlError::SetBack) => return Err(ServerError::MapLost),
             Err(ControlError::OtherHistory) => return Err(ServerError::OtherHistory),
             Err(error) if checks % CHECKS_PER_WARNING == FIRST_WARNING => {

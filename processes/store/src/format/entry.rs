@@ -94,7 +94,7 @@ pub enum Entry {
         to: u64,
     },
     /// Repeats a replaced version. It is kept until that one has committed, or else while the block
-    /// is a hole.
+    /// is missing.
     Replaced {
         shard: ShardKey,
         addr: u64,

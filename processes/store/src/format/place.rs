@@ -36,7 +36,7 @@ pub enum Body {
     Empty,
     /// On flash: it is unwritten, whatever the disk behind holds.
     Erased,
-    /// Under a hole, these are the bytes of an earlier version.
+    /// Under a missing version, these are the bytes of an earlier version.
     At(Location),
 }
 
@@ -57,7 +57,7 @@ impl Place {
     }
 
     /// A version whose bytes are missing, over whatever `kept` has.
-    pub fn hole(version: Version, kept: Option<Location>) -> Self {
+    pub fn missing(version: Version, kept: Option<Location>) -> Self {
         let flaw = Some(Flaw { cause: Cause::Missing, is_lost: false });
         Self { version, body: kept.map_or(Body::Empty, Body::At), flaw }
     }
@@ -66,7 +66,7 @@ impl Place {
         self == Self::default()
     }
 
-    pub fn is_hole(self) -> bool {
+    pub fn is_missing(self) -> bool {
         self.flaw.is_some_and(|flaw| flaw.cause == Cause::Missing)
     }
 
@@ -88,7 +88,7 @@ impl Place {
 
     pub fn condition(self) -> Condition {
         let has_crc = matches!(self.body, Body::At(Location { sum: Sum::Crc(_), .. }));
-        Condition { flaw: self.flaw, is_unconfirmed: has_crc && !self.is_hole() }
+        Condition { flaw: self.flaw, is_unconfirmed: has_crc && !self.is_missing() }
     }
 }
 
@@ -98,7 +98,7 @@ enum StoredPlace {
     Erased,
     Discarded { version: u64 },
     Written { version: u64, location: Location },
-    Owed { version: u64, location: Option<Location>, cause: StoredCause, is_lost: bool },
+    Damaged { version: u64, location: Option<Location>, cause: StoredCause, is_lost: bool },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -118,7 +118,7 @@ impl From<Place> for StoredPlace {
                     Cause::Disputed => StoredCause::Disputed,
                     Cause::Missing => StoredCause::Missing,
                 };
-                Self::Owed { version, location: place.location(), cause, is_lost }
+                Self::Damaged { version, location: place.location(), cause, is_lost }
             }
             (Body::At(location), None) => Self::Written { version, location },
             (Body::Erased, None) => Self::Erased,
@@ -137,7 +137,7 @@ impl From<StoredPlace> for Place {
             StoredPlace::Written { version, location } => {
                 Self::sound(Version(version), Body::At(location))
             }
-            StoredPlace::Owed { version, location, cause, is_lost } => {
+            StoredPlace::Damaged { version, location, cause, is_lost } => {
                 let cause = match cause {
                     StoredCause::Unreadable => Cause::Unreadable,
                     StoredCause::Disputed => Cause::Disputed,
@@ -145,7 +145,7 @@ impl From<StoredPlace> for Place {
                 };
                 Self {
                     flaw: Some(Flaw { cause, is_lost }),
-                    ..Self::hole(Version(version), location)
+                    ..Self::missing(Version(version), location)
                 }
             }
         }

@@ -48,7 +48,7 @@ impl From<Place> for format::Place {
                 let sum = Sum::Crc(u32::from_le_bytes(crc));
                 Self::sound(Version(version), Body::At(Location { slot, sum }))
             }
-            Bytes::Spoiled => Self::hole(Version(version), None),
+            Bytes::Spoiled => Self::missing(Version(version), None),
         }
     }
 }

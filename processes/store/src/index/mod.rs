@@ -120,12 +120,12 @@ impl Index {
     }
 
     /// The shard's blocks with a flaw that lie past `after` in [`order`].
-    pub fn owed(
+    pub fn damaged(
         &self,
         shard: ShardId,
         after: Option<BlockAddr>,
     ) -> impl Iterator<Item = BlockAddr> {
-        self.shards.get(&shard).into_iter().flat_map(move |shard| shard.owed(after.map(order)))
+        self.shards.get(&shard).into_iter().flat_map(move |shard| shard.damaged(after.map(order)))
     }
 
     /// Hides the volume's blocks at once. [`Self::reap`] gives up their places.

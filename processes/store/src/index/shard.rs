@@ -16,7 +16,7 @@ pub type Order = (usize, BlockAddr);
 
 /// One volume's part of a region.
 #[derive(Default)]
-struct Run {
+struct VolumePart {
     volume: VolumeId,
     digest: u64,
     tally: Tally,
@@ -31,7 +31,7 @@ struct StripeRef {
     leaf: LeafId,
 }
 
-impl Run {
+impl VolumePart {
     fn find(&self, addr: BlockAddr) -> Result<usize, usize> {
         self.stripes.binary_search_by_key(&addr.stripe(), |entry| entry.stripe)
     }
@@ -55,12 +55,12 @@ impl Run {
 #[derive(Default)]
 pub struct ShardIndex {
     /// The runs of each region, by volume. Empty until the shard has a block.
-    regions: Vec<SmallVec<[Run; 1]>>,
+    regions: Vec<SmallVec<[VolumePart; 1]>>,
     pub leaves: Leaves,
     /// The sum of the runs' own.
     pub tally: Tally,
     /// Of dropped volumes. Their leaves and slots are given back bit by bit.
-    dropped: Vec<Run>,
+    dropped: Vec<VolumePart>,
 }
 
 impl ShardIndex {
@@ -69,7 +69,7 @@ impl ShardIndex {
     }
 
     /// Each with its region.
-    fn runs(&self, from_region: usize) -> impl Iterator<Item = (usize, &Run)> {
+    fn runs(&self, from_region: usize) -> impl Iterator<Item = (usize, &VolumePart)> {
         let regions = self.regions.iter().enumerate().skip(from_region);
         regions.flat_map(|(region, runs)| runs.iter().map(move |run| (region, run)))
     }
@@ -85,7 +85,7 @@ impl ShardIndex {
         self.regions.resize_with(REGIONS, SmallVec::new);
         let (runs, volume) = (&mut self.regions[first.region()], first.volume());
         let at = find_run(runs, volume).unwrap_or_else(|at| {
-            runs.insert(at, Run { volume, ..Run::default() });
+            runs.insert(at, VolumePart { volume, ..VolumePart::default() });
             at
         });
         let run = &mut runs[at];
@@ -130,10 +130,10 @@ impl ShardIndex {
             .map(|(at, leaf)| (at, self.leaves.places(leaf)))
     }
 
-    pub fn owed(&self, after: Option<Order>) -> impl Iterator<Item = BlockAddr> {
+    pub fn damaged(&self, after: Option<Order>) -> impl Iterator<Item = BlockAddr> {
         let from = after.unwrap_or_default();
-        (self.runs(from.0).take_while(|_| self.tally.owed > 0))
-            .filter(|(_, run)| run.tally.owed > 0)
+        (self.runs(from.0).take_while(|_| self.tally.damaged > 0))
+            .filter(|(_, run)| run.tally.damaged > 0)
             .flat_map(move |(region, run)| run.leaves(region, from))
             .filter(|&(_, leaf)| self.leaves.has_flaw(leaf))
             .flat_map(|((_, first), leaf)| addresses(first).zip(self.leaves.places(leaf)))
@@ -159,7 +159,7 @@ impl ShardIndex {
     }
 }
 
-fn find_run(runs: &[Run], volume: VolumeId) -> Result<usize, usize> {
+fn find_run(runs: &[VolumePart], volume: VolumeId) -> Result<usize, usize> {
     runs.binary_search_by_key(&volume, |run| run.volume)
 }
 

@@ -9,7 +9,7 @@ use crate::format::Place;
 /// The counts of a [`Damage`], or a change in them.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Tally {
-    pub owed: i64,
+    pub damaged: i64,
     lost: i64,
     unconfirmed: i64,
 }
@@ -17,7 +17,7 @@ pub struct Tally {
 impl Tally {
     pub fn of(place: Place) -> Self {
         match place.flaw {
-            Some(flaw) => Self { owed: 1, lost: flaw.is_lost.into(), unconfirmed: 0 },
+            Some(flaw) => Self { damaged: 1, lost: flaw.is_lost.into(), unconfirmed: 0 },
             None => {
                 Self { unconfirmed: place.condition().is_unconfirmed.into(), ..Self::default() }
             }
@@ -27,7 +27,7 @@ impl Tally {
 
 impl AddAssign for Tally {
     fn add_assign(&mut self, other: Self) {
-        self.owed += other.owed;
+        self.damaged += other.damaged;
         self.lost += other.lost;
         self.unconfirmed += other.unconfirmed;
     }
@@ -38,7 +38,7 @@ impl Sub for Tally {
 
     fn sub(self, other: Self) -> Self {
         Self {
-            owed: self.owed - other.owed,
+            damaged: self.damaged - other.damaged,
             lost: self.lost - other.lost,
             unconfirmed: self.unconfirmed - other.unconfirmed,
         }
@@ -46,8 +46,8 @@ impl Sub for Tally {
 }
 
 impl From<Tally> for Damage {
-    fn from(Tally { owed, lost, unconfirmed }: Tally) -> Self {
+    fn from(Tally { damaged, lost, unconfirmed }: Tally) -> Self {
         let count = |blocks| u64::try_from(blocks).expect("no block leaves a count twice");
-        Self { owed: count(owed), lost: count(lost), unconfirmed: count(unconfirmed) }
+        Self { damaged: count(damaged), lost: count(lost), unconfirmed: count(unconfirmed) }
     }
 }

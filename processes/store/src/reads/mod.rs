@@ -95,7 +95,7 @@ impl FinishedRead {
     pub fn kept(&self) -> Option<KeptBytes> {
         let (place, Content { checksum, bytes }) = (self.request.place, self.loaded().content()??);
         Some(KeptBytes {
-            version: (!place.is_hole()).then_some(place.version),
+            version: (!place.is_missing()).then_some(place.version),
             is_disputed: place.condition().is_disputed(),
             checksum,
             bytes: bytes.0.to_vec(),
@@ -107,7 +107,7 @@ impl FinishedRead {
         let place = self.request.place;
         match (place.location(), place.flaw) {
             (None, None) => Some(Filling::Nothing),
-            (None, Some(flaw)) => Some(Filling::Hole { is_lost: flaw.is_lost }),
+            (None, Some(flaw)) => Some(Filling::Missing { is_lost: flaw.is_lost }),
             (Some(_), _) => self.bytes().map(|(it, sum)| Filling::Bytes(Arc::clone(it), sum)),
         }
     }

@@ -15,7 +15,7 @@ pub struct InDoubt(Vec<(BlockAddr, Version, Location)>);
 impl InDoubt {
     pub fn note(&mut self, entry: &Entry) {
         if let Entry::Block { addr, place, .. } = *entry
-            && let Some(location) = place.location().filter(|_| !place.is_hole())
+            && let Some(location) = place.location().filter(|_| !place.is_missing())
         {
             self.0.push((BlockAddr(addr), place.version, location));
         }

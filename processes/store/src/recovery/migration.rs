@@ -57,6 +57,6 @@ fn make_way_for_heads(device: &dyn Device, catalog: &mut Catalog, rewrite: &mut 
             rewrite.group.add(slot, bytes.into());
             Place { body: Body::At(Location { slot, ..old }), ..place }
         });
-        catalog.index.replace(shard, addr, moved.unwrap_or(Place::hole(place.version, None)));
+        catalog.index.replace(shard, addr, moved.unwrap_or(Place::missing(place.version, None)));
     }
 }

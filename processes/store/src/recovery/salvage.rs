@@ -35,14 +35,14 @@ pub fn salvage(device: &dyn Device, found: &mut Recovered) -> Result<(), Unusabl
     let gone =
         index.blocks().filter(|(_, addr, it)| it.slot().is_some_and(|it| is_gone(*addr, it)));
     for (shard, addr, place) in Vec::from_iter(gone) {
-        index.replace(shard, addr, Place::hole(place.version, None));
+        index.replace(shard, addr, Place::missing(place.version, None));
     }
     // Its slot may have had another tenant since, whom only a checksum tells from it.
     found.catalog.replaced.retain(|place| {
         !place.condition().is_unconfirmed
             && place.slot().is_none_or(|slot| slot < size && used.insert(slot))
     });
-    found.catalog.replaced.end_holes(&found.catalog.index);
+    found.catalog.replaced.end_missing(&found.catalog.index);
     if found.has_lost {
         mark_incomplete(found);
     }

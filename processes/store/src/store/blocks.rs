@@ -18,7 +18,7 @@ pub enum Filling {
     Nothing,
     /// See [`Body::Erased`].
     Erased,
-    Hole {
+    Missing {
         is_lost: bool,
     },
     Bytes(Arc<Buffer>, Sum),
@@ -39,8 +39,9 @@ impl Amendment {
         match self {
             Self::Flaw(flaw) => {
                 let new = Place { flaw, ..place };
-                // The bytes under a hole are another version's, so only a new block ends it.
-                let applies = if place.is_hole() { new.is_hole() } else { place.slot().is_some() };
+                // The bytes under a missing version are another version's, so only a new block ends it.
+                let applies =
+                    if place.is_missing() { new.is_missing() } else { place.slot().is_some() };
                 applies.then_some(new)
             }
             Self::Confirm(Checksum(sum)) => {
@@ -80,7 +81,7 @@ impl Store {
         match checked.or_else(|| Intact::copy_of(content, self.buffers.take())) {
             Some(intact) => Filling::Bytes(intact.into_buffer(), Sum::Checksum(content.checksum.0)),
             // If it were stored, recovery would take its whole commit for torn.
-            None => Filling::Hole { is_lost: false },
+            None => Filling::Missing { is_lost: false },
         }
     }
 
@@ -89,7 +90,7 @@ impl Store {
         // A repair says nothing of whether its version will stay.
         let is_repair = || {
             let old = self.last_place(shard, addr);
-            version != Version::ZERO && old.version == version && !old.is_hole()
+            version != Version::ZERO && old.version == version && !old.is_missing()
         };
         !self.releases.is_committed(shard, version) || is_repair()
     }
@@ -106,11 +107,11 @@ impl Store {
         id: Option<WriteId>,
         may_be_undone: bool,
     ) -> Ticket {
-        let is_hole = matches!(filling, Filling::Hole { .. });
-        let replaced = (may_be_undone && !is_hole).then(|| {
+        let is_missing = matches!(filling, Filling::Missing { .. });
+        let replaced = (may_be_undone && !is_missing).then(|| {
             let old = self.last_place(shard, addr);
             // Nobody asks for what a repair replaces, as the block still has that version.
-            if old.version == version && !old.is_hole() { Place::default() } else { old }
+            if old.version == version && !old.is_missing() { Place::default() } else { old }
         });
         let (mut place, bytes) = self.prepare(shard, (addr, version), filling);
         let commit = self.change(|state, lane| {
@@ -122,7 +123,7 @@ impl Store {
             let (shard, write) = (shard.into(), id.map(Into::into));
             state.add_entry(lane, &Entry::Block { shard, addr: addr.0, place, write, replaced })
         });
-        let own_slot = place.slot().filter(|_| !is_hole);
+        let own_slot = place.slot().filter(|_| !is_missing);
         if let Some((slot, (buffer, _))) = own_slot.zip(bytes) {
             self.slots.note_staged(slot, commit, buffer);
         }
@@ -148,9 +149,9 @@ impl Store {
         match filling {
             Filling::Nothing => (empty, None),
             Filling::Erased => (Place::ERASED, None),
-            Filling::Hole { is_lost } => {
-                let hole = Place::hole(version, self.last_place(shard, addr).location());
-                (Place { flaw: hole.flaw.map(|flaw| Flaw { is_lost, ..flaw }), ..hole }, None)
+            Filling::Missing { is_lost } => {
+                let missing = Place::missing(version, self.last_place(shard, addr).location());
+                (Place { flaw: missing.flaw.map(|flaw| Flaw { is_lost, ..flaw }), ..missing }, None)
             }
             Filling::Spare(location) => (Place::sound(version, Body::At(location)), None),
             Filling::Bytes(buffer, sum) => (empty, Some((buffer, sum))),
@@ -186,7 +187,7 @@ impl Store {
         self.start_read(Request { owner, shard, addr, place: self.place(shard, addr) }, tag);
     }
 
-    /// Whether the block's version may still be undone, or it is a hole over such a one.
+    /// Whether the block's version may still be undone, or it is missing over such a one.
     pub(crate) fn is_undecided(&self, shard: ShardId, addr: BlockAddr) -> bool {
         self.catalog.replaced.has_block(shard, addr)
     }

@@ -111,13 +111,13 @@ impl Store {
         self.region(shard, region, from).filter_map(listed).take(limit).collect()
     }
 
-    pub(crate) fn stage_hole(
+    pub(crate) fn stage_missing(
         &mut self,
         shard: ShardId,
         addr: BlockAddr,
         version: Version,
     ) -> Ticket {
-        self.stage_block(shard, (addr, version), Filling::Hole { is_lost: false }, None, false)
+        self.stage_block(shard, (addr, version), Filling::Missing { is_lost: false }, None, false)
     }
 
     /// No compaction need repeat these entries, as none ends before the records that follow are durable.

@@ -1,4 +1,4 @@
-//! Holes and flaws, with one tier and with two, against a plain map.
+//! Missing blocks and flaws, with one tier and with two, against a plain map.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +15,7 @@ use super::model::{Change, SHARDS, bytes, commit_all, shards};
 use super::tier_rig::{DISK, options};
 use crate::{Target, TierOptions, Tiers};
 
-const HOLE: Flaw = Flaw { cause: Cause::Missing, is_lost: false };
+const MISSING: Flaw = Flaw { cause: Cause::Missing, is_lost: false };
 
 type Blocks = BTreeMap<BlockAddr, (Version, Option<Flaw>)>;
 
@@ -25,12 +25,12 @@ fn assert_holds(tiers: &mut Tiers, now: &mut Time, blocks: &Blocks) {
             blocks.iter().filter(|(addr, it)| addr.shard(SHARDS) == shard && it.1.is_some());
         let lost = flawed.clone().filter(|(_, it)| it.1.is_some_and(|flaw| flaw.is_lost)).count();
         let mut listed = Vec::new();
-        while let page @ [_, ..] = &tiers.owed(shard, listed.last().copied(), 3)[..] {
+        while let page @ [_, ..] = &tiers.damaged(shard, listed.last().copied(), 3)[..] {
             listed.extend(page);
         }
         listed.sort();
         assert!(listed.iter().eq(flawed.map(|(addr, _)| addr)));
-        let damage = Damage { owed: listed.len() as u64, lost: lost as u64, unconfirmed: 0 };
+        let damage = Damage { damaged: listed.len() as u64, lost: lost as u64, unconfirmed: 0 };
         assert_eq!(tiers.damage(shard), damage);
     }
     for (&addr, &(version, flaw)) in blocks {
@@ -67,14 +67,14 @@ fn change_one(tiers: &mut Tiers, blocks: &mut Blocks, version: Version, rng: &mu
             blocks.retain(|other, _| other.volume() != addr.volume());
         }
         (..50, _) => {
-            let ticket = tiers.stage_hole(shard, addr, version);
+            let ticket = tiers.stage_missing(shard, addr, version);
             tiers.publish(ticket);
-            blocks.insert(addr, (version, Some(HOLE)));
+            blocks.insert(addr, (version, Some(MISSING)));
         }
         (..200, Some((_, old))) => {
             tiers.set_flaw(shard, addr, flaw);
-            let is_hole = |flaw: Option<Flaw>| flaw.is_some_and(|it| it.cause == Cause::Missing);
-            if !is_hole(*old) || is_hole(flaw) {
+            let is_missing = |flaw: Option<Flaw>| flaw.is_some_and(|it| it.cause == Cause::Missing);
+            if !is_missing(*old) || is_missing(flaw) {
                 *old = flaw;
             }
         }
@@ -108,7 +108,7 @@ fn flaws_are_listed_and_counted_and_outlast_moves_and_restarts() {
 }
 
 #[test]
-fn a_hole_keeps_the_bytes_under_it_until_a_block_replaces_it() {
+fn a_missing_version_keeps_the_bytes_under_it_until_a_block_replaces_it() {
     let medium = Medium::of(Image::default());
     let mut driver = Driver::on(&medium);
     driver.write([0]);
@@ -123,8 +123,9 @@ fn a_hole_keeps_the_bytes_under_it_until_a_block_replaces_it() {
             store.poll(Time::ZERO).unwrap();
         }
     };
-    let holes = [50, 51].map(|it| store.stage_hole(block(0).shard(SHARDS), block(0), Version(it)));
-    holes.into_iter().for_each(|ticket| store.publish(ticket));
+    let missing =
+        [50, 51].map(|it| store.stage_missing(block(0).shard(SHARDS), block(0), Version(it)));
+    missing.into_iter().for_each(|ticket| store.publish(ticket));
     churn(&mut store, 1);
     store.close().unwrap();
     let mut store = medium.open().unwrap();

@@ -28,7 +28,7 @@ fn a_known_history_gives_known_bytes() {
     let (mut store, shard) = (driver.store, block(0).shard(SHARDS));
     store.set_flaw(shard, block(0), Some(Flaw { cause: Cause::Disputed, is_lost: true }));
     store.set_flaw(shard, block(2), Some(Flaw { cause: Cause::Unreadable, is_lost: false }));
-    store.stage_hole(shard, block(2), Version(u64::MAX));
+    store.stage_missing(shard, block(2), Version(u64::MAX));
     store.flash.put(shard, (block(3), Version::ZERO), Filling::Erased);
     store.flash.put(shard, (block(3), Version::ZERO), Filling::Nothing);
     let old = Buffer(bytes(1)).into();

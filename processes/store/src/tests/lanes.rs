@@ -292,7 +292,7 @@ fn a_round_lets_the_writes_of_every_waiting_lane_through() {
 fn two_lanes_cannot_write_one_shard() {
     let store = Medium::of(Image::default()).open().unwrap();
     for mut lane in store.into_lanes(2, |_| 0).unwrap() {
-        lane.stage_hole(ShardId(7), block(0), Version(1));
+        lane.stage_missing(ShardId(7), block(0), Version(1));
     }
 }
 

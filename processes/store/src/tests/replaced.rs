@@ -156,7 +156,7 @@ fn needed_versions_outlast_crashes_compactions_and_demotions_and_no_others_stay(
 }
 
 #[test]
-fn a_version_stays_under_a_hole_and_under_an_uncommitted_write_over_that() {
+fn a_version_stays_under_a_missing_version_and_under_an_uncommitted_write_over_that() {
     for options in [TierOptions::default(), options()] {
         let [_, dir] = directories();
         let mut history = History::new(dir.path(), options);
@@ -172,8 +172,8 @@ fn a_version_stays_under_a_hole_and_under_an_uncommitted_write_over_that() {
         churn(&mut history);
         history.write(block(0));
         history.versions.get_mut(&block(0)).unwrap().pop();
-        let hole = history.tiers.stage_hole(SHARD, block(0), Version(1));
-        history.tiers.publish(hole);
+        let missing = history.tiers.stage_missing(SHARD, block(0), Version(1));
+        history.tiers.publish(missing);
         churn(&mut history);
         history = history.crash(dir.path(), options);
         history.assert_needed_are_readable();
@@ -321,7 +321,7 @@ fn the_writes_that_a_crash_leaves_of_an_undo_count_as_torn() {
             .for_each(|version| apply(&mut store, Change::Write, block(1 - version % 2), version));
         store.note_undoing(SHARD, &undone);
         for write in &undone[..landed] {
-            let ticket = store.stage_hole(SHARD, write.addr, write.replaced);
+            let ticket = store.stage_missing(SHARD, write.addr, write.replaced);
             store.publish(ticket);
         }
         settle(&mut store, &mut Time::ZERO.clone());

@@ -133,8 +133,8 @@ fn a_file_that_is_cut_short_keeps_what_is_before_the_cut() {
         assert!(found > 0 && found < model.blocks.len() && found + 400 > size as usize);
         assert_eq!(is_any_complete(&store), has_journal);
         if has_journal {
-            let owed: u64 = shards().map(|shard| store.damage(shard).owed).sum();
-            assert!(model.resembles(&store) && found + owed as usize == model.blocks.len());
+            let damaged: u64 = shards().map(|shard| store.damage(shard).damaged).sum();
+            assert!(model.resembles(&store) && found + damaged as usize == model.blocks.len());
         }
     }
 }

@@ -94,13 +94,13 @@ fn lag_behind(latency: Duration, work: fn(&mut Rig), until: fn(Queueing) -> Time
 
 /// 400 and 40 reads a second.
 const SOUND: Duration = Duration::from_millis(10);
-const CRAWLING: Duration = Duration::from_millis(100);
+const SLOW: Duration = Duration::from_millis(100);
 
 #[test]
 fn reads_that_queue_for_a_disk_are_its_lag_only_if_it_does_few() {
     let burst = |rig: &mut Rig| (0..3000).for_each(|number| rig.read(block(number)));
     assert!(lag_behind(SOUND, burst, |it| it.reads_until) < DISK_PATIENCE);
-    assert!(lag_behind(CRAWLING, burst, |it| it.reads_until) > DISK_PATIENCE);
+    assert!(lag_behind(SLOW, burst, |it| it.reads_until) > DISK_PATIENCE);
 }
 
 #[test]
@@ -113,5 +113,5 @@ fn writes_that_queue_for_room_on_flash_are_lag_only_if_the_disk_does_little() {
         }
     };
     assert!(lag_behind(SOUND, burst, |it| it.writes_until) < DISK_PATIENCE);
-    assert!(lag_behind(CRAWLING, burst, |it| it.writes_until) > DISK_PATIENCE);
+    assert!(lag_behind(SLOW, burst, |it| it.writes_until) > DISK_PATIENCE);
 }

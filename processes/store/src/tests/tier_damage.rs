@@ -17,7 +17,7 @@ use crate::{
 };
 
 #[test]
-fn a_block_that_flash_cannot_give_stays_there_and_is_owed() {
+fn a_block_that_flash_cannot_give_stays_there_and_is_damaged() {
     let [_, dir] = directories();
     let mut rig = Rig::filled(dir.path(), 100);
     rig.write([0]);
@@ -42,7 +42,8 @@ fn a_block_that_flash_cannot_give_stays_there_and_is_owed() {
 }
 
 #[test]
-fn an_operator_gets_the_bytes_under_a_hole_from_either_tier_and_none_that_were_discarded() {
+fn an_operator_gets_the_bytes_under_a_missing_version_from_either_tier_and_none_that_were_discarded()
+ {
     let [_, dir] = directories();
     let mut rig = Rig::filled(dir.path(), 200);
     let (on_disk, on_flash, rotten, discarded) = (0, 1, 2, 3);
@@ -51,7 +52,7 @@ fn an_operator_gets_the_bytes_under_a_hole_from_either_tier_and_none_that_were_d
     rig.stage(Change::Write(block(discarded), (Version(1000), None)));
     rig.publish_oldest();
     for addr in [on_disk, on_flash].map(block) {
-        let ticket = rig.tiers.stage_hole(addr.shard(SHARDS), addr, Version(1001));
+        let ticket = rig.tiers.stage_missing(addr.shard(SHARDS), addr, Version(1001));
         rig.tiers.publish(ticket);
     }
     rig.settle();

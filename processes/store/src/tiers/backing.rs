@@ -8,7 +8,7 @@ use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 use rustc_hash::FxHashMap;
 
 use super::demotion::Round;
-use super::held::Held;
+use super::held::KeptOnFlash;
 use super::pace::Look;
 use super::promotion::Promotions;
 use super::purge::Purge;
@@ -18,7 +18,7 @@ use crate::reads::{Owner, Request};
 use crate::store::{Amendment, Filling};
 use crate::{FinishedRead, Store, StoreError};
 
-/// A block on flash. One that is owed and has bytes there is not listed, as it must stay.
+/// A block on flash. One that is damaged and has bytes there is not listed, as it must stay.
 pub struct Resident {
     pub shard: ShardId,
     /// Records that are staged for it. It stays until they are published.
@@ -40,7 +40,7 @@ pub struct Backing {
     pub clock: VecDeque<BlockAddr>,
     /// Those that came as discards, and go before all others, the last first.
     pub discards: Vec<BlockAddr>,
-    pub held: Held,
+    pub held: KeptOnFlash,
     pub shadows: Shadows,
     /// As flash found them, but a block that was new to flash replaced the disk's.
     pub torn: BTreeMap<ShardId, Vec<Torn>>,
@@ -74,7 +74,7 @@ impl Backing {
             residents: BTreeMap::new(),
             clock: VecDeque::new(),
             discards: Vec::new(),
-            held: Held::of(flash),
+            held: KeptOnFlash::of(flash),
             shadows: Shadows::default(),
             torn: BTreeMap::new(),
             round: None,
@@ -132,7 +132,7 @@ impl Backing {
     }
 
     /// An undecided block can leave only after it is acknowledged. So where most are, waiting for room
-    /// would let one write through in each round, and the disk would pass for one that crawls.
+    /// would let one write through in each round, and the disk would pass for one that is slow.
     pub fn is_over_limit(&self, flash: &Store) -> bool {
         let undecided = self.unpublished.len() + flash.replaced_count();
         self.occupancy() > self.capacity && self.residents.len() > 2 * undecided

@@ -176,7 +176,7 @@ impl Backing {
         }
     }
 
-    /// It is owed from now on, and stays: its bytes may come back, and the disk's may be the last good ones.
+    /// It is damaged from now on, and stays: its bytes may come back, and the disk's may be the last good ones.
     fn note_unreadable(&mut self, flash: &mut Store, addr: BlockAddr) {
         let resident = self.residents.get_mut(&addr).expect("a victim is resident");
         // Otherwise it has changed since the read began.

@@ -108,11 +108,11 @@ impl Disk for Tiers {
         }
     }
 
-    fn stage_hole(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
+    fn stage_missing(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
         if let Some(backing) = &mut self.backing {
             backing.note_change(&mut self.flash, shard, None);
         }
-        let ticket = self.flash.stage_hole(shard, addr, version);
+        let ticket = self.flash.stage_missing(shard, addr, version);
         if let Some(backing) = &mut self.backing {
             backing.note_staged(ticket, Some((shard, addr, false)));
         }
@@ -131,10 +131,10 @@ impl Disk for Tiers {
         self.amend(shard, addr, Amendment::Confirm(checksum));
     }
 
-    fn owed(&self, shard: ShardId, after: Option<BlockAddr>, limit: usize) -> Vec<BlockAddr> {
+    fn damaged(&self, shard: ShardId, after: Option<BlockAddr>, limit: usize) -> Vec<BlockAddr> {
         match &self.backing {
-            Some(backing) => backing.view(&self.flash).owed(shard, after, limit),
-            None => self.flash.index().owed(shard, after).take(limit).collect(),
+            Some(backing) => backing.view(&self.flash).damaged(shard, after, limit),
+            None => self.flash.index().damaged(shard, after).take(limit).collect(),
         }
     }
 

@@ -18,12 +18,12 @@ const STEP: usize = 256;
 
 /// The blocks on flash that are not among the residents.
 #[derive(Default)]
-pub struct Held {
+pub struct KeptOnFlash {
     by_shard: BTreeMap<ShardId, Vec<BlockAddr>>,
     released: Vec<(ShardId, Vec<BlockAddr>)>,
 }
 
-impl Held {
+impl KeptOnFlash {
     pub fn of(flash: &Store) -> Self {
         let is_held = |shard: &ShardId| flash.stamp(ReachedFor(shard.0)) != Stamp::default();
         let by_shard = flash.shards().filter(is_held).map(|shard| (shard, Vec::new())).collect();
@@ -45,7 +45,7 @@ impl Held {
 }
 
 impl Backing {
-    /// Call it before a record is staged, or a hole. A resync begins with a mark.
+    /// Call it before a record is staged, or a missing version. A resync begins with a mark.
     pub fn note_change(&mut self, flash: &mut Store, shard: ShardId, record: Option<&Record<'_>>) {
         if !self.held.has(shard) || record.is_some_and(|it| only_notes_loss(flash, shard, it)) {
             return;

@@ -146,7 +146,7 @@ impl Tiers {
         }
     }
 
-    /// Starts to read whatever bytes a block has, even under a hole or in dispute: those on flash,
+    /// Starts to read whatever bytes a block has, even under a missing version or in dispute: those on flash,
     /// or else the disk's. It changes nothing. See [`FinishedRead::kept`].
     pub fn read_kept(&mut self, shard: ShardId, addr: BlockAddr, tag: u64) {
         self.flash.read_for(Owner::Operator, shard, addr, tag);

@@ -53,9 +53,9 @@ impl View<'_> {
         merge(above, below, |&(addr, _)| addr).filter_map(listed).take(limit).collect()
     }
 
-    /// As [`onecopy_server_rules::disk::Disk::owed`].
-    pub fn owed(self, shard: ShardId, after: Option<BlockAddr>, limit: usize) -> Vec<BlockAddr> {
-        let [above, below] = [self.flash, self.disk].map(|tier| tier.index().owed(shard, after));
+    /// As [`onecopy_server_rules::disk::Disk::damaged`].
+    pub fn damaged(self, shard: ShardId, after: Option<BlockAddr>, limit: usize) -> Vec<BlockAddr> {
+        let [above, below] = [self.flash, self.disk].map(|tier| tier.index().damaged(shard, after));
         let shows = |&addr: &BlockAddr| self.place(shard, addr).flaw.is_some();
         merge(above, below, |&addr| order(addr)).filter(shows).take(limit).collect()
     }

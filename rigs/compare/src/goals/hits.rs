@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use onecopy_compare::{PATIENCE, Report};
+use onecopy_compare::{CLUSTER_TIMEOUT, Report};
 use rustix::process::{Signal, kill_process};
 use serde_json::json;
 
@@ -62,7 +62,10 @@ fn lone_server(
             && status.figure("/servers/1/pid").is_err())
     };
     while !leads_all(cluster.status()?)? {
-        ensure!(started.elapsed() < PATIENCE, "the server did not take its partner's shards");
+        ensure!(
+            started.elapsed() < CLUSTER_TIMEOUT,
+            "the server did not take its partner's shards"
+        );
         thread::sleep(Duration::from_millis(50));
     }
     // The caches have many more frames than requests in flight, so that every hit is granted.

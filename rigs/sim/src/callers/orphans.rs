@@ -1,7 +1,7 @@
 //! Tells the check of late writes what callers did, and when they died, left or gave up.
 
+use onecopy_node_rules::{OpId, Outcome};
 use onecopy_pool::Page;
-use onecopy_protocol::node::{OpId, Outcome};
 use onecopy_wire::session::Failure;
 
 use super::{Call, Callers};

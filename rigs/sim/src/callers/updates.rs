@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use onecopy_node_rules::{OpId, Operation, Outcome, Update};
 use onecopy_pool::Page;
-use onecopy_protocol::node::{OpId, Operation, Outcome, Update};
 use onecopy_wire::session::{Failure, Placement};
 use onecopy_wire::{BlockAddr, Time};
 

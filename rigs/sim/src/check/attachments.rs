@@ -1,7 +1,7 @@
 //! Exclusive attachment: a trusted buffer is its block's only copy and is current, and once an
 //! attachment has started, no call of another node gets through.
 
-use onecopy_protocol::node::AttachmentState;
+use onecopy_node_rules::AttachmentState;
 use onecopy_wire::BlockAddr;
 use onecopy_wire::session::Failure;
 

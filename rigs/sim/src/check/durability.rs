@@ -24,10 +24,10 @@ impl Sim {
             let cell = disk.durable.shard(entry.shard).cell(addr);
             let same = match cell.is_good() {
                 false => {
-                    // An interrupted resync can leave a hole over the copy that it keeps.
+                    // An interrupted resync can leave a missing version over the copy that it keeps.
                     let mut kept = disk.durable.shard(entry.shard).replaced(addr, cell.version);
                     self.is_harmed(addr, cell.version)
-                        || cell.is_hole() && kept.any(|it| it.is_good() && is_seen(it))
+                        || cell.is_missing() && kept.any(|it| it.is_good() && is_seen(it))
                 }
                 true => is_seen(cell),
             };

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use onecopy_protocol::node::OpId;
+use onecopy_node_rules::OpId;
 use onecopy_wire::{BlockAddr, ShardId, Version};
 use rustc_hash::FxHashMap;
 

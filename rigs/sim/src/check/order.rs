@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use onecopy_protocol::node::OpId;
+use onecopy_node_rules::OpId;
 use onecopy_wire::{BlockAddr, Version};
 use rustc_hash::FxHashMap;
 

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use onecopy_protocol::lone_lease::{Giver, LeaseRequest, Promise};
-use onecopy_protocol::map_rules::{Action, MapState, Order, VolumeEdit, VolumeRef};
+use onecopy_map_rules::lone_lease::{Giver, LeaseRequest, Promise};
+use onecopy_map_rules::{Action, MapState, Order, VolumeEdit, VolumeRef};
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ServerInfo, Servers, ShardEntry};
 use onecopy_wire::{BlockAddr, LaneId, ServerId, ShardId, Term, Time, VolumeId};
 

@@ -61,7 +61,7 @@ pub struct SimDisk {
     /// For the checks to take: good copies that no newer bytes replaced, and reads that failed.
     pub given_up: Vec<(BlockAddr, Version)>,
     pub failed_reads: Vec<(BlockAddr, Version)>,
-    /// Likewise, the versions that have given way to a hole at an earlier one.
+    /// Likewise, the versions that have given way to a missing version at an earlier one.
     pub undone: Vec<Torn>,
     /// For the faults to take: the latest sync's writes, and how many spare ones went astray.
     pub landings: Vec<Landing>,
@@ -224,7 +224,7 @@ impl SimDisk {
             let old = self.visible.shard(shard).cell(addr);
             if let Some(stamp) = old.stamp.filter(|_| cell.version < old.version) {
                 self.applied.remove(&(shard, stamp));
-                // A hole has the stamp of another version than its own.
+                // A missing version has the stamp of another version than its own.
                 self.applied.retain(|key, version| (key.0, *version) != (shard, old.version));
             }
             self.unpublished.insert(self.last_ticket, (shard, addr, cell));
@@ -314,11 +314,11 @@ impl Disk for SimDisk {
         self.stage_cell(shard, record, block)
     }
 
-    fn stage_hole(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
+    fn stage_missing(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
         let old = self.visible.shard(shard).cell(addr);
         let undone = Torn { addr, version: old.version, replaced: version };
         self.undone.extend((version < old.version).then_some(undone));
-        let cell = old.hole_over(version);
+        let cell = old.missing_over(version);
         self.stage_cell(shard, Record::Copy { addr, version, content: None }, Some((addr, cell)))
     }
 
@@ -413,9 +413,9 @@ impl Disk for SimDisk {
         self.note_condition(shard, addr, Condition { is_unconfirmed: false, ..cell.condition });
     }
 
-    fn owed(&self, shard: ShardId, after: Option<BlockAddr>, limit: usize) -> Vec<BlockAddr> {
-        let owed = self.visible.shard(shard).owed().iter().copied();
-        owed.filter(|&addr| Some(addr) > after).take(limit).collect()
+    fn damaged(&self, shard: ShardId, after: Option<BlockAddr>, limit: usize) -> Vec<BlockAddr> {
+        let damaged = self.visible.shard(shard).damaged().iter().copied();
+        damaged.filter(|&addr| Some(addr) > after).take(limit).collect()
     }
 
     fn damage(&self, shard: ShardId) -> Damage {

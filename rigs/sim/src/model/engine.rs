@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use onecopy_protocol::map_rules::VolumeEdit;
-use onecopy_protocol::node::{AttachmentState, Grant, OpId};
+use onecopy_map_rules::VolumeEdit;
+use onecopy_node_rules::{AttachmentState, Grant, OpId};
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::session::{Placement, Reason};
 use onecopy_wire::{BlockAddr, Version, VolumeId};

@@ -25,7 +25,7 @@ pub enum Harm {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cell {
     pub version: Version,
-    /// `None` for an unwritten or discarded block. A hole has that of the bytes which it keeps.
+    /// `None` for an unwritten or discarded block. A missing version has that of the bytes which it keeps.
     pub stamp: Option<Stamp>,
     pub harm: Option<Harm>,
     pub condition: Condition,
@@ -38,7 +38,7 @@ impl Cell {
         Self { version, stamp, harm: is_wrong.then_some(Harm::Rotted), ..Self::default() }
     }
 
-    pub fn hole_over(self, version: Version) -> Self {
+    pub fn missing_over(self, version: Version) -> Self {
         let flaw = Some(Flaw { cause: Cause::Missing, is_lost: false });
         Self { version, condition: Condition { flaw, is_unconfirmed: false }, ..self }
     }
@@ -47,7 +47,7 @@ impl Cell {
         self.stamp.is_none() && self.condition.flaw.is_none()
     }
 
-    pub fn is_hole(self) -> bool {
+    pub fn is_missing(self) -> bool {
         self.condition.flaw.is_some_and(|flaw| flaw.cause == Cause::Missing)
     }
 
@@ -86,7 +86,7 @@ impl Cell {
 pub struct Replaced {
     pub addr: BlockAddr,
     pub cell: Cell,
-    /// The version whose commit ends it. `None` while the block is a hole.
+    /// The version whose commit ends it. `None` while the block is missing.
     pub until: Option<Version>,
 }
 
@@ -96,7 +96,7 @@ pub struct ShardImage {
     pub state: ShardState,
     pub replaced: Vec<Replaced>,
     blocks: BTreeMap<BlockAddr, Cell>,
-    owed: BTreeSet<BlockAddr>,
+    damaged: BTreeSet<BlockAddr>,
     unconfirmed: u64,
 }
 
@@ -109,14 +109,14 @@ impl ShardImage {
         &self.blocks
     }
 
-    pub fn owed(&self) -> &BTreeSet<BlockAddr> {
-        &self.owed
+    pub fn damaged(&self) -> &BTreeSet<BlockAddr> {
+        &self.damaged
     }
 
     pub fn damage(&self) -> Damage {
-        let flaws = self.owed.iter().filter_map(|&addr| self.cell(addr).condition.flaw);
+        let flaws = self.damaged.iter().filter_map(|&addr| self.cell(addr).condition.flaw);
         let lost = flaws.filter(|flaw| flaw.is_lost).count() as u64;
-        Damage { owed: self.owed.len() as u64, lost, unconfirmed: self.unconfirmed }
+        Damage { damaged: self.damaged.len() as u64, lost, unconfirmed: self.unconfirmed }
     }
 
     /// Returns what it held.
@@ -126,8 +126,8 @@ impl ShardImage {
             _ => self.blocks.insert(addr, cell),
         };
         match cell.condition.flaw {
-            Some(_) => self.owed.insert(addr),
-            None => self.owed.remove(&addr),
+            Some(_) => self.damaged.insert(addr),
+            None => self.damaged.remove(&addr),
         };
         let old = old.unwrap_or_default();
         self.unconfirmed += u64::from(cell.awaits_comparison());
@@ -148,7 +148,7 @@ impl ShardImage {
         new: Cell,
         old: Option<Cell>,
     ) -> Vec<Replaced> {
-        let is_filled = old.is_some_and(Cell::is_hole);
+        let is_filled = old.is_some_and(Cell::is_missing);
         let is_back =
             |it: &mut Replaced| is_filled && (it.addr, it.cell.version) == (addr, new.version);
         let ended = self.replaced.extract_if(.., is_back).collect();
@@ -157,10 +157,13 @@ impl ShardImage {
             let until = Some(new.version);
             of_block.for_each(|it| it.until = it.until.or(until));
             // A repair's version is still the block's.
-            let cell =
-                if cell.version == new.version && !cell.is_hole() { Cell::default() } else { cell };
+            let cell = if cell.version == new.version && !cell.is_missing() {
+                Cell::default()
+            } else {
+                cell
+            };
             self.replaced.push(Replaced { addr, cell, until });
-        } else if new.is_hole() {
+        } else if new.is_missing() {
             of_block.for_each(|it| it.until = None);
         } else {
             return self.replaced.extract_if(.., |it| it.addr == addr).collect();

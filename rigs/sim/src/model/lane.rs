@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use onecopy_protocol::runs::Reach;
+use onecopy_map_rules::runs::Reach;
 use onecopy_server_rules::{Arena, LaneReport, Ruling, Server, ServerIo};
 use onecopy_wire::frame::{Caller, Greeting, PartnerHello};
 use onecopy_wire::lanes::{LaneTable, ServerLane};

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use onecopy_map_rules::fate::{Fate, leaves_one, named_mirror};
+use onecopy_map_rules::lone_lease::LeaseRequest;
 use onecopy_protocol::copies::CopyEvent;
-use onecopy_protocol::fate::{Fate, leaves_one, named_mirror};
-use onecopy_protocol::lone_lease::LeaseRequest;
 use onecopy_server_rules::{ConnId, LaneReport, ServerNet};
 use onecopy_wire::frame::{Caller, PartnerHello};
 use onecopy_wire::lanes::{Route, ServerLane};

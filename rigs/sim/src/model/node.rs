@@ -5,8 +5,8 @@
 
 use std::rc::Rc;
 
+use onecopy_node_rules::{AttachmentState, Frames, Node, NodeIo, OpId, Outcome, Shares};
 use onecopy_pool::{Budget, Page, Pool, Register};
-use onecopy_protocol::node::{AttachmentState, Frames, Node, NodeIo, OpId, Outcome, Shares};
 use onecopy_wire::block::mix;
 use onecopy_wire::frame::Greeting;
 use onecopy_wire::inspect::{FramePage, Scope};

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use onecopy_node_rules::{Grant, NodeNet, OpId, Outcome};
 use onecopy_pool::Page;
 use onecopy_protocol::copies::CopyEvent;
-use onecopy_protocol::node::{Grant, NodeNet, OpId, Outcome};
 use onecopy_wire::frame::Caller;
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::session::{Notice, Reason, ToServer};

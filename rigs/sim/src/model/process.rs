@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use onecopy_protocol::runs::{Reach, Run};
+use onecopy_map_rules::runs::{Reach, Run};
 use onecopy_protocol::timing::TICK;
 use onecopy_server_rules::{Arena, RamPool, Server, lane_for};
 use onecopy_wire::LaneId;
@@ -161,7 +161,7 @@ impl ServerProcess {
     pub fn ask(&mut self, world: &mut World, disk: &mut SimDisk, query: &Query) -> Answer {
         self.lanes[0].note_reach(&mut self.shared, Reach::Others);
         let only = match *query {
-            Query::Digests(shard) | Query::Owed { shard, .. } => {
+            Query::Digests(shard) | Query::Damaged { shard, .. } => {
                 Some(self.shared.table.lane_of(shard))
             }
             _ => None,

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use onecopy_map_rules::runs::Run;
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::runs::Run;
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::{BlockAddr, Incarnation, Member, ServerId};
 
@@ -15,7 +15,7 @@ use crate::check::Verdict;
 use crate::timeline::{Host, Input, LaneInput};
 use crate::world::World;
 
-const CRAWL: Duration = Duration::from_millis(900);
+const SLOW: Duration = Duration::from_millis(900);
 
 pub struct ServerHost {
     id: ServerId,
@@ -36,7 +36,7 @@ pub struct ServerHost {
     pub reads_stall: bool,
     pub syncs_stall: bool,
     /// It syncs one record at a time, slowly.
-    pub crawls: bool,
+    pub is_slow: bool,
     /// What the disk would have finished, but for a stall.
     stalled: Vec<Input>,
     syncing: bool,
@@ -57,7 +57,7 @@ impl ServerHost {
             is_fileless: false,
             reads_stall: false,
             syncs_stall: false,
-            crawls: false,
+            is_slow: false,
             stalled: Vec::new(),
             syncing: false,
         }
@@ -144,7 +144,7 @@ impl ServerHost {
 
     /// Ends the stalls. What they held back finishes in the order in which it began.
     pub fn resume_disk(&mut self, world: &mut World) {
-        (self.reads_stall, self.syncs_stall, self.crawls) = (false, false, false);
+        (self.reads_stall, self.syncs_stall, self.is_slow) = (false, false, false);
         for input in self.stalled.drain(..) {
             world.wake(self.host, Duration::ZERO, input);
         }
@@ -197,7 +197,7 @@ impl ServerHost {
             self.syncing = true;
             let records = 1 + world.dice.most_of(self.disk.unsynced() - 1);
             let delay = world.dice.around(world.config.sync_delay);
-            let (records, delay) = if self.crawls { (1, CRAWL) } else { (records, delay) };
+            let (records, delay) = if self.is_slow { (1, SLOW) } else { (records, delay) };
             world.wake(self.host, delay, Input::Synced(self.disk.ticket_after(records)));
         }
         self.disk.verdict.take().unwrap_or(Ok(()))

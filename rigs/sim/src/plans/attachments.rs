@@ -1,6 +1,6 @@
 //! The end of a run in which engines took the first volume from each other and from other nodes.
 
-use onecopy_protocol::node::AttachmentState;
+use onecopy_node_rules::AttachmentState;
 
 use crate::check::{Promise, Verdict, ensure};
 use crate::dice::ms;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use onecopy_protocol::map_rules::initial_map;
+use onecopy_map_rules::initial_map;
 use onecopy_wire::ServerId;
 
 use crate::check::Verdict;

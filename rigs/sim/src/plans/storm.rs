@@ -37,7 +37,7 @@ pub enum Kind {
     OutdatedStart,
     Shrink,
     NoRoom,
-    CrawlingDisk,
+    SlowDisk,
     HangUp,
     Replacement,
     RamLimit,
@@ -79,7 +79,7 @@ pub const WIDE: [(Kind, u32, Option<Failure>); 8] = [
     (Kind::OutdatedStart, 15, None),
     (Kind::Shrink, 10, None),
     (Kind::NoRoom, 4, None),
-    (Kind::CrawlingDisk, 4, None),
+    (Kind::SlowDisk, 4, None),
     (Kind::HangUp, 4, None),
     (Kind::Replacement, 4, None),
     (Kind::RamLimit, 2, None),
@@ -201,7 +201,7 @@ fn draw(sim: &Sim, dice: &mut Dice, load: &Load, kind: Kind) -> (Vec<Fault>, Vec
         }
         Kind::Shrink => one(Shrink(1 + dice.below(load.blocks) as u64 * load.stride / 2), Grow),
         Kind::NoRoom => one(SmallReserve(at), AmpleReserve(at)),
-        Kind::CrawlingDisk => one(Crawl(at), ResumeDisk(at)),
+        Kind::SlowDisk => one(SlowDisk(at), ResumeDisk(at)),
         Kind::HangUp => {
             let other = dice.pick(&Vec::from_iter(sim.hosts().filter(|&it| it != server)));
             (vec![dice.pick(&[HangUp(server, other), HangUp(other, server)])], vec![])

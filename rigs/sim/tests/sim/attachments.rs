@@ -1,7 +1,7 @@
 //! Exclusive attachment: for each of its guards, a check that fails when it is switched off.
 
+use onecopy_node_rules::AttachmentState;
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::node::AttachmentState;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::{Exclusive, OneCopy};
 use onecopy_sim::{Config, Done, Host, Op, Plan, Sim, Verdict, ms};

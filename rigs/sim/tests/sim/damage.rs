@@ -6,8 +6,8 @@ mod replaced;
 mod unacknowledged;
 mod unconfirmed;
 
+use onecopy_node_rules::OpId;
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::node::OpId;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Wear::*;
 use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Plan, Promise, Sim, Verdict, ensure, ms};
@@ -53,7 +53,7 @@ fn draining_the_healthy_server_loses_nothing_that_the_other_has_damaged() -> Ver
             let mut sim = filled(config_with_spare())?;
             sim.inject(&[Wear(stayer, wear), Drain(leaver)])?;
             sim.run_to(|sim| sim.map().shards[0].home[1] == ServerId(2))?;
-            assert_eq!(damage(&mut sim, 2).owed, 0, "the newcomer was sent a hole");
+            assert_eq!(damage(&mut sim, 2).damaged, 0, "the newcomer was sent a missing version");
             sim.finish()?;
             assert_all_good_on(&sim, [stayer, 2]);
         }
@@ -170,7 +170,9 @@ fn a_disk_that_was_set_back_is_read_in_full_before_it_counts_as_sound() {
             sim.inject(faults)?;
             sim.repair()?;
             sim.await_health()?;
-            sim.run_to(|sim| !sim.status(old).unwrap().is_rereading && damage(sim, old).owed == 0)?;
+            sim.run_to(|sim| {
+                !sim.status(old).unwrap().is_rereading && damage(sim, old).damaged == 0
+            })?;
             sim.run_for(ms(100))?;
             let is_whole = blocks().all(|addr| sim.good_holders(addr) == [0, 1]);
             ensure(is_whole, Promise::Saved, || "a block has one copy".into())
@@ -203,7 +205,7 @@ fn the_rereading_after_a_power_cut_ends_under_load_and_finds_no_damage() -> Verd
         sim.run_for(ms(2000))?;
         sim.repair()?;
         sim.run_to(|sim| (0..2).all(|at| !sim.status(at).unwrap().is_rereading))?;
-        assert_eq!([0, 1].map(|at| damage(&mut sim, at).owed), [0, 0]);
+        assert_eq!([0, 1].map(|at| damage(&mut sim, at).damaged), [0, 0]);
         sim.finish()
     })
 }
@@ -320,9 +322,9 @@ fn a_block_that_is_lost_everywhere_is_listed_and_holds_up_no_drain() -> Verdict 
         sim.inject(&[Wear(0, wear), Wear(1, wear), Drain(1)])?;
         sim.run_to(|sim| sim.map().has_retired(ServerId(1)))?;
         for server in [0, 2] {
-            assert_eq!(damage(&mut sim, server), Counts { owed: 1, lost: 1, unconfirmed: 0 });
-            let query = Query::Owed { shard: ShardId(0), after: None };
-            let Some(Answer::Owed(rows)) = sim.ask(server, &query) else { panic!("no list") };
+            assert_eq!(damage(&mut sim, server), Counts { damaged: 1, lost: 1, unconfirmed: 0 });
+            let query = Query::Damaged { shard: ShardId(0), after: None };
+            let Some(Answer::Damaged(rows)) = sim.ask(server, &query) else { panic!("no list") };
             let rows = Vec::from_iter(rows.iter().map(|it| (it.addr, it.version, it.is_lost)));
             assert_eq!(rows, [(BLOCK, version, true)]);
         }
@@ -333,17 +335,17 @@ fn a_block_that_is_lost_everywhere_is_listed_and_holds_up_no_drain() -> Verdict 
 
 #[test]
 fn reads_that_fail_during_a_resync_are_tried_again_after_a_restart_too() {
-    needs(Guard::OwedIsAskedAgain, Promise::Saved, || {
+    needs(Guard::DamagedIsAskedAgain, Promise::Saved, || {
         let mut sim = filled(config())?;
         sim.inject(&[EmptyDisk(1), Wear(0, FailReads(80)), Start(S1)])?;
         sim.run_to(|sim| sim.in_sync() == [S0])?;
         sim.run_to(|sim| sim.in_sync().len() == 2)?;
         sim.inject(&[Wear(0, FailReads(100))])?;
         sim.run_for(ms(100))?;
-        let owed = damage(&mut sim, 1).owed;
-        assert!(owed > 0);
+        let damaged = damage(&mut sim, 1).damaged;
+        assert!(damaged > 0);
         sim.inject(&[PowerCut(S0), PowerCut(S1), Start(S0), Start(S1)])?;
-        assert_eq!(damage(&mut sim, 1).owed, owed);
+        assert_eq!(damage(&mut sim, 1).damaged, damaged);
         sim.inject(&[Wear(0, FailReads(0))])?;
         sim.await_health()?;
         sim.await_clean_audit()?;
@@ -374,7 +376,7 @@ fn a_lone_disk_is_scrubbed_and_repaired_by_its_returning_mirror() -> Verdict {
     config.server.scrub_period = ms(1000);
     let mut sim = filled(config)?;
     sim.inject(&[Crash(S1), Wear(0, Rot(100))])?;
-    sim.run_to(|sim| damage(sim, 0).owed == BLOCKS)?;
+    sim.run_to(|sim| damage(sim, 0).damaged == BLOCKS)?;
     assert_eq!(damage(&mut sim, 0).lost, 0, "the mirror has not been asked");
     sim.finish()?;
     assert_all_good_on(&sim, [0, 1]);

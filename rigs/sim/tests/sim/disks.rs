@@ -95,10 +95,10 @@ fn a_hung_disk_fails_over_within_five_seconds() -> Verdict {
 }
 
 #[test]
-fn a_disk_that_crawls_leaves_service_and_delays_no_call_for_five_seconds() -> Verdict {
+fn a_disk_that_is_slow_leaves_service_and_delays_no_call_for_five_seconds() -> Verdict {
     for (slow, left) in [(0, S1), (1, S0)] {
         let mut sim = busy(config(), Load::default())?;
-        sim.inject(&[Crawl(slow)])?;
+        sim.inject(&[SlowDisk(slow)])?;
         sim.run_for(ms(4000))?;
         let in_sync = sim.in_sync();
         sim.run_for(ms(60_000))?;
@@ -109,9 +109,9 @@ fn a_disk_that_crawls_leaves_service_and_delays_no_call_for_five_seconds() -> Ve
 }
 
 #[test]
-fn two_disks_that_both_crawl_throw_nobody_out() -> Verdict {
+fn two_disks_that_are_both_slow_throw_nobody_out() -> Verdict {
     let mut sim = busy(config(), Load::default())?;
-    sim.inject(&[Crawl(0), Crawl(1)])?;
+    sim.inject(&[SlowDisk(0), SlowDisk(1)])?;
     sim.run_for(ms(4000))?;
     assert_eq!(sim.in_sync().len(), 2);
     Ok(())
@@ -182,9 +182,9 @@ fn two_disks_that_are_both_set_back_refuse_to_serve() -> Verdict {
 }
 
 #[test]
-fn a_disk_that_crawled_gets_its_shards_back_only_once_it_stays_prompt() -> Verdict {
+fn a_disk_that_was_slow_gets_its_shards_back_only_once_it_stays_prompt() -> Verdict {
     let mut sim = busy(config(), Load::default())?;
-    sim.inject(&[Crawl(0)])?;
+    sim.inject(&[SlowDisk(0)])?;
     sim.run_to(|sim| sim.in_sync() == [S1])?;
     for _ in 0..20 {
         sim.inject(&[ResumeDisk(0)])?;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use onecopy_node_rules::OpId;
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::node::OpId;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::{self, *};
 use onecopy_sim::{Config, Done, Ending, Function, Host, Op, Sim, Verdict, ms, run_seed};

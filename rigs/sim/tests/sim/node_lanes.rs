@@ -1,7 +1,7 @@
 //! A node in several lanes: for each guard of that, a check that fails when it is switched off.
 
+use onecopy_node_rules::AttachmentState;
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::node::AttachmentState;
 use onecopy_protocol::settings::Fence;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::{Exclusive, Fresh, Progress};

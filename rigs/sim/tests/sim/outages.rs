@@ -1,7 +1,7 @@
 //! Servers, nodes and coordinators that stop, pause or are cut off.
 
+use onecopy_node_rules::OpId;
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::node::OpId;
 use onecopy_protocol::timing::LEASE;
 use onecopy_sim::Fault::*;
 use onecopy_sim::{Config, Done, Host, Load, Op, Sim, Verdict, ms};

@@ -1,8 +1,8 @@
 //! Read-ahead: where its blocks are, what ends them, and for each guard a check that needs it.
 
+use onecopy_node_rules::AttachmentState;
 use onecopy_protocol::ahead::Hint;
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::node::AttachmentState;
 use onecopy_protocol::settings::ReadAhead::{self, Fetch, Stage};
 use onecopy_protocol::settings::{Population, Sharing};
 use onecopy_sim::Fault::*;

@@ -1,7 +1,7 @@
 //! Reads that a node has queued between its writes of a block.
 
+use onecopy_node_rules::OpId;
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::node::OpId;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::*;
 use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Sim, Verdict, ms};

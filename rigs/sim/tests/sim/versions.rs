@@ -1,7 +1,7 @@
 //! Versions rise and are never reused, however terms end and however few versions are left.
 
+use onecopy_map_rules::NOBODY;
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::map_rules::NOBODY;
 use onecopy_protocol::versions::{LAST, LEAST_STEP};
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::*;

@@ -28,7 +28,7 @@ const LEAD: Duration = Duration::from_millis(2);
 const SLOWEST_STEP: Duration = Duration::from_micros(500);
 
 #[derive(Clone, Copy)]
-struct Run {
+struct Stream {
     /// The block read last.
     last: BlockAddr,
     is_backward: bool,
@@ -44,7 +44,7 @@ struct Run {
     pace: Duration,
 }
 
-impl Run {
+impl Stream {
     fn step_to(&self, addr: BlockAddr) -> u64 {
         let forward = addr.0.wrapping_sub(self.last.0);
         if self.is_backward { forward.wrapping_neg() } else { forward }
@@ -72,7 +72,7 @@ impl Run {
 pub struct Detector {
     /// The most blocks that all runs together may be hinted ahead.
     room: u64,
-    runs: Vec<Run>,
+    runs: Vec<Stream>,
     /// Recent misses, and the low bits of `misses` at each.
     lone: [(u32, u32); 1 << LONE_BITS],
     lengths: Lengths,
@@ -124,7 +124,7 @@ impl Detector {
 
     fn extend_or_start(&mut self, addr: BlockAddr, now: impl FnOnce() -> Time) -> Option<usize> {
         let is_next =
-            |run: &Run| run.step_to(addr) <= LONGEST_STEP && run.last.volume() == addr.volume();
+            |run: &Stream| run.step_to(addr) <= LONGEST_STEP && run.last.volume() == addr.volume();
         let Some(index) = self.runs.iter().position(is_next) else { return self.start(addr, now) };
         let run = &mut self.runs[index];
         let step = Some(run.step_to(addr)).filter(|&step| step > 0)?;
@@ -148,7 +148,7 @@ impl Detector {
         };
         let (_, seen) = std::mem::take(&mut self.lone[slot]);
         self.end_idle_runs();
-        self.runs.push(Run {
+        self.runs.push(Stream {
             last: addr,
             is_backward,
             length: 2,
@@ -166,14 +166,14 @@ impl Detector {
     fn end_idle_runs(&mut self) {
         let is_full = self.runs.len() == MOST_RUNS;
         let stalest = self.runs.iter().map(|run| run.used).min().filter(|_| is_full);
-        let has_ended = |run: &mut Run| Some(run.used) == stalest || run.is_idle(self.misses);
+        let has_ended = |run: &mut Stream| Some(run.used) == stalest || run.is_idle(self.misses);
         for run in self.runs.extract_if(.., has_ended) {
             self.lengths.note(run.length);
         }
     }
 
     /// The length up to which the run should have been hinted.
-    fn target(&self, run: &Run, blocks: u64) -> u64 {
+    fn target(&self, run: &Stream, blocks: u64) -> u64 {
         let by_pace = LEAD.as_nanos() as u64 / (run.pace.as_nanos() as u64).max(1);
         let (window, ahead) = (by_pace.clamp(LEAST_WINDOW, MOST_WINDOW), run.hinted - run.length);
         // Hints leave in batches, since a message costs more than a block.
@@ -181,7 +181,7 @@ impl Detector {
         if !is_due(window) || 3 * run.reads < 2 * run.length {
             return 0;
         }
-        let is_ahead = |it: &&Run| it.hinted > it.length && !it.is_idle(self.misses);
+        let is_ahead = |it: &&Stream| it.hinted > it.length && !it.is_idle(self.misses);
         let sharers = self.runs.iter().filter(is_ahead).count() as u64 + u64::from(ahead == 0);
         let share = (self.room / sharers.max(1)).max(1);
         let to_edge = match run.is_backward {

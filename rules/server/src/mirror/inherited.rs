@@ -10,9 +10,9 @@ use onecopy_wire::Version;
 use onecopy_wire::map::ShardEntry;
 
 use crate::disk::{Intact, Ticket};
-use crate::host::Cx;
-use crate::purpose::{Load, Purpose};
-use crate::repair::Wanted;
+use crate::lane::host::Cx;
+use crate::lane::purpose::{Load, Purpose};
+use crate::repair::search::Wanted;
 
 #[derive(Default)]
 pub(crate) struct Inherited {

@@ -5,11 +5,11 @@
 
 use std::time::Duration;
 
-use onecopy_protocol::fate::Fate;
+use onecopy_map_rules::fate::Fate;
 use onecopy_wire::Time;
 use onecopy_wire::map::ShardEntry;
 
-use crate::host::Cx;
+use crate::lane::host::Cx;
 
 /// Claims and rests alternate at this pace. A write gives its witness up in the middle of the first rest.
 const TURN: Duration = Duration::from_millis(1500);

@@ -4,32 +4,10 @@
 //! be read, it marks the start of its own on every in-sync disk, which commits all that it
 //! inherited, and opens for writes. It caches nothing until the old term's leases have run out.
 
-mod absence;
-mod arrivals;
-mod attached;
-mod challenges;
-mod check;
-mod commit;
-mod fetches;
-mod follower;
-mod hand_over;
-mod holdings;
-mod log;
-mod lone_lease;
-mod notices;
-mod predecessors;
-mod reads;
-mod requests;
-mod resync;
-mod retries;
-mod scrub;
+mod cache;
+mod repair;
+mod replication;
 mod sessions;
-mod settles;
-mod sharing;
-mod staging;
-mod transits;
-mod turns;
-mod witness;
 mod writes;
 
 use onecopy_wire::inspect::Duty;
@@ -39,29 +17,29 @@ use onecopy_wire::session::Reply;
 use onecopy_wire::{BlockAddr, NodeId, ServerId, ShardId, Term, Time, Version};
 use rustc_hash::FxHashMap;
 
-use self::absence::Absences;
-use self::arrivals::Arrivals;
-use self::challenges::HeldWrites;
-use self::check::Check;
-use self::follower::{Follower, SyncState};
-use self::hand_over::HandOver;
-pub(super) use self::hand_over::listing_time;
-pub(super) use self::holdings::Holdings;
-use self::log::Log;
-use self::lone_lease::LoneLease;
-use self::retries::Ages;
-use self::scrub::Scrub;
-use self::sessions::Session;
-use self::settles::Settles;
-pub use self::sharing::{Contention, Readership};
-pub(super) use self::staging::Staged;
-use self::transits::Transits;
-use self::turns::Turns;
-use self::witness::Witnessing;
-use super::fence::{PreviousTerm, Witnesses};
-use super::host::Cx;
-use super::partner::ReportedRoles;
+pub(super) use self::cache::holdings::Holdings;
+pub use self::cache::sharing::{Contention, Readership};
+pub(super) use self::cache::staging::Staged;
+use self::cache::transits::Transits;
+use self::repair::check::Check;
+use self::repair::scrub::Scrub;
+use self::replication::absence::Absences;
+use self::replication::follower::{Follower, SyncState};
+use self::replication::hand_over::HandOver;
+pub(super) use self::replication::hand_over::listing_time;
+use self::replication::log::Log;
+use self::replication::lone_lease::LoneLease;
+use self::replication::witness::Witnessing;
+use self::sessions::leases::Session;
+use self::writes::arrivals::Arrivals;
+use self::writes::challenges::HeldWrites;
+use self::writes::retries::Ages;
+use self::writes::settles::Settles;
+use self::writes::turns::Turns;
 use crate::disk::Ticket;
+use crate::lane::host::Cx;
+use crate::replication::fence::{NodeReports, PreviousTerm};
+use crate::replication::partner::ReportedRoles;
 use onecopy_protocol::copies::LeaseKey;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::versions;
@@ -238,14 +216,18 @@ impl Primary {
         cx: &mut Cx<'_>,
         entry: &ShardEntry,
         reported_roles: &ReportedRoles,
-        witnesses: &mut Witnesses,
+        node_reports: &mut NodeReports,
     ) -> Option<Change> {
-        self.check_for_loss(cx, entry, witnesses);
+        self.check_for_loss(cx, entry, node_reports);
         self.resend(cx);
         if self.phase != Phase::Fenced {
-            witnesses.dismiss(self.term);
-        } else if self.previous_term.is_fenced(cx.now, cx.host.settings.fence, self.term, witnesses)
-        {
+            node_reports.dismiss(self.term);
+        } else if self.previous_term.is_fenced(
+            cx.now,
+            cx.host.settings.fence,
+            self.term,
+            node_reports,
+        ) {
             let mark = self.mark();
             self.phase = Phase::Marking(cx.stage(self.shard, &mark));
             self.append(cx, self.inherited, mark);

@@ -44,7 +44,7 @@ pub struct ServerStatus {
     pub disk_full: bool,
     /// Its disk has stopped answering.
     pub disk_hung: bool,
-    /// Its disk fails most reads, so it cannot be relied on for any block, owed or not.
+    /// Its disk fails most reads, so it cannot be relied on for any block, damaged or not.
     pub fails_reads: bool,
     /// Its disk has shown damage, and has yet to be read in full.
     pub is_rereading: bool,

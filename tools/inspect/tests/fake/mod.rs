@@ -49,7 +49,7 @@ pub struct World {
     /// So many are from an earlier term, in which it only mirrored.
     pub mirrors_statuses: usize,
     /// The blocks that each server cannot read, and whether they are lost.
-    pub owed: BTreeMap<(ServerId, BlockAddr), bool>,
+    pub damaged: BTreeMap<(ServerId, BlockAddr), bool>,
     /// Blocks that move to their other place, under a new token, after every question.
     pub restless: Vec<BlockAddr>,
     nodes: u64,
@@ -235,9 +235,9 @@ impl World {
                 }
                 Answer::Digests(vec![1, u64::from(is_outdated)])
             }
-            Query::Owed { shard, after } => {
-                let rest = self.owed_by(server, shard).filter(|it| Some(it.addr) > after);
-                Answer::Owed(rest.take(PAGE).collect())
+            Query::Damaged { shard, after } => {
+                let rest = self.damaged_by(server, shard).filter(|it| Some(it.addr) > after);
+                Answer::Damaged(rest.take(PAGE).collect())
             }
             Query::LastHeard { .. } => Answer::LastHeard(None),
             Query::Addresses => Answer::Addresses(Vec::new()),
@@ -248,10 +248,10 @@ impl World {
         }
     }
 
-    fn owed_by(&self, server: ServerId, shard: ShardId) -> impl Iterator<Item = OwedBlock> {
+    fn damaged_by(&self, server: ServerId, shard: ShardId) -> impl Iterator<Item = DamagedBlock> {
         let is_its = move |&(by, addr): &_| by == server && self.map.locate(addr).shard == shard;
-        let owed = self.owed.iter().filter(move |(key, _)| is_its(key));
-        owed.map(|(&(_, addr), &is_lost)| OwedBlock { addr, version: COMMITTED, is_lost })
+        let damaged = self.damaged.iter().filter(move |(key, _)| is_its(key));
+        damaged.map(|(&(_, addr), &is_lost)| DamagedBlock { addr, version: COMMITTED, is_lost })
     }
 
     fn frames(&self, place: Place, scope: Scope) -> Answer {
@@ -279,8 +279,9 @@ impl World {
                 is_blank: false,
                 resync: None,
                 damage: Damage {
-                    owed: self.owed_by(server, entry.shard).count() as u64,
-                    lost: self.owed_by(server, entry.shard).filter(|it| it.is_lost).count() as u64,
+                    damaged: self.damaged_by(server, entry.shard).count() as u64,
+                    lost: self.damaged_by(server, entry.shard).filter(|it| it.is_lost).count()
+                        as u64,
                     unconfirmed: self.unconfirmed,
                 },
             }

@@ -7,7 +7,7 @@ mod tiers;
 
 use anyhow::Result;
 use onecopy_bench::access::Op;
-use onecopy_protocol::map_rules::initial_map;
+use onecopy_map_rules::initial_map;
 use onecopy_wire::session::Source;
 use onecopy_wire::{BlockAddr, ServerId, VolumeId};
 

@@ -14,9 +14,9 @@ impl SimDisk {
         let staged = self.unpublished.values().rfind(|it| it.1 == addr).map(|it| it.2);
         let old = staged.unwrap_or(self.visible.shard(shard).cell(addr));
         let is_repair =
-            old.version == new.version && new.version != Version::ZERO && !old.is_hole();
+            old.version == new.version && new.version != Version::ZERO && !old.is_missing();
         let is_committed = new.version <= self.committed.get(&shard).copied().unwrap_or_default();
-        let keeps = (is_repair || !is_committed) && !new.is_hole();
+        let keeps = (is_repair || !is_committed) && !new.is_missing();
         self.visible.shard_mut(shard).note_replaced(addr, new, keeps.then_some(old));
         keeps
     }

@@ -27,7 +27,7 @@ fn a_lost_repair_does_not_cost_the_copy_behind_a_passing_error() {
 }
 
 #[test]
-fn a_block_stays_owed_until_its_disk_holds_the_repair() -> onecopy_sim::Verdict {
+fn a_block_stays_damaged_until_its_disk_holds_the_repair() -> onecopy_sim::Verdict {
     let mut sim = onecopy_sim::Sim::healthy(config())?;
     let version = sim.write(0, BLOCK, Placement::Uncached)?;
     sim.inject(&[Wear(0, Rot(100)), Wear(0, LoseWrites(100))])?;

@@ -1,7 +1,7 @@
 //! A write that is undone, after it has replaced the only good copy of the version before.
 
+use onecopy_node_rules::OpId;
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::node::OpId;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Wear::{self, *};
 use onecopy_sim::{Config, Done, Host, Load, Op, Promise, Sim, Verdict, ensure, ms};
@@ -141,7 +141,7 @@ fn a_newcomer_keeps_the_version_while_later_writes_commit() {
 }
 
 #[test]
-fn the_version_stays_under_a_hole_while_its_disk_fails_reads() -> Verdict {
+fn the_version_stays_under_a_missing_version_while_its_disk_fails_reads() -> Verdict {
     let (mut sim, version, _) = after_a_takeover(config())?;
     sim.inject(&[Crash(WRITER), Wear(1, Rot(100)), Wear(0, FailReads(100))])?;
     resync(&mut sim)?;
@@ -167,7 +167,7 @@ fn the_only_copy_is_not_moved_within_a_disk_that_loses_writes() {
     // Either check is enough.
     let timings = || for_each_timing(20, scenario);
     timings().unwrap();
-    Guard::HoleFilledFromElsewhere
+    Guard::MissingFilledFromElsewhere
         .without(|| needs(Guard::RepairIsReadBack, Promise::Saved, timings));
 }
 

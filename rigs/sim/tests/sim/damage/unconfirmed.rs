@@ -30,7 +30,7 @@ fn with_wrong_pages(config: Config, liar: usize) -> Verdict<Sim> {
 }
 
 #[test]
-fn two_unconfirmed_copies_that_differ_are_both_owed_even_in_a_move() -> Verdict {
+fn two_unconfirmed_copies_that_differ_are_both_damaged_even_in_a_move() -> Verdict {
     let drain_beside = |liar| {
         let mut sim = with_wrong_pages(config_with_spare(), liar)?;
         sim.excuse(&[Failure::Corrupt]);
@@ -61,7 +61,7 @@ fn a_read_that_comes_before_the_pass_gets_no_wrong_page() {
             }
             // The other half fail their CRC, and are repaired at that slow pace.
             sim.run_for(ms(60_000))?;
-            assert_eq!([failed, damage(&mut sim, 1).owed], [BLOCKS / 2; 2]);
+            assert_eq!([failed, damage(&mut sim, 1).damaged], [BLOCKS / 2; 2]);
             Ok(())
         });
     }
@@ -147,7 +147,7 @@ fn a_good_copy_whose_reads_fail_for_a_while_is_not_replaced_by_a_wrong_page() {
             sim.inject(&[Wear(0, Migrate), Wear(1, Migrate)])?;
             sim.inject(&[Wear(honest, FailReads(100)), Start(S0), Start(S1)])?;
             sim.run_for(ms(15_000))?;
-            assert!(damage(&mut sim, honest).owed > 0, "no read has failed");
+            assert!(damage(&mut sim, honest).damaged > 0, "no read has failed");
             sim.inject(&[Wear(honest, FailReads(0))])?;
             sim.run_for(ms(30_000))?;
             assert_eq!([0, 1].map(|at| damage(&mut sim, at).lost), [BLOCKS / 2; 2]);

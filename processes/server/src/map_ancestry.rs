@@ -1,0 +1,239 @@
+//! Which maps a server may follow: only those that descend from all that its data rests on.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, SyncSender};
+use std::sync::{Arc, OnceLock};
+use std::thread;
+
+use onecopy_cluster::DataDirError;
+use onecopy_map_rules::last_known::LastKnown;
+use onecopy_net::Waker;
+use onecopy_os::clock;
+use onecopy_protocol::guard::Guard;
+use onecopy_store::{Label, Store, Tiers};
+use onecopy_wire::history::{Epoch, HistoryId, MapMark};
+use onecopy_wire::map::{ClusterMap, MapUpdate};
+use onecopy_wire::{Serial, Time};
+use parking_lot::Mutex;
+
+use crate::ServerError;
+use crate::bookmark::{self, Bookmark, Found};
+use crate::directories::Directories;
+use crate::known::{self, KnownFile};
+
+/// Shared by the lanes, which never wait for it, and the threads that write the bookmark.
+pub struct MapAncestry {
+    pub directories: Arc<Directories>,
+    found: Found,
+    /// What the first map must descend from.
+    pub seen: Option<MapMark>,
+    bookmark: Mutex<Option<Bookmark>>,
+    /// What it has heard of the map, and from its first map on, the file that holds that.
+    known: Mutex<(LastKnown, Option<KnownFile>)>,
+    /// The revocations that are in that file, or go into it when it is opened.
+    kept: Mutex<BTreeSet<Serial>>,
+    /// The latest mark that a partner has told of.
+    told: Mutex<MapMark>,
+    /// The position of the bookmark's last durable mark.
+    durable: AtomicU64,
+    /// Wakes the thread that writes it.
+    bell: OnceLock<SyncSender<()>>,
+    failure: OnceLock<String>,
+    /// When each write that is under way began.
+    writes: Mutex<Vec<Time>>,
+}
+
+impl MapAncestry {
+    pub fn read(directories: Arc<Directories>) -> Result<Arc<Self>, ServerError> {
+        mark_first_release(&directories)?;
+        let found = bookmark::read(directories.data.path())?;
+        let seen = match (found, directories.history()?) {
+            (Found::Mark(mark), Some(history)) if mark.history != history => {
+                return Err(ServerError::TiersOfTwoHistories(directories.data.path().into()));
+            }
+            (Found::Mark(mark), _) => Some(mark),
+            (_, history) => history.map(MapMark::start_of),
+        };
+        let known = known::read(directories.data.path())?.unwrap_or_default().lasting();
+        let known = Mutex::new((known, None));
+        let (bookmark, told, bell, durable, failure) = Default::default();
+        Ok(Arc::new(Self {
+            directories,
+            found,
+            seen,
+            bookmark,
+            known,
+            kept: Mutex::default(),
+            told,
+            bell,
+            durable,
+            failure,
+            writes: Mutex::default(),
+        }))
+    }
+
+    /// Refuses a first map that was set back. It gives out volumes' ids again, so a new volume
+    /// would show a lost one's blocks, and deleting it would erase them.
+    pub fn check(&self, map: &ClusterMap, epoch: Epoch, store: &Tiers) -> Result<(), ServerError> {
+        // Nothing of it is written until it has been accepted.
+        self.known.lock().0.note(&map.clone().into());
+        let mut map = map.clone();
+        let data = &self.directories.data;
+        let mut is_unknown = false;
+        let has_shards = store.shards().next().is_some();
+        let disks_epoch = self.directories.disk.as_ref().and_then(|it| it.identity().epoch);
+        match self.found {
+            Found::Mark(mark) if mark.epoch != Epoch::default() => {}
+            // No map is set back within an epoch.
+            _ if data.identity().epoch == Some(epoch.id) => {}
+            // New flash. The disk tier cannot vouch for one that holds something.
+            Found::Nothing if !has_shards && disks_epoch == Some(epoch.id) => {}
+            Found::Damaged => {
+                return Err(ServerError::BookmarkDamaged(data.path().join(bookmark::NAME)));
+            }
+            // It has not run in this epoch, so it stores no volume that was made in it.
+            _ if Guard::UnmarkedServerPredatesEpoch.holds() => {
+                map.volumes.last_id = epoch.last_volume;
+                // A copy of the cluster gives the same terms and versions to other bytes.
+                is_unknown = self.found == Found::Nothing && has_shards;
+            }
+            _ => {}
+        }
+        if store.is_ahead_of(&map) {
+            return Err(ServerError::MapLost);
+        }
+        if is_unknown { Err(ServerError::BookmarkMissing(data.path().into())) } else { Ok(()) }
+    }
+
+    /// Call it once the first map is accepted, or a refused one would lock the true one out.
+    /// Updates wait meanwhile, so `latest` misses none.
+    pub fn begin(
+        self: &Arc<Self>,
+        latest: impl FnOnce() -> MapMark,
+        wakers: Vec<Waker>,
+    ) -> Result<(), ServerError> {
+        let mut slot = self.bookmark.lock();
+        let mark = latest();
+        let (known, file) = &mut *self.known.lock();
+        known.enter(mark);
+        *slot = Some(Bookmark::open(&self.directories.data, mark)?);
+        let data = &self.directories.data;
+        file.insert(KnownFile::open(data)?).write(data, known, true)?;
+        self.directories.bind(mark)?;
+        self.directories.notes.note_run(mark.history);
+        self.durable.store(mark.position, Ordering::Release);
+
+        let ((bell, rung), map_ancestry) = (mpsc::sync_channel(1), Arc::downgrade(self));
+        thread::Builder::new().name("bookmark".into()).spawn(move || {
+            while let Some(map_ancestry) = rung.recv().ok().and_then(|()| map_ancestry.upgrade()) {
+                let told = *map_ancestry.told.lock();
+                map_ancestry.write(told, true);
+                wakers.iter().for_each(Waker::wake);
+            }
+        })?;
+        self.bell.get_or_init(|| bell);
+        Ok(())
+    }
+
+    /// Says whether the server may act on `update`. A failover waits for no sync: the terms in the
+    /// store vouch for it.
+    pub fn advance(&self, mark: MapMark, update: &MapUpdate) -> bool {
+        let MapUpdate { volumes, servers, revoked, .. } = update;
+        let durably = volumes.is_some() || servers.is_some() || !revoked.is_empty();
+        self.write(mark, durably);
+        self.remember(Some(mark), update, durably);
+        self.failure.get().is_none()
+    }
+
+    /// Whether a restart would find this revocation. It never waits for the disk.
+    pub fn has_kept(&self, serial: Serial) -> bool {
+        self.kept.lock().contains(&serial)
+    }
+
+    /// Durably adds revocations that came from elsewhere than the map.
+    pub fn keep_revoked(&self, revoked: BTreeSet<Serial>) {
+        let update = MapUpdate { revoked, ..MapUpdate::default() };
+        self.remember(None, &update, true);
+        if self.failure.get().is_none() {
+            *self.kept.lock() = update.revoked;
+        }
+    }
+
+    fn remember(&self, mark: Option<MapMark>, update: &MapUpdate, durably: bool) {
+        let (known, file) = &mut *self.known.lock();
+        let is_news = known.note(update);
+        let Some(file) = file else { return };
+        let is_new_epoch = mark.is_some_and(|mark| known.enter(mark));
+        if (is_news || is_new_epoch)
+            && let Err(error) = self.timed(|| file.write(&self.directories.data, known, durably || is_new_epoch))
+            // The server must go on to hand over what its open files hold.
+            && self.directories.check().is_ok()
+        {
+            self.failure.get_or_init(|| error.to_string());
+        }
+    }
+
+    /// Has a partner's mark written in the background.
+    pub fn tell(&self, mark: MapMark) {
+        let mut told = self.told.lock();
+        *told = mark.max(*told);
+        self.bell.get().map(|bell| bell.try_send(()));
+    }
+
+    /// Whether no restart would take a map that ends before `mark`.
+    pub fn is_durable(&self, mark: MapMark) -> bool {
+        mark.position <= self.durable.load(Ordering::Acquire)
+    }
+
+    /// Fails once a write has.
+    pub fn check_written(&self) -> Result<(), ServerError> {
+        self.failure.get().map_or(Ok(()), |why| Err(ServerError::BookmarkFailed(why.clone())))
+    }
+
+    /// When the oldest write that is under way began. No change of the map reaches the lanes meanwhile.
+    pub fn writing_since(&self) -> Option<Time> {
+        self.writes.lock().iter().copied().min()
+    }
+
+    fn timed<T>(&self, write: impl FnOnce() -> T) -> T {
+        let began = clock::now();
+        self.writes.lock().push(began);
+        let result = write();
+        let mut writes = self.writes.lock();
+        let at = writes.iter().position(|&it| it == began).expect("it was listed");
+        writes.swap_remove(at);
+        result
+    }
+
+    fn write(&self, mark: MapMark, durably: bool) {
+        let mut slot = self.bookmark.lock();
+        let Some(bookmark) = slot.as_mut().filter(|_| self.failure.get().is_none()) else { return };
+        let is_new_epoch = mark > bookmark.mark && mark.epoch != bookmark.mark.epoch;
+        let durably = is_new_epoch || durably && !self.is_durable(mark);
+        let path = || self.directories.data.path().join(bookmark::NAME);
+        let written = self.timed(|| bookmark.advance(mark, durably));
+        let written = written.map_err(|cause| DataDirError::File { path: path(), cause });
+        let bind = || if is_new_epoch { self.directories.bind(mark) } else { Ok(()) };
+        match written.and_then(|()| self.timed(bind)) {
+            // The server must go on to hand over what its open files hold.
+            Err(error) if self.directories.check().is_ok() => {
+                self.failure.get_or_init(|| error.to_string());
+            }
+            _ if durably => self.durable.store(bookmark.mark.position, Ordering::Release),
+            _ => {}
+        }
+    }
+}
+
+/// Release 0.1.0 kept no mark. Its store shows its age only until it is opened, so it gets one first.
+fn mark_first_release(directories: &Directories) -> Result<(), ServerError> {
+    let data = &directories.data;
+    if bookmark::read(data.path())? == Found::Nothing
+        && directories.history()?.is_none()
+        && Store::label_in(data.path())? == Some(Label::default())
+    {
+        bookmark::replace(data, MapMark::start_of(HistoryId::UNNAMED))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,223 @@
+//! How the cluster map changes: pure transitions that the coordinators and the simulator share.
+//!
+//! Every change is a compare-and-swap, so a command that is repeated or arrives late does nothing.
+//! Stored logs hold commands and not their results, so a changed rule needs a new kind of command.
+
+mod earlier;
+pub mod fate;
+pub mod last_known;
+pub mod lone_lease;
+mod loss;
+mod members;
+mod moves;
+mod orders;
+mod placement;
+mod refusal;
+pub mod restore;
+pub mod runs;
+mod servers;
+mod volumes;
+
+use std::collections::{BTreeSet, VecDeque};
+
+use onecopy_wire::Member;
+use onecopy_wire::former::Former;
+use onecopy_wire::map::{Change, ClusterMap, GivenUp, MapUpdate, Proposal};
+use serde::{Deserialize, Serialize};
+
+pub use self::loss::{LossReport, NOBODY};
+use self::members::{admits, forget_given_up, set_members};
+pub use self::orders::{Action, Order, Outcome};
+pub use self::placement::{PlacementError, SHARDS_LED, check_servers, initial_map};
+pub use self::refusal::Refusal;
+pub use self::servers::NewServer;
+pub use self::volumes::{VolumeEdit, VolumeRef, check_volume_name};
+
+/// How many results are kept for operators who lost their answer and ask again.
+pub const RECEIPTS: usize = 1024;
+
+/// The map, and what the coordinators must remember to change it safely.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapState {
+    map: ClusterMap,
+    /// With [`NOBODY`] for its run, a member stands for a banished server.
+    lost: BTreeSet<Member>,
+    receipts: VecDeque<(u64, Outcome)>,
+}
+
+impl MapState {
+    /// Starts from `map`, usually [`initial_map`].
+    pub fn new(map: ClusterMap) -> Self {
+        Self { map, ..Self::default() }
+    }
+
+    /// Goes on from `map`, in which the `lost` members may never be in sync again.
+    pub fn with_lost(map: ClusterMap, lost: BTreeSet<Member>) -> Self {
+        Self { map, lost, ..Self::default() }
+    }
+
+    /// The current map.
+    pub fn map(&self) -> &ClusterMap {
+        &self.map
+    }
+
+    /// Applies those of the servers' proposals that it may. Returns what watchers must hear of.
+    pub fn propose(&mut self, proposals: &[Proposal], unix_seconds: u64) -> MapUpdate {
+        self.propose_by(Self::apply, proposals, unix_seconds)
+    }
+
+    fn propose_by(
+        &mut self,
+        apply: fn(&mut Self, &Proposal, u64, &mut MapUpdate),
+        proposals: &[Proposal],
+        unix_seconds: u64,
+    ) -> MapUpdate {
+        let mut update = MapUpdate::default();
+        proposals.iter().for_each(|proposal| apply(self, proposal, unix_seconds, &mut update));
+        if !update.shards.is_empty() {
+            moves::plan(&mut self.map, &mut update);
+        }
+        update
+    }
+
+    fn apply(&mut self, proposal: &Proposal, unix_seconds: u64, update: &mut MapUpdate) {
+        let Proposal { shard, revision, change } = *proposal;
+        let entry = self.map.shards.get_mut(shard.0 as usize).filter(|it| it.revision == revision);
+        match (change, entry) {
+            (Change::Returned(server), _) => self.readmit(server, revision, update),
+            (_, None) => {}
+            (Change::Floor(floor), Some(entry)) => {
+                entry.floor = entry.floor.max(floor);
+                // Only now can the heir's disk from before the merge no longer pass.
+                entry.awaits_merge &= floor < entry.start;
+            }
+            (Change::Checked { is_whole }, Some(entry)) => {
+                let checked = Former { is_checked: !entry.former.is_empty(), ..entry.former };
+                entry.former = if is_whole { Former::default() } else { checked };
+                forget_given_up(entry);
+                entry.revision += 1;
+                update.shards.push(*entry);
+            }
+            (Change::Released, Some(entry)) => {
+                let servers = self.map.servers.by_id.keys().copied();
+                let released = Vec::from_iter(
+                    servers.filter(|&id| entry.may_be_on(id) && !entry.involves(id)),
+                );
+                entry.former = Former::default();
+                let may_hold_given_up = entry.given_up != GivenUp::default();
+                forget_given_up(entry);
+                entry.revision += 1;
+                update.shards.push(*entry);
+                if may_hold_given_up {
+                    self.banish(released.into_iter(), update);
+                }
+            }
+            (Change::Withdrawn, Some(entry)) => {
+                entry.revision += 1;
+                update.shards.push(*entry);
+            }
+            (Change::Absent(server), Some(entry)) => {
+                if entry.involves(server) && !entry.has_in_sync(server) {
+                    self.set_absent(server, true, update);
+                }
+            }
+            (Change::Members { primary, mirror, position }, Some(entry)) => {
+                let is_lost =
+                    [Some(primary), mirror].iter().flatten().any(|it| self.lost.contains(it));
+                if !is_lost && admits(entry, primary, mirror, position) {
+                    loss::note_heir(entry, position);
+                    entry.awaits_merge &= mirror.is_none();
+                    set_members(entry, primary, mirror, position, unix_seconds);
+                    update.shards.push(*entry);
+                }
+            }
+        }
+    }
+
+    /// A number that rises whenever the part of the map that `action` concerns changes.
+    pub fn basis(&self, action: &Action) -> u64 {
+        match action {
+            Action::CreateVolume { .. }
+            | Action::CreateCompressedVolume { .. }
+            | Action::Volume { .. } => self.map.volumes.revision,
+            Action::DeclareLost { server, .. }
+            | Action::DeclareLostAndBar { server, .. }
+            | Action::AcceptDiskLoss(server, _)
+            | Action::GiveUpHolders { server, .. }
+            | Action::PreferPartners(server, _) => {
+                let homed = self.map.shards.iter().filter(|entry| entry.home.contains(server));
+                homed.map(|entry| entry.revision).sum()
+            }
+            Action::Servers { .. } | Action::Relocate(_) => self.map.servers.revision,
+            Action::Revoke(_) => self.map.revoked.len() as u64,
+        }
+    }
+
+    /// Carries out an operator's order. Returns its outcome, and what watchers must hear of.
+    pub fn execute(
+        &mut self,
+        order: &Order,
+        unix_seconds: u64,
+    ) -> Result<(Outcome, MapUpdate), Refusal> {
+        let mut update = MapUpdate::default();
+        if let Some((_, outcome)) = self.receipts.iter().find(|(id, _)| *id == order.id) {
+            return Ok((outcome.clone(), update));
+        }
+        if order.basis != self.basis(&order.action) {
+            return Err(Refusal::Stale);
+        }
+        let outcome = match order.action {
+            Action::CreateVolume { ref name, blocks, importing }
+            | Action::CreateCompressedVolume { ref name, blocks, importing } => {
+                let compression = matches!(order.action, Action::CreateCompressedVolume { .. });
+                let volume =
+                    volumes::create(&mut self.map.volumes, name, blocks, importing, compression)?;
+                update.volumes = Some(self.map.volumes.clone());
+                Outcome::Volume(volume)
+            }
+            Action::Volume { ref volume, edit } => {
+                let volume = volumes::apply(&mut self.map.volumes, volume, edit)?;
+                if let VolumeEdit::Attach { .. } = edit {
+                    // Only later primaries need this, so watchers hear of it with the next change.
+                    let generation = self.map.volumes.revision;
+                    self.map.shards.iter_mut().for_each(|entry| entry.generation = generation);
+                }
+                update.volumes = Some(self.map.volumes.clone());
+                Outcome::Volume(volume)
+            }
+            Action::DeclareLost { server, accept_loss } => {
+                let report = self.declare_lost(server, accept_loss, unix_seconds, &mut update)?;
+                self.note_lost(server, &mut update);
+                Outcome::Loss(report)
+            }
+            Action::DeclareLostAndBar { server, accept_loss } => {
+                let members = self.map.shards.iter().flat_map(|entry| entry.in_sync());
+                self.lost.extend(members.filter(|member| member.server == server));
+                Outcome::Loss(self.declare_lost(server, accept_loss, unix_seconds, &mut update)?)
+            }
+            Action::AcceptDiskLoss(server, ref alone) => {
+                Outcome::Loss(self.accept_disk_loss(server, alone, unix_seconds, &mut update)?)
+            }
+            Action::GiveUpHolders { server, ref shards, ref holders } => {
+                Outcome::Loss(self.give_up_holders(server, shards, holders, &mut update)?)
+            }
+            Action::PreferPartners(server, ref shards) => {
+                Outcome::Loss(self.prefer_partners(server, shards, unix_seconds, &mut update)?)
+            }
+            Action::Relocate(ref moved) => Outcome::Moving(self.relocate(moved, &mut update)?),
+            Action::Servers { ref add, ref drain } => {
+                Outcome::Moving(self.change_servers(add.as_ref(), drain, &mut update)?)
+            }
+            Action::Revoke(serial) => {
+                self.map.revoked.insert(serial);
+                update.revoked.insert(serial);
+                Outcome::Revoked
+            }
+        };
+        if self.receipts.len() == RECEIPTS {
+            self.receipts.pop_front();
+        }
+        self.receipts.push_back((order.id, outcome.clone()));
+        Ok((outcome, update))
+    }
+}

@@ -1,0 +1,174 @@
+//! The lease of a primary that has no mirror to give it one. A majority of the coordinators does.
+//!
+//! A coordinator promises only what it sees: nothing in its log, committed or not, ends the term.
+//! An entry commits once a majority has it. So no lease that is asked for afterwards finds a majority,
+//! and whoever learns of the entry need wait only for the earlier ones. That takes no leader and
+//! no disk, and a coordinator need not remember what it has promised.
+//!
+//! A process that another has replaced lacks what that one has stored, and may not know. Every majority
+//! with it has a member that does, so only givers that take each other for coordinators make one.
+
+use std::collections::BTreeMap;
+
+use onecopy_wire::map::{Change, ClusterMap, Proposal};
+use onecopy_wire::{Member, ShardId, Term, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::Action;
+use onecopy_protocol::guard::Guard;
+
+/// The most terms in one request.
+pub const MAX_TERMS: usize = 512;
+
+/// A term that a primary leads alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoneTerm {
+    /// The shard.
+    pub shard: ShardId,
+    /// The term.
+    pub term: Term,
+    /// The last revision of the shard's entry that the primary knows.
+    pub revision: u64,
+}
+
+/// What one lane of a server asks of every coordinator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseRequest {
+    /// Who asks.
+    pub primary: Member,
+    /// When, by its own clock.
+    pub asked: Time,
+    /// For which terms.
+    pub terms: Vec<LoneTerm>,
+}
+
+/// One coordinator of a set.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Giver {
+    /// Its id.
+    pub id: u32,
+    /// Its process.
+    pub run: u64,
+    /// The set's generation.
+    pub generation: u64,
+    /// How many the set has.
+    pub voters: usize,
+    /// The processes that it takes for the others.
+    pub fellows: Vec<u64>,
+}
+
+impl Giver {
+    fn agrees_with(&self, other: &Self) -> bool {
+        self.fellows.contains(&other.run) && other.fellows.contains(&self.run)
+            || !Guard::GiversKnowEachOther.holds()
+    }
+}
+
+/// One coordinator's answer to a [`LeaseRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promise {
+    /// Who answers.
+    pub giver: Giver,
+    /// The request's.
+    pub asked: Time,
+    /// The request's terms, less those that may have ended.
+    pub terms: Vec<LoneTerm>,
+}
+
+impl LoneTerm {
+    /// Whether `map` shows no later term. It may have yet to show this one.
+    pub fn stands_in(self, map: &ClusterMap) -> bool {
+        map.shards.get(self.shard.0 as usize).is_some_and(|entry| entry.term <= self.term)
+    }
+
+    /// Whether `proposal` may take the shard from `primary`.
+    pub fn may_end_by(self, proposal: &Proposal, primary: Member) -> bool {
+        proposal.shard == self.shard
+            && proposal.revision >= self.revision
+            && matches!(proposal.change, Change::Members { primary: next, .. } if next != primary)
+    }
+}
+
+/// Whether `action` may end a term of `primary`.
+pub fn may_depose(action: &Action, primary: Member) -> bool {
+    match *action {
+        Action::DeclareLost { server, .. }
+        | Action::DeclareLostAndBar { server, .. }
+        | Action::AcceptDiskLoss(server, _)
+        | Action::PreferPartners(server, _) => server == primary.server,
+        Action::CreateVolume { .. }
+        | Action::CreateCompressedVolume { .. }
+        | Action::Volume { .. }
+        | Action::Servers { .. }
+        | Action::Revoke(_)
+        | Action::GiveUpHolders { .. }
+        | Action::Relocate(_) => false,
+    }
+}
+
+/// The promises for one term, from the newest set of coordinators that has given any.
+#[derive(Default)]
+pub struct Promises {
+    generation: u64,
+    /// By coordinator, the last request that it has granted, and what it said of itself then.
+    granted: BTreeMap<u32, (Time, Giver)>,
+}
+
+impl Promises {
+    /// Counts a promise. Returns the time from which a majority's lease runs, if there is one.
+    pub fn note(&mut self, giver: &Giver, asked: Time) -> Option<Time> {
+        if giver.generation < self.generation {
+            return None;
+        }
+        if giver.generation > self.generation {
+            *self = Self { generation: giver.generation, granted: BTreeMap::new() };
+        }
+        if self.granted.get(&giver.id).is_none_or(|(last, _)| *last <= asked) {
+            self.granted.insert(giver.id, (asked, giver.clone()));
+        }
+        latest_of_any(giver.voters / 2 + 1, &Vec::from_iter(self.granted.values()))
+    }
+}
+
+/// The latest request that any `count` givers who all agree have granted.
+fn latest_of_any(count: usize, granted: &[&(Time, Giver)]) -> Option<Time> {
+    if count == 0 {
+        return Some(Time::NEVER);
+    }
+    let led_by = |(at, (asked, first)): (usize, &&(Time, Giver))| {
+        let rest = granted[at + 1..].iter().copied().filter(|(_, it)| it.agrees_with(first));
+        Some(latest_of_any(count - 1, &Vec::from_iter(rest))?.min(*asked))
+    };
+    granted.iter().enumerate().filter_map(led_by).max()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lease_runs_from_the_last_request_that_a_majority_of_one_set_has_granted() {
+        let mut promises = Promises::default();
+        let mut note = |id, generation, asked| {
+            let giver =
+                Giver { id, run: id.into(), generation, voters: 3, fellows: vec![0, 1, 2, 3] };
+            promises.note(&giver, Time(asked)).map(|since| since.0)
+        };
+        assert_eq!([note(0, 0, 10), note(0, 0, 20)], [None, None]);
+        assert_eq!([note(1, 0, 10), note(2, 0, 30), note(2, 0, 5)], [10, 20, 20].map(Some));
+        assert_eq!([note(3, 1, 40), note(0, 0, 40), note(1, 1, 50)], [None, None, Some(40)]);
+    }
+
+    #[test]
+    fn a_majority_of_five_has_no_giver_that_another_in_it_does_not_know() {
+        let mut promises = Promises::default();
+        let mut note = |id, fellows: &[u64], asked| {
+            let giver =
+                Giver { id, run: id.into(), generation: 0, voters: 5, fellows: fellows.into() };
+            promises.note(&giver, Time(asked)).map(|since| since.0)
+        };
+        let all = [0, 1, 2, 3, 4];
+        assert_eq!([note(0, &all, 30), note(1, &all, 30), note(2, &all[1..], 30)], [None; 3]);
+        assert_eq!([note(3, &all[1..], 20), note(4, &all, 25)], [20, 25].map(Some));
+    }
+}

@@ -1,0 +1,247 @@
+//! Which shards move when servers join, drain and stay away.
+
+use onecopy_map_rules::{Action, MapState, NewServer, Order, Refusal, initial_map};
+use onecopy_wire::map::{Change, GivenUp, Proposal, ServerInfo, ShardEntry};
+use onecopy_wire::{Incarnation, Member, ServerId, ShardId, Version};
+
+/// A formed cluster whose servers do at once whatever the map asks.
+struct Cluster {
+    state: MapState,
+    domains: u32,
+    /// How many shards have been copied.
+    copies: usize,
+}
+
+impl Cluster {
+    fn new(servers: u32, domains: u32) -> Self {
+        let placed = Vec::from_iter((0..servers).map(|id| (ServerId(id), id % domains)));
+        let mut map = initial_map(&placed).unwrap();
+        for NewServer { id, address, domain } in (0..servers).map(|id| new_server(id, domains)) {
+            map.servers.by_id.insert(id, ServerInfo { address, domain, ..ServerInfo::default() });
+        }
+        let mut cluster = Self { state: MapState::new(map), domains, copies: 0 };
+        cluster.settle();
+        cluster
+    }
+
+    fn shards(&self) -> &[ShardEntry] {
+        &self.state.map().shards
+    }
+
+    fn order(&mut self, add: Option<NewServer>, drain: &[u32]) -> Result<(), Refusal> {
+        let action = Action::Servers { add, drain: drain.iter().copied().map(ServerId).collect() };
+        let basis = self.state.basis(&action);
+        self.state.execute(&Order { id: basis, basis, action }, 0).map(drop)
+    }
+
+    fn add(&mut self, id: u32, replaces: &[u32]) {
+        self.order(Some(new_server(id, self.domains)), replaces).unwrap();
+    }
+
+    fn propose(&mut self, entry: ShardEntry, change: Change) {
+        self.state.propose(&[Proposal { shard: entry.shard, revision: entry.revision, change }], 0);
+        for entry in self.shards() {
+            let domain = |id: ServerId| id.0 % self.domains;
+            let mut others = entry.peers_of(entry.home[0]);
+            assert!(others.all(|it| domain(it) != domain(entry.home[0])), "{entry:?}");
+        }
+    }
+
+    /// Returns how many shards had to be copied.
+    fn settle(&mut self) -> usize {
+        let is_due =
+            |it: &&ShardEntry| it.newcomer.is_some() || it.primary != Some(member(it.home[0]));
+        while let Some(&entry) = self.shards().iter().find(is_due) {
+            self.copies += usize::from(entry.newcomer.is_some());
+            let mirror = Some(member(entry.newcomer.unwrap_or(entry.home[1])));
+            self.propose(entry, members(entry.home[0], mirror));
+        }
+        while let Some(&entry) = self.shards().iter().find(|it| it.is_moving()) {
+            self.propose(entry, Change::Released);
+        }
+        std::mem::take(&mut self.copies)
+    }
+
+    /// How many shards each of these servers leads, and stores.
+    fn loads(&self, ids: std::ops::Range<u32>) -> [Vec<usize>; 2] {
+        [1, 2].map(|places| {
+            let count =
+                |id| self.shards().iter().filter(|it| it.home[..places].contains(&id)).count();
+            ids.clone().map(ServerId).map(count).collect()
+        })
+    }
+
+    fn assert_even(&self, ids: std::ops::Range<u32>) {
+        let spread = |it: &Vec<usize>| it.iter().max().unwrap() - it.iter().min().unwrap();
+        let loads = self.loads(ids);
+        assert!(spread(&loads[0]) <= 2 && spread(&loads[1]) <= 1, "{loads:?}");
+    }
+}
+
+fn new_server(id: u32, domains: u32) -> NewServer {
+    let domain = Some(format!("rack{}", id % domains));
+    NewServer { id: ServerId(id), address: format!("host{id}:7400"), domain }
+}
+
+fn member(server: ServerId) -> Member {
+    Member { server, incarnation: Incarnation(1) }
+}
+
+fn members(primary: ServerId, mirror: Option<Member>) -> Change {
+    Change::Members { primary: member(primary), mirror, position: Version::ZERO }
+}
+
+#[test]
+fn only_the_shards_that_new_servers_end_up_with_are_copied() {
+    for (servers, added, domains) in [(2, 1, 99), (3, 1, 99), (6, 6, 3), (36, 1, 99), (36, 12, 4)] {
+        let mut cluster = Cluster::new(servers, domains);
+        (servers..servers + added).for_each(|id| cluster.add(id, &[]));
+        let copies = cluster.settle();
+        let [_, stored] = cluster.loads(servers..servers + added);
+        println!("{servers} + {added}: {copies} copies, {:?}", cluster.loads(0..servers + added));
+        assert_eq!(copies, stored.iter().sum());
+        cluster.assert_even(0..servers + added);
+    }
+}
+
+#[test]
+fn only_the_shards_of_a_drained_server_are_copied() {
+    for (servers, domains) in [(3, 99), (4, 99), (9, 3), (36, 99), (36, 4)] {
+        let mut cluster = Cluster::new(servers, domains);
+        cluster.order(None, &[0]).unwrap();
+        let copies = cluster.settle();
+        println!("{servers} - 1: {copies} copies, {:?}", cluster.loads(0..servers));
+        assert_eq!(copies, 16);
+        assert!(cluster.state.map().has_retired(ServerId(0)));
+        cluster.assert_even(1..servers);
+    }
+}
+
+#[test]
+fn a_replacement_takes_exactly_the_shards_of_the_server_that_it_replaces() {
+    for (servers, domains) in [(2, 2), (6, 3), (36, 4)] {
+        let mut cluster = Cluster::new(servers, domains);
+        cluster.add(servers, &[0]);
+        assert_eq!((cluster.settle(), cluster.loads(servers..servers + 1)[1][0]), (16, 16));
+    }
+}
+
+#[test]
+fn an_absent_servers_shards_go_to_many_at_once_and_come_back_when_it_does() {
+    let (mut cluster, gone) = (Cluster::new(36, 4), ServerId(7));
+    let its_shards = |cluster: &Cluster| {
+        Vec::from_iter(cluster.shards().iter().copied().filter(|it| it.involves(gone)))
+    };
+    cluster.propose(its_shards(&cluster)[0], Change::Absent(gone));
+    assert_eq!(cluster.state.map().servers.revision, 0, "a server in sync is not absent");
+    for entry in its_shards(&cluster) {
+        cluster.propose(entry, members(entry.partner_of(gone), None));
+    }
+    cluster.propose(its_shards(&cluster)[0], Change::Absent(gone));
+    let takers = its_shards(&cluster).into_iter().map(|entry| entry.newcomer.unwrap());
+    assert_eq!(std::collections::BTreeSet::from_iter(takers).len(), 16);
+    assert_eq!(cluster.settle(), 16);
+    cluster.propose(cluster.shards()[0], Change::Returned(gone));
+    assert_eq!(cluster.settle(), 16);
+    cluster.assert_even(0..36);
+}
+
+#[test]
+fn a_released_holder_of_given_up_writes_gets_no_shard_until_it_has_freed_them() {
+    let (mut cluster, gone) = (Cluster::new(3, 3), ServerId(2));
+    let its_shards = |cluster: &Cluster| {
+        Vec::from_iter(cluster.shards().iter().copied().filter(|it| it.involves(gone)))
+    };
+    its_shards(&cluster).into_iter().for_each(|it| cluster.propose(it, members(gone, None)));
+    let action = Action::DeclareLost { server: gone, accept_loss: true };
+    let basis = cluster.state.basis(&action);
+    cluster.state.execute(&Order { id: u64::MAX, basis, action }, 0).unwrap();
+    for entry in its_shards(&cluster) {
+        cluster.propose(entry, members(entry.partner_of(gone), None));
+    }
+    cluster.order(None, &[gone.0]).unwrap();
+    cluster.settle();
+    cluster.add(gone.0, &[]);
+    let current = cluster.state.map().servers.revision;
+    for revision in [0, current - 1, current] {
+        assert_eq!(its_shards(&cluster), []);
+        cluster.propose(ShardEntry { revision, ..cluster.shards()[0] }, Change::Returned(gone));
+    }
+    assert_ne!(its_shards(&cluster), []);
+}
+
+/// Seven servers, and a shard that server 0 leads alone. Its list has left server 5 out.
+fn with_an_overflowed_list(given_up: GivenUp) -> Cluster {
+    let mut map = Cluster::new(7, 99).state.map().clone();
+    let unformed = ShardEntry::unformed(ShardId(0), [ServerId(0), ServerId(1)]);
+    let mut entry = ShardEntry { primary: Some(member(ServerId(0))), given_up, ..unformed };
+    (2..7).for_each(|id| entry.former.push_front(ServerId(id)));
+    assert!(entry.may_have_left_out(ServerId(5)));
+    map.shards = vec![entry];
+    Cluster { state: MapState::new(map), domains: 99, copies: 0 }
+}
+
+#[test]
+fn a_released_holder_of_given_up_writes_is_banished_though_the_list_left_it_out() {
+    let mut cluster = with_an_overflowed_list(GivenUp { above: Version(1), below: Version(9) });
+    cluster.propose(cluster.shards()[0], Change::Released);
+    cluster
+        .propose(ShardEntry { revision: 0, ..cluster.shards()[0] }, Change::Returned(ServerId(5)));
+    assert!(cluster.state.map().servers.by_id[&ServerId(5)].is_absent());
+}
+
+#[test]
+fn a_holder_that_the_list_left_out_takes_the_place_of_a_partner_that_is_given_up() {
+    let mut cluster = with_an_overflowed_list(GivenUp::default());
+    let (server, holders) = (ServerId(0), [1, 2, 3, 4, 6].map(ServerId).into());
+    let action = Action::GiveUpHolders { server, shards: vec![ShardId(0)], holders };
+    let basis = cluster.state.basis(&action);
+    cluster.state.execute(&Order { id: 0, basis, action }, 0).unwrap();
+    let sources = cluster.shards()[0].sources_of(server, &cluster.state.map().servers);
+    assert_eq!(Vec::from_iter(sources), [ServerId(5)]);
+}
+
+#[test]
+fn a_drain_that_is_taken_back_copies_nothing() {
+    let mut cluster = Cluster::new(6, 3);
+    cluster.order(None, &[2]).unwrap();
+    cluster.add(2, &[]);
+    assert_eq!(cluster.settle(), 0);
+}
+
+#[test]
+fn changes_that_cannot_work_are_refused() {
+    let mut cluster = Cluster::new(4, 2);
+    let before = cluster.state.clone();
+    let new = new_server(4, 2);
+    for (add, drain, refusal) in [
+        (None, &[0, 2][..], Refusal::TooFewDomains),
+        (None, &[9], Refusal::NoSuchServer(ServerId(9))),
+        (Some(new_server(1, 2)), &[], Refusal::ServerExists(ServerId(1))),
+        (Some(NewServer { domain: None, ..new.clone() }), &[], Refusal::DomainMismatch),
+        (
+            Some(NewServer { address: "host3:7400".into(), ..new }),
+            &[],
+            Refusal::AddressTaken(ServerId(3)),
+        ),
+    ] {
+        assert_eq!(cluster.order(add, drain), Err(refusal));
+    }
+    assert_eq!(cluster.state, before);
+}
+
+#[test]
+fn shards_move_apart_when_a_server_joins_a_partners_domain() {
+    for (servers, domains) in [(3, 3), (4, 4), (9, 3), (36, 4)] {
+        let mut cluster = Cluster::new(servers, domains);
+        let moved = NewServer { domain: new_server(0, domains).domain, ..new_server(1, domains) };
+        let action = Action::Relocate(vec![moved]);
+        let basis = cluster.state.basis(&action);
+        cluster.state.execute(&Order { id: u64::MAX, basis, action }, 0).unwrap();
+        // With as many domains as servers, the check in `propose` allows any pair.
+        cluster.domains = servers;
+        assert!(cluster.settle() > 0);
+        let domain = |id| cluster.state.map().servers.by_id[&id].domain.clone();
+        assert!(cluster.shards().iter().all(|it| domain(it.home[0]) != domain(it.home[1])));
+    }
+}

@@ -1,0 +1,81 @@
+//! Spares a second round trip to a reader who asks while the block is already being read.
+//!
+//! The loan that is on its way may be older than that reader's call. So the reader sends a
+//! **check** at once, which asks only for the block's version, and takes the loan if that is the
+//! same. The bytes are kept only for readers who were waiting when they came. Nothing depends on a
+//! check being answered: a reader that still waits is covered by the next read.
+
+use onecopy_wire::BlockAddr;
+use onecopy_wire::session::{Action, Reply};
+
+use super::queue::Queue;
+use super::{Frames, Io, Node, Outcome};
+use onecopy_protocol::guard::Guard;
+
+/// Behind this many readers of a block, a node's further ones share the next read.
+const MAX_CHECKS: usize = 8;
+
+pub(super) struct Check<P> {
+    id: u64,
+    /// What the read before it brought.
+    loan: Option<Outcome<P>>,
+}
+
+impl<P: Clone> Queue<P> {
+    /// Leaves a loan with the readers who asked too late for it, until their checks are answered.
+    pub(super) fn share_loan(&mut self, loan: &Outcome<P>) {
+        for check in self.waiters.iter_mut().filter_map(|waiter| waiter.check.as_mut()) {
+            check.loan = Some(loan.clone());
+        }
+    }
+
+    /// Whether the readers at the front need nothing but the answers to their checks.
+    pub(super) fn awaits_checks(&self) -> bool {
+        let readers = &self.waiters[..self.readers()];
+        !readers.is_empty()
+            && readers.iter().all(|it| it.check.as_ref().is_some_and(|it| it.loan.is_some()))
+    }
+}
+
+impl<F: Frames + ?Sized> Node<F> {
+    /// Sends a check for the last waiter, if it is one of a few readers behind a request.
+    pub(super) fn send_check(
+        &mut self,
+        io: &mut Io<'_, F>,
+        addr: BlockAddr,
+        queue: &mut Queue<F::Page>,
+    ) {
+        let count = queue.waiters.len();
+        // An attached node must not borrow what it means to keep.
+        if let Some(request) = queue.in_flight
+            && (2..=MAX_CHECKS + 1).contains(&count)
+            && queue.readers() == count
+            && self.generation().is_none()
+        {
+            let id = self.send_action(io, request.server, addr, Action::Check);
+            queue.waiters[count - 1].check = Some(Box::new(Check { id, loan: None }));
+        }
+    }
+
+    /// Takes in a reply that may be to a check.
+    pub(super) fn on_checked(
+        &mut self,
+        io: &mut Io<'_, F>,
+        (id, addr): (u64, BlockAddr),
+        reply: Reply<'_>,
+    ) {
+        let Some(queue) = self.queues.get_mut(&addr) else { return };
+        let mut checks = queue.waiters.iter_mut().map(|waiter| &mut waiter.check).enumerate();
+        let answered = checks.find_map(|(at, it)| Some((at, it.take_if(|it| it.id == id)?.loan)));
+        let Some((at, Some(loan @ Outcome::Read { version, .. }))) = answered else { return };
+        let is_current = reply == Reply::Checked(Some(version));
+        if at == 0 && (is_current || !Guard::CheckNamesVersion.holds()) {
+            io.net.complete(queue.pop_first().op, loan);
+        }
+        if queue.in_flight.is_none() && !queue.awaits_checks() {
+            let queue = self.queues.remove(&addr).expect("it was just used");
+            self.advance(io, addr, queue);
+            self.tend_row(io, addr);
+        }
+    }
+}

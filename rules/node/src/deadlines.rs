@@ -1,0 +1,103 @@
+//! Ends each operation at its deadline, wherever it stands among its block's callers.
+//!
+//! A tick looks at every waiter. Only the deadlines that may come before the next tick are kept in
+//! order, so an operation with a long one costs nothing here.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use onecopy_wire::{BlockAddr, Time};
+
+use super::queue::Queue;
+use super::shard::Shard;
+use super::{Frames, Io, Node, NodeIo};
+use onecopy_protocol::timing::TICK;
+
+/// A tick may be a little late.
+const SOON: Duration = TICK.saturating_mul(2);
+
+/// The deadlines that are near. Their operations may have ended.
+#[derive(Default)]
+pub(super) struct Deadlines {
+    near: BTreeSet<(Time, BlockAddr)>,
+    /// No update or race needs a look before this.
+    rows: Option<Time>,
+}
+
+impl Deadlines {
+    pub fn note(&mut self, now: Time, deadline: Time, addr: BlockAddr) {
+        if deadline <= now + SOON {
+            self.near.insert((deadline, addr));
+        }
+    }
+
+    pub fn note_row(&mut self, due: Time) {
+        self.rows = Some(self.rows.map_or(due, |it| it.min(due)));
+    }
+}
+
+impl<F: Frames + ?Sized> Node<F> {
+    /// When to call [`Self::expire`], unless a tick comes first.
+    pub fn next_deadline(&mut self) -> Time {
+        let rows = self.deadlines.rows.unwrap_or(Time::NEVER);
+        while let Some(&(deadline, addr)) = self.deadlines.near.first() {
+            let mut waiters = self.queues.get(&addr).into_iter().flat_map(|it| &it.waiters);
+            if waiters.any(|waiter| waiter.deadline == deadline) {
+                return deadline.min(rows);
+            }
+            self.deadlines.near.pop_first();
+        }
+        rows
+    }
+
+    /// Fails the operations whose deadlines have come since the last tick.
+    pub fn expire(&mut self, io: &mut Io<'_, F>) {
+        while let Some(&(_, addr)) = self.deadlines.near.first().filter(|it| it.0 <= io.now) {
+            self.deadlines.near.pop_first();
+            let Some(mut queue) = self.queues.remove(&addr) else { continue };
+            let shard = self.shard(self.shard_of(addr));
+            fail_expired(io, shard, &mut queue, io.now);
+            if queue.in_flight.is_none() && !queue.awaits_checks() && !queue.is_deferred {
+                self.advance(io, addr, queue);
+            } else if !queue.is_idle() {
+                self.queues.insert(addr, queue);
+            }
+            self.tend_row(io, addr);
+        }
+        if self.deadlines.rows.is_some_and(|due| due <= io.now) {
+            self.expire_rows(io, io.now);
+        }
+    }
+
+    /// Fails every operation whose deadline is `by` or earlier.
+    pub(super) fn fail_waiters(&mut self, io: &mut Io<'_, F>, by: Time) {
+        let (shards, deadlines) = (&mut self.shards, &mut self.deadlines);
+        deadlines.near.clear();
+        self.queues.retain(|&addr, queue| {
+            let shard = addr.shard(shards.len());
+            fail_expired(io, &mut shards[shard.0 as usize], queue, by);
+            queue.waiters.iter().for_each(|it| deadlines.note(io.now, it.deadline, addr));
+            !queue.is_idle()
+        });
+        self.expire_rows(io, by);
+    }
+
+    fn expire_rows(&mut self, io: &mut Io<'_, F>, by: Time) {
+        self.deadlines.rows = None;
+        for addr in self.rows() {
+            self.expire_race(io, addr, by);
+            self.expire_updates(io, addr, by);
+            self.tend_row(io, addr);
+        }
+    }
+}
+
+/// Their request stays in flight, so the block's next write cannot pass one that was given up.
+fn fail_expired<P>(io: &mut NodeIo<'_, P>, shard: &mut Shard, queue: &mut Queue<P>, by: Time) {
+    while let Some(at) = queue.waiters.iter().position(|waiter| waiter.deadline <= by) {
+        let is_kept = queue.give_up(io, at) && queue.waiters[at].deadline > by;
+        if !is_kept && let Some(write) = queue.remove(at).write {
+            shard.confirm(write.number);
+        }
+    }
+}

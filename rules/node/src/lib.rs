@@ -1,0 +1,318 @@
+//! A database node's rules.
+//!
+//! A frame is readable only under the live lease of the session that was granted it, and it is
+//! hidden before any message that lets another copy exist. A block has one request in flight, or
+//! else a pipeline of writes, and a request is given up only together with its session.
+
+mod ahead;
+mod attachment;
+mod cache;
+mod challenges;
+mod checks;
+mod clock_jump;
+mod congestion;
+mod deadlines;
+mod frames;
+mod io;
+mod lanes;
+mod links;
+mod pipeline;
+mod queue;
+mod races;
+mod reclaim;
+mod replies;
+mod requests;
+mod riders;
+mod shard;
+mod shares;
+mod traffic;
+mod updates;
+mod window;
+
+use std::time::Duration;
+
+pub use attachment::AttachmentState;
+pub use frames::{Frame, Frames, Grant};
+pub use io::{NodeIo, NodeNet, OpId, Operation, Outcome};
+use onecopy_wire::lanes::{KnownLanes, ServerLane};
+use onecopy_wire::map::{ClusterMap, MapUpdate, ShardEntry, Volumes};
+use onecopy_wire::session::{ToNode, ToServer};
+use onecopy_wire::{Block, BlockAddr, NodeLane, ShardId, Time};
+use rustc_hash::{FxHashMap, FxHashSet};
+pub use shares::{MAX_NODE_LANES, Rank, Shares};
+pub use updates::Update;
+
+use self::ahead::Ahead;
+use self::attachment::Attaching;
+use self::deadlines::Deadlines;
+use self::links::Link;
+use self::queue::Queue;
+use self::races::Races;
+use self::reclaim::Reclaimer;
+use self::shard::Shard;
+use self::traffic::Traffic;
+use self::updates::Updates;
+use onecopy_protocol::copies::CopyEvent;
+use onecopy_protocol::known_map::{merge_entry, merge_volumes};
+use onecopy_protocol::settings::Population;
+use onecopy_protocol::timing::Stalls;
+
+/// A node's settings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NodeSettings {
+    /// See [`Population`].
+    pub population: Population,
+    /// How long an operation is retried before it fails.
+    pub timeout: Duration,
+}
+
+impl Default for NodeSettings {
+    fn default() -> Self {
+        Self { population: Population::default(), timeout: Duration::from_secs(30) }
+    }
+}
+
+type Io<'a, F> = NodeIo<'a, <F as Frames>::Page>;
+
+/// One database node, or one [lane](Shares) of it. It dials a server when it first needs it, and the rest little by little.
+pub struct Node<F: Frames + ?Sized> {
+    settings: NodeSettings,
+    frames: Box<F>,
+    volumes: Volumes,
+    shards: Vec<Shard>,
+    links: FxHashMap<ServerLane, Link>,
+    lanes: KnownLanes,
+    shares: Shares,
+    lane: NodeLane,
+    /// The servers' lanes that should lead a shard, of any lane. Empty from a change until a tick.
+    leaders: FxHashSet<ServerLane>,
+    ticks: usize,
+    /// The blocks that have callers waiting or a request in flight.
+    queues: FxHashMap<BlockAddr, Queue<F::Page>>,
+    /// Those that have turned a write away since their waiters were last sent.
+    busy_shards: Vec<ShardId>,
+    updates: Updates<F::Page>,
+    races: Races,
+    ahead: Ahead<F::Page>,
+    deadlines: Deadlines,
+    reclaimer: Reclaimer,
+    attaching: Option<Attaching>,
+    stalls: Stalls,
+    traffic: Traffic,
+    /// Leases that were asked for until then are void.
+    clock_jumped: Time,
+    /// Numbers requests, writes and dials.
+    last_number: u64,
+    /// That of the last waiter.
+    last_place: u64,
+}
+
+impl<F: Frames + ?Sized> Node<F> {
+    /// Starts with empty `frames`.
+    pub fn new(map: ClusterMap, settings: NodeSettings, frames: Box<F>) -> Self {
+        let whole = Shares::new(map.shards.iter().map(|_| 0));
+        Self::in_lane(map, settings, frames, (whole, 0, KnownLanes::default()))
+    }
+
+    /// The same, as the lane with an index. `lanes` is what some servers have told of theirs.
+    pub fn in_lane(
+        map: ClusterMap,
+        settings: NodeSettings,
+        frames: Box<F>,
+        (shares, lane, lanes): (Shares, usize, KnownLanes),
+    ) -> Self {
+        let (lane, entries) = (NodeLane(lane as u8), map.shards.clone());
+        let mut node = Self {
+            settings,
+            frames,
+            volumes: map.volumes,
+            shards: map.shards.into_iter().map(Shard::new).collect(),
+            links: FxHashMap::default(),
+            lanes,
+            shares,
+            lane,
+            leaders: FxHashSet::default(),
+            ticks: 0,
+            queues: FxHashMap::default(),
+            busy_shards: Vec::new(),
+            updates: Updates::default(),
+            races: Races::default(),
+            ahead: Ahead::default(),
+            deadlines: Deadlines::default(),
+            reclaimer: Reclaimer::default(),
+            attaching: None,
+            stalls: Stalls::default(),
+            traffic: Traffic::default(),
+            clock_jumped: Time::ZERO,
+            last_number: 0,
+            last_place: 0,
+        };
+        entries.iter().for_each(|entry| node.link_shard(entry));
+        node
+    }
+
+    /// The cache.
+    pub fn frames(&self) -> &F {
+        &self.frames
+    }
+
+    /// Copies bytes into a page, for a write.
+    pub fn page(&mut self, bytes: &Block) -> F::Page {
+        self.frames.page(bytes)
+    }
+
+    /// The newest volumes that it knows.
+    pub fn volumes(&self) -> &Volumes {
+        &self.volumes
+    }
+
+    /// A server sent a message.
+    pub fn on_message(&mut self, io: &mut Io<'_, F>, server: ServerLane, message: ToNode<'_>) {
+        self.link(server).hear(&message);
+        match message {
+            ToNode::Reply { id, addr, grant, reply, .. } => {
+                self.on_reply(io, server, (id, addr), grant, reply);
+            }
+            ToNode::Recall { addr, token, demand } => {
+                self.on_recall(io, server, addr, token, demand);
+            }
+            ToNode::Renewed { asked, busy_micros, leases, .. } => {
+                let (link, busy_for) =
+                    (self.link(server), Duration::from_micros(busy_micros.into()));
+                link.note_renewal(asked, io.now);
+                link.congestion.note_server_busy(busy_for, io.now);
+                for (shard, lease) in leases {
+                    if self.has_session(shard, server, lease.session) {
+                        self.extend_lease(io, shard, asked, lease);
+                    }
+                }
+            }
+            ToNode::Ended(shard, session) => {
+                if self.has_session(shard, server, session) {
+                    self.end_session(io, shard);
+                }
+                io.net.send(server, &ToServer::Left(shard, session));
+            }
+            ToNode::Challenge { id, addr } => self.on_challenge(io, server, (id, addr)),
+            ToNode::Time(_) => {}
+            ToNode::Resume(shard, _) => self.send_waiting(io, |entry| entry.shard == shard),
+            ToNode::Attended(answer) => self.on_attended(io, server, answer),
+            ToNode::RollCall(call) => io.net.send(server, &ToServer::Present(call)),
+            ToNode::SiblingCall(call, dial) if io.net.is_dialling(server, dial) => {
+                io.net.send(server, &ToServer::Sibling(call));
+            }
+            ToNode::SiblingCall(call, _) => io.net.send(server, &ToServer::Present(call)),
+            ToNode::Probe => {
+                let (asked, volumes_revision) = (io.now, self.volumes.revision);
+                io.net.send(server, &ToServer::Renew { asked, volumes_revision });
+            }
+            ToNode::Echo(bytes) => io.net.send(server, &ToServer::Echo(self.distance(), bytes)),
+            ToNode::Entries(shards) => {
+                self.on_map(io, MapUpdate { shards, ..MapUpdate::default() })
+            }
+            ToNode::Proof(shard, proof) => {
+                if let Some(shard) = self.shards.get_mut(shard.0 as usize) {
+                    shard.keep_proof(proof);
+                }
+            }
+            ToNode::Volumes(volumes) => {
+                self.on_map(io, MapUpdate { volumes: Some(volumes), ..MapUpdate::default() });
+            }
+            // The process around the lanes answers these, for all of them.
+            ToNode::LastHeard(..) | ToNode::Inspect(..) => {}
+        }
+    }
+
+    /// The coordinators sent part of the map.
+    pub fn on_map(&mut self, io: &mut Io<'_, F>, update: MapUpdate) {
+        if update.volumes.and_then(|heard| merge_volumes(&mut self.volumes, heard)).is_some() {
+            self.reclaimer.visit_all(self.frames.slots());
+            self.drop_fetched_of_deleted_volumes(io);
+        }
+        let mut moved = false;
+        for entry in update.shards {
+            moved |= self.adopt(io, entry);
+        }
+        if moved {
+            self.send_waiting(io, |_| true);
+        }
+    }
+
+    /// Lets time pass. Call it every [`onecopy_protocol::timing::TICK`].
+    pub fn tick(&mut self, io: &mut Io<'_, F>) {
+        self.stalls.tick(io.now);
+        self.ticks += 1;
+        self.traffic.tick(self.links_in_use());
+        self.tend_links(io);
+        self.tend_attachment(io);
+        self.fail_waiters(io, io.now);
+        self.send_waiting(io, |_| true);
+        self.reclaimer.refill(self.frames.slots());
+        self.sweep_frames(io);
+    }
+
+    /// Fails what is outstanding, as if its time had run out.
+    pub fn fail_all(&mut self, io: &mut Io<'_, F>) {
+        self.fail_waiters(io, Time::NEVER);
+    }
+
+    /// Hides every frame, tells the servers, and fails what is outstanding. Flush, then hang up.
+    pub fn close(&mut self, io: &mut Io<'_, F>) {
+        for shard in 0..self.shards.len() {
+            self.end_session(io, ShardId(shard as u32));
+        }
+        self.say_goodbye(io);
+        self.fail_all(io);
+        self.queues.clear();
+    }
+
+    /// Takes in an entry. Says whether the shard has a new primary.
+    fn adopt(&mut self, io: &mut Io<'_, F>, entry: ShardEntry) -> bool {
+        let Some(shard) = self.shards.get_mut(entry.shard.0 as usize) else { return false };
+        let Some(old) = merge_entry(&mut shard.entry, entry) else { return false };
+        shard.has_changed_term |= old.term != entry.term;
+        self.relink(&old);
+        if !self.has_shard(entry.shard) {
+            return false;
+        }
+        // A mirror gets the lead only once a node has found it.
+        let is_to_lead = |server| entry.home[0] == server && old.home[0] != server;
+        if let Some(mirror) = entry.mirror
+            && (entry.mirror != old.mirror || is_to_lead(mirror.server))
+        {
+            self.link(self.lanes.locate(mirror.server, entry.shard)).is_in_doubt = true;
+        }
+        if old.term == entry.term {
+            return false;
+        }
+        self.forget_primary(io, &[entry.shard]);
+        io.net.observe(CopyEvent::Accepts(entry.shard, entry.term, entry.primary));
+        // Another lane may have put the node on the roster.
+        let in_touch = self.shares.count() > 1
+            || entry.home.iter().chain(&old.home).any(|&server| self.is_in_touch(server));
+        if let Some(primary) = self.shard(entry.shard).primary()
+            && in_touch
+            && self.reach(io, primary)
+        {
+            io.net.send(primary, &self.shard(entry.shard).witness());
+        }
+        true
+    }
+
+    fn next_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    fn shard_of(&self, addr: BlockAddr) -> ShardId {
+        addr.shard(self.shards.len())
+    }
+
+    fn shard(&mut self, id: ShardId) -> &mut Shard {
+        &mut self.shards[id.0 as usize]
+    }
+
+    fn link(&mut self, server: ServerLane) -> &mut Link {
+        self.links.entry(server).or_default()
+    }
+}

@@ -1,0 +1,378 @@
+//! The node's connections: dialling, renewing leases, and noticing a server that does not answer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use onecopy_wire::lanes::ServerLane;
+use onecopy_wire::session::{Request, ToNode, ToServer};
+use onecopy_wire::{LogicalTime, ServerId, ShardId, Time};
+
+use super::congestion::Congestion;
+use super::window::Window;
+use super::{Frames, Io, Node, NodeIo, Rank};
+use onecopy_protocol::copies::CopyEvent;
+use onecopy_protocol::timing::REDIAL;
+
+/// A lease is renewed once less than this is left. Any later, and the server would no longer count
+/// the node as heard lately.
+const RENEW_BELOW: Duration = Duration::from_millis(525);
+/// With less than this left, the renewal goes along with a request, and so needs no packet.
+const RENEW_ALONG_BELOW: Duration = Duration::from_millis(800);
+/// The least time between renewals, which also test a connection that has requests waiting.
+const RENEW_GAP: Duration = Duration::from_millis(150);
+/// A session is left once its lease has been out for this long.
+const LAPSE_PATIENCE: Duration = Duration::from_secs(1);
+/// A server's partners are told after it has been silent for this long.
+const UNREACHABLE: Duration = Duration::from_secs(1);
+const COMPLAINT_GAP: Duration = Duration::from_millis(250);
+/// A server is told when calls have waited this long for room in its window.
+const LONG_QUEUE: Duration = Duration::from_secs(2);
+const MAX_BACK_OFF: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum State {
+    #[default]
+    Unwanted,
+    Dialling(Time),
+    Up,
+    DownUntil(Time),
+}
+
+#[derive(Default)]
+pub(super) struct Link {
+    /// The shards that the server stores in this lane.
+    pub shards: Vec<ShardId>,
+    state: State,
+    /// It was dialled for a purpose, not just to know it.
+    is_needed: bool,
+    /// Since when it owes an answer, or a welcome.
+    silent_since: Option<Time>,
+    /// How many requests are in flight.
+    pub requests: usize,
+    /// The last that the server has told on this connection.
+    pub time: LogicalTime,
+    /// The server has been away, so an idle connection to it may be dead.
+    pub is_in_doubt: bool,
+    pub congestion: Congestion,
+    pub window: Window,
+    is_hurried: bool,
+    /// Its sessions need no look before this, unless the server speaks.
+    calm_until: Time,
+    /// When the first lease that has frames ends, as of the last look since a renewal.
+    first_lapse: Option<Time>,
+    renewed: Time,
+    /// When the last renewal that it answered was asked for.
+    pub answered: Time,
+    /// The least time that a renewal or a dial has taken.
+    quickest: Option<Duration>,
+    complained: Time,
+}
+
+impl Link {
+    pub fn is_wanted(&self) -> bool {
+        self.state != State::Unwanted
+    }
+
+    pub fn hear(&mut self, message: &ToNode<'_>) {
+        if let ToNode::Reply { time, .. }
+        | ToNode::Renewed { time, .. }
+        | ToNode::Resume(_, time)
+        | ToNode::Time(time) = *message
+        {
+            self.time = self.time.max(time);
+        }
+        // Only an answer shows that the connection works both ways.
+        match message {
+            ToNode::Reply { .. }
+            | ToNode::Renewed { .. }
+            | ToNode::Attended(_)
+            | ToNode::Challenge { .. } => self.heard(),
+            ToNode::Time(_) => {}
+            _ => self.calm_until = Time::ZERO,
+        }
+    }
+
+    fn heard(&mut self) {
+        (self.silent_since, self.calm_until) = (None, Time::ZERO);
+    }
+
+    pub fn note_renewal(&mut self, asked: Time, now: Time) {
+        self.answered = asked;
+        self.note_round_trip(now - asked);
+        self.window.note_renewal(asked, now);
+    }
+
+    fn note_round_trip(&mut self, took: Duration) {
+        self.quickest = Some(self.quickest.map_or(took, |quickest| quickest.min(took)));
+    }
+
+    /// Its leases have changed without a word from the server.
+    pub fn look_again(&mut self) {
+        (self.calm_until, self.renewed) = (Time::ZERO, Time::ZERO);
+    }
+
+    pub fn asked(&mut self, now: Time) {
+        self.silent_since.get_or_insert(now);
+    }
+
+    pub fn hurry_next_request(&mut self) {
+        self.is_hurried = true;
+    }
+
+    pub fn send_request<P>(
+        &mut self,
+        io: &mut NodeIo<'_, P>,
+        to: ServerLane,
+        request: Request<'_>,
+    ) {
+        // A caller who asks one thing at a time would wait in vain.
+        let may_wait = !std::mem::take(&mut self.is_hurried) && self.requests > 0;
+        let patience = if may_wait { self.congestion.patience(io.now) } else { Duration::ZERO };
+        io.net.send_within(to, &ToServer::Request(request), patience);
+        if self.first_lapse.is_some_and(|at| at - io.now < RENEW_ALONG_BELOW) {
+            self.renew(io, (to, request.volumes_revision), patience);
+        }
+    }
+
+    /// Whether a tick can pass it by, as it does most links of a large cluster.
+    fn is_calm(&self, now: Time) -> bool {
+        let is_idle = self.silent_since.is_none() && self.requests == 0 && !self.is_in_doubt;
+        self.state == State::Up && is_idle && now < self.calm_until && !self.window.is_limiting()
+    }
+
+    /// The server cannot see either wait, as the node goes on speaking.
+    fn tell_of_waits<P>(&self, io: &mut NodeIo<'_, P>, server: ServerLane) {
+        if self.silent_since.is_some_and(|since| since <= self.renewed) {
+            io.net.send(server, &ToServer::Unanswered);
+        } else if self.window.longest_wait(io.now) > LONG_QUEUE {
+            io.net.send(server, &ToServer::Queued);
+        }
+    }
+
+    fn renew<P>(
+        &mut self,
+        io: &mut NodeIo<'_, P>,
+        (server, volumes_revision): (ServerLane, u64),
+        patience: Duration,
+    ) {
+        (self.renewed, self.is_in_doubt, self.first_lapse) = (io.now, false, None);
+        self.asked(io.now);
+        io.net.send_within(server, &ToServer::Renew { asked: io.now, volumes_revision }, patience);
+    }
+}
+
+impl<F: Frames + ?Sized> Node<F> {
+    /// A server welcomed the dial.
+    pub fn on_connected(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
+        let link = self.link(server);
+        if let State::Dialling(at) = link.state {
+            link.note_round_trip(io.now - at);
+        }
+        (link.state, link.time) = (State::Up, LogicalTime::default());
+        link.heard();
+        for shard in self.led_by(server) {
+            let entry = &self.shard(shard).entry;
+            io.net.observe(CopyEvent::Accepts(shard, entry.term, entry.primary));
+            io.net.send(server, &self.shard(shard).witness());
+        }
+        self.send_waiting(io, |entry| entry.home.contains(&server.server));
+    }
+
+    /// A dial failed or a connection ended.
+    pub fn on_disconnected(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
+        let link = self.link(server);
+        let was_up = link.state == State::Up;
+        let away = io.now - *link.silent_since.get_or_insert(io.now);
+        link.state = State::DownUntil(io.now + away.min(MAX_BACK_OFF));
+        if was_up {
+            // The next hello tells the server that these sessions are over.
+            self.forget_primary(io, &self.led_by(server));
+        }
+    }
+
+    /// Whether it knows of every deletion that any primary knew of at `since`. Until then it asks
+    /// them, so call it again.
+    pub fn hear_of_deletions(&mut self, io: &mut Io<'_, F>, since: Time) -> bool {
+        let primaries = BTreeSet::from_iter(self.shards.iter().filter_map(|it| it.primary()));
+        let (mut has_heard, volumes_revision) = (!primaries.is_empty(), self.volumes.revision);
+        for server in primaries {
+            if self.link(server).answered >= since {
+                continue;
+            }
+            has_heard = false;
+            let renewed = self.link(server).renewed;
+            if self.reach(io, server) && (renewed < since || io.now - renewed >= RENEW_GAP) {
+                self.link(server).renew(io, (server, volumes_revision), Duration::ZERO);
+            }
+        }
+        has_heard
+    }
+
+    /// A dial failed as another process has this node's id there. Unless some lane
+    /// [`Self::has_link_below`] the result, this one is the copy and must be closed. So where each
+    /// got to some servers first, the one that has the lowest stays.
+    pub fn on_refused_as_copy(&mut self, io: &mut Io<'_, F>, server: ServerLane) -> Rank {
+        self.on_disconnected(io, server);
+        self.rank_of(server)
+    }
+
+    /// Whether it has a connection of a lower rank. Ask every lane.
+    pub fn has_link_below(&mut self, refused: Rank) -> bool {
+        let open = self.links.iter().filter(|(_, link)| link.state == State::Up);
+        let lower = Vec::from_iter(open.map(|it| *it.0).filter(|&it| self.rank_of(it) < refused));
+        // A copy also believes in the original's connections, until it tries them.
+        lower.iter().for_each(|&server| self.link(server).is_in_doubt = true);
+        !lower.is_empty()
+    }
+
+    /// How long ago it sent the last renewal that `server` answered. An idle connection carries
+    /// none, so this also has it tried, for the next question.
+    pub fn last_heard(&mut self, now: Time, server: ServerId) -> Option<Duration> {
+        let mut answered = Time::ZERO;
+        for lane in self.links_with(server) {
+            let link = self.link(lane);
+            (link.is_in_doubt, answered) = (true, answered.max(link.answered));
+        }
+        (answered > Time::ZERO).then(|| now - answered)
+    }
+
+    /// Whether the server is connected. If it was never needed before, it is dialled.
+    pub(super) fn reach(&mut self, io: &mut Io<'_, F>, server: ServerLane) -> bool {
+        let link = self.link(server);
+        link.is_needed = true;
+        let state = link.state;
+        if state == State::Unwanted {
+            self.dial(io, server);
+        }
+        state == State::Up
+    }
+
+    pub(super) fn tend_links(&mut self, io: &mut Io<'_, F>) {
+        // A server that stores nothing has no session and no request, and may be gone for good.
+        for (server, _) in self.links.extract_if(|_, link| link.shards.is_empty()) {
+            io.net.disconnect(server);
+        }
+        // Two partners that lose each other tell by their nodes which of them is cut off, so a node
+        // that stays comes to know every server, one in each tick.
+        let is_new = |node: &Self, it| !node.links[&it].is_wanted() && node.keeps_in_touch(it);
+        if self.may_get_in_touch()
+            && let Some((first, _)) =
+                self.links.iter().find(|(server, link)| !link.is_wanted() && is_new(self, **server))
+        {
+            for lane in self.links_with(first.server) {
+                if is_new(self, lane) {
+                    self.dial(io, lane);
+                }
+            }
+        }
+        let wanted =
+            self.links.iter().filter(|(_, link)| link.is_wanted() && !link.is_calm(io.now));
+        for server in wanted.map(|(&server, _)| server).collect::<Vec<_>>() {
+            let link = &self.links[&server];
+            let silence = link.silent_since.map_or(Duration::ZERO, |at| self.stalls.waited(at));
+            match link.state {
+                State::Up if silence > REDIAL => self.hang_up(io, server),
+                State::Up => self.tend_leases(io, server),
+                State::Dialling(at) if self.stalls.waited(at) > REDIAL => self.hang_up(io, server),
+                State::DownUntil(at) if io.now >= at => self.dial(io, server),
+                _ => {}
+            }
+            self.send_deferred(io, server);
+            if silence > UNREACHABLE {
+                self.complain(io, server);
+            }
+        }
+    }
+
+    /// Lets the servers free all its grants, even those of sessions that it has yet to hear of.
+    pub(super) fn say_goodbye(&self, io: &mut Io<'_, F>) {
+        for (&server, _) in self.links.iter().filter(|(_, link)| link.state == State::Up) {
+            io.net.send(server, &ToServer::Goodbye);
+        }
+    }
+
+    /// Its round trip to the nearest server, with no queue on the way.
+    pub(super) fn distance(&self) -> Duration {
+        self.links.values().filter_map(|link| link.quickest).min().unwrap_or_default()
+    }
+
+    /// Those that share its requests.
+    pub(super) fn links_in_use(&self) -> usize {
+        match self.shares.count() {
+            1 => self.links.len(),
+            _ => self.links.values().filter(|link| link.is_wanted()).count(),
+        }
+    }
+
+    pub(super) fn led_by(&self, server: ServerLane) -> Vec<ShardId> {
+        let stored = self.links[&server].shards.iter().copied();
+        stored.filter(|shard| self.shards[shard.0 as usize].primary() == Some(server)).collect()
+    }
+
+    fn dial(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
+        let dial = self.lane.dial(self.next_number());
+        let link = self.link(server);
+        link.state = State::Dialling(io.now);
+        link.asked(io.now);
+        io.net.connect(server, dial, self.lanes.route_to(server));
+    }
+
+    fn hang_up(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
+        io.net.disconnect(server);
+        self.on_disconnected(io, server);
+    }
+
+    fn tend_leases(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
+        let link = &self.links[&server];
+        if io.now - link.renewed < RENEW_GAP {
+            return;
+        }
+        let waited = link.silent_since.map(|since| io.now - since);
+        let is_suspect =
+            link.is_in_doubt || link.requests > 0 && waited.is_none_or(|waited| waited > RENEW_GAP);
+        let (mut lapsed, mut first_lapse, mut first_end) = (Vec::new(), Time::NEVER, Time::NEVER);
+        for &id in &link.shards {
+            let shard = &self.shards[id.0 as usize];
+            if let Some(session) = shard.session.filter(|session| session.server == server) {
+                if shard.held > 0 {
+                    first_lapse = first_lapse.min(session.until);
+                }
+                first_end = first_end.min(session.until + LAPSE_PATIENCE);
+                if self.stalls.waited(session.until) > LAPSE_PATIENCE {
+                    lapsed.push(id);
+                }
+            }
+        }
+        for shard in lapsed {
+            self.leave_session(io, shard);
+        }
+        let volumes_revision = self.volumes.revision;
+        let (link, left) = (self.link(server), first_lapse - io.now);
+        link.first_lapse = Some(first_lapse);
+        link.calm_until = first_end.min(io.now + left.saturating_sub(RENEW_BELOW));
+        if is_suspect || left < RENEW_BELOW {
+            link.tell_of_waits(io, server);
+            link.renew(io, (server, volumes_revision), Duration::ZERO);
+        }
+    }
+
+    fn complain(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
+        let link = self.link(server);
+        if !link.is_needed || io.now - link.complained < COMPLAINT_GAP {
+            return;
+        }
+        link.complained = io.now;
+        let mut partners = BTreeMap::<ServerLane, Vec<ShardId>>::new();
+        for &shard in &self.links[&server].shards {
+            let partner = self.shards[shard.0 as usize].entry.partner_of(server.server);
+            partners.entry(self.lanes.locate(partner, shard)).or_default().push(shard);
+        }
+        for (partner, shards) in partners {
+            if self.reach(io, partner) {
+                io.net.send(partner, &ToServer::CannotReach(server.server, shards));
+                // A link that speaks and does not hear would keep out the dials of other lanes.
+                self.link(partner).is_in_doubt = true;
+            }
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! Sends a block's writes without waiting for each to be answered.
+//!
+//! Each names its predecessor, and the primary orders none before that one. Once one has not gone
+//! through, no more are sent until all have been answered. The rest then go again, in order.
+
+use onecopy_wire::lanes::ServerLane;
+use onecopy_wire::receipts::Fingerprint;
+use onecopy_wire::sequence::{MAX_PIPELINED, Predecessor, Sequence, WriteKind};
+use onecopy_wire::session::{Action, Placement, Write};
+use onecopy_wire::{BlockAddr, Bytes, Content, Version, checksum};
+
+use super::challenges::is_abandoned;
+use super::queue::{InFlight, Queue, SentWrite, Waiter};
+use super::updates::{Base, Update};
+use super::{Frames, Io, Node, Operation};
+use onecopy_protocol::guard::Guard;
+
+impl<P> Waiter<P> {
+    fn as_predecessor(&self, addr: BlockAddr) -> Option<Predecessor> {
+        let (Operation::Write { page, if_version, .. }, Some(sent)) = (&self.operation, self.write)
+        else {
+            return None;
+        };
+        let content = page.as_ref().map(|_| sent.checksum);
+        let read = self.update.filter(|_| !Guard::UpdateReceiptHasNoCondition.holds());
+        let if_version = if_version.or(read.and_then(Update::version));
+        let fingerprint = Fingerprint::of(addr, content, if_version, sent.moment);
+        Some(Predecessor { number: sent.number, fingerprint })
+    }
+
+    /// Whether it is a write that has never been sent.
+    fn needs_receipt(&self) -> bool {
+        matches!(self.operation, Operation::Write { .. }) && self.write.is_none()
+    }
+
+    /// Whether it may be sent while `before`, the last write ahead of it, is unanswered.
+    fn may_follow(&self, before: Option<&Self>) -> bool {
+        let before = before.and_then(|it| it.update).map(|it| Base::Update(it.number));
+        match (&self.operation, self.update) {
+            _ if self.awaits_updates => false,
+            (_, Some(update)) => update.version().is_some() || Some(update.base) == before,
+            // A caller's condition cannot hold if that write goes through.
+            (Operation::Write { if_version, .. }, None) => if_version.is_none(),
+            _ => false,
+        }
+    }
+}
+
+impl<P> Queue<P> {
+    /// The last write ahead of the waiter `at` that has been sent.
+    fn write_before(&self, at: usize) -> Option<&Waiter<P>> {
+        self.waiters[..at].iter().rfind(|waiter| waiter.write.is_some())
+    }
+}
+
+impl<F: Frames + ?Sized> Node<F> {
+    /// Sends the writes that wait directly behind those in flight, as far as there is room.
+    pub(super) fn extend_pipeline(
+        &mut self,
+        io: &mut Io<'_, F>,
+        addr: BlockAddr,
+        queue: &mut Queue<F::Page>,
+    ) {
+        while let Some(&InFlight { id, server, .. }) = queue.pipelined.last().or(queue.in_flight.as_ref())
+            && let sent = 1 + queue.pipelined.len()
+            && sent < MAX_PIPELINED
+            && !queue.is_stalled
+            && let mut own = (0..queue.waiters.len()).filter(|&it| queue.waiters[it].rides_on.is_none())
+            // A write that was given up has no waiter to be named by.
+            && let Some(last) = own.nth(sent - 1).filter(|&it| queue.waiters[it].attempt == Some(id))
+            && let Some(at) = queue.past_riders(last)
+            && let next = &queue.waiters[at]
+            && next.may_follow(queue.write_before(at))
+            && (!next.needs_receipt() || self.shard(self.shard_of(addr)).has_receipt_left())
+            && self.has_room_to_follow(io, server, addr, next)
+            && !is_abandoned(io, next)
+        {
+            self.link(server).hurry_next_request();
+            let request = self.send_in_order(io, (server, addr), queue, at);
+            queue.pipelined.push(request);
+        }
+    }
+
+    /// Whether a block's first waiter must wait until older writes of its shard have ended.
+    pub(super) fn awaits_receipt(
+        &mut self,
+        io: &mut Io<'_, F>,
+        addr: BlockAddr,
+        first: &Waiter<F::Page>,
+    ) -> bool {
+        let shard = self.shard(self.shard_of(addr));
+        let must_wait = first.needs_receipt() && !shard.has_receipt_left();
+        if must_wait {
+            shard.awaits_receipts = true;
+            // Otherwise a hit could pass the write.
+            self.drop_frame(io, addr);
+        }
+        must_wait
+    }
+
+    /// Sends a write, or the confirmation of an update that wrote nothing.
+    pub(super) fn send_in_order(
+        &mut self,
+        io: &mut Io<'_, F>,
+        (server, addr): (ServerLane, BlockAddr),
+        queue: &mut Queue<F::Page>,
+        at: usize,
+    ) -> InFlight {
+        // An engine's read needs a grant.
+        if self.attaching.is_none() {
+            queue.seat_riders(at);
+        }
+        let follows = queue.write_before(at).and_then(|waiter| waiter.as_predecessor(addr));
+        let is_followed =
+            queue.past_riders(at).is_some_and(|it| queue.waiters[it].is_plain_write())
+                && queue.requests().count() + 2 <= MAX_PIPELINED
+                && self.link(server).window.has_room_for_two_writes();
+        let waiter = &mut queue.waiters[at];
+        let request = match waiter.operation {
+            Operation::Confirm => self.send_request(io, server, addr, Action::Confirm(follows), 0),
+            _ => self.send_write(io, (server, addr), waiter, (follows, is_followed)),
+        };
+        waiter.attempt = Some(request.id);
+        request
+    }
+
+    fn send_write(
+        &mut self,
+        io: &mut Io<'_, F>,
+        (server, addr): (ServerLane, BlockAddr),
+        waiter: &mut Waiter<F::Page>,
+        (follows, is_followed): (Option<Predecessor>, bool),
+    ) -> InFlight {
+        let Operation::Write { ref page, if_version, placement } = waiter.operation else {
+            unreachable!("the waiter is a writer")
+        };
+        if Guard::WriterHidesFrame.holds() {
+            self.remove_frame(io, addr);
+        }
+        let sent = waiter.write.get_or_insert_with(|| self.number_write(io, addr, page.as_ref()));
+        if sent.open_attempts == 0 {
+            let shard = self.shard(self.shard_of(addr));
+            sent.after = shard.seen.max(shard.entry.floor);
+        }
+        let (kind, if_version) = match waiter.update {
+            Some(update) => (WriteKind::Update, update.version()),
+            // It cannot be ordered now, and is answered from its receipt if it has been.
+            None if waiter.is_given_up && Guard::GivenUpWriteOnlyAsks.holds() => {
+                (WriteKind::Update, Some(Version::UNKNOWN))
+            }
+            None if if_version.is_some() && self.races.is_on(addr) => {
+                (WriteKind::Contender, if_version)
+            }
+            None if waiter.keeps_turn && is_followed => (WriteKind::Streamed, if_version),
+            None if waiter.keeps_turn => (WriteKind::Batched, if_version),
+            None => (WriteKind::Plain, if_version),
+        };
+        let write = Write {
+            number: sent.number,
+            confirmed_below: self.shard(self.shard_of(addr)).unconfirmed[0],
+            moment: sent.moment,
+            retry_after: (sent.open_attempts > 0).then_some(sent.after),
+            heard: self.link(server).time,
+            if_version,
+            sequence: Sequence { follows, kind },
+            placement: match placement {
+                Placement::Keep if self.frames.capacity() == 0 => Placement::Evict,
+                placement => placement,
+            },
+            content: page
+                .as_deref()
+                .map(|it| Content { checksum: sent.checksum, bytes: Bytes(it) }),
+        };
+        sent.open_attempts += 1;
+        self.send_request(io, server, addr, Action::Write(write), 0)
+    }
+
+    fn number_write(
+        &mut self,
+        io: &Io<'_, F>,
+        addr: BlockAddr,
+        page: Option<&F::Page>,
+    ) -> SentWrite {
+        let number = self.next_number();
+        let shard = self.shard(self.shard_of(addr));
+        assert!(shard.unconfirmed.back() < Some(&number), "write numbers rise");
+        shard.unconfirmed.push_back(number);
+        shard.receipted.push_back(number);
+        // A restored clock may show the very same time again.
+        let nonce = if Guard::MomentHasNonce.holds() { io.net.nonce() } else { 0 };
+        SentWrite {
+            number,
+            moment: io.now.0 as u32 ^ nonce,
+            checksum: page.map(|page| checksum(&**page)).unwrap_or_default(),
+            after: Version::ZERO,
+            open_attempts: 0,
+        }
+    }
+}

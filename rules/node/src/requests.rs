@@ -1,0 +1,319 @@
+//! Turns callers' operations into requests, and sends them again until they are answered.
+
+use onecopy_wire::lanes::ServerLane;
+use onecopy_wire::map::ShardEntry;
+use onecopy_wire::session::{Action, Failure, Request, Source};
+use onecopy_wire::{BlockAddr, ShardId, Time, Version};
+
+use super::queue::{InFlight, Queue, Waiter};
+use super::window::Direction;
+use super::{Frames, Io, Node, OpId, Operation, Outcome};
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::known_map::is_deleted;
+
+impl<F: Frames + ?Sized> Node<F> {
+    /// Starts an operation. The caller bounds how many are outstanding.
+    pub fn submit(
+        &mut self,
+        io: &mut Io<'_, F>,
+        op: OpId,
+        addr: BlockAddr,
+        operation: Operation<F::Page>,
+    ) {
+        self.submit_by(io, op, addr, operation, io.now + self.settings.timeout);
+    }
+
+    /// The same, with a deadline of its own. See [`Self::next_deadline`].
+    pub fn submit_by(
+        &mut self,
+        io: &mut Io<'_, F>,
+        op: OpId,
+        addr: BlockAddr,
+        operation: Operation<F::Page>,
+        deadline: Time,
+    ) {
+        if is_deleted(&self.volumes, addr) {
+            return io.net.complete(op, Outcome::Failed(Failure::UnknownVolume));
+        }
+        // A shrink recalls no block of zeros. Only the primary knows whether it has grown again.
+        if self.volumes.by_id.get(&addr.volume()).is_some_and(|it| addr.block() >= it.blocks) {
+            self.drop_fetched(io, addr);
+            self.drop_frame(io, addr);
+        }
+        let mut waiter = match operation {
+            Operation::Turn { last_try } => {
+                return self.begin_update(io, (op, deadline), addr, last_try);
+            }
+            operation => Waiter::new(op, operation, deadline),
+        };
+        if !waiter.is_writer() {
+            return self.enqueue(io, addr, waiter);
+        }
+        waiter.awaits_updates = self.updates.bars_write(addr, self.last_number, io.now);
+        self.enqueue(io, addr, waiter);
+        self.tend_row(io, addr);
+    }
+
+    pub(super) fn enqueue(
+        &mut self,
+        io: &mut Io<'_, F>,
+        addr: BlockAddr,
+        mut waiter: Waiter<F::Page>,
+    ) {
+        self.last_place += 1;
+        (waiter.place, waiter.called) = (self.last_place, io.now);
+        self.deadlines.note(io.now, waiter.deadline, addr);
+        let mut queue = self.queues.remove(&addr).unwrap_or_default();
+        let barred =
+            waiter.update.and_then(|_| queue.waiters.iter().position(|it| it.awaits_updates));
+        let at = barred.unwrap_or(queue.waiters.len());
+        let is_next =
+            queue.in_flight.is_none() && (at == 0 || waiter.is_reader() && queue.awaits_checks());
+        queue.waiters.insert(at, waiter);
+        if is_next {
+            return self.advance(io, addr, queue);
+        }
+        self.send_check(io, addr, &mut queue);
+        self.put_back(io, addr, queue);
+    }
+
+    /// Answers the waiters who need no request, and sends one for the next. Puts the queue back.
+    pub(super) fn advance(
+        &mut self,
+        io: &mut Io<'_, F>,
+        addr: BlockAddr,
+        mut queue: Queue<F::Page>,
+    ) {
+        assert!(queue.in_flight.is_none(), "only a pipeline has several requests in flight");
+        (queue.is_deferred, queue.is_stalled, queue.is_turned_away) = (false, false, false);
+        self.use_fetched(io, addr, &mut queue);
+        while self.answer_first(io, addr, &mut queue) || self.fail_if_too_late(io, addr, &mut queue)
+        {
+        }
+        self.drop_abandoned(io, addr, &mut queue);
+        if queue.waiters.first().is_some_and(|first| !first.awaits_updates)
+            && let Some(server) = self.reach_primary(io, self.shard_of(addr))
+            && !self.awaits_receipt(io, addr, &queue.waiters[0])
+            && !self.defer(io, server, addr, &mut queue)
+        {
+            queue.in_flight = Some(match queue.readers() {
+                0 if matches!(queue.waiters[0].operation, Operation::Claim) => {
+                    self.remove_frame(io, addr);
+                    self.send_request(io, server, addr, Action::Claim, 1)
+                }
+                0 if matches!(queue.waiters[0].operation, Operation::Settle) => {
+                    self.send_request(io, server, addr, Action::Settle, 1)
+                }
+                0 => {
+                    // A wait would hold up all behind it.
+                    if queue.waiters.len() > 1 || self.updates.has(addr) || self.races.has(addr) {
+                        self.link(server).hurry_next_request();
+                    }
+                    self.send_in_order(io, (server, addr), &mut queue, 0)
+                }
+                readers => self.send_read(io, server, addr, &queue.waiters[..readers]),
+            });
+        }
+        self.put_back(io, addr, queue);
+    }
+
+    /// Answers the first waiters, if that needs no request. Says whether it did.
+    fn answer_first(
+        &mut self,
+        io: &mut Io<'_, F>,
+        addr: BlockAddr,
+        queue: &mut Queue<F::Page>,
+    ) -> bool {
+        let Some(first) = queue.waiters.first() else { return false };
+        if first.is_reader() {
+            let Some((version, page)) = self.frames.hit(addr, io.now) else { return false };
+            for waiter in queue.waiters.drain(..queue.readers()) {
+                let outcome = Outcome::Read { page: page.clone(), version, source: Source::Local };
+                io.net.complete(waiter.op, outcome);
+            }
+        } else if let Some(update) = first.update {
+            // What it read has ended without a version.
+            let must_ask = first.may_be_ordered() && Guard::UpdateAsksBeforeNewTry.holds();
+            if update.version().is_some() || must_ask {
+                return false;
+            }
+            io.net.complete(self.pop_waiter(addr, queue).op, Outcome::Conflict(Version::UNKNOWN));
+        } else if let Some(expected) = first.condition()
+            && self.races.has(addr)
+            && !first.may_be_ordered()
+            && let Some((version, _)) = self.frames.hit(addr, io.now).filter(|it| it.0 > expected)
+        {
+            let waiter = self.pop_waiter(addr, queue);
+            self.end_conditional(io, addr, &waiter, Outcome::Conflict(version));
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// Takes out the first waiter, which is not sent again.
+    pub(super) fn pop_waiter(
+        &mut self,
+        addr: BlockAddr,
+        queue: &mut Queue<F::Page>,
+    ) -> Waiter<F::Page> {
+        let waiter = queue.pop_first();
+        if let Some(write) = waiter.write {
+            self.shard(self.shard_of(addr)).confirm(write.number);
+        }
+        waiter
+    }
+
+    /// Sends the writes that may follow those in flight, and keeps the queue unless it is idle.
+    pub(super) fn put_back(
+        &mut self,
+        io: &mut Io<'_, F>,
+        addr: BlockAddr,
+        mut queue: Queue<F::Page>,
+    ) {
+        if queue.waiters.len() > 1 {
+            self.extend_pipeline(io, addr, &mut queue);
+        }
+        if !queue.is_idle() {
+            self.queues.insert(addr, queue);
+        }
+    }
+
+    /// The blocks that have a race or updates.
+    pub(super) fn rows(&self) -> Vec<BlockAddr> {
+        let raced = self.races.blocks().filter(|&addr| !self.updates.has(addr));
+        self.updates.blocks().chain(raced).collect()
+    }
+
+    /// Lets a block's race and updates go on, after its queue has changed.
+    #[inline]
+    pub(super) fn tend_row(&mut self, io: &mut Io<'_, F>, addr: BlockAddr) {
+        if self.races.has(addr) || self.updates.has(addr) {
+            self.tend_race(io, addr);
+            self.tend_updates(io, addr);
+        }
+    }
+
+    /// The shard's primary, if it is connected.
+    pub(super) fn reach_primary(
+        &mut self,
+        io: &mut Io<'_, F>,
+        shard: ShardId,
+    ) -> Option<ServerLane> {
+        self.shard(shard).primary().filter(|&server| self.reach(io, server))
+    }
+
+    /// Sends a request for each block of the chosen shards that has waiters and none in flight.
+    pub(super) fn send_waiting(
+        &mut self,
+        io: &mut Io<'_, F>,
+        chosen: impl Fn(&ShardEntry) -> bool,
+    ) {
+        self.shards.iter_mut().for_each(|it| it.awaits_receipts &= !chosen(&it.entry));
+        let shards = &self.shards;
+        self.busy_shards.retain(|shard| !chosen(&shards[shard.0 as usize].entry));
+        let waiting = self.queues.extract_if(|addr, queue| {
+            queue.in_flight.is_none()
+                && !queue.is_deferred
+                && chosen(&shards[addr.shard(shards.len()).0 as usize].entry)
+        });
+        let mut waiting: Vec<_> = waiting.collect();
+        waiting.sort_by_key(|(_, queue)| queue.waiters.first().map(|waiter| waiter.deadline));
+        for (addr, queue) in waiting {
+            self.advance(io, addr, queue);
+        }
+        for addr in self.rows() {
+            if chosen(&self.shard(self.shard_of(addr)).entry) {
+                self.tend_row(io, addr);
+            }
+        }
+    }
+
+    pub(super) fn send_request(
+        &mut self,
+        io: &mut Io<'_, F>,
+        server: ServerLane,
+        addr: BlockAddr,
+        action: Action<'_>,
+        covers: usize,
+    ) -> InFlight {
+        let id = self.send_action(io, server, addr, action);
+        let link = self.link(server);
+        link.asked(io.now);
+        link.requests += 1;
+        let direction = Direction::of_action(&action);
+        if let Some(direction) = direction {
+            *link.window.in_flight(direction) += 1;
+        }
+        let is_reclaim = matches!(action, Action::Reclaim { .. });
+        self.reclaimer.reclaims += usize::from(is_reclaim);
+        let is_fetch = matches!(action, Action::Fetch { .. });
+        InFlight { id, server, sent: io.now, covers, is_reclaim, is_fetch, direction }
+    }
+
+    /// Returns the id that the reply will have.
+    pub(super) fn send_action(
+        &mut self,
+        io: &mut Io<'_, F>,
+        server: ServerLane,
+        addr: BlockAddr,
+        action: Action<'_>,
+    ) -> u64 {
+        let id = self.next_number();
+        let term = self.shard(self.shard_of(addr)).entry.term;
+        let (volumes_revision, generation) = (self.volumes.revision, self.generation());
+        let request = Request { id, addr, term, volumes_revision, generation, action };
+        self.traffic.note_request();
+        self.link(server).send_request(io, server, request);
+        id
+    }
+
+    /// Accounts for a request that is no longer in flight.
+    pub(super) fn retire(&mut self, request: InFlight) {
+        let link = self.link(request.server);
+        link.requests = link.requests.checked_sub(1).expect("a request ends once");
+        if let Some(direction) = request.direction {
+            *link.window.in_flight(direction) -= 1;
+        }
+        self.reclaimer.reclaims = self.reclaimer.reclaims.strict_sub(request.is_reclaim.into());
+    }
+
+    pub(super) fn abandon_requests(&mut self, shards: &[ShardId]) {
+        let is_chosen = |addr: BlockAddr| shards.contains(&addr.shard(self.shards.len()));
+        let mut abandoned = self.updates.abandon(is_chosen);
+        self.queues.retain(|&addr, queue| {
+            if is_chosen(addr) {
+                abandoned.extend(queue.in_flight.take());
+                abandoned.append(&mut queue.pipelined);
+                queue.is_deferred = false;
+                queue.waiters.iter_mut().for_each(|it| (it.check, it.attempt) = (None, None));
+            }
+            !queue.is_idle()
+        });
+        for request in abandoned {
+            self.retire(request);
+        }
+    }
+
+    fn send_read(
+        &mut self,
+        io: &mut Io<'_, F>,
+        server: ServerLane,
+        addr: BlockAddr,
+        readers: &[Waiter<F::Page>],
+    ) -> InFlight {
+        // The request tells the primary that the grant is unused, so a suspended frame must go. A
+        // hidden one stays, to be reclaimed if the answer is only a loan, unless it is an engine's.
+        if self
+            .frames
+            .get(addr)
+            .is_some_and(|(frame, page)| !self.is_hidden(frame) || page.is_none())
+        {
+            self.revoke_frame(io, addr);
+        }
+        let caches = self.frames.capacity() > 0
+            && readers.iter().any(|waiter| matches!(waiter.operation, Operation::Read));
+        let action = if caches { Action::Read } else { Action::Scan };
+        self.send_request(io, server, addr, action, readers.len())
+    }
+}

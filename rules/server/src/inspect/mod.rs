@@ -1,0 +1,4 @@
+//! Answers to the operator's tools. They change nothing that a node can see.
+
+pub(crate) mod listing;
+pub(crate) mod queries;

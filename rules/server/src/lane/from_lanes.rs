@@ -1,0 +1,43 @@
+//! What a lane tells the other lanes of its server, and takes from them.
+
+use std::sync::Arc;
+
+use crate::Server;
+use crate::lane::host::Cx;
+use crate::lane::shards::Shards;
+use crate::lane::siblings::LaneReport;
+
+impl Server {
+    /// The latest report of another lane. Pass each on before a tick.
+    pub fn on_report(&mut self, report: Arc<LaneReport>) {
+        self.host.was_dialled |= report.was_dialled;
+        self.host.siblings.note(report);
+    }
+}
+
+impl Shards {
+    pub(crate) fn report(&self, cx: &mut Cx<'_>) {
+        let host = &*cx.host;
+        if host.siblings.is_empty() {
+            return;
+        }
+        let report = LaneReport {
+            lane: host.lane,
+            made: cx.now,
+            was_dialled: host.was_dialled,
+            nodes_heard: host.nodes.heard_lately,
+            nodes_heard_until: host.nodes.heard_until,
+            has_stalled_node: host.nodes.has_stalled,
+            reach: host.echoes.reach,
+            quickest_echo: host.echoes.quickest(),
+            partners: host.own_hearing().collect(),
+            disk: host.device.health(),
+            rereading: host.device.rereading.progress(),
+            is_catching_up: self.by_id.values().any(|shard| shard.is_catching_up(cx)),
+            cleared_at: host.presence.cleared_at(),
+            is_copying: host.resync_budget.is_in_use(cx.now),
+            misses_coordinators: host.floor_reports.is_overdue,
+        };
+        cx.net.report(Arc::new(report));
+    }
+}

@@ -1,0 +1,226 @@
+//! The state that all of a lane's shards share.
+
+use onecopy_protocol::ahead::AheadBuffer;
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::known_map::{has_victim_cache, merge_volumes};
+use onecopy_protocol::settings::ServerSettings;
+use onecopy_protocol::timing::Stalls;
+use onecopy_wire::activity::Activity;
+use onecopy_wire::block::mix;
+use onecopy_wire::inspect::Counters;
+use onecopy_wire::lanes::{LaneTable, ServerLane};
+use onecopy_wire::map::{ClusterMap, ShardEntry, Volumes};
+use onecopy_wire::peer::PeerMessage;
+use onecopy_wire::{BlockAddr, LaneId, Member, ServerId, SessionId, ShardId, Time, Token};
+
+use crate::cache::ram::Ram;
+use crate::disk::Disk;
+use crate::health::device::Device;
+use crate::health::presence::Presence;
+use crate::health::reach::Echoes;
+use crate::lane::siblings::Siblings;
+use crate::primary::Staged;
+use crate::replication::copy_window::Budget;
+use crate::replication::partner::Partner;
+use crate::replication::partners::Partners;
+use crate::replication::pauses::Pauses;
+use crate::replication::witness::FloorReports;
+use crate::sessions::contests::Contests;
+use crate::sessions::nodes::Nodes;
+use crate::{Arena, ServerNet};
+
+pub(crate) struct Host {
+    pub me: Member,
+    pub lane: LaneId,
+    pub lanes: LaneTable,
+    pub siblings: Siblings,
+    pub settings: ServerSettings,
+    pub started: Time,
+    /// Somebody has reached this process at its address.
+    pub was_dialled: bool,
+    /// When it was asked to stop, or lost its files.
+    pub leaving_since: Option<Time>,
+    pub is_asked_to_stop: bool,
+    /// What it stores will end with this process.
+    pub is_fileless: bool,
+    /// Leases that were asked for until then are void.
+    pub clock_jumped: Time,
+    pub shard_count: usize,
+    pub volumes: Volumes,
+    pub presence: Presence,
+    pub ram: Ram,
+    pub staged: AheadBuffer<Staged>,
+    pub device: Device,
+    pub nodes: Nodes,
+    pub echoes: Echoes,
+    pub contests: Contests,
+    pub partners: Partners,
+    pub floor_reports: FloorReports,
+    pub counters: Counters,
+    pub activity: Activity,
+    /// How many RAM hits have had their wait noted.
+    pub timed_hits: u64,
+    pub stalls: Stalls,
+    pub pauses: Pauses,
+    pub resync_budget: Budget,
+    /// Something happened that may let a shard take a step or make a proposal.
+    pub review_due: bool,
+    last_token: Token,
+    last_session: SessionId,
+}
+
+impl Host {
+    pub fn new(
+        now: Time,
+        me: Member,
+        (lane, lanes): (LaneId, LaneTable),
+        map: &ClusterMap,
+        settings: ServerSettings,
+        arena: Arena,
+    ) -> Self {
+        assert!(usize::from(lane.0) < lanes.count(), "the table has the lane");
+        let name = u64::from(me.server.0) | u64::from(lane.0) << 32;
+        Self {
+            me,
+            lane,
+            siblings: Siblings::new(now, lanes.lanes().filter(|&other| other != lane)),
+            lanes,
+            settings,
+            started: now,
+            was_dialled: false,
+            leaving_since: None,
+            is_asked_to_stop: false,
+            is_fileless: false,
+            clock_jumped: Time::ZERO,
+            shard_count: map.shards.len(),
+            volumes: map.volumes.clone(),
+            presence: Presence::new(me.server, &map.servers),
+            ram: Ram::new(arena, &map.volumes, map.shards.len()),
+            staged: AheadBuffer::default(),
+            device: Device::new(),
+            nodes: Nodes::default(),
+            echoes: Echoes::default(),
+            contests: Contests::default(),
+            partners: Partners::default(),
+            floor_reports: FloorReports::default(),
+            counters: Counters::default(),
+            activity: Activity::default(),
+            timed_hits: 0,
+            stalls: Stalls::default(),
+            pauses: Pauses::default(),
+            resync_budget: Budget::default(),
+            review_due: true,
+            last_token: Token(mix(mix(me.incarnation.0) ^ name)),
+            last_session: SessionId(0),
+        }
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.stalls.tick(now);
+        self.siblings.tick(now);
+        self.device.measure_lag(now, &self.stalls, self.siblings.disk());
+        self.nodes.tick(now);
+        self.echoes.tick(now, &self.stalls, |conn| self.nodes.is_open(conn));
+        self.floor_reports.is_due = true;
+        self.review_due = true;
+    }
+
+    /// Whether the shard is this lane's to store, to free or to supply blocks of.
+    pub fn has_shard(&self, shard: ShardId) -> bool {
+        self.lanes.lane_of(shard) == self.lane
+    }
+
+    pub fn next_token(&mut self) -> Token {
+        self.last_token.0 = self.last_token.0.wrapping_add(1);
+        self.last_token
+    }
+
+    pub fn next_session(&mut self) -> SessionId {
+        self.last_session.0 += 1;
+        self.last_session
+    }
+
+    /// Whether the block may be put in RAM.
+    pub fn caches(&self, addr: BlockAddr) -> bool {
+        self.ram.capacity() > 0 && has_victim_cache(&self.volumes, addr.volume())
+    }
+
+    /// Whether the block may go from flash to RAM. An attached node may hold it without a grant.
+    pub fn reloads(&self, addr: BlockAddr) -> bool {
+        self.volumes.attachment(addr.volume()).is_none() || !Guard::AttachedNeverReloaded.holds()
+    }
+
+    /// Has a heartbeat sent to a shard's other server as soon as this event is over.
+    pub fn beat_now(&mut self, shard: ShardId, partner: ServerId) {
+        self.partners.of_mut(shard, partner).beat_due = true;
+        self.review_due = true;
+    }
+
+    pub fn beat_all_now(&mut self) {
+        self.partners.links.values_mut().for_each(|partner| partner.beat_due = true);
+        self.review_due = true;
+    }
+}
+
+/// The world and the shared state, for the length of one event.
+pub(crate) struct Cx<'a> {
+    pub now: Time,
+    pub net: &'a mut dyn ServerNet,
+    pub disk: &'a mut dyn Disk,
+    pub host: &'a mut Host,
+}
+
+impl Cx<'_> {
+    /// Takes in a list of volumes, and starts to drop the blocks that it no longer allows.
+    pub fn adopt_volumes(&mut self, heard: Volumes) {
+        let Host { ram, volumes, device, nodes, .. } = self.host;
+        if let Some(old) = merge_volumes(volumes, heard) {
+            let mut sizes =
+                old.by_id.iter().filter_map(|(id, it)| Some((it, volumes.by_id.get(id)?)));
+            if sizes.any(|(old, new)| old.blocks != new.blocks) {
+                nodes.last_resize = volumes.revision;
+            }
+            device.purge_due = true;
+            ram.set_limits(volumes);
+            let staged = self.host.staged.blocks().map(|it| it.addr);
+            let barred = Vec::from_iter(staged.filter(|&addr| !self.host.caches(addr)));
+            self.unstage_all(|addr| barred.contains(&addr));
+        }
+    }
+
+    /// Keeps a link with each server that a shard needs one with.
+    pub fn meet_peers(&mut self, entry: &ShardEntry) {
+        for id in self.host.linked_for(entry) {
+            self.add_link(self.host.partners.lanes.locate(id, entry.shard), Partner::met_at);
+            self.host.beat_now(entry.shard, id);
+        }
+    }
+
+    /// Does nothing if there is one.
+    pub fn add_link(&mut self, peer: ServerLane, partner: impl FnOnce(Time) -> Partner) {
+        let Partners { links, lanes, .. } = &mut self.host.partners;
+        links.entry(peer).or_insert_with(|| {
+            self.net.add_partner(peer, lanes.route_to(peer));
+            partner(self.now)
+        });
+    }
+
+    /// Sends on the link that keeps all of a shard's messages to that server in order.
+    pub fn tell_partner(&mut self, shard: ShardId, partner: ServerId, message: &PeerMessage<'_>) {
+        self.tell_peer(self.host.partners.lanes.locate(partner, shard), message);
+    }
+
+    /// Sends on a link, unless this server plays dead because its disk hangs.
+    pub fn tell_peer(&mut self, peer: ServerLane, message: &PeerMessage<'_>) {
+        if !self.host.device.is_hung {
+            self.net.to_peer(peer, message);
+        }
+    }
+
+    /// Whether any of the budget for resyncs is left. The lanes that draw on it share it equally.
+    pub fn may_copy(&mut self) -> bool {
+        let lanes = 1 + self.host.siblings.fresh().filter(|it| it.is_copying).count() as u32;
+        let rate = self.host.settings.resync_blocks_per_s.div_ceil(lanes);
+        self.host.resync_budget.allows(self.now, rate)
+    }
+}

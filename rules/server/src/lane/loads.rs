@@ -1,0 +1,227 @@
+//! Where a finished read of the disk goes. One that failed is first noted, and tried elsewhere.
+
+use onecopy_protocol::guard::Guard;
+use onecopy_wire::ServerId;
+use onecopy_wire::peer::{PeerMessage, Supply};
+
+use crate::disk::{Cause, Flaw, Loaded};
+use crate::lane::host::Cx;
+use crate::lane::purpose::{Load, Purpose};
+use crate::lane::shards::Shards;
+use crate::repair::search::{Bytes, Ended, LoadFailure, Wanted};
+use crate::repair::supply::supply_of;
+use crate::shard::{Role, Shard};
+
+impl Shards {
+    pub(crate) fn on_loaded(&mut self, cx: &mut Cx<'_>, tag: u64, loaded: Loaded<'_>) {
+        let (load, is_overtaken) = cx.host.device.finish_load(cx.now, tag);
+        if let Purpose::ReadBack { is_confirmed } = load.purpose {
+            if let Some(shard) = self.of(load.addr) {
+                shard.on_read_back(cx, (load.addr, load.version), loaded, is_confirmed);
+            }
+            return;
+        }
+        // The bytes that failed are no longer the block's.
+        if is_overtaken && loaded.content().is_none() {
+            let shard = self.id_of(load.addr);
+            if cx.disk.version(shard, load.addr) == load.version {
+                return cx.load(shard, load);
+            }
+        }
+        if load.purpose == Purpose::Probe {
+            let has_failed = matches!(loaded, Loaded::Unreadable);
+            return cx.count_read(if has_failed { loaded } else { Loaded::Zeros });
+        }
+        let Load { addr, version, purpose, .. } = load;
+        if let Purpose::Supply { to, is_confirmed } | Purpose::SupplyReplaced { to, is_confirmed } =
+            purpose
+        {
+            let supply = supply_of(loaded, is_confirmed);
+            if to != cx.host.me.server {
+                cx.tell_partner(self.id_of(addr), to, &PeerMessage::Supply(addr, version, supply));
+            } else if let Some(shard) = self.of(addr) {
+                shard.on_supply(cx, to, (addr, version), supply);
+            }
+        }
+        let Some(shard) = self.of(addr) else { return };
+        if let (Purpose::Unmirrored { .. }, Role::Outside(candidate)) = (purpose, &mut shard.role) {
+            candidate.unmirrored.note_read((addr, version), loaded.content().is_some());
+            cx.host.review_due = true;
+        }
+        if purpose.is_of_replaced() {
+            return;
+        }
+        // A dispute also bars the reads that were under way.
+        let id = shard.entry.shard;
+        let is_barred = cx.disk.damage(id).damaged > 0
+            && cx.disk.condition(id, addr).is_disputed()
+            && cx.disk.version(id, addr) == version;
+        let loaded = if is_barred { Loaded::Damaged } else { loaded };
+        shard.note_read(cx, load, loaded);
+        match loaded.content().is_none().then(|| shard.inherited.find((addr, version))).flatten() {
+            Some(block) => {
+                let supply = Supply::Confirmed(Some(block.content()));
+                shard.on_supply(cx, shard.partner(), (addr, version), supply);
+                shard.on_loaded(cx, load, Loaded::Data(block.content()));
+            }
+            None => shard.on_loaded(cx, load, loaded),
+        }
+    }
+
+    pub(crate) fn tend_repairs(&mut self, cx: &mut Cx<'_>) {
+        for shard in self.all() {
+            shard.repairs.expire(cx, &shard.entry);
+            shard.inherited.read_back(cx, &shard.entry);
+            shard.walk_damaged(cx);
+        }
+        if cx.host.device.has_time() {
+            cx.read_on_trial(self.by_id.values().map(|shard| &shard.entry));
+        }
+        cx.gauge_disk(self.by_id.values().map(|shard| &shard.entry));
+        self.reread(cx);
+    }
+}
+
+impl Shard {
+    pub fn on_supply(&mut self, cx: &mut Cx<'_>, from: ServerId, wanted: Wanted, it: Supply<'_>) {
+        let is_current = self.is_current(cx, wanted);
+        let ended = self.repairs.on_supply(cx, &self.entry, (from, it), wanted, is_current);
+        self.end_search(cx, ended);
+    }
+
+    fn on_read_back(
+        &mut self,
+        cx: &mut Cx<'_>,
+        wanted: Wanted,
+        it: Loaded<'_>,
+        is_confirmed: bool,
+    ) {
+        self.repairs.note_read_back(wanted);
+        if let Role::Mirror(mirror) = &self.role {
+            mirror.undo_to_copy(cx, wanted, it);
+        }
+        let is_current = self.is_current(cx, wanted);
+        cx.finish_repair(self.entry.shard, wanted, it, (is_current, is_confirmed));
+        if let Role::Mirror(mirror) = &mut self.role {
+            mirror.on_read_back(cx, wanted);
+        }
+        self.walk_damaged(cx);
+    }
+
+    /// A block is damaged from a read that fails until one that succeeds.
+    fn note_read(&mut self, cx: &mut Cx<'_>, load: Load, loaded: Loaded<'_>) {
+        let has_failed = loaded.content().is_none();
+        if matches!(loaded, Loaded::Zeros) {
+            return;
+        }
+        // Nothing is looked up for a good read while the shard is whole.
+        let (shard, addr) = (self.entry.shard, load.addr);
+        let may_be_damaged = has_failed || cx.disk.damage(shard).damaged > 0;
+        let flaw = may_be_damaged.then(|| cx.disk.condition(shard, addr).flaw).flatten();
+        let cause = flaw.map(|flaw| flaw.cause);
+        cx.host.counters.failed_reads +=
+            u64::from(has_failed && cause.is_none_or(|it| it == Cause::Unreadable));
+        if !has_failed || cause.is_none() {
+            cx.count_read(loaded);
+        }
+        let noted = match (has_failed, cause) {
+            (true, None) => Some(Flaw { cause: Cause::Unreadable, is_lost: false }),
+            (false, Some(Cause::Unreadable)) => None,
+            _ => return,
+        };
+        if self.is_current(cx, (addr, load.version)) {
+            cx.disk.set_flaw(shard, addr, noted);
+            if has_failed {
+                self.repairs.hurry();
+            }
+        }
+    }
+
+    fn on_loaded(&mut self, cx: &mut Cx<'_>, load: Load, loaded: Loaded<'_>) {
+        let wanted = (load.addr, load.version);
+        match (load.purpose, loaded.content()) {
+            (Purpose::Supply { .. } | Purpose::SupplyReplaced { .. }, _) => {}
+            (Purpose::Trial | Purpose::Probe | Purpose::ReadBack { .. }, _) => {}
+            (Purpose::Unmirrored { .. }, _) => {}
+            (Purpose::Reread, _) => self.reread(cx),
+            (Purpose::Retry, _) => {
+                let is_current = self.is_current(cx, wanted);
+                let ended = self.repairs.on_read_again(cx, &self.entry, wanted, loaded, is_current);
+                self.end_search(cx, ended);
+            }
+            (Purpose::Compare(sample), content) => {
+                if let Role::Mirror(mirror) = &self.role
+                    && load.term == self.entry.term
+                    && mirror.on_compared(cx, load, sample, content.flatten())
+                {
+                    self.repairs.hurry();
+                }
+                self.walk_damaged(cx);
+            }
+            (_, Some(content)) if !self.needs_comparing(cx, load) => {
+                self.finish_load(cx, load, Ok(content));
+            }
+            (_, content) => {
+                let unconfirmed = content.flatten().map(|content| content.checksum);
+                if !self.repairs.take_over(cx, &self.entry, load, unconfirmed) {
+                    self.finish_load(cx, load, Err(LoadFailure::NoAnswer));
+                }
+            }
+        }
+    }
+
+    /// Whether the bytes may be another page that passes the block's CRC.
+    /// The scrub makes its own comparison.
+    fn needs_comparing(&self, cx: &Cx<'_>, load: Load) -> bool {
+        let (shard, mut sources) = (self.entry.shard, cx.host.sources(&self.entry));
+        cx.disk.damage(shard).unconfirmed > 0
+            && cx.disk.condition(shard, load.addr).is_unconfirmed
+            && !matches!(load.purpose, Purpose::Scrub(_))
+            && (sources.any(|id| cx.host.live_partner(shard, id).is_some())
+                || Guard::BlindCrcAwaitsPartner.holds())
+            && Guard::UnconfirmedIsCompared.holds()
+    }
+
+    fn end_search(&mut self, cx: &mut Cx<'_>, ended: Option<Ended<'_>>) {
+        if let Some((loads, bytes)) = ended {
+            loads.into_iter().for_each(|load| self.finish_load(cx, load, bytes));
+            self.walk_damaged(cx);
+        }
+    }
+
+    fn finish_load(&mut self, cx: &mut Cx<'_>, load: Load, bytes: Bytes<'_>) {
+        let is_of_term = load.term == self.entry.term;
+        let Some(primary) = self.primary_mut().filter(|_| is_of_term) else { return };
+        match load.purpose {
+            Purpose::Read | Purpose::Reload => primary.on_loaded(cx, load, bytes),
+            Purpose::Resync(attempt) => primary.on_copy_loaded(cx, attempt, load, bytes),
+            Purpose::Scrub(batch) => primary.on_scrubbed(cx, batch, load, bytes),
+            Purpose::Compare(_)
+            | Purpose::Supply { .. }
+            | Purpose::SupplyReplaced { .. }
+            | Purpose::ReadBack { .. }
+            | Purpose::Retry
+            | Purpose::Trial
+            | Purpose::Probe
+            | Purpose::Unmirrored { .. }
+            | Purpose::Reread => {
+                unreachable!("no primary waits for these")
+            }
+        }
+    }
+
+    /// A disk that is outside the shard will be made equal to another first.
+    fn walk_damaged(&mut self, cx: &mut Cx<'_>) {
+        if !matches!(self.role, Role::Outside(_)) {
+            self.repairs.walk(cx, &self.entry);
+        }
+    }
+
+    /// Whether the block is at that version, with no write under way.
+    fn is_current(&self, cx: &Cx<'_>, (addr, version): Wanted) -> bool {
+        match self.primary() {
+            Some(primary) => primary.is_current(cx, addr, version),
+            None => cx.disk.version(self.entry.shard, addr) == version,
+        }
+    }
+}

@@ -1,0 +1,8 @@
+//! What the shards of one lane share, and what the lanes of one server tell each other.
+
+pub(crate) mod from_lanes;
+pub(crate) mod host;
+pub(crate) mod loads;
+pub(crate) mod purpose;
+pub(crate) mod shards;
+pub(crate) mod siblings;

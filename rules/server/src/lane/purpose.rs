@@ -1,0 +1,61 @@
+//! A read of the disk, and what it is for.
+
+use onecopy_wire::peer::Sample;
+use onecopy_wire::{BlockAddr, ServerId, Term, Version};
+
+/// Why a block is being read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Read,
+    /// To put it in RAM.
+    Reload,
+    /// For this attempt at a resync.
+    Resync(u64),
+    /// To see that it is intact, and have the mirror compare its own. It may be one of a batch.
+    Scrub(Option<u32>),
+    /// To compare it with the primary's.
+    Compare(Sample),
+    /// For another server, whose copy is damaged.
+    Supply {
+        to: ServerId,
+        is_confirmed: bool,
+    },
+    /// Of a replaced version, for a server with a damaged copy, which may be this one.
+    SupplyReplaced {
+        to: ServerId,
+        is_confirmed: bool,
+    },
+    /// Of a repair's bytes, before they replace the block's.
+    ReadBack {
+        is_confirmed: bool,
+    },
+    /// It is damaged, and no other server has supplied it.
+    Retry,
+    /// To see whether the disk fails every read, or how quick it is.
+    Trial,
+    /// To see the first of those, by a read of no block.
+    Probe,
+    /// To find the damage that nobody has met, on a disk that has shown some.
+    Reread,
+    /// Of a write that the other disk lacks, before this one leads.
+    Unmirrored {
+        is_replaced: bool,
+    },
+}
+
+impl Purpose {
+    /// Whether it reads a version that a write has replaced.
+    pub fn is_of_replaced(self) -> bool {
+        matches!(self, Self::SupplyReplaced { .. } | Self::Unmirrored { is_replaced: true })
+    }
+}
+
+/// A read of the disk.
+#[derive(Clone, Copy)]
+pub(crate) struct Load {
+    pub addr: BlockAddr,
+    /// The version that was published when it began, unless it is of a replaced one.
+    pub version: Version,
+    pub term: Term,
+    pub purpose: Purpose,
+}

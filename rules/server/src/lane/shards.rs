@@ -1,0 +1,129 @@
+//! The shards that a lane stores, and how that set follows the map.
+
+use onecopy_protocol::known_map::merge_entry;
+use onecopy_wire::lanes::ServerLane;
+use onecopy_wire::map::{ClusterMap, Servers, ShardEntry};
+use onecopy_wire::{BlockAddr, ServerId, ShardId};
+use rustc_hash::FxHashMap;
+
+use crate::lane::host::Cx;
+use crate::primary::Primary;
+use crate::replication::leftovers::Leftovers;
+use crate::shard::{Role, Shard};
+
+pub(crate) struct Shards {
+    pub by_id: FxHashMap<ShardId, Shard>,
+    /// Indexed by shard id. Current only for the shards that are stored elsewhere.
+    entries: Vec<ShardEntry>,
+    pub leftovers: Leftovers,
+}
+
+impl Shards {
+    pub fn new(cx: &mut Cx<'_>, map: &ClusterMap) -> Self {
+        if cx.disk.needs_rereading() {
+            cx.host.device.rereading.resume();
+        }
+        let (by_id, leftovers) = Default::default();
+        let mut shards = Self { by_id, entries: map.shards.clone(), leftovers };
+        for entry in &map.shards {
+            if !cx.host.has_shard(entry.shard) {
+                continue;
+            }
+            if entry.involves(cx.host.me.server) {
+                shards.take_up(cx, entry);
+            } else if map.servers.revision > 0 {
+                // A map in which nothing ever moved may be that of coordinators who lost theirs.
+                shards.leftovers.note(cx, entry);
+            }
+        }
+        shards.all().for_each(|shard| shard.recall_unwitnessed(cx));
+        shards
+    }
+
+    pub fn all(&mut self) -> impl Iterator<Item = &mut Shard> {
+        self.by_id.values_mut()
+    }
+
+    /// The link with `other` that each of this lane's shards needs, if it needs one.
+    pub fn links_with(&self, cx: &Cx<'_>, other: ServerId) -> impl Iterator<Item = ServerLane> {
+        let host = &*cx.host;
+        let entries = self.by_id.values().map(|shard| &shard.entry).chain(&self.entries);
+        entries
+            .filter(move |entry| host.linked_for(entry).any(|id| id == other))
+            .filter(|entry| host.has_shard(entry.shard))
+            .map(move |entry| host.partners.lanes.locate(other, entry.shard))
+    }
+
+    pub fn primaries(&mut self) -> impl Iterator<Item = &mut Primary> {
+        self.all().filter_map(Shard::primary_mut)
+    }
+
+    pub fn id_of(&self, addr: BlockAddr) -> ShardId {
+        addr.shard(self.entries.len())
+    }
+
+    pub fn of(&mut self, addr: BlockAddr) -> Option<&mut Shard> {
+        self.by_id.get_mut(&self.id_of(addr))
+    }
+
+    pub fn primary_of(&mut self, addr: BlockAddr) -> Option<&mut Primary> {
+        self.of(addr)?.primary_mut()
+    }
+
+    /// What was last heard of a shard that is stored elsewhere.
+    pub fn elsewhere(&self, addr: BlockAddr) -> ShardEntry {
+        self.entries[self.id_of(addr).0 as usize]
+    }
+
+    /// What was last heard of a shard, wherever it is stored.
+    pub fn entry(&self, shard: ShardId) -> Option<ShardEntry> {
+        self.entries.get(shard.0 as usize).copied()
+    }
+
+    /// A shard whose list of former holders has overflowed takes its sources from these.
+    pub fn adopt_servers(&mut self, cx: &mut Cx<'_>, servers: &Servers) {
+        cx.host.presence.adopt(cx.host.me.server, servers);
+        for entry in self.entries.iter().filter(|it| it.former.has_overflowed) {
+            if cx.host.has_shard(entry.shard) {
+                cx.meet_peers(entry);
+            }
+            if let Some(Role::Outside(heir)) =
+                self.by_id.get_mut(&entry.shard).map(|it| &mut it.role)
+            {
+                heir.merge.restart();
+            }
+        }
+    }
+
+    pub fn adopt(&mut self, cx: &mut Cx<'_>, heard: ShardEntry) {
+        let Some(known) = self.entries.get_mut(heard.shard.0 as usize) else { return };
+        if let Some(shard) = self.by_id.get_mut(&heard.shard) {
+            shard.adopt(cx, heard);
+            *known = shard.entry;
+            if !known.involves(cx.host.me.server) {
+                self.by_id.remove(&heard.shard);
+                self.leftovers.note(cx, known);
+            } else {
+                cx.answer_relay(known);
+            }
+        } else if let Some(old) = merge_entry(known, heard)
+            && cx.host.has_shard(heard.shard)
+        {
+            if heard.involves(cx.host.me.server) {
+                self.take_up(cx, &heard);
+            } else if [old, heard]
+                .iter()
+                .any(|it| !it.former.is_empty() || it.former.has_overflowed)
+            {
+                self.leftovers.note(cx, &heard);
+            }
+        }
+    }
+
+    fn take_up(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
+        assert!(cx.host.has_shard(entry.shard), "a shard has one lane");
+        cx.meet_peers(entry);
+        self.leftovers.spare(entry.shard);
+        self.by_id.insert(entry.shard, Shard::new(cx.host.me.server, *entry));
+    }
+}

@@ -1,0 +1,140 @@
+//! What the lanes of one server know of each other.
+//!
+//! Each lane is a whole [`Server`](crate::Server) over its own shards. What is true of the process
+//! or of its disk, it learns from the reports that the others make at every tick. Those may come
+//! late or never, and then it goes by what it sees itself.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use onecopy_protocol::guard::Guard;
+use onecopy_wire::{LaneId, Member, ServerId, Time};
+
+use crate::health::device::WriteComparison;
+use crate::health::reach::Reach;
+
+/// An older report says nothing of the present.
+const FRESH: Duration = Duration::from_millis(250);
+
+/// What one lane sees. A later report replaces it.
+#[derive(Debug)]
+pub struct LaneReport {
+    pub(crate) lane: LaneId,
+    pub(crate) made: Time,
+    pub(crate) was_dialled: bool,
+    pub(crate) nodes_heard: u32,
+    /// From then on none of them has spoken lately, as far as this report knows.
+    pub(crate) nodes_heard_until: Time,
+    pub(crate) has_stalled_node: bool,
+    pub(crate) reach: Reach,
+    pub(crate) quickest_echo: Option<Duration>,
+    pub(crate) partners: Vec<LinkHearing>,
+    pub(crate) disk: DiskHealth,
+    pub(crate) rereading: RereadingProgress,
+    pub(crate) is_catching_up: bool,
+    /// See [`Presence::cleared_at`](crate::health::presence::Presence::cleared_at).
+    pub(crate) cleared_at: u64,
+    /// It draws on the budget for resyncs.
+    pub(crate) is_copying: bool,
+    /// It has waited too long for an answer to its floors.
+    pub(crate) misses_coordinators: bool,
+}
+
+/// How a lane hears one of its links.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LinkHearing {
+    pub server: ServerId,
+    /// The process that speaks on it.
+    pub speaker: Option<Member>,
+    /// Its last heartbeats have not come, or its answers have lately been slow.
+    pub is_missed: bool,
+    /// One side has ceased to hear the other, as opposed to hanging up, however long ago.
+    pub has_faded: bool,
+    /// One side misses the other, or the link has just ended.
+    pub is_in_doubt: bool,
+}
+
+/// How the disk does one lane's work.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct DiskHealth {
+    /// How long its oldest work has waited.
+    pub wait: Duration,
+    /// The same, without the time in the server's own queues.
+    pub lag: Duration,
+    /// That of the work which queues, and so depends on load.
+    pub queue_lag: Duration,
+    pub writes: WriteComparison,
+    pub is_stuck: bool,
+    pub fails_reads: bool,
+}
+
+/// The passes over the whole disk are numbered, so that the lanes begin and end each together.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct RereadingProgress {
+    /// The reads that have failed since the last pass. Zero during one.
+    pub failures: u32,
+    /// The last pass that the lane has begun, and the last in which it has read all its blocks.
+    pub begun: u32,
+    pub read: u32,
+}
+
+/// The last report of each other lane.
+pub(crate) struct Siblings {
+    reports: Vec<(LaneId, Option<Arc<LaneReport>>)>,
+    /// That of the last tick.
+    now: Time,
+}
+
+impl Siblings {
+    pub fn new(now: Time, lanes: impl Iterator<Item = LaneId>) -> Self {
+        Self { reports: lanes.map(|lane| (lane, None)).collect(), now }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.reports.is_empty()
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.now = now;
+    }
+
+    /// Ignores the lane's own.
+    pub fn note(&mut self, report: Arc<LaneReport>) {
+        if let Some((_, last)) = self.reports.iter_mut().find(|(lane, _)| *lane == report.lane) {
+            *last = Some(report);
+        }
+    }
+
+    /// Each one's last report, however old, if it has made one.
+    pub fn last(&self) -> impl Iterator<Item = Option<&LaneReport>> {
+        self.reports.iter().map(|(_, report)| report.as_deref())
+    }
+
+    /// The reports of those that run.
+    pub fn fresh(&self) -> impl Iterator<Item = &LaneReport> {
+        self.last().flatten().filter(|report| self.now - report.made < FRESH)
+    }
+
+    /// How many nodes a report shows by now. A deaf server must know that it is before it gives a
+    /// partner up, which leaves no time for a report to be late.
+    pub fn nodes_heard(&self, report: &LaneReport) -> u32 {
+        if self.now < report.nodes_heard_until { report.nodes_heard } else { 0 }
+    }
+
+    pub fn all_run(&self) -> bool {
+        self.fresh().count() == self.reports.len()
+    }
+
+    /// The worst that any of them sees of the disk, and what all their partners show of it.
+    pub fn disk(&self) -> DiskHealth {
+        let reports = self.fresh().filter(|_| Guard::LanesShareDiskHealth.holds());
+        reports.fold(DiskHealth::default(), |worst, report| DiskHealth {
+            wait: worst.wait.max(report.disk.wait),
+            lag: worst.lag.max(report.disk.lag),
+            queue_lag: worst.queue_lag.max(report.disk.queue_lag),
+            writes: worst.writes.and(report.disk.writes),
+            is_stuck: worst.is_stuck || report.disk.is_stuck,
+            fails_reads: worst.fails_reads || report.disk.fails_reads,
+        })
+    }
+}

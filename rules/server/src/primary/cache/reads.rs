@@ -1,0 +1,298 @@
+//! Reads and reclaims: finding a block's bytes, and deciding who gets its one copy.
+
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::known_map::is_deleted;
+use onecopy_wire::activity::Activity;
+use onecopy_wire::session::{Demand, Failure, Reply, Source};
+use onecopy_wire::{BlockAddr, Checksum, Content, UNREAD, Version};
+
+use crate::cache::ram::Resident;
+use crate::health::device::ZEROS;
+use crate::lane::host::Cx;
+use crate::lane::purpose::{Load, Purpose};
+use crate::primary::Primary;
+use crate::primary::cache::sharing::Readership;
+use crate::primary::cache::transits::{Reader, Use};
+use crate::repair::search::{Bytes, LoadFailure};
+use crate::sessions::nodes::Caller;
+
+/// The bytes of a committed version.
+#[derive(Clone, Copy)]
+pub(in crate::primary) struct Found<'a> {
+    pub addr: BlockAddr,
+    pub version: Version,
+    pub content: Content<'a>,
+}
+
+/// Where found bytes go, if the block has no copy.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::primary) enum Landing {
+    /// To a waiting reader, or nowhere.
+    Reader,
+    /// To a waiting reader, or into RAM.
+    ReaderOrRam,
+    /// Into RAM, from where its several readers borrow it.
+    Shared,
+}
+
+/// Answers a check. It counts as the loan that it saves.
+pub(in crate::primary) fn check(cx: &mut Cx<'_>, caller: Caller) {
+    let version = cx.host.ram.find(caller.addr).map(|(_, it)| it.version);
+    cx.host.counters.ram_hits += u64::from(version.is_some());
+    cx.host.counters.version_checks += u64::from(version.is_some());
+    cx.host.counters.loans += u64::from(version.is_some());
+    cx.reply(caller, None, Reply::Checked(version));
+}
+
+impl Primary {
+    pub(in crate::primary) fn read(&mut self, cx: &mut Cx<'_>, caller: Caller, wanted_for: Use) {
+        let (addr, wants_grant) = (caller.addr, wanted_for == Use::Cache);
+        let found = cx.open_in_ram(addr);
+        if wants_grant {
+            cx.host.ram.note_read(addr, found.is_some());
+        }
+        if let Some((slot, resident)) = found {
+            return self.read_ram(cx, caller, wanted_for, slot, resident);
+        }
+        if self.read_staged(cx, caller, wanted_for) {
+            return;
+        }
+        let version = cx.disk.version(self.shard, addr);
+        if !self.may_show(cx.now, version) {
+            return cx.turn_away(caller, Reply::Busy);
+        }
+        if cx.host.device.is_swamped() {
+            cx.host.counters.busy += 1;
+            return cx.reply(caller, None, Reply::Busy);
+        }
+        let since = if Guard::JoinOnlyCurrentLoad.holds() { version } else { Version::ZERO };
+        let readers = &mut self.transits.begin(addr).readers;
+        // A node waits for a block once, so asking again and again takes no memory.
+        let is_same = |it: &Reader| {
+            it.caller.sender.conn == caller.sender.conn
+                && (it.wanted_for == Use::Update) == (wanted_for == Use::Update)
+        };
+        if let Some(at) = readers.iter().position(is_same) {
+            cx.reply(readers.remove(at).caller, None, Reply::Busy);
+        }
+        readers.push(Reader { caller, since, wanted_for });
+        let sharing = cx.host.settings.sharing;
+        let demand = self.holdings.get_mut(addr).and_then(|holding| match wants_grant {
+            true => holding.contention.contest(sharing, caller.sender.node),
+            false => sharing.demand_for_scan(),
+        });
+        if let Some(demand) = demand {
+            self.recall(cx, addr, demand);
+        }
+        // Flash is asked even when a holder is, so that a frozen node delays no read.
+        if self.transits.begin(addr).loading.is_none_or(|loading| loading < since) {
+            self.load(cx, addr, version, Purpose::Read);
+        }
+    }
+
+    pub(in crate::primary) fn read_ram(
+        &mut self,
+        cx: &mut Cx<'_>,
+        caller: Caller,
+        wanted_for: Use,
+        slot: u32,
+        it: Resident,
+    ) {
+        let mut grant = None;
+        if wanted_for == Use::Fetch {
+            grant = self.grant_ahead(cx, caller, (it.version, it.checksum), Some(Source::Ram));
+            if grant.is_none() {
+                return cx.reply(caller, None, Reply::Skipped);
+            }
+            cx.host.ram.remove(cx.net, slot);
+            cx.host.counters.reads_ahead += 1;
+        } else if wanted_for != Use::Scan {
+            let sharing = cx.host.settings.sharing;
+            let readership =
+                it.readership.and_then(|votes| votes.vote(sharing, caller.sender.node));
+            let may_have = readership.is_none() && wanted_for == Use::Cache;
+            if may_have && self.transits.writes(it.addr).is_empty() {
+                grant = self.grant(cx, caller, (it.version, it.checksum));
+            }
+            match grant {
+                Some(_) if Guard::BreakBeforeMake.holds() => cx.host.ram.remove(cx.net, slot),
+                _ => cx.host.ram.touch(slot, readership),
+            }
+        }
+        cx.host.counters.ram_hits += 1;
+        cx.host.counters.loans += u64::from(grant.is_none());
+        cx.prove(caller, it.version);
+        let content = cx.host.ram.content(slot, it);
+        let reply = Reply::Block { version: it.version, source: Source::Ram, content };
+        cx.net.to_node(caller.sender.conn, &caller.reply(cx.host.nodes.time, grant, reply));
+    }
+
+    pub(in crate::primary) fn reclaim(
+        &mut self,
+        cx: &mut Cx<'_>,
+        caller: Caller,
+        version: Version,
+        checksum: Checksum,
+    ) {
+        if !self.may_cache(cx.now) || !self.hand_over.allows_grants() {
+            return cx.turn_away(caller, Reply::Busy);
+        }
+        let is_current =
+            self.is_current(cx, caller.addr, version) || !Guard::ReclaimNeedsVersion.holds();
+        let may_have = is_current && self.is_absent(cx, caller.addr);
+        let grant = may_have.then(|| self.grant(cx, caller, (version, checksum))).flatten();
+        cx.host.counters.reclaims += u64::from(grant.is_some());
+        cx.reply(caller, grant, Reply::Reclaimed);
+    }
+
+    /// Grants a block without its bytes, once its other copy is gone.
+    pub(in crate::primary) fn claim(&mut self, cx: &mut Cx<'_>, caller: Caller) {
+        let addr = caller.addr;
+        self.recall(cx, addr, Demand::Drop);
+        if self.holdings.get(addr).is_some() || !self.may_grant_now(cx, caller.sender.node, addr) {
+            return cx.turn_away(caller, Reply::Busy);
+        }
+        if let Some((slot, _)) = cx.host.ram.find(addr) {
+            cx.host.ram.remove(cx.net, slot);
+        }
+        let version = cx.disk.version(self.shard, addr);
+        let grant = self.grant(cx, caller, (version, UNREAD));
+        cx.reply(caller, grant, Reply::Claimed(version));
+    }
+
+    pub(in crate::primary) fn load(
+        &mut self,
+        cx: &mut Cx<'_>,
+        addr: BlockAddr,
+        version: Version,
+        purpose: Purpose,
+    ) {
+        self.transits.begin(addr).loading = Some(version);
+        cx.load(self.shard, Load { addr, version, term: self.term, purpose });
+    }
+
+    pub fn on_loaded(&mut self, cx: &mut Cx<'_>, load: Load, bytes: Bytes<'_>) {
+        let Load { addr, version, purpose, .. } = load;
+        self.transits.update(addr, |transit| transit.loading.take_if(|it| *it == version));
+        let content = match bytes {
+            Ok(content) => content,
+            Err(failure) => {
+                cx.unstage(addr);
+                return self.fail_readers(cx, addr, version, failure);
+            }
+        };
+        // Any later copy in RAM or in a node stems from here, a reclaim, a claim or a write.
+        let found = Found { addr, version, content: content.unwrap_or(*ZEROS) };
+        let is_current = self.is_current(cx, addr, version) || !Guard::LoadStillCurrent.holds();
+        let is_absent = self.is_absent(cx, addr) || !Guard::LoadStillAbsent.holds();
+        let is_reload = purpose == Purpose::Reload;
+        let landing = if is_reload { Landing::ReaderOrRam } else { Landing::Reader };
+        let landing = (is_current && is_absent).then_some(landing);
+        let landed = self.deliver(cx, found, Source::Flash, landing);
+        cx.host.counters.dropped_overtaken += u64::from(is_reload && !landed);
+        self.finish_staging(cx, found, landing.is_some() && !landed);
+    }
+
+    fn fail_readers(
+        &mut self,
+        cx: &mut Cx<'_>,
+        addr: BlockAddr,
+        version: Version,
+        why: LoadFailure,
+    ) {
+        let is_final = why == LoadFailure::NoCopy && self.is_current(cx, addr, version);
+        for reader in self.transits.take_readers(addr, version) {
+            match is_final {
+                true => cx.reply(reader.caller, None, Reply::Failed(Failure::Corrupt)),
+                false => cx.turn_away(reader.caller, Reply::Busy),
+            }
+        }
+    }
+
+    /// Answers the waiting readers. With a landing, the block is current and has no copy, and may
+    /// get one. Says whether it did.
+    pub(in crate::primary) fn deliver(
+        &mut self,
+        cx: &mut Cx<'_>,
+        found: Found<'_>,
+        source: Source,
+        landing: Option<Landing>,
+    ) -> bool {
+        let Found { addr, version, content } = found;
+        let readers = self.transits.take_readers(addr, version);
+        let keepers = readers.iter().filter(|it| it.wanted_for == Use::Cache).count();
+        let is_contended = keepers > 1;
+        let mut landing = landing.filter(|_| self.may_cache(cx.now)).map(|landing| match landing {
+            _ if !cx.host.caches(addr) => Landing::Reader,
+            _ if source == Source::Flash && !cx.host.reloads(addr) => Landing::Reader,
+            _ if is_contended && cx.host.settings.sharing.keeps_in_ram() => Landing::Shared,
+            landing => landing,
+        });
+        let mut landed = false;
+        for Reader { caller, wanted_for, .. } in readers {
+            if wanted_for == Use::Fetch {
+                let may_have = keepers == 0 && source == Source::Flash && landing.is_some();
+                if self.answer_fetch(cx, caller, (found, source), may_have) {
+                    (landing, landed) = (None, true);
+                }
+                continue;
+            }
+            let may_have =
+                wanted_for == Use::Cache && landing.is_some_and(|it| it != Landing::Shared);
+            if may_have && Guard::all_hold() {
+                assert!(self.holdings.get(addr).is_none(), "{addr:?} is granted twice");
+            }
+            let grant =
+                may_have.then(|| self.grant(cx, caller, (version, content.checksum))).flatten();
+            if grant.is_some() {
+                (landing, landed) = (None, true);
+            }
+            let counters = &mut cx.host.counters;
+            counters.loans += u64::from(grant.is_none());
+            counters.peer_hits += u64::from(source == Source::Peer);
+            counters.flash_reads += u64::from(source == Source::Flash);
+            let Activity { peer, flash, .. } = &mut cx.host.activity;
+            let waits = if source == Source::Peer { peer } else { flash };
+            waits.add(cx.now - caller.arrived, 1);
+            cx.reply(caller, grant, Reply::Block { version, source, content });
+        }
+        if let Some(landing @ (Landing::ReaderOrRam | Landing::Shared)) = landing {
+            self.populate(cx, found, (landing == Landing::Shared).then(Readership::default));
+            landed = true;
+        }
+        landed
+    }
+
+    /// Puts the block's one copy in RAM, unless the policy declines it.
+    pub(in crate::primary) fn populate(
+        &self,
+        cx: &mut Cx<'_>,
+        found: Found<'_>,
+        readership: Option<Readership>,
+    ) {
+        let Found { addr, version, content: Content { checksum, bytes } } = found;
+        if Guard::all_hold() {
+            assert!(self.is_absent(cx, addr), "{addr:?} gets a second copy");
+            assert!(self.transits.writes(addr).is_empty(), "{addr:?} is cached under a write");
+        }
+        cx.make_way(addr);
+        let resident =
+            Resident { addr, version, token: cx.host.next_token(), checksum, readership };
+        match cx.host.ram.insert(cx.net, self.lease_key(), resident, bytes.0) {
+            true => cx.host.counters.populations += 1,
+            false => cx.host.counters.declined += 1,
+        }
+    }
+
+    /// Whether the block is at `version`, with no write on its way.
+    pub fn is_current(&self, cx: &Cx<'_>, addr: BlockAddr, version: Version) -> bool {
+        // The blocks of a deleted volume look unwritten again.
+        self.transits.writes(addr).is_empty()
+            && cx.disk.version(self.shard, addr) == version
+            && (version != Version::ZERO || !is_deleted(&cx.host.volumes, addr))
+    }
+
+    pub(in crate::primary) fn is_absent(&self, cx: &Cx<'_>, addr: BlockAddr) -> bool {
+        self.holdings.get(addr).is_none() && cx.host.ram.find(addr).is_none()
+    }
+}

@@ -1,0 +1,184 @@
+//! A scrub at the pace of a resync, for when something waits on its result.
+//!
+//! Former holders keep a shard until its holders have read all their blocks, since damage that
+//! nobody has noticed is as bad as any. Blocks from the store's format 1 wait to be compared.
+
+use std::time::Duration;
+
+use onecopy_protocol::guard::Guard;
+use onecopy_wire::Time;
+use onecopy_wire::former::Former;
+use onecopy_wire::inspect::Damage;
+use onecopy_wire::map::{Change, ShardEntry};
+
+use crate::lane::host::Cx;
+use crate::primary::Primary;
+use crate::repair::cursor::Cursor;
+
+/// How many blocks are read together.
+const BATCH: usize = 32;
+/// A batch that takes longer may have lost a message, and is read again.
+const BATCH_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long lost blocks are asked for before a move ends without them.
+const LAST_CHANCE: Duration = Duration::from_secs(3);
+/// The pause between passes for blocks that stay unconfirmed doubles between these.
+const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+const REPORT_GAP: Duration = Duration::from_millis(200);
+
+struct Pass {
+    /// Every block before this has been read on both disks.
+    done: Cursor,
+    /// It reads the confirmed blocks too.
+    is_full: bool,
+    batch: Option<Batch>,
+}
+
+struct Batch {
+    /// `None` if it is the last.
+    end: Option<Cursor>,
+    unanswered: usize,
+    began: Time,
+}
+
+#[derive(Default)]
+pub(in crate::primary) struct Check {
+    /// Whom it is for.
+    former: Former,
+    pass: Option<Pass>,
+    batches: u32,
+    /// When the pass for the former holders ended.
+    finished: Option<Time>,
+    /// A pass has ended while there was a mirror.
+    has_compared: bool,
+    next_pass: Time,
+    pause: Duration,
+    next_report: Time,
+    /// As the mirror has said since the last pass ended.
+    mirrored: Option<Damage>,
+}
+
+impl Check {
+    pub fn new(entry: &ShardEntry) -> Self {
+        let mut check = Self::default();
+        check.on_entry(entry);
+        check
+    }
+
+    pub fn on_entry(&mut self, entry: &ShardEntry) {
+        if std::mem::replace(&mut self.former, entry.former).servers != entry.former.servers {
+            (self.pass, self.finished) = (None, None);
+        }
+        (self.mirrored, self.next_pass) = (None, Time::ZERO);
+        self.repeat_batch();
+    }
+
+    /// Its answers may never come.
+    pub fn repeat_batch(&mut self) {
+        self.pass.iter_mut().for_each(|pass| pass.batch = None);
+    }
+
+    fn is_awaited(&self) -> bool {
+        self.former.awaits_check() && self.finished.is_none()
+    }
+
+    fn finish_batch(&mut self, now: Time, end: Option<Cursor>, has_mirror: bool) {
+        let Some(pass) = &mut self.pass else { return };
+        if let Some(end) = end {
+            (pass.done, pass.batch) = (end, None);
+            return;
+        }
+        if self.is_awaited() {
+            self.finished = Some(now);
+        }
+        self.has_compared |= has_mirror;
+        self.pause = (self.pause * 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        (self.pass, self.mirrored, self.next_pass) = (None, None, now + self.pause);
+    }
+}
+
+impl Primary {
+    pub fn on_mirror_damage(&mut self, damage: Damage) {
+        self.check.mirrored = Some(damage);
+    }
+
+    /// Takes as many steps of a pass as the budget allows.
+    pub(in crate::primary) fn pump_check(&mut self, cx: &mut Cx<'_>) {
+        let has_mirror = self.has_mirror(cx);
+        // A resync comes first, and a mirror that seems unwell is about to answer or be dropped.
+        let is_calm = self.followers.iter().all(|it| it.is_in_sync() && has_mirror);
+        if !is_calm || !self.may_cache(cx.now) {
+            return;
+        }
+        self.begin_pass(cx, has_mirror);
+        while let Some(pass) = &mut self.check.pass
+            && pass.batch.as_ref().is_none_or(|batch| cx.now - batch.began > BATCH_TIMEOUT)
+            && cx.host.device.has_time()
+            && cx.may_copy()
+        {
+            let (mut blocks, end) = pass.done.take(cx, self.shard, BATCH);
+            blocks
+                .retain(|it| pass.is_full || cx.disk.condition(self.shard, it.addr).is_unconfirmed);
+            cx.host.resync_budget.spend(blocks.len().max(1) as f64);
+            pass.batch = Some(Batch { end, unanswered: blocks.len(), began: cx.now });
+            self.check.batches = self.check.batches.wrapping_add(1);
+            if blocks.is_empty() {
+                self.check.finish_batch(cx.now, end, has_mirror);
+            }
+            self.scrub_blocks(cx, &blocks, Some(self.check.batches));
+        }
+    }
+
+    /// A block of a batch has been read on both disks, or cannot be.
+    pub(in crate::primary) fn note_checked(&mut self, cx: &mut Cx<'_>, number: Option<u32>) {
+        let is_current = number == Some(self.check.batches);
+        let pass = self.check.pass.as_mut().filter(|_| is_current);
+        let Some(batch) = pass.and_then(|pass| pass.batch.as_mut()) else { return };
+        batch.unanswered -= 1;
+        if batch.unanswered == 0 {
+            let end = batch.end;
+            self.check.finish_batch(cx.now, end, self.has_mirror(cx));
+            self.pump_check(cx);
+        }
+    }
+
+    /// Tells the coordinators how far the former holders are still needed.
+    pub(in crate::primary) fn report_check(&mut self, cx: &Cx<'_>) -> Option<Change> {
+        let Check { former, finished, mirrored, next_report, .. } = self.check;
+        // A new revision would end a resync or a hand-over.
+        let is_calm = self.followers.iter().all(|it| it.is_in_sync()) && self.hand_over.is_idle();
+        if former.is_empty() || self.check.is_awaited() || !is_calm || cx.now < next_report {
+            return None;
+        }
+        let own = cx.disk.damage(self.shard);
+        let mirrored = if self.followers.is_empty() { own } else { mirrored? };
+        let fails_reads = cx.host.device.failed_reads.is_failing
+            || !self.followers.is_empty()
+                && cx.host.partners.of(self.shard, self.partner).fails_reads;
+        let is_whole = own.damaged + mirrored.damaged == 0 && !fails_reads;
+        let has_asked = finished.is_some_and(|at| cx.now - at >= LAST_CHANCE)
+            && (own.damaged == own.lost || mirrored.damaged == 0);
+        (is_whole || has_asked && !former.is_checked).then(|| {
+            self.check.next_report = cx.now + REPORT_GAP;
+            if is_whole { Change::Released } else { Change::Checked { is_whole } }
+        })
+    }
+
+    fn begin_pass(&mut self, cx: &Cx<'_>, has_mirror: bool) {
+        let check = &mut self.check;
+        if check.pass.is_some() {
+            return;
+        }
+        if check.is_awaited() && !Guard::HoldersReadFirst.holds() {
+            check.finished = Some(cx.now);
+        }
+        let may_compare = has_mirror && cx.now >= check.next_pass;
+        let has_own = may_compare && cx.disk.damage(self.shard).unconfirmed > 0;
+        let has_mirrored = may_compare && check.mirrored.is_some_and(|it| it.unconfirmed > 0);
+        // The mirror's unconfirmed blocks are mostly the primary's, so a pass over those comes first.
+        let is_full = check.is_awaited() || has_mirrored && (!has_own || check.has_compared);
+        if is_full || has_own {
+            check.pass = Some(Pass { done: Cursor::default(), is_full, batch: None });
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! Tells the coordinators of a server that has stayed away, so that they replace it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use onecopy_wire::map::{Change, ShardEntry};
+use onecopy_wire::{ServerId, Time};
+
+use crate::lane::host::Cx;
+use crate::primary::Primary;
+
+/// The most time between two reports of one server.
+const REPEAT: Duration = Duration::from_secs(10);
+
+/// When to report each server that should be following and is not.
+pub(in crate::primary) type Absences = BTreeMap<ServerId, Time>;
+
+impl Primary {
+    pub(in crate::primary) fn report_absence(
+        &mut self,
+        cx: &Cx<'_>,
+        entry: &ShardEntry,
+    ) -> Option<Change> {
+        let follows =
+            |id| self.followers.iter().any(|it| it.member.server == id && it.takes_writes());
+        let due = entry.peers_of(cx.host.me.server).filter(|&id| self.is_due_to_follow(entry, id));
+        let missing = Vec::from_iter(due.filter(|&id| !follows(id)));
+        self.absences.retain(|id, _| missing.contains(id));
+        let patience = cx.host.settings.remirror_after;
+        missing.into_iter().find_map(|id| {
+            let due = self.absences.entry(id).or_insert(cx.now + patience);
+            (cx.now >= *due).then(|| {
+                *due = cx.now + patience.min(REPEAT);
+                Change::Absent(id)
+            })
+        })
+    }
+}

@@ -1,0 +1,287 @@
+//! The servers that take a primary's writes, and their way into and out of the in-sync set.
+//!
+//! While a shard moves there are two: the mirror, and the newcomer that will take its place.
+
+use std::time::Duration;
+
+use onecopy_map_rules::fate::Fate;
+use onecopy_protocol::guard::Guard;
+use onecopy_wire::map::{Change, ShardEntry};
+use onecopy_wire::peer::{PeerMessage, Record, ReportedRole, ToMirror, ToPrimary};
+use onecopy_wire::{Member, ServerId, ShardId, Time, Version};
+
+use crate::lane::host::Cx;
+use crate::primary::replication::resync::Resync;
+use crate::primary::{Phase, Primary};
+use crate::replication::partner::ReportedRoles;
+
+/// How long after a failed resync the next may begin.
+const RESYNC_BACK_OFF: Duration = Duration::from_millis(500);
+
+pub(in crate::primary) enum SyncState {
+    Copying(Resync),
+    /// It may be in the map, or never get there. Once the proposal has left, only a new revision tells.
+    Proposed,
+    InSync,
+}
+
+/// Every write waits for it, in sync or not, unless it is only being relieved.
+pub(in crate::primary) struct Follower {
+    pub member: Member,
+    pub sync_state: SyncState,
+    /// It holds every write up to here.
+    pub durable: Version,
+    /// The end of its last lease, and the roster revision that it had then.
+    pub lease: (Time, u64),
+    /// It has refused a record, and needs a resync.
+    has_diverged: bool,
+    /// Records may have been lost with a link, or passed over for want of room.
+    needs_resend: bool,
+}
+
+impl Follower {
+    pub fn new(member: Member, durable: Version, sync_state: SyncState) -> Self {
+        let lease = (Time::ZERO, 0);
+        Self { member, sync_state, durable, lease, has_diverged: false, needs_resend: false }
+    }
+
+    pub fn may_be_in_map(&self) -> bool {
+        !matches!(self.sync_state, SyncState::Copying(_))
+    }
+
+    pub fn is_in_sync(&self) -> bool {
+        matches!(self.sync_state, SyncState::InSync)
+    }
+
+    pub fn takes_writes(&self) -> bool {
+        !matches!(&self.sync_state, SyncState::Copying(resync) if resync.is_relief)
+    }
+
+    /// Whether it has no space for the writes that it takes.
+    pub fn is_full(&self, cx: &Cx<'_>, shard: ShardId) -> bool {
+        self.takes_writes() && cx.host.partners.of(shard, self.member.server).disk_full
+    }
+
+    /// If it is to replace the mirror, what has become of the proposals of that.
+    fn fate_of_move(&self, cx: &Cx<'_>, entry: &ShardEntry) -> Option<Fate> {
+        (!self.is_in_sync() && entry.mirror.is_some())
+            .then(|| cx.net.fate(entry.shard, entry.revision, Some(self.member.server)))
+    }
+
+    /// Whether it was to replace the mirror, but no proposal of that has left or still can.
+    fn is_unheard_of(&self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
+        self.fate_of_move(cx, entry) == Some(Fate::Dropped)
+    }
+
+    /// Whether it has filled up before any proposal to put it in the mirror's place has left.
+    fn is_full_newcomer(&self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
+        self.is_full(cx, entry.shard)
+            && self.fate_of_move(cx, entry).is_some_and(|fate| fate != Fate::Sent)
+    }
+
+    fn has_failed(&self, cx: &Cx<'_>, shard: ShardId) -> bool {
+        self.has_diverged
+            || cx.host.has_failed(shard, self.member)
+            || cx.is_left_by(shard, self.member.server)
+    }
+}
+
+impl Primary {
+    pub fn is_followed_by(&self, member: Member) -> bool {
+        self.followers.iter().any(|follower| follower.member == member)
+    }
+
+    pub(in crate::primary) fn follower(&mut self, server: ServerId) -> Option<&mut Follower> {
+        self.followers.iter_mut().find(|follower| follower.member.server == server)
+    }
+
+    /// Whether there is an in-sync mirror that seems well.
+    pub(in crate::primary) fn has_mirror(&self, cx: &Cx<'_>) -> bool {
+        self.followers.iter().any(|it| {
+            it.is_in_sync()
+                && !it.has_diverged
+                && cx.host.live_partner(self.shard, self.partner) == Some(it.member)
+        })
+    }
+
+    /// No write past this has committed, as the in-sync mirror has not stored it.
+    pub fn mirrored(&self) -> Option<Version> {
+        let mirror = self.followers.iter().find(|it| it.is_in_sync())?;
+        Some(mirror.durable.max(self.inherited))
+    }
+
+    /// The entry has a new revision in the same term, which ends every resync.
+    pub fn on_entry(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
+        self.may_relieve = true;
+        self.report_floor_again(cx);
+        self.partner = entry.partner_of(cx.host.me.server);
+        self.call_off_hand_over(cx);
+        self.check.on_entry(entry);
+        self.check_after = Version(self.log.next_version().0 - 1);
+        self.followers.retain_mut(|follower| {
+            follower.sync_state = SyncState::InSync;
+            entry.mirror == Some(follower.member)
+        });
+        self.lease_itself(cx);
+        self.on_floor(cx, entry.floor);
+        self.commit_durable(cx);
+    }
+
+    pub fn on_link_changed(&mut self, cx: &mut Cx<'_>, peer: ServerId) {
+        self.check.repeat_batch();
+        match self.follower(peer) {
+            Some(follower) if follower.may_be_in_map() => follower.needs_resend = true,
+            Some(_) => self.give_up(cx, peer),
+            None => {}
+        }
+    }
+
+    pub fn on_mirror_message(&mut self, cx: &mut Cx<'_>, sender: Member, message: ToPrimary) {
+        let Some(follower) = self.follower(sender.server) else { return };
+        match message {
+            ToPrimary::Durable(position) => {
+                follower.durable = follower.durable.max(position);
+                self.commit_durable(cx);
+            }
+            ToPrimary::Diverged => (follower.has_diverged, cx.host.review_due) = (true, true),
+            ToPrimary::Resend => (follower.needs_resend, cx.host.review_due) = (true, true),
+            ToPrimary::Compared(addr, version, sample, comparison) => {
+                self.on_compared(cx, (addr, version), sample, comparison);
+            }
+            ToPrimary::Sync(attempt, reply) => self.on_sync_reply(cx, attempt, reply),
+        }
+    }
+
+    /// Starts to resync each peer that is ready for it.
+    pub(in crate::primary) fn invite_followers(
+        &mut self,
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+        reported_roles: &ReportedRoles,
+    ) {
+        for peer in entry.peers_of(cx.host.me.server) {
+            if self.follower(peer).is_none()
+                && (self.is_due_to_follow(entry, peer) || self.must_move_itself(cx, peer))
+                && matches!(
+                    reported_roles.get(&peer),
+                    Some(ReportedRole::Outside { .. } | ReportedRole::Following)
+                )
+                && self.may_cache(cx.now)
+                && cx.now >= self.next_resync
+                && let partner = cx.host.partners.of(self.shard, peer)
+                && partner.can_take_resync(cx.now)
+                && (!partner.disk_full || peer == self.partner && self.may_relieve)
+                && (cx.host.leaving_since.is_none() || cx.host.is_fileless)
+                && let Some(member) = cx.host.live_partner(self.shard, peer)
+            {
+                self.begin_resync(cx, entry, member);
+            }
+        }
+    }
+
+    /// A move is made by the server that stays, so no newcomer is due at the one that leaves.
+    pub(in crate::primary) fn is_due_to_follow(&self, entry: &ShardEntry, peer: ServerId) -> bool {
+        peer == self.partner || entry.home[1] == self.partner
+    }
+
+    /// Whether this server is being drained, and the one that stays may not lead, as a node misses it.
+    /// The newcomer is then its mirror for a while, so the two must not share a domain.
+    fn must_move_itself(&self, cx: &Cx<'_>, newcomer: ServerId) -> bool {
+        let (me, servers) = (cx.host.me.server, &cx.host.presence.servers);
+        let [stayer, heir] = [self.partner, newcomer].map(|id| cx.host.partners.of(self.shard, id));
+        servers.is_draining(me)
+            && stayer.has_complaints()
+            && stayer.is_avoided(cx.now)
+            && heir.is_established()
+            && heir.is_reached(cx.now)
+            && servers.domain(me) != servers.domain(newcomer)
+    }
+
+    /// Drops the followers that have failed, and says how the in-sync set should change.
+    pub(in crate::primary) fn review_followers(
+        &mut self,
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+    ) -> Option<Change> {
+        while let Some(hopeless) = self.followers.iter().find(|it| match it.may_be_in_map() {
+            true => {
+                (it.has_failed(cx, self.shard) || it.is_full_newcomer(cx, entry))
+                    && (it.is_unheard_of(cx, entry) || !Guard::DropMirrorInMap.holds())
+            }
+            false => it.has_failed(cx, self.shard) || it.is_full(cx, self.shard),
+        }) {
+            self.give_up(cx, hopeless.member.server);
+        }
+        // A full newcomer is not proposed again, so that the proposal that is held runs out.
+        let in_map = || {
+            self.followers.iter().filter(|it| it.may_be_in_map() && !it.is_full_newcomer(cx, entry))
+        };
+        if in_map().all(|it| it.is_in_sync() && !it.has_failed(cx, self.shard)) {
+            return None;
+        }
+        let best =
+            in_map().filter(|it| !it.has_failed(cx, self.shard)).min_by_key(|it| it.is_in_sync());
+        let position = cx.disk.state(self.shard).position;
+        Some(Change::Members { primary: cx.host.me, mirror: best.map(|it| it.member), position })
+    }
+
+    pub(in crate::primary) fn tell(
+        &self,
+        cx: &mut Cx<'_>,
+        follower: ServerId,
+        message: ToMirror<'_>,
+    ) {
+        cx.tell_partner(
+            self.shard,
+            follower,
+            &PeerMessage::ToMirror(self.shard, self.term, message),
+        );
+    }
+
+    pub(in crate::primary) fn append(&self, cx: &mut Cx<'_>, after: Version, record: Record<'_>) {
+        for follower in self.followers.iter().filter(|it| it.takes_writes()) {
+            self.append_to(cx, follower, after, record.clone());
+        }
+    }
+
+    /// Whether the link to some follower has more than it can soon carry.
+    pub(in crate::primary) fn is_backed_up(&self, cx: &Cx<'_>) -> bool {
+        let link = |it: &Follower| cx.host.partners.lanes.locate(it.member.server, self.shard);
+        self.followers.iter().any(|it| it.takes_writes() && cx.net.is_backed_up(link(it)))
+    }
+
+    /// Repeats the unacknowledged records for each follower that may have missed some.
+    pub(in crate::primary) fn resend(&mut self, cx: &mut Cx<'_>) {
+        for follower in self.followers.iter().filter(|it| it.needs_resend) {
+            if matches!(self.phase, Phase::Marking(_)) {
+                self.append_to(cx, follower, self.inherited, self.mark());
+            }
+            let writes = self.log.pending().map(|write| (write.version, write.record()));
+            let barrier = self.log.barrier().map(|it| (it.version, self.mark_at(it.version)));
+            let mut records = Vec::from_iter(writes.chain(barrier));
+            records.sort_by_key(|it| it.0);
+            for (version, record) in records.into_iter().filter(|it| it.0 > follower.durable) {
+                self.append_to(cx, follower, Version(version.0 - 1), record);
+            }
+        }
+        self.followers.iter_mut().for_each(|follower| follower.needs_resend = false);
+    }
+
+    fn append_to(&self, cx: &mut Cx<'_>, follower: &Follower, after: Version, record: Record<'_>) {
+        let committed = self.committed().unwrap_or(Version::ZERO);
+        self.tell(cx, follower.member.server, ToMirror::Append { after, committed, record });
+    }
+
+    /// Drops a follower that the map does not know of, which takes no proposal.
+    fn give_up(&mut self, cx: &mut Cx<'_>, server: ServerId) {
+        self.may_relieve = true;
+        self.dismiss_follower(cx, server);
+    }
+
+    pub(in crate::primary) fn dismiss_follower(&mut self, cx: &mut Cx<'_>, server: ServerId) {
+        self.followers.retain(|follower| follower.member.server != server);
+        self.next_resync = cx.now + RESYNC_BACK_OFF;
+        self.lease_itself(cx);
+        self.commit_durable(cx);
+    }
+}

@@ -1,0 +1,163 @@
+//! The writes that a primary has ordered and not yet committed.
+//!
+//! They commit in order for each block, but not across blocks: one that waits for a frozen holder
+//! holds up no other.
+
+use std::collections::VecDeque;
+
+use onecopy_protocol::versions;
+use onecopy_wire::peer::Record;
+use onecopy_wire::receipts::WriteId;
+use onecopy_wire::session::Placement;
+use onecopy_wire::{Content, LogicalTime, Version};
+
+use crate::disk::{Intact, Ticket};
+use crate::sessions::nodes::Caller;
+
+/// Past this many, writers are pushed back.
+const MAX_PENDING: usize = 512;
+const _: () = assert!((MAX_PENDING as u64) + 1 < versions::LEAST_STEP);
+
+pub(in crate::primary) struct Pending {
+    pub version: Version,
+    pub id: WriteId,
+    /// Of the attempt that was ordered.
+    pub arrival: LogicalTime,
+    pub ticket: Ticket,
+    /// Kept to be sent again or put in RAM.
+    pub block: Option<Intact>,
+    pub placement: Placement,
+    /// The latest attempt's request.
+    pub caller: Caller,
+    /// Conditional writes that lost to this one, and may be told so once it commits.
+    pub conflicts: Vec<Caller>,
+}
+
+impl Pending {
+    pub fn content(&self) -> Option<Content<'_>> {
+        self.block.as_ref().map(Intact::content)
+    }
+
+    pub fn record(&self) -> Record<'_> {
+        let Self { version, id, caller, .. } = *self;
+        Record::Write { addr: caller.addr, version, id, content: self.content() }
+    }
+
+    /// The position that it follows.
+    pub fn after(&self) -> Version {
+        Version(self.version.0 - 1)
+    }
+}
+
+/// A mark between writes. It takes a version, and no disk undoes a write that lies before two.
+#[derive(Clone, Copy)]
+pub(in crate::primary) struct Barrier {
+    pub version: Version,
+    pub ticket: Ticket,
+}
+
+pub(in crate::primary) struct Log {
+    /// Every write up to here has committed.
+    committed: Version,
+    /// One for each later version, or `None` where that has committed too or is the barrier's.
+    entries: VecDeque<Option<Pending>>,
+    pending: usize,
+    /// Until every disk has it.
+    barrier: Option<Barrier>,
+    /// Writes up to here were found durable, and have committed unless something else held them up.
+    examined: Version,
+}
+
+impl Log {
+    pub fn after(committed: Version) -> Self {
+        Self { committed, entries: VecDeque::new(), pending: 0, barrier: None, examined: committed }
+    }
+
+    pub fn committed(&self) -> Version {
+        self.committed
+    }
+
+    pub fn next_version(&self) -> Version {
+        Version(self.committed.0 + self.entries.len() as u64).next()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pending == 0 && self.barrier.is_none()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.pending >= MAX_PENDING
+    }
+
+    pub fn push(&mut self, write: Pending) {
+        assert_eq!(write.version, self.next_version(), "versions rise by one");
+        assert!(!self.is_full(), "a full log takes no write");
+        self.entries.push_back(Some(write));
+        self.pending += 1;
+    }
+
+    pub fn get(&self, version: Version) -> Option<&Pending> {
+        self.entries.get(self.index(version)?)?.as_ref()
+    }
+
+    pub fn get_mut(&mut self, version: Version) -> Option<&mut Pending> {
+        self.entries.get_mut(self.index(version)?)?.as_mut()
+    }
+
+    /// Removes a write that commits.
+    pub fn take(&mut self, version: Version) -> Option<Pending> {
+        let write = self.entries.get_mut(self.index(version)?)?.take()?;
+        self.pending -= 1;
+        self.advance();
+        Some(write)
+    }
+
+    pub fn barrier(&self) -> Option<Barrier> {
+        self.barrier
+    }
+
+    pub fn push_barrier(&mut self, barrier: Barrier) {
+        assert_eq!(barrier.version, self.next_version(), "versions rise by one");
+        assert!(self.barrier.replace(barrier).is_none(), "one barrier is on its way at a time");
+        self.entries.push_back(None);
+    }
+
+    pub fn end_barrier(&mut self) {
+        self.barrier = None;
+        self.advance();
+    }
+
+    fn advance(&mut self) {
+        while self.barrier.is_none_or(|it| it.version != self.committed.next())
+            && self.entries.pop_front_if(|entry| entry.is_none()).is_some()
+        {
+            self.committed = self.committed.next();
+        }
+        assert_eq!(self.is_empty(), self.entries.is_empty(), "the count matches the log");
+    }
+
+    /// The first write that has not been examined.
+    pub fn unexamined(&self) -> Option<&Pending> {
+        self.entries.range(self.index(self.examined.next()).unwrap_or(0)..).flatten().next()
+    }
+
+    pub fn note_examined(&mut self, version: Version) {
+        self.examined = version;
+    }
+
+    pub fn examine_again(&mut self) {
+        self.examined = self.committed;
+    }
+
+    pub fn pending(&self) -> impl Iterator<Item = &Pending> {
+        self.entries.iter().flatten()
+    }
+
+    pub fn into_pending(self) -> impl Iterator<Item = Pending> {
+        self.entries.into_iter().flatten()
+    }
+
+    fn index(&self, version: Version) -> Option<usize> {
+        version.0.checked_sub(self.committed.next().0).map(|index| index as usize)
+    }
+}

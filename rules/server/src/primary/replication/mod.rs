@@ -1,0 +1,10 @@
+//! The stream of writes to the other disks, and what a write needs to commit.
+
+pub(super) mod absence;
+pub(super) mod commit;
+pub(super) mod follower;
+pub(super) mod hand_over;
+pub(super) mod log;
+pub(super) mod lone_lease;
+pub(super) mod resync;
+pub(super) mod witness;

@@ -1,0 +1,64 @@
+//! Volumes that one node has attached exclusively.
+//!
+//! That node keeps every block that it reads, granted or not, and keeps it when its session ends.
+//! So nothing reaches storage RAM except from its hands, and it waits rather than borrow.
+
+use onecopy_protocol::guard::Guard;
+use onecopy_wire::session::{Action, Failure, Reply, Request};
+use onecopy_wire::{BlockAddr, NodeId, Term, VolumeId};
+
+use crate::lane::host::Cx;
+use crate::primary::Primary;
+use crate::sessions::nodes::Caller;
+
+impl Primary {
+    /// What to answer instead, if the request's volume is attached and that stands in its way.
+    pub(in crate::primary) fn admit_attached(
+        &self,
+        cx: &mut Cx<'_>,
+        Caller { sender, addr, .. }: Caller,
+        request: &Request<'_>,
+    ) -> Option<Reply<'static>> {
+        let volumes = &cx.host.volumes;
+        let generation = volumes.attachment(addr.volume()).map(|it| it.generation);
+        // An engine that slept through its successor's whole life is no ordinary node either.
+        if generation != request.generation {
+            let is_behind = volumes.revision < request.volumes_revision;
+            let refusal = if is_behind { Reply::Busy } else { Reply::Failed(Failure::Attached) };
+            return Guard::AttachedRefusesOthers.holds().then_some(refusal);
+        }
+        generation?;
+        // Other nodes' votes must not keep the block in RAM.
+        if let Some((slot, _)) = cx.host.ram.find(addr).filter(|(_, it)| it.readership.is_some()) {
+            cx.host.ram.touch(slot, None);
+        }
+        // The fast fence is not enough, as the old primary's RAM may still hold the block.
+        let is_ready = match request.action {
+            Action::Read => self.may_grant_now(cx, sender.node, addr),
+            Action::Write(_) => self.may_cache(cx.now),
+            Action::Scan | Action::Check | Action::Claim | Action::Settle => true,
+            Action::Fetch { .. } | Action::Stage { .. } => true,
+            Action::Reclaim { .. } | Action::Turn { .. } | Action::Confirm(_) => true,
+        };
+        (!is_ready && Guard::AttachedNeverBorrows.holds()).then_some(Reply::Busy)
+    }
+
+    /// Ends the sessions of other nodes that hold blocks of `holder`'s volume. Gives the term once
+    /// nothing of theirs is left.
+    pub fn clear_for(&mut self, cx: &mut Cx<'_>, holder: NodeId, volume: VolumeId) -> Option<Term> {
+        if !Guard::AttachmentClearsShards.holds() {
+            return Some(self.term);
+        }
+        let concerns = |addr: BlockAddr| addr.volume() == volume;
+        if !self.may_cache(cx.now)
+            || self.is_writing(concerns)
+            || self.transits.readers().chain(self.turns.callers()).any(|it| concerns(it.addr))
+        {
+            return None;
+        }
+        let held = self.holdings.all().filter(|it| concerns(it.addr) && it.node != holder);
+        let others: rustc_hash::FxHashSet<_> = held.map(|it| it.node).collect();
+        self.dismiss_sessions(cx, |node| others.contains(&node));
+        others.is_empty().then_some(self.term)
+    }
+}

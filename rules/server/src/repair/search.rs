@@ -1,0 +1,367 @@
+//! Gets back this disk's damaged blocks, from whichever other server has them.
+//!
+//! The list is the store's own index, so it has no bound to overflow and outlasts a restart. Here
+//! are only the searches under way. A version names its bytes, so any copy of it will do.
+
+mod read_back;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use onecopy_protocol::guard::Guard;
+use onecopy_wire::map::ShardEntry;
+use onecopy_wire::peer::{PeerMessage, Supply};
+use onecopy_wire::{BlockAddr, Checksum, Content, ServerId, Time, Version};
+use smallvec::SmallVec;
+
+use crate::disk::{Condition, Flaw, Loaded};
+use crate::lane::host::Cx;
+use crate::lane::purpose::{Load, Purpose};
+
+/// How often one search asks the others and reads its own disk again.
+const ROUNDS: u8 = 3;
+/// How long a round waits for an answer. A later one is still stored.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
+/// Past this many searches, a failed load stays failed.
+const MAX_SEARCHES: usize = 1024;
+/// Past this many, the walk through the damaged blocks waits.
+const WALK_BELOW: usize = 8;
+/// It also waits while this many repairs are being read back.
+const READ_BACK_BELOW: usize = 64;
+/// The pause between two walks doubles between these.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+/// A long list may pause for this much longer a block, so that lost ones are no lasting load.
+const PAUSE_PER_BLOCK: Duration = Duration::from_millis(10);
+
+/// A block at one version.
+pub(crate) type Wanted = (BlockAddr, Version);
+
+/// Why a load ended without bytes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LoadFailure {
+    /// Nobody who is in reach or in sync can read it.
+    NoCopy,
+    /// Somebody has yet to say.
+    NoAnswer,
+}
+
+/// A load's bytes, or none for zeros.
+pub(crate) type Bytes<'a> = Result<Option<Content<'a>>, LoadFailure>;
+
+/// Loads that had failed, and how the search for their block ended.
+pub(crate) type Ended<'a> = (SmallVec<[Load; 1]>, Bytes<'a>);
+
+#[derive(Default)]
+struct Search {
+    loads: SmallVec<[Load; 1]>,
+    /// Of this disk's bytes, if they were read and only a CRC vouches for them.
+    unconfirmed: Option<Checksum>,
+    /// Of another unconfirmed copy, which waits to be compared with this disk's.
+    offered: Option<Checksum>,
+    /// This disk gave bytes that fail their CRC, so it has none worth keeping.
+    is_rotten: bool,
+    rounds: u8,
+    /// Those who have yet to answer in this round.
+    asked: SmallVec<[ServerId; 4]>,
+    /// Those who have said that they cannot supply it.
+    refused: SmallVec<[ServerId; 4]>,
+    /// `None` while its own disk is being read.
+    deadline: Option<Time>,
+}
+
+/// One shard's repairs.
+#[derive(Default)]
+pub(crate) struct Repairs {
+    searches: BTreeMap<Wanted, Search>,
+    reading_back: BTreeSet<Wanted>,
+    /// The last block that the walk through the damaged ones has reached.
+    walked: Option<BlockAddr>,
+    next_walk: Time,
+    pause: Duration,
+}
+
+impl Repairs {
+    /// More is damaged, or somebody new can be asked.
+    pub fn hurry(&mut self) {
+        (self.next_walk, self.pause) = (Time::ZERO, Duration::ZERO);
+    }
+
+    /// Keeps a load that failed, or found `unconfirmed` bytes, until a search has ended. Says whether
+    /// there was room.
+    pub fn take_over(
+        &mut self,
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+        load: Load,
+        unconfirmed: Option<Checksum>,
+    ) -> bool {
+        let has_room = self.searches.len() < MAX_SEARCHES;
+        if has_room {
+            let search = self.search(cx, entry, (load.addr, load.version));
+            search.loads.push(load);
+            search.unconfirmed = unconfirmed.or(search.unconfirmed);
+        }
+        has_room
+    }
+
+    /// Starts searches for the next damaged blocks.
+    pub fn walk(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
+        while cx.now >= self.next_walk
+            && self.searches.len() < WALK_BELOW
+            && self.reading_back.len() < READ_BACK_BELOW
+            && cx.disk.damage(entry.shard).damaged > 0
+            && cx.may_copy()
+            && Guard::DamagedIsAskedAgain.holds()
+        {
+            self.walked = cx.disk.damaged(entry.shard, self.walked, 1).pop();
+            if let Some(addr) = self.walked {
+                let wanted = (addr, cx.disk.version(entry.shard, addr));
+                if !self.reading_back.contains(&wanted) {
+                    cx.host.resync_budget.spend(1.0);
+                    self.search(cx, entry, wanted);
+                }
+            } else {
+                let damaged = cx.disk.damage(entry.shard).damaged.try_into().unwrap_or(u32::MAX);
+                let longest = LONGEST_PAUSE + PAUSE_PER_BLOCK * damaged;
+                self.pause = (self.pause * 2).clamp(SHORTEST_PAUSE, longest);
+                self.next_walk = cx.now + self.pause;
+            }
+        }
+    }
+
+    pub fn note_read_back(&mut self, wanted: Wanted) {
+        self.reading_back.remove(&wanted);
+    }
+
+    /// Goes on without the answers that are overdue.
+    pub fn expire(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
+        for (&wanted, search) in &mut self.searches {
+            if search.deadline.is_some_and(|deadline| deadline <= cx.now) {
+                search.read_again(cx, entry, wanted);
+            }
+        }
+    }
+
+    /// Takes in an answer. `is_current`: the block is at that version, with no write under way.
+    pub fn on_supply<'a>(
+        &mut self,
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+        (sender, supply): (ServerId, Supply<'a>),
+        wanted: Wanted,
+        is_current: bool,
+    ) -> Option<Ended<'a>> {
+        let (addr, version) = wanted;
+        if self.is_contradicted(cx, entry, wanted, supply) {
+            if !is_current {
+                return Some((self.searches.remove(&wanted)?.loads, Err(LoadFailure::NoAnswer)));
+            }
+            cx.dispute(entry.shard, addr);
+        }
+        let condition = cx.disk.condition(entry.shard, addr);
+        if let Supply::Unconfirmed(content) = supply
+            && self.is_uncompared(condition, wanted)
+        {
+            let search = self.searches.get_mut(&wanted)?;
+            if search.rounds < ROUNDS {
+                search.offered = content.is_intact().then_some(content.checksum).or(search.offered);
+                search.note_answer(cx, entry, wanted, sender);
+                return None;
+            }
+            // A disk that reads nothing may come back with the only right copy.
+            if !search.is_rotten && !cx.host.device.failed_reads.reads_others() {
+                return Some((self.searches.remove(&wanted)?.loads, Err(LoadFailure::NoAnswer)));
+            }
+        }
+        let bytes = match supply {
+            Supply::Confirmed(content) => Some(content),
+            Supply::Unconfirmed(_) if condition.is_disputed() => {
+                if sender != cx.host.me.server {
+                    cx.tell_partner(
+                        entry.shard,
+                        sender,
+                        &PeerMessage::Supply(addr, version, Supply::Disputed),
+                    );
+                }
+                None
+            }
+            Supply::Unconfirmed(content) => Some(Some(content)),
+            Supply::Disputed | Supply::Nothing => None,
+        };
+        if let Some(content) = bytes.filter(|it| it.is_none_or(|content| content.is_intact())) {
+            // Readers get these bytes before the repair is stored, so `recover` must stop now.
+            if let Some(flaw) = condition.flaw.filter(|it| it.is_lost && is_current) {
+                cx.disk.set_flaw(entry.shard, addr, Some(Flaw { is_lost: false, ..flaw }));
+            }
+            // A repair frees the kept version, which may be the only copy.
+            let is_elsewhere =
+                sender != cx.host.me.server || !Guard::MissingFilledFromElsewhere.holds();
+            let is_confirmed = matches!(supply, Supply::Confirmed(_));
+            if cx.needs_repair(entry.shard, addr, is_current)
+                && is_elsewhere
+                && cx.disk.has_room()
+                && !self.reading_back.contains(&wanted)
+                && cx.begin_repair(entry.shard, wanted, content, is_confirmed)
+            {
+                self.reading_back.insert(wanted);
+            }
+            return Some((self.searches.remove(&wanted)?.loads, Ok(content)));
+        }
+        let search = self.searches.get_mut(&wanted)?;
+        // Bytes that were damaged on their way are no refusal.
+        if bytes.is_none() && !search.refused.contains(&sender) {
+            search.refused.push(sender);
+        }
+        search.note_answer(cx, entry, wanted, sender);
+        None
+    }
+
+    /// Takes in the read of its own disk that ends a round.
+    pub fn on_read_again<'a>(
+        &mut self,
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+        wanted: Wanted,
+        loaded: Loaded<'a>,
+        is_current: bool,
+    ) -> Option<Ended<'a>> {
+        let search = self.searches.get_mut(&wanted).filter(|it| it.deadline.is_none())?;
+        search.is_rotten = matches!(loaded, Loaded::Damaged);
+        let condition = cx.disk.condition(entry.shard, wanted.0);
+        let is_contradicted = |own: Content<'_>| {
+            condition.is_unconfirmed && search.offered.is_some_and(|it| it != own.checksum)
+        };
+        let bytes = match loaded.content() {
+            // The read was of a later version.
+            _ if cx.disk.version(entry.shard, wanted.0) != wanted.1 => Err(LoadFailure::NoAnswer),
+            Some(Some(own)) if is_contradicted(own) => {
+                if is_current && !condition.is_disputed() {
+                    cx.dispute(entry.shard, wanted.0);
+                }
+                Err(LoadFailure::NoAnswer)
+            }
+            Some(Some(_)) if condition.is_unconfirmed && search.awaits_partner(cx, entry) => {
+                Err(LoadFailure::NoAnswer)
+            }
+            Some(content) => Ok(content),
+            None if search.rounds < ROUNDS => {
+                search.ask(cx, entry, wanted);
+                return None;
+            }
+            None => Err(search.give_up(cx, entry, wanted.0, is_current)),
+        };
+        Some((self.searches.remove(&wanted)?.loads, bytes))
+    }
+
+    /// Whether this disk's copy is unconfirmed, and has yet to be read for a comparison.
+    fn is_uncompared(&self, condition: Condition, wanted: Wanted) -> bool {
+        condition.is_unconfirmed
+            && !condition.is_disputed()
+            && self.searches.get(&wanted).is_none_or(|search| search.unconfirmed.is_none())
+            && Guard::UnconfirmedIsCompared.holds()
+    }
+
+    /// Whether this disk's copy is unconfirmed, and the answer shows that another differs from it.
+    fn is_contradicted(
+        &self,
+        cx: &Cx<'_>,
+        entry: &ShardEntry,
+        wanted: Wanted,
+        supply: Supply<'_>,
+    ) -> bool {
+        let own = self.searches.get(&wanted).and_then(|search| search.unconfirmed);
+        let differs = match supply {
+            Supply::Confirmed(Some(theirs)) | Supply::Unconfirmed(theirs) => {
+                own.is_some_and(|own| own != theirs.checksum && theirs.is_intact())
+            }
+            Supply::Disputed => true,
+            Supply::Confirmed(None) | Supply::Nothing => false,
+        };
+        let condition = cx.disk.condition(entry.shard, wanted.0);
+        differs && condition.is_unconfirmed && !condition.is_disputed()
+    }
+
+    fn search(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, wanted: Wanted) -> &mut Search {
+        self.searches.entry(wanted).or_insert_with(|| {
+            let mut search = Search::default();
+            search.ask(cx, entry, wanted);
+            search
+        })
+    }
+}
+
+impl Search {
+    fn ask(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, wanted: Wanted) {
+        let sources = cx.host.sources(entry);
+        self.asked =
+            sources.filter(|&id| cx.host.live_partner(entry.shard, id).is_some()).collect();
+        (self.rounds, self.deadline) = (self.rounds + 1, Some(cx.now + ROUND_TIMEOUT));
+        for &source in &self.asked {
+            cx.tell_partner(entry.shard, source, &PeerMessage::Want(wanted.0, wanted.1));
+        }
+        // Its own disk may have the version from before an undone write. If only a CRC vouches for
+        // that, the others' copies come first.
+        if cx.replaced(entry, wanted).is_some_and(|it| !it.is_unconfirmed || self.rounds == ROUNDS)
+        {
+            self.asked.push(cx.host.me.server);
+            cx.on_want(entry, cx.host.me.server, wanted.0, wanted.1);
+        }
+        if self.asked.is_empty() {
+            self.read_again(cx, entry, wanted);
+        }
+    }
+
+    /// Whether the partner has yet to say if this disk's unconfirmed bytes are another page. Pages
+    /// that end in their own CRC pass for each other, and with a private seed any page may be one.
+    fn awaits_partner(&self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
+        let partner = entry.partner_of(cx.host.me.server);
+        let has_refused = self.refused.contains(&partner);
+        let is_gone = cx.host.presence.is_given_up(partner)
+            && cx.host.live_partner(entry.shard, partner).is_none();
+        // A resync goes to a partner that lacks the version, or to the server that replaces it.
+        let is_copied = self.loads.iter().any(|it| matches!(it.purpose, Purpose::Resync(_)));
+        self.offered.is_none()
+            && !has_refused
+            && !is_gone
+            && !is_copied
+            && Guard::BlindCrcAwaitsPartner.holds()
+            && Guard::UnconfirmedIsCompared.holds()
+    }
+
+    fn note_answer(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, wanted: Wanted, by: ServerId) {
+        self.asked.retain(|it| *it != by);
+        if self.asked.is_empty() && self.deadline.is_some() {
+            self.read_again(cx, entry, wanted);
+        }
+    }
+
+    fn read_again(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, (addr, version): Wanted) {
+        self.deadline = None;
+        cx.load(entry.shard, Load { addr, version, term: entry.term, purpose: Purpose::Retry });
+    }
+
+    fn give_up(
+        &self,
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+        addr: BlockAddr,
+        is_current: bool,
+    ) -> LoadFailure {
+        let host = &*cx.host;
+        let silent = || host.sources(entry).filter(|id| !self.refused.contains(id));
+        let is_lost = silent().all(|id| host.has_stayed_away(entry.shard, id, cx.now));
+        let may_answer = silent()
+            .any(|id| entry.has_in_sync(id) || host.is_within_reach(entry.shard, id, cx.now));
+        // Only its bytes take a block off the list. A holder that falls silent has brought none.
+        if let Some(flaw) = cx.disk.condition(entry.shard, addr).flaw
+            && is_current
+            && is_lost
+            && !flaw.is_lost
+        {
+            tracing::warn!(block = ?addr, "no server can read a block");
+            cx.disk.set_flaw(entry.shard, addr, Some(Flaw { is_lost, ..flaw }));
+        }
+        if may_answer { LoadFailure::NoAnswer } else { LoadFailure::NoCopy }
+    }
+}

@@ -1,0 +1,59 @@
+//! Gives another server a block that is damaged there, whatever this one is to the shard now.
+
+use onecopy_protocol::guard::Guard;
+use onecopy_wire::map::ShardEntry;
+use onecopy_wire::peer::{PeerMessage, Supply};
+use onecopy_wire::{BlockAddr, ServerId, Version};
+
+use crate::disk::{Cause, Condition, Loaded};
+use crate::lane::host::Cx;
+use crate::lane::purpose::{Load, Purpose};
+use crate::repair::search::Wanted;
+
+impl Cx<'_> {
+    pub fn on_want(&mut self, entry: &ShardEntry, to: ServerId, addr: BlockAddr, version: Version) {
+        let condition = self.disk.condition(entry.shard, addr);
+        let purpose = if let Some(replaced) = self.replaced(entry, (addr, version)) {
+            Purpose::SupplyReplaced { to, is_confirmed: !replaced.is_unconfirmed }
+        } else if self.disk.version(entry.shard, addr) != version || self.is_ahead_of(entry) {
+            return self.tell_partner(
+                entry.shard,
+                to,
+                &PeerMessage::Supply(addr, version, Supply::Nothing),
+            );
+        } else if condition.is_disputed() {
+            return self.tell_partner(
+                entry.shard,
+                to,
+                &PeerMessage::Supply(addr, version, Supply::Disputed),
+            );
+        } else {
+            Purpose::Supply { to, is_confirmed: !condition.is_unconfirmed }
+        };
+        if !self.host.device.is_swamped() {
+            self.load(entry.shard, Load { addr, version, term: entry.term, purpose });
+        }
+    }
+
+    /// The condition of a version that this disk has only from before a write replaced it.
+    pub fn replaced(&self, entry: &ShardEntry, (addr, version): Wanted) -> Option<Condition> {
+        let flaw = self.disk.condition(entry.shard, addr).flaw;
+        let is_gone = self.disk.version(entry.shard, addr) != version
+            || flaw.is_some_and(|flaw| flaw.cause == Cause::Missing);
+        let may_supply = is_gone && !self.is_ahead_of(entry) && Guard::ReplacedIsSupplied.holds();
+        may_supply.then(|| self.disk.replaced(entry.shard, addr, version))?
+    }
+
+    /// Coordinators that have forgotten a term give its versions to other bytes.
+    fn is_ahead_of(&self, entry: &ShardEntry) -> bool {
+        self.disk.state(entry.shard).is_ahead_of(entry)
+    }
+}
+
+pub(crate) fn supply_of(loaded: Loaded<'_>, is_confirmed: bool) -> Supply<'_> {
+    match loaded.content() {
+        Some(Some(content)) if !is_confirmed => Supply::Unconfirmed(content),
+        Some(content) => Supply::Confirmed(content),
+        None => Supply::Nothing,
+    }
+}

@@ -1,0 +1,168 @@
+//! Undoes a write that only this disk has and cannot read, before it leads and the mirror is made
+//! equal to it. A power cut may have torn it, or the disk may have lost it.
+//!
+//! The block becomes missing at the version that the write replaced, which the mirror or this
+//! disk then supplies.
+//! That the mirror lacks a write does not alone prove it unacknowledged, as a disk may be set back.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use onecopy_protocol::guard::Guard;
+use onecopy_wire::map::ShardEntry;
+use onecopy_wire::peer::{Record, ReportedRole};
+use onecopy_wire::{BlockAddr, Version};
+
+use crate::disk::{Ticket, Torn};
+use crate::lane::host::Cx;
+use crate::lane::purpose::{Load, Purpose};
+use crate::repair::search::Wanted;
+use crate::replication::fence::NodeReports;
+
+/// The reads of the writes that the other disk lacks, and whether each has succeeded.
+#[derive(Default)]
+pub(crate) struct Unmirrored(BTreeMap<Wanted, Option<bool>>);
+
+impl Unmirrored {
+    /// Those past `mirrored` that cannot be read, once all have been tried.
+    pub fn unreadable(
+        &mut self,
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+        mirrored: Version,
+    ) -> Option<Vec<Torn>> {
+        let (mut unreadable, mut is_known) = (cx.disk.torn(entry.shard), true);
+        for write in unwitnessed(cx, entry).into_iter().filter(|it| it.version > mirrored) {
+            let wanted = (write.addr, write.version);
+            match *self.0.entry(wanted).or_insert_with(|| try_to_read(cx, entry, wanted)) {
+                Some(true) => {}
+                Some(false) => unreadable.push(write),
+                None => is_known = false,
+            }
+        }
+        is_known.then_some(unreadable)
+    }
+
+    pub fn note_read(&mut self, wanted: Wanted, is_readable: bool) {
+        self.0.entry(wanted).and_modify(|it| *it = Some(is_readable));
+    }
+}
+
+/// Returns the outcome, if that takes no read.
+fn try_to_read(cx: &mut Cx<'_>, entry: &ShardEntry, (addr, version): Wanted) -> Option<bool> {
+    let is_replaced = cx.disk.version(entry.shard, addr) != version;
+    if is_replaced && cx.disk.replaced(entry.shard, addr, version).is_none() {
+        return Some(false);
+    }
+    let purpose = Purpose::Unmirrored { is_replaced };
+    cx.load(entry.shard, Load { addr, version, term: entry.term, purpose });
+    None
+}
+
+/// The writes above the floor that at most one other version follows. Two may be barriers, and the
+/// pair may have acknowledged what lies before those with no coordinator in reach.
+fn unwitnessed(cx: &Cx<'_>, entry: &ShardEntry) -> Vec<Torn> {
+    let spares = Guard::UndoSparesAcknowledged.holds();
+    // An earlier release needed no witness or barrier, and the other disk may have been set back.
+    if spares && !cx.disk.has_barriers() {
+        return Vec::new();
+    }
+    let floor = if spares { entry.floor } else { Version::ZERO };
+    let mut kept: BTreeMap<(Version, BlockAddr), Vec<Version>> = BTreeMap::new();
+    for Torn { addr, version, replaced } in cx.disk.uncommitted(entry.shard) {
+        if version > floor.max(replaced) && Guard::UnmirroredIsRead.holds() {
+            let before = kept.entry((version, addr)).or_default();
+            if replaced != Version::ZERO && !before.contains(&replaced) {
+                before.push(replaced);
+            }
+        }
+    }
+    let expected = (0..=cx.disk.state(entry.shard).position.0).rev().map(Version);
+    let last = kept.into_iter().rev().zip(expected);
+    let is_near = |version: Version, expected| [version, version.next()].contains(&expected);
+    last.take_while(|&(((version, _), _), expected)| is_near(version, expected) || !spares)
+        .filter_map(|(((version, addr), before), _)| match before[..] {
+            [] => Some(Torn { addr, version, replaced: Version::ZERO }),
+            [replaced] => Some(Torn { addr, version, replaced }),
+            // Nothing says which of them it replaced.
+            _ => None,
+        })
+        .collect()
+}
+
+/// Past this, a write with no barriers after it was never acknowledged: the position of the other
+/// member's complete disk, or for a server that is alone the floor, which its first map has exactly.
+pub(crate) fn last_acknowledged(
+    cx: &Cx<'_>,
+    entry: &ShardEntry,
+    partner_reported_role: Option<ReportedRole>,
+    node_reports: &NodeReports,
+) -> Option<Version> {
+    match (entry.mirror, partner_reported_role) {
+        (Some(_), Some(ReportedRole::Outside { position })) => position,
+        (None, _) if cx.disk.has_barriers() => {
+            Some(entry.floor.max(entry.loss_accepted_below).max(node_reports.highest_seen()))
+        }
+        _ => None,
+    }
+}
+
+/// Those of the `torn` writes that nobody can have been told of, the last first. `mirrored` is
+/// [`last_acknowledged`].
+pub(crate) fn unacknowledged(
+    cx: &Cx<'_>,
+    entry: &ShardEntry,
+    (torn, mirrored): (Vec<Torn>, Version),
+    node_reports: &NodeReports,
+) -> Vec<Torn> {
+    let known = entry.floor.max(node_reports.highest_seen());
+    let is_whole = mirrored >= known || !Guard::UndoSparesAcknowledged.holds();
+    if is_whole { undoable(cx, entry, torn, mirrored) } else { Vec::new() }
+}
+
+/// Those of the `torn` writes past `mirrored` that no other write covers, and whose version before
+/// a disk has, the last first.
+pub(crate) fn undoable(
+    cx: &Cx<'_>,
+    entry: &ShardEntry,
+    mut torn: Vec<Torn>,
+    mirrored: Version,
+) -> Vec<Torn> {
+    torn.sort_by_key(|it| Reverse(it.version));
+    let mut undone_to = BTreeMap::new();
+    torn.retain(|it| {
+        let version = undone_to.entry(it.addr).or_insert(cx.disk.version(entry.shard, it.addr));
+        let is_undone = it.version > mirrored
+            && it.version == *version
+            && (it.replaced <= mirrored || cx.replaced(entry, (it.addr, it.replaced)).is_some())
+            && Guard::TornWriteUndone.holds();
+        if is_undone {
+            *version = it.replaced;
+        }
+        is_undone
+    });
+    torn
+}
+
+/// Returns the last ticket. A crash at any step leaves a retry told "outcome unknown" at worst.
+pub(crate) fn undo(cx: &mut Cx<'_>, entry: &ShardEntry, torn: &[Torn]) -> Ticket {
+    let (shard, state) = (entry.shard, cx.disk.state(entry.shard).clone());
+    let (mut meanwhile, mut after) = (state.receipts.clone(), state.receipts.clone());
+    for write in torn {
+        meanwhile.forget(write.version);
+        after.withdraw(write.version);
+    }
+    cx.stage(shard, &state.mark_with(meanwhile));
+    // Each missing version leaves a gap in the versions, which a later start would take for barriers.
+    cx.disk.note_undoing(shard, torn);
+    for &Torn { addr, version, replaced } in torn {
+        tracing::warn!(block = ?addr, ?version, "undoing an unacknowledged write that cannot be read");
+        match replaced {
+            Version::ZERO => {
+                cx.apply(shard, &Record::Copy { addr, version: replaced, content: None })
+            }
+            _ => cx.apply_missing(shard, addr, replaced),
+        };
+    }
+    cx.stage(shard, &state.mark_with(after))
+}

@@ -1,0 +1,186 @@
+//! What partners say: heartbeats, leases, and routing what concerns one shard.
+
+use onecopy_protocol::timing::SUSPECT;
+use onecopy_wire::lanes::ServerLane;
+use onecopy_wire::map::Change;
+use onecopy_wire::peer::{Beat, MergeStep, PeerMessage, ShardBeat, ToMirror};
+use onecopy_wire::{Member, ShardId};
+
+use crate::lane::host::Cx;
+use crate::repair::cursor::Cursor;
+use crate::repair::merge;
+use crate::replication::partner::Partner;
+use crate::shard::Role;
+use crate::{Server, ServerIo, Shards};
+
+impl Server {
+    /// A partner sent a message.
+    pub fn on_peer_message(
+        &mut self,
+        io: &mut ServerIo<'_>,
+        peer: ServerLane,
+        message: PeerMessage<'_>,
+    ) {
+        self.handle(io, |shards, cx| {
+            let Some(partner) = cx.host.partners.links.get_mut(&peer) else { return };
+            partner.heard = cx.now;
+            if let Some(sender) = partner.link.filter(|_| !cx.host.device.is_hung) {
+                shards.on_peer_message(cx, peer, sender, message);
+            }
+        });
+    }
+}
+
+impl Shards {
+    pub(crate) fn send_due_beats(&mut self, cx: &mut Cx<'_>) {
+        let is_due = |partner: &Partner| partner.beat_due && partner.link.is_some();
+        while let Some((&peer, _)) = cx.host.partners.links.iter().find(|(_, it)| is_due(it)) {
+            let beat = self.beat_for(cx, peer);
+            cx.tell_peer(peer, &PeerMessage::Beat(beat));
+        }
+    }
+
+    fn beat_for(&self, cx: &mut Cx<'_>, peer: ServerLane) -> Beat {
+        let roster_revision = cx.host.nodes.revision;
+        let partner = cx.host.partners.link_mut(peer);
+        (partner.beat_due, partner.beat_sent) = (false, cx.now);
+        let is_news = partner.roster_sent.replace(roster_revision) != Some(roster_revision);
+        let (disk_full, is_leaving) = (cx.disk.is_full(), cx.host.leaving_since.is_some());
+        let disk_speed = cx.host.device.speed(cx.now);
+        // A new process may not yet have met the partners that it must catch up with.
+        let fit_to_lead = !disk_full
+            && !is_leaving
+            && cx.host.device.is_fit_to_lead()
+            && cx.now - cx.host.started > SUSPECT
+            && !self.by_id.values().any(|shard| shard.is_catching_up(cx))
+            && !cx.host.siblings.fresh().any(|report| report.is_catching_up);
+        let shared = self.by_id.values().filter(|shard| shard.travels_to(cx, peer));
+        let shards = shared.map(|it| ShardBeat {
+            entry: it.entry,
+            reported_role: it.reported_role(cx),
+            damage: cx.disk.damage(it.entry.shard),
+        });
+        let partner = &cx.host.partners.links[&peer];
+        Beat {
+            shards: shards.collect(),
+            sent: cx.now,
+            answers: partner.last_beat,
+            nodes_heard: cx.host.nodes_heard(),
+            misses_you: partner.is_missed(&cx.host.stalls),
+            misses_several: cx.host.has_several_bad_links(),
+            quickest_echo: cx.host.quickest_echo(),
+            node_misses_you: partner.has_complaints(),
+            roster_revision,
+            roster: is_news.then(|| cx.host.nodes.ids()),
+            disk_full,
+            fails_reads: cx.host.device.failed_reads.is_failing,
+            disk_speed,
+            read_times: cx.host.device.read_times(),
+            reads_queue: cx.host.device.wants_comparing(),
+            write_times: cx.host.device.write_times(),
+            fit_to_lead,
+            is_leaving,
+        }
+    }
+
+    fn on_peer_message(
+        &mut self,
+        cx: &mut Cx<'_>,
+        peer: ServerLane,
+        sender: Member,
+        message: PeerMessage<'_>,
+    ) {
+        match message {
+            PeerMessage::Beat(beat) => self.on_beat(cx, peer, sender, beat),
+            PeerMessage::Leased { asked, roster_revision, shards } => {
+                let partner = cx.host.partners.link_mut(peer);
+                partner.answered = partner.answered.max(asked);
+                partner.pace.note_round_trip(cx.now - asked);
+                for (shard, term) in shards {
+                    let paired = self.by_id.get_mut(&shard).filter(|it| !it.may_have_parted(cx));
+                    if let Some(it) = paired.and_then(|it| it.led(sender, term)) {
+                        it.on_leased(cx, sender, asked, roster_revision);
+                    }
+                }
+            }
+            // Only the process around these rules knows the map's history.
+            PeerMessage::Seen(_) => {}
+            PeerMessage::Relay(proposal) => match self.by_id.get(&proposal.shard) {
+                Some(it)
+                    if proposal.change == Change::Withdrawn
+                        && it.entry.has_in_sync(sender.server) =>
+                {
+                    cx.net.propose(&[proposal]);
+                }
+                _ => self.relay_floor(cx, sender, proposal),
+            },
+            PeerMessage::ToMirror(shard, term, message) => {
+                if let ToMirror::SyncBegin { entry, .. } = message {
+                    self.adopt(cx, entry);
+                }
+                if let Some(shard) = self.by_id.get_mut(&shard) {
+                    shard.on_primary_message(cx, sender, term, message);
+                }
+            }
+            PeerMessage::Merge(shard, revision, step) => {
+                self.on_merge(cx, sender, shard, revision, step);
+            }
+            PeerMessage::Want(addr, version) => {
+                cx.on_want(&self.elsewhere(addr), sender.server, addr, version);
+            }
+            PeerMessage::Supply(addr, version, supply) => {
+                if let Some(shard) = self.of(addr) {
+                    shard.on_supply(cx, sender.server, (addr, version), supply);
+                }
+            }
+            PeerMessage::ToPrimary(shard, term, message) => {
+                if let Some(it) = self.by_id.get_mut(&shard).and_then(|it| it.led(sender, term)) {
+                    it.on_mirror_message(cx, sender, message);
+                }
+            }
+        }
+    }
+
+    /// A former holder is asked too, and has only the shard's entry.
+    fn on_merge(
+        &mut self,
+        cx: &mut Cx<'_>,
+        sender: Member,
+        shard: ShardId,
+        revision: u64,
+        step: MergeStep,
+    ) {
+        let entry = self.entry(shard).filter(|_| cx.host.has_shard(shard));
+        let Some(entry) = entry.as_ref().filter(|it| it.awaits_merge && it.revision == revision)
+        else {
+            return;
+        };
+        match (step, self.by_id.get_mut(&shard).map(|it| &mut it.role)) {
+            (MergeStep::List { region, from, digest }, _) if entry.has_in_sync(sender.server) => {
+                let at = Cursor { region: region.into(), from };
+                merge::list(cx, entry, sender.server, at, digest);
+            }
+            (MergeStep::Listed(listing), Some(Role::Outside(heir))) => {
+                heir.merge.on_listed(cx, entry, sender, listing);
+            }
+            _ => {}
+        }
+    }
+
+    fn on_beat(&mut self, cx: &mut Cx<'_>, peer: ServerLane, sender: Member, mut beat: Beat) {
+        cx.host.partners.link_mut(peer).note_beat(cx.now, &mut beat);
+        cx.host.review_due = true;
+        let mut shards = Vec::new();
+        for part in beat.shards {
+            self.adopt(cx, part.entry);
+            let shard = self.by_id.get_mut(&part.entry.shard);
+            if shard.is_some_and(|it| it.on_beat(cx, sender, part)) {
+                shards.push((part.entry.shard, part.entry.term));
+            }
+        }
+        if !shards.is_empty() {
+            let (asked, roster_revision) = (beat.sent, beat.roster_revision);
+            cx.tell_peer(peer, &PeerMessage::Leased { asked, roster_revision, shards });
+        }
+    }
+}

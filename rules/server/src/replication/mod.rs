@@ -1,0 +1,16 @@
+//! Who may lead a shard, and what a lane tells its partners and the coordinators.
+//!
+//! The roles themselves are [`crate::primary`] and [`crate::mirror`].
+
+pub(crate) mod candidate;
+pub(crate) mod copy_window;
+pub(crate) mod fence;
+pub(crate) mod from_peers;
+pub(crate) mod leaving;
+pub(crate) mod leftovers;
+pub(crate) mod linking;
+pub(crate) mod losses;
+pub(crate) mod partner;
+pub(crate) mod partners;
+pub(crate) mod pauses;
+pub(crate) mod witness;

@@ -1,0 +1,43 @@
+//! Answers a node that has a volume's exclusive attachment, or wants it.
+
+use std::time::Duration;
+
+use onecopy_protocol::guard::Guard;
+use onecopy_wire::attachment::{Attend, Attended};
+use onecopy_wire::session::ToNode;
+
+use crate::Shards;
+use crate::lane::host::Cx;
+use crate::sessions::nodes::Sender;
+
+/// An attachment's node is taken for gone once it has hung up, or been silent for this long.
+/// That only decides who is refused. Taking over from a living node is as safe.
+const GONE: Duration = Duration::from_secs(3);
+
+impl Shards {
+    pub(crate) fn on_attend(&mut self, cx: &mut Cx<'_>, sender: Sender, attend: Attend) {
+        let Attend { volume, asked, uncleared } = attend;
+        let attachment = cx.host.volumes.attachment(volume);
+        let heard = attachment.and_then(|it| cx.host.nodes.last_heard(it.node));
+        let mut answer = Attended {
+            asked,
+            revision: cx.host.volumes.revision,
+            attachment,
+            is_alive: heard.is_some_and(|at| cx.now - at < GONE),
+            is_renewed: false,
+            cleared: Vec::new(),
+        };
+        if attachment.is_some_and(|it| it.node == sender.node) {
+            for primary in self.primaries() {
+                // A newer attachment waits for this shard, or for the fence that outlasts its lease.
+                answer.is_renewed |= primary.is_leased(cx.now) || !Guard::RenewerIsLeased.holds();
+                if uncleared.contains(&primary.shard())
+                    && let Some(term) = primary.clear_for(cx, sender.node, volume)
+                {
+                    answer.cleared.push((primary.shard(), term));
+                }
+            }
+        }
+        cx.net.to_node(sender.conn, &ToNode::Attended(answer));
+    }
+}

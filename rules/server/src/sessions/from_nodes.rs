@@ -1,0 +1,171 @@
+//! Takes what database nodes say to the shard that it concerns.
+
+use onecopy_protocol::guard::Guard;
+use onecopy_wire::session::{Reply, Request, ToNode, ToServer};
+use onecopy_wire::{NodeId, NodeLane, ShardId, Time};
+
+use crate::lane::host::Cx;
+use crate::sessions::nodes::{Caller, Sender};
+use crate::{ConnId, Server, ServerIo, Shards};
+
+impl Server {
+    /// A node said hello, which is not [held](Self::holds_hello). If this returns false, refuse it.
+    pub fn on_node_up(
+        &mut self,
+        io: &mut ServerIo<'_>,
+        conn: ConnId,
+        node: NodeId,
+        dial: u64,
+        label: &str,
+    ) -> bool {
+        self.handle(io, |shards, cx| {
+            if cx.host.nodes.is_superseded(node, dial) {
+                return false;
+            }
+            let lane = NodeLane::of_dial(dial);
+            if let Some(old) = cx.host.nodes.holder_of(node, lane) {
+                cx.net.close_node(old);
+                shards.disconnect(cx, old);
+            }
+            for primary in shards.primaries() {
+                primary.on_hello(cx, node, lane);
+            }
+            cx.host.nodes.connect(cx.now, conn, node, dial, label);
+            // The node cannot be answered until the mirrors have it on the roster.
+            cx.host.beat_all_now();
+            true
+        })
+    }
+
+    /// A connection that has just come up has a limited credential. Those with the same small
+    /// number share one allowance of grants.
+    pub fn limit_grants(&mut self, conn: ConnId, account: u32) {
+        self.host.nodes.limit(conn, account);
+    }
+
+    /// A node's connection ended.
+    pub fn on_node_down(&mut self, io: &mut ServerIo<'_>, conn: ConnId) {
+        self.handle(io, |shards, cx| {
+            shards.disconnect(cx, conn);
+            shards.forget_departed_nodes(cx);
+        });
+    }
+
+    /// A node sent a message.
+    pub fn on_node_message(&mut self, io: &mut ServerIo<'_>, conn: ConnId, message: ToServer<'_>) {
+        self.handle(io, |shards, cx| {
+            let asks = matches!(message, ToServer::Request(_) | ToServer::Attend(_));
+            if let Some(sender) = cx.host.nodes.hear(cx.now, conn, asks) {
+                shards.on_node_message(cx, sender, message);
+            }
+        });
+    }
+}
+
+impl Shards {
+    pub(crate) fn forget_departed_nodes(&mut self, cx: &mut Cx<'_>) {
+        cx.host.nodes.forget_departed(|node| {
+            Guard::RosterKeepsSessions.holds() && self.primaries().any(|it| it.has_session(node))
+        });
+    }
+
+    fn disconnect(&mut self, cx: &mut Cx<'_>, conn: ConnId) {
+        cx.host.nodes.disconnect(conn);
+        for primary in self.primaries() {
+            primary.drop_turns_of(cx, conn);
+            primary.drop_writes_of(cx, conn);
+        }
+    }
+
+    fn on_node_message(&mut self, cx: &mut Cx<'_>, sender: Sender, message: ToServer<'_>) {
+        match message {
+            ToServer::Request(request) => self.on_request(cx, sender, request),
+            ToServer::Notice(notice) => match self.primary_of(notice.addr) {
+                Some(primary) => primary.on_notice(cx, sender.node, notice),
+                None => cx.host.counters.late_notices += 1,
+            },
+            ToServer::Lend { addr, token, hits, bytes } => {
+                if let Some(primary) = self.primary_of(addr) {
+                    primary.on_lend(cx, addr, token, hits, bytes);
+                }
+            }
+            ToServer::Answer { id, addr, is_wanted } => {
+                if let Some(primary) = self.primary_of(addr) {
+                    primary.on_answer(cx, sender.conn, (id, addr), is_wanted);
+                }
+            }
+            ToServer::Used { addr, token, is_kept } => {
+                if let Some(primary) = self.primary_of(addr) {
+                    primary.on_used(cx, (sender.node, addr, token), is_kept);
+                }
+            }
+            ToServer::Pass(addr) => {
+                if let Some(primary) = self.primary_of(addr) {
+                    primary.end_turn(cx, sender.conn, addr);
+                }
+            }
+            ToServer::Renew { asked, volumes_revision } => {
+                cx.host.echoes.note_renewal(cx.now, sender.conn);
+                cx.tell_of_deletions(sender.conn, volumes_revision);
+                self.on_renew(cx, sender, asked);
+            }
+            ToServer::Attend(attend) => self.on_attend(cx, sender, attend),
+            ToServer::Left(shard, session) => {
+                if let Some(primary) = self.by_id.get_mut(&shard).and_then(|it| it.primary_mut()) {
+                    primary.on_left(cx, sender.node, session);
+                }
+            }
+            ToServer::Goodbye => {
+                self.disconnect(cx, sender.conn);
+                for primary in self.primaries() {
+                    primary.on_hello(cx, sender.node, sender.lane);
+                }
+            }
+            ToServer::Witness { shard, term, seen, .. } => {
+                if let Some(shard) = self.by_id.get_mut(&shard) {
+                    shard.on_witness(cx, sender.node, term, seen);
+                }
+            }
+            ToServer::Present(call) | ToServer::Sibling(call) => {
+                let is_own = matches!(message, ToServer::Sibling(_));
+                cx.host.contests.note_answer(sender.conn, ConnId(call), is_own);
+            }
+            ToServer::CannotReach(server, shards) => {
+                cx.hear_complaint(sender, server, &shards);
+                self.tell_of_takeovers(cx, sender.conn, &shards);
+            }
+            ToServer::Echo(distance, _) => cx.hear_echo(sender.conn, distance),
+            ToServer::Unanswered => cx.host.nodes.note_unanswered(cx.now),
+            ToServer::Queued => cx.host.nodes.note_queue(cx.now),
+            // The process around this machine passes these on to the tool that asked.
+            ToServer::Inspected(..) | ToServer::LastHeard(..) => {}
+        }
+    }
+
+    /// A node that cannot reach a partner may not hear from the coordinators who leads now.
+    fn tell_of_takeovers(&self, cx: &mut Cx<'_>, conn: ConnId, shards: &[ShardId]) {
+        let led = self.by_id.values().filter(|it| it.primary().is_some()).map(|it| it.entry);
+        let entries = Vec::from_iter(led.filter(|entry| shards.contains(&entry.shard)));
+        if !entries.is_empty() && Guard::ComplaintGetsEntry.holds() {
+            cx.net.to_node(conn, &ToNode::Entries(entries));
+        }
+    }
+
+    fn on_request(&mut self, cx: &mut Cx<'_>, sender: Sender, request: Request<'_>) {
+        let caller = Caller { sender, id: request.id, addr: request.addr, arrived: cx.now };
+        cx.tell_of_deletions(sender.conn, request.volumes_revision);
+        cx.host.activity.note_request(request.addr);
+        match self.of(request.addr) {
+            Some(shard) => shard.on_request(cx, caller, request),
+            None => cx.reply(caller, None, Reply::NotPrimary(self.elsewhere(request.addr))),
+        }
+    }
+
+    fn on_renew(&mut self, cx: &mut Cx<'_>, sender: Sender, asked: Time) {
+        let leases = self.primaries().filter_map(|it| Some((it.shard(), it.renew(cx, sender)?)));
+        let (leases, busy_for) = (leases.collect(), cx.now - cx.net.last_idle());
+        let busy_micros = busy_for.as_micros().try_into().unwrap_or(u16::MAX);
+        let renewed = ToNode::Renewed { asked, time: cx.host.nodes.time, busy_micros, leases };
+        cx.net.to_node(sender.conn, &renewed);
+    }
+}

@@ -1,0 +1,422 @@
+//! The database nodes that a server knows: its roster.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use onecopy_protocol::guard::Guard;
+use onecopy_wire::inspect::NodeStatus;
+use onecopy_wire::map::Volumes;
+use onecopy_wire::session::{LeasedGrant, Reply, ToNode};
+use onecopy_wire::{BlockAddr, LogicalTime, NodeId, NodeLane, ShardId, Time, Version};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::ConnId;
+use crate::lane::host::Cx;
+
+/// A node that holds frames speaks at least this often.
+const LATELY: Duration = Duration::from_millis(600);
+/// How often quiet nodes are probed while a partner is silent.
+const PROBE_GAP: Duration = Duration::from_millis(250);
+/// A probe that has had no answer for so long shows a stalled connection. Later its node may be dead.
+const STALLED: Range<Duration> = Duration::from_millis(100)..Duration::from_millis(2500);
+/// How long a node's word counts that it has had no answer, or that its calls queue. It repeats both.
+const WORD_LIFE: Duration = Duration::from_millis(500);
+/// How often quiet nodes are told the logical time, while it moves.
+const TELL_GAP: Duration = Duration::from_millis(500);
+/// The most bytes kept of a node's label.
+const MAX_LABEL: usize = 256;
+/// The most bytes of labels in a lane's status, which must fit a tool's frame.
+const LABELS_IN_STATUS: usize = 128 << 10;
+
+/// One of a node's lanes, on one connection.
+#[derive(Clone, Copy)]
+pub(crate) struct Sender {
+    pub node: NodeId,
+    pub lane: NodeLane,
+    pub conn: ConnId,
+    /// The roster revision that first listed the node.
+    pub listed: u64,
+    /// When its hello arrived.
+    pub connected: LogicalTime,
+    /// Whose allowance of grants it draws on, if its credential is limited.
+    pub account: Option<Account>,
+}
+
+/// A number that the nodes share whose limited credentials have one name.
+pub(crate) type Account = u32;
+
+/// A request that is owed a reply.
+#[derive(Clone, Copy)]
+pub(crate) struct Caller {
+    pub sender: Sender,
+    pub id: u64,
+    pub addr: BlockAddr,
+    pub arrived: Time,
+}
+
+#[derive(Default)]
+struct Listing {
+    label: String,
+    /// Each of its lanes that has dialled: its last dial, and that connection while it lasts.
+    lanes: BTreeMap<NodeLane, (u64, Option<ConnId>)>,
+    listed: u64,
+    has_asked: bool,
+}
+
+impl Listing {
+    fn connections(&self) -> impl Iterator<Item = ConnId> {
+        self.lanes.values().filter_map(|&(_, conn)| conn)
+    }
+
+    fn is_connected(&self) -> bool {
+        self.connections().next().is_some()
+    }
+}
+
+struct Connection {
+    sender: Sender,
+    /// When it last spoke.
+    heard: Time,
+    /// When it was first probed since then.
+    probed: Option<Time>,
+    /// When it was last asked for an echo.
+    tried: Time,
+    /// What it was last told for being quiet.
+    told: LogicalTime,
+    /// The revision of the last deletion that it was told of.
+    told_deletion: u64,
+    /// The last version of each shard of which it was sent a proof.
+    proved: FxHashMap<ShardId, Version>,
+    /// The shards of which it has claimed a lost write.
+    claimed: FxHashSet<ShardId>,
+    /// What it says it has seen of each shard, until the primary has found that on its disk.
+    unproved: FxHashMap<ShardId, Version>,
+    has_asked: bool,
+}
+
+/// The latest deletion that this server knows of, or a later creation, which may reuse the name.
+#[derive(Default)]
+struct LastDeletion {
+    /// How many volumes have ever been deleted, and made.
+    counts: (usize, usize),
+    /// A revision of the volumes that has all of those changes.
+    revision: u64,
+}
+
+impl LastDeletion {
+    fn revision(&mut self, volumes: &Volumes) -> u64 {
+        let made = volumes.last_id.0 as usize;
+        let counts = (made.saturating_sub(volumes.by_id.len()), made);
+        if counts.0 > 0 && counts != self.counts {
+            *self = Self { counts, revision: volumes.revision };
+        }
+        self.revision
+    }
+}
+
+/// Every node that is connected or may still have a session.
+#[derive(Default)]
+pub(crate) struct Nodes {
+    roster: BTreeMap<NodeId, Listing>,
+    connections: FxHashMap<ConnId, Connection>,
+    /// That of the last arrival.
+    pub time: LogicalTime,
+    /// When the newest connection arrived, even if it has ended, and whose it was.
+    last_connected: (LogicalTime, NodeId),
+    /// The same of any other node.
+    last_of_others: LogicalTime,
+    told_at: Time,
+    last_deletion: LastDeletion,
+    /// The revision of the volumes with which it last heard of a new size.
+    pub last_resize: u64,
+    /// Rises whenever the roster changes.
+    pub revision: u64,
+    /// How many nodes spoke lately, as of the last tick.
+    pub heard_lately: u32,
+    /// When the last of them ceases to count, unless it speaks again.
+    pub heard_until: Time,
+    /// Some connection has lately failed to answer a probe, or to carry an answer.
+    pub has_stalled: bool,
+    unanswered_until: Time,
+    /// Until when some node's calls are known to have waited for seconds for their turn.
+    pub queue_until: Time,
+    recent: FxHashSet<NodeId>,
+    probed: Time,
+    /// Who was asked to come back. They do so at their next tick, unless told sooner.
+    turned_away: FxHashSet<(ShardId, ConnId)>,
+}
+
+impl Nodes {
+    pub fn tick(&mut self, now: Time) {
+        let recent = self.connections.values().filter(|it| now - it.heard < LATELY);
+        self.recent.clear();
+        self.recent.extend(recent.map(|it| it.sender.node));
+        self.heard_lately = self.recent.len() as u32;
+        let last = self.connections.values().map(|it| it.heard + LATELY).max();
+        self.heard_until = last.unwrap_or_default();
+        let mut probes = self.connections.values().filter_map(|it| it.probed);
+        self.has_stalled =
+            now < self.unanswered_until || probes.any(|sent| STALLED.contains(&(now - sent)));
+        self.turned_away.retain(|(_, conn)| self.connections.contains_key(conn));
+    }
+
+    pub fn note_unanswered(&mut self, now: Time) {
+        self.unanswered_until = now + WORD_LIFE;
+    }
+
+    pub fn note_queue(&mut self, now: Time) {
+        self.queue_until = now + WORD_LIFE;
+    }
+
+    /// Gives an arrival its time.
+    pub fn advance_time(&mut self) -> LogicalTime {
+        self.time.0 += 1;
+        self.time
+    }
+
+    /// Whether a later dial of this node's lane has already arrived.
+    pub fn is_superseded(&self, node: NodeId, dial: u64) -> bool {
+        let last = self.roster.get(&node).and_then(|it| it.lanes.get(&NodeLane::of_dial(dial)));
+        last.is_some_and(|&(last, _)| last >= dial)
+    }
+
+    pub fn connect(&mut self, now: Time, conn: ConnId, node: NodeId, dial: u64, label: &str) {
+        let new = || Listing { listed: self.revision + 1, ..Listing::default() };
+        let listing = self.roster.entry(node).or_insert_with(new);
+        let (lane, listed) = (NodeLane::of_dial(dial), listing.listed);
+        listing.label = cut(label, MAX_LABEL);
+        listing.lanes.insert(lane, (dial, Some(conn)));
+        self.revision = self.revision.max(listed);
+        let now_connected = (self.advance_time(), node);
+        let (before, whose) = std::mem::replace(&mut self.last_connected, now_connected);
+        if whose != node {
+            self.last_of_others = before;
+        }
+        let sender = Sender { node, lane, conn, listed, connected: self.time, account: None };
+        let (heard, tried, told) = (now, Time::ZERO, self.time);
+        self.connections.insert(
+            conn,
+            Connection {
+                sender,
+                heard,
+                probed: None,
+                tried,
+                told,
+                told_deletion: 0,
+                proved: FxHashMap::default(),
+                claimed: FxHashSet::default(),
+                unproved: FxHashMap::default(),
+                has_asked: false,
+            },
+        );
+    }
+
+    /// When the last hello of another node arrived. Its own lanes share no shard, so they are no rivals.
+    pub fn last_hello_besides(&self, node: NodeId) -> LogicalTime {
+        if self.last_connected.1 == node { self.last_of_others } else { self.last_connected.0 }
+    }
+
+    pub fn disconnect(&mut self, conn: ConnId) {
+        if let Some(Connection { sender, .. }) = self.connections.remove(&conn)
+            && let Some(listing) = self.roster.get_mut(&sender.node)
+            && let Some((_, conn)) = listing.lanes.get_mut(&sender.lane)
+        {
+            *conn = None;
+        }
+    }
+
+    /// Drops the disconnected nodes that have no session.
+    pub fn forget_departed(&mut self, mut has_session: impl FnMut(NodeId) -> bool) {
+        let before = self.roster.len();
+        self.roster.retain(|&node, listing| listing.is_connected() || has_session(node));
+        self.revision += u64::from(self.roster.len() != before);
+    }
+
+    /// Notes that a connection spoke, and says whose it is.
+    pub fn hear(&mut self, now: Time, conn: ConnId, asks: bool) -> Option<Sender> {
+        let Connection { sender, heard, probed, has_asked, .. } =
+            self.connections.get_mut(&conn)?;
+        (*heard, *probed) = (now, None);
+        if asks && !std::mem::replace(has_asked, true) {
+            self.roster.get_mut(&sender.node).expect("a connected node is listed").has_asked = true;
+        }
+        Some(*sender)
+    }
+
+    pub fn limit(&mut self, conn: ConnId, account: Account) {
+        if let Some(it) = self.connections.get_mut(&conn) {
+            it.sender.account = Some(account);
+        }
+    }
+
+    pub fn is_open(&self, conn: ConnId) -> bool {
+        self.connections.contains_key(&conn)
+    }
+
+    /// The connection of one of a node's lanes.
+    pub fn holder_of(&self, node: NodeId, lane: NodeLane) -> Option<ConnId> {
+        self.roster.get(&node)?.lanes.get(&lane)?.1
+    }
+
+    pub fn is_first_claim(&mut self, conn: ConnId, shard: ShardId) -> bool {
+        self.connections.get_mut(&conn).is_some_and(|it| it.claimed.insert(shard))
+    }
+
+    pub fn note_unproved(&mut self, conn: ConnId, shard: ShardId, version: Version) {
+        if let Some(it) = self.connections.get_mut(&conn) {
+            it.unproved.insert(shard, version);
+        }
+    }
+
+    /// Whether the sender says that it has seen a version which the disk `lacks`.
+    pub fn has_seen_more(
+        &mut self,
+        sender: Sender,
+        shard: ShardId,
+        lacks: impl Fn(Version) -> bool,
+    ) -> bool {
+        let Some(it) = self.connections.get_mut(&sender.conn) else { return false };
+        let is_lacking = it.unproved.get(&shard).is_some_and(|&seen| lacks(seen));
+        if !is_lacking {
+            it.unproved.remove(&shard);
+        }
+        is_lacking
+    }
+
+    /// The one on which the node spoke last.
+    pub fn connection_of(&self, node: NodeId) -> Option<ConnId> {
+        self.roster.get(&node)?.connections().max_by_key(|&conn| self.last_heard_on(conn))
+    }
+
+    /// When a connected node last spoke.
+    pub fn last_heard(&self, node: NodeId) -> Option<Time> {
+        self.last_heard_on(self.connection_of(node)?)
+    }
+
+    pub fn last_heard_on(&self, conn: ConnId) -> Option<Time> {
+        Some(self.connections.get(&conn)?.heard)
+    }
+
+    /// Takes the free connections that spoke lately in turn, those with a limited credential last.
+    pub fn next_to_try(&mut self, now: Time, is_free: impl Fn(ConnId) -> bool) -> Option<ConnId> {
+        let all = self.connections.iter_mut();
+        let free = all.filter(|(conn, it)| now - it.heard < LATELY && is_free(**conn));
+        let (&conn, it) =
+            free.min_by_key(|(conn, it)| (it.sender.account.is_some(), it.tried, **conn))?;
+        it.tried = now;
+        Some(conn)
+    }
+
+    pub fn ids(&self) -> Vec<NodeId> {
+        self.roster.keys().copied().collect()
+    }
+
+    pub fn statuses(&self) -> Vec<NodeStatus> {
+        let status = |(&node, listing): (&NodeId, &Listing)| NodeStatus {
+            node,
+            label: cut(&listing.label, LABELS_IN_STATUS / self.roster.len()),
+            connected: listing.is_connected(),
+            has_asked: listing.has_asked,
+        };
+        self.roster.iter().map(status).collect()
+    }
+}
+
+impl Cx<'_> {
+    /// A version that `reply` shows must have committed.
+    pub fn reply(&mut self, caller: Caller, grant: Option<LeasedGrant>, reply: Reply<'_>) {
+        if let Some(version) = reply.version_seen() {
+            self.prove(caller, version);
+        }
+        self.net.to_node(caller.sender.conn, &caller.reply(self.host.nodes.time, grant, reply));
+    }
+
+    /// Comes before a node is shown a committed version, so that it can later report its loss.
+    pub fn prove(&mut self, Caller { sender, addr, .. }: Caller, version: Version) {
+        if sender.account.is_some()
+            && let Some(connection) = self.host.nodes.connections.get_mut(&sender.conn)
+            && let shard = addr.shard(self.host.shard_count)
+            && let proved = connection.proved.entry(shard).or_default()
+            && *proved < version
+        {
+            *proved = version;
+            self.net.send_proof(sender.conn, shard, version);
+        }
+    }
+
+    /// Sends a reply that asks the caller to try again, and remembers to tell it when.
+    pub fn turn_away(&mut self, caller: Caller, reply: Reply<'_>) {
+        let shard = caller.addr.shard(self.host.shard_count);
+        self.host.nodes.turned_away.insert((shard, caller.sender.conn));
+        self.host.counters.busy += u64::from(reply == Reply::Busy);
+        self.reply(caller, None, reply);
+    }
+
+    /// Makes the quiet nodes speak, since hearing none is taken as being cut off.
+    pub fn probe_nodes(&mut self) {
+        let nodes = &mut self.host.nodes;
+        if self.now - nodes.probed >= PROBE_GAP {
+            nodes.probed = self.now;
+            for (&conn, it) in
+                nodes.connections.iter_mut().filter(|(_, it)| self.now - it.heard >= PROBE_GAP)
+            {
+                it.probed.get_or_insert(self.now);
+                self.net.to_node(conn, &ToNode::Probe);
+            }
+        }
+    }
+
+    /// Keeps the logical time of quiet nodes fresh. Replies and renewals do that for the others.
+    pub fn tell_time(&mut self) {
+        let nodes = &mut self.host.nodes;
+        if self.now - nodes.told_at < TELL_GAP {
+            return;
+        }
+        nodes.told_at = self.now;
+        for (&conn, it) in &mut nodes.connections {
+            if it.told < nodes.time && self.now - it.heard >= LATELY {
+                it.told = nodes.time;
+                self.net.to_node(conn, &ToNode::Time(nodes.time));
+            }
+        }
+    }
+
+    /// Comes before the answer to a node that knew this revision of the volumes. One that is cut
+    /// from the coordinators would otherwise go on renewing a deleted volume's frames.
+    pub fn tell_of_deletions(&mut self, conn: ConnId, known: u64) {
+        let (nodes, volumes) = (&mut self.host.nodes, &self.host.volumes);
+        let needed = nodes.last_deletion.revision(volumes).max(nodes.last_resize);
+        if known < needed
+            && let Some(it) =
+                nodes.connections.get_mut(&conn).filter(|it| it.told_deletion < needed)
+            && Guard::DeletionPrecedesLease.holds()
+        {
+            it.told_deletion = needed;
+            self.net.to_node(conn, &ToNode::Volumes(volumes.clone()));
+        }
+    }
+
+    /// Tells the nodes that were turned away from a shard to try again.
+    pub fn resume(&mut self, shard: ShardId) {
+        let resume = ToNode::Resume(shard, self.host.nodes.time);
+        for (_, conn) in self.host.nodes.turned_away.extract_if(|&(from, _)| from == shard) {
+            self.net.to_node(conn, &resume);
+        }
+    }
+}
+
+impl Caller {
+    pub fn reply(
+        self,
+        time: LogicalTime,
+        grant: Option<LeasedGrant>,
+        reply: Reply<'_>,
+    ) -> ToNode<'_> {
+        ToNode::Reply { id: self.id, addr: self.addr, time, grant, reply }
+    }
+}
+
+fn cut(label: &str, bytes: usize) -> String {
+    label[..label.floor_char_boundary(bytes)].into()
+}
