@@ -10,7 +10,7 @@ use crate::lanes::{LaneTable, Route, ServerLane};
 use crate::{ClusterId, LaneId, Member, NodeId, NodeLane};
 
 /// The version of every message format, the coordinators' too.
-pub const WIRE_VERSION: u16 = 4;
+pub const WIRE_VERSION: u16 = 5;
 /// The longest frame that a storage server or a database node accepts.
 pub const MAX_FRAME: usize = 1 << 20;
 /// The length prefix, in bytes.
