@@ -148,11 +148,13 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Init(options) => init::run(options, global),
         Command::Server(Process { id, data }) => {
             let file = global.cluster_file()?;
+            file.check_durable(&data)?;
             onecopy_monitor::start(&file, Role::Server(ServerId(id)));
             Ok(onecopy_server::run(&file, ServerId(id), &data)?)
         }
         Command::Coordinator(Process { id, data }) => {
             let file = global.cluster_file()?;
+            file.check_durable(&data)?;
             onecopy_monitor::start(&file, Role::Coordinator(id));
             Ok(onecopy_coordinator::run(&file, id, &data)?)
         }

@@ -14,6 +14,8 @@ use crate::output::{or_dash, size, table};
 /// The most servers listed without `--all`.
 const ROWS: usize = 12;
 const POLL: Duration = Duration::from_millis(200);
+const TRIAL: &str =
+    "This cluster is a trial: it may keep its data in memory, which a reboot empties.";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -34,6 +36,7 @@ pub fn run(Options { all, wait }: Options, global: &Global) -> Result<()> {
     }
     let sections = [
         verdict(&status),
+        if status.trial { TRIAL.into() } else { String::new() },
         warnings(&status),
         servers(&status, all),
         reads_ahead(&status),

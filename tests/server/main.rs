@@ -13,6 +13,7 @@ mod relay;
 mod shrink;
 mod small_disk;
 mod thrift;
+mod trial;
 mod wire;
 
 use onecopy_cluster::ClusterFile;

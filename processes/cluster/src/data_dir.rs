@@ -53,6 +53,11 @@ pub enum DataDirError {
     #[error("{path} is already in use by another process; stop that one, or check --data")]
     InUse { path: PathBuf },
     #[error(
+        "{path} is in memory ({kind}), so a reboot would lose saved writes; put it on a disk, or \
+         if the data does not matter, set `trial = true` in the cluster file or ONECOPY_TRIAL=1"
+    )]
+    InMemory { path: PathBuf, kind: &'static str },
+    #[error(
         "{path} belongs to another cluster ({found}, not {wanted}); check --data and --cluster"
     )]
     OtherCluster { path: PathBuf, found: ClusterId, wanted: ClusterId },

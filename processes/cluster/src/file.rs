@@ -40,6 +40,11 @@ pub struct ClusterFile {
     // business. Turn it on if only trusted callers reach the ports. See journal/metrics.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub open_metrics: bool,
+    /// Data directories may be in memory. See [`Self::is_trial`].
+    // On, tests and benchmarks need no disk. Off, as a reboot then loses saved writes. Turn it on
+    // if the data does not matter. See journal/704-data-in-memory.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub trial: bool,
     /// Each server's cache RAM, in bytes.
     #[serde(default = "default_ram", with = "size_text")]
     pub ram: u64,
@@ -138,6 +143,7 @@ impl ClusterFile {
             encryption: Encryption::default(),
             metrics_tokens: Vec::new(),
             open_metrics: false,
+            trial: false,
             ram: default_ram(),
             threads: None,
             flash_latency: Duration::ZERO,

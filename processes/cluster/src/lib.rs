@@ -23,6 +23,7 @@ mod roll_call;
 mod roster;
 mod spares;
 mod threads;
+mod trial;
 pub mod units;
 mod validation;
 

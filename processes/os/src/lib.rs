@@ -6,6 +6,7 @@
 mod bell;
 pub mod clock;
 pub mod durable;
+pub mod file_system;
 pub mod fork;
 pub mod heap;
 mod lease_clock;

@@ -5,6 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use onecopy_cluster::{ClusterFile, Control, CoordinatorState, CoordinatorStatus, ServerEntry};
+use onecopy_os::file_system::is_memory;
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::map::{ClusterMap, ShardEntry, Volume};
 use onecopy_wire::{ServerId, ShardId};
@@ -34,6 +35,8 @@ pub struct Status {
     /// misses a server, and the coordinators have a leader that every server hears, and none that is
     /// catching up.
     pub settled: bool,
+    /// The cluster is a trial, whose data directories may be in memory.
+    pub trial: bool,
     /// All that needs attention, the worst first.
     pub warnings: Vec<Warning>,
     /// The shards, in sum.
@@ -163,6 +166,7 @@ impl Status {
                 && census.present().all(|server| server.unreached_partners.is_empty())
                 && shards.not_serving.is_empty()
                 && shards.displaced + shards.moving == 0,
+            trial: file.is_trial() || census.present().any(|it| is_memory(&it.device)),
             warnings: Vec::new(),
             shards,
             damage,

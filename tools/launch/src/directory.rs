@@ -10,7 +10,7 @@ use onecopy_cluster::{
     Address, CREDENTIALS_DIR, ClusterFile, DataDir, DataDirError, Role, replace_file,
 };
 use onecopy_os::durable;
-use toml_edit::{Array, DocumentMut, value};
+use toml_edit::{Array, DocumentMut, Item, value};
 
 use crate::{LaunchError, Port};
 
@@ -113,6 +113,11 @@ impl Directory {
         if file.metrics_tokens.is_empty() && !file.open_metrics {
             add_metrics_token(&path, &mut file)?;
         }
+        // Earlier releases refuse the key, so a file of theirs gets it only where it is needed.
+        if file.roles().any(|role| file.check_durable(&data_dir(&path, role)).is_err()) {
+            set_key(&path, "trial", value(true))?;
+            file.trial = true;
+        }
         Ok(Self { path, file, is_reopened: existing.is_some(), ports, _lock: lock })
     }
 
@@ -142,16 +147,22 @@ fn data_dir(dir: &Path, role: Role) -> PathBuf {
 
 /// The token's file comes first, so the cluster file never lists one that nobody has.
 fn add_metrics_token(dir: &Path, file: &mut ClusterFile) -> Result<(), LaunchError> {
-    let (path, (_, digest)) = (file_path(dir), file.issue_metrics_token()?);
-    let list = || {
-        let text = fs::read_to_string(&path)?;
-        let mut document: DocumentMut = text.parse().map_err(io::Error::other)?;
-        document["metrics_tokens"] = value(Array::from_iter([digest.to_string()]));
-        onecopy_os::durable::rewrite(&path, document.to_string().as_bytes())
-    };
-    list().map_err(LaunchError::at(dir))?;
+    let (_, digest) = file.issue_metrics_token()?;
+    set_key(dir, "metrics_tokens", value(Array::from_iter([digest.to_string()])))?;
     file.metrics_tokens.push(digest);
     Ok(())
+}
+
+/// Keeps the cluster file's comments.
+fn set_key(dir: &Path, key: &str, item: Item) -> Result<(), LaunchError> {
+    let path = file_path(dir);
+    let edit = || {
+        let text = fs::read_to_string(&path)?;
+        let mut document: DocumentMut = text.parse().map_err(io::Error::other)?;
+        document[key] = item;
+        durable::rewrite(&path, document.to_string().as_bytes())
+    };
+    edit().map_err(LaunchError::at(dir))
 }
 
 fn lock(dir: &Path) -> Result<Lock, LaunchError> {
@@ -170,6 +181,7 @@ fn create(dir: &Path, spec: &Spec) -> Result<(ClusterFile, Vec<Port>), LaunchErr
     let mut addresses = ports.iter().map(|port| Address::from(port.address()));
     let coordinators = Vec::from_iter(addresses.by_ref().take(COORDINATORS));
     let mut file = ClusterFile::new(coordinators, addresses.by_ref().take(servers));
+    file.trial = true;
     file.addresses_mut().for_each(|(_, metrics)| *metrics = addresses.next());
     if file.roles().any(|role| data_dir(dir, role).exists()) {
         return Err(LaunchError::NoClusterFile(dir.into()));

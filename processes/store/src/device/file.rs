@@ -8,10 +8,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use onecopy_os::{Bell, durable};
+use onecopy_os::{Bell, durable, file_system};
 use onecopy_wire::BLOCK_SIZE;
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, fallocate, fstatvfs, statfs};
+use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 use rustix::io::Errno;
 
 use super::aio::{self, Reader, Writer};
@@ -47,12 +47,13 @@ impl FileDevice {
 
     /// Writes and syncs poll for `poll` before they sleep.
     pub fn open(path: &Path, poll: Duration) -> io::Result<Self> {
-        let kind = file_system(path)?;
-        let flags = if kind == "tmpfs" { 0 } else { libc::O_DIRECT };
+        let kind = file_system::name_of(path)?;
+        let is_memory = file_system::is_memory(kind);
+        let flags = if is_memory { 0 } else { libc::O_DIRECT };
         let file = OpenOptions::new().read(true).write(true).custom_flags(flags).open(path)?;
         // Whoever made the file may have died before its name was durable.
         File::open(path.with_file_name("."))?.sync_all()?;
-        let aio = (kind != "tmpfs").then(|| or_warn(Writer::new(poll))).flatten().map(Mutex::new);
+        let aio = (!is_memory).then(|| or_warn(Writer::new(poll))).flatten().map(Mutex::new);
         Ok(Self { file: Arc::new(file), kind, aio, fault_file: fault::file_beside(path) })
     }
 
@@ -76,7 +77,7 @@ impl Device for FileDevice {
     }
 
     fn is_memory(&self) -> bool {
-        self.kind == "tmpfs"
+        file_system::is_memory(self.kind)
     }
 
     fn slots(&self) -> io::Result<Slot> {
@@ -156,16 +157,4 @@ fn or_warn<T>(context: io::Result<T>) -> Option<T> {
         tracing::warn!("the store is slower without AIO ({cause}); raise sysctl fs.aio-max-nr");
     };
     context.inspect_err(warn).ok()
-}
-
-fn file_system(path: &Path) -> io::Result<&'static str> {
-    Ok(match statfs(path)?.f_type {
-        libc::TMPFS_MAGIC => "tmpfs",
-        libc::EXT4_SUPER_MAGIC => "ext4",
-        libc::XFS_SUPER_MAGIC => "xfs",
-        libc::BTRFS_SUPER_MAGIC => "btrfs",
-        libc::OVERLAYFS_SUPER_MAGIC => "overlay",
-        libc::FUSE_SUPER_MAGIC => "fuse",
-        _ => "other",
-    })
 }
