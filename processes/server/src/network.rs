@@ -8,7 +8,7 @@ use onecopy_map_rules::fate::Fate;
 use onecopy_map_rules::lone_lease::LeaseRequest;
 use onecopy_net::{LinkId, Links};
 use onecopy_protocol::copies::CopyEvent;
-use onecopy_server_rules::{ConnId, LaneReport, ServerNet};
+use onecopy_server_rules::{ConnId, CopyObserver, LaneReport, ServerNet};
 use onecopy_wire::history::Epoch;
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
@@ -143,7 +143,9 @@ impl ServerNet for Network {
     fn ask_lease(&mut self, request: LeaseRequest) {
         self.process.map_link.ask_lease(request);
     }
+}
 
+impl CopyObserver for Network {
     fn observe(&mut self, event: CopyEvent) {
         if let Some(log) = &mut self.copy_log {
             log.record(event);

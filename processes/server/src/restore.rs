@@ -170,7 +170,8 @@ fn read(file: &ClusterFile, id: ServerId, dirs: &Directories) -> Result<Survey, 
     let (_, undone) = list.unwrap_or_default().unzip();
     for (&shard, copy) in &mut shards {
         let has_barriers = store.has_barriers();
-        let torn = if has_barriers { store.torn_in_doubt(shard) } else { store.torn(shard) };
+        let torn =
+            if has_barriers { <dyn Disk>::torn_in_doubt(&store, shard) } else { store.torn(shard) };
         copy.torn = torn.iter().map(|it| it.version).collect();
         copy.unreadable = unreadable(&mut store, shard, torn)?;
         // An earlier release acknowledged a write before it had sealed its commit. One that is torn

@@ -6,11 +6,11 @@
 use onecopy_auth::{Access, Credential, Holder};
 use onecopy_net::{LinkId, Links};
 use onecopy_server_rules::disk::Disk;
-use onecopy_server_rules::{ConnId, Server};
+use onecopy_server_rules::{ConnId, Server, Signer};
 use onecopy_wire::inspect::Query;
 use onecopy_wire::proof::Proof;
 use onecopy_wire::session::{Action, Failure, Reply, ToNode, ToServer};
-use onecopy_wire::{LogicalTime, ServerId, Version, VolumeId};
+use onecopy_wire::{LogicalTime, ServerId, VolumeId};
 
 use crate::network::Remote;
 
@@ -71,21 +71,18 @@ pub fn screen(
         ToServer::Attend(attend) if !may_write(attend.volume) => return Decision::Ignore,
         // A reader must not be able to depose a server, so it names none. It still hears who leads.
         ToServer::CannotReach(accused, _) if access.read_only => *accused = ServerId(u32::MAX),
-        // A false version would stop the shard for every volume, so it takes a proof. A revoked
-        // key must not be able to stop a whole pair. The node's bare word counts against itself.
         ToServer::Witness { shard, seen, proof, .. } => {
-            server.note_unproved(ConnId(link.0), *shard, *seen);
-            let proved = proof.take().filter(|Proof { version, signature }| {
+            let is_signed = |Proof { version, signature }: &Proof, signer| {
                 let statement = Proof::statement(*shard, *version);
-                match server.is_unconfirmed(*shard) {
-                    true => own.is_proved_by_a_server(&statement, signature),
-                    false => {
-                        server.is_worth_proving(disk, ConnId(link.0), *shard, *version)
-                            && own.is_proved_by_a_trusted_server(&statement, signature)
+                match signer {
+                    Signer::AnyServer => own.is_proved_by_a_server(&statement, signature),
+                    Signer::TrustedServer => {
+                        own.is_proved_by_a_trusted_server(&statement, signature)
                     }
                 }
-            });
-            *seen = proved.map_or(Version::ZERO, |it| it.version);
+            };
+            let claim = (*seen, proof.take());
+            *seen = server.proved_version(disk, (ConnId(link.0), *shard), claim, is_signed);
         }
         ToServer::Attend(_)
         | ToServer::Answer { .. }

@@ -74,6 +74,14 @@ pub struct Config {
     pub ram_damage: f64,
     /// A connection with this many bytes waiting is backed up.
     pub backed_up_bytes: usize,
+    /// The same, for a link between servers: what a process queues, and what TCP keeps in flight.
+    pub backed_up_peer_bytes: usize,
+    /// The chance that a server's lane has no idle moment from one tick to the next.
+    pub saturation: f64,
+    /// How many of the first nodes share a limited credential. Each of the others has a full one.
+    pub limited_nodes: usize,
+    /// Whether the servers' disks have a flash cache in front.
+    pub has_flash_cache: bool,
     /// How far each clock's rate may be from true, in millionths.
     pub drift_ppm: u64,
     /// The chance, after a step, that the process's frames are compared with its copy events.
@@ -110,6 +118,10 @@ impl Default for Config {
             spare_time: 0.0,
             ram_damage: 0.0,
             backed_up_bytes: 1 << 18,
+            backed_up_peer_bytes: (512 << 10) + (4 << 20),
+            saturation: 0.0,
+            limited_nodes: 0,
+            has_flash_cache: false,
             drift_ppm: 0,
             inspections: 1.0,
             trace: false,
@@ -144,6 +156,15 @@ impl Config {
     pub(crate) fn with_compression(mut self, dice: &mut Dice) -> Self {
         self.spare_time = dice.pick(&[0.02, 0.3, 1.0, 1.0]);
         self.ram_damage = dice.pick(&[0.0, 0.0, 0.2]);
+        self
+    }
+
+    /// Sometimes makes links, cores or flash scarce, or limits some nodes' credential.
+    pub(crate) fn with_limits(mut self, dice: &mut Dice) -> Self {
+        self.backed_up_peer_bytes = dice.pick(&[self.backed_up_peer_bytes, 512 << 10, 32 << 10]);
+        self.saturation = dice.pick(&[0.0, 0.0, 0.1, 0.9]);
+        self.limited_nodes = dice.pick(&[0, 0, 1, self.nodes]);
+        self.has_flash_cache = dice.chance(0.25);
         self
     }
 
@@ -189,7 +210,7 @@ impl Config {
             backed_up_bytes: dice.pick(&[0, 1 << 13, 1 << 18, 1 << 18]),
             drift_ppm: dice.pick(&[0, 100_000]),
             inspections: 0.02,
-            trace: false,
+            ..Self::default()
         }
     }
 }

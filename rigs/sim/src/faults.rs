@@ -19,9 +19,11 @@ use crate::timeline::{Event, Host, Input};
 /// A fault, or the end of one. One that does not apply just now does nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
-    /// Kills the process, as a failed sync also does. Its connections are closed or reset.
+    /// Kills the process, as a failed sync also does. Its connections are closed or reset. The coordinators
+    /// lose their majority, and one of them runs on.
     Crash(Host),
-    /// Stops the machine without a word. Any tail of its unsynced writes is lost.
+    /// Stops the machine without a word. Any tail of its unsynced writes is lost. The coordinators all
+    /// stop, and so begin a new epoch when they start.
     PowerCut(Host),
     /// Shuts a node down cleanly.
     Close(usize),
@@ -300,6 +302,9 @@ impl Sim {
         if host != Host::Coordinators && !self.world.reaches_map(host) {
             self.inject_after(ms(100), Fault::Start(host));
             return Ok(());
+        }
+        if host == Host::Coordinators && !self.world.machine(host).powered {
+            self.world.begin_epoch();
         }
         self.world.boot(host);
         match host {

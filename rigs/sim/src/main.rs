@@ -54,12 +54,13 @@ fn main() -> Result<()> {
             totals
         }
     };
-    let Totals { time, steps, calls, faults, map_changes, longest_wait, .. } = totals;
+    let Totals { time, steps, calls, faults, map_changes, longest_wait, coverage, .. } = totals;
     println!(
         "passed: {} simulated seconds, {steps} steps, {calls} calls, {faults} faults, \
          {map_changes} map changes; longest wait under P6 {longest_wait:.2?}",
         time.as_secs()
     );
+    println!("paths taken: {coverage}");
     Ok(())
 }
 

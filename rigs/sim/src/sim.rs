@@ -180,7 +180,7 @@ impl Sim {
             (Host::Node(node), Input::Alarm) => {
                 self.nodes[node].drive_all(&mut self.world, |node, io| node.expire(io));
             }
-            (Host::Node(node), Input::Map(update)) => {
+            (Host::Node(node), Input::Map(_, update)) => {
                 self.nodes[node].on_map(&mut self.world, &update);
             }
             (Host::Node(node), Input::Tick) => {

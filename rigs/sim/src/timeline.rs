@@ -11,6 +11,7 @@ use onecopy_node_rules::OpId;
 use onecopy_server_rules::disk::Ticket;
 use onecopy_wire::BlockAddr;
 use onecopy_wire::frame::Caller;
+use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{MapUpdate, Proposal};
 use onecopy_wire::{LaneId, ServerId, Time};
 use slab::Slab;
@@ -59,7 +60,8 @@ pub struct Process {
 pub enum Input {
     Tick,
     Synced(Ticket),
-    Map(Rc<MapUpdate>),
+    /// An update, from a leader of this epoch.
+    Map(Epoch, Rc<MapUpdate>),
     Lane(LaneId, LaneInput),
     /// A caller starts a random operation.
     Call,

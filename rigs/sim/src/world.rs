@@ -5,12 +5,14 @@ use std::fmt;
 use std::time::Duration;
 
 use onecopy_protocol::copies::CopyEvent;
+use onecopy_wire::history::Epoch;
 use onecopy_wire::{ShardId, Time, Version};
 
 use crate::check::Verdict;
 use crate::check::copies::Ledger;
 use crate::check::history::History;
 use crate::config::Config;
+use crate::coverage::Coverage;
 use crate::dice::{Dice, us};
 use crate::model::card::Card;
 use crate::model::clock::Clock;
@@ -31,6 +33,8 @@ pub struct Machine {
     pub sent: u64,
     /// What its servers have noted outside their disks.
     pub unwitnessed: BTreeMap<ShardId, Version>,
+    /// That of the latest map that its process has had.
+    pub epoch: Epoch,
     life: u32,
     clock: Clock,
     frozen_since: Time,
@@ -46,6 +50,7 @@ pub struct World {
     pub coordinators: Coordinators,
     pub history: History,
     pub ledger: Ledger,
+    pub coverage: Coverage,
     /// The first failed check of the current step.
     pub verdict: Verdict,
     machines: Vec<Machine>,
@@ -60,6 +65,7 @@ impl World {
             coordinators: Coordinators::new(&config),
             history: History::default(),
             ledger: Ledger::new(config.server.fence),
+            coverage: Coverage::default(),
             verdict: Ok(()),
             machines: config
                 .hosts()
@@ -105,8 +111,10 @@ impl World {
     /// Begins a new life, with a new clock.
     pub fn boot(&mut self, host: Host) {
         let clock = Clock::draw(&mut self.dice, self.timeline.now(), self.config.drift_ppm);
+        let epoch = self.coordinators.epoch();
         let machine = self.machine_mut(host);
         (machine.powered, machine.running, machine.clock) = (true, true, clock);
+        machine.epoch = epoch;
         machine.life += 1;
         self.ledger.started(host, clock);
         self.retransmit();
@@ -181,6 +189,9 @@ impl World {
         if machine.frozen {
             machine.waiting.push(input);
             return None;
+        }
+        if let Input::Map(epoch, _) = input {
+            machine.epoch = machine.epoch.max(epoch);
         }
         Some(input)
     }

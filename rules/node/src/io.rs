@@ -90,37 +90,32 @@ pub trait NodeNet<P> {
     /// `on_disconnected`.
     fn connect(&mut self, server: ServerLane, dial: u64, route: Route);
     /// Whether any of the node's lanes has made this dial, and has not given it up.
-    fn is_dialling(&self, _server: ServerLane, _dial: u64) -> bool {
-        false
-    }
+    fn is_dialling(&self, server: ServerLane, dial: u64) -> bool;
     /// Closes a connection or gives up a dial. No event of it may follow, not even its end.
     fn disconnect(&mut self, server: ServerLane);
-    /// Sends to a connected server, in order.
-    fn send(&mut self, server: ServerLane, message: &ToServer<'_>) {
-        self.send_within(server, message, Duration::ZERO);
-    }
-    /// As `send`, and in order with it, but it may be held this long to ride with a later message.
+    /// Sends to a connected server, in order. It may be held this long to ride with a later message.
     fn send_within(&mut self, server: ServerLane, message: &ToServer<'_>, patience: Duration);
     /// Whether so much is waiting to be sent that evicted bytes should be shed.
     fn is_backed_up(&self, server: ServerLane) -> bool;
     /// Whether the caller of a write has gone. Asked before each send of it, and for each challenge.
-    fn is_abandoned(&self, _op: OpId) -> bool {
-        false
-    }
+    fn is_abandoned(&self, op: OpId) -> bool;
     /// A number from outside the node's memory, so that a restored node does not repeat it.
-    fn nonce(&self) -> u32 {
-        0
-    }
+    fn nonce(&self) -> u32;
     /// Whether nobody waits for a turn any more.
-    fn is_unwanted(&self, _op: OpId) -> bool {
-        false
-    }
+    fn is_unwanted(&self, op: OpId) -> bool;
     /// Ends an operation. Called once for each, possibly while it is being submitted.
     fn complete(&mut self, op: OpId, outcome: Outcome<P>);
     /// Tells the grant of an engine's operation, just before it ends.
     fn granted(&mut self, op: OpId, grant: Grant);
     /// Reports a change to a cached copy.
     fn observe(&mut self, event: CopyEvent);
+}
+
+impl<P> dyn NodeNet<P> + '_ {
+    /// Sends to a connected server, in order.
+    pub(crate) fn send(&mut self, server: ServerLane, message: &ToServer<'_>) {
+        self.send_within(server, message, Duration::ZERO);
+    }
 }
 
 /// The world, for the length of one event.

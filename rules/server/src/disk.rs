@@ -3,7 +3,6 @@
 mod intact;
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 
 pub use intact::{Buffer, Intact};
 use onecopy_wire::inspect::Damage;
@@ -206,9 +205,7 @@ pub struct Service {
 pub trait Disk {
     /// Copies a block that is about to be staged, unless it fails its checksum. If the next record
     /// has the copy's own content, its bytes are neither copied nor checked again.
-    fn take_in(&mut self, content: Content<'_>) -> Option<Intact> {
-        Intact::copy_of(content, Arc::new(Buffer::ZERO))
-    }
+    fn take_in(&mut self, content: Content<'_>) -> Option<Intact>;
 
     /// Starts to make `record` durable. [`Self::state`] changes at once. The block stays at its old
     /// version for readers until the ticket is published.
@@ -284,19 +281,6 @@ pub trait Disk {
     /// reported them durable. They outlast further restarts.
     fn torn(&self, shard: ShardId) -> Vec<Torn>;
 
-    /// Those of them that may still be undone. One that has committed since, with another disk's
-    /// bytes, stays listed as torn until its block is written again.
-    fn torn_in_doubt(&self, shard: ShardId) -> Vec<Torn> {
-        let (mut torn, uncommitted) = (self.torn(shard), self.uncommitted(shard));
-        // An undo that a crash has cut short leaves a missing version, under which nothing waits for a commit.
-        let is_missing =
-            |it| self.condition(shard, it).flaw.is_some_and(|it| it.cause == Cause::Missing);
-        torn.retain(|write| {
-            uncommitted.iter().any(|it| it.version == write.version) || is_missing(write.addr)
-        });
-        torn
-    }
-
     /// Notes that the next records undo these writes. If a crash leaves only some of those records,
     /// the remaining writes count as [torn](Self::torn).
     fn note_undoing(&mut self, shard: ShardId, writes: &[Torn]);
@@ -331,10 +315,23 @@ pub trait Disk {
     fn has_room_to_discard(&self, shard: ShardId, addr: BlockAddr) -> bool;
 
     /// If a flash cache is in front of the disk, the blocks that have lately earned a place in it.
-    fn take_favoured(&mut self) -> Vec<BlockAddr> {
-        Vec::new()
-    }
+    fn take_favoured(&mut self) -> Vec<BlockAddr>;
 
     /// Hints that a block should be in the flash cache, if there is one.
-    fn favour(&mut self, _shard: ShardId, _addr: BlockAddr) {}
+    fn favour(&mut self, shard: ShardId, addr: BlockAddr);
+}
+
+impl dyn Disk + '_ {
+    /// The torn writes that may still be undone. One that has committed since, with another disk's
+    /// bytes, stays listed as torn until its block is written again.
+    pub fn torn_in_doubt(&self, shard: ShardId) -> Vec<Torn> {
+        let (mut torn, uncommitted) = (self.torn(shard), self.uncommitted(shard));
+        // An undo that a crash has cut short leaves a missing version, under which nothing waits for a commit.
+        let is_missing =
+            |it| self.condition(shard, it).flaw.is_some_and(|it| it.cause == Cause::Missing);
+        torn.retain(|write| {
+            uncommitted.iter().any(|it| it.version == write.version) || is_missing(write.addr)
+        });
+        torn
+    }
 }

@@ -19,18 +19,24 @@ use crate::lane::siblings::LaneReport;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnId(pub u64);
 
+/// Hears of every change to a cached copy.
+pub trait CopyObserver {
+    /// Reports one.
+    fn observe(&mut self, event: CopyEvent);
+}
+
 /// The server's outputs. None blocks or calls back, and a send on a closed connection is dropped.
-pub trait ServerNet {
+///
+/// No method has a default, so that the simulator must model each.
+pub trait ServerNet: CopyObserver {
     /// Sends to a node, in order.
     fn to_node(&mut self, conn: ConnId, message: &ToNode<'_>);
     /// Sends a node, in the same order, a signed proof that the shard has committed `version`.
-    fn send_proof(&mut self, _conn: ConnId, _shard: ShardId, _version: Version) {}
+    fn send_proof(&mut self, conn: ConnId, shard: ShardId, version: Version);
     /// Closes a node's connection. No event of it may follow, not even its end.
     fn close_node(&mut self, conn: ConnId);
     /// A number that nodes' connections share if their credentials have one name.
-    fn credential_of(&self, _conn: ConnId) -> Option<usize> {
-        None
-    }
+    fn credential_of(&self, conn: ConnId) -> Option<usize>;
     /// Keeps a link with this lane of a server from now on. The lower id dials, with `route`.
     fn add_partner(&mut self, peer: ServerLane, route: Route);
     /// Closes a partner's link for good. No event of it may follow.
@@ -38,13 +44,9 @@ pub trait ServerNet {
     /// Sends to a partner, in order.
     fn to_peer(&mut self, peer: ServerLane, message: &PeerMessage<'_>);
     /// Whether so much waits for a partner's link that more writes would hold up its heartbeats.
-    fn is_backed_up(&self, _peer: ServerLane) -> bool {
-        false
-    }
+    fn is_backed_up(&self, peer: ServerLane) -> bool;
     /// When this lane last had nothing to do.
-    fn last_idle(&self) -> Time {
-        Time::NEVER
-    }
+    fn last_idle(&self) -> Time;
     /// Closes a partner's link, which is then dialled again. No event of the old one may follow.
     fn close_peer(&mut self, peer: ServerLane);
     /// Leaves a report for every other lane to take before its next tick, in place of the last.
@@ -53,44 +55,26 @@ pub trait ServerNet {
     /// shards' entries, changed or not, come back as a map update.
     fn propose(&mut self, proposals: &[Proposal]);
     /// The same, for one that puts a newcomer in the mirror's place.
-    fn propose_move(&mut self, proposal: Proposal) {
-        self.propose(&[proposal]);
-    }
+    fn propose_move(&mut self, proposal: Proposal);
     /// The same, for one that drops a member, and that no leader of another epoch may get.
-    fn propose_in(&mut self, _epoch: Epoch, proposal: Proposal) {
-        self.propose(&[proposal]);
-    }
+    fn propose_in(&mut self, epoch: Epoch, proposal: Proposal);
     /// That of the map which the process follows.
-    fn epoch(&self) -> Option<Epoch> {
-        None
-    }
+    fn epoch(&self) -> Option<Epoch>;
     /// What has become of this lane's proposals of this mirror, or of none, at this revision of a shard's entry.
-    fn fate(&self, _shard: ShardId, _revision: u64, _mirror: Option<ServerId>) -> Fate {
-        Fate::Sent
-    }
+    fn fate(&self, shard: ShardId, revision: u64, mirror: Option<ServerId>) -> Fate;
     /// Tries once to get this to every coordinator. Each may answer this lane with a promise.
     fn ask_lease(&mut self, request: LeaseRequest);
     /// By when the coordinators' leader should next be heard. It is long past if they have none.
-    fn leader_due(&self) -> Time {
-        Time::NEVER
-    }
+    fn leader_due(&self) -> Time;
     /// By when a majority of them should next have answered.
-    fn majority_due(&self) -> Time {
-        Time::NEVER
-    }
+    fn majority_due(&self) -> Time;
     /// Whether a majority has just said that it has not heard this server for a few seconds.
-    fn is_silent_to_majority(&self, _server: ServerId) -> bool {
-        false
-    }
+    fn is_silent_to_majority(&self, server: ServerId) -> bool;
     /// Notes outside the data directory that both disks hold `position`, which the floor does not
     /// cover. The note outlasts the process, and may not outlast a power cut.
-    fn note_unwitnessed(&mut self, _shard: ShardId, _position: Version) {}
+    fn note_unwitnessed(&mut self, shard: ShardId, position: Version);
     /// The last such note of an earlier process, or zero.
-    fn unwitnessed(&self, _shard: ShardId) -> Version {
-        Version::ZERO
-    }
-    /// Reports a change to a cached copy.
-    fn observe(&mut self, event: CopyEvent);
+    fn unwitnessed(&self, shard: ShardId) -> Version;
 }
 
 /// The world, for the length of one event.

@@ -27,17 +27,17 @@ pub use self::cache::ram::{RamPool, ram_bytes};
 pub use self::lane::siblings::LaneReport;
 pub use self::replication::linking::lane_for;
 pub use self::sessions::contests::Ruling;
-pub use io::{ConnId, ServerIo, ServerNet};
+pub use self::sessions::proofs::Signer;
+pub use io::{ConnId, CopyObserver, ServerIo, ServerNet};
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::settings::ServerSettings;
 use onecopy_wire::lanes::LaneTable;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Volumes};
-use onecopy_wire::{LaneId, Member, NodeId, ShardId, Version};
+use onecopy_wire::{LaneId, Member, NodeId};
 pub use primary::{Contention, Readership};
 
 use self::lane::host::{Cx, Host};
 use self::lane::shards::Shards;
-use self::shard::Shard;
 use crate::disk::{Loaded, Ticket};
 
 /// The memory of storage RAM: a whole number of blocks, possibly none.
@@ -67,33 +67,6 @@ impl Server {
     /// A node's connection, if it has one.
     pub fn connection_of(&self, node: NodeId) -> Option<ConnId> {
         self.host.nodes.connection_of(node)
-    }
-
-    /// Whether its copy of a shard is as it found it on disk, with no partner to vouch for it yet.
-    pub fn is_unconfirmed(&self, shard: ShardId) -> bool {
-        self.shards.by_id.get(&shard).is_some_and(|it| !it.was_paired)
-    }
-
-    /// Whether a node's proof of `version` would stop the shard. Checking one is slow, so this
-    /// says yes only once for each connection and shard.
-    pub fn is_worth_proving(
-        &mut self,
-        disk: &dyn disk::Disk,
-        conn: ConnId,
-        shard: ShardId,
-        version: Version,
-    ) -> bool {
-        let lacks = |it: &Shard| disk.state(shard).lacks(&it.entry, version);
-        self.shards.by_id.get(&shard).is_some_and(lacks)
-            && self.host.nodes.is_first_claim(conn, shard)
-    }
-
-    /// A node says that it has seen `version`, which may be a lie. If the disk lacks that, this
-    /// connection alone is refused the shard.
-    pub fn note_unproved(&mut self, conn: ConnId, shard: ShardId, version: Version) {
-        if self.shards.by_id.contains_key(&shard) {
-            self.host.nodes.note_unproved(conn, shard, version);
-        }
     }
 
     /// The volumes, as far as it knows them.

@@ -4,7 +4,7 @@ use onecopy_node_rules::{OpId, Outcome};
 use onecopy_pool::Page;
 use onecopy_wire::session::Failure;
 
-use super::{Call, Callers};
+use super::{Call, Callers, Op};
 use crate::Sim;
 use crate::check::Verdict;
 use crate::stamp::Stamp;
@@ -33,7 +33,10 @@ impl Sim {
     /// The callers of a node's writes leave, as a gateway's client may. The node is not told.
     pub(crate) fn abandon_writes(&mut self, node: usize) {
         let writes = self.callers.orphan_writes(node);
-        self.nodes[node].abandon(writes);
+        let calls = self.callers.open.range((node, OpId(0))..(node + 1, OpId(0)));
+        let turns =
+            calls.filter(|(_, call)| matches!(call.op, Op::Update(_)) && call.stamp.is_none());
+        self.nodes[node].abandon(writes, turns.map(|(&(_, id), _)| id).collect());
     }
 
     pub(super) fn check_lateness(

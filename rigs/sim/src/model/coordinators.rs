@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use onecopy_map_rules::lone_lease::{Giver, LeaseRequest, Promise};
 use onecopy_map_rules::{Action, MapState, Order, VolumeEdit, VolumeRef};
+use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ServerInfo, Servers, ShardEntry};
 use onecopy_wire::{BlockAddr, LaneId, ServerId, ShardId, Term, Time, VolumeId};
 
 use crate::config::Config;
+use crate::coverage::Path;
 use crate::dice::ms;
 use crate::timeline::{Event, Host, Input, LaneInput, Process};
 use crate::trace::Short;
@@ -21,6 +23,8 @@ use crate::world::World;
 const LATEST: Duration = ms(4000);
 /// How long a server sends no heartbeat before the others are told.
 const SILENCE: Duration = ms(3000);
+/// How often they speak to a server that they have nothing to tell.
+const KEEPALIVE: Duration = ms(1000);
 
 /// Volumes are named for their ids.
 pub fn volume_action(id: u32, edit: VolumeEdit) -> Action {
@@ -34,6 +38,8 @@ fn changes(proposals: &[Proposal]) -> usize {
 
 pub struct Coordinators {
     state: MapState,
+    /// Their ids count up here, so that the later is the greater.
+    epoch: Epoch,
     /// Every update so far, to be sent again late.
     past: Vec<Rc<MapUpdate>>,
     /// Watchers that have missed an update.
@@ -42,6 +48,8 @@ pub struct Coordinators {
     barred: BTreeSet<Host>,
     /// Since when each server's heartbeats have not come.
     silent_since: BTreeMap<Host, Time>,
+    /// Since when each server has heard nothing from them.
+    deaf_since: BTreeMap<Host, Time>,
     in_flight: BTreeMap<Host, usize>,
     /// How much longer than the rest a host's proposals take.
     pub detours: BTreeMap<Host, Duration>,
@@ -75,10 +83,12 @@ impl Coordinators {
         let servers = Servers { revision: 0, by_id: (0..config.servers).map(info).collect() };
         let mut coordinators = Self {
             state: MapState::new(ClusterMap { shards, servers, ..ClusterMap::default() }),
+            epoch: Epoch::default(),
             past: Vec::new(),
             behind: BTreeSet::new(),
             barred: BTreeSet::new(),
             silent_since: BTreeMap::new(),
+            deaf_since: BTreeMap::new(),
             in_flight: BTreeMap::new(),
             detours: BTreeMap::new(),
             held: BTreeMap::new(),
@@ -97,6 +107,10 @@ impl Coordinators {
 
     pub fn map(&self) -> &ClusterMap {
         self.state.map()
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
     }
 
     /// The map that a server starts on.
@@ -136,15 +150,43 @@ impl World {
             && !self.coordinators.is_barred(host)
     }
 
+    /// They have all restarted. Each watcher hears of that with the map that it is sent next.
+    pub fn begin_epoch(&mut self) {
+        self.coverage.note(Path::NewEpoch, true);
+        self.coordinators.epoch.id += 1;
+        self.coordinators.behind.extend(self.config.hosts().chain([Host::Clone]));
+    }
+
     /// Follows every change to who runs and what is cut.
     pub fn review_heartbeats(&mut self) {
-        for host in (0..self.config.servers).map(Host::Server) {
-            if self.is_awake(host) && !self.network.is_cut(host, Host::Coordinators) {
-                self.coordinators.silent_since.remove(&host);
-            } else {
-                self.coordinators.silent_since.entry(host).or_insert(self.timeline.now());
+        let now = self.timeline.now();
+        for host in (0..self.config.servers).map(Host::Server).chain([Host::Clone]) {
+            let is_heard = self.is_awake(host) && !self.network.is_cut(host, Host::Coordinators);
+            let hears = self.reaches_map(host);
+            let Coordinators { silent_since, deaf_since, .. } = &mut self.coordinators;
+            for (works, since) in [(is_heard, silent_since), (hears, deaf_since)] {
+                if works {
+                    since.remove(&host);
+                } else {
+                    since.entry(host).or_insert(now);
+                }
             }
         }
+    }
+
+    /// By when, on its own clock, a server should next hear their leader.
+    pub fn leader_due(&self, host: Host) -> Time {
+        self.due_after(host, self.coordinators.deaf_since.get(&host))
+    }
+
+    /// The same for their answers to its heartbeats, which need both directions.
+    pub fn majority_due(&self, host: Host) -> Time {
+        self.due_after(host, self.coordinators.silent_since.get(&host)).min(self.leader_due(host))
+    }
+
+    fn due_after(&self, host: Host, broken: Option<&Time>) -> Time {
+        let ago = broken.map_or(Duration::ZERO, |&at| self.timeline.now() - at);
+        Time((self.clock(host) + KEEPALIVE).0.saturating_sub(ago.as_nanos() as u64))
     }
 
     pub fn is_silent(&self, server: Host) -> bool {
@@ -234,7 +276,8 @@ impl World {
     pub fn release_map(&mut self, host: Host) {
         if self.coordinators.held.remove(&host).is_some() {
             let delay = self.dice.any_scale(ms(1)..=LATEST);
-            self.wake(host, delay, Input::Map(Rc::new(self.coordinators.map().clone().into())));
+            let map = Rc::new(self.coordinators.map().clone().into());
+            self.wake(host, delay, Input::Map(self.coordinators.epoch, map));
         }
     }
 
@@ -251,7 +294,7 @@ impl World {
         } else if self.machine(host).running {
             self.machine_mut(Host::Coordinators).sent += 1;
             let delay = self.map_delay();
-            self.wake(host, delay, Input::Map(Rc::clone(update)));
+            self.wake(host, delay, Input::Map(self.coordinators.epoch, Rc::clone(update)));
         }
     }
 

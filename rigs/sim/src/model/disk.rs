@@ -8,7 +8,9 @@ mod replaced;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
-use onecopy_server_rules::disk::{Condition, Disk, Flaw, ShardState, Stored, Ticket, Torn};
+use onecopy_server_rules::disk::{
+    Buffer, Condition, Disk, Flaw, Intact, ShardState, Stored, Ticket, Torn,
+};
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::lanes::LaneTable;
@@ -72,6 +74,10 @@ pub struct SimDisk {
     spare_reads: BTreeMap<(LaneId, u64), ShardId>,
     /// It has no room while this many records are not durable.
     pub reserve: Option<usize>,
+    /// If it has a flash cache, the blocks that have earned a place there by a read.
+    pub favoured: Option<Vec<(LaneId, BlockAddr)>>,
+    /// For the host to take: a partner has named a block for that cache.
+    pub was_hinted: bool,
     /// The lane that is using it.
     pub lane: LaneId,
     table: LaneTable,
@@ -285,6 +291,20 @@ impl SimDisk {
 }
 
 impl Disk for SimDisk {
+    fn take_in(&mut self, content: Content<'_>) -> Option<Intact> {
+        Intact::copy_of(content, Buffer::ZERO.into())
+    }
+
+    fn take_favoured(&mut self) -> Vec<BlockAddr> {
+        let Some(all) = &mut self.favoured else { return Vec::new() };
+        all.extract_if(.., |(lane, _)| *lane == self.lane).map(|(_, addr)| addr).collect()
+    }
+
+    fn favour(&mut self, shard: ShardId, _: BlockAddr) {
+        self.check_owner(shard);
+        self.was_hinted = true;
+    }
+
     fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
         let takes_room = matches!(record, Record::Write { content: Some(_), .. });
         let crowded = || "a write is staged without room".to_owned();
@@ -337,6 +357,7 @@ impl Disk for SimDisk {
 
     fn read(&mut self, shard: ShardId, addr: BlockAddr, tag: u64) {
         self.check_owner(shard);
+        self.favoured.iter_mut().for_each(|all| all.push((self.lane, addr)));
         self.start_read(addr, self.visible.shard(shard).cell(addr), tag);
     }
 

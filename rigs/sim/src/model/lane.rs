@@ -7,11 +7,15 @@ use onecopy_map_rules::runs::Reach;
 use onecopy_server_rules::{Arena, LaneReport, Ruling, Server, ServerIo};
 use onecopy_wire::frame::{Caller, Greeting, PartnerHello};
 use onecopy_wire::lanes::{LaneTable, ServerLane};
+use onecopy_wire::proof::Proof;
+use onecopy_wire::session::ToServer;
 use onecopy_wire::{LaneId, Member};
 
+use super::credentials::{LIMITED, sign};
 use super::disk::SimDisk;
 use super::links::{Links, Role, ServerWires};
 use super::network::{End, Packet, decode};
+use crate::coverage::Path;
 use crate::timeline::{Host, LaneInput};
 use crate::trace::Short;
 use crate::world::World;
@@ -83,6 +87,12 @@ impl Lane {
                 self.server.on_report(Arc::clone(report));
             }
         }
+        self.links.draw_saturation(at.world, at.shared.host);
+        for (peer, end) in self.links.estranged(at.world, at.shared.host) {
+            at.world.coverage.note(Path::PeerOfOtherEpoch, true);
+            self.links.close(at.world, end);
+            self.on_closed(at, end, Some(Role::Peer(peer)));
+        }
         self.drive(at, Server::tick);
         let Shared { host, me, ref table, .. } = *at.shared;
         let hello = |route| PartnerHello { member: me, table: table.clone(), lane: self.id, route };
@@ -101,8 +111,9 @@ impl Lane {
         match role.expect("a caller waits for its greeting") {
             Role::Dialling(peer) => self.on_greeting(at, end, peer, decode(&bytes)),
             Role::Node => {
-                let message = decode(&bytes);
+                let mut message = decode(&bytes);
                 at.world.trace(host, format_args!("lane {id} <- {from:?} {message:?}"));
+                self.screen(at, end, &mut message);
                 self.drive(at, |server, io| server.on_node_message(io, end.into(), message));
             }
             Role::Peer(peer) => {
@@ -110,6 +121,20 @@ impl Lane {
                 at.world.trace(host, format_args!("lane {id} <- s{peer} {:?}", Short(&message)));
                 self.drive(at, |server, io| server.on_peer_message(io, peer, message));
             }
+        }
+    }
+
+    /// Believes a node with a limited credential only as far as it has a proof.
+    fn screen(&mut self, at: &mut Surroundings<'_>, end: End, message: &mut ToServer<'_>) {
+        if let ToServer::Witness { shard, seen, proof, .. } = message
+            && at.world.credential_at(end) == Some(LIMITED)
+        {
+            let is_signed = |proof: &Proof, _| {
+                at.world.coverage.note(Path::CheckedProof, *proof == sign(*shard, proof.version))
+            };
+            at.disk.lane = self.id;
+            let claim = (*seen, proof.take());
+            *seen = self.server.proved_version(at.disk, (end.into(), *shard), claim, is_signed);
         }
     }
 
@@ -178,6 +203,8 @@ impl Lane {
                 self.links.assign(at.world, end, Role::Node);
                 if !self.drive(at, |it, io| it.on_node_up(io, end.into(), node, dial, &label)) {
                     self.links.close(at.world, end);
+                } else if at.world.credential_at(end) == Some(LIMITED) {
+                    self.server.limit_grants(end.into(), LIMITED as u32);
                 }
             }
             Caller::Admin => unreachable!("tools ask the machine directly"),

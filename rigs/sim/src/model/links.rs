@@ -7,8 +7,9 @@ use std::time::Duration;
 use onecopy_map_rules::fate::{Fate, leaves_one, named_mirror};
 use onecopy_map_rules::lone_lease::LeaseRequest;
 use onecopy_protocol::copies::CopyEvent;
-use onecopy_server_rules::{ConnId, LaneReport, ServerNet};
+use onecopy_server_rules::{ConnId, CopyObserver, LaneReport, ServerNet};
 use onecopy_wire::frame::{Caller, PartnerHello};
+use onecopy_wire::history::Epoch;
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;
@@ -16,14 +17,18 @@ use onecopy_wire::session::{Reply, ToNode};
 use onecopy_wire::{LaneId, ServerId, ShardId, Time, Version};
 use rustc_hash::FxHashMap;
 
+use super::credentials::sign;
 use super::lane::Shared;
 use super::network::End;
+use crate::coverage::Path;
 use crate::dice::ms;
 use crate::timeline::Host;
 use crate::world::World;
 
 const DIAL_GAP: Duration = ms(100);
 const DIAL_PATIENCE: Duration = ms(1000);
+/// Time for both partners to hear of a new epoch.
+const EPOCH_PATIENCE: Duration = ms(3000);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
@@ -40,6 +45,10 @@ pub struct Links {
     dialled: BTreeMap<ServerLane, (Time, Route)>,
     /// By shard and mirror, the last revision at which a proposal of that has left.
     left: BTreeMap<(ShardId, Option<ServerId>), u64>,
+    /// Since when each link has had a partner of another epoch.
+    foreign: BTreeMap<End, Time>,
+    /// Since when the lane has had no idle moment.
+    saturated: Option<Time>,
 }
 
 impl Links {
@@ -74,6 +83,31 @@ impl Links {
     pub fn lose_all(&mut self) -> Vec<(End, Role)> {
         self.peers.clear();
         self.roles.drain().collect()
+    }
+
+    /// Steps take no time here, so chance decides whether the lane is idle before its next tick.
+    pub fn draw_saturation(&mut self, world: &mut World, host: Host) {
+        let since = self.saturated.unwrap_or(world.clock(host));
+        self.saturated = world.dice.chance(world.config.saturation).then_some(since);
+    }
+
+    /// The links to hang up, as their partners stay in another epoch.
+    pub fn estranged(&mut self, world: &World, host: Host) -> Vec<(ServerLane, End)> {
+        let (now, before) = (world.timeline.now(), std::mem::take(&mut self.foreign));
+        let mut estranged = Vec::new();
+        for (&peer, &end) in &self.peers {
+            let theirs = world.machine(world.network.host_of(end.far())).epoch;
+            if theirs != world.machine(host).epoch && self.roles[&end] == Role::Peer(peer) {
+                let since = before.get(&end).copied().unwrap_or(now);
+                self.foreign.insert(end, since);
+                estranged.extend((now - since > EPOCH_PATIENCE).then_some((peer, end)));
+            }
+        }
+        estranged
+    }
+
+    fn open_link(&self, peer: ServerLane) -> Option<End> {
+        self.peers.get(&peer).copied().filter(|end| self.roles[end] == Role::Peer(peer))
     }
 
     /// Dials the partners that have no link.
@@ -130,6 +164,14 @@ impl ServerNet for ServerWires<'_> {
         self.world.send(end, message);
     }
 
+    fn send_proof(&mut self, conn: ConnId, shard: ShardId, version: Version) {
+        self.to_node(conn, &ToNode::Proof(shard, sign(shard, version)));
+    }
+
+    fn credential_of(&self, conn: ConnId) -> Option<usize> {
+        self.links.role(conn.into()).and_then(|_| self.world.credential_at(conn.into()))
+    }
+
     fn note_unwitnessed(&mut self, shard: ShardId, position: Version) {
         self.world.machine_mut(self.shared.host).unwitnessed.insert(shard, position);
     }
@@ -154,10 +196,20 @@ impl ServerNet for ServerWires<'_> {
     }
 
     fn to_peer(&mut self, server: ServerLane, message: &PeerMessage<'_>) {
-        let link = self.links.peers.get(&server);
-        if let Some(&end) = link.filter(|end| self.links.roles[end] == Role::Peer(server)) {
+        if let Some(end) = self.links.open_link(server) {
             self.world.send(end, message);
         }
+    }
+
+    fn is_backed_up(&self, server: ServerLane) -> bool {
+        let waiting = self.links.open_link(server).map_or(0, |end| self.world.network.backlog(end));
+        let is_full = waiting > self.world.config.backed_up_peer_bytes;
+        self.world.coverage.note(Path::BackedUpPartner, is_full)
+    }
+
+    fn last_idle(&self) -> Time {
+        self.world.coverage.note(Path::SaturatedLane, self.links.saturated.is_some());
+        self.links.saturated.unwrap_or(self.world.clock(self.shared.host))
     }
 
     fn close_peer(&mut self, server: ServerLane) {
@@ -186,9 +238,28 @@ impl ServerNet for ServerWires<'_> {
         }
     }
 
+    fn propose_in(&mut self, epoch: Epoch, proposal: Proposal) {
+        let has_ended = epoch != self.world.coordinators.epoch();
+        if !self.world.coverage.note(Path::ProposalOfOldEpoch, has_ended) {
+            self.propose_move(proposal);
+        }
+    }
+
+    fn epoch(&self) -> Option<Epoch> {
+        Some(self.world.machine(self.shared.host).epoch)
+    }
+
     fn fate(&self, shard: ShardId, revision: u64, mirror: Option<ServerId>) -> Fate {
         let has_left = self.links.left.get(&(shard, mirror)) == Some(&revision);
         if has_left { Fate::Sent } else { Fate::Dropped }
+    }
+
+    fn leader_due(&self) -> Time {
+        self.world.leader_due(self.shared.host)
+    }
+
+    fn majority_due(&self) -> Time {
+        self.world.majority_due(self.shared.host)
     }
 
     fn is_silent_to_majority(&self, server: ServerId) -> bool {
@@ -198,7 +269,9 @@ impl ServerNet for ServerWires<'_> {
     fn ask_lease(&mut self, request: LeaseRequest) {
         self.world.ask_lease(self.shared.host, self.lane, request);
     }
+}
 
+impl CopyObserver for ServerWires<'_> {
     fn observe(&mut self, event: CopyEvent) {
         self.world.observe(self.shared.host, event);
     }

@@ -3,6 +3,7 @@
 pub mod card;
 pub mod clock;
 pub mod coordinators;
+mod credentials;
 pub mod disk;
 pub mod engine;
 pub mod image;

@@ -135,7 +135,8 @@ impl Network {
 impl World {
     /// Opens a connection and sends its first message.
     pub fn dial(&mut self, from: Host, to: Host, caller: Caller) -> End {
-        let hello = &Hello { version: WIRE_VERSION, cluster: ClusterId(0), epoch: None, caller };
+        let epoch = Some(self.machine(from).epoch);
+        let hello = &Hello { version: WIRE_VERSION, cluster: ClusterId(0), epoch, caller };
         let end = End(self.network.sockets.len());
         self.network.sockets.extend([from, to].map(|host| Socket {
             host,

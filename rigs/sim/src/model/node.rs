@@ -107,8 +107,8 @@ impl NodeHost {
         shares.inspect(&scope, |lane, scope| lanes[lane].node.inspect(now, scope))
     }
 
-    pub fn abandon(&mut self, writes: Vec<OpId>) {
-        self.outputs.abandoned = writes;
+    pub fn abandon(&mut self, writes: Vec<OpId>, turns: Vec<OpId>) {
+        (self.outputs.abandoned, self.outputs.unwanted) = (writes, turns);
     }
 
     pub fn take_completed(&mut self) -> Vec<(OpId, Outcome<Page>)> {

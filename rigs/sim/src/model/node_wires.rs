@@ -16,6 +16,7 @@ use onecopy_wire::{Bytes, NodeId, NodeLane};
 
 use super::engine::Engine;
 use super::network::End;
+use crate::coverage::Path;
 use crate::dice::ms;
 use crate::stamp::Stamp;
 use crate::timeline::Host;
@@ -41,6 +42,8 @@ pub(super) struct Outputs {
     pub completed: Vec<(OpId, Outcome<Page>)>,
     /// The writes whose callers have left.
     pub abandoned: Vec<OpId>,
+    /// The updates whose callers left before they had bytes to write.
+    pub unwanted: Vec<OpId>,
     pub engine: Option<Engine>,
     pub kept_notice: Option<(Pair, Notice<'static>, Option<Stamp>)>,
 }
@@ -114,6 +117,10 @@ impl NodeNet<Page> for NodeWires<'_> {
 
     fn is_abandoned(&self, op: OpId) -> bool {
         self.outputs.abandoned.contains(&op)
+    }
+
+    fn is_unwanted(&self, op: OpId) -> bool {
+        self.world.coverage.note(Path::UnwantedTurn, self.outputs.unwanted.contains(&op))
     }
 
     fn complete(&mut self, op: OpId, outcome: Outcome<Page>) {

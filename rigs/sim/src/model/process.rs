@@ -14,6 +14,7 @@ use onecopy_wire::lanes::LaneTable;
 use super::disk::SimDisk;
 use super::lane::{Lane, Shared, Surroundings};
 use super::network::{End, Packet, decode};
+use crate::coverage::Path;
 use crate::dice::us;
 use crate::timeline::{Host, Input, LaneInput};
 use crate::trace::Short;
@@ -144,7 +145,7 @@ impl ServerProcess {
                 lane.on_packet(at, end, packet);
             }
             (None, Packet::Frame(bytes)) => {
-                self.on_hello(world, disk, end, decode::<Hello>(&bytes).caller);
+                self.on_hello(world, disk, end, decode(&bytes));
             }
             (None, Packet::Closed) => world.close(end),
         }
@@ -176,7 +177,13 @@ impl ServerProcess {
         lanes::merge(query, answers, self.lanes.len())
     }
 
-    fn on_hello(&mut self, world: &mut World, disk: &mut SimDisk, end: End, caller: Caller) {
+    fn on_hello(&mut self, world: &mut World, disk: &mut SimDisk, end: End, hello: Hello) {
+        let Hello { epoch, caller, .. } = hello;
+        let is_foreign = epoch != Some(world.machine(self.shared.host).epoch);
+        if world.coverage.note(Path::PeerOfOtherEpoch, is_foreign) {
+            world.send(end, &Greeting::OtherEpoch);
+            return world.close_after_sending(end);
+        }
         let (Caller::Node { route, .. } | Caller::Server(PartnerHello { route, .. })) = caller
         else {
             unreachable!("tools ask the machine directly")

@@ -12,6 +12,7 @@ use super::image::Image;
 use super::network::{End, Packet};
 use super::process::ServerProcess;
 use crate::check::Verdict;
+use crate::coverage::Path;
 use crate::timeline::{Host, Input, LaneInput};
 use crate::world::World;
 
@@ -105,6 +106,7 @@ impl ServerHost {
         // No stop here leaves the note that the store was closed.
         let image = &mut self.disk.durable;
         image.needs_rereading |= !image.cells().is_empty() && Guard::OldDiskIsReread.holds();
+        self.disk.favoured = world.config.has_flash_cache.then(Vec::new);
         let since = Some(world.timeline.now().0);
         let run = Run { since, ..Run::starting(me, self.address.clone()) };
         self.process = Some(ServerProcess::start(world, &mut self.disk, (self.host, run), count));
@@ -170,7 +172,7 @@ impl ServerHost {
                 self.process.as_mut().expect("it runs").tell(world, &mut self.disk, lane, input);
                 self.disk.spare = None;
             }
-            Input::Map(update) => self.tell_lanes(world, &LaneInput::Map(update)),
+            Input::Map(_, update) => self.tell_lanes(world, &LaneInput::Map(update)),
             Input::Tick => self.tell_lanes(world, &LaneInput::Tick),
             Input::Call | Input::Retry(_) | Input::Updater(_) | Input::Alarm => {
                 unreachable!("only nodes have callers")
@@ -200,6 +202,7 @@ impl ServerHost {
             let (records, delay) = if self.is_slow { (1, SLOW) } else { (records, delay) };
             world.wake(self.host, delay, Input::Synced(self.disk.ticket_after(records)));
         }
+        world.coverage.note(Path::FavouredBlock, std::mem::take(&mut self.disk.was_hinted));
         self.disk.verdict.take().unwrap_or(Ok(()))
     }
 

@@ -21,7 +21,7 @@ use onecopy_wire::{BlockAddr, Time, Version};
 use crate::check::{Promise, Verdict, ensure};
 use crate::dice::{Dice, ms};
 use crate::model::coordinators::Coordinators;
-use crate::{Config, Load, Op, Sim};
+use crate::{Config, Coverage, Load, Op, Sim};
 
 /// Where release 0.2.0 ran out of terms.
 const LAST_TERM_OF_FORMAT_1: Version = Version(1_048_575 << 44);
@@ -82,7 +82,7 @@ impl Plan {
 }
 
 /// What some runs came to.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Totals {
     /// Simulated time.
     pub time: Duration,
@@ -98,6 +98,8 @@ pub struct Totals {
     pub longest_wait: Duration,
     /// A hash of every message and its time.
     pub fingerprint: u64,
+    /// The rare paths taken.
+    pub coverage: Coverage,
 }
 
 impl Add for Totals {
@@ -112,6 +114,7 @@ impl Add for Totals {
             map_changes: self.map_changes + other.map_changes,
             longest_wait: self.longest_wait.max(other.longest_wait),
             fingerprint: self.fingerprint ^ other.fingerprint,
+            coverage: self.coverage + other.coverage,
         }
     }
 }
@@ -125,6 +128,7 @@ pub fn run_seed(seed: u64, trace: bool) -> Verdict<Totals> {
             config
                 .with_lanes(&mut Dice::new(!seed))
                 .with_compression(&mut Dice::new(seed ^ 1 << 59))
+                .with_limits(&mut Dice::new(seed ^ 1 << 57))
         },
         |load| {
             let load = load.with_contenders(&mut Dice::new(seed ^ 1 << 63));
@@ -258,6 +262,7 @@ impl Sim {
             map_changes: self.world.coordinators.applied,
             longest_wait: self.callers.longest_wait,
             fingerprint: self.world.network.fingerprint,
+            coverage: self.world.coverage.clone(),
         }
     }
 

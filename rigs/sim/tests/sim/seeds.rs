@@ -1,6 +1,6 @@
 //! Random runs.
 
-use onecopy_sim::{Plan, run_seed, run_seed_in_one_lane, scale};
+use onecopy_sim::{Path, Plan, Totals, run_seed, run_seed_in_one_lane, scale};
 use rayon::prelude::*;
 
 /// Seeds that once failed. `journal/simulator.md` says why.
@@ -40,18 +40,20 @@ const REGRESSIONS: &[u64] = &[
     5_007_702_439,
 ];
 
-fn run_all(seeds: impl ParallelIterator<Item = u64>) {
-    seeds.for_each(|seed| {
-        if let Err(violation) = run_seed(seed, false) {
+fn run_all(seeds: impl ParallelIterator<Item = u64>) -> Totals {
+    let run = |seed| {
+        run_seed(seed, false).unwrap_or_else(|violation| {
             let plan = Plan::of(seed);
             panic!("{plan:?} {violation}\nsee it with `cargo run -p onecopy-sim replay {seed}`");
-        }
-    });
+        })
+    };
+    seeds.map(run).reduce(Totals::default, |sum, totals| sum + totals)
 }
 
 #[test]
 fn random_runs_keep_every_promise() {
-    run_all((0..3000).into_par_iter());
+    let coverage = run_all((0..3000).into_par_iter()).coverage;
+    assert!(Path::ALL.iter().all(|&path| coverage.count(path) > 0), "{coverage}");
 }
 
 #[test]

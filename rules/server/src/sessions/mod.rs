@@ -4,3 +4,4 @@ pub(crate) mod attachments;
 pub(crate) mod contests;
 pub(crate) mod from_nodes;
 pub(crate) mod nodes;
+pub(crate) mod proofs;

@@ -32,7 +32,7 @@ use self::quotas::Quotas;
 use crate::cache::index::Index;
 use crate::cache::sweep::Sweep;
 use crate::primary::Readership;
-use crate::{Arena, ServerNet};
+use crate::{Arena, CopyObserver};
 
 /// The most slots that one step of the sweep frees, at a few cache misses each.
 const MAX_SWEPT_OUT: usize = 2048;
@@ -231,7 +231,7 @@ impl Ram {
     /// Adds a copy, unless there is no room and the policy prefers what is here. Says which.
     pub fn insert(
         &mut self,
-        net: &mut dyn ServerNet,
+        net: &mut dyn CopyObserver,
         lease: LeaseKey,
         it: Resident,
         bytes: &Block,
@@ -244,7 +244,7 @@ impl Ram {
         true
     }
 
-    pub fn remove(&mut self, net: &mut dyn ServerNet, slot: u32) {
+    pub fn remove(&mut self, net: &mut dyn CopyObserver, slot: u32) {
         let Slot { resident, place } = &mut self.slots[slot as usize];
         let Resident { addr, token, .. } = resident.take().expect("it is in use");
         let place = *place;
@@ -273,7 +273,7 @@ impl Ram {
 
     /// Frees, among the next `slots`, those whose copies are unwanted.
     /// Also takes a step towards the lane's share of the server's RAM.
-    pub fn sweep(&mut self, net: &mut dyn ServerNet, slots: usize) {
+    pub fn sweep(&mut self, net: &mut dyn CopyObserver, slots: usize) {
         self.approach_target(net);
         let mut removals = 0;
         for _ in 0..slots {
@@ -312,7 +312,12 @@ impl Ram {
     }
 
     /// A vacant slot, with a frame to go with it, unless the policy prefers what is here.
-    fn make_room(&mut self, net: &mut dyn ServerNet, addr: BlockAddr, rank: Rank) -> Option<u32> {
+    fn make_room(
+        &mut self,
+        net: &mut dyn CopyObserver,
+        addr: BlockAddr,
+        rank: Rank,
+    ) -> Option<u32> {
         let mut freed = 0;
         while freed < BLOCK_SIZE || !self.has_room() {
             let Room::InPlaceOf(victim) = self.room_for(addr, rank)? else { break };

@@ -10,7 +10,7 @@ use onecopy_wire::map::Volumes;
 use onecopy_wire::{BLOCK_SIZE, VolumeId};
 
 use super::shares::{Claim, by_weight, divide};
-use super::{Ram, ServerNet};
+use super::{CopyObserver, Ram};
 use crate::lane::host::Host;
 use crate::{Arena, Server, ServerIo};
 
@@ -143,7 +143,7 @@ impl Ram {
 
     pub(super) fn take_first(
         &mut self,
-        net: &mut dyn ServerNet,
+        net: &mut dyn CopyObserver,
         pool: &mut RamPool,
         lane: usize,
         volumes: &Volumes,

@@ -2,7 +2,7 @@
 //! follow the number of blocks that fit in them. Both come and go at the end.
 
 use super::frames::Usage;
-use super::{Place, Ram, ServerNet, Slot};
+use super::{CopyObserver, Place, Ram, Slot};
 
 /// The most frames that one step adds, at a cache miss or two each.
 const MAX_ADDED: usize = 16_384;
@@ -12,7 +12,7 @@ const MAX_MOVED: usize = 1024;
 const SPARE_SLOTS: usize = 16;
 
 impl Ram {
-    pub(super) fn approach_target(&mut self, net: &mut dyn ServerNet) {
+    pub(super) fn approach_target(&mut self, net: &mut dyn CopyObserver) {
         if self.target > self.capacity() {
             self.frames.grow(self.target.min(self.capacity() + MAX_ADDED));
             self.add_slots();
@@ -50,7 +50,7 @@ impl Ram {
     }
 
     /// The least valuable blocks leave, wherever they lie, until the rest fit.
-    fn drop_frames(&mut self, net: &mut dyn ServerNet, capacity: usize) {
+    fn drop_frames(&mut self, net: &mut dyn CopyObserver, capacity: usize) {
         while self.frames.used() > capacity {
             if let Some(victim) = self.policy.least(|slot| Slot::is_used(&self.slots, slot)) {
                 self.remove(net, victim);
@@ -67,7 +67,7 @@ impl Ram {
         }
     }
 
-    fn drop_slots(&mut self, net: &mut dyn ServerNet, limit: usize) {
+    fn drop_slots(&mut self, net: &mut dyn CopyObserver, limit: usize) {
         let tail = limit as u32..self.slots.len() as u32;
         for slot in tail.clone() {
             // What the sweep is after must not get behind it.

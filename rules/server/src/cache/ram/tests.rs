@@ -3,18 +3,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use onecopy_map_rules::lone_lease::LeaseRequest;
 use onecopy_wire::block::mix;
-use onecopy_wire::lanes::{Route, ServerLane};
-use onecopy_wire::map::{Proposal, Share, Volume};
-use onecopy_wire::peer::PeerMessage;
-use onecopy_wire::session::ToNode;
+use onecopy_wire::map::{Share, Volume};
 use onecopy_wire::{BLOCK_SIZE, VolumeId, checksum};
 use rustc_hash::FxHashSet;
 use shuttle::rand::{Rng, thread_rng};
 
 use super::*;
-use crate::{ConnId, LaneReport};
 
 pub const SHARDS: usize = 8;
 pub const VOLUME: VolumeId = VolumeId(1);
@@ -23,16 +18,7 @@ pub const VOLUME: VolumeId = VolumeId(1);
 #[derive(Default)]
 pub struct Copies(FxHashSet<(BlockAddr, u64)>);
 
-impl ServerNet for Copies {
-    fn to_node(&mut self, _: ConnId, _: &ToNode<'_>) {}
-    fn close_node(&mut self, _: ConnId) {}
-    fn add_partner(&mut self, _: ServerLane, _: Route) {}
-    fn remove_partner(&mut self, _: ServerLane) {}
-    fn to_peer(&mut self, _: ServerLane, _: &PeerMessage<'_>) {}
-    fn close_peer(&mut self, _: ServerLane) {}
-    fn report(&mut self, _: Arc<LaneReport>) {}
-    fn ask_lease(&mut self, _: LeaseRequest) {}
-    fn propose(&mut self, _: &[Proposal]) {}
+impl CopyObserver for Copies {
     fn observe(&mut self, event: CopyEvent) {
         match event {
             CopyEvent::Installed { addr, token, .. } => assert!(self.0.insert((addr, token.0))),
