@@ -1,19 +1,22 @@
 //! Data that an earlier version stored still opens, whole.
 //!
-//! Each archive in `tests/stored` is the directory of a stopped or killed cluster, without its credentials.
-//! When a format changes, add one with `cargo test --test stored_data -- --ignored`, and keep the rest.
+//! Each archive in `tests/stored` is the directory of a stopped or killed cluster, without its
+//! credentials, or a volume's exports. At a release, add some with `tests/stored/make.py`.
 
 mod common;
 
+use std::fs;
 use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
-use std::{fs, thread};
 
-use common::{BINARY, Onecopy, TestCluster, assert_holds, files, fill, pattern, scratch, server};
-use onecopy_client::{Client, Options, Placement};
+use common::{BINARY, Onecopy, TestCluster, assert_holds, files, scratch, server};
+use onecopy_client::{Client, Options, Volume};
+use onecopy_cluster::Control;
 use onecopy_launch::{LocalCluster, Role, Spec};
+use onecopy_wire::crc32c;
+use tempfile::TempDir;
 
 const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
 /// Where an archive has its hosts' notes, which belong among the credentials.
@@ -24,8 +27,120 @@ const REWRITTEN: Range<u64> = 400..450;
 const DISCARDED: Range<u64> = 450..500;
 const FAR: Range<u64> = 1 << 32..(1 << 32) + 20;
 
-fn tar(dir: &Path, arguments: &[&str]) {
-    assert!(Command::new("tar").current_dir(dir).args(arguments).status().unwrap().success());
+macro_rules! archives {
+    (
+        clusters { $($cluster:ident: $cluster_file:literal, $check:ident;)* }
+        exports { $($exports:ident: $exports_file:literal;)* }
+    ) => {
+        const TESTED: &[&str] = &[$($cluster_file,)* $($exports_file,)*];
+
+        $(mod $cluster {
+            #[test]
+            fn reads_back_from_either_server() {
+                super::check_cluster($cluster_file, |_| {}, super::$check);
+            }
+
+            #[test]
+            fn reads_back_after_a_restore() {
+                super::check_cluster($cluster_file, super::restore, super::$check);
+            }
+        })*
+
+        $(#[test]
+        fn $exports() {
+            check_exports($exports_file);
+        })*
+    };
+}
+
+archives! {
+    clusters {
+        stopped_0_1_0: "0.1.0", assert_whole;
+        stopped_0_2_0: "0.2.0", assert_whole;
+        killed_0_2_0: "0.2.0-killed", assert_whole;
+        stopped_5184592: "5184592", assert_whole;
+        killed_5184592: "5184592-killed", assert_whole;
+        stopped_317d1f6: "317d1f6", assert_whole;
+        killed_317d1f6: "317d1f6-killed", assert_whole;
+        killed_01ee0fc: "01ee0fc-killed", assert_whole;
+        stopped_53984cc: "53984cc", assert_whole;
+        killed_53984cc: "53984cc-killed", assert_whole;
+        stopped_0_3_0: "0.3.0", assert_whole;
+        killed_0_3_0: "0.3.0-killed", assert_whole;
+        stopped_7c9d4db: "7c9d4db", assert_whole_after_events;
+        killed_7c9d4db: "7c9d4db-killed", assert_whole_after_events;
+        outage_7c9d4db: "7c9d4db-outage", assert_whole_after_outage;
+    }
+    exports {
+        exports_of_5184592_import: "5184592-exports";
+        exports_of_317d1f6_import: "317d1f6-exports";
+        exports_of_7c9d4db_import: "7c9d4db-exports";
+    }
+}
+
+#[test]
+fn every_archive_has_its_tests() {
+    for path in files(Path::new(ARCHIVES)) {
+        let name = path.file_name().unwrap().to_str().unwrap().strip_suffix(".tar.gz");
+        assert!(name.is_none_or(|name| TESTED.contains(&name)), "{path:?}");
+    }
+}
+
+#[test]
+fn a_volume_stays_attached() {
+    let is_attached = |cluster: &LocalCluster| {
+        assert!(Control::new(cluster.file()).volume("attached").unwrap().attachment.is_some());
+    };
+    check_cluster("7c9d4db-killed", |_| {}, is_attached);
+}
+
+fn unpack(archive: &str) -> TempDir {
+    let (dir, archive) = (scratch(), format!("{ARCHIVES}/{archive}.tar.gz"));
+    let mut tar = Command::new("tar");
+    tar.current_dir(&dir).args(["--extract", "--no-same-owner", "--file", &archive]);
+    assert!(tar.status().unwrap().success());
+    dir
+}
+
+/// Starts an archive's cluster after `prepare`, and runs `check` with each server alone.
+fn check_cluster(archive: &str, prepare: fn(&Path), check: fn(&LocalCluster)) {
+    let dir = unpack(archive);
+    put_back_host_notes(dir.path());
+    prepare(dir.path());
+    let mut cluster =
+        LocalCluster::start(Path::new(BINARY), dir.path(), &common::in_lanes()).unwrap();
+    for id in [0, 1] {
+        cluster.kill(server(id));
+        check(&cluster);
+        cluster.restart(server(id)).unwrap();
+        cluster.wait_until_settled(common::PATIENCE).unwrap();
+    }
+}
+
+fn check_exports(archive: &str) {
+    let (dir, cluster) = (unpack(archive), TestCluster::start(2));
+    cluster.onecopy("volume import file").arg(dir.path().join("file")).ok();
+    cluster.onecopy("volume import saved").arg(dir.path().join("stream")).ok();
+    let stream = fs::read(dir.path().join("stream")).unwrap();
+    cluster.onecopy("volume import piped - --size 1MiB").stdin(&stream).ok();
+    for name in ["file", "saved", "piped"] {
+        let volume = open(&cluster, name);
+        assert_eq!(volume.blocks(), 128);
+        assert_holds(&volume, 0..10, 0);
+        assert_zeros(&volume, 10..100);
+        assert_holds(&volume, 100..110, 0);
+        assert_zeros(&volume, 110..128);
+    }
+}
+
+fn open(cluster: &LocalCluster, name: &str) -> Volume {
+    Client::connect(cluster.file(), Options::default()).unwrap().volume(name).unwrap()
+}
+
+#[track_caller]
+fn assert_zeros(volume: &Volume, blocks: Range<u64>) {
+    let pages = volume.read_many(blocks).unwrap();
+    assert!(pages.iter().all(|page| page.iter().all(|&byte| byte == 0)));
 }
 
 fn assert_whole(cluster: &LocalCluster) {
@@ -34,41 +149,44 @@ fn assert_whole(cluster: &LocalCluster) {
     assert_holds(&volume, WRITTEN, 0);
     assert_holds(&volume, REWRITTEN, 1);
     assert_holds(&volume, FAR, 0);
-    let discarded = volume.read_many(DISCARDED).unwrap();
-    assert!(discarded.iter().all(|page| page.iter().all(|&byte| byte == 0)));
+    assert_zeros(&volume, DISCARDED);
     assert!(client.volume("deleted").is_err());
 }
 
-fn put_back_host_notes(dir: &Path) {
-    if dir.join(NOTES).exists() {
-        let prepared = LocalCluster::prepare(Path::new(BINARY), dir, &Spec::default()).unwrap();
-        fs::rename(dir.join(NOTES), prepared.file().credentials.join("state")).unwrap();
-    }
+fn assert_whole_after_outage(cluster: &LocalCluster) {
+    assert_whole(cluster);
+    let volume = open(cluster, "unwitnessed");
+    (0..1024).step_by(16).for_each(|block| assert_holds(&volume, block..block + 1, 1));
 }
 
-/// Starts each archive's cluster after `prepare`, and reads every block from each server alone.
-fn check_archives(prepare: impl Fn(&Path)) {
-    let archives = files(Path::new(ARCHIVES));
-    assert!(!archives.is_empty());
-    for archive in archives {
-        let dir = scratch();
-        tar(dir.path(), &["--extract", "--no-same-owner", "--file", archive.to_str().unwrap()]);
-        put_back_host_notes(dir.path());
-        prepare(dir.path());
-        let mut cluster =
-            LocalCluster::start(Path::new(BINARY), dir.path(), &common::in_lanes()).unwrap();
-        for id in [0, 1] {
-            cluster.kill(server(id));
-            assert_whole(&cluster);
-            cluster.restart(server(id)).unwrap();
-            cluster.wait_until_settled(common::PATIENCE).unwrap();
+fn assert_whole_after_events(cluster: &LocalCluster) {
+    assert_whole(cluster);
+    assert_holds(&open(cluster, "detached"), 0..20, 0);
+    for (name, round) in [("lost", 1), ("resized", 0)] {
+        let volume = open(cluster, name);
+        assert_holds(&volume, 0..10, round);
+        assert_zeros(&volume, 10..20);
+    }
+    let resized = Control::new(cluster.file()).volume("resized").unwrap();
+    assert_eq!((resized.blocks, resized.compression, resized.victim_cache), (256, true, false));
+    assert!(resized.ram_limit.is_some());
+}
+
+fn put_back_host_notes(dir: &Path) {
+    if !dir.join(NOTES).exists() {
+        return;
+    }
+    // Some are named after the path of their process's directory, which has changed.
+    for note in files(&dir.join(NOTES)) {
+        let name = Vec::from_iter(note.file_name().unwrap().to_str().unwrap().split('.'));
+        if let [process, _, kind] = name[..] {
+            let data = dir.join(process.split_once('-').unwrap().1).canonicalize().unwrap();
+            let sum = crc32c(data.as_os_str().as_bytes());
+            fs::rename(&note, note.with_file_name(format!("{process}.{sum:08x}.{kind}"))).unwrap();
         }
     }
-}
-
-#[test]
-fn every_block_of_every_archive_reads_back_from_either_server() {
-    check_archives(|_| {});
+    let prepared = LocalCluster::prepare(Path::new(BINARY), dir, &Spec::default()).unwrap();
+    fs::rename(dir.join(NOTES), prepared.file().credentials.join("state")).unwrap();
 }
 
 /// Plans from coordinator 0's directory, and gives every coordinator an empty one.
@@ -78,7 +196,7 @@ fn restore(dir: &Path) {
     let (path, backup) = (dir.join("plan"), cluster.data_dir(Role::Coordinator(0)));
     let mut plan = onecopy("restore plan --accept-data-loss --coordinator 0 --backup");
     plan = plan.arg(backup).arg("--out").arg(&path);
-    for id in [0, 1] {
+    for id in 0..cluster.file().servers.len() as u32 {
         let out = dir.join(format!("{id}.survey"));
         let survey = onecopy(&format!("restore survey --server {id} --data"));
         survey.arg(cluster.data_dir(server(id))).arg("--out").arg(&out).ok();
@@ -93,59 +211,4 @@ fn restore(dir: &Path) {
         }
         onecopy(&format!("restore apply --{role} --data")).arg(data).arg(&path).ok();
     }
-}
-
-#[test]
-fn every_block_of_every_archive_reads_back_after_a_restore() {
-    check_archives(restore);
-}
-
-#[test]
-#[ignore = "writes new archives"]
-fn archive_this_version() {
-    let version = env!("CARGO_PKG_VERSION");
-    let mut stopped = filled();
-    stopped.stop();
-    archive(&stopped, version);
-
-    let mut killed = filled();
-    killed.onecopy("volume create busy --size 8MiB").ok();
-    let options = Options { cache: 0, timeout: Duration::from_secs(2), ..Options::default() };
-    let busy = Client::connect(killed.file(), options).unwrap().volume("busy").unwrap();
-    fill(&busy, 0..64, 0, Placement::Uncached);
-    thread::scope(|scope| {
-        scope.spawn(|| (0..64).cycle().find(|&it| busy.write(it, &pattern(it, 1)).is_err()));
-        thread::sleep(Duration::from_millis(100));
-        killed.processes().into_iter().rev().for_each(|role| killed.kill(role));
-    });
-    archive(&killed, &format!("{version}-killed"));
-}
-
-fn filled() -> TestCluster {
-    let (servers, ram) = (Some(2), Some(1 << 20));
-    let cluster = TestCluster::with(&Spec { servers, ram, flash_cache: ram, ..Spec::default() });
-    cluster.onecopy("volume create deleted --size 1MiB").ok();
-    cluster.onecopy("volume create db --size 64TiB").ok();
-    let client = cluster.client(0);
-    fill(&client.volume("deleted").unwrap(), 0..20, 0, Placement::Uncached);
-    cluster.onecopy("volume delete deleted --yes").ok();
-    let volume = client.volume("db").unwrap();
-    for (blocks, round) in [(WRITTEN.start..DISCARDED.end, 0), (REWRITTEN, 1), (FAR, 0)] {
-        fill(&volume, blocks, round, Placement::Uncached);
-    }
-    volume.discard_range(DISCARDED).unwrap();
-    assert_whole(&cluster);
-    cluster
-}
-
-fn archive(cluster: &TestCluster, name: &str) {
-    // Saving it takes this machine's path out of it.
-    cluster.file().save(cluster.file_path()).unwrap();
-    fs::rename(cluster.file().credentials.join("state"), cluster.dir().join(NOTES)).unwrap();
-    let archive = format!("{ARCHIVES}/{name}.tar.gz");
-    assert!(!Path::new(&archive).exists(), "raise the version, and keep the old archive");
-    let servers = ["cluster.toml", NOTES, "server-0", "server-1"];
-    let coordinators = ["coordinator-0", "coordinator-1", "coordinator-2"];
-    let options = ["--create", "--gzip", "--sparse", "--numeric-owner", "--file", &archive];
-    tar(cluster.dir(), &[&options[..], &servers[..], &coordinators[..]].concat());
 }
