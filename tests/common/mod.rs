@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::Output;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
-use std::{fs, thread};
+use std::{env, fs, thread};
 
 use onecopy_client::{Client, Options, Placement, Volume};
 use onecopy_cluster::{ClusterFile, HostNotes};
@@ -155,9 +155,10 @@ pub fn in_lanes() -> Spec {
     Spec { threads: Some(Threads::Unequal), ..Spec::default() }
 }
 
-/// A temporary directory on the build's disk, which unlike /tmp is seldom in RAM.
+/// A temporary directory on the build's disk, unless `cargo xtask test` has given the test tmpfs.
 pub fn scratch() -> TempDir {
-    tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+    let parent = env::var_os("ONECOPY_TEST_DIR").unwrap_or(env!("CARGO_TARGET_TMPDIR").into());
+    tempfile::tempdir_in(parent).unwrap()
 }
 
 pub fn server(id: u32) -> Role {

@@ -53,7 +53,7 @@ fn import(site: &Site, image: &str, volume: &str) {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_stranger_is_refused_and_the_frozen_instance_goes_on() {
     let site = Site::new("1GiB");
     let mut production = site.set_up("autovacuum = off");
@@ -77,7 +77,7 @@ fn a_stranger_is_refused_and_the_frozen_instance_goes_on() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_copy_of_a_running_instance_is_refused_and_the_frozen_instance_goes_on() {
     let site = Site::new("1GiB");
     let mut production = site.set_up("autovacuum = off");
@@ -102,7 +102,7 @@ fn a_copy_of_a_running_instance_is_refused_and_the_frozen_instance_goes_on() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_copy_of_a_stopped_instance_starts_once_it_is_adopted_and_then_the_original_does_not() {
     let site = Site::new("1GiB");
     let postgres = site.set_up("");
@@ -124,7 +124,7 @@ fn a_copy_of_a_stopped_instance_starts_once_it_is_adopted_and_then_the_original_
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_directory_that_was_set_back_in_place_is_refused() {
     let site = Site::new("1GiB");
     let postgres = site.set_up("autovacuum = off");
@@ -149,7 +149,7 @@ fn a_directory_that_was_set_back_in_place_is_refused() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn an_image_is_restored_with_the_directories_of_its_moment_and_with_no_others() {
     let site = Site::new("2GiB");
     site.initdb(FIRST, "autovacuum = off");
@@ -202,7 +202,7 @@ fn assert_outdates_the_directory(site: &Site, postgres: Instance, change: &str) 
 
 /// Its WAL would end before the volume's pages, with no checkpoint and hardly any time between.
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_directory_from_just_before_the_volume_changed_is_refused() {
     let site = Site::new("1GiB");
     let mut postgres = site.set_up("autovacuum = off\nshared_buffers = 1MB");
@@ -220,7 +220,7 @@ fn a_directory_from_just_before_the_volume_changed_is_refused() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_snapshot_from_before_a_commit_that_wrote_no_page_is_refused() {
     let site = Site::new("1GiB");
     let settings = "autovacuum = off\nbgwriter_lru_maxpages = 0\nmax_prepared_transactions = 1";
@@ -238,7 +238,7 @@ fn a_snapshot_from_before_a_commit_that_wrote_no_page_is_refused() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_commit_is_not_acknowledged_while_the_stamp_cannot_change() {
     let site = Site::new("1GiB");
     let _postgres = site.set_up("autovacuum = off\nbgwriter_lru_maxpages = 0");
@@ -250,7 +250,7 @@ fn a_commit_is_not_acknowledged_while_the_stamp_cannot_change() {
 
 /// Only the table's file has its size, so the copy would show it empty.
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_tablespace_from_before_a_table_that_skipped_the_wal_is_refused() {
     let site = Site::new("1GiB");
     let postgres = site.set_up("autovacuum = off\nwal_level = minimal\nmax_wal_senders = 0");

@@ -49,7 +49,7 @@ fn assert_starts_whole(site: &Site) {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn an_unmounted_directory_fails_checkpoints_and_the_restart_after_a_crash() {
     let site = Site::new("1GiB");
     let mut postgres = set_up(&site);
@@ -68,7 +68,7 @@ fn an_unmounted_directory_fails_checkpoints_and_the_restart_after_a_crash() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_directory_that_is_unmounted_during_recovery_costs_no_page() {
     let site = Site::new("1GiB");
     let postgres = set_up(&site);
@@ -90,7 +90,7 @@ fn a_directory_that_is_unmounted_during_recovery_costs_no_page() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn nor_does_one_that_is_unmounted_before_the_first_record() {
     let site = Site::new("1GiB");
     let postgres = set_up(&site);
@@ -106,7 +106,7 @@ fn nor_does_one_that_is_unmounted_before_the_first_record() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn an_older_directory_under_a_running_instance_is_not_stamped_and_costs_no_page() {
     let site = Site::new("1GiB");
     // PostgreSQL would itself notice pages in its buffers that lie past a file's end.
@@ -124,7 +124,7 @@ fn an_older_directory_under_a_running_instance_is_not_stamped_and_costs_no_page(
 
 /// Each would take the older file's one page for the whole table, and free the rest.
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn an_older_directory_is_not_vacuumed_copied_or_read() {
     let site = Site::new("1GiB");
     let postgres = set_up(&site);
@@ -149,7 +149,7 @@ fn meet_the_older_directory(site: &Site, before: &str, meanwhile: &str) {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_session_that_met_an_older_directory_does_not_keep_its_files() {
     let site = Site::new("1GiB");
     set_up(&site).end(Signal::INT);
@@ -162,7 +162,7 @@ fn a_session_that_met_an_older_directory_does_not_keep_its_files() {
 
 /// The older file is as long as the session last saw the true one.
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_file_that_a_session_opens_again_is_checked_again() {
     let site = Site::new("1GiB");
     set_up(&site).end(Signal::INT);
@@ -181,7 +181,7 @@ fn a_file_that_a_session_opens_again_is_checked_again() {
 
 /// A hash index doubles without asking for its size first.
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_hash_index_does_not_grow_from_an_older_files_size() {
     /// One row short of what 32 buckets take.
     const ROWS: u32 = 307 * 32 - 1;
@@ -206,7 +206,7 @@ fn a_hash_index_does_not_grow_from_an_older_files_size() {
 
 /// It has the right stamp. Only a recovery can give it what it lacks.
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_copy_since_the_last_checkpoint_costs_no_row() {
     let site = Site::new("1GiB");
     set_up(&site).end(Signal::INT);
@@ -236,7 +236,7 @@ fn a_copy_since_the_last_checkpoint_costs_no_row() {
 
 /// None of these reads a size.
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn nothing_is_made_missed_or_dropped_in_another_directory() {
     let site = Site::new("1GiB");
     let _postgres = set_up(&site);
@@ -266,7 +266,7 @@ fn times_open(file: &Path) -> usize {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_disk_that_hangs_holds_up_no_other_tablespace() {
     let site = Site::new("1GiB");
     let postgres = set_up(&site);
@@ -289,7 +289,7 @@ fn a_disk_that_hangs_holds_up_no_other_tablespace() {
 
 /// Redo meets the CREATE TABLESPACE, with the path that it had then.
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_link_that_was_corrected_after_a_crash_stays() {
     let site = Site::new("1GiB");
     let postgres = set_up(&site);
@@ -311,7 +311,7 @@ fn a_link_that_was_corrected_after_a_crash_stays() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn redo_leaves_no_link_to_the_path_that_a_dropped_tablespace_had() {
     let site = Site::new("1GiB");
     let postgres = set_up(&site);
@@ -331,7 +331,7 @@ fn redo_leaves_no_link_to_the_path_that_a_dropped_tablespace_had() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn there_can_be_more_tablespaces_than_the_soft_limit_on_open_files() {
     const LIMIT: usize = 100;
     let site = Site::new("1GiB");
@@ -347,7 +347,7 @@ fn there_can_be_more_tablespaces_than_the_soft_limit_on_open_files() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn two_directories_that_were_swapped_are_refused() {
     let site = Site::new("1GiB");
     let postgres = set_up(&site);
@@ -363,7 +363,7 @@ fn two_directories_that_were_swapped_are_refused() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_directory_that_cannot_be_stamped_fails_the_checkpoint_and_an_older_one_is_refused() {
     let site = Site::new("1GiB");
     let postgres = set_up(&site);
@@ -378,7 +378,7 @@ fn a_directory_that_cannot_be_stamped_fails_the_checkpoint_and_an_older_one_is_r
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_directory_that_only_the_start_makes_room_in_does_not_stop_it() {
     let site = Site::new("1GiB");
     let postgres = set_up(&site);
@@ -394,7 +394,7 @@ fn a_directory_that_only_the_start_makes_room_in_does_not_stop_it() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_start_that_cannot_write_its_stamp_removes_temporary_files_and_nothing_else() {
     let site = Site::new("1GiB");
     set_up(&site).end(Signal::QUIT);
@@ -426,7 +426,7 @@ fn a_start_that_cannot_write_its_stamp_removes_temporary_files_and_nothing_else(
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 #[should_panic(expected = "the stamp needs a new file")]
 fn a_start_needs_no_new_file_for_its_stamp() {
     let site = Site::new("1GiB");
@@ -459,7 +459,7 @@ fn assert_the_second_can_be_dropped(site: &Site) {
 
 /// Redo makes the first one's link again, and finds the second's files there.
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_directory_that_two_tablespaces_had_in_turn_is_accepted() {
     let site = Site::new("1GiB");
     let mut postgres = set_up(&site);
@@ -473,7 +473,7 @@ fn a_directory_that_two_tablespaces_had_in_turn_is_accepted() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_link_that_an_earlier_release_left_goes_with_the_directory() {
     let site = Site::new("1GiB");
     let postgres = set_up(&site);
@@ -484,7 +484,7 @@ fn a_link_that_an_earlier_release_left_goes_with_the_directory() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_stamp_that_names_no_tablespace_still_opens() {
     let site = Site::new("1GiB");
     let postgres = set_up(&site);
@@ -512,7 +512,7 @@ fn leave_an_orphan(site: &Site) -> u32 {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_tablespace_that_was_never_committed_is_forgotten_at_the_retry() {
     let site = Site::new("1GiB");
     set_up(&site).end(Signal::INT);
@@ -527,7 +527,7 @@ fn a_tablespace_that_was_never_committed_is_forgotten_at_the_retry() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_start_that_misses_such_a_tablespace_names_what_to_remove() {
     let site = Site::new("1GiB");
     set_up(&site).end(Signal::INT);
@@ -541,7 +541,7 @@ fn a_start_that_misses_such_a_tablespace_names_what_to_remove() {
 
 /// A known issue: a start cannot read the catalog, so this looks like a link that was lost.
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 #[should_panic(expected = "the start is refused")]
 fn removing_the_link_of_a_tablespace_that_was_never_committed_is_enough() {
     let site = Site::new("1GiB");
@@ -564,7 +564,7 @@ fn start_with_one_in_place(site: &Site) -> (Instance, String) {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn an_in_place_tablespace_can_be_dropped() {
     let site = Site::new("1GiB");
     let (postgres, path) = start_with_one_in_place(&site);
@@ -575,7 +575,7 @@ fn an_in_place_tablespace_can_be_dropped() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn redo_passes_the_drop_of_an_in_place_tablespace_that_has_a_stray_file() {
     let site = Site::new("1GiB");
     let (postgres, path) = start_with_one_in_place(&site);

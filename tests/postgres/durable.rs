@@ -13,7 +13,7 @@ use crate::trace::{STRACE_OPTIONS, Unsynced};
 const END: &str = "end-of-the-test";
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_checkpoint_syncs_every_segment_of_a_copied_database_and_every_record() {
     let site = Site::new("2GiB");
     site.initdb(FIRST, "autovacuum = off\nwal_compression = pglz");

@@ -64,7 +64,7 @@ impl Load {
 
 /// `POSTGRES_FREEZE=60s` lengthens the freeze.
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn pgbench_stays_right_through_a_kill_a_freeze_unruly_notices_and_crashes() {
     let freeze = env::var("POSTGRES_FREEZE").unwrap_or("5s".into());
     let mut site = Site::new("1GiB");

@@ -55,7 +55,7 @@ fn assert_every_slip_is_refused(site: &Site) {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_start_that_would_look_in_the_wrong_place_is_refused_and_changes_nothing() {
     let site = Site::new("1GiB");
     // Recovery has the most to lose.
@@ -71,7 +71,7 @@ fn a_start_that_would_look_in_the_wrong_place_is_refused_and_changes_nothing() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_marker_that_changes_under_a_running_instance_changes_nothing() {
     let site = Site::new("1GiB");
     let mut postgres = set_up(&site);
@@ -86,7 +86,7 @@ fn a_marker_that_changes_under_a_running_instance_changes_nothing() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_volume_that_was_swapped_shrunk_or_made_anew_is_refused() {
     let site = Site::new("1GiB");
     // Before any checkpoint, the directory's last stamp but one was that of a blank volume.
@@ -109,7 +109,7 @@ fn a_volume_that_was_swapped_shrunk_or_made_anew_is_refused() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_dropped_tablespace_frees_its_directory_and_the_instance() {
     let site = Site::new("1GiB");
     let mut postgres = set_up(&site);
@@ -151,7 +151,7 @@ fn go_back_to_format_1(site: &Site) {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn an_instance_of_format_1_opens_whole_and_gains_the_checks() {
     let site = Site::new("1GiB");
     set_up(&site).end(Signal::QUIT);

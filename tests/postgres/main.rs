@@ -1,5 +1,8 @@
-//! PostgreSQL with a tablespace on a real cluster. These tests fetch and build PostgreSQL, which
-//! needs Debian, bison and flex, so run them with `cargo test --test postgres -- --ignored`.
+//! PostgreSQL with a tablespace on a real cluster. Building it needs Debian, bison and flex:
+//!
+//! ```sh
+//! cargo xtask postgres && cargo xtask test --test postgres -- --ignored
+//! ```
 
 #[path = "../common/mod.rs"]
 mod common;

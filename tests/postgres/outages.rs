@@ -19,7 +19,7 @@ const TABLE: &str = "CREATE TABLE t AS SELECT generate_series(1, 100000) AS n";
 const SUM: &str = "5000050000";
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_checkpoint_waits_for_writes_that_a_frozen_server_holds_up() {
     let site = Site::new("1GiB");
     let mut postgres = site.set_up("autovacuum = off");
@@ -36,7 +36,7 @@ fn a_checkpoint_waits_for_writes_that_a_frozen_server_holds_up() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn with_no_server_queries_wait_and_an_immediate_shutdown_does_not() {
     let mut site = Site::new("1GiB");
     let postgres = site.set_up("autovacuum = off");
@@ -106,7 +106,7 @@ pub fn session(site: &Site, database: &str, first: &str) -> impl FnMut(&str) -> 
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn without_a_lease_every_way_to_read_waits_and_a_rollback_does_not() {
     let site = Site::new("1GiB");
     let postgres = site.set_up("autovacuum = off");
@@ -144,7 +144,7 @@ fn without_a_lease_every_way_to_read_waits_and_a_rollback_does_not() {
 
 /// PostgreSQL cuts only those of a relation's files that are still open since it read their size.
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn an_outage_and_a_request_to_close_all_files_do_not_spoil_a_truncation() {
     let site = Site::new("1GiB");
     let _postgres = site.set_up("autovacuum = off");
@@ -182,7 +182,7 @@ fn an_outage_and_a_request_to_close_all_files_do_not_spoil_a_truncation() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn full_disks_fail_a_checkpoint_and_nothing_is_lost() {
     let site = Site::new("1GiB");
     let postgres = site.set_up("autovacuum = off");
@@ -216,7 +216,7 @@ fn crash_on_full_disks(site: &Site, postgres: &mut Instance) -> [PathBuf; 3] {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_restart_is_tried_until_storage_is_back_or_postgresql_is_stopped() {
     let site = Site::new("1GiB");
     site.cluster.onecopy("volume create used --size 1GiB").ok();
@@ -232,7 +232,7 @@ fn a_restart_is_tried_until_storage_is_back_or_postgresql_is_stopped() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_stop_between_a_crash_and_a_failing_restart_ends_postgresql() {
     let site = Site::new("1GiB");
     let mut postgres = site.set_up("autovacuum = off");
@@ -253,7 +253,7 @@ fn a_stop_between_a_crash_and_a_failing_restart_ends_postgresql() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_recovery_that_loses_its_agent_begins_again() {
     let site = Site::new("1GiB");
     let mut postgres = site.set_up("autovacuum = off");
@@ -276,7 +276,7 @@ fn a_recovery_that_loses_its_agent_begins_again() {
 
 /// If the network lost a dead agent's goodbye, the servers take it for alive for some seconds.
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_restart_waits_until_the_servers_take_the_last_holder_for_gone() {
     let site = Site::new("1GiB");
     let mut postgres = site.set_up("autovacuum = off");

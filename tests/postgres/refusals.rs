@@ -26,7 +26,7 @@ fn unload_extension(site: &Site, port: u16) {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn tools_that_copy_files_are_refused_and_their_alternatives_work() {
     let site = Site::new("2GiB");
     let postgres = site.set_up("");
@@ -65,7 +65,7 @@ fn tools_that_copy_files_are_refused_and_their_alternatives_work() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn mistakes_in_the_set_up_are_named() {
     let site = Site::new("1GiB");
     site.initdb(FIRST, "");
@@ -91,7 +91,7 @@ fn mistakes_in_the_set_up_are_named() {
 
 /// A moved marker no longer gets this far: see `homes`. A relation's file still can.
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_file_that_was_copied_to_the_other_kind_of_tablespace_gives_an_error_and_no_rows() {
     let site = Site::new("1GiB");
     site.initdb(FIRST, "autovacuum = off");
@@ -123,7 +123,7 @@ fn a_file_that_was_copied_to_the_other_kind_of_tablespace_gives_an_error_and_no_
 
 /// The instance that wrote the WAL has the tablespace in local files, and so allows these.
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_copy_of_files_is_not_replayed_onto_the_volume() {
     const REPLAYER: u16 = FIRST + 1;
     for (place, copy) in [

@@ -17,7 +17,7 @@ fn pg_regress(site: &Site, tests: &str) -> String {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn the_regression_suite_passes_with_evictions_and_ram_hits() {
     let site = Site::new("1TiB");
     let _postgres = site.set_up("shared_buffers = 8MB\nmax_prepared_transactions = 2");

@@ -17,7 +17,7 @@ fn copy_data_directory(site: &Site) {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn another_instance_is_refused_while_the_first_runs_and_after_it_has_stopped() {
     let site = Site::new("1GiB");
     let first = site.set_up("autovacuum = off");
@@ -42,7 +42,7 @@ fn another_instance_is_refused_while_the_first_runs_and_after_it_has_stopped() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_superseded_instance_answers_nothing_from_its_buffers_and_stops() {
     let site = Site::new("1GiB");
     let mut first = site.set_up("autovacuum = off");

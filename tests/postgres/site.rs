@@ -1,6 +1,5 @@
 //! A cluster with a volume, and an installation of PostgreSQL that a user other than root can run.
 
-use std::fs;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -14,23 +13,11 @@ use crate::common::TestCluster;
 const NOBODY: u32 = 65_534;
 /// What PostgreSQL's credential allows. The others are for trying mistakes.
 const VOLUMES: [&str; 4] = ["pg", "restored", "used", "missing"];
-const CONFIGURE: &str =
-    "--without-icu --without-readline --without-zlib --enable-cassert CFLAGS=-O1";
 
-/// Holds `source` and `install`, built as a user would, and is kept between runs.
+/// Holds `source` and `install`.
 pub static BUILD: LazyLock<PathBuf> = LazyLock::new(|| {
     let dir = Path::new(env!("CARGO_TARGET_TMPDIR")).join("postgres");
-    let scripts = Path::new(env!("CARGO_MANIFEST_DIR")).join("integrations/postgres");
-    let patch = fs::read(scripts.join("postgresql-17.patch")).unwrap();
-    if fs::read(dir.join("patch")).ok().as_ref() != Some(&patch) {
-        let _ = fs::remove_dir_all(&dir);
-        fs::create_dir(&dir).unwrap();
-        ok(Command::new(scripts.join("fetch-source")).arg("source").current_dir(&dir));
-        fs::write(dir.join("patch"), patch).unwrap();
-    }
-    let mut build = Command::new(scripts.join("build"));
-    build.args(["source", "install"]).args(CONFIGURE.split(' '));
-    ok(build.env("ONECOPY_PROFILE", "dev").current_dir(&dir));
+    assert!(dir.join("install").exists(), "run `cargo xtask postgres` first");
     dir
 });
 

@@ -33,7 +33,7 @@ fn assert_grows_over_zeros(site: &Site, postgres: Instance) -> Instance {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn vacuum_truncate_and_drops_give_space_back_and_it_reads_as_zeros() {
     let site = Site::new("1GiB");
     let postgres = site.set_up("autovacuum = off");
@@ -57,7 +57,7 @@ fn vacuum_truncate_and_drops_give_space_back_and_it_reads_as_zeros() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_full_volume_fails_the_statement_and_can_be_grown() {
     let site = Site::new("8MiB");
     site.initdb(FIRST, "");
@@ -77,7 +77,7 @@ fn a_full_volume_fails_the_statement_and_can_be_grown() {
 
 /// Redo makes the dropped table again beside the later one, as it does in files.
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_recovery_that_finds_the_volume_full_says_so_and_ends_once_it_is_grown() {
     let site = Site::new("16MiB");
     site.initdb(FIRST, "autovacuum = off");
@@ -94,7 +94,7 @@ fn a_recovery_that_finds_the_volume_full_says_so_and_ends_once_it_is_grown() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn relations_without_wal_survive_a_crash_as_they_do_in_files() {
     let site = Site::new("1GiB");
     let mut postgres =
@@ -119,7 +119,7 @@ fn relations_without_wal_survive_a_crash_as_they_do_in_files() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn recovery_repairs_files_whose_sizes_a_power_cut_has_set_back() {
     let site = Site::new("1GiB");
     let postgres = site.set_up("shared_buffers = 1MB\nautovacuum = off");

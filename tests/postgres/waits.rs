@@ -39,7 +39,7 @@ const UNDER_LOCKS: [(&str, &str); 3] = [
 ];
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_statement_that_loses_the_lease_midway_can_be_cancelled() {
     let site = Site::new("1GiB");
     let plans = "enable_seqscan = off\nenable_bitmapscan = off";
@@ -86,7 +86,7 @@ const PEEKING_INDEX: &str = "CREATE TABLE t TABLESPACE volume AS SELECT 1 AS n;
     CREATE TABLE local AS TABLE t; CREATE INDEX ON local (n peeking)";
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_first_use_of_the_volume_waits_even_under_a_lock() {
     let site = Site::new("1GiB");
     let postgres = site.set_up(&format!("{QUIET}\nenable_seqscan = off"));
@@ -103,7 +103,7 @@ fn a_first_use_of_the_volume_waits_even_under_a_lock() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 fn a_read_under_a_lock_waits_if_its_statement_caught_the_cancel_of_its_first_wait() {
     let site = Site::new("1GiB");
     let postgres = site.set_up(&format!("{QUIET}\nenable_seqscan = off"));
@@ -133,7 +133,7 @@ fn a_read_under_a_lock_waits_if_its_statement_caught_the_cancel_of_its_first_wai
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 #[should_panic(expected = "the rollback waits")]
 fn a_new_table_is_rolled_back_without_a_lease() {
     let site = Site::new("1GiB");
@@ -149,7 +149,7 @@ fn a_new_table_is_rolled_back_without_a_lease() {
 }
 
 #[test]
-#[ignore = "builds PostgreSQL"]
+#[ignore = "needs PostgreSQL"]
 #[should_panic(expected = "the session stays")]
 fn a_session_with_a_temporary_table_is_terminated_without_a_lease() {
     let site = Site::new("1GiB");

@@ -1,0 +1,73 @@
+//! Divides the cores between the tests that run at once.
+//!
+//! A test owns a core while it holds the lock on that core's file. Other tests share the cores that
+//! nobody owns when they start. Owners start first, so no core is taken from under another test.
+
+use std::fs::{self, File};
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+/// The cores of one test. Those that it owns are free again when this is dropped.
+pub struct Cores {
+    numbers: Vec<usize>,
+    _locks: Vec<File>,
+}
+
+impl Cores {
+    /// Keeps this thread and its children on `own` cores of their own, or on the shared ones.
+    pub fn pin(locks: &Path, own: Option<usize>) -> Result<Self> {
+        let allowed = sched_getaffinity(None)?;
+        let allowed = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)));
+        let (cores, mut set) = (Self::choose(locks, &allowed, own)?, CpuSet::new());
+        cores.numbers.iter().for_each(|&core| set.set(core));
+        sched_setaffinity(None, &set)?;
+        Ok(cores)
+    }
+
+    fn choose(locks: &Path, allowed: &[usize], own: Option<usize>) -> Result<Self> {
+        fs::create_dir_all(locks)?;
+        // Looking at a core locks it for a moment, so only one test looks at a time.
+        let turn = File::open(locks)?;
+        turn.lock()?;
+        let (mut numbers, mut files) = (Vec::new(), Vec::new());
+        for &core in allowed {
+            let file = File::create(locks.join(core.to_string()))?;
+            if own != Some(files.len()) && file.try_lock().is_ok() {
+                numbers.push(core);
+                files.push(file);
+            }
+        }
+        ensure!(
+            numbers.len() >= own.unwrap_or(1).min(allowed.len()),
+            "too few cores are free: another run has them, or a threads-required is too low"
+        );
+        files.truncate(own.unwrap_or(0));
+        Ok(Self { numbers, _locks: files })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nobody_gets_a_core_until_its_owner_has_ended() {
+        let locks = tempfile::tempdir().unwrap();
+        let choose = |own| Cores::choose(locks.path(), &[2, 3, 4, 5, 6], own);
+        let (first, second) = (choose(Some(2)).unwrap(), choose(Some(2)).unwrap());
+        assert_eq!([&first.numbers, &second.numbers], [&[2, 3], &[4, 5]]);
+        assert!(choose(Some(2)).is_err());
+        let sharer = choose(None).unwrap();
+        assert_eq!(sharer.numbers, [6]);
+        drop(first);
+        assert_eq!(choose(None).unwrap().numbers, [2, 3, 6]);
+    }
+
+    #[test]
+    fn a_small_machine_gives_all_that_it_has() {
+        let locks = tempfile::tempdir().unwrap();
+        assert_eq!(Cores::choose(locks.path(), &[0, 1], Some(4)).unwrap().numbers, [0, 1]);
+    }
+}

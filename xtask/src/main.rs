@@ -1,0 +1,48 @@
+//! Developers' chores. `docs/testing.md` describes them.
+
+mod cores;
+mod prepare;
+mod runner;
+mod suite;
+mod times;
+
+use std::env;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::LazyLock;
+
+use anyhow::{Result, bail};
+use xshell::Shell;
+
+const USAGE: &str = "usage:
+  cargo xtask test [NEXTEST ARGUMENTS]           the tests that need no other program
+  cargo xtask test --full [NEXTEST ARGUMENTS]    the lints and all tests; needs Debian and root
+  cargo xtask postgres                           builds PostgreSQL for tests/postgres
+  cargo xtask times                              where the time of the last run went";
+
+/// Cargo's target directory.
+static TARGET: LazyLock<PathBuf> = LazyLock::new(|| {
+    let program = env::current_exe().expect("/proc is mounted");
+    program.ancestors().nth(2).expect("this is TARGET/debug/xtask").into()
+});
+
+fn main() -> Result<ExitCode> {
+    let arguments = Vec::from_iter(env::args().skip(1));
+    match &Vec::from_iter(arguments.iter().map(String::as_str))[..] {
+        ["test", "--full", selection @ ..] => suite::run_full(selection)?,
+        ["test", selection @ ..] => suite::run(&[], selection)?,
+        ["postgres"] => prepare::build_postgres(&shell()?)?,
+        ["times"] => times::report()?,
+        ["runner", program, arguments @ ..] => return runner::run(program, arguments),
+        _ => bail!(USAGE),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// A shell at the top of the repository, which finds the programs in `TARGET/tools`.
+fn shell() -> Result<Shell> {
+    let shell = Shell::new()?;
+    shell.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."));
+    shell.set_var("PATH", format!("{}/tools/usr/bin:{}", TARGET.display(), shell.var("PATH")?));
+    Ok(shell)
+}

@@ -1,0 +1,116 @@
+//! All that a full run compiles, installs and lints. The jobs run side by side, and end before any
+//! test that depends on time begins. Each build has its own directory, as Cargo locks that.
+
+use std::thread;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use xshell::{Shell, cmd};
+
+use crate::{TARGET, shell};
+
+const PACKAGES: &str = "bison fio flex gdb iproute2 nftables pkg-config python3 python3-venv \
+                        qemu-utils sqlite3 strace valgrind";
+const POSTGRES_OPTIONS: &str =
+    "--without-icu --without-readline --without-zlib --enable-cassert CFLAGS=-O1";
+
+type Job = (&'static str, fn(&Shell) -> Result<()>);
+
+pub fn all() -> Result<()> {
+    side_by_side(&[
+        ("the tests' build", build_tests),
+        ("rustfmt and Clippy", lint_rust),
+        ("cargo-deny", check_dependencies),
+        ("the store's interleavings", check_interleavings),
+        ("other programs", |sh| {
+            install_packages(sh)?;
+            side_by_side(&[
+                ("PostgreSQL", build_postgres),
+                ("Prometheus", unpack_prometheus),
+                ("Ruff", lint_python),
+            ])
+        }),
+    ])
+}
+
+fn side_by_side(jobs: &[Job]) -> Result<()> {
+    thread::scope(|scope| {
+        let threads = Vec::from_iter(jobs.iter().map(|&job| scope.spawn(move || timed(job))));
+        threads.into_iter().try_for_each(|it| it.join().expect("no job panics"))
+    })
+}
+
+fn timed((name, work): Job) -> Result<()> {
+    let started = Instant::now();
+    let result = work(&shell()?);
+    let outcome = result.as_ref().map_or_else(|error| format!("FAILED: {error}"), |()| "ok".into());
+    eprintln!("== {name}: {:.0?}, {outcome}", started.elapsed());
+    result.context(name)
+}
+
+fn build_tests(sh: &Shell) -> Result<()> {
+    // `--lib` adds SQLite's extension, which no test links.
+    Ok(cmd!(sh, "cargo build --quiet --workspace --lib --bins --tests --examples").run()?)
+}
+
+fn lint_rust(sh: &Shell) -> Result<()> {
+    sh.set_var("CARGO_TARGET_DIR", TARGET.join("lint"));
+    let formatted = cmd!(sh, "cargo fmt --all --check").run();
+    cmd!(sh, "cargo clippy --quiet --workspace --all-targets -- -D warnings").run()?;
+    // Users build it without the features that tests turn on.
+    cmd!(sh, "cargo check --quiet").run()?;
+    Ok(formatted?)
+}
+
+fn check_dependencies(sh: &Shell) -> Result<()> {
+    let root = TARGET.join("tools/usr");
+    cmd!(sh, "cargo install --quiet --locked --debug --root {root} cargo-deny@0.22.3").run()?;
+    Ok(cmd!(sh, "cargo deny check bans licenses sources").run()?)
+}
+
+/// These tests need a build of their own. Time stands still in them, so compilers do no harm.
+fn check_interleavings(sh: &Shell) -> Result<()> {
+    sh.set_var("CARGO_TARGET_DIR", TARGET.join("shuttle"));
+    Ok(cmd!(sh, "cargo test --quiet -p onecopy-store --lib --features shuttle interleavings")
+        .run()?)
+}
+
+fn install_packages(sh: &Shell) -> Result<()> {
+    sh.set_var("DEBIAN_FRONTEND", "noninteractive");
+    cmd!(sh, "apt-get update -qq").run()?;
+    let packages = PACKAGES.split(' ');
+    Ok(cmd!(sh, "apt-get install -qq --no-install-recommends --no-upgrade {packages...}").run()?)
+}
+
+/// Builds it as a user would, where `tests/postgres` looks for it.
+pub fn build_postgres(sh: &Shell) -> Result<()> {
+    let scripts = sh.current_dir().join("integrations/postgres");
+    let patch = sh.read_file(scripts.join("postgresql-17.patch"))?;
+    sh.change_dir(sh.create_dir(TARGET.join("tmp/postgres"))?);
+    if sh.read_file("patch").ok().as_ref() != Some(&patch) {
+        sh.remove_path("source")?;
+        cmd!(sh, "{scripts}/fetch-source source").run()?;
+        sh.write_file("patch", patch)?;
+    }
+    sh.set_var("CARGO_TARGET_DIR", TARGET.join("postgres"));
+    sh.set_var("ONECOPY_PROFILE", "dev");
+    sh.set_var("CARGO_TERM_QUIET", "true");
+    let options = POSTGRES_OPTIONS.split(' ');
+    Ok(cmd!(sh, "{scripts}/build source install {options...}").run()?)
+}
+
+/// Installing it would start it as a service.
+fn unpack_prometheus(sh: &Shell) -> Result<()> {
+    let (download, tools) = (sh.create_temp_dir()?, TARGET.join("tools"));
+    sh.change_dir(download.path());
+    cmd!(sh, "apt-get download -qq prometheus").run()?;
+    let package = sh.read_dir(".")?;
+    Ok(cmd!(sh, "dpkg-deb -x {package...} {tools}").run()?)
+}
+
+fn lint_python(sh: &Shell) -> Result<()> {
+    let venv = TARGET.join("ruff");
+    cmd!(sh, "/usr/bin/python3 -m venv {venv}").run()?;
+    cmd!(sh, "{venv}/bin/pip install --quiet ruff==0.17.8").run()?;
+    Ok(cmd!(sh, "{venv}/bin/ruff check --no-cache . tests/known_issues/run").run()?)
+}

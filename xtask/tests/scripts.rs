@@ -1,0 +1,39 @@
+//! The checks that are scripts, each as a test, so that they take their turn among the others.
+//! They need root and a build of the workspace, so only `cargo xtask test --full` runs them.
+
+use std::path::Path;
+use std::process::{Command, ExitCode};
+
+use libtest_mimic::{Arguments, Trial};
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/..");
+const BINARY: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/../debug/onecopy");
+const CASES: &str = include_str!("../../tests/known_issues/cases.txt");
+const KNOWN_ISSUES: &str = "tests/known_issues/run";
+
+fn main() -> ExitCode {
+    let mut tests = vec![
+        script("the_debian_package_runs_the_demo", "packaging/debian/test", &[BINARY]),
+        script("the_readme_and_the_cases_name_the_same_issues", KNOWN_ISSUES, &["--check"]),
+    ];
+    for line in CASES.lines().filter(|line| !line.starts_with('#')) {
+        if let Some(case) = line.split(' ').find(|it| it.ends_with(".py") || it.ends_with(".sh")) {
+            let name = format!("known_issues::{case}");
+            tests.push(script(&name, KNOWN_ISSUES, &["--binary", BINARY, case]));
+        }
+    }
+    // One test runs every case of its script.
+    tests.sort_by(|a, b| a.name().cmp(b.name()));
+    tests.dedup_by(|a, b| a.name() == b.name());
+    libtest_mimic::run(&Arguments::from_args(), tests).exit_code()
+}
+
+fn script(name: &str, path: &str, arguments: &[&str]) -> Trial {
+    let mut command = Command::new(Path::new(ROOT).join(path));
+    command.args(arguments);
+    let run = move || match command.status()? {
+        status if status.success() => Ok(()),
+        status => Err(status.into()),
+    };
+    Trial::test(name, run).with_ignored_flag(true)
+}
