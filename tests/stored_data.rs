@@ -19,6 +19,8 @@ use onecopy_wire::crc32c;
 use tempfile::TempDir;
 
 const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
+/// Of a build between 317d1f6 and 0.3.0, whose rules for the map were neither's.
+const UNRELEASED: &str = "01ee0fc-killed";
 /// Where an archive has its hosts' notes, which belong among the credentials.
 const NOTES: &str = "host-notes";
 /// More than flash holds, so that both tiers have some.
@@ -32,7 +34,7 @@ macro_rules! archives {
         clusters { $($cluster:ident: $cluster_file:literal, $check:ident;)* }
         exports { $($exports:ident: $exports_file:literal;)* }
     ) => {
-        const TESTED: &[&str] = &[$($cluster_file,)* $($exports_file,)*];
+        const TESTED: &[&str] = &[$($cluster_file,)* $($exports_file,)* UNRELEASED];
 
         $(mod $cluster {
             #[test]
@@ -55,14 +57,13 @@ macro_rules! archives {
 
 archives! {
     clusters {
-        stopped_0_1_0: "0.1.0", assert_whole;
+        stopped_0_1_0: "0.1.0", assert_whole_of_0_1_0;
         stopped_0_2_0: "0.2.0", assert_whole;
         killed_0_2_0: "0.2.0-killed", assert_whole;
         stopped_5184592: "5184592", assert_whole;
         killed_5184592: "5184592-killed", assert_whole;
         stopped_317d1f6: "317d1f6", assert_whole;
         killed_317d1f6: "317d1f6-killed", assert_whole;
-        killed_01ee0fc: "01ee0fc-killed", assert_whole;
         stopped_53984cc: "53984cc", assert_whole;
         killed_53984cc: "53984cc-killed", assert_whole;
         stopped_0_3_0: "0.3.0", assert_whole;
@@ -92,6 +93,33 @@ fn a_volume_stays_attached() {
         assert!(Control::new(cluster.file()).volume("attached").unwrap().attachment.is_some());
     };
     check_cluster("7c9d4db-killed", |_| {}, is_attached);
+}
+
+#[test]
+fn coordinators_convert_logs_of_different_lengths() {
+    let cut_logs = |dir: &Path| {
+        for id in [1, 2] {
+            let path = dir.join(format!("coordinator-{id}/map.log"));
+            let log = fs::read(&path).unwrap();
+            fs::write(&path, &log[..log.len() * id / 3]).unwrap();
+            // As a crash during an earlier conversion leaves it.
+            fs::write(path.with_added_extension("new"), b"onecopyC\x04").unwrap();
+        }
+    };
+    check_cluster("7c9d4db-killed", cut_logs, assert_whole_after_events);
+}
+
+#[test]
+fn the_log_of_a_build_between_releases_is_refused_unchanged() {
+    let dir = unpack(UNRELEASED);
+    let cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &Spec::default()).unwrap();
+    for id in 0..3 {
+        let data = cluster.data_dir(Role::Coordinator(id));
+        let log = fs::read(data.join("map.log")).unwrap();
+        let start = Onecopy::new(&format!("coordinator --id {id} --data")).arg(data);
+        start.cluster(cluster.file_path()).fails("export its volumes");
+        assert!(fs::read(data.join("map.log")).unwrap() == log);
+    }
 }
 
 fn unpack(archive: &str) -> TempDir {
@@ -144,8 +172,18 @@ fn assert_zeros(volume: &Volume, blocks: Range<u64>) {
 }
 
 fn assert_whole(cluster: &LocalCluster) {
+    assert_whole_as(cluster, "db");
+}
+
+/// Its servers did not note how far they had seen the map, so a restore can trust no logged name.
+fn assert_whole_of_0_1_0(cluster: &LocalCluster) {
+    let is_restored = cluster.file_path().with_file_name("plan").exists();
+    assert_whole_as(cluster, if is_restored { "recovered-2" } else { "db" });
+}
+
+fn assert_whole_as(cluster: &LocalCluster, name: &str) {
     let client = Client::connect(cluster.file(), Options::default()).unwrap();
-    let volume = client.volume("db").unwrap();
+    let volume = client.volume(name).unwrap();
     assert_holds(&volume, WRITTEN, 0);
     assert_holds(&volume, REWRITTEN, 1);
     assert_holds(&volume, FAR, 0);

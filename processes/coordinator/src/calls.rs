@@ -8,7 +8,7 @@ use tokio::time::timeout;
 
 use crate::consensus::PEER_TIMEOUT;
 use crate::framed::{Ended, Framed};
-use crate::ledger::{Command, Ledger};
+use crate::ledger::Ledger;
 use crate::node::Node;
 use crate::{rights, succession};
 
@@ -74,8 +74,8 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
         // Without a reign the map may not be formed yet.
         Call::Execute(_) if node.reign.borrow().is_none() => Err(node.why_not_leading()),
         Call::Execute(order) => {
-            let applied = node.commit(Command::Execute(order)).await?;
-            Ok(Answer::Executed(applied.expect("an order has an outcome")))
+            let verdict = node.proposals.execute(order).await;
+            verdict.map(Answer::Executed).ok_or_else(|| node.why_not_leading())
         }
     }
 }

@@ -9,8 +9,9 @@ use openraft::rt::WatchReceiver;
 use openraft::{Config, EmptyNode, Instant, SnapshotPolicy, alias};
 use tokio::time::sleep;
 
+use crate::command::Stamped;
 use crate::host::{self, Runtime};
-use crate::ledger::{Applied, Stamped};
+use crate::ledger::Applied;
 use crate::machine::Machine;
 use crate::{Error, node::fatal};
 
@@ -30,6 +31,9 @@ pub const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 /// a leader whose heartbeats come often enough to keep the lead can commit.
 pub const LEADER_SILENCE: Duration = Duration::from_millis(1000);
 
+/// How many edits one request brings a follower, unless one entry has more.
+pub const EDITS_AT_ONCE: usize = 32 << 10;
+
 pub fn voters(file: &ClusterFile) -> BTreeSet<u32> {
     file.coordinators.iter().map(|entry| entry.id).collect()
 }
@@ -46,7 +50,8 @@ pub fn config() -> Config {
         broadcast_submitted_on_append: Some(true),
         backoff: Some("10ms 20ms ...200ms".into()),
         install_snapshot_timeout: PEER_TIMEOUT.as_millis() as u64,
-        max_payload_entries: 64,
+        // A follower gets one request in each round trip. `Store` bounds its size.
+        max_payload_entries: EDITS_AT_ONCE as u64,
         snapshot_policy: SnapshotPolicy::LogsSinceLast(1024),
         max_in_snapshot_log_to_keep: 256,
         ..Config::default()

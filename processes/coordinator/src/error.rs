@@ -7,6 +7,8 @@ use std::path::PathBuf;
 use onecopy_auth::CredentialError;
 use onecopy_cluster::{Address, DataDirError, FileError, Gone};
 
+use crate::Unreadable;
+
 /// Why a coordinator cannot start, or cannot go on.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants")]
@@ -30,10 +32,8 @@ pub enum Error {
         "cannot use {path}: {cause}; repair the disk, or see \"Replace a coordinator\" in the manual"
     )]
     Disk { path: PathBuf, cause: io::Error },
-    #[error("{path} has format {found}, which this release cannot read; run the one that wrote it")]
-    Format { path: PathBuf, found: u32 },
-    #[error("{path} has a record that this release cannot read; run the one that wrote it")]
-    UnknownRecord { path: PathBuf },
+    #[error("{path} {why}")]
+    Log { path: PathBuf, why: Unreadable },
     #[error(
         "the cluster was formed with coordinators {formed:?}, but its file lists {listed:?}; \
          no change leads from or to a single one, so restore the ids"

@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use onecopy_map_rules::{Action, Order};
+use onecopy_map_rules::MapEdit;
 use onecopy_wire::Serial;
 use onecopy_wire::history::{HistoryId, MapMark};
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
+use crate::command::{Command, Stamped};
 use crate::consensus::{Entry, LogId, Vote};
-use crate::ledger::{Command, Ledger, Stamped};
+use crate::ledger::Ledger;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Image {
@@ -21,7 +22,7 @@ pub struct Image {
     pub committed: u64,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub enum Edit {
     Vote(Vote),
     Append(Vec<Entry>),
@@ -114,13 +115,9 @@ impl Image {
     /// Every credential that an administrator has revoked, even if the entry may not be committed.
     pub fn revoked(&self) -> BTreeSet<Serial> {
         let mut revoked = self.snapshot.state.map().revoked.clone();
-        for command in self.commands_after(self.snapshot.position()) {
-            match command {
-                Command::Execute(Order { action: Action::Revoke(serial), .. }) => {
-                    revoked.insert(*serial);
-                }
-                Command::Overwrite(update, _) => revoked.extend(&update.revoked),
-                _ => {}
+        for edit in self.commands_after(self.snapshot.position()).flat_map(Command::edits) {
+            if let MapEdit::Revoked(serial) = edit {
+                revoked.insert(*serial);
             }
         }
         revoked
@@ -134,6 +131,6 @@ impl Image {
     }
 }
 
-fn stamped(entry: &Entry) -> Option<&Stamped> {
+pub fn stamped(entry: &Entry) -> Option<&Stamped> {
     if let EntryPayload::Normal(stamped) = &entry.payload { Some(stamped) } else { None }
 }

@@ -1,33 +1,23 @@
-//! A leader's ongoing work: telling the links that it leads, committing their proposals, and
-//! passing the lead on.
+//! A leader's ongoing work: telling the links that it leads, and passing the lead on.
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use onecopy_cluster::messages::MAX_PROPOSALS;
 use onecopy_wire::history::HistoryId;
-use onecopy_wire::map::Proposal;
 use openraft::Instant as _;
 use openraft::rt::WatchReceiver;
-use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
+use crate::command::Command;
 use crate::consensus::{LEADER_SILENCE, Raft};
-use crate::ledger::{Command, Ledger};
+use crate::ledger::Ledger;
 use crate::node::{Node, fatal};
 use crate::peers::Request;
 
-/// How many frames of proposals may wait. When it is full, the links are not read.
-const QUEUE: usize = 1024;
 const PAUSE: Duration = Duration::from_millis(20);
-/// After a commit that took this long, the next waits a moment for the rest of a burst, which would
-/// otherwise wait for a whole commit more.
-const SLOW_COMMIT: Duration = Duration::from_millis(400);
-const GATHERING: Duration = Duration::from_millis(70);
 /// How long a stopping leader waits for its heir. After that, the others hold an election.
 const RESIGNATION: Duration = Duration::from_millis(500);
 /// How long a leader keeps the lead whoever asks, so that it cannot go round without a commit.
@@ -176,72 +166,4 @@ pub async fn pass_lead(node: &Node, raft: &Raft, heir: u32) {
         tracing::info!("a server cannot reach this coordinator, so coordinator {heir} is to lead");
         let _ = raft.trigger().transfer_leader(heir).await;
     }
-}
-
-type Submission = (Vec<Proposal>, oneshot::Sender<()>);
-
-/// Proposals on their way into the log. Those that arrive during one commit share the next.
-pub struct Proposals {
-    sender: mpsc::Sender<Submission>,
-    queue: Mutex<mpsc::Receiver<Submission>>,
-}
-
-impl Default for Proposals {
-    fn default() -> Self {
-        let (sender, queue) = mpsc::channel(QUEUE);
-        Self { sender, queue: Mutex::new(queue) }
-    }
-}
-
-impl Proposals {
-    /// Whether they are known to have been applied, with or without effect.
-    pub async fn submit(&self, proposals: Vec<Proposal>) -> bool {
-        let (done, applied) = oneshot::channel();
-        self.sender.send((proposals, done)).await.is_ok() && applied.await.is_ok()
-    }
-
-    pub async fn commit_in_batches(&self, node: &Node) -> Infallible {
-        let mut queue = self.queue.lock().await;
-        let (mut next, mut last_commit) = (VecDeque::new(), Duration::ZERO);
-        loop {
-            if next.is_empty() {
-                next.push_back(queue.recv().await.expect("`self` has a sender"));
-            }
-            if last_commit > SLOW_COMMIT {
-                sleep(GATHERING).await;
-            }
-            let (mut proposals, mut waiting) = (Vec::new(), Vec::new());
-            while proposals.len() < MAX_PROPOSALS
-                && let Some((more, done)) = next.pop_front().or_else(|| queue.try_recv().ok())
-            {
-                proposals.extend(more);
-                waiting.push(done);
-            }
-            let (mut batch, began) = (proposals.clone(), Instant::now());
-            // A batch that began before the last had ended would wait for two syncs, as would all after it.
-            if node.commit_patiently(Command::Propose(proposals)).await.is_err() {
-                continue;
-            }
-            last_commit = began.elapsed();
-            // Servers repeat what has no answer yet. On slow disks, committing that again would
-            // hold their next step up for a whole sync.
-            batch.sort_unstable_by_key(|it| it.shard);
-            let room = QUEUE - next.len();
-            next.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(room));
-            for (proposals, done) in std::mem::take(&mut next) {
-                match proposals.iter().all(|it| is_among(it, &batch)) {
-                    true => waiting.push(done),
-                    false => next.push_back((proposals, done)),
-                }
-            }
-            for done in waiting {
-                let _ = done.send(());
-            }
-        }
-    }
-}
-
-fn is_among(proposal: &Proposal, by_shard: &[Proposal]) -> bool {
-    let from = by_shard.partition_point(|it| it.shard < proposal.shard);
-    by_shard[from..].iter().take_while(|it| it.shard == proposal.shard).any(|it| it == proposal)
 }

@@ -1,12 +1,10 @@
 //! Gives leases to primaries that have no mirror. See [`onecopy_map_rules::lone_lease`].
 
-use onecopy_map_rules::lone_lease::{self, Giver, LeaseRequest, LoneTerm, Promise};
+use onecopy_map_rules::lone_lease::{Giver, LeaseRequest, Promise};
 use onecopy_protocol::guard::Guard;
-use onecopy_wire::Member;
 use onecopy_wire::history::MapMark;
 
 use crate::leading;
-use crate::ledger::Command;
 use crate::node::Node;
 
 /// What it can promise a process that has `seen` the map, whether or not it leads or has a leader.
@@ -22,32 +20,16 @@ pub fn promise(node: &Node, seen: MapMark, request: LeaseRequest) -> Option<Prom
     if !is_ours && Guard::GiverOfOwnEpoch.holds() {
         return None;
     }
-    let LeaseRequest { primary, asked, mut terms } = request;
+    let LeaseRequest { asked, mut terms, .. } = request;
     terms.retain(|term| term.stands_in(ledger.state.map()));
     if Guard::GiverReadsItsLog.holds() {
         let image = node.machine.store.whole_after(ledger.applied)?;
         for command in image.commands_after(ledger.position()) {
-            terms.retain(|&term| !may_end(command, term, primary));
+            terms.retain(|it| !command.may_end(it.shard, it.term));
         }
     }
     let (generation, voters) = (node.voter_set.generation, ledger.voters.len());
     let fellows = node.vetted.fellows().into_keys().collect();
     let giver = Giver { id: node.id, run: node.run, generation, voters, fellows };
     (!terms.is_empty()).then_some(Promise { giver, asked, terms })
-}
-
-fn may_end(command: &Command, term: LoneTerm, primary: Member) -> bool {
-    match command {
-        Command::Propose(proposals)
-        | Command::InterimPropose(proposals)
-        | Command::EarlierPropose(proposals) => {
-            proposals.iter().any(|it| term.may_end_by(it, primary))
-        }
-        Command::Execute(order) | Command::EarlierExecute(order) => {
-            lone_lease::may_depose(&order.action, primary)
-        }
-        // This set will not hear of what the next one commits.
-        Command::ChangeVoters(_) | Command::HandOver(..) | Command::Overwrite(..) => true,
-        Command::Form(..) | Command::Barrier | Command::BeginEpoch => false,
-    }
 }

@@ -3,13 +3,16 @@
 //! Only committed state leaves a coordinator, and an answer to an operator includes every change
 //! that was acknowledged before the call. A coordinator never trusts its own disk after a restart:
 //! it neither votes nor acknowledges until it has caught up with the others (see `recovery`).
+//! Only the leader runs the map's rules, and the log holds their results (see `deciding`).
 //! When the set of coordinators changes, the old and the new never both commit (see `succession`).
 
 mod calls;
+mod changes;
+mod command;
 mod consensus;
+mod deciding;
 mod directory;
 mod error;
-mod format1;
 mod founders;
 mod framed;
 #[cfg(not(test))]
@@ -18,6 +21,7 @@ mod image;
 mod leading;
 mod leases;
 mod ledger;
+mod legacy;
 mod lineage;
 mod links;
 mod listener;
@@ -47,6 +51,7 @@ use onecopy_net::socket::{ClosedPort, raise_open_files_limit};
 
 use self::directory::Directory;
 pub use self::error::Error;
+pub use self::log_file::Unreadable;
 use self::node::Node;
 #[cfg(test)]
 use self::sim::host;

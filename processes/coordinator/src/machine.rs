@@ -14,9 +14,10 @@ use openraft::{
 };
 use tokio::sync::{Notify, watch};
 
+use crate::command::Command;
 use crate::consensus::{LogId, Types, Vote};
 use crate::image::Image;
-use crate::ledger::{Command, Ledger};
+use crate::ledger::{Applied, Ledger};
 use crate::store::Store;
 
 #[derive(Clone)]
@@ -90,14 +91,14 @@ impl RaftStateMachine<Types> for Machine {
                     return std::future::pending().await;
                 }
             }
-            let mut applied = None;
+            let mut applied = Applied::Void;
             self.ledger.send_if_modified(|ledger| {
                 let known = ledger.state.map().revoked.len();
                 applied = ledger.apply(entry.log_id, command);
                 if ledger.state.map().revoked.len() > known {
                     self.credential.note_revoked(&ledger.state.map().revoked);
                 }
-                ledger.last_change() == ledger.position()
+                ledger.changes.last() == ledger.position()
             });
             self.announce_epoch();
             self.applied.notify_one();
@@ -113,6 +114,7 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn install_snapshot(&mut self, _: &SnapshotMetaOf<Types>, new: Ledger) -> io::Result<()> {
+        assert!(new.position() >= self.ledger.borrow().position(), "the map never goes back");
         self.store.save_snapshot(new.clone()).await?;
         self.adopt(new);
         Ok(())

@@ -17,10 +17,11 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::command::{Command, Stamped};
 use crate::consensus::{self, LEADER_SILENCE, PEER_TIMEOUT, Raft, Types};
+use crate::deciding::Proposals;
 use crate::image::Image;
-use crate::leading::{self, Proposals};
-use crate::ledger::{Applied, Command, Stamped};
+use crate::ledger::Applied;
 use crate::lineage::Lineage;
 use crate::links::{Heartbeats, Refusers};
 use crate::machine::Machine;
@@ -30,7 +31,7 @@ use crate::runs::Runs;
 use crate::shutdown_images::ShutdownImages;
 use crate::store::Store;
 use crate::vetting::Vetted;
-use crate::{Error, host, recovery, succession};
+use crate::{Error, host, leading, recovery, succession};
 
 /// How long a caller waits for near coordinators to confirm their leader.
 const CONFIRMATION: Duration = Duration::from_millis(600);
@@ -208,7 +209,7 @@ impl Node {
 
     async fn commit_within(&self, limit: Duration, command: Command) -> Result<Applied, String> {
         let raft = self.raft()?;
-        let entry = Stamped { command, author: self.run, unix_seconds: host::unix_seconds() };
+        let entry = Stamped { command, author: self.run };
         if self.majority > 1 {
             await_lease(raft).await;
         }

@@ -27,10 +27,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use crate::command::Command;
 use crate::consensus::{LogId, Vote};
 use crate::framed::Ended;
 use crate::image::Image;
-use crate::ledger::{Command, Ledger};
+use crate::ledger::Ledger;
 use crate::lineage::{Lineage, UNRELATED};
 use crate::node::Node;
 use crate::peers::{Peer, REPLACED, Request, rejected};

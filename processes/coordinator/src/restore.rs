@@ -8,20 +8,20 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use onecopy_cluster::{ClusterFile, DataDir, DataDirError, FileError, Role};
-use onecopy_map_rules::MapState;
 pub use onecopy_map_rules::restore::{Findings, Survey};
 use onecopy_map_rules::restore::{learn, rebuild};
+use onecopy_map_rules::{MapEdit, MapState};
 use onecopy_os::random;
 use onecopy_wire::history::{Epoch, HistoryId, MapMark};
-use onecopy_wire::map::{ClusterMap, MapUpdate, ServerInfo};
+use onecopy_wire::map::{ClusterMap, ServerInfo};
 use onecopy_wire::{Serial, ServerId, VolumeId};
-use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
 use self::same_cluster::SameCluster;
+use crate::command::Command;
 use crate::consensus::{self, LogId, Vote};
-use crate::image::Image;
-use crate::ledger::{Command, Ledger};
+use crate::image::{Image, stamped};
+use crate::ledger::Ledger;
 use crate::log_file::{self, Found};
 
 /// The first map of a new history, and the disks that may join it.
@@ -200,7 +200,7 @@ fn last_known_map(backup: &Ledger, same_cluster: &SameCluster<'_>) -> (ClusterMa
 
 struct Replayed {
     ledger: Ledger,
-    /// The volumes that it has deleted or shrunk by an order that may not have committed.
+    /// The volumes that a later entry grows, which may have committed too.
     doubted: BTreeSet<VolumeId>,
 }
 
@@ -210,131 +210,109 @@ fn replay(image: Image, surveys: &[Survey]) -> Replayed {
     let seen = surveys.iter().filter_map(|it| it.mark).filter(|&mark| image.holds(mark));
     let founded = image.founding().map(|(_, index)| index);
     let proven = seen.map(|mark| mark.position).chain(founded).fold(image.committed, u64::max);
-    // Format 1 does not say how far it has committed.
-    let is_format_1 = image.commands_after(proven).any(|it| matches!(it, Command::Overwrite(..)));
-    let Image { snapshot: mut ledger, mut entries, .. } = image;
-    entries.retain(|&index, _| index <= proven || is_format_1);
-    let mut doubted = BTreeSet::new();
-    for entry in entries.split_off(&(ledger.position() + 1)).into_values() {
-        let EntryPayload::Normal(stamped) = entry.payload else { continue };
-        if let Command::Overwrite(MapUpdate { volumes: Some(after), .. }, _) = &stamped.command
-            && entry.log_id.index > proven
-        {
-            let before = ledger.state.map().volumes.by_id.values();
-            let cut = before
-                .filter(|old| after.by_id.get(&old.id).is_none_or(|it| it.blocks < old.blocks));
-            doubted.extend(cut.map(|it| it.id));
-        }
-        let ends_set = stamped.command.ends_set();
-        ledger.apply(entry.log_id, Some(stamped));
-        if ends_set {
+    let mut ledger = image.snapshot.clone();
+    let entries = image.entries.range(ledger.position() + 1..).map(|(_, entry)| entry);
+    for entry in entries.take_while(|it| it.log_id.index <= proven) {
+        ledger.apply(entry.log_id, stamped(entry).cloned());
+        if stamped(entry).is_some_and(|it| it.command.ends_set()) {
             break;
         }
+    }
+    let (mut doubted, volumes) = (BTreeSet::new(), &ledger.state.map().volumes.by_id);
+    for edit in image.commands_after(ledger.position()).flat_map(Command::edits) {
+        let MapEdit::Volumes { changed, .. } = edit else { continue };
+        let grown = changed
+            .iter()
+            .filter(|new| volumes.get(&new.id).is_some_and(|it| it.blocks < new.blocks));
+        doubted.extend(grown.map(|it| it.id));
     }
     Replayed { ledger, doubted }
 }
 
 #[cfg(test)]
 mod tests {
-    use onecopy_map_rules::{Action, Order};
-    use onecopy_wire::map::{Volume, Volumes};
+    use onecopy_map_rules::{Action, Order, VolumeEdit, VolumeRef};
+    use openraft::EntryPayload;
 
     use super::*;
+    use crate::command::{Decision, Stamped};
     use crate::consensus::Entry;
     use crate::image::Edit;
-    use crate::ledger::Stamped;
 
-    fn image_of(commands: impl IntoIterator<Item = Command>, author: u64) -> Image {
-        let entries = commands.into_iter().zip(1..).map(|(command, index)| Entry {
-            log_id: LogId { index, ..Ledger::origin() },
-            payload: EntryPayload::Normal(Stamped { command, author, unix_seconds: 0 }),
+    const HISTORY: HistoryId = HistoryId(1);
+    const AUTHOR: u64 = 7;
+
+    /// A first map at entry 1, and then an entry for each action. The first of those is committed.
+    fn image_of(actions: impl IntoIterator<Item = Action>) -> Image {
+        let mut state = MapState::default();
+        let decisions = actions.into_iter().zip(1..).map(|(action, read_at)| {
+            let order = Order { id: read_at, basis: state.basis(&action), action };
+            let (edits, _) = state.decide(&[], &[order], 0);
+            edits.iter().for_each(|edit| state.edit(edit.clone()));
+            Command::Decide(Decision { read_at, has_proposals: false, edits })
         });
-        let mut image = Image::blank([0, 1, 2].into());
+        let commands = [Command::Form(HISTORY, ClusterMap::default())].into_iter().chain(decisions);
+        let entries = commands.zip(1..).map(|(command, index)| Entry {
+            log_id: LogId { index, ..Ledger::origin() },
+            payload: EntryPayload::Normal(Stamped { command, author: AUTHOR }),
+        });
+        let mut image = Image { committed: 2, ..Image::blank([0, 1, 2].into()) };
         image.edit(Edit::Append(entries.collect()));
         image
     }
 
-    /// The list's revision after a replay of two changes to it in format 1, and one to another part.
-    fn revision_from_format_1() -> u64 {
-        let overwrite = |revision: Option<u64>| {
-            let volumes = revision.map(|revision| Volumes { revision, ..Volumes::default() });
-            let update = MapUpdate { volumes, ..ClusterMap::default().into() };
-            Command::Overwrite(update, BTreeSet::new())
-        };
-        let form = Command::Form(HistoryId(1), ClusterMap::default());
-        let commands = [form].into_iter().chain([Some(1), Some(2), None].map(overwrite));
-        let mut image = image_of(commands, 7);
-        image.edit(Edit::Committed(1));
-        let ledger = replay(image, &[]).ledger;
-        assert_eq!(ledger.position(), 4);
-        ledger.state.map().volumes.revision
+    fn create(name: &str) -> Action {
+        Action::CreateVolume { name: name.into(), blocks: 8, importing: false }
+    }
+
+    /// With one server, which has seen this far.
+    fn replayed(image: &Image, position: u64, author: u64) -> Replayed {
+        let (history, _) = image.founding().unwrap();
+        let mark = Some(MapMark { position, author, ..MapMark::start_of(history) });
+        replay(image.clone(), &[Survey { mark, ..Survey::default() }])
     }
 
     #[test]
-    fn every_order_in_format_1_is_replayed() {
-        assert_eq!(revision_from_format_1(), 2);
-    }
-
-    #[test]
-    fn a_delete_or_a_shrink_in_format_1_is_doubted_until_a_server_has_seen_it() {
-        let volume = |&(id, blocks): &(u32, u64)| Volume {
-            id: VolumeId(id),
-            name: id.to_string(),
-            blocks,
-            victim_cache: true,
-            compression: false,
-            ram_limit: None,
-            shrinking: false,
-            importing: false,
-            attachment: None,
-        };
-        let list = |sizes: &[(u32, u64)]| {
-            let by_id = sizes.iter().map(volume).map(|it| (it.id, it)).collect();
-            let volumes = Some(Volumes { by_id, ..Volumes::default() });
-            Command::Overwrite(MapUpdate { volumes, ..MapUpdate::default() }, BTreeSet::new())
-        };
-        let (history, author) = (HistoryId(1), 7);
-        let commands = [
-            Command::Form(history, ClusterMap::default()),
-            list(&[(1, 8), (2, 8), (3, 8)]),
-            list(&[(2, 8), (3, 8)]),
-            list(&[(2, 4), (3, 8)]),
-            list(&[(2, 4), (3, 9)]),
-        ];
-        let image = image_of(commands, author);
-        let doubted = |position| {
-            let mark = Some(MapMark { position, author, ..MapMark::start_of(history) });
-            let replayed = replay(image.clone(), &[Survey { mark, ..Survey::default() }]);
-            Vec::from_iter(replayed.doubted.iter().map(|it| it.0))
-        };
-        assert_eq!([1, 3, 4].map(doubted), [vec![1, 2], vec![2], vec![]]);
-    }
-
-    // A known issue: this log is also that of a leader whose orders did commit.
-    #[test]
-    #[should_panic(expected = "an order was carried out")]
     fn volume_orders_that_a_deposed_leader_took_in_format_1_are_dropped() {
-        assert_eq!(revision_from_format_1(), 0, "an order was carried out");
+        let sample = include_bytes!("legacy/format1/samples/log-from-350");
+        let Ok(Found::Image(image)) = log_file::parse(sample, Path::new("")) else { panic!() };
+        let author = stamped(&image.entries[&700]).unwrap().author;
+        let volumes = |ledger: &Ledger| ledger.state.map().volumes.clone();
+        let [unseen, seen] = [!author, author].map(|it| replayed(&image, 700, it).ledger);
+        assert_eq!(volumes(&unseen), volumes(&image.snapshot), "an order was carried out");
+        assert_ne!(volumes(&seen), volumes(&image.snapshot));
+        assert_eq!(seen.position(), 700);
+    }
+
+    #[test]
+    fn no_entry_that_may_have_committed_or_not_costs_a_block() {
+        let edit = |id, name: &str, edit| Action::Volume {
+            volume: VolumeRef { id: VolumeId(id), name: name.into() },
+            edit,
+        };
+        let edits = [
+            edit(1, "deleted", VolumeEdit::Delete),
+            edit(2, "shrunk", VolumeEdit::Resize(4)),
+            edit(3, "grown", VolumeEdit::Resize(9)),
+        ];
+        let image = image_of(["deleted", "shrunk", "grown"].map(create).into_iter().chain(edits));
+        let sizes_and_doubts = |position| {
+            let Replayed { ledger, doubted } = replayed(&image, position, AUTHOR);
+            let volumes = ledger.state.map().volumes.by_id.values();
+            Vec::from_iter(volumes.map(|it| (it.blocks, doubted.contains(&it.id))))
+        };
+        assert_eq!(sizes_and_doubts(4), [(8, false), (8, false), (8, true)]);
+        assert_eq!(sizes_and_doubts(7), [(4, false), (9, false)]);
     }
 
     #[test]
     fn an_order_in_a_backup_counts_only_if_it_is_known_to_have_committed() {
-        let (history, author) = (HistoryId(1), 7);
-        let create = |id, name: &str| {
-            let action = Action::CreateVolume { name: name.into(), blocks: 1, importing: false };
-            Command::Execute(Order { id, basis: id, action })
-        };
-        let commands =
-            [Command::Form(history, ClusterMap::default()), create(0, "a"), create(1, "b")];
-        let mut image = image_of(commands, author);
-        image.edit(Edit::Committed(2));
+        let image = image_of(["a", "b"].map(create));
         let volumes = |position, author| {
-            let mark = Some(MapMark { position, author, ..MapMark::start_of(history) });
-            let ledger = replay(image.clone(), &[Survey { mark, ..Survey::default() }]).ledger;
-            ledger.state.map().volumes.by_id.len()
+            replayed(&image, position, author).ledger.state.map().volumes.by_id.len()
         };
         assert_eq!(
-            [volumes(1, author), volumes(3, author), volumes(3, 8), volumes(9, 8)],
+            [volumes(1, AUTHOR), volumes(3, AUTHOR), volumes(3, 8), volumes(9, 8)],
             [1, 2, 1, 1]
         );
     }

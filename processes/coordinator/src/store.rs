@@ -15,11 +15,11 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::Error;
-use crate::consensus::{Entry, LogId, PEER_TIMEOUT, Types, Vote};
+use crate::consensus::{EDITS_AT_ONCE, Entry, LogId, PEER_TIMEOUT, Types, Vote};
 use crate::founders::Founders;
-use crate::image::{Edit, Image};
+use crate::image::{Edit, Image, stamped};
 use crate::ledger::Ledger;
-use crate::log_file::{Change, Done, Found, record};
+use crate::log_file::{Change, Done, Found, encode_edit};
 
 #[derive(Clone)]
 pub struct Store {
@@ -179,7 +179,7 @@ fn editing_unsynced(edit: Edit) -> impl FnOnce(&mut Image) -> Change {
 
 fn editing_by(kind: fn(Vec<u8>) -> Change, edit: Edit) -> impl FnOnce(&mut Image) -> Change {
     move |image| {
-        let change = kind(record(&edit));
+        let change = kind(encode_edit(&edit));
         image.edit(edit);
         change
     }
@@ -191,6 +191,18 @@ impl RaftLogReader<Types> for Store {
         R: RangeBounds<u64> + Clone + Debug + Send,
     {
         Ok(self.image().entries.range(range).map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let (mut entries, mut edits) = (Vec::new(), 0);
+        for (_, entry) in self.image().entries.range(start..end) {
+            edits += stamped(entry).map_or(0, |it| it.command.edits().len());
+            if edits > EDITS_AT_ONCE && !entries.is_empty() {
+                break;
+            }
+            entries.push(entry.clone());
+        }
+        Ok(entries)
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {

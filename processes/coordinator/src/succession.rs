@@ -16,7 +16,8 @@ use onecopy_cluster::{CoordinatorEntry, CoordinatorState, VoterSet};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
-use crate::ledger::{Command, Ledger};
+use crate::command::Command;
+use crate::ledger::Ledger;
 use crate::node::Node;
 use crate::peers::{Peer, Request, Sender};
 use crate::recovery::{self, Progress};

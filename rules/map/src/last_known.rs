@@ -9,11 +9,14 @@ use serde::{Deserialize, Serialize};
 
 use onecopy_protocol::known_map::{merge_entry, merge_volumes};
 
+use crate::stored::{self, load_all, store_all};
+
 /// How many epochs are remembered.
 const EPOCHS: usize = 64;
 
 /// The newest of each part of the map that a server has heard.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
 pub struct LastKnown {
     /// Its first mark in each of the epochs that it ran in, oldest first.
     pub epochs: Vec<MapMark>,
@@ -25,6 +28,30 @@ pub struct LastKnown {
     pub servers: Servers,
     /// The shards' entries. Those of other servers' shards are from its last start.
     pub shards: BTreeMap<ShardId, ShardEntry>,
+}
+
+/// As `map.known` holds it.
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    epochs: Vec<MapMark>,
+    revoked: BTreeSet<Serial>,
+    volumes: Option<stored::Volumes>,
+    servers: stored::Servers,
+    shards: BTreeMap<ShardId, stored::ShardEntry>,
+}
+
+impl From<LastKnown> for Stored {
+    fn from(LastKnown { epochs, revoked, volumes, servers, shards }: LastKnown) -> Self {
+        let (volumes, servers) = (volumes.as_ref().map(Into::into), (&servers).into());
+        Self { epochs, revoked, volumes, servers, shards: store_all(&shards) }
+    }
+}
+
+impl From<Stored> for LastKnown {
+    fn from(Stored { epochs, revoked, volumes, servers, shards }: Stored) -> Self {
+        let (volumes, servers) = (volumes.map(Into::into), servers.into());
+        Self { epochs, revoked, volumes, servers, shards: load_all(shards) }
+    }
 }
 
 impl LastKnown {

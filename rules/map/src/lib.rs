@@ -1,9 +1,9 @@
 //! How the cluster map changes: pure transitions that the coordinators and the simulator share.
 //!
 //! Every change is a compare-and-swap, so a command that is repeated or arrives late does nothing.
-//! Stored logs hold commands and not their results, so a changed rule needs a new kind of command.
+//! Only a leader runs the rules, and logs hold their results ([`MapEdit`]), so any rule may change.
 
-mod earlier;
+mod edits;
 pub mod fate;
 pub mod last_known;
 pub mod lone_lease;
@@ -16,6 +16,7 @@ mod refusal;
 pub mod restore;
 pub mod runs;
 mod servers;
+pub mod stored;
 mod volumes;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -25,8 +26,9 @@ use onecopy_wire::former::Former;
 use onecopy_wire::map::{Change, ClusterMap, GivenUp, MapUpdate, Proposal};
 use serde::{Deserialize, Serialize};
 
+pub use self::edits::MapEdit;
 pub use self::loss::{LossReport, NOBODY};
-use self::members::{admits, forget_given_up, set_members};
+use self::members::{admits, forget_given_up, raise_floor, set_members};
 pub use self::orders::{Action, Order, Outcome};
 pub use self::placement::{PlacementError, SHARDS_LED, check_servers, initial_map};
 pub use self::refusal::Refusal;
@@ -63,17 +65,8 @@ impl MapState {
 
     /// Applies those of the servers' proposals that it may. Returns what watchers must hear of.
     pub fn propose(&mut self, proposals: &[Proposal], unix_seconds: u64) -> MapUpdate {
-        self.propose_by(Self::apply, proposals, unix_seconds)
-    }
-
-    fn propose_by(
-        &mut self,
-        apply: fn(&mut Self, &Proposal, u64, &mut MapUpdate),
-        proposals: &[Proposal],
-        unix_seconds: u64,
-    ) -> MapUpdate {
         let mut update = MapUpdate::default();
-        proposals.iter().for_each(|proposal| apply(self, proposal, unix_seconds, &mut update));
+        proposals.iter().for_each(|proposal| self.apply(proposal, unix_seconds, &mut update));
         if !update.shards.is_empty() {
             moves::plan(&mut self.map, &mut update);
         }
@@ -86,11 +79,7 @@ impl MapState {
         match (change, entry) {
             (Change::Returned(server), _) => self.readmit(server, revision, update),
             (_, None) => {}
-            (Change::Floor(floor), Some(entry)) => {
-                entry.floor = entry.floor.max(floor);
-                // Only now can the heir's disk from before the merge no longer pass.
-                entry.awaits_merge &= floor < entry.start;
-            }
+            (Change::Floor(floor), Some(entry)) => raise_floor(entry, floor),
             (Change::Checked { is_whole }, Some(entry)) => {
                 let checked = Former { is_checked: !entry.former.is_empty(), ..entry.former };
                 entry.former = if is_whole { Former::default() } else { checked };

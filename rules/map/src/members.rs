@@ -53,6 +53,12 @@ pub(super) fn set_members(
     assert_stays_valid(&old, entry);
 }
 
+pub(super) fn raise_floor(entry: &mut ShardEntry, floor: Version) {
+    entry.floor = entry.floor.max(floor);
+    // Only now can the heir's disk from before the merge no longer pass.
+    entry.awaits_merge &= floor < entry.start;
+}
+
 /// Forgets which writes were given up, once no disk that a merge would ask can hold them.
 pub(super) fn forget_given_up(entry: &mut ShardEntry) {
     if entry.mirror.is_some() && entry.newcomer.is_none() && entry.former.is_empty() {

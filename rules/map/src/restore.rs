@@ -139,7 +139,7 @@ pub fn learn(map: &mut ClusterMap, known: &LastKnown) {
 
 /// Moves `map` past all that `surveys` show, and adds to `findings`. It must list their servers.
 /// Its volumes after `last_proven` may have been given the ids of others. The `doubted` ones keep
-/// their blocks, as the order that deleted or shrank them may never have committed.
+/// their blocks, as an order that grew them may have committed.
 pub fn rebuild(
     map: &mut ClusterMap,
     surveys: &[Survey],

@@ -142,6 +142,10 @@ pub enum Guard {
     LastEntryEndsSet,
     /// 19: a coordinator answers only its own set's requests.
     RequestsNameSet,
+    /// 19: a leader's decision is void if more than floors have changed since it read the map.
+    DecisionNamesRevision,
+    /// 19: it is also void if it replaces a shard's entry whose floor has risen since.
+    DecisionNamesFloors,
     /// 33: a coordinator takes no image, and no peer, that rules out what it has committed.
     HistoriesStayApart,
     /// 34: coordinators found no cluster while any of them can tell that there was one.

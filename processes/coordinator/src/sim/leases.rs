@@ -20,8 +20,8 @@ use super::machine::Machine;
 use super::scheduler::{self, Owner};
 use super::world::with;
 use super::{HEALING, any_size, faults, machine, operators, repeat, start};
+use crate::command::Command;
 use crate::leases;
-use crate::ledger::Command;
 
 /// Enough for an election, or for every coordinator to hear of the last commit.
 const SETTLING: Duration = Duration::from_secs(3);
@@ -70,10 +70,10 @@ async fn take_over() -> Holder {
             };
         }
         let change = Change::Members { primary, mirror: None, position: floor };
-        let command = Command::Propose(vec![Proposal { shard, revision, change }]);
+        let proposals = vec![Proposal { shard, revision, change }];
         if let Some(leader) = with(|world| world.leader()) {
             let id = leader.id;
-            let commit = async move { leader.commit(command).await };
+            let commit = async move { leader.proposals.submit(proposals).await };
             let _ = timeout(SETTLING, scheduler::spawn(Owner::Generation(id), commit)).await;
         }
         sleep(HEARTBEAT).await;

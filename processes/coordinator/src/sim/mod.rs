@@ -3,6 +3,7 @@
 //! Raft, recovery, succession, the ledger and the log's format are the production code. The
 //! network, the disks and the order of tasks are models. `docs/simulator.md` says what is checked.
 
+mod decisions;
 mod faults;
 mod histories;
 pub mod host;
@@ -302,6 +303,34 @@ fn on_slow_disks_neither_a_repeat_nor_the_rest_of_a_burst_takes_another_sync() {
 #[test]
 fn proposals_are_answered_though_each_sync_outlasts_a_request() {
     always(minority::steady_proposals_on_slow_disks);
+}
+
+#[test]
+fn a_decision_on_a_map_that_has_changed_is_made_again() {
+    always(decisions::overtaken_by_a_takeover);
+    always(decisions::overtaken_by_a_floor);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn each_condition_of_a_decision_is_missed_when_it_is_off() {
+    needs(Guard::DecisionNamesRevision, "overwritten", decisions::overtaken_by_a_takeover);
+    needs(Guard::DecisionNamesFloors, "overwritten", decisions::overtaken_by_a_floor);
+}
+
+#[test]
+fn floors_takeovers_and_orders_do_not_hold_each_other_up() {
+    always(decisions::crowd);
+}
+
+#[test]
+fn an_entry_under_way_denies_leases_only_for_the_terms_that_it_ends() {
+    always(decisions::pending_takeover);
+}
+
+#[test]
+fn a_distant_follower_keeps_up_with_steady_writes() {
+    (0..4).for_each(|seed| assert_eq!(play(decisions::distant_follower, seed, None).err(), None));
 }
 
 #[test]

@@ -52,7 +52,7 @@ async fn await_vote(id: u32) -> (Vote, LogId) {
     }
 }
 
-fn expect(holds: bool, otherwise: &str) {
+pub fn expect(holds: bool, otherwise: &str) {
     if !holds {
         with(|world| world.broken(otherwise.into()));
     }

@@ -12,7 +12,7 @@ use super::machine::{self, Machine};
 use super::scheduler::{self, Owner};
 use super::world::with;
 use super::{HEALING, operators, start};
-use crate::ledger::Command;
+use crate::command::Command;
 
 const NEWCOMER: u32 = 3;
 /// Enough for an election, or for a new connection after a cut.
@@ -31,7 +31,7 @@ pub async fn scenario() {
     // The others get the set's last entry. It hears no answer, and appends one more.
     let id = straggler.id;
     with(|world| world.cuts.extend(next.iter().map(|&other| (other, id))));
-    let last = Command::ChangeVoters(VoterSet { generation: 1, members: file.coordinators });
+    let last = Command::HandOver(VoterSet { generation: 1, members: file.coordinators }, [].into());
     for command in [last, Command::Barrier] {
         let node = straggler.clone();
         scheduler::spawn(Owner::Generation(id), async move { node.commit(command).await });

@@ -18,7 +18,6 @@ pub(super) fn name(
 ) {
     let is_current = findings.uninformed.is_empty();
     for (&id, &blocks) in ends {
-        // Only the servers can confirm a deletion or a shrink in a log of format 1.
         let may_erase = is_current && !doubted.contains(&id);
         match volumes.by_id.get_mut(&id) {
             None if id <= last_proven && may_erase => {}

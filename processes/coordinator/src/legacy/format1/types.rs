@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::Deserialize;
 
-use crate::consensus::{LogId, Vote};
+use crate::legacy::types::{Entry, Outcome, Vote};
+use crate::log_file::stored::{LogId, VoterSet};
 
 pub type ServerId = u32;
 
@@ -12,28 +13,7 @@ pub type ServerId = u32;
 pub struct Image {
     pub vote: Vote,
     pub snapshot: Ledger,
-    pub entries: BTreeMap<u64, Entry>,
-}
-
-#[derive(Deserialize)]
-pub enum Edit {
-    Vote(Vote),
-    Append(Vec<Entry>),
-    Truncate(u64),
-}
-
-#[derive(Deserialize)]
-pub struct Entry {
-    pub log_id: LogId,
-    /// Raft's blank entry is variant 0, and no entry ever changed its membership.
-    pub payload: Option<Stamped>,
-}
-
-#[derive(Deserialize)]
-pub struct Stamped {
-    pub command: Command,
-    pub author: u64,
-    pub unix_seconds: u64,
+    pub entries: BTreeMap<u64, Entry<Command>>,
 }
 
 #[derive(Deserialize)]
@@ -61,27 +41,10 @@ pub struct Ledger {
 }
 
 #[derive(Deserialize)]
-pub struct VoterSet {
-    pub generation: u64,
-    /// Each one's id, address, and address for metrics.
-    pub members: Vec<(u32, onecopy_cluster::Address, Option<onecopy_cluster::Address>)>,
-}
-
-#[derive(Deserialize)]
 pub struct MapState {
     pub map: ClusterMap,
     pub lost: BTreeSet<Member>,
-    /// The latest orders' ids. A replay needs no outcome, and adds none.
-    pub receipts: VecDeque<(u64, Outcome)>,
-}
-
-#[derive(Deserialize)]
-#[expect(dead_code, reason = "an outcome is read only to get past it")]
-pub enum Outcome {
-    Volume(Volume),
-    Loss(Vec<u32>, Vec<u32>),
-    Moving(Vec<u32>),
-    Other,
+    pub receipts: VecDeque<(u64, Outcome<Volume>)>,
 }
 
 #[derive(Deserialize)]

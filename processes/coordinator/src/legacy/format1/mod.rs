@@ -1,54 +1,42 @@
-//! Reads the `map.log` of releases 0.1.0 and 0.2.0.
-//!
-//! Its entries are commands, and today's rules might carry them out differently. So each is carried
-//! out here by the old rules, and replaced with its result under the same log id. Equal logs give
-//! equal results wherever their snapshots end, and Raft still decides which entries are committed.
+//! Turns the `map.log` of releases 0.1.0 and 0.2.0 into one of format 2, as the next two releases did.
 
 mod convert;
-mod moves;
 mod rules;
 mod types;
 
+use std::collections::BTreeMap;
+
+use onecopy_map_rules::stored::ClusterMap;
 use onecopy_wire::history::HistoryId;
-use onecopy_wire::map::{ClusterMap, MapUpdate};
-use openraft::EntryPayload;
 
 use self::types as old;
-use crate::consensus::Entry;
-use crate::image::Image;
-use crate::ledger::{Command, Stamped};
-use crate::log_file::take_record;
+use super::apply_edits;
+use super::types::{Command, Entry, Image, MapUpdate, Stamped};
+use crate::log_file::{Records, Unreadable};
 
-/// Takes the whole records from the start of `bytes`, unless not even the first is whole.
-pub fn take_image(bytes: &mut &[u8]) -> Option<Image> {
-    let old::Image { mut vote, snapshot, mut entries } = take_record(bytes)?;
-    while let Some(edit) = take_record(bytes) {
-        match edit {
-            old::Edit::Vote(newer) => vote = newer,
-            old::Edit::Append(more) => {
-                entries.extend(more.into_iter().map(|entry| (entry.log_id.index, entry)));
-            }
-            old::Edit::Truncate(from) => drop(entries.split_off(&from)),
-        }
-    }
-    let mut image = Image::of(vote, convert::ledger(&snapshot));
-    let mut state = snapshot.state;
-    for (index, entry) in entries.split_off(&(snapshot.applied.index + 1)) {
-        let payload = entry.payload.map_or(EntryPayload::Blank, |stamped| {
-            let old::Stamped { command, author, unix_seconds } = stamped;
+pub fn read(records: &Records<'_>) -> Result<Image, Unreadable> {
+    let old::Image { mut vote, snapshot: ledger, mut entries } = records.first()?;
+    apply_edits(records, &mut vote, &mut entries)?;
+    let snapshot = convert::ledger(&ledger);
+    let mut image = Image { vote, snapshot, entries: BTreeMap::new(), committed: 0 };
+    let (mut state, mut founded) = (ledger.state, 0);
+    for (index, Entry { id, payload }) in entries.split_off(&(ledger.applied.index + 1)) {
+        let payload = payload.map(|Stamped { command, author, unix_seconds }| {
             let command = replay(&mut state, command, unix_seconds);
-            if let (Command::Overwrite(..), Some((_, founded))) = (&command, image.founding()) {
+            match command {
+                Command::Form(..) => founded = index,
                 // A leader took no change before it had committed its first map.
-                image.committed = founded;
+                Command::Overwrite(..) => image.committed = founded,
+                _ => {}
             }
-            EntryPayload::Normal(Stamped { command, author, unix_seconds })
+            Stamped { command, author, unix_seconds }
         });
-        image.entries.insert(index, Entry { log_id: entry.log_id, payload });
+        image.entries.insert(index, Entry { id, payload });
     }
-    Some(image)
+    Ok(image)
 }
 
-/// Carries out `command`, and returns one that has the same effect today.
+/// Carries out `command`, and returns one of format 2 that has the same effect.
 fn replay(state: &mut old::MapState, command: old::Command, unix_seconds: u64) -> Command {
     let before = convert::map(&state.map);
     match command {
@@ -57,9 +45,7 @@ fn replay(state: &mut old::MapState, command: old::Command, unix_seconds: u64) -
             return Command::Form(HistoryId::UNNAMED, convert::map(&state.map));
         }
         old::Command::Form(_) | old::Command::Barrier => return Command::Barrier,
-        old::Command::Reseat(voter_set) => {
-            return Command::ChangeVoters(convert::voter_set(&voter_set));
-        }
+        old::Command::Reseat(voter_set) => return Command::ChangeVoters(voter_set),
         old::Command::Propose(proposals) => state.propose(&proposals, unix_seconds),
         old::Command::Execute(order) => state.execute(&order, unix_seconds),
     }
@@ -67,12 +53,14 @@ fn replay(state: &mut old::MapState, command: old::Command, unix_seconds: u64) -
 }
 
 fn difference(before: &ClusterMap, after: ClusterMap) -> MapUpdate {
-    let mut update = MapUpdate::from(after);
-    update.shards.retain(|entry| before.shards[entry.shard.0 as usize] != *entry);
-    update.volumes.take_if(|volumes| *volumes == before.volumes);
-    update.servers.take_if(|servers| *servers == before.servers);
-    update.revoked.retain(|serial| !before.revoked.contains(serial));
-    update
+    let ClusterMap { shards, volumes, servers, revoked } = after;
+    let shards = shards.iter().filter(|&it| before.shards[it.shard.0 as usize] != *it);
+    MapUpdate {
+        shards: shards.copied().collect(),
+        volumes: Some(volumes).filter(|it| *it != before.volumes),
+        servers: Some(servers).filter(|it| *it != before.servers),
+        revoked: &revoked - &before.revoked,
+    }
 }
 
 /// Release 0.2.0 wrote the samples, from 700 random entries of every kind.
@@ -80,7 +68,10 @@ fn difference(before: &ClusterMap, after: ClusterMap) -> MapUpdate {
 mod tests {
     use std::path::Path;
 
-    use super::*;
+    use openraft::EntryPayload;
+
+    use crate::consensus::Entry;
+    use crate::image::Image;
     use crate::ledger::Ledger;
     use crate::log_file::{Change, Found, parse};
 

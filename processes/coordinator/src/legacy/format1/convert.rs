@@ -1,39 +1,29 @@
-//! Format 1's types as today's. A new field of the map gets its value for old clusters here.
-//!
-//! Every coordinator converts alone and at its own point of the log, so a value may depend on the
-//! old map and on nothing else.
+//! Format 1's types as those of the later formats.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
-use onecopy_cluster::{CoordinatorEntry, VoterSet};
-use onecopy_map_rules::MapState;
-use onecopy_wire::attachment::Attachment;
+use onecopy_map_rules::stored::{
+    Attachment, ClusterMap, GivenUp, Member, ServerInfo, Servers, ShardEntry, Standing, Volume,
+    Volumes,
+};
 use onecopy_wire::history::HistoryId;
-use onecopy_wire::map::{
-    ClusterMap, GivenUp, ServerInfo, Servers, ShardEntry, Share, Standing, Volume, Volumes,
-};
-use onecopy_wire::{
-    Incarnation, Member, NodeId, Serial, ServerId, ShardId, Term, Version, VolumeId,
-};
+use onecopy_wire::{Incarnation, NodeId, Serial, ServerId, ShardId, Term, Version, VolumeId};
 
 use super::types as old;
-use crate::ledger::Ledger;
+use crate::legacy::types::{Changes, Epoch, Ledger, MapState};
 
-/// The receipts are left behind, since no command of an earlier release can ask again.
 pub fn ledger(old: &old::Ledger) -> Ledger {
-    let state = MapState::with_lost(map(&old.state.map), lost(&old.state));
-    let mut ledger = Ledger::at(old.applied, state, old.authors.clone().into());
-    ledger.history = (!old.state.map.shards.is_empty()).then_some(HistoryId::UNNAMED);
-    ledger.voters.clone_from(&old.voters);
-    (ledger.voter_set, ledger.highest_id) = (voter_set(&old.voter_set), old.highest_id);
-    ledger
-}
-
-pub fn voter_set(old: &old::VoterSet) -> VoterSet {
-    let entry = |(id, address, metrics)| CoordinatorEntry { id, address, metrics };
-    VoterSet {
-        generation: old.generation,
-        members: old.members.iter().cloned().map(entry).collect(),
+    let (map, lost) = (map(&old.state.map), lost(&old.state));
+    Ledger {
+        applied: old.applied,
+        voters: old.voters.clone(),
+        voter_set: old.voter_set.clone(),
+        highest_id: old.highest_id,
+        history: (!map.shards.is_empty()).then_some(HistoryId::UNNAMED),
+        state: MapState { map, lost, receipts: VecDeque::new() },
+        epoch: Epoch::default(),
+        _changes: Changes::default(),
+        authors: old.authors.clone(),
     }
 }
 
@@ -103,7 +93,7 @@ fn volume(old: &old::Volume) -> Volume {
         blocks: old.blocks,
         victim_cache: old.victim_cache,
         compression: false,
-        ram_limit: old.ram_limit.map(Share),
+        ram_limit: old.ram_limit,
         shrinking: old.shrinking,
         importing: false,
         attachment: old.attachment.map(attachment),
@@ -115,6 +105,6 @@ fn info(old: &old::ServerInfo) -> ServerInfo {
         address: old.address.clone(),
         domain: old.domain.clone(),
         is_draining: old.is_draining,
-        standing: Standing::absent_if(old.is_absent),
+        standing: if old.is_absent { Standing::Absent } else { Standing::Expected },
     }
 }

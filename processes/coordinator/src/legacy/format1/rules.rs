@@ -1,23 +1,23 @@
-//! What each entry did to the map in the releases that wrote format 1. Never change these rules:
-//! servers and operators have acted on their results.
+//! What each entry did to the map in the releases that wrote format 1.
 
 use std::collections::BTreeSet;
 
-use super::moves;
+use super::convert;
 use super::types::{
-    Action, Attachment, Change, MapState, Member, NewServer, Order, Outcome, Proposal, ServerId,
-    ServerInfo, ShardEntry, Volume, VolumeEdit, Volumes,
+    Action, Attachment, Change, MapState, Member, NewServer, Order, Proposal, ServerId, ServerInfo,
+    ShardEntry, Volume, VolumeEdit, Volumes,
 };
+use crate::legacy::Format;
+use crate::legacy::rules::volumes::{LAST_VOLUME, MAX_VOLUMES, is_name, is_size};
+use crate::legacy::rules::{add_receipt, moves};
 
 const LAST_TERM: u32 = (1 << 20) - 1;
-const LAST_VOLUME: u32 = (1 << 24) - 1;
-const RECEIPTS: usize = 1024;
 
 impl MapState {
     pub fn propose(&mut self, proposals: &[Proposal], now: u64) {
         let changed = proposals.iter().filter(|proposal| self.apply(proposal, now)).count();
         if changed > 0 {
-            moves::plan(&mut self.map);
+            self.plan();
         }
     }
 
@@ -54,17 +54,25 @@ impl MapState {
 
     fn publish_servers(&mut self) -> bool {
         self.map.servers.revision += 1;
-        moves::plan(&mut self.map)
+        self.plan()
+    }
+
+    /// Says whether it started or called off any move.
+    fn plan(&mut self) -> bool {
+        let (mut planned, mut is_changed) = (convert::map(&self.map), false);
+        moves::plan(&mut planned, Format::One);
+        for (entry, new) in self.map.shards.iter_mut().zip(planned.shards) {
+            is_changed |= std::mem::replace(&mut entry.revision, new.revision) != new.revision;
+            (entry.home, entry.newcomer) = (new.home.map(|id| id.0), new.newcomer.map(|id| id.0));
+        }
+        is_changed
     }
 
     pub fn execute(&mut self, order: &Order, now: u64) {
         let is_repeat = self.receipts.iter().any(|(id, _)| *id == order.id);
         if !is_repeat && order.basis == self.basis(&order.action) && self.act(order, now).is_some()
         {
-            if self.receipts.len() == RECEIPTS {
-                self.receipts.pop_front();
-            }
-            self.receipts.push_back((order.id, Outcome::Other));
+            add_receipt(&mut self.receipts, order.id);
         }
     }
 
@@ -216,11 +224,8 @@ impl Volumes {
     }
 
     fn created(&self, name: &str, blocks: u64) -> Option<Volume> {
-        let is_name = name.starts_with(|first: char| first.is_ascii_alphanumeric())
-            && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c))
-            && name.len() <= 64;
-        let has_room = self.by_id.len() < 4096 && self.last_id < LAST_VOLUME;
-        (is_name && is_size(blocks) && has_room).then(|| Volume {
+        let has_room = self.by_id.len() < MAX_VOLUMES && self.last_id < LAST_VOLUME;
+        (is_name(name) && is_size(blocks) && has_room).then(|| Volume {
             id: self.last_id + 1,
             name: name.to_owned(),
             blocks,
@@ -239,8 +244,4 @@ impl Volume {
         let shrinking = self.shrinking || shrinks;
         (is_size(blocks) && !is_barred).then_some(Self { blocks, shrinking, ..self })
     }
-}
-
-fn is_size(blocks: u64) -> bool {
-    (1..=1 << 40).contains(&blocks)
 }

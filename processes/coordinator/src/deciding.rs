@@ -1,0 +1,166 @@
+//! How a leader turns proposals and orders into entries: it runs the rules, and logs their result.
+//!
+//! All of them wait in one queue, and one batch is under way at a time. So each is decided on the map
+//! that the last one left, and none can void another. Only a batch that was given up and commits after
+//! all, or a change of leader, makes the rules run twice.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use onecopy_cluster::messages::MAX_PROPOSALS;
+use onecopy_map_rules::{Order, Outcome, Refusal};
+use onecopy_wire::map::Proposal;
+use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::command::{Command, Decision};
+use crate::consensus::PEER_TIMEOUT;
+use crate::host;
+use crate::ledger::Applied;
+use crate::node::Node;
+
+/// How many frames of proposals, and orders, may wait. When it is full, the links are not read.
+const QUEUE: usize = 1024;
+/// After a commit that took this long, the next waits a moment for the rest of a burst, which would
+/// otherwise wait for a whole commit more.
+const SLOW_COMMIT: Duration = Duration::from_millis(400);
+const GATHERING: Duration = Duration::from_millis(70);
+
+type Verdict = Result<Outcome, Refusal>;
+
+enum Submission {
+    Proposals(Vec<Proposal>, oneshot::Sender<()>),
+    Order(Order, oneshot::Sender<Verdict>),
+}
+
+/// Proposals and orders on their way into the log. Those that arrive during one commit share the next.
+pub struct Proposals {
+    sender: mpsc::Sender<Submission>,
+    queue: Mutex<mpsc::Receiver<Submission>>,
+}
+
+impl Default for Proposals {
+    fn default() -> Self {
+        let (sender, queue) = mpsc::channel(QUEUE);
+        Self { sender, queue: Mutex::new(queue) }
+    }
+}
+
+impl Proposals {
+    /// Whether they are known to have been decided, with or without effect.
+    pub async fn submit(&self, proposals: Vec<Proposal>) -> bool {
+        self.ask(|done| Submission::Proposals(proposals, done)).await.is_some()
+    }
+
+    /// What became of `order`, if that is known in time. If not, it may still take effect.
+    pub async fn execute(&self, order: Order) -> Option<Verdict> {
+        timeout(PEER_TIMEOUT, self.ask(|done| Submission::Order(order, done))).await.ok()?
+    }
+
+    async fn ask<T>(&self, submission: impl FnOnce(oneshot::Sender<T>) -> Submission) -> Option<T> {
+        let (done, answer) = oneshot::channel();
+        self.sender.send(submission(done)).await.ok()?;
+        answer.await.ok()
+    }
+
+    pub async fn commit_in_batches(&self, node: &Node) -> Infallible {
+        let mut queue = self.queue.lock().await;
+        let (mut next, mut last_commit) = (VecDeque::new(), Duration::ZERO);
+        loop {
+            if next.is_empty() {
+                next.push_back(queue.recv().await.expect("`self` has a sender"));
+            }
+            if last_commit > SLOW_COMMIT {
+                sleep(GATHERING).await;
+            }
+            let mut batch = Batch::default();
+            while batch.proposals.len() + batch.orders.len() < MAX_PROPOSALS
+                && let Some(submission) = next.pop_front().or_else(|| queue.try_recv().ok())
+            {
+                batch.add(submission);
+            }
+            let began = Instant::now();
+            let Some(verdicts) = batch.commit(node).await else { continue };
+            last_commit = began.elapsed();
+            let room = QUEUE - next.len();
+            next.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(room));
+            batch.take_repeats(&mut next);
+            batch.answer(verdicts);
+        }
+    }
+}
+
+/// What one entry decides, and who waits for it.
+#[derive(Default)]
+struct Batch {
+    proposals: Vec<Proposal>,
+    servers: Vec<oneshot::Sender<()>>,
+    orders: Vec<Order>,
+    /// One for each order.
+    callers: Vec<oneshot::Sender<Verdict>>,
+}
+
+impl Batch {
+    fn add(&mut self, submission: Submission) {
+        match submission {
+            Submission::Proposals(proposals, done) => {
+                self.proposals.extend(proposals);
+                self.servers.push(done);
+            }
+            Submission::Order(_, done) if done.is_closed() => {}
+            Submission::Order(order, done) => {
+                self.orders.push(order);
+                self.callers.push(done);
+            }
+        }
+    }
+
+    /// It takes an entry even if it changes nothing: only that shows that the map it read was current.
+    async fn commit(&self, node: &Node) -> Option<Vec<Verdict>> {
+        loop {
+            let (decision, verdicts) = self.decide(node);
+            if node.commit_patiently(Command::Decide(decision)).await.ok()? == Applied::InEffect {
+                return Some(verdicts);
+            }
+        }
+    }
+
+    fn decide(&self, node: &Node) -> (Decision, Vec<Verdict>) {
+        let (ledger, now) = (node.machine.ledger.borrow(), host::unix_seconds());
+        let (edits, verdicts) = ledger.state.decide(&self.proposals, &self.orders, now);
+        let has_proposals = !self.servers.is_empty();
+        (Decision { read_at: ledger.position(), has_proposals, edits }, verdicts)
+    }
+
+    /// Servers repeat what has no answer yet. On slow disks, committing that again would hold their
+    /// next step up for a whole sync.
+    fn take_repeats(&mut self, waiting: &mut VecDeque<Submission>) {
+        self.proposals.sort_unstable_by_key(|it| it.shard);
+        for submission in std::mem::take(waiting) {
+            match submission {
+                Submission::Proposals(proposals, done)
+                    if proposals.iter().all(|it| is_among(it, &self.proposals)) =>
+                {
+                    self.servers.push(done);
+                }
+                other => waiting.push_back(other),
+            }
+        }
+    }
+
+    fn answer(self, verdicts: Vec<Verdict>) {
+        assert_eq!(verdicts.len(), self.callers.len(), "each order has a verdict");
+        for done in self.servers {
+            let _ = done.send(());
+        }
+        for (done, verdict) in self.callers.into_iter().zip(verdicts) {
+            let _ = done.send(verdict);
+        }
+    }
+}
+
+fn is_among(proposal: &Proposal, by_shard: &[Proposal]) -> bool {
+    let from = by_shard.partition_point(|it| it.shard < proposal.shard);
+    by_shard[from..].iter().take_while(|it| it.shard == proposal.shard).any(|it| it == proposal)
+}

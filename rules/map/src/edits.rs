@@ -1,0 +1,227 @@
+//! What the rules did to the map, as values that can be put in place without running any rule.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use onecopy_wire::map::{Change, Proposal, ServerInfo, Servers, ShardEntry, Volume, Volumes};
+use onecopy_wire::{Member, Serial, ServerId, ShardId, Version, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use super::{MapState, Order, Outcome, RECEIPTS, Refusal, raise_floor};
+
+/// A new value for one part of a [`MapState`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MapEdit {
+    /// Raises a shard's floor. Its revision stays.
+    Floor {
+        /// The shard.
+        shard: ShardId,
+        /// The least that its floor is from now on.
+        floor: Version,
+        /// Whether `awaits_merge` ends.
+        ends_merge: bool,
+    },
+    /// Replaces a shard's entry.
+    Shard {
+        /// The new one.
+        entry: Box<ShardEntry>,
+        /// The floor that the rules judged by, which no revision vouches for.
+        floor_read: Version,
+    },
+    /// Sets every shard's `generation`. Their revisions stay.
+    Generation(u64),
+    /// Changes the list of volumes.
+    Volumes {
+        /// Its new revision.
+        revision: u64,
+        /// The highest id ever given out.
+        last_id: VolumeId,
+        /// Those that are new or changed.
+        changed: Vec<Volume>,
+        /// Those that are gone.
+        removed: Vec<VolumeId>,
+    },
+    /// Changes the list of servers, from which none is ever removed.
+    Servers {
+        /// Its new revision.
+        revision: u64,
+        /// Those that are new or changed.
+        changed: Vec<(ServerId, ServerInfo)>,
+    },
+    /// Adds a revoked credential.
+    Revoked(Serial),
+    /// Replaces the members that may not be in sync.
+    Lost(BTreeSet<Member>),
+    /// Keeps the outcome of the order with this id.
+    Receipt(u64, Box<Outcome>),
+    /// Drops this many of the oldest receipts.
+    ExpiredReceipts(usize),
+}
+
+impl MapState {
+    /// Runs the rules on `proposals` and then on `orders`, and changes nothing. Returns the edits
+    /// that they come to, and what becomes of each order.
+    pub fn decide(
+        &self,
+        proposals: &[Proposal],
+        orders: &[Order],
+        unix_seconds: u64,
+    ) -> (Vec<MapEdit>, Vec<Result<Outcome, Refusal>>) {
+        assert!(orders.len() < RECEIPTS, "a batch must leave an earlier receipt to count from");
+        if orders.is_empty()
+            && let Some(edits) = self.decide_floors(proposals)
+        {
+            return (edits, Vec::new());
+        }
+        let mut draft = self.clone();
+        draft.propose(proposals, unix_seconds);
+        let execute = |order| draft.execute(order, unix_seconds).map(|(outcome, _)| outcome);
+        let outcomes = orders.iter().map(execute).collect();
+        assert_follows(self, &draft);
+        (self.edits_to(&draft), outcomes)
+    }
+
+    /// `None` unless all are floors. Every write waits for one, so they cost no copy of the map.
+    fn decide_floors(&self, proposals: &[Proposal]) -> Option<Vec<MapEdit>> {
+        let mut raised = BTreeMap::new();
+        for &Proposal { shard, revision, change } in proposals {
+            let Change::Floor(floor) = change else { return None };
+            let entry = self.map.shards.get(shard.0 as usize);
+            if let Some(before) = entry.filter(|it| it.revision == revision) {
+                raise_floor(&mut raised.entry(shard).or_insert((before, *before)).1, floor);
+            }
+        }
+        Some(raised.values().filter_map(|(before, after)| shard_edit(before, after)).collect())
+    }
+
+    /// The edits that turn it into `after`, which must descend from it.
+    pub fn edits_to(&self, after: &Self) -> Vec<MapEdit> {
+        let mut edits = shard_edits(&self.map.shards, &after.map.shards);
+        edits.extend(volumes_edit(&self.map.volumes, &after.map.volumes));
+        edits.extend(servers_edit(&self.map.servers, &after.map.servers));
+        let revoked = after.map.revoked.difference(&self.map.revoked);
+        edits.extend(revoked.copied().map(MapEdit::Revoked));
+        edits.extend(self.bookkeeping_edits(after));
+        debug_assert!(self.edited(&edits) == *after, "no kind of edit holds some change");
+        edits
+    }
+
+    /// The edits that make it of [`Self::new`] with its map.
+    pub fn edits_beyond_map(&self) -> impl Iterator<Item = MapEdit> {
+        Self::default().bookkeeping_edits(self).into_iter()
+    }
+
+    fn bookkeeping_edits(&self, Self { map: _, lost, receipts }: &Self) -> Vec<MapEdit> {
+        let lost = (self.lost != *lost).then(|| MapEdit::Lost(lost.clone()));
+        let last = self.receipts.back().map(|(id, _)| id);
+        let kept = receipts.iter().rposition(|(id, _)| Some(id) == last);
+        let kept = kept.map_or(0, |index| index + 1);
+        let expired = self.receipts.len() - kept;
+        let added = receipts.range(kept..);
+        let added = added.map(|(id, outcome)| MapEdit::Receipt(*id, outcome.clone().into()));
+        added
+            .chain((expired > 0).then_some(MapEdit::ExpiredReceipts(expired)))
+            .chain(lost)
+            .collect()
+    }
+
+    fn edited(&self, edits: &[MapEdit]) -> Self {
+        let mut state = self.clone();
+        edits.iter().for_each(|edit| state.edit(edit.clone()));
+        state
+    }
+
+    /// Puts a value in place. Logs hold edits, so what each kind does is fixed for good.
+    pub fn edit(&mut self, edit: MapEdit) {
+        let map = &mut self.map;
+        match edit {
+            MapEdit::Floor { shard, floor, ends_merge } => {
+                let entry = &mut map.shards[shard.0 as usize];
+                *entry = with_floor(entry, floor, ends_merge);
+            }
+            MapEdit::Shard { entry, .. } => map.shards[entry.shard.0 as usize] = *entry,
+            MapEdit::Generation(generation) => {
+                map.shards.iter_mut().for_each(|entry| entry.generation = generation);
+            }
+            MapEdit::Volumes { revision, last_id, changed, removed } => {
+                (map.volumes.revision, map.volumes.last_id) = (revision, last_id);
+                map.volumes.by_id.retain(|id, _| !removed.contains(id));
+                map.volumes.by_id.extend(changed.into_iter().map(|it| (it.id, it)));
+            }
+            MapEdit::Servers { revision, changed } => {
+                map.servers.revision = revision;
+                map.servers.by_id.extend(changed);
+            }
+            MapEdit::Revoked(serial) => _ = map.revoked.insert(serial),
+            MapEdit::Lost(lost) => self.lost = lost,
+            MapEdit::Receipt(id, outcome) => self.receipts.push_back((id, *outcome)),
+            MapEdit::ExpiredReceipts(count) => drop(self.receipts.drain(..count)),
+        }
+    }
+}
+
+/// Checks what every watcher relies on. A broken rule then stops one leader, and reaches no log.
+fn assert_follows(before: &MapState, after: &MapState) {
+    let (before, after) = (&before.map, &after.map);
+    assert_eq!(before.shards.len(), after.shards.len(), "the number of shards is fixed");
+    for (old, new) in before.shards.iter().zip(&after.shards) {
+        let is_same_term = (new.term, new.primary) == (old.term, old.primary);
+        assert!(
+            is_same_term && new.revision >= old.revision
+                || new.term > old.term && new.revision > old.revision,
+            "a new primary takes a later term and revision: {old:?} became {new:?}"
+        );
+    }
+    assert!(after.volumes.revision > before.volumes.revision || after.volumes == before.volumes);
+    assert!(after.servers.revision > before.servers.revision || after.servers == before.servers);
+    assert!(after.volumes.last_id >= before.volumes.last_id, "no volume's id is used again");
+    assert!(after.revoked.is_superset(&before.revoked), "no credential is restored");
+}
+
+fn with_floor(entry: &ShardEntry, floor: Version, ends_merge: bool) -> ShardEntry {
+    let awaits_merge = entry.awaits_merge && !ends_merge;
+    ShardEntry { floor: entry.floor.max(floor), awaits_merge, ..*entry }
+}
+
+fn shard_edits(before: &[ShardEntry], after: &[ShardEntry]) -> Vec<MapEdit> {
+    let pairs = || before.iter().zip(after).filter(|(old, new)| old != new);
+    let attached = pairs().find(|(old, new)| old.generation != new.generation);
+    let generation = attached.map(|(_, new)| new.generation);
+    let generation = generation.filter(|&it| after.iter().all(|entry| entry.generation == it));
+    let edits = pairs().filter_map(|(old, new)| {
+        shard_edit(&ShardEntry { generation: generation.unwrap_or(old.generation), ..*old }, new)
+    });
+    generation.map(MapEdit::Generation).into_iter().chain(edits).collect()
+}
+
+fn shard_edit(before: &ShardEntry, after: &ShardEntry) -> Option<MapEdit> {
+    let ShardEntry { shard, floor, .. } = *after;
+    let ends_merge = before.awaits_merge && !after.awaits_merge;
+    (before != after).then(|| match with_floor(before, floor, ends_merge) == *after {
+        true => MapEdit::Floor { shard, floor, ends_merge },
+        false => MapEdit::Shard { entry: Box::new(*after), floor_read: before.floor },
+    })
+}
+
+fn volumes_edit(before: &Volumes, after: &Volumes) -> Option<MapEdit> {
+    (before != after).then(|| MapEdit::Volumes {
+        revision: after.revision,
+        last_id: after.last_id,
+        changed: changed(&before.by_id, &after.by_id).map(|(_, volume)| volume).collect(),
+        removed: before.by_id.keys().copied().filter(|id| !after.by_id.contains_key(id)).collect(),
+    })
+}
+
+fn servers_edit(before: &Servers, after: &Servers) -> Option<MapEdit> {
+    (before != after).then(|| MapEdit::Servers {
+        revision: after.revision,
+        changed: changed(&before.by_id, &after.by_id).collect(),
+    })
+}
+
+fn changed<K: Copy + Ord, V: Clone + PartialEq>(
+    before: &BTreeMap<K, V>,
+    after: &BTreeMap<K, V>,
+) -> impl Iterator<Item = (K, V)> {
+    let changed = after.iter().filter(|&(key, value)| before.get(key) != Some(value));
+    changed.map(|(key, value)| (*key, value.clone()))
+}

@@ -1,0 +1,230 @@
+//! Between the wire's types and the stored ones.
+
+use std::collections::BTreeMap;
+
+use onecopy_wire::{attachment, former, ids, map};
+
+use super::{
+    Attachment, ClusterMap, Former, GivenUp, Member, ServerInfo, Servers, ShardEntry, Standing,
+    Volume, Volumes,
+};
+
+pub fn store_all<'a, K: Copy + Ord, V, S: From<&'a V>>(all: &'a BTreeMap<K, V>) -> BTreeMap<K, S> {
+    all.iter().map(|(key, value)| (*key, value.into())).collect()
+}
+
+pub fn load_all<K: Ord, S, V: From<S>>(all: BTreeMap<K, S>) -> BTreeMap<K, V> {
+    all.into_iter().map(|(key, value)| (key, value.into())).collect()
+}
+
+impl From<&map::ClusterMap> for ClusterMap {
+    fn from(it: &map::ClusterMap) -> Self {
+        Self {
+            shards: it.shards.iter().map(Into::into).collect(),
+            volumes: (&it.volumes).into(),
+            servers: (&it.servers).into(),
+            revoked: it.revoked.clone(),
+        }
+    }
+}
+
+impl From<ClusterMap> for map::ClusterMap {
+    fn from(it: ClusterMap) -> Self {
+        Self {
+            shards: it.shards.into_iter().map(Into::into).collect(),
+            volumes: it.volumes.into(),
+            servers: it.servers.into(),
+            revoked: it.revoked,
+        }
+    }
+}
+
+impl From<&map::ShardEntry> for ShardEntry {
+    fn from(it: &map::ShardEntry) -> Self {
+        Self {
+            shard: it.shard,
+            revision: it.revision,
+            term: it.term,
+            start: it.start,
+            home: it.home,
+            newcomer: it.newcomer,
+            former: (&it.former).into(),
+            primary: it.primary.as_ref().map(Into::into),
+            mirror: it.mirror.as_ref().map(Into::into),
+            floor: it.floor,
+            loss_accepted_below: it.loss_accepted_below,
+            awaits_merge: it.awaits_merge,
+            given_up: (&it.given_up).into(),
+            generation: it.generation,
+            unprotected_since: it.unprotected_since,
+        }
+    }
+}
+
+impl From<ShardEntry> for map::ShardEntry {
+    fn from(it: ShardEntry) -> Self {
+        Self {
+            shard: it.shard,
+            revision: it.revision,
+            term: it.term,
+            start: it.start,
+            home: it.home,
+            newcomer: it.newcomer,
+            former: it.former.into(),
+            primary: it.primary.map(Into::into),
+            mirror: it.mirror.map(Into::into),
+            floor: it.floor,
+            loss_accepted_below: it.loss_accepted_below,
+            awaits_merge: it.awaits_merge,
+            given_up: it.given_up.into(),
+            generation: it.generation,
+            unprotected_since: it.unprotected_since,
+        }
+    }
+}
+
+impl From<&former::Former> for Former {
+    fn from(it: &former::Former) -> Self {
+        Self { servers: it.servers, has_overflowed: it.has_overflowed, is_checked: it.is_checked }
+    }
+}
+
+impl From<Former> for former::Former {
+    fn from(it: Former) -> Self {
+        Self { servers: it.servers, has_overflowed: it.has_overflowed, is_checked: it.is_checked }
+    }
+}
+
+impl From<&ids::Member> for Member {
+    fn from(it: &ids::Member) -> Self {
+        Self { server: it.server, incarnation: it.incarnation }
+    }
+}
+
+impl From<Member> for ids::Member {
+    fn from(it: Member) -> Self {
+        Self { server: it.server, incarnation: it.incarnation }
+    }
+}
+
+impl From<&map::GivenUp> for GivenUp {
+    fn from(it: &map::GivenUp) -> Self {
+        Self { above: it.above, below: it.below }
+    }
+}
+
+impl From<GivenUp> for map::GivenUp {
+    fn from(it: GivenUp) -> Self {
+        Self { above: it.above, below: it.below }
+    }
+}
+
+impl From<&map::Volumes> for Volumes {
+    fn from(it: &map::Volumes) -> Self {
+        Self { revision: it.revision, last_id: it.last_id, by_id: store_all(&it.by_id) }
+    }
+}
+
+impl From<Volumes> for map::Volumes {
+    fn from(it: Volumes) -> Self {
+        Self { revision: it.revision, last_id: it.last_id, by_id: load_all(it.by_id) }
+    }
+}
+
+impl From<&map::Volume> for Volume {
+    fn from(it: &map::Volume) -> Self {
+        Self {
+            id: it.id,
+            name: it.name.clone(),
+            blocks: it.blocks,
+            victim_cache: it.victim_cache,
+            compression: it.compression,
+            ram_limit: it.ram_limit.map(|share| share.0),
+            shrinking: it.shrinking,
+            importing: it.importing,
+            attachment: it.attachment.as_ref().map(Into::into),
+        }
+    }
+}
+
+impl From<Volume> for map::Volume {
+    fn from(it: Volume) -> Self {
+        Self {
+            id: it.id,
+            name: it.name,
+            blocks: it.blocks,
+            victim_cache: it.victim_cache,
+            compression: it.compression,
+            ram_limit: it.ram_limit.map(map::Share),
+            shrinking: it.shrinking,
+            importing: it.importing,
+            attachment: it.attachment.map(Into::into),
+        }
+    }
+}
+
+impl From<&attachment::Attachment> for Attachment {
+    fn from(it: &attachment::Attachment) -> Self {
+        Self { node: it.node, generation: it.generation }
+    }
+}
+
+impl From<Attachment> for attachment::Attachment {
+    fn from(it: Attachment) -> Self {
+        Self { node: it.node, generation: it.generation }
+    }
+}
+
+impl From<&map::Servers> for Servers {
+    fn from(it: &map::Servers) -> Self {
+        Self { revision: it.revision, by_id: store_all(&it.by_id) }
+    }
+}
+
+impl From<Servers> for map::Servers {
+    fn from(it: Servers) -> Self {
+        Self { revision: it.revision, by_id: load_all(it.by_id) }
+    }
+}
+
+impl From<&map::ServerInfo> for ServerInfo {
+    fn from(it: &map::ServerInfo) -> Self {
+        Self {
+            address: it.address.clone(),
+            domain: it.domain.clone(),
+            is_draining: it.is_draining,
+            standing: (&it.standing).into(),
+        }
+    }
+}
+
+impl From<ServerInfo> for map::ServerInfo {
+    fn from(it: ServerInfo) -> Self {
+        Self {
+            address: it.address,
+            domain: it.domain,
+            is_draining: it.is_draining,
+            standing: it.standing.into(),
+        }
+    }
+}
+
+impl From<&map::Standing> for Standing {
+    fn from(it: &map::Standing) -> Self {
+        match it {
+            map::Standing::Expected => Self::Expected,
+            map::Standing::Absent => Self::Absent,
+            map::Standing::Lost => Self::Lost,
+        }
+    }
+}
+
+impl From<Standing> for map::Standing {
+    fn from(it: Standing) -> Self {
+        match it {
+            Standing::Expected => Self::Expected,
+            Standing::Absent => Self::Absent,
+            Standing::Lost => Self::Lost,
+        }
+    }
+}
