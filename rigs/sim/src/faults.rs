@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use onecopy_map_rules::{Action, NewServer, VolumeEdit};
 use onecopy_protocol::timing::TICK;
+use onecopy_server_rules::Lies;
 use onecopy_wire::map::Share;
 use onecopy_wire::{BlockAddr, Member, ServerId, ShardId};
 
@@ -51,6 +52,9 @@ pub enum Fault {
     ResumeLanes(usize),
     /// A server has this many lanes from its next start on.
     SetLanes(usize, usize),
+    /// A server's failure detectors leave this many verdicts in a hundred to chance, for this many
+    /// milliseconds each. So do its later processes.
+    Lie(usize, u8, u64),
     /// Holds back all that the first sends to the second.
     Cut(Host, Host),
     /// Cuts every path to and from a host.
@@ -169,6 +173,7 @@ impl Sim {
                 self.apply(Fault::ResumeLanes(server))?;
                 self.apply(Fault::DiskFull(server, false))?;
                 self.apply(Fault::AmpleReserve(server))?;
+                self.world.machine_mut(host).lies = Lies::default();
                 self.servers[server].disk.unreliability = Unreliability::default();
             }
             let ends = [
@@ -234,6 +239,13 @@ impl Sim {
                 self.servers[at].process.iter_mut().for_each(|it| it.resume_lanes(world));
             }
             Fault::SetLanes(at, count) => self.servers[at].next_lanes = Some(count),
+            Fault::Lie(at, percent, millis) => {
+                let seed = world.dice.any();
+                // With every kind at once, a pair would seldom stay together long enough to part.
+                let kinds = (world.dice.any() & world.dice.any()) as u8 | 1;
+                world.machine_mut(Host::Server(at)).lies =
+                    Lies { seed, kinds, percent, span: ms(millis) };
+            }
             Fault::Cut(from, to) => world.network.cut(from, to),
             Fault::Isolate(host) => world.isolate(host),
             Fault::Rejoin(host) => world.rejoin(host),
@@ -368,15 +380,24 @@ impl Sim {
 
     pub(crate) fn swap_disk(&mut self, server: usize, image: Image) {
         self.stop(Host::Server(server), false);
-        let history = &self.world.history;
-        let lost = history.blocks().filter_map(|addr| {
-            let shard = self.map().locate(addr).shard;
-            (image.shard(shard).cell(addr).version < history.latest(addr)).then_some(shard)
-        });
-        let resting = self.resting_on(server);
-        let ruined: Vec<_> = lost.filter(|shard| resting.contains(shard)).collect();
+        let is_whole_elsewhere = |shard: ShardId| {
+            let others =
+                self.map().shards[shard.0 as usize].in_sync().map(|it| it.server.0 as usize);
+            let mut disks =
+                others.filter(|&it| it != server).map(|it| &self.servers[it].disk.durable);
+            disks.any(|it| it.shard(shard).state.complete && self.has_all_seen(it, shard))
+        };
+        let mut ruined = self.resting_on(server);
+        ruined.retain(|&shard| !self.has_all_seen(&image, shard) && !is_whole_elsewhere(shard));
         self.ruined.extend(ruined);
         self.put_disk(server, image);
+    }
+
+    /// Whether a disk has every write to a shard that a caller has seen.
+    fn has_all_seen(&self, image: &Image, shard: ShardId) -> bool {
+        let history = &self.world.history;
+        let mut blocks = history.blocks().filter(|&addr| self.map().locate(addr).shard == shard);
+        blocks.all(|addr| image.shard(shard).cell(addr).version >= history.latest(addr))
     }
 
     fn put_disk(&mut self, server: usize, image: Image) {

@@ -1,5 +1,6 @@
 //! Runs many seeds in parallel, replays one with a trace, or runs a large cluster.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
@@ -13,13 +14,13 @@ const MOST_FAILURES: u64 = 40;
 /// Runs onecopy's state machines in a seeded simulation.
 #[derive(Parser)]
 enum Command {
-    /// Runs a range of seeds on all cores, or on RAYON_NUM_THREADS.
+    /// Runs seeds of every plan on all cores, or on RAYON_NUM_THREADS.
     Search {
         /// How many.
         count: u64,
-        /// The first.
-        #[arg(long, default_value_t = 0)]
-        from: u64,
+        /// Runs consecutive seeds instead, from this one on.
+        #[arg(long)]
+        from: Option<u64>,
     },
     /// Runs one seed and prints every step.
     Replay {
@@ -64,7 +65,7 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-fn search(from: u64, count: u64) -> Result<Totals> {
+fn search(from: Option<u64>, count: u64) -> Result<Totals> {
     let failures = AtomicU64::new(0);
     let run = |seed| {
         run_seed(seed, false).unwrap_or_else(|violation| {
@@ -73,7 +74,11 @@ fn search(from: u64, count: u64) -> Result<Totals> {
             Totals::default()
         })
     };
-    let seeds = (from..from.saturating_add(count)).into_par_iter();
+    let seed_at = |index| from.map_or(Plan::seed_of_any(index), |it| it.saturating_add(index));
+    let mut plans = BTreeMap::<Plan, u64>::new();
+    (0..count).for_each(|index| *plans.entry(Plan::of(seed_at(index))).or_default() += 1);
+    println!("plans: {plans:?}");
+    let seeds = (0..count).into_par_iter().map(seed_at);
     let seeds = seeds.take_any_while(|_| failures.load(Relaxed) < MOST_FAILURES);
     let totals = seeds.map(run).reduce(Totals::default, |sum, totals| sum + totals);
     let failures = failures.into_inner();

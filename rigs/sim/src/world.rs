@@ -5,6 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use onecopy_protocol::copies::CopyEvent;
+use onecopy_server_rules::Lies;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::{ShardId, Time, Version};
 
@@ -29,6 +30,8 @@ pub struct Machine {
     pub card: Card,
     /// It changes a bit in each block that it sends, with this chance.
     pub garbling: f64,
+    /// Those of its server's failure detectors.
+    pub lies: Lies,
     /// Messages sent, over all its lives.
     pub sent: u64,
     /// What its servers have noted outside their disks.

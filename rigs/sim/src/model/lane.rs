@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use onecopy_map_rules::runs::Reach;
-use onecopy_server_rules::{Arena, LaneReport, Ruling, Server, ServerIo};
+use onecopy_server_rules::{Arena, LaneReport, Lies, Ruling, Server, ServerIo};
 use onecopy_wire::frame::{Caller, Greeting, PartnerHello};
 use onecopy_wire::lanes::{LaneTable, ServerLane};
 use onecopy_wire::proof::Proof;
@@ -87,6 +87,8 @@ impl Lane {
                 self.server.on_report(Arc::clone(report));
             }
         }
+        let lies = at.world.machine(at.shared.host).lies;
+        self.server.tell_lies(Lies { seed: lies.seed.rotate_left(self.id.0.into()), ..lies });
         self.links.draw_saturation(at.world, at.shared.host);
         for (peer, end) in self.links.estranged(at.world, at.shared.host) {
             at.world.coverage.note(Path::PeerOfOtherEpoch, true);

@@ -4,6 +4,7 @@ mod attachments;
 mod clones;
 mod deleted_files;
 mod late_writes;
+mod lies;
 mod lost_disks;
 pub mod scale;
 mod single;
@@ -27,7 +28,7 @@ use crate::{Config, Coverage, Load, Op, Sim};
 const LAST_TERM_OF_FORMAT_1: Version = Version(1_048_575 << 44);
 
 /// The kinds of run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Plan {
     /// No faults. No call may fail, and the map may not change.
     Quiet,
@@ -49,6 +50,8 @@ pub enum Plan {
     DeletedFiles,
     /// A storm in which a volume also shrinks and grows, and servers start on outdated maps.
     WideStorm,
+    /// The failure detectors answer at random, alone or in a storm.
+    LyingDetectors,
 }
 
 impl Plan {
@@ -62,10 +65,29 @@ impl Plan {
     pub const FIRST_WITH_DELETIONS: u64 = 4_000_000_000;
     /// Seeds from here on are wide storms.
     pub const FIRST_WIDE: u64 = 5_000_000_000;
+    /// Seeds from here on have detectors that lie.
+    pub const FIRST_WITH_LIES: u64 = 6_000_000_000;
+
+    /// The `index`th seed of a search through every plan. Four in ten are of the first series.
+    pub fn seed_of_any(index: u64) -> u64 {
+        const LATER: [u64; 6] = [
+            Plan::FIRST_WITH_ENGINES,
+            Plan::FIRST_WITH_MOVES,
+            Plan::FIRST_WITH_BOTH,
+            Plan::FIRST_WITH_DELETIONS,
+            Plan::FIRST_WIDE,
+            Plan::FIRST_WITH_LIES,
+        ];
+        match (index / 10, index % 10) {
+            (round, place @ ..4) => 4 * round + place,
+            (round, place) => LATER[place as usize - 4] + round,
+        }
+    }
 
     /// The plan that a seed follows.
     pub fn of(seed: u64) -> Self {
         match seed % 10 {
+            _ if seed >= Self::FIRST_WITH_LIES => Self::LyingDetectors,
             _ if seed >= Self::FIRST_WIDE => Self::WideStorm,
             _ if seed >= Self::FIRST_WITH_DELETIONS => Self::DeletedFiles,
             _ if seed >= Self::FIRST_WITH_BOTH => Self::Attachments,
@@ -200,6 +222,7 @@ fn run(
                 upkeep::run(&mut sim, dice, &load)?;
                 wear::run(&mut sim, dice)?;
             }
+            Plan::LyingDetectors => lies::run(&mut sim, dice, &load)?,
             Plan::LostDisks => lost_disks::run(&mut sim, dice, &load)?,
         }
         sim.finish().map(|()| sim.totals())

@@ -1,7 +1,11 @@
 //! Random runs.
 
-use onecopy_sim::{Path, Plan, Totals, run_seed, run_seed_in_one_lane, scale};
+use onecopy_sim::{
+    Fault, Load, Path, Plan, Totals, Verdict, ms, run_seed, run_seed_in_one_lane, scale,
+};
 use rayon::prelude::*;
+
+use crate::script::{OUTAGE, busy, config};
 
 /// Seeds that once failed. `journal/simulator.md` says why.
 const REGRESSIONS: &[u64] = &[
@@ -76,6 +80,24 @@ fn random_runs_with_deleted_files_keep_every_promise() {
 #[test]
 fn random_runs_with_shrinks_and_outdated_maps_keep_every_promise() {
     run_all((Plan::FIRST_WIDE..Plan::FIRST_WIDE + 1000).into_par_iter());
+}
+
+#[test]
+fn random_runs_in_which_the_detectors_lie_keep_every_promise() {
+    run_all((Plan::FIRST_WITH_LIES..Plan::FIRST_WITH_LIES + 1000).into_par_iter());
+}
+
+#[test]
+fn detectors_that_lie_throw_healthy_servers_out_and_service_returns_when_they_stop() -> Verdict {
+    let mut sim = busy(config(), Load::default())?;
+    let before = sim.totals().map_changes;
+    sim.excuse(&OUTAGE);
+    sim.inject(&[Fault::Lie(0, 30, 500), Fault::Lie(1, 30, 500)])?;
+    sim.run_for(ms(30_000))?;
+    assert!(sim.totals().map_changes >= before + 10, "the lies changed little");
+    sim.finish()?;
+    sim.set_load(Some(Load::default()));
+    sim.run_without_failover(ms(5000))
 }
 
 #[test]

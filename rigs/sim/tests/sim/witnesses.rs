@@ -110,7 +110,7 @@ fn a_disk_that_goes_back_as_its_partner_is_lost_is_exposed() {
 #[test]
 fn a_busy_pair_that_goes_back_by_a_moment_serves_nothing_old_until_the_loss_is_accepted() {
     let scenario = |config: Config| {
-        let moment = us(700) * config.seed as u32;
+        let moment = us(700) * (config.seed % 40) as u32;
         let mut sim = busy(config, Load { burst_gap: ms(2), ..Load::default() })?;
         sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
         sim.inject(&[BackUp(0), BackUp(1)])?;
@@ -127,6 +127,10 @@ fn a_busy_pair_that_goes_back_by_a_moment_serves_nothing_old_until_the_loss_is_a
         sim.finish()
     };
     for_each_timing(40, scenario).unwrap();
+    // In these, one backup has every write that was answered, so no operator is needed.
+    for seed in [221, 688] {
+        scenario(Config { seed, ..config() }).unwrap();
+    }
     // Whether the loss shows first as an old read depends on the timing.
     let unguarded = Guard::PairedCommitWitnessed.without(|| for_each_timing(40, scenario));
     let violation = unguarded.expect_err("no check missed the guard");

@@ -24,6 +24,7 @@ use self::write_pace::WritePace;
 use crate::Server;
 use crate::disk::{Intact, Queueing, ShardState, Ticket};
 use crate::health::failed_reads::FailedReads;
+use crate::health::lies::{Liar, Question};
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
 use crate::lane::siblings::DiskHealth;
@@ -102,6 +103,7 @@ pub(crate) struct Device {
     leads_from: Time,
     /// The disk may hold blocks of deleted volumes.
     pub purge_due: bool,
+    pub(super) liar: Liar,
 }
 
 impl Device {
@@ -235,6 +237,7 @@ impl Device {
         (self.wait, self.lag) =
             (self.own_wait.max(elsewhere.wait), self.own_lag.max(elsewhere.lag));
         self.now = now;
+        self.liar.tick(now);
         if self.own_queue_lag.max(elsewhere.queue_lag) > DISK_PATIENCE {
             self.judges_from = now + PROBATION;
         }
@@ -249,10 +252,11 @@ impl Device {
     }
 
     pub fn speed(&self, now: Time) -> DiskSpeed {
-        match self.lag {
-            lag if lag > DISK_PATIENCE && Guard::HungDiskFails.holds() => DiskSpeed::Slow,
-            _ if now < self.probation_ends => DiskSpeed::OnProbation,
-            _ => DiskSpeed::Normal,
+        let is_slow = self.lag > DISK_PATIENCE && Guard::HungDiskFails.holds();
+        match self.liar.answer(Question::DiskIsSlow, None, is_slow) {
+            true => DiskSpeed::Slow,
+            false if now < self.probation_ends => DiskSpeed::OnProbation,
+            false => DiskSpeed::Normal,
         }
     }
 
@@ -267,7 +271,7 @@ impl Device {
     /// Whether its shards may come back. Their calls would wait for the hand-over, and then for the
     /// disk to crawl again.
     pub fn is_fit_to_lead(&self) -> bool {
-        self.now >= self.leads_from
+        self.liar.answer(Question::DiskMayLead, None, self.now >= self.leads_from)
     }
 
     /// Looks at the disk's progress. Says whether it has begun or ceased to hang.
@@ -282,6 +286,7 @@ impl Device {
         let cannot_record =
             self.recording_since.is_some_and(|since| stuck(!self.is_in_sync, since));
         let is_hung = self.is_stuck || elsewhere.is_stuck || cannot_record;
+        let is_hung = self.liar.answer(Question::DiskHangs, None, is_hung);
         std::mem::replace(&mut self.is_hung, is_hung) != is_hung
     }
 

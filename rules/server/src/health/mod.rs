@@ -5,6 +5,7 @@
 
 pub(crate) mod device;
 pub(crate) mod failed_reads;
+pub(crate) mod lies;
 pub(crate) mod presence;
 pub(crate) mod reach;
 pub(crate) mod suspicion;

@@ -9,6 +9,7 @@ use onecopy_protocol::timing::{REDIAL, SUSPECT};
 use onecopy_wire::peer::DiskSpeed;
 use onecopy_wire::{Member, ServerId, ShardId, Time};
 
+use crate::health::lies::Question;
 use crate::health::reach::{PROMPT, Reach};
 use crate::lane::host::Host;
 use crate::lane::siblings::{LaneReport, LinkHearing};
@@ -25,20 +26,25 @@ const SICK_ECHO: Duration = Duration::from_millis(500);
 impl Host {
     /// The process of a shard's other server, if it is linked and speaks.
     pub fn live_partner(&self, shard: ShardId, id: ServerId) -> Option<Member> {
-        self.partners.of(shard, id).live(&self.stalls)
+        let partner = self.partners.of(shard, id);
+        let speaks = partner.live(&self.stalls).is_some();
+        partner.link.filter(|_| self.verdict(Question::IsLive, id, speaks))
     }
 
     /// Whether it spoke so lately that only a link may be broken, and about to be dialled again.
     pub fn is_within_reach(&self, shard: ShardId, id: ServerId, now: Time) -> bool {
         let heard = self.partners.of(shard, id).heard;
+        let spoke_lately = heard > Time::ZERO && now - heard < REDIAL + SUSPECT;
         self.live_partner(shard, id).is_some()
-            || heard > Time::ZERO && now - heard < REDIAL + SUSPECT
+            || self.verdict(Question::IsWithinReach, id, spoke_lately)
     }
 
     /// Whether it has been silent for so long that nothing waits for it any more.
     pub fn has_stayed_away(&self, shard: ShardId, id: ServerId, now: Time) -> bool {
+        let is_overdue =
+            now - self.partners.of(shard, id).away_since() > self.settings.remirror_after;
         self.live_partner(shard, id).is_none()
-            && now - self.partners.of(shard, id).away_since() > self.settings.remirror_after
+            && self.verdict(Question::HasStayedAway, id, is_overdue)
     }
 
     /// How many nodes spoke lately to the lane that heard the most.
@@ -58,6 +64,14 @@ impl Host {
 
     /// Whether to carry on without this process. A wrong yes costs a resync, and nothing else.
     pub fn has_failed(&self, shard: ShardId, member: Member) -> bool {
+        self.verdict(Question::HasFailed, member.server, self.seems_failed(shard, member))
+    }
+
+    fn verdict(&self, question: Question, of: ServerId, truth: bool) -> bool {
+        self.device.liar.answer(question, Some(of), truth)
+    }
+
+    fn seems_failed(&self, shard: ShardId, member: Member) -> bool {
         let partner = self.partners.of(shard, member.server);
         let hearing = partner.hearing(member.server, &self.stalls);
         // A server that hears a link end is not deaf, but silence may be its own fault.
@@ -87,9 +101,10 @@ impl Host {
 
     /// Whether it answers too late for a lease, and the fault is shown not to be this server's.
     pub fn blames_for_lateness(&self, server: ServerId, partner: &Partner) -> bool {
-        partner.is_too_late(&self.stalls)
+        let is_late = partner.is_too_late(&self.stalls)
             && (self.has_better_link(server, partner) || !Guard::OnlyPromptServerJudges.holds())
-            && Guard::LatePartnerFails.holds()
+            && Guard::LatePartnerFails.holds();
+        self.verdict(Question::IsLate, server, is_late)
     }
 
     fn has_better_link(&self, server: ServerId, partner: &Partner) -> bool {
