@@ -26,7 +26,7 @@ fn a_huge_thin_volume_goes_through_a_sparse_file_while_a_server_dies() {
 
     let image = cluster.dir().join("image");
     cluster.kill(server(0));
-    assert_eq!(cluster.onecopy("volume export db").arg(&image).json()["data_blocks"], 1142);
+    assert_eq!(cluster.onecopy("volume export db --raw").arg(&image).json()["data_blocks"], 1142);
     let about = fs::metadata(&image).unwrap();
     assert_eq!((about.len(), about.mode() & 0o777), (TIB, 0o600));
     assert!(about.blocks() * 512 < 16 << 20);
@@ -52,13 +52,16 @@ fn an_image_of_any_length_goes_through_pipes() {
     let imported = import.stdin(&image).json();
     assert_eq!((&imported["blocks"], &imported["data_blocks"]), (&2501.into(), &1804.into()));
     image.resize(2501 * BLOCK_SIZE, 0);
-    assert!(cluster.onecopy("volume export db -").bytes() == image);
+    assert!(cluster.onecopy("volume export db - --raw").bytes() == image);
 
     let hollow = cluster.dir().join("hollow");
     File::create(&hollow).unwrap().set_len(1 << 30).unwrap();
     assert_eq!(cluster.onecopy("volume import hollow").arg(&hollow).json()["size"], 1 << 30);
     File::create(&hollow).unwrap().write_all_at(b"x", 5).unwrap();
-    assert_eq!(cluster.onecopy("volume import tiny").arg(&hollow).json()["data_blocks"], 1);
+    assert_eq!(
+        cluster.onecopy("volume import tiny --size 6").arg(&hollow).json()["data_blocks"],
+        1
+    );
 
     cluster.onecopy("volume import other - --size 1MiB").fails("is empty");
     cluster.onecopy("volume import other").arg(cluster.dir()).fails("cannot read");

@@ -33,7 +33,7 @@ fn whatever_exits_0_beside_a_writer_is_of_one_moment() {
         });
         let (mut whole, mut refused) = (0, 0);
         eventually("both outcomes have come often", || {
-            let output = cluster.onecopy("volume export db -").output();
+            let output = cluster.onecopy("volume export db - --raw").output();
             if output.status.success() {
                 let is_at = |round, next| {
                     output.stdout == [image(0..next, round + 1), image(next..64, round)].concat()

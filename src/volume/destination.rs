@@ -9,7 +9,6 @@ use std::path::{self, Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use onecopy_launch::Stop;
 use onecopy_os::durable::sync_parent;
-use onecopy_wire::{BLOCK_SIZE, Block};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, linkat};
 use tempfile::{NamedTempFile, TempPath};
 
@@ -47,27 +46,42 @@ impl Destination {
         Ok(Self::Stream(Stream::new(out.with_context(|| format!("cannot open {path:?}"))?)?))
     }
 
-    /// Blocks come in order, and those left out are zeros.
-    pub fn put(&mut self, block: u64, bytes: &Block) -> io::Result<()> {
+    /// Leaves zeros up to this offset.
+    pub fn skip_to(&mut self, offset: u64) -> io::Result<()> {
         match self {
-            Self::NewFile(draft) => draft.put(block, bytes),
-            Self::Stream(stream) => stream.put(block, bytes),
+            Self::NewFile(draft) => draft.skip_to(offset),
+            Self::Stream(stream) => stream.pad_to(offset),
         }
     }
 
-    /// Makes the image whole, at this many blocks, and durable.
-    pub fn finish(self, blocks: u64) -> io::Result<()> {
+    /// Makes the image whole and durable.
+    pub fn finish(self) -> io::Result<()> {
         match self {
-            Self::NewFile(draft) => draft.finish(blocks),
-            Self::Stream(stream) => stream.finish(blocks),
+            Self::NewFile(draft) => draft.finish(),
+            Self::Stream(stream) => stream.finish(),
         }
+    }
+}
+
+impl Write for Destination {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match self {
+            Self::NewFile(draft) => draft.push(bytes)?,
+            Self::Stream(stream) => stream.push(bytes)?,
+        }
+        Ok(bytes.len())
+    }
+
+    /// Only [`Self::finish`] may send the last bytes.
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
 /// A sparse, private file that has yet to get its name.
 pub struct Draft {
     out: BufWriter<File>,
-    next_block: u64,
+    length: u64,
     path: PathBuf,
     /// Where the file system has no nameless files: a hidden name, to be removed after a signal too.
     hidden: Option<(TempPath, Stop)>,
@@ -88,21 +102,25 @@ impl Draft {
                 (file, Some((name, stop)))
             }
         };
-        Ok(Self { out: BufWriter::with_capacity(BUFFER, file), next_block: 0, path, hidden })
+        Ok(Self { out: BufWriter::with_capacity(BUFFER, file), length: 0, path, hidden })
     }
 
-    fn put(&mut self, block: u64, bytes: &Block) -> io::Result<()> {
-        self.hidden.iter().try_for_each(|(_, stop)| stop.check())?;
-        if block != self.next_block {
-            self.out.seek(SeekFrom::Start(block * BLOCK_SIZE as u64))?;
+    fn skip_to(&mut self, offset: u64) -> io::Result<()> {
+        if offset != self.length {
+            self.length = self.out.seek(SeekFrom::Start(offset))?;
         }
-        self.next_block = block + 1;
+        Ok(())
+    }
+
+    fn push(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.hidden.iter().try_for_each(|(_, stop)| stop.check())?;
+        self.length += bytes.len() as u64;
         self.out.write_all(bytes)
     }
 
-    fn finish(self, blocks: u64) -> io::Result<()> {
+    fn finish(self) -> io::Result<()> {
         let file = self.out.into_inner()?;
-        file.set_len(blocks * BLOCK_SIZE as u64)?;
+        file.set_len(self.length)?;
         file.sync_all()?;
         match self.hidden {
             Some((name, _)) => name.persist_noclobber(&self.path)?,

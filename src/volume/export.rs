@@ -1,19 +1,22 @@
-//! `volume export`: a volume as a raw image of one moment. It reads only the blocks that hold data.
+//! `volume export`: a volume as it was at one moment. It reads only the blocks that hold data.
 //!
 //! It lists every block's version before the copy and again after it. If the two listings are the
 //! same, each block had the bytes that were copied for all the time between them.
 
+use std::io::{self, Write};
 use std::path::PathBuf;
+use std::time::SystemTime;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use onecopy_client::{Error, Failure, Request, Volume};
 use onecopy_cluster::{ClusterFile, Control};
-use onecopy_inspect::{ListError, Lister, Listing, name_some};
+use onecopy_inspect::{ListError, Lister, Listing};
 use onecopy_wire::map;
-use onecopy_wire::{BLOCK_SIZE, BlockAddr, ZERO_BLOCK};
+use onecopy_wire::{BLOCK_SIZE, Block, BlockAddr, ZERO_BLOCK};
 
+use super::backup::{self, Header};
 use super::destination::Destination;
-use super::show::Copied;
+use super::show::{Copied, ensure_none_lost};
 use super::{BATCH, PRIMARY_TIMEOUT, progress};
 use crate::global::Global;
 use crate::output::remark;
@@ -25,8 +28,13 @@ const EVERY_BLOCK: std::ops::Range<u64> = 0..BlockAddr::MAX_BLOCKS;
 pub struct Options {
     /// The volume
     name: String,
-    /// A new file, which will be sparse; a pipe or a device; or - for standard output
+    /// A new file, a pipe or a device; or - for standard output
     image: PathBuf,
+    /// Write the volume's bytes and nothing else, for other programs. Nothing shows damage to those
+    // Gives what `qemu-img` and `dd` read. Off, as an import cannot check it. Use it to leave
+    // onecopy, or to go back to 0.3.0. See journal/135-a-backup-proves-itself.md.
+    #[arg(long)]
+    raw: bool,
     /// Accept an image whose blocks are of different moments, if something writes meanwhile
     // Needs no stop of the writers; the gain was not measured. Off, as the image may be of no
     // moment. Use it with a database's own backup mode. See journal/export-and-import.md.
@@ -48,9 +56,13 @@ pub struct Options {
 struct Export<'a> {
     options: &'a Options,
     volume: Volume,
-    out: Destination,
     data_blocks: u64,
     lost_blocks: Vec<u64>,
+}
+
+enum Image {
+    Backup(backup::Writer<Destination>),
+    Raw(Destination),
 }
 
 pub fn run(options: &Options, file: &ClusterFile, global: &Global) -> Result<()> {
@@ -58,42 +70,49 @@ pub fn run(options: &Options, file: &ClusterFile, global: &Global) -> Result<()>
     let out = Destination::open(&options.image, options.yes)?;
     // Anything else may be standard output under another name.
     let may_print = matches!(out, Destination::NewFile(_));
-    let export = Export { options, volume, out, data_blocks: 0, lost_blocks: Vec::new() };
-    let copied = export.run(file).with_context(|| match may_print {
+    let export = Export { options, volume, data_blocks: 0, lost_blocks: Vec::new() };
+    let copied = export.run(file, out).with_context(|| match may_print {
         true => format!("{:?} was not made", options.image),
         false => "the image is incomplete".into(),
     })?;
     match may_print {
         true => copied.print("exported", global)?,
+        false if !options.raw => remark(copied.text("exported")),
         false => remark(format!(
             "{}\nto import it from a pipe, pass --size {}",
             copied.text("exported"),
             copied.bytes()
         )),
     }
-    match name_some("block", &copied.lost_blocks) {
-        Some(lost) => Err(anyhow!("the image is not whole: it has zeros in place of lost {lost}")),
-        None => Ok(()),
-    }
+    ensure_none_lost("the image", &copied.lost_blocks)
 }
 
 impl Export<'_> {
-    fn run(mut self, file: &ClusterFile) -> Result<Copied> {
+    fn run(mut self, file: &ClusterFile, out: Destination) -> Result<Copied> {
         let (id, mut lister) = (self.volume.id(), Lister::new(file, PRIMARY_TIMEOUT)?);
         let before = lister.list(id, EVERY_BLOCK)?;
         // This is the image's moment, so it has the volume's size as of now.
         let volumes = Control::new(file).with_timeout(PRIMARY_TIMEOUT).volumes()?;
         let record = volumes.by_id.get(&id).ok_or(ListError::Deleted)?;
         ensure!(record.attachment.is_none(), Failure::Attached);
-        self.copy(record, &before)?;
+        let header = (!self.options.raw).then(|| Header {
+            cluster: file.id.to_string(),
+            volume: record.name.clone(),
+            blocks: record.blocks,
+            taken_at: humantime::format_rfc3339_seconds(SystemTime::now()).to_string(),
+            fuzzy: self.options.fuzzy,
+            ..Header::default()
+        });
+        let mut image = Image::new(out, header.clone()).context(CANNOT_WRITE)?;
+        self.copy(record, &before, &mut image)?;
         if !self.options.fuzzy {
             ensure!(before.is_same_as(&lister.list(id, EVERY_BLOCK)?), changed(record));
         }
-        self.out.finish(record.blocks).context(CANNOT_WRITE)?;
-        Ok(Copied::of(record.clone(), self.data_blocks, self.lost_blocks))
+        image.finish(record.blocks, &self.lost_blocks).context(CANNOT_WRITE)?;
+        Ok(Copied::of(record.clone(), header, self.data_blocks, self.lost_blocks))
     }
 
-    fn copy(&mut self, record: &map::Volume, listing: &Listing) -> Result<()> {
+    fn copy(&mut self, record: &map::Volume, listing: &Listing, image: &mut Image) -> Result<()> {
         let progress = progress(Some(listing.with_data.rank(record.blocks - 1)))?;
         let mut listed = listing.with_data.iter().take_while(|&it| it < record.blocks).peekable();
         while listed.peek().is_some() {
@@ -112,7 +131,7 @@ impl Export<'_> {
                 let is_newer = listing.predates(BlockAddr::new(record.id, block), page.version());
                 ensure!(self.options.fuzzy || !is_newer, changed(record));
                 if *page != ZERO_BLOCK {
-                    self.out.put(block, &page).context(CANNOT_WRITE)?;
+                    image.put(block, &page).context(CANNOT_WRITE)?;
                     self.data_blocks += 1;
                 }
             }
@@ -129,6 +148,35 @@ impl Export<'_> {
         );
         self.lost_blocks.push(block);
         Ok(())
+    }
+}
+
+impl Image {
+    fn new(out: Destination, header: Option<Header>) -> io::Result<Self> {
+        match header {
+            Some(header) => backup::Writer::new(out, header).map(Self::Backup),
+            None => Ok(Self::Raw(out)),
+        }
+    }
+
+    fn put(&mut self, block: u64, bytes: &Block) -> io::Result<()> {
+        match self {
+            Self::Backup(writer) => writer.put(block, bytes),
+            Self::Raw(out) => {
+                out.skip_to(block * BLOCK_SIZE as u64)?;
+                out.write_all(bytes)
+            }
+        }
+    }
+
+    fn finish(self, blocks: u64, lost_blocks: &[u64]) -> io::Result<()> {
+        match self {
+            Self::Backup(writer) => writer.finish(lost_blocks)?.finish(),
+            Self::Raw(mut out) => {
+                out.skip_to(blocks * BLOCK_SIZE as u64)?;
+                out.finish()
+            }
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! `volume import`: a new volume from a raw image. Holes and blocks of zeros take no space.
+//! `volume import`: a new volume from a backup or a raw image. Blocks of zeros take no space.
 //!
 //! The map marks the volume as being imported, so that nothing else opens it. The last step gives
 //! it its size and lifts the mark, and so no way of dying leaves a part that passes for the whole.
@@ -12,9 +12,11 @@ use onecopy_cluster::{ClusterFile, Control, parse_size};
 use onecopy_wire::map::Volume;
 use onecopy_wire::{BLOCK_SIZE, BlockAddr, ZERO_BLOCK};
 
-use super::progress;
-use super::show::Copied;
-use super::source::{Batch, Source, check_length};
+use super::backup::Header;
+use super::show::{Copied, ensure_none_lost};
+use super::source::{Backup, Source};
+use super::{Batch, progress, raw};
+use crate::global::Global;
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 /// How long a failed import tries to free its space, as the cluster may be what failed.
@@ -26,61 +28,105 @@ pub struct Options {
     name: String,
     /// A file, a pipe or a device; or - for standard input
     image: PathBuf,
-    /// Fail unless the image has exactly this size. A pipe needs it, as it may end early
+    /// Fail unless it holds a volume of exactly this size. A raw image in a pipe needs it
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     size: Option<u64>,
+    /// Take the bytes as a raw image, whatever they hold. A raw image on a block device needs it
+    // Imports a disk; it gains no speed. Off, as a damaged backup would pass. Use it for what is
+    // known to be raw. See journal/135-a-backup-proves-itself.md.
+    #[arg(long)]
+    raw: bool,
     #[command(flatten)]
     compression: super::CompressionFlags,
 }
 
-pub fn run(options: &Options, file: &ClusterFile, control: &Control) -> Result<Copied> {
-    let Options { name, image, size, compression } = options;
-    let cannot_read = || format!("cannot read {image:?}");
-    let mut source = Source::open(image).with_context(cannot_read)?;
-    ensure!(
-        size.is_some() || !source.is_stream().with_context(cannot_read)?,
-        "a stream that is cut short looks like a whole image, so no volume was made; \
-         give the image's size with --size, or import a file"
-    );
-    let first = source.next_batch().with_context(cannot_read)?;
-    ensure!(source.position > 0, "{image:?} is empty, so no volume was made");
-    source.length().map(|length| check_length(length, *size)).transpose()?;
+enum Image {
+    Backup(Backup),
+    Raw(raw::Reader),
+}
 
-    let blocks = source.length().or(*size).map(|bytes| bytes.div_ceil(BLOCK));
-    let volume = control.begin_import(name, blocks.unwrap_or(BlockAddr::MAX_BLOCKS))?;
-    let volume = compression.apply(control, volume)?;
-    let data_blocks = fill(file, &volume, &mut source, first, blocks)
-        .and_then(|copied| source.check_whole(*size).map(|()| copied))
+/// What an image turned out to hold.
+struct Contents {
+    blocks: u64,
+    data_blocks: u64,
+    lost_blocks: Vec<u64>,
+}
+
+pub fn run(options: &Options, file: &ClusterFile, global: &Global) -> Result<()> {
+    let (name, control) = (&options.name, Control::new(file));
+    let not_imported = || format!("{name} was not imported");
+    let image = Image::open(options).with_context(not_imported)?;
+    let header = image.header().cloned();
+    let volume = control.begin_import(name, image.blocks().unwrap_or(BlockAddr::MAX_BLOCKS))?;
+    let volume = options.compression.apply(&control, volume)?;
+    let contents = fill(file, &volume, image)
         .inspect_err(|_| drop(control.clone().with_timeout(CLEAN_UP).delete_volume(&volume)))
-        .with_context(|| format!("{name} was not imported"))?;
-    let volume = control.finish_import(&volume, source.position.div_ceil(BLOCK));
+        .with_context(not_imported)?;
+    let volume = control.finish_import(&volume, contents.blocks);
     let volume = volume.with_context(|| format!("the import of {name} has not finished"))?;
     // A restore goes by the servers, and this is answered only by one that knows.
     let read = crate::block::open_again(file, &volume).and_then(|it| Ok(it.scan(0)?));
     read.with_context(|| format!("{name} is imported, but no server has confirmed that"))?;
-    Ok(Copied::of(volume, data_blocks, Vec::new()))
+    let copied = Copied::of(volume, header, contents.data_blocks, contents.lost_blocks);
+    copied.print("imported", global)?;
+    ensure_none_lost(name, &copied.lost_blocks)
 }
 
-/// Returns how many blocks held data.
-fn fill(
-    file: &ClusterFile,
-    record: &Volume,
-    source: &mut Source,
-    mut next: Option<Batch>,
-    expected_blocks: Option<u64>,
-) -> Result<u64> {
+/// Succeeds only if the whole image has passed its checks.
+fn fill(file: &ClusterFile, record: &Volume, mut image: Image) -> Result<Contents> {
     let volume = crate::block::open_again(file, record)?;
-    let (progress, mut copied) = (progress(expected_blocks)?, 0);
-    while let Some(Batch { first_block, bytes }) = next {
+    let (progress, mut data_blocks) = (progress(image.blocks())?, 0);
+    while let Some(batch) = image.next_batch()? {
         ensure!(
-            source.position.div_ceil(BLOCK) <= record.blocks,
+            batch.end() <= record.blocks,
             "the image is longer than --size says, or has grown; check what feeds it"
         );
-        let blocks = (first_block..).zip(bytes.chunks(BLOCK_SIZE));
-        let data = blocks.filter(|(_, bytes)| *bytes != ZERO_BLOCK);
-        copied += volume.write_many(data, Placement::Uncached)?.len() as u64;
-        progress.set_position(source.position);
-        next = source.next_batch().context("cannot read the image")?;
+        let data = batch.iter().filter(|(_, bytes)| *bytes != ZERO_BLOCK);
+        data_blocks += volume.write_many(data, Placement::Uncached)?.len() as u64;
+        progress.set_position(batch.end() * BLOCK);
     }
-    Ok(copied)
+    let (blocks, lost_blocks) = match image {
+        Image::Backup(backup) => (backup.header().blocks, backup.into_lost_blocks()),
+        Image::Raw(raw) => (raw.finish()?, Vec::new()),
+    };
+    Ok(Contents { blocks, data_blocks, lost_blocks })
+}
+
+impl Image {
+    fn open(options: &Options) -> Result<Self> {
+        let source = Source::open(&options.image)?;
+        if options.raw || !source.begins_as_backup() {
+            return raw::Reader::new(source, options.size, options.raw).map(Self::Raw);
+        }
+        let backup = source.into_backup()?;
+        let bytes = backup.header().blocks * BLOCK;
+        let stated = options.size.unwrap_or(bytes);
+        ensure!(
+            bytes == stated,
+            "the backup's volume has {bytes} bytes, and --size says {stated}; a backup needs no --size"
+        );
+        Ok(Self::Backup(backup))
+    }
+
+    fn header(&self) -> Option<&Header> {
+        match self {
+            Self::Backup(backup) => Some(backup.header()),
+            Self::Raw(_) => None,
+        }
+    }
+
+    /// The volume's size, if that is known before the end.
+    fn blocks(&self) -> Option<u64> {
+        match self {
+            Self::Backup(backup) => Some(backup.header().blocks),
+            Self::Raw(raw) => raw.blocks(),
+        }
+    }
+
+    fn next_batch(&mut self) -> Result<Option<Batch>> {
+        match self {
+            Self::Backup(backup) => backup.next_batch(),
+            Self::Raw(raw) => raw.next_batch(),
+        }
+    }
 }

@@ -1,14 +1,18 @@
 //! `volume`: making, listing, resizing, copying and deleting volumes.
 
+mod backup;
 mod delete;
 mod destination;
 mod export;
 mod import;
+mod raw;
 mod show;
 mod shrink;
 mod source;
 mod stream;
+mod verify;
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -26,6 +30,23 @@ use crate::output::{confirm, size};
 const PRIMARY_TIMEOUT: Duration = Duration::from_secs(20);
 /// How many blocks an export or an import has in flight.
 const BATCH: usize = 512;
+
+/// Some blocks of an image, in rising order, and their bytes.
+struct Batch {
+    blocks: Vec<u64>,
+    bytes: Vec<u8>,
+}
+
+impl Batch {
+    fn iter(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        self.blocks.iter().copied().zip(self.bytes.chunks(BLOCK_SIZE))
+    }
+
+    /// The block after the last.
+    fn end(&self) -> u64 {
+        self.blocks.last().map_or(0, |last| last + 1)
+    }
+}
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -92,10 +113,15 @@ pub enum Command {
         #[arg(long)]
         take_over: bool,
     },
-    /// Copy a volume to a raw image of one moment. It fails if something writes meanwhile
+    /// Copy a volume to a backup of one moment. It fails if something writes meanwhile
     Export(export::Options),
-    /// Make a new volume from a raw image, and of its size. Nothing can open it until it is whole
+    /// Make a new volume from a backup or a raw image. Nothing can open it until it is whole
     Import(import::Options),
+    /// Check every byte of a backup, as an import would. Needs no cluster
+    VerifyBackup {
+        /// A file, a pipe or a device; or - for standard input
+        image: PathBuf,
+    },
     /// Delete a volume and its data
     Delete {
         /// The volume
@@ -138,14 +164,16 @@ impl CompressionFlags {
 }
 
 pub fn run(command: Command, global: &Global) -> Result<()> {
+    if let Command::VerifyBackup { image } = &command {
+        return verify::run(image, global);
+    }
     let file = global.cluster_file()?;
     let control = Control::new(&file);
     let (done, volume) = match command {
         Command::List => return show::list(control.volumes()?, global),
         Command::Export(options) => return export::run(&options, &file, global),
-        Command::Import(options) => {
-            return import::run(&options, &file, &control)?.print("imported", global);
-        }
+        Command::Import(options) => return import::run(&options, &file, global),
+        Command::VerifyBackup { .. } => unreachable!("it has run without a cluster"),
         Command::Create { name, blocks, compression } => {
             ("created", compression.apply(&control, control.create_volume(&name, blocks)?)?)
         }

@@ -1,11 +1,13 @@
 //! Volumes as the `volume` commands print them.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use onecopy_cluster::Refusal;
+use onecopy_inspect::name_some;
 use onecopy_wire::map::{Share, Volume, Volumes};
 use onecopy_wire::{BLOCK_SIZE, VolumeId};
 use serde::Serialize;
 
+use super::backup::Header;
 use crate::global::Global;
 use crate::output::{runs, size, table};
 
@@ -30,6 +32,8 @@ struct Row {
 pub struct Copied {
     #[serde(flatten)]
     volume: Row,
+    /// `None` for a raw image.
+    backup: Option<Header>,
     data_blocks: u64,
     /// What an export has put zeros in place of.
     pub lost_blocks: Vec<u64>,
@@ -66,6 +70,32 @@ pub fn list(volumes: Volumes, global: &Global) -> Result<()> {
     global.print(&Vec::from_iter(volumes.iter().map(Row::of)), text)
 }
 
+/// Says which backup this is, since an older one passes every check too.
+pub fn origin(header: &Header) -> String {
+    let kind = if header.fuzzy { "fuzzy backup" } else { "backup" };
+    format!(
+        "a {kind} of {}, taken at {}",
+        header.volume.escape_debug(),
+        header.taken_at.escape_debug()
+    )
+}
+
+pub fn contents(blocks: u64, data_blocks: u64, lost_blocks: &[u64]) -> String {
+    let text = format!("{}, of which {} is data", size(blocks), size(data_blocks));
+    match lost_blocks {
+        [] => text,
+        lost => format!("{text}\nlost blocks: {}", runs(lost)),
+    }
+}
+
+/// No command that passes on zeros in place of data exits 0.
+pub fn ensure_none_lost(what: &str, lost_blocks: &[u64]) -> Result<()> {
+    match name_some("block", lost_blocks) {
+        Some(lost) => bail!("{what} is not whole: it has zeros in place of lost {lost}"),
+        None => Ok(()),
+    }
+}
+
 fn victim_cache(volume: &Volume) -> String {
     let packed = if volume.compression { ", compressed" } else { "" };
     match (volume.victim_cache, volume.ram_limit) {
@@ -98,23 +128,30 @@ impl Row {
 }
 
 impl Copied {
-    pub fn of(volume: Volume, data_blocks: u64, lost_blocks: Vec<u64>) -> Self {
-        Self { volume: Row::of(&volume), data_blocks, lost_blocks }
+    pub fn of(
+        volume: Volume,
+        backup: Option<Header>,
+        data_blocks: u64,
+        lost_blocks: Vec<u64>,
+    ) -> Self {
+        Self { volume: Row::of(&volume), backup, data_blocks, lost_blocks }
     }
 
-    /// The image's exact length.
+    /// A raw image's exact length.
     pub fn bytes(&self) -> u64 {
         self.volume.size
     }
 
     pub fn text(&self, done: &str) -> String {
         let Row { ref name, blocks, .. } = self.volume;
-        let (size, data) = (size(blocks), size(self.data_blocks));
-        let text = format!("{done} {name}: {size}, of which {data} is data");
-        match &self.lost_blocks[..] {
-            [] => text,
-            lost => format!("{text}\nlost blocks: {}", runs(lost)),
-        }
+        let form = self
+            .backup
+            .as_ref()
+            .map_or("raw, so nothing in it shows a cut or damage".into(), origin);
+        format!(
+            "{done} {name}: {}\nthe image is {form}",
+            contents(blocks, self.data_blocks, &self.lost_blocks)
+        )
     }
 
     pub fn print(&self, done: &str, global: &Global) -> Result<()> {

@@ -7,7 +7,7 @@ use std::io::{self, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileTypeExt;
 
 use onecopy_os::durable::sync_parent;
-use onecopy_wire::{Block, ZERO_BLOCK};
+use onecopy_wire::ZERO_BLOCK;
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::retry_on_intr;
 use rustix::net::{SendFlags, send};
@@ -17,18 +17,13 @@ use super::destination::{BUFFER, link_to};
 /// A pipe takes this many bytes whole or not at all, even from a writer that is killed.
 const PAGE: usize = 4096;
 
-/// Whether an image of this length is a stream that was cut short. No disk's image has it.
-pub fn is_cut_short(bytes: u64) -> bool {
-    bytes % PAGE as u64 == PAGE as u64 - 1
-}
-
 pub struct Stream {
     out: File,
     kind: fs::FileType,
     /// The flags to put back, if the file was opened for appending.
     appending: Option<OFlags>,
     unsent: Vec<u8>,
-    next_block: u64,
+    length: u64,
     has_begun: bool,
 }
 
@@ -42,17 +37,11 @@ impl Stream {
             fcntl_setfl(&out, flags - OFlags::APPEND)?;
             out.seek(SeekFrom::End(0))?;
         }
-        Ok(Self { out, kind, appending, unsent: Vec::new(), next_block: 0, has_begun: false })
+        Ok(Self { out, kind, appending, unsent: Vec::new(), length: 0, has_begun: false })
     }
 
-    /// Blocks come in order, and those left out are zeros.
-    pub fn put(&mut self, block: u64, bytes: &Block) -> io::Result<()> {
-        self.pad_to(block).and_then(|()| self.push(bytes))
-    }
-
-    /// Makes the image whole, at this many blocks, and durable.
-    pub fn finish(mut self, blocks: u64) -> io::Result<()> {
-        self.pad_to(blocks)?;
+    /// Makes the image whole and durable.
+    pub fn finish(mut self) -> io::Result<()> {
         self.send_all_but_a_byte()?;
         // The last byte makes it look whole, so it must not reach the medium before the rest.
         self.sync()?;
@@ -64,14 +53,16 @@ impl Stream {
         }
     }
 
-    fn pad_to(&mut self, block: u64) -> io::Result<()> {
-        (self.next_block..block).try_for_each(|_| self.push(&ZERO_BLOCK))
+    /// Adds whole blocks of zeros.
+    pub fn pad_to(&mut self, offset: u64) -> io::Result<()> {
+        (self.length..offset).step_by(ZERO_BLOCK.len()).try_for_each(|_| self.push(&ZERO_BLOCK))
     }
 
-    fn push(&mut self, bytes: &Block) -> io::Result<()> {
+    pub fn push(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.unsent.extend_from_slice(bytes);
-        self.next_block += 1;
-        if self.unsent.len() >= BUFFER { self.send_all_but_a_byte() } else { Ok(()) }
+        self.length += bytes.len() as u64;
+        let is_due = self.unsent.len() >= BUFFER && self.length.is_multiple_of(PAGE as u64);
+        if is_due { self.send_all_but_a_byte() } else { Ok(()) }
     }
 
     fn send_all_but_a_byte(&mut self) -> io::Result<()> {

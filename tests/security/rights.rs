@@ -134,7 +134,7 @@ fn a_node_may_only_list_its_own_volumes_and_keeps_no_administrator_out() {
     cluster.onecopy("audit").ok();
 
     drop(wires);
-    let image = command_for(&cluster, &reader, "volume export db -").bytes();
+    let image = command_for(&cluster, &reader, "volume export db - --raw").bytes();
     assert_eq!(image.chunks(BLOCK_SIZE).nth(3).unwrap(), pattern(3, 0));
 }
 

@@ -62,7 +62,7 @@ fn blocks_that_are_lost_on_both_disks_are_listed_and_the_rest_is_saved() {
     cluster.onecopy("volume export db").arg(&path).fails("--salvage");
     assert!(!path.exists());
 
-    let salvage = cluster.onecopy("volume export db --salvage --json").arg(&path).output();
+    let salvage = cluster.onecopy("volume export db --raw --salvage --json").arg(&path).output();
     assert_fails(&salvage, "not whole");
     assert_eq!(
         serde_json::from_slice::<Value>(&salvage.stdout).unwrap()["lost_blocks"],
@@ -72,6 +72,15 @@ fn blocks_that_are_lost_on_both_disks_are_listed_and_the_rest_is_saved() {
     expected.resize(32 << 20, 0);
     LOST.iter().for_each(|&it| expected[it as usize * BLOCK_SIZE..][..BLOCK_SIZE].fill(0));
     assert!(fs::read(&path).unwrap() == expected);
+
+    // A backup carries the list to whoever imports it.
+    let backup = cluster.onecopy("volume export db - --salvage").output().stdout;
+    for line in ["volume verify-backup - --json", "volume import rest - --json"] {
+        let said = cluster.onecopy(line).stdin(&backup).fails("not whole");
+        assert_eq!(serde_json::from_str::<Value>(&said).unwrap()["lost_blocks"], json!(LOST));
+    }
+    assert!(cluster.onecopy("volume export rest - --raw").bytes() == expected);
+    cluster.onecopy("volume delete rest --yes").ok();
 
     for is_restarted in [false, true] {
         if is_restarted {
@@ -117,7 +126,7 @@ fn a_lost_block_that_has_moved_is_not_exported_as_zeros_and_keeps_the_drained_di
     // Only the server that never had its bytes is left to ask.
     cluster.kill(server(home[1]));
     cluster.onecopy("volume export db -").fails("block 700");
-    let salvage = cluster.onecopy("volume export db - --salvage").output();
+    let salvage = cluster.onecopy("volume export db - --raw --salvage").output();
     assert_fails(&salvage, "lost blocks: 700");
     assert_eq!(salvage.stdout.len(), 32 << 20);
 

@@ -22,7 +22,7 @@ fn export(
     flags: &str,
     meanwhile: impl FnOnce(&mut TestCluster, &Child),
 ) -> Output {
-    let mut export = cluster.onecopy(&format!("volume export db - {flags}")).spawn();
+    let mut export = cluster.onecopy(&format!("volume export db - --raw {flags}")).spawn();
     let mut first = [0; BLOCK_SIZE];
     export.stdout.as_mut().unwrap().read_exact(&mut first).unwrap();
     meanwhile(cluster, &export);

@@ -59,7 +59,7 @@ fn assert_imports_anew(cluster: &TestCluster) {
     cluster.onecopy("volume resize db --size 16MiB").ok();
     let mut expected = image(0..600, 1);
     expected.resize(16 << 20, 0);
-    assert!(cluster.onecopy("volume export db -").bytes() == expected);
+    assert!(cluster.onecopy("volume export db - --raw").bytes() == expected);
 }
 
 #[test]
@@ -100,7 +100,7 @@ fn a_pipe_from_a_killed_export_makes_no_volume() {
     // Most of this is zeros that have yet to be sent.
     cluster.onecopy("volume resize db --size 1TiB").ok();
     for signal in [Signal::KILL, Signal::TERM] {
-        let mut export = cluster.onecopy("volume export db -").spawn();
+        let mut export = cluster.onecopy("volume export db - --raw").spawn();
         let mut import = cluster.onecopy("volume import copy - --size 1TiB").command;
         import.stdin(export.stdout.take().unwrap());
         let import = spawn_tied(import).unwrap();
@@ -126,6 +126,7 @@ fn an_image_of_another_size_than_stated_makes_no_volume() {
     let cut = cluster.dir().join("cut");
     fs::write(&cut, &image(0..2, 0)[..2 * BLOCK_SIZE - 1]).unwrap();
     cluster.onecopy("volume import db").arg(&cut).fails("add --size 16383");
+    cluster.onecopy("volume import db --size 16KiB").arg(&cut).fails("--size says");
     assert_eq!(cluster.onecopy("volume list").json(), json!([]));
 
     cluster.onecopy("volume import odd --size 16383").arg(&cut).ok();
@@ -159,19 +160,7 @@ fn a_stream_needs_its_size_and_a_file_does_not() {
     fs::write(&path, &image).unwrap();
     let mut redirected = cluster.onecopy("volume import db -").command;
     assert!(redirected.stdin(File::open(&path).unwrap()).output().unwrap().status.success());
-    let export = cluster.onecopy("volume export db -").output();
+    let export = cluster.onecopy("volume export db - --raw").output();
     assert!(export.stdout == image);
     assert!(String::from_utf8_lossy(&export.stderr).contains("pass --size 819200"));
-}
-
-// A known issue: a raw image has no end mark, so only `--size` can tell.
-#[test]
-#[should_panic(expected = "a cut file was imported")]
-fn a_file_that_was_cut_at_a_blocks_end_makes_no_volume() {
-    let cluster = TestCluster::start(2);
-    let cut = cluster.dir().join("cut");
-    fs::write(&cut, &image(0..100, 0)[..60 * BLOCK_SIZE]).unwrap();
-    cluster.onecopy("volume import db --size 819200").arg(&cut).fails("--size says");
-    let import = cluster.onecopy("volume import db").arg(&cut).output();
-    assert!(!import.status.success(), "a cut file was imported");
 }

@@ -4,6 +4,7 @@
 mod common;
 
 mod answers;
+mod backups;
 mod damage;
 mod export;
 mod import;

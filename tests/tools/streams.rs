@@ -15,7 +15,7 @@ use crate::{WRITTEN, filled, image};
 const SIZE: usize = 32 << 20;
 
 fn export_to(cluster: &TestCluster, out: impl Into<Stdio>) -> Child {
-    let mut command = cluster.onecopy("volume export db -").command;
+    let mut command = cluster.onecopy("volume export db - --raw").command;
     command.stdout(out);
     spawn_tied(command).unwrap()
 }
@@ -37,7 +37,7 @@ fn a_redirected_file_that_can_grow_no_more_is_not_imported() {
             let script =
                 format!("ulimit -c 0; ulimit -f {limit}; \"$0\" \"$@\" {redirection}image");
             let mut shell = Command::new("sh");
-            shell.args(["-c", &script, BINARY, "volume", "export", "db", "-"]);
+            shell.args(["-c", &script, BINARY, "volume", "export", "db", "-", "--raw"]);
             shell.env("ONECOPY_CLUSTER", cluster.file_path()).current_dir(cluster.dir());
             shell.output().unwrap().status.success()
         };
