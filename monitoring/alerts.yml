@@ -31,6 +31,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The disk of server {{ $labels.server }} fails most reads. Stop no other server.
+      - alert: OnecopyDiskSuspect
+        expr: onecopy_disk_suspect == 1
+        labels: { severity: critical }
+        annotations:
+          summary: The disk of server {{ $labels.server }} is suspect. Replace it once `onecopy ok-to-stop` agrees, or run `onecopy clear-suspect` if it was not at fault.
       - alert: OnecopyDiskFull
         expr: onecopy_disk_full == 1
         labels: { severity: critical }

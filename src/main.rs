@@ -25,6 +25,7 @@ mod recover;
 mod restore;
 mod servers;
 mod status;
+mod suspect;
 
 mod top;
 mod up;
@@ -107,6 +108,11 @@ enum Command {
     DrainCoordinator(coordinators::DrainOptions),
     /// Fail if stopping these servers now would take down a shard's last copy
     OkToStop(servers::Servers),
+    /// Trust a suspect disk again, if its failed reads were not its own fault
+    ///
+    /// The server reads every block again before the disk counts as a copy. Eight more failed reads
+    /// make it suspect again.
+    ClearSuspect(suspect::Options),
     /// Stop waiting for a server that will never return
     ///
     /// A failed server is normally replaced by its mirrors unaided. This is for the rest: shards that
@@ -179,6 +185,7 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::AddCoordinator(options) => coordinators::add(options, global),
         Command::DrainCoordinator(options) => coordinators::drain(options, global),
         Command::OkToStop(servers) => servers::ok_to_stop(servers, global),
+        Command::ClearSuspect(options) => suspect::clear(options, global),
         Command::DeclareLost(options) => loss::declare_lost(options, global),
         Command::AcceptLoss(options) => loss::accept_loss(options, global),
         Command::Restore(command) => restore::run(command, global),

@@ -9,8 +9,7 @@ use onecopy_cluster::{ClusterFile, Control, ControlError, Refusal, Role, ServerE
 use onecopy_inspect::{count, name_some};
 use onecopy_os::durable;
 use onecopy_wire::ServerId;
-use onecopy_wire::map::ClusterMap;
-use onecopy_wire::map::ServerInfo;
+use onecopy_wire::map::{ClusterMap, ServerInfo, ShardEntry, Standing};
 use serde_json::json;
 
 use crate::file_lock;
@@ -175,7 +174,7 @@ pub fn drain(DrainOptions { servers, wait }: DrainOptions, global: &Global) -> R
 
 /// Waits until no shard needs these servers, or says why some still do.
 ///
-/// They keep a shard while its holders have a damaged block, which a repair normally ends in a moment.
+/// They keep a shard while a holder has a damaged block, or a disk that is suspect or being reread.
 fn await_release(
     file: &ClusterFile,
     control: &Control,
@@ -195,8 +194,23 @@ fn await_release(
                      see `onecopy lost-blocks`"
                 )));
             }
+            let holds =
+                |id: &&ServerId| kept.iter().any(|it| map.shards[it.0 as usize].home.contains(id));
+            let is_suspect = |id: &&ServerId| map.servers.standing(**id) == Standing::Suspect;
+            let suspects =
+                name_some("server", damage.suspect_disks.iter().filter(holds).filter(is_suspect));
+            if let Some(servers) = &suspects
+                && !map.shards.iter().any(ShardEntry::is_moving)
+            {
+                return Ok(Some(format!(
+                    "what is left there of {shards} is kept while the disk of {servers} is suspect; \
+                     see `onecopy status`"
+                )));
+            }
+            let is_working = suspects.is_some()
+                || damage.damaged_copies == 0 && damage.rereading.iter().any(|id| holds(&id));
             let left = (kept.len(), damage.damaged_copies);
-            if least_left.is_none_or(|least| left < least) {
+            if is_working || least_left.is_none_or(|least| left < least) {
                 (least_left, progressed) = (Some(left), Instant::now());
             } else if progressed.elapsed() > REPAIR_PATIENCE {
                 return Ok(Some(format!(
@@ -247,7 +261,9 @@ pub fn ok_to_stop(servers: Servers, global: &Global) -> Result<()> {
     let last = onecopy_inspect::last_copies(&file, &ids)?;
     let text = match name_some("shard", &last) {
         Some(shards) => {
-            format!("NO: no other server has a current, undamaged copy of {shards} and could go on")
+            format!(
+                "NO: no other server has a current copy of {shards} on a sound disk, and could go on"
+            )
         }
         None => format!("yes: every shard has a current copy without {names}"),
     };

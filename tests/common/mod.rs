@@ -103,6 +103,15 @@ impl TestCluster {
             panic!("{error}");
         }
     }
+
+    /// The same after damage that makes a disk suspect, which it clears as an operator would.
+    #[track_caller]
+    pub fn clear_and_settle(&mut self) {
+        let done = |it: &onecopy_inspect::Status| it.settled && it.damage.suspect_disks.is_empty();
+        if let Err(error) = self.cluster.clear_disks_until(PATIENCE, done) {
+            panic!("{error}");
+        }
+    }
 }
 
 impl Deref for TestCluster {

@@ -40,7 +40,7 @@ fn reads_that_fail_during_a_resync_leave_no_block_with_one_copy() {
     inject(&cluster, 0, "fail-reads 10");
     eventually("none is damaged", || report(&cluster, 1)["damaged_copies"] == 0);
     inject(&cluster, 0, "");
-    cluster.settle();
+    cluster.clear_and_settle();
     cluster.kill(server(0));
     assert_whole(&cluster);
 }
@@ -53,7 +53,7 @@ fn a_disk_that_fails_every_read_leads_nothing_until_it_is_well() {
     eventually("it has handed over", || report(&cluster, 0)["leads"] == 0);
     cluster.onecopy("ok-to-stop 1").fails("do not stop");
     inject(&cluster, 0, "");
-    cluster.settle();
+    cluster.clear_and_settle();
     cluster.kill(server(1));
     assert_whole(&cluster);
 }
@@ -136,13 +136,13 @@ fn callers_see_no_error_while_a_rotten_disk_fails_reads_and_its_partner_drains()
         let stopper = StopOnDrop(&stop);
         rot(&cluster, 0, BLOCKS.filter(|block| block % 2 == 1));
         inject(&cluster, 0, "fail-reads 30");
-        cluster.onecopy("drain 1 --wait").ok();
+        cluster.onecopy("drain 1 --wait").fails("the disk of server 0 is suspect");
         drop(stopper);
         Vec::from_iter(callers.into_iter().flat_map(|caller| caller.join().unwrap()))
     });
     cluster.kill(server(1));
     inject(&cluster, 0, "");
-    cluster.settle();
+    cluster.clear_and_settle();
     cluster.kill(server(0));
     let idle = BLOCKS.filter(|block| block % 2 == 1).map(|block| (block, 0));
     for (block, round) in rounds.into_iter().chain(idle) {
@@ -152,18 +152,16 @@ fn callers_see_no_error_while_a_rotten_disk_fails_reads_and_its_partner_drains()
 
 #[test]
 fn a_drain_waits_for_a_holder_whose_reads_fail_for_a_while() {
-    let cluster = filled(2);
+    let mut cluster = filled(2);
     inject(&cluster, 0, "fail-reads 100");
     let (id, _port) = add(&cluster, "--replaces 1");
     let _added = start(&cluster, id);
     let control = Control::new(cluster.file());
     eventually("the moves have ended", || control.map().unwrap().has_retired(ServerId(1)));
     assert!(control.map().unwrap().shards.iter().any(|it| it.former.contains(ServerId(1))));
-    thread::scope(|scope| {
-        let drain = scope.spawn(|| cluster.onecopy("drain 1 --wait").ok());
-        thread::sleep(Duration::from_secs(1));
-        inject(&cluster, 0, "");
-        assert!(drain.join().unwrap().contains("drained server 1"));
-    });
+    cluster.onecopy("drain 1 --wait").fails("erase no directory yet");
+    inject(&cluster, 0, "");
+    cluster.clear_and_settle();
+    assert!(cluster.onecopy("drain 1 --wait").ok().contains("drained server 1"));
     assert_whole(&cluster);
 }

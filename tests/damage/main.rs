@@ -10,6 +10,8 @@ mod moves;
 mod recover;
 mod replaced;
 mod rereading;
+mod scrub;
+mod suspect;
 #[cfg(debug_assertions)]
 mod undone;
 mod upgrade;

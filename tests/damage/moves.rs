@@ -7,6 +7,8 @@ use crate::{BLOCKS, add, assert_whole, filled, rot, start};
 fn draining_the_healthy_server_loses_nothing_that_the_other_has_damaged() {
     let mut cluster = filled(3);
     assert!(rot(&cluster, 0, BLOCKS) > 100);
+    cluster.onecopy("drain 1 --wait").fails("the disk of server 0 is suspect");
+    cluster.clear_and_settle();
     cluster.onecopy("drain 1 --wait").ok();
     cluster.kill(server(1));
     cluster.settle();
@@ -20,7 +22,7 @@ fn adding_a_server_loses_nothing_that_another_has_damaged() {
     assert_eq!(rot(&cluster, 0, BLOCKS), BLOCKS.count());
     let (id, _port) = add(&cluster, "");
     let _added = start(&cluster, id);
-    cluster.settle();
+    cluster.clear_and_settle();
     assert_whole(&cluster);
 }
 
@@ -35,6 +37,7 @@ fn a_server_that_was_replaced_while_away_returns_the_blocks_that_only_it_has() {
         cluster.onecopy("status").json()["shards"]["unprotected"][0].is_null()
     });
     cluster.restart(server(1)).unwrap();
+    cluster.clear_and_settle();
     let freed = |line: &&str| line.starts_with("server-1") && line.contains("freed the space");
     eventually("it is empty", || logs(cluster.dir()).lines().filter(freed).count() >= 16);
     cluster.kill(server(1));

@@ -1,6 +1,7 @@
 //! A disk that has shown some damage is searched for the rest.
 
-use onecopy_inspect::status;
+use onecopy_inspect::{Status, status};
+use onecopy_launch::clear_mended_disks;
 use onecopy_wire::ServerId;
 
 use crate::common::{self, TestCluster, eventually, logs, server};
@@ -13,6 +14,7 @@ fn damage_that_no_caller_met_is_repaired_before_the_partner_may_stop() {
     assert_eq!(rotted as u64, BLOCKS.end / 2);
     common::assert_holds(&cluster.client(0).volume("db").unwrap(), 0..BLOCKS.end / 2, 0);
     eventually("the partner may stop", || {
+        clear_mended_disks(cluster.file(), &status(cluster.file()));
         cluster.onecopy("ok-to-stop 1").output().status.success()
     });
     cluster.kill(server(1));
@@ -25,6 +27,15 @@ fn restart_at_rate(cluster: &mut TestCluster, resync_rate: u64) {
     cluster.set_file(file).unwrap();
     cluster.terminate(server(0)).unwrap();
     cluster.restart(server(0)).unwrap();
+}
+
+/// Settled, but for the disk's being suspect.
+fn await_rest(cluster: &mut TestCluster) {
+    let rests = |Status { damage, shards, .. }: &Status| {
+        let is_whole = damage.rereading.is_empty() && damage.damaged_copies == 0;
+        is_whole && shards.unprotected.len() + shards.not_serving.len() + shards.displaced == 0
+    };
+    cluster.wait_until(common::PATIENCE, rests).unwrap();
 }
 
 #[test]
@@ -45,15 +56,14 @@ fn a_restart_does_not_end_the_search() {
     cluster.onecopy("ok-to-stop 1").fails("do not stop");
 
     restart_at_rate(&mut cluster, usual);
-    cluster.settle();
+    await_rest(&mut cluster);
     let passes = |cluster: &TestCluster| {
         logs(cluster.dir()).matches("every block of the disk has been read").count()
     };
-    let ended = passes(&cluster);
-    assert!(matches!(ended, 1 | 2), "only a pass that meets rot has a second: {ended}");
+    assert_eq!(passes(&cluster), 1);
     restart_at_rate(&mut cluster, SLOW);
-    cluster.settle();
-    assert_eq!(passes(&cluster), ended);
+    await_rest(&mut cluster);
+    assert_eq!(passes(&cluster), 1);
     cluster.kill(server(1));
     assert_whole(&cluster);
 }

@@ -157,7 +157,7 @@ fn under_load(cluster: &mut TestCluster, faults: impl FnOnce(&mut TestCluster)) 
 }
 
 fn await_repairs(cluster: &mut TestCluster) {
-    cluster.settle();
+    cluster.clear_and_settle();
     assert_whole(cluster);
     eventually("no copy is damaged", || {
         onecopy_inspect::status(cluster.file()).damage.damaged_copies == 0
@@ -217,7 +217,13 @@ fn a_server_that_was_replaced_meanwhile_still_supplies_them() {
             });
             restart_in_lanes(cluster, KEEPER, 2);
             let drain = format!("drain {KEEPER} --wait");
-            eventually("it may go", || cluster.onecopy(&drain).output().status.success());
+            eventually("it may go", || {
+                onecopy_launch::clear_mended_disks(
+                    cluster.file(),
+                    &onecopy_inspect::status(cluster.file()),
+                );
+                cluster.onecopy(&drain).output().status.success()
+            });
         });
         cluster.kill(server(KEEPER));
         cluster.kill(server(HEIR));

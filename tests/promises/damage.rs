@@ -16,7 +16,7 @@ use crate::callers::{BLOCK, COLD, STRIPE, VOLUME, WHOLE, open};
 use crate::faults::{Fault, freeze};
 use crate::judge::{Excused, Outage, now};
 use crate::rig::Process::{self, Heir, Server};
-use crate::rig::{Rig, SERVERS};
+use crate::rig::{Rig, SERVERS, within_a_minute};
 use Damage::*;
 
 /// With most blocks on a disk behind flash, and with one tier.
@@ -74,9 +74,10 @@ impl Damage {
             Outage { name, start, end: now(), excused: Excused::Nobody }
         };
         // If it stays unhealthy, the reads say what is lost.
-        rig.cli.run("status --wait 1m").ok();
+        within_a_minute(|| clear_suspects(rig) && rig.cli.run("status --wait 0").is_ok());
         read_cold(rig);
         rewrite(rig, WHOLE);
+        within_a_minute(|| clear_suspects(rig));
         outage
     }
 
@@ -211,9 +212,27 @@ fn kill_in_drain(rig: &mut Rig, victim: Process, drained: usize) {
 }
 
 fn drain_and_erase(rig: &mut Rig, id: usize) {
-    rig.cli.ok(&format!("drain {id} --wait"));
+    let is_drained = || match rig.cli.run(&format!("drain {id} --wait")) {
+        Ok(_) => true,
+        Err(refusal) => {
+            assert!(refusal.contains("is suspect"), "{refusal}");
+            clear_suspects(rig);
+            false
+        }
+    };
+    assert!(within_a_minute(is_drained), "a disk stays suspect");
     rig.stop(Server(id));
     rig.empty_disk(Server(id));
     rig.cli.ok(&format!("add-server {}", rig.address(Server(id))));
     rig.spawn(Server(id));
+}
+
+/// Clears the suspect disks once they have been read and nothing moves. Says whether there are none.
+fn clear_suspects(rig: &Rig) -> bool {
+    let status = rig.cli.json("status");
+    let suspects = status["damage"]["suspect_disks"].as_array().cloned().unwrap_or_default();
+    if status["damage"]["rereading"][0].is_null() && status["shards"]["moving"] == 0 {
+        suspects.iter().for_each(|id| drop(rig.cli.run(&format!("clear-suspect {id}"))));
+    }
+    suspects.is_empty()
 }

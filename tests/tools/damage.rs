@@ -40,7 +40,7 @@ fn a_disk_that_fails_every_read_is_no_copy_until_it_reads_again() {
     cluster.onecopy("ok-to-stop 0").ok();
 
     fs::remove_file(fault).unwrap();
-    cluster.settle();
+    cluster.clear_and_settle();
     assert_eq!(warnings(&cluster.onecopy("status").json()), ["disk-errors"]);
     cluster.onecopy("audit").ok();
     cluster.onecopy("ok-to-stop 1").ok();

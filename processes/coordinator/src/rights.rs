@@ -47,9 +47,9 @@ pub fn check_run(holder: &Holder, run: &Run) -> Result<(), AuthError> {
 pub fn check_proposals(holder: &Holder, proposals: &[Proposal]) -> Result<ServerId, AuthError> {
     let is_by = |server, proposal: &Proposal| match proposal.change {
         Change::Members { primary, .. } => primary.server == server,
-        Change::Returned(returned) => returned == server,
+        Change::Standing(id, standing) => id == server && !standing.is_given_up(),
         Change::Floor(_)
-        | Change::Checked { .. }
+        | Change::Checked
         | Change::Absent(_)
         | Change::Released
         | Change::Withdrawn => true,
@@ -63,7 +63,7 @@ pub fn check_proposals(holder: &Holder, proposals: &[Proposal]) -> Result<Server
 /// Whether a proposal is about the server or one of its shards. If not, the shard may just have
 /// moved away, so that is no reason to hang up.
 pub fn concerns(server: ServerId, proposal: &Proposal, map: &ClusterMap) -> bool {
-    matches!(proposal.change, Change::Returned(_))
+    matches!(proposal.change, Change::Standing(..))
         || map.shards.get(proposal.shard.0 as usize).is_some_and(|entry| entry.involves(server))
 }
 

@@ -12,6 +12,7 @@ mod complaints;
 mod directories;
 mod error;
 mod front;
+mod health_files;
 mod known;
 mod labels;
 mod lane;

@@ -11,6 +11,7 @@ use onecopy_wire::lanes::LaneTable;
 use parking_lot::Mutex;
 
 use crate::complaints::Complaints;
+use crate::health_files::HealthFiles;
 use crate::mail::{Letter, Mailbox};
 use crate::map_ancestry::MapAncestry;
 use crate::places::Places;
@@ -18,6 +19,7 @@ use crate::positions::PositionNote;
 
 pub struct Process {
     pub me: Member,
+    pub health_files: Arc<HealthFiles>,
     pub table: LaneTable,
     pub own_run: OwnRun,
     pub map_ancestry: Arc<MapAncestry>,

@@ -51,5 +51,5 @@ pub use error::StoreError;
 pub use format::Label;
 pub use reads::FinishedRead;
 pub use store::{Store, StoreOptions};
-pub use tiers::{DISK_DIR, TierOptions, Tiers};
+pub use tiers::{DISK_DIR, Health, TierOptions, Tiers};
 pub use watch::Watch;

@@ -183,9 +183,11 @@ impl Stage {
 /// Returns the coordinators' leader, once every server and coordinator is back in its place.
 fn settle(cluster: &mut LocalCluster) -> Result<Role> {
     use onecopy_cluster::CoordinatorState::{Follower, Leader};
-    let status = cluster.wait_until(SETTLE_PATIENCE, |status| {
+    let status = cluster.clear_disks_until(SETTLE_PATIENCE, |status| {
         let all_vote = status.coordinators.iter().all(|it| matches!(it.state, Leader | Follower));
-        status.settled && status.has_leader() && all_vote
+        let is_trusted =
+            status.damage.suspect_disks.is_empty() && status.damage.rereading.is_empty();
+        status.settled && status.has_leader() && all_vote && is_trusted
     })?;
     let leader = status.coordinators.iter().find(|it| it.leader).context("there is no leader")?;
     Ok(Role::Coordinator(leader.id))

@@ -28,7 +28,7 @@ pub fn hastened(file: &ClusterFile, kinds: &[Kind]) -> ClusterFile {
 
 impl Stage {
     pub fn await_status(&mut self, done: impl FnMut(&Status) -> bool) -> Result<()> {
-        Ok(self.cluster.wait_until(SETTLE_PATIENCE, done).map(drop)?)
+        Ok(self.cluster.clear_disks_until(SETTLE_PATIENCE, done).map(drop)?)
     }
 
     /// Stops each server as soon as the one before has both copies again.
@@ -47,7 +47,7 @@ impl Stage {
         self.cluster.terminate(role)?;
         let stored = damage_one_in(ROT_GAP, self.cluster.data_dir(role))?;
         self.cluster.restart(role)?;
-        self.await_status(|status| status.settled)?;
+        self.await_status(|status| status.settled && status.damage.suspect_disks.is_empty())?;
         let mut goal = None;
         self.await_status(|status| {
             let scrubbed =

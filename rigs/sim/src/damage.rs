@@ -1,5 +1,6 @@
 //! The ways in which a disk spoils what it holds.
 
+use onecopy_server_rules::disk::Disk;
 use onecopy_wire::block::mix;
 use onecopy_wire::{BlockAddr, ShardId, Version};
 
@@ -35,6 +36,8 @@ pub enum Wear {
     LackBarriers,
     /// The writes that it has just torn have no seal, as an earlier release acknowledged without one.
     LackSeal,
+    /// An operator clears the disk, if it is suspect.
+    Cleared,
 }
 
 /// The lasting faults of a disk, as chances.
@@ -78,6 +81,7 @@ impl Sim {
             Wear::Tear => self.tear(at, 1),
             Wear::TearAll => self.tear(at, usize::MAX),
             Wear::LoseIndex(percent) => self.lose_index(at, chance(percent)),
+            Wear::Cleared => self.clear_suspect(at),
             Wear::Migrate => self.migrate(at),
             Wear::LackBarriers => self.servers[at].disk.lacks_barriers = true,
             Wear::LackSeal => {
@@ -184,6 +188,13 @@ impl Sim {
             }
         }
         self.swap_disk(at, image);
+    }
+
+    fn clear_suspect(&mut self, at: usize) {
+        let disk = &mut self.servers[at].disk;
+        if disk.is_suspect() {
+            (disk.durable.failed_reads, disk.durable.needs_rereading) = (0, true);
+        }
     }
 
     fn migrate(&mut self, at: usize) {

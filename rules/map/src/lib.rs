@@ -23,7 +23,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use onecopy_wire::Member;
 use onecopy_wire::former::Former;
-use onecopy_wire::map::{Change, ClusterMap, GivenUp, MapUpdate, Proposal};
+use onecopy_wire::map::{Change, ClusterMap, GivenUp, MapUpdate, Proposal, Standing};
 use serde::{Deserialize, Serialize};
 
 pub use self::edits::MapEdit;
@@ -77,12 +77,13 @@ impl MapState {
         let Proposal { shard, revision, change } = *proposal;
         let entry = self.map.shards.get_mut(shard.0 as usize).filter(|it| it.revision == revision);
         match (change, entry) {
-            (Change::Returned(server), _) => self.readmit(server, revision, update),
+            (Change::Standing(server, standing), _) => {
+                self.readmit(server, standing, revision, update)
+            }
             (_, None) => {}
             (Change::Floor(floor), Some(entry)) => raise_floor(entry, floor),
-            (Change::Checked { is_whole }, Some(entry)) => {
-                let checked = Former { is_checked: !entry.former.is_empty(), ..entry.former };
-                entry.former = if is_whole { Former::default() } else { checked };
+            (Change::Checked, Some(entry)) => {
+                entry.former.is_checked = !entry.former.is_empty();
                 forget_given_up(entry);
                 entry.revision += 1;
                 update.shards.push(*entry);
@@ -107,7 +108,7 @@ impl MapState {
             }
             (Change::Absent(server), Some(entry)) => {
                 if entry.involves(server) && !entry.has_in_sync(server) {
-                    self.set_absent(server, true, update);
+                    self.set_standing(server, Standing::Absent, update);
                 }
             }
             (Change::Members { primary, mirror, position }, Some(entry)) => {

@@ -1,7 +1,7 @@
 //! Which shards move where, once the set of servers has changed.
 //!
-//! A move replaces one of a shard's two servers, and is made only to empty a server, to part
-//! two that have come to share a domain, or to narrow the gap between two.
+//! A move replaces one of a shard's two servers, and is made only to empty a server, to part two
+//! that have come to share a domain, to get off a suspect disk, or to narrow the gap between two.
 //! The server that stays is put first, so it comes to lead and makes the copy.
 //! The newcomer's domain differs from its domain, so no move makes two copies share one.
 
@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use onecopy_wire::ServerId;
 use onecopy_wire::block::mix;
-use onecopy_wire::map::{ClusterMap, MapUpdate, Servers, ShardEntry};
+use onecopy_wire::map::{ClusterMap, MapUpdate, Servers, ShardEntry, Standing};
 
 use super::members::assert_stays_valid;
 
@@ -22,6 +22,7 @@ pub(super) fn plan(map: &mut ClusterMap, update: &mut MapUpdate) {
     let mut plan = Plan::new(&map.servers, map.shards.clone());
     plan.call_off_moves();
     plan.empty_servers();
+    plan.relieve_suspects();
     while plan.narrow_a_gap() {}
     // A hand-over hides the nodes' frames, so leaders are evened out once, at the end.
     if plan.shards.iter().all(|entry| entry.newcomer.is_none()) {
@@ -65,7 +66,10 @@ impl<'a> Plan<'a> {
             let [stayer, leaver] = entry.home;
             let is_needless = entry.mirror.is_some()
                 && !self.share_a_domain(stayer, leaver)
-                && self.load(leaver).is_some_and(|load| Some(load) < self.load(newcomer));
+                && self.load(leaver).is_some_and(|load| {
+                    !self.is_willing(newcomer)
+                        || Some(load) < self.load(newcomer) && !self.is_suspect(leaver)
+                });
             // Only the stayer makes the copy, and one that is being replaced may never return.
             let is_stuck = self.is_lost_to(&entry, stayer)
                 || self.servers.is_draining(stayer) && !entry.has_in_sync(stayer);
@@ -92,8 +96,9 @@ impl<'a> Plan<'a> {
             let way_out = pair.into_iter().filter(must_leave).chain(crowded).find_map(|leaver| {
                 let fitting = self.partners.keys().filter(|&&id| self.fits(&entry, leaver, id));
                 let stayer = entry.partner_of(leaver);
-                let best =
-                    fitting.min_by_key(|&&id| (self.load(id), self.closeness(stayer, id)))?;
+                let best = fitting.min_by_key(|&&id| {
+                    (!self.is_willing(id), self.load(id), self.closeness(stayer, id))
+                })?;
                 Some((leaver, *best))
             });
             if let Some((leaver, newcomer)) = way_out {
@@ -102,18 +107,44 @@ impl<'a> Plan<'a> {
         }
     }
 
+    /// Moves shards off suspect disks, first those that are on two.
+    ///
+    /// A server takes one at a time, so that it can stop when its disk gets crowded. It takes no more
+    /// than half again its even share, so that many suspect disks overload nobody.
+    fn relieve_suspects(&mut self) {
+        let resting = self.shards.iter().filter(|entry| is_at_rest(entry));
+        let places = resting.flat_map(|&entry| entry.home.map(|id| (entry, id)));
+        let mut due = Vec::from_iter(places.filter(|&(_, id)| self.is_suspect(id)));
+        let busy = BTreeSet::from_iter(self.shards.iter().filter_map(|entry| entry.newcomer));
+        for (load, id) in self.takers() {
+            if busy.contains(&id) || load * self.partners.len() >= 3 * self.shards.len() {
+                continue;
+            }
+            let fitting = due.iter().filter(|(entry, leaver)| self.fits(entry, *leaver, id));
+            let best = fitting.min_by_key(|(entry, leaver)| {
+                let stayer = entry.partner_of(*leaver);
+                (!self.is_suspect(stayer), self.closeness(stayer, id), entry.home[0] == *leaver)
+            });
+            if let Some(&(ShardEntry { shard, .. }, leaver)) = best {
+                self.redirect(shard.0 as usize, leaver, Some(id));
+                due.retain(|(entry, _)| entry.shard != shard);
+            }
+        }
+    }
+
     /// Gives the emptiest server that can take one a shard that a server with two more would store.
     /// A shard that is moving anyway comes first, as it costs no further copy.
     fn narrow_a_gap(&mut self) -> bool {
-        let mut takers: Vec<_> = self.partners.iter().map(|(&id, it)| (it.len(), id)).collect();
-        takers.sort_unstable();
-        let most = takers.last().map_or(0, |&(load, _)| load);
+        let mut takers = self.takers();
+        let most = self.partners.values().map(Vec::len).max().unwrap_or_default();
         // What the emptiest of a domain cannot take, no other there can.
         let mut tried = BTreeSet::new();
         takers.retain(|&(load, id)| load + 2 <= most && tried.insert(self.servers.domain(id)));
         let found = takers.iter().find_map(|&(load, id)| {
             let helpful = self.shards.iter().flat_map(offers).filter(|&(entry, leaver, giver)| {
                 self.load(giver) >= Some(load + 2) && self.fits(entry, leaver, id)
+                    // Beside a suspect disk, the leaver could free nothing.
+                    && !self.is_suspect(entry.partner_of(leaver))
             });
             let (entry, leaver, _) = helpful.min_by_key(|&(entry, leaver, giver)| {
                 let (shared, tie) = self.closeness(entry.partner_of(leaver), id);
@@ -127,6 +158,7 @@ impl<'a> Plan<'a> {
     /// Turns round each shard whose first server leads two more than its second.
     fn even_out_leaders(&mut self) -> bool {
         let mut led: BTreeMap<_, usize> = self.partners.keys().map(|&id| (id, 0)).collect();
+        led.retain(|&id, _| !self.is_suspect(id));
         for entry in &self.shards {
             led.entry(entry.home[0]).and_modify(|count| *count += 1);
         }
@@ -135,6 +167,23 @@ impl<'a> Plan<'a> {
         let resting = self.shards.iter_mut().filter(|entry| is_at_rest(entry));
         let widest = resting.filter(|entry| gap(entry) >= Some(2)).max_by_key(|entry| gap(entry));
         widest.map(|entry| entry.home.reverse()).is_some()
+    }
+
+    /// The willing servers with their loads, the emptiest first.
+    fn takers(&self) -> Vec<(usize, ServerId)> {
+        let willing = self.partners.iter().filter(|(id, _)| self.is_willing(**id));
+        let mut takers = Vec::from_iter(willing.map(|(&id, partners)| (partners.len(), id)));
+        takers.sort_unstable();
+        takers
+    }
+
+    /// Any other server is given only a shard that must move, and has nowhere else to go.
+    fn is_willing(&self, id: ServerId) -> bool {
+        !matches!(self.servers.standing(id), Standing::Suspect | Standing::Crowded)
+    }
+
+    fn is_suspect(&self, id: ServerId) -> bool {
+        self.servers.standing(id) == Standing::Suspect
     }
 
     /// How many shards the server will store, if it may be given any.

@@ -113,13 +113,19 @@ impl MapState {
         self.publish_servers(update);
     }
 
-    /// `server` is back, and had nothing left to free when the servers were at revision `cleared_at`.
-    pub(super) fn readmit(&mut self, server: ServerId, cleared_at: u64, update: &mut MapUpdate) {
+    /// `server` is there, and had nothing left to free when the servers were at revision `cleared_at`.
+    pub(super) fn readmit(
+        &mut self,
+        server: ServerId,
+        standing: Standing,
+        cleared_at: u64,
+        update: &mut MapUpdate,
+    ) {
         if cleared_at == self.map.servers.revision {
             self.lost.remove(&banished(server));
         }
         if !self.is_banished(server) {
-            self.set_absent(server, false, update);
+            self.set_standing(server, standing, update);
         }
     }
 
@@ -127,9 +133,13 @@ impl MapState {
         self.lost.contains(&banished(server))
     }
 
-    pub(super) fn set_absent(&mut self, server: ServerId, is_absent: bool, update: &mut MapUpdate) {
+    pub(super) fn set_standing(
+        &mut self,
+        server: ServerId,
+        standing: Standing,
+        update: &mut MapUpdate,
+    ) {
         let Some(info) = self.map.servers.by_id.get_mut(&server) else { return };
-        let standing = Standing::absent_if(is_absent);
         let was = std::mem::replace(&mut info.standing, standing);
         if was != standing {
             self.publish_servers(update);
@@ -142,7 +152,7 @@ impl MapState {
     /// Tells its partners to wait for it no more.
     pub(super) fn note_lost(&mut self, server: ServerId, update: &mut MapUpdate) {
         let info = self.map.servers.by_id.get_mut(&server);
-        if let Some(info) = info.filter(|it| it.standing == Standing::Expected) {
+        if let Some(info) = info.filter(|it| !it.standing.is_given_up()) {
             info.standing = Standing::Lost;
             self.publish_servers(update);
         }

@@ -104,4 +104,6 @@ pub enum Standing {
     Expected,
     Absent,
     Lost,
+    Suspect,
+    Crowded,
 }

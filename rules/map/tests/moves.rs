@@ -1,7 +1,7 @@
 //! Which shards move when servers join, drain and stay away.
 
 use onecopy_map_rules::{Action, MapState, NewServer, Order, Refusal, initial_map};
-use onecopy_wire::map::{Change, GivenUp, Proposal, ServerInfo, ShardEntry};
+use onecopy_wire::map::{Change, GivenUp, Proposal, ServerInfo, ShardEntry, Standing};
 use onecopy_wire::{Incarnation, Member, ServerId, ShardId, Version};
 
 /// A formed cluster whose servers do at once whatever the map asks.
@@ -45,6 +45,10 @@ impl Cluster {
             let mut others = entry.peers_of(entry.home[0]);
             assert!(others.all(|it| domain(it) != domain(entry.home[0])), "{entry:?}");
         }
+    }
+
+    fn report(&mut self, id: u32, standing: Standing) {
+        self.propose(self.shards()[0], Change::Standing(ServerId(id), standing));
     }
 
     /// Returns how many shards had to be copied.
@@ -141,7 +145,7 @@ fn an_absent_servers_shards_go_to_many_at_once_and_come_back_when_it_does() {
     let takers = its_shards(&cluster).into_iter().map(|entry| entry.newcomer.unwrap());
     assert_eq!(std::collections::BTreeSet::from_iter(takers).len(), 16);
     assert_eq!(cluster.settle(), 16);
-    cluster.propose(cluster.shards()[0], Change::Returned(gone));
+    cluster.propose(cluster.shards()[0], Change::Standing(gone, Standing::Expected));
     assert_eq!(cluster.settle(), 16);
     cluster.assert_even(0..36);
 }
@@ -165,7 +169,10 @@ fn a_released_holder_of_given_up_writes_gets_no_shard_until_it_has_freed_them() 
     let current = cluster.state.map().servers.revision;
     for revision in [0, current - 1, current] {
         assert_eq!(its_shards(&cluster), []);
-        cluster.propose(ShardEntry { revision, ..cluster.shards()[0] }, Change::Returned(gone));
+        cluster.propose(
+            ShardEntry { revision, ..cluster.shards()[0] },
+            Change::Standing(gone, Standing::Expected),
+        );
     }
     assert_ne!(its_shards(&cluster), []);
 }
@@ -185,8 +192,10 @@ fn with_an_overflowed_list(given_up: GivenUp) -> Cluster {
 fn a_released_holder_of_given_up_writes_is_banished_though_the_list_left_it_out() {
     let mut cluster = with_an_overflowed_list(GivenUp { above: Version(1), below: Version(9) });
     cluster.propose(cluster.shards()[0], Change::Released);
-    cluster
-        .propose(ShardEntry { revision: 0, ..cluster.shards()[0] }, Change::Returned(ServerId(5)));
+    cluster.propose(
+        ShardEntry { revision: 0, ..cluster.shards()[0] },
+        Change::Standing(ServerId(5), Standing::Expected),
+    );
     assert!(cluster.state.map().servers.by_id[&ServerId(5)].is_absent());
 }
 
@@ -244,4 +253,53 @@ fn shards_move_apart_when_a_server_joins_a_partners_domain() {
         let domain = |id| cluster.state.map().servers.by_id[&id].domain.clone();
         assert!(cluster.shards().iter().all(|it| domain(it.home[0]) != domain(it.home[1])));
     }
+}
+
+#[test]
+fn a_suspect_disk_is_emptied_and_gets_its_share_back_when_it_is_sound() {
+    for (servers, domains) in [(3, 99), (4, 99), (9, 3), (36, 99), (36, 4)] {
+        let mut cluster = Cluster::new(servers, domains);
+        let [_, held] = cluster.loads(0..1);
+        cluster.report(0, Standing::Suspect);
+        let copies = cluster.settle();
+        println!("{servers} servers in {domains} domains: {copies} copies for {held:?}");
+        // A quick server takes more than its share, and passes some on.
+        assert!(copies <= held[0] * 3 / 2);
+        assert_eq!(cluster.loads(0..1), [[0], [0]]);
+        cluster.assert_even(1..servers);
+        cluster.report(0, Standing::Expected);
+        cluster.settle();
+        cluster.assert_even(0..servers);
+    }
+}
+
+#[test]
+fn many_suspect_disks_give_no_server_more_than_half_again_its_share() {
+    let mut cluster = Cluster::new(12, 99);
+    for suspects in 1..=12 {
+        cluster.report(suspects - 1, Standing::Suspect);
+        let copies = cluster.settle();
+        let [_, stored] = cluster.loads(0..12);
+        assert!(stored.iter().all(|&it| it <= 24), "{stored:?}");
+        assert!(if suspects <= 4 { copies >= 16 } else { copies <= 1 }, "{suspects}: {stored:?}");
+    }
+}
+
+#[test]
+fn a_crowded_server_is_spared_a_suspect_disks_shards() {
+    let mut cluster = Cluster::new(3, 99);
+    cluster.report(0, Standing::Suspect);
+    cluster.report(1, Standing::Crowded);
+    cluster.settle();
+    assert_eq!(cluster.loads(0..3)[1], [8, 16, 24]);
+}
+
+#[test]
+fn a_shard_that_has_nowhere_else_to_go_is_given_to_a_suspect_disk() {
+    let mut cluster = Cluster::new(3, 99);
+    (0..3).for_each(|id| cluster.report(id, Standing::Suspect));
+    assert_eq!(cluster.settle(), 0);
+    cluster.order(None, &[2]).unwrap();
+    cluster.settle();
+    assert_eq!(cluster.loads(0..3)[1], [24, 24, 0]);
 }

@@ -212,6 +212,12 @@ pub enum Guard {
     DamagedDiskIsReread,
     /// 51: so is one that may be a copy of a running server's.
     OldDiskIsReread,
+    /// 51: a suspect disk's shards move to servers that have room.
+    SuspectDiskIsDrained,
+    /// 51: no former holder frees a shard while a holder's disk is suspect or being reread.
+    SuspectDiskFreesNoCopy,
+    /// 51: a write that a power cut tore does not count against its disk.
+    TornWriteIsNoWear,
     /// 45: a repair never overwrites a later write.
     MendYieldsToWrite,
     /// 45: a repair is flushed and read back before it replaces a block's bytes.

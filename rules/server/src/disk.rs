@@ -11,6 +11,9 @@ use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::{Receipts, WriteId};
 use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Term, Time, Version, VolumeId};
 
+/// After this many failed reads a disk is suspect.
+pub const SUSPECT_AFTER: u32 = 8;
+
 /// A staged record's place in the order of all records since the store opened. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
@@ -128,6 +131,17 @@ pub struct Torn {
     pub version: Version,
     /// The block's version before that write.
     pub replaced: Version,
+}
+
+/// How far the scrub has got through one disk's copy of a shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ScrubPlace {
+    /// The region that is next.
+    pub region: usize,
+    /// Its blocks below this have been read.
+    pub from: BlockAddr,
+    /// The running time since the region before was due.
+    pub waited: std::time::Duration,
 }
 
 /// The result of [`Disk::read`].
@@ -262,6 +276,9 @@ pub trait Disk {
     /// The condition of the block's published version.
     fn condition(&self, shard: ShardId, addr: BlockAddr) -> Condition;
 
+    /// What a read of that version is checked against, if it is confirmed and has no flaw.
+    fn checksum(&self, shard: ShardId, addr: BlockAddr) -> Option<Checksum>;
+
     /// Notes or clears a flaw of the published version, which is no discard and has no record
     /// waiting to be published. It shows at once, and is durable soon unless the disk is full.
     /// Only a write or a copy ends a missing version.
@@ -298,6 +315,22 @@ pub trait Disk {
 
     /// Notes that. It shows at once, and is durable soon unless the disk is full.
     fn set_needs_rereading(&mut self, is_needed: bool);
+
+    /// Counts a failed read, and says whether it is the one that makes the disk suspect. The count
+    /// is of all lanes, and is durable soon.
+    fn note_failed_read(&mut self) -> bool;
+
+    /// Whether [`SUSPECT_AFTER`] reads have failed since the disk was new, or an operator cleared it.
+    fn is_suspect(&self) -> bool;
+
+    /// Whether it is too full to take on a shard that could stay elsewhere.
+    fn is_crowded(&self) -> bool;
+
+    /// The last place that was noted. After a crash it may be an earlier one.
+    fn scrub_place(&self, shard: ShardId) -> ScrubPlace;
+
+    /// Notes that.
+    fn set_scrub_place(&mut self, shard: ShardId, place: ScrubPlace);
 
     /// Forgets the blocks of deleted volumes and reuses their space. They may be back after a
     /// restart, and are then dropped again.

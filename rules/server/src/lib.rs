@@ -128,7 +128,7 @@ impl Server {
             cx.host.note_awake(cx.now, cx.net.epoch());
             cx.host.ram.sweep(cx.net, cx.host.settings.swept_slots);
             cx.purge_deleted_volumes();
-            cx.object_to_absence();
+            cx.report_standing();
             cx.tell_time();
             shards.leftovers.tick(cx);
             shards.tend_links(cx);

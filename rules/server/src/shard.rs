@@ -14,7 +14,7 @@ use onecopy_wire::{Member, NodeId, ServerId, Term, Time, Version};
 use crate::lane::host::Cx;
 use crate::mirror::{Inherited, Mirror};
 use crate::primary::Primary;
-use crate::repair::cursor::Cursor;
+use crate::repair::scrub::Scrub;
 use crate::repair::search::Repairs;
 use crate::replication::candidate::Candidate;
 use crate::replication::fence::{NodeReports, PreviousTerm};
@@ -37,8 +37,7 @@ pub(crate) struct Shard {
     pub repairs: Repairs,
     /// From when it was the mirror, until it is in sync with a partner again.
     pub inherited: Inherited,
-    /// How far the disk has been read again, if that has not ended for this shard.
-    pub unread: Option<Cursor>,
+    pub scrub: Scrub,
     me: ServerId,
     reported_roles: ReportedRoles,
     node_reports: NodeReports,
@@ -57,7 +56,7 @@ impl Shard {
             role: Role::Outside(Candidate::default()),
             repairs: Repairs::default(),
             inherited: Inherited::default(),
-            unread: None,
+            scrub: Scrub::default(),
             me,
             reported_roles: ReportedRoles::new(),
             node_reports: NodeReports::default(),

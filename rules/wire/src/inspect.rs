@@ -79,6 +79,9 @@ pub enum Query {
     /// A page of a shard's blocks, from a region and an address in it on. Only an administrator may
     /// ask. Answered by [`Answer::Checksums`].
     Checksums(ShardId, (u16, BlockAddr)),
+    /// If the disk is suspect, forget its failed reads and read it again. Only an administrator may
+    /// ask. Answered by [`Answer::Cleared`].
+    ClearSuspect,
 }
 
 /// The most rows in a page.
@@ -138,6 +141,11 @@ pub enum Answer {
     Addresses(Vec<(ServerId, String)>),
     /// See [`Query::Checksums`].
     Checksums(ChecksumPage),
+    /// See [`Query::ClearSuspect`].
+    Cleared {
+        /// If not, nothing has changed.
+        was_suspect: bool,
+    },
 }
 
 /// What one disk's index says of the bytes of up to [`PAGE`] blocks.

@@ -282,7 +282,7 @@ pub struct ServerInfo {
     pub domain: Option<String>,
     /// An operator wants it empty.
     pub is_draining: bool,
-    /// Whether anyone still waits for it.
+    /// How far the cluster counts on it.
     pub standing: Standing,
 }
 
@@ -293,20 +293,28 @@ impl ServerInfo {
     }
 }
 
-/// Whether the cluster has given a server up, until that returns. The first two are stored as the
-/// flag that earlier releases had here.
+/// How far the cluster counts on a server. It is stored by position, so new kinds go last.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
-    /// It has not.
+    /// Nothing speaks against it.
     #[default]
     Expected,
     /// It has stayed away too long, and is given no shard.
     Absent,
     /// An operator has declared it lost. It keeps its shards until it is absent.
     Lost,
+    /// Its disk is suspect, so its shards move to servers that have room.
+    Suspect,
+    /// Its disk has no room to spare for a suspect one's shards.
+    Crowded,
 }
 
 impl Standing {
+    /// Whether nobody waits for it, until it returns.
+    pub fn is_given_up(self) -> bool {
+        matches!(self, Self::Absent | Self::Lost)
+    }
+
     /// Either absent or expected.
     pub fn absent_if(is_absent: bool) -> Self {
         if is_absent { Self::Absent } else { Self::Expected }
@@ -326,6 +334,11 @@ impl Servers {
     /// A server that has no domain is its own.
     pub fn domain(&self, id: ServerId) -> Result<&str, ServerId> {
         self.by_id.get(&id).and_then(|info| info.domain.as_deref()).ok_or(id)
+    }
+
+    /// One that is not listed is expected.
+    pub fn standing(&self, id: ServerId) -> Standing {
+        self.by_id.get(&id).map(|info| info.standing).unwrap_or_default()
     }
 
     /// Whether an operator wants it empty.
@@ -410,18 +423,15 @@ pub enum Change {
     /// Raises the floor. The revision stays, and watchers are not told.
     Floor(Version),
     /// The holders have read all their blocks since the last former holder left.
-    Checked {
-        /// None is damaged, so the former holders may free theirs.
-        is_whole: bool,
-    },
+    Checked,
     /// The primary has gone too long without this server, which should be taking its writes.
     Absent(ServerId),
-    /// The proposer is absent no more. The shard plays no part. The revision is that of the servers
-    /// if it has freed every shard that has left it, and otherwise zero.
-    Returned(ServerId),
-    /// The holders have read all their blocks and none is damaged, so the former holders may free theirs.
-    /// Earlier releases wrote `Checked`, which forgets who may hold writes that were given up.
+    /// The holders have read all their blocks and their disks are sound, so the former holders may
+    /// free theirs.
     Released,
     /// A server takes back its proposal to go on alone. The new revision voids it.
     Withdrawn,
+    /// The proposer is there, with this standing. The shard plays no part. The revision is that of
+    /// the servers if it has freed every shard that has left it, and otherwise zero.
+    Standing(ServerId, Standing),
 }

@@ -106,6 +106,8 @@ pub struct Beat {
     pub disk_full: bool,
     /// Its disk fails most reads.
     pub fails_reads: bool,
+    /// Its disk is suspect or has yet to be read in full, so it may have damage that nobody has met.
+    pub may_hide_damage: bool,
     /// Whether its disk keeps up.
     pub disk_speed: DiskSpeed,
     /// How quickly its disk has read lately.

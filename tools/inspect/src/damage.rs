@@ -18,6 +18,8 @@ pub struct Damage {
     pub lost_blocks: u64,
     /// The servers whose disks fail most reads.
     pub failing_disks: Vec<ServerId>,
+    /// The servers whose disks are suspect, even if they have been drained.
+    pub suspect_disks: Vec<ServerId>,
     /// The servers whose disks have shown damage or may be old, and have yet to be read in full.
     pub rereading: Vec<ServerId>,
     /// The shards that have any of these, or blocks of an earlier release that are yet to be compared.
@@ -30,6 +32,7 @@ impl Damage {
         for status in census.present() {
             damage.damaged_copies += damaged_copies(status);
             damage.failing_disks.extend(status.fails_reads.then_some(status.member.server));
+            damage.suspect_disks.extend(status.is_suspect.then_some(status.member.server));
             damage.rereading.extend(status.is_rereading.then_some(status.member.server));
             let unsound = held(status).filter(|shard| !is_sound(status, shard));
             damage.shards.extend(unsound.map(|shard| shard.entry.shard));
@@ -55,12 +58,13 @@ impl Damage {
         match (self.lost_blocks, name_some("server", &self.failing_disks)) {
             _ if self.is_empty() => None,
             (0, Some(servers)) => Some(format!("most reads fail on {servers}")),
-            (0, None) if self.damaged_copies == 0 => {
-                Some(match name_some("server", &self.rereading) {
-                    Some(servers) => format!("searching {servers} for damage"),
-                    None => "comparing both copies of the blocks of an earlier release".into(),
-                })
-            }
+            (0, None) if self.damaged_copies == 0 => Some(
+                match [&self.rereading, &self.suspect_disks].map(|it| name_some("server", it)) {
+                    [Some(servers), _] => format!("searching {servers} for damage"),
+                    [_, Some(servers)] => format!("the disk of {servers} is suspect"),
+                    _ => "comparing both copies of the blocks of an earlier release".into(),
+                },
+            ),
             (0, None) => Some(format!("{} with a damaged copy", blocks(self.damaged_copies))),
             (lost, _) => Some(format!("{} lost", blocks(lost))),
         }
@@ -70,6 +74,7 @@ impl Damage {
 /// Whether the server can supply every block of its copy of the shard by itself, as far as it knows.
 pub(crate) fn is_sound(status: &ServerStatus, shard: &ShardStatus) -> bool {
     !status.fails_reads
+        && !status.is_suspect
         && !status.is_rereading
         && shard.damage.damaged + shard.damage.unconfirmed == 0
 }
@@ -106,6 +111,19 @@ pub(crate) fn damaged_warning(status: &Status) -> Option<Warning> {
     })
 }
 
+pub(crate) fn suspect_warning(Status { damage, .. }: &Status) -> Option<Warning> {
+    let servers = name_some("server", &damage.suspect_disks)?;
+    Some(Warning {
+        code: "disk-suspect",
+        cause: format!(
+            "{servers}: the disk has failed too many reads to count as a copy, \
+             so its shards move away if other servers have room"
+        ),
+        remedy: "replace the disk once `onecopy ok-to-stop K` agrees; if it was not at fault, \
+                 run `onecopy clear-suspect K`",
+    })
+}
+
 pub(crate) fn rereading_warning(Status { damage, .. }: &Status) -> Option<Warning> {
     let servers = name_some("server", &damage.rereading)?;
     Some(Warning {
@@ -139,7 +157,7 @@ pub(crate) fn errors_warning(status: &Status) -> Option<Warning> {
         cause: format!(
             "{servers}: {errors} of the disk failed or gave wrong bytes since the start"
         ),
-        remedy: "check the device, and `onecopy drain` the server if it recurs; a restart clears this",
+        remedy: "check the device, which is suspect after eight failed reads; a restart ends this warning",
     })
 }
 

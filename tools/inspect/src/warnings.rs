@@ -124,6 +124,7 @@ pub(crate) fn warnings(status: &Status, census: &Census) -> Vec<Warning> {
     all.extend(damage::lost_warning(status));
     all.extend(unprotected(status));
     all.extend(damage::damaged_warning(status));
+    all.extend(damage::suspect_warning(status));
     all.extend(damage::rereading_warning(status));
     all.extend(damage::uncompared_warning(status));
     all.extend(no_leader(status));

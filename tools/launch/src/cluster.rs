@@ -11,7 +11,7 @@ use rustix::process::{Pid, Signal};
 
 use crate::child::Child;
 use crate::directory::Directory;
-use crate::{LaunchError, Role, Spec};
+use crate::{LaunchError, Role, Spec, clear_mended_disks};
 
 const START_PATIENCE: Duration = Duration::from_secs(90);
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
@@ -200,6 +200,19 @@ impl LocalCluster {
             }
             thread::sleep(POLL);
         }
+    }
+
+    /// The same, and meanwhile it [clears](clear_mended_disks) the disks that were damaged on purpose.
+    pub fn clear_disks_until(
+        &mut self,
+        timeout: Duration,
+        mut done: impl FnMut(&Status) -> bool,
+    ) -> Result<Status, LaunchError> {
+        let file = self.file().clone();
+        self.wait_until(timeout, |status| {
+            clear_mended_disks(&file, status);
+            done(status)
+        })
     }
 
     /// Stops every process, by force if it takes too long.

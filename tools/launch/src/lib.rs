@@ -11,6 +11,7 @@ mod freeze;
 mod ports;
 mod spawner;
 mod stop;
+mod suspects;
 
 use std::io;
 use std::path::PathBuf;
@@ -27,6 +28,7 @@ pub use self::freeze::freeze;
 pub use self::ports::Port;
 pub use self::spawner::{Process, spawn_tied};
 pub use self::stop::Stop;
+pub use self::suspects::clear_mended_disks;
 
 /// Why a local cluster did not do what was asked.
 #[derive(Debug, thiserror::Error)]

@@ -132,6 +132,7 @@ fn add_damage(metrics: &mut Metrics, status: &ServerStatus) {
     let lost = led.map(|it| it.damage.lost).sum();
     let unconfirmed = status.shards.iter().map(|it| it.damage.unconfirmed).sum();
     for (name, help, level) in [
+        ("disk_suspect", "Whether its disk is suspect", status.is_suspect.into()),
         ("disk_failing", "Whether its disk fails most reads", status.fails_reads.into()),
         ("damaged_blocks", "Blocks that it should have and cannot read", damaged_copies(status)),
         ("lost_blocks", "Blocks of the shards that it leads with no good copy in service", lost),

@@ -66,7 +66,7 @@ impl Front {
                 let lane = self.process.table.lane_of(shard).0.into();
                 lane..lane + 1
             }
-            Query::Addresses => 0..1,
+            Query::Addresses | Query::ClearSuspect => 0..1,
             _ if is_for_node(&query) => 0..1,
             _ => 0..self.process.mailboxes.len(),
         };
@@ -146,6 +146,9 @@ impl Front {
             }
             Query::Checksums(..) if !may_inspect() => {
                 Err("only an administrator may read checksums".into())
+            }
+            Query::ClearSuspect if !may_inspect() => {
+                Err("only an administrator may clear a suspect disk".into())
             }
             Query::Revoke(..) if !may_inspect() => Err("only an administrator may revoke".into()),
             _ => Ok(()),

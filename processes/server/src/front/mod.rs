@@ -84,6 +84,7 @@ impl Front {
         let ended = self.lanes.end();
         self.process.map_ancestry.directories.check().map_err(ServerError::Gone)?;
         ended?;
+        self.process.health_files.close();
         orderly_stop::note(&self.process.map_ancestry.directories);
         tracing::info!("server {} has stopped", self.process.me.server);
         Ok(())

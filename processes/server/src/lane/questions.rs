@@ -32,6 +32,10 @@ impl Lane {
                 machine.net.links.dismiss_revoked();
                 return self.to_front.answer(number, Answer::Revoked);
             }
+            Query::ClearSuspect => {
+                let was_suspect = machine.store.clear_suspect();
+                return self.to_front.answer(number, Answer::Cleared { was_suspect });
+            }
             Query::Addresses => {
                 let servers = machine.net.partners.file.servers.iter();
                 let addresses = servers.map(|it| (it.id, it.address.to_string())).collect();

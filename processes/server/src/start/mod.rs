@@ -30,6 +30,7 @@ use self::map_feed::follow_map;
 use crate::complaints::Complaints;
 use crate::directories::Directories;
 use crate::front::Front;
+use crate::health_files::HealthFiles;
 use crate::mail::Mailbox;
 use crate::map_ancestry::MapAncestry;
 use crate::original::{self, Search};
@@ -105,8 +106,10 @@ pub fn start(
         tracing::warn!("server {id} gets no shards until you run `onecopy add-server` for it");
     }
 
+    let directories = Arc::clone(&map_ancestry.directories);
     let process = Arc::new(Process {
         me,
+        health_files: HealthFiles::open(directories, store.health(), file.scrub_period)?,
         table: LaneTable::deal(id, &map.shards, count),
         own_run,
         unwitnessed: PositionNote::open(&map_ancestry.directories, history, UNWITNESSED)?,

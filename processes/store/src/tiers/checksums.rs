@@ -3,10 +3,9 @@
 use onecopy_server_rules::disk::Disk;
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::inspect::{ChecksumPage, PAGE};
-use onecopy_wire::{BlockAddr, Checksum, ShardId};
+use onecopy_wire::{BlockAddr, ShardId};
 
 use super::Tiers;
-use crate::format::Sum;
 
 impl Tiers {
     /// A page of a shard's blocks, from a region and an address in it on.
@@ -18,11 +17,7 @@ impl Tiers {
             blocks.truncate(room);
             room -= blocks.len();
             page.rows.extend(blocks.iter().filter_map(|block| {
-                let place = self.place(shard, block.addr);
-                match place.location().filter(|_| place.flaw.is_none())?.sum {
-                    Sum::Checksum(sum) => Some((block.addr, block.version, Checksum(sum))),
-                    Sum::Crc(_) => None,
-                }
+                Some((block.addr, block.version, self.checksum(shard, block.addr)?))
             }));
             if page.next.is_some() {
                 break;

@@ -2,13 +2,15 @@
 
 use std::ops::RangeInclusive;
 
-use onecopy_server_rules::disk::{Condition, Disk, Flaw, Intact, ShardState, Stored, Ticket, Torn};
+use onecopy_server_rules::disk::{
+    Condition, Disk, Flaw, Intact, SUSPECT_AFTER, ScrubPlace, ShardState, Stored, Ticket, Torn,
+};
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::peer::Record;
 use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Version, VolumeId};
 
 use super::Tiers;
-use crate::format::Place;
+use crate::format::{Place, Sum};
 use crate::store::Amendment;
 
 impl Tiers {
@@ -123,6 +125,14 @@ impl Disk for Tiers {
         self.place(shard, addr).condition()
     }
 
+    fn checksum(&self, shard: ShardId, addr: BlockAddr) -> Option<Checksum> {
+        let place = self.place(shard, addr);
+        match place.location().filter(|_| place.flaw.is_none())?.sum {
+            Sum::Checksum(sum) => Some(Checksum(sum)),
+            Sum::Crc(_) => None,
+        }
+    }
+
     fn set_flaw(&mut self, shard: ShardId, addr: BlockAddr, flaw: Option<Flaw>) {
         self.amend(shard, addr, Amendment::Flaw(flaw));
     }
@@ -167,6 +177,26 @@ impl Disk for Tiers {
 
     fn has_barriers(&self) -> bool {
         self.flash.has_barriers()
+    }
+
+    fn note_failed_read(&mut self) -> bool {
+        self.health.note_failed_read()
+    }
+
+    fn is_suspect(&self) -> bool {
+        self.health.failed_reads() >= SUSPECT_AFTER
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.health.is_crowded() || self.is_full()
+    }
+
+    fn scrub_place(&self, shard: ShardId) -> ScrubPlace {
+        self.health.scrub_places().get(&shard).copied().unwrap_or_default()
+    }
+
+    fn set_scrub_place(&mut self, shard: ShardId, place: ScrubPlace) {
+        self.health.scrub_places().insert(shard, place);
     }
 
     fn needs_rereading(&self) -> bool {

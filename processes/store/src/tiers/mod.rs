@@ -7,6 +7,7 @@ mod backing;
 mod checksums;
 mod demotion;
 mod disk;
+mod health;
 mod held;
 mod pace;
 mod pairing;
@@ -17,13 +18,15 @@ mod view;
 
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
+use std::sync::Arc;
 
-use onecopy_os::durable;
+use onecopy_os::{durable, file_system};
 use onecopy_server_rules::disk::{Disk, Queueing, Ticket};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{BlockAddr, ShardId, Time};
 
 use self::backing::Backing;
+pub use self::health::Health;
 use self::share::{Cache, Share};
 use crate::device::FILE_NAME;
 use crate::reads::{Owner, Reads};
@@ -48,6 +51,7 @@ pub struct TierOptions {
 pub struct Tiers {
     pub(crate) flash: Store,
     backing: Option<Box<Backing>>,
+    health: Arc<Health>,
 }
 
 impl Tiers {
@@ -77,12 +81,12 @@ impl Tiers {
         let (share, capacity) =
             (Share::of(Cache::new(1)), options.flash_blocks.unwrap_or(usize::MAX));
         let backing = Backing::new(&flash, disk, share, capacity);
-        Some(Self { flash, backing: Some(Box::new(backing)) })
+        Some(Self { backing: Some(Box::new(backing)), ..Self::of(flash) })
     }
 
     /// With no disk behind it.
     pub(crate) fn of(flash: Store) -> Self {
-        Self { flash, backing: None }
+        Self { flash, backing: None, health: Arc::default() }
     }
 
     /// Deals the shards to `count` lanes, before the first poll. Blocks.
@@ -99,14 +103,15 @@ impl Tiers {
             return Ok(vec![self]);
         }
         let flashes = self.flash.into_lanes(count, &lane_of)?.into_iter();
+        let lane = |flash, backing| Self { flash, backing, health: Arc::clone(&self.health) };
         let Some(backing) = self.backing else {
-            return Ok(flashes.map(Self::of).collect());
+            return Ok(flashes.map(|flash| lane(flash, None)).collect());
         };
         let Backing { disk, capacity, .. } = *backing;
         let (disks, cache) = (disk.into_lanes(count, &lane_of)?, Cache::new(count));
         let pair = |flash: Store, disk| {
             let backing = Backing::new(&flash, disk, Share::of(cache.clone()), capacity);
-            Self { flash, backing: Some(Box::new(backing)) }
+            lane(flash, Some(Box::new(backing)))
         };
         Ok(thread::scope(|scope| {
             let threads = flashes.zip(disks).map(|(flash, disk)| scope.spawn(|| pair(flash, disk)));
@@ -192,9 +197,24 @@ impl Tiers {
         self.flash.make_room_beside();
     }
 
-    /// The flash tier's file system.
+    /// Shared by all lanes.
+    pub fn health(&self) -> Arc<Health> {
+        Arc::clone(&self.health)
+    }
+
+    /// Has a suspect disk trusted again once it has been reread. Says whether it was suspect.
+    pub fn clear_suspect(&mut self) -> bool {
+        let was_suspect = self.health.clear_suspect();
+        if was_suspect {
+            self.set_needs_rereading(true);
+        }
+        was_suspect
+    }
+
+    /// The file system of a tier that is in memory, or else flash's.
     pub fn device_kind(&self) -> &'static str {
-        self.flash.device_kind()
+        let in_memory = self.stores().map(Store::device_kind).find(|it| file_system::is_memory(it));
+        in_memory.unwrap_or(self.flash.device_kind())
     }
 
     /// How many callers' reads have gone to the disk.

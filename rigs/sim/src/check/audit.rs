@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use onecopy_server_rules::disk::Disk;
 use onecopy_wire::inspect::{Answer, DirectoryRow, Duty, FramePage, FrameRow, Query, Scope};
-use onecopy_wire::map::{ShardEntry, Standing};
+use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{BlockAddr, NodeId, ServerId, Token};
 
 use super::{Promise, Verdict, ensure};
@@ -56,7 +57,7 @@ impl Sim {
                 && [entry.primary, entry.mirror] == entry.home.map(member)
         };
         self.map().shards.iter().all(at_home)
-            && self.map().servers.by_id.values().all(|info| info.standing == Standing::Expected)
+            && self.map().servers.by_id.values().all(|info| !info.standing.is_given_up())
             && self.servers.iter().all(|server| !server.is_leaving && !server.is_fileless)
             && (0..self.servers.len()).all(|server| {
                 self.status(server).is_some_and(|status| {
@@ -144,6 +145,7 @@ impl Sim {
     fn check_mirrors(&self, entry: &ShardEntry) -> Verdict {
         let (shard, mut lost) = (entry.shard, self.lost_blocks());
         lost.retain(|&addr| self.map().locate(addr).shard == shard);
+        let disks = entry.home.map(|server| &self.servers[server.0 as usize].disk);
         for (id, server) in (0..).map(ServerId).zip(&self.servers) {
             let is_free = || {
                 server
@@ -154,12 +156,12 @@ impl Sim {
                     .keys()
                     .all(|it| self.map().volumes.is_deleted(it.volume()))
             };
-            let is_kept_for_lost = entry.former.contains(id) && !lost.is_empty();
-            ensure(entry.involves(id) || is_kept_for_lost || is_free(), Promise::Progress, || {
+            let is_kept = entry.former.contains(id) && !lost.is_empty()
+                || entry.may_be_on(id) && disks.iter().any(|disk| disk.is_suspect());
+            ensure(entry.involves(id) || is_kept || is_free(), Promise::Progress, || {
                 format!("s{id} has not freed the space of shard {shard}")
             })?;
         }
-        let disks = entry.home.map(|server| &self.servers[server.0 as usize].disk);
         let unsettled = disks.map(|disk| disk.unsynced() + disk.unpublished());
         ensure(unsettled == [0, 0], Promise::Progress, || {
             format!("the disks of shard {shard} have {unsettled:?} records unsynced or unpublished")

@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use onecopy_server_rules::disk::{
-    Buffer, Condition, Disk, Flaw, Intact, ShardState, Stored, Ticket, Torn,
+    Buffer, Condition, Disk, Flaw, Intact, SUSPECT_AFTER, ScrubPlace, ShardState, Stored, Ticket,
+    Torn,
 };
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::inspect::Damage;
@@ -461,6 +462,33 @@ impl Disk for SimDisk {
 
     fn has_barriers(&self) -> bool {
         !self.lacks_barriers
+    }
+
+    fn checksum(&self, shard: ShardId, addr: BlockAddr) -> Option<Checksum> {
+        let cell = self.visible.shard(shard).cell(addr);
+        let stamp = cell.stamp.filter(|_| cell.condition == Condition::default())?;
+        Some(Content::of(&stamp.block()).checksum)
+    }
+
+    fn note_failed_read(&mut self) -> bool {
+        self.durable.failed_reads += 1;
+        self.durable.failed_reads == SUSPECT_AFTER
+    }
+
+    fn is_suspect(&self) -> bool {
+        self.durable.failed_reads >= SUSPECT_AFTER
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.is_full()
+    }
+
+    fn scrub_place(&self, shard: ShardId) -> ScrubPlace {
+        self.durable.scrub_places.get(&shard).copied().unwrap_or_default()
+    }
+
+    fn set_scrub_place(&mut self, shard: ShardId, place: ScrubPlace) {
+        self.durable.scrub_places.insert(shard, place);
     }
 
     fn needs_rereading(&self) -> bool {

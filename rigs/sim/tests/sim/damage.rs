@@ -3,6 +3,7 @@
 mod full_journal;
 mod read_back;
 mod replaced;
+mod suspect;
 mod unacknowledged;
 mod unconfirmed;
 
@@ -46,6 +47,13 @@ fn assert_all_good_on(sim: &Sim, servers: [usize; 2]) {
     blocks().for_each(|addr| assert_eq!(sim.good_holders(addr), servers, "{addr:?}"));
 }
 
+/// Former holders free their copies only once an operator has cleared the suspect disks.
+fn finish_and_clear(sim: &mut Sim) -> Verdict {
+    sim.finish()?;
+    sim.inject(&[0, 1, 2].map(|at| Wear(at, Cleared)))?;
+    sim.await_clean_audit()
+}
+
 #[test]
 fn draining_the_healthy_server_loses_nothing_that_the_other_has_damaged() -> Verdict {
     for wear in [Rot(70), BadSectors(70), FailReads(50)] {
@@ -54,7 +62,7 @@ fn draining_the_healthy_server_loses_nothing_that_the_other_has_damaged() -> Ver
             sim.inject(&[Wear(stayer, wear), Drain(leaver)])?;
             sim.run_to(|sim| sim.map().shards[0].home[1] == ServerId(2))?;
             assert_eq!(damage(&mut sim, 2).damaged, 0, "the newcomer was sent a missing version");
-            sim.finish()?;
+            finish_and_clear(&mut sim)?;
             assert_all_good_on(&sim, [stayer, 2]);
         }
     }
@@ -69,7 +77,7 @@ fn move_with_unnoticed_damage() -> Verdict {
     sim.inject(&[Wear(2, LoseWrites(100)), Drain(1)])?;
     sim.run_to(|sim| sim.counters(0).resync_copies > BLOCKS / 2)?;
     sim.inject(&[Wear(0, Rot(100)), Wear(2, LoseWrites(0))])?;
-    sim.finish()?;
+    finish_and_clear(&mut sim)?;
     assert_all_good_on(&sim, [0, 2]);
     Ok(())
 }
@@ -93,54 +101,6 @@ fn a_disk_that_has_shown_damage_is_whole_again_before_its_mirror_rots() {
         blocks().try_for_each(|addr| sim.read(1, addr).map(drop))?;
         sim.finish()
     });
-}
-
-fn wear_again_during_a_pass(wear: onecopy_sim::Wear) {
-    let scenario = |wait| {
-        let mut sim = filled(config())?;
-        sim.inject(&[Wear(0, wear)])?;
-        blocks().take(30).try_for_each(|addr| scan(&mut sim, addr).map(drop))?;
-        sim.run_for(ms(wait))?;
-        if sim.status(0).unwrap().is_rereading {
-            sim.inject(&[Wear(0, wear)])?;
-        }
-        sim.run_for(ms(6000))?;
-        sim.inject(&[Wear(1, Rot(100))])?;
-        blocks().try_for_each(|addr| sim.read(1, addr).map(drop))
-    };
-    (0..50).step_by(5).for_each(|wait| {
-        scenario(wait).unwrap_or_else(|it| panic!("a block is lost at {wait}: {it}"))
-    });
-}
-
-#[test]
-fn so_is_one_that_rots_again_while_it_is_being_read() {
-    wear_again_during_a_pass(Rot(60));
-}
-
-#[test]
-fn so_is_one_that_rots_again_during_the_repeat() -> Verdict {
-    let mut config = config();
-    config.server.resync_blocks_per_s = 100;
-    let mut sim = filled(config)?;
-    let rot_and_meet = |sim: &mut Sim| {
-        sim.inject(&[Wear(0, Rot(60))])?;
-        blocks().take(30).try_for_each(|addr| scan(sim, addr).map(drop))
-    };
-    rot_and_meet(&mut sim)?;
-    sim.run_for(ms(1500))?;
-    assert!(sim.status(0).unwrap().is_rereading, "the repeat has ended");
-    rot_and_meet(&mut sim)?;
-    sim.run_for(ms(6000))?;
-    assert_all_good_on(&sim, [0, 1]);
-    sim.finish()
-}
-
-/// A known issue: the errors that a pass meets start no other.
-#[test]
-#[should_panic(expected = "a block is lost")]
-fn so_is_one_that_gets_more_bad_sectors_while_it_is_being_read() {
-    wear_again_during_a_pass(BadSectors(60));
 }
 
 #[test]
@@ -216,7 +176,7 @@ fn blocks_that_a_resync_skips_as_equal_are_read_before_the_move_ends() -> Verdic
     sim.inject(&[BackUp(1), Drain(1)])?;
     sim.await_health()?;
     sim.inject(&[OldDisk(1), Wear(1, Rot(100)), Wear(0, Rot(100)), Replace(2, 1), Start(S1)])?;
-    sim.finish()?;
+    finish_and_clear(&mut sim)?;
     assert_eq!(sim.counters(0).resync_copies, BLOCKS, "only the first move copied");
     assert_all_good_on(&sim, [0, 1]);
     Ok(())
@@ -233,7 +193,7 @@ fn a_server_that_was_replaced_while_away_returns_the_blocks_that_only_it_has() {
         assert_eq!(damage(&mut sim, 2).lost, BLOCKS);
         sim.inject(&[Start(S1)])?;
         sim.run_for(ms(3000))?;
-        sim.finish()?;
+        finish_and_clear(&mut sim)?;
         assert_all_good_on(&sim, [0, 2]);
         Ok(())
     });
@@ -264,6 +224,9 @@ fn moves_past(keeper: usize, moves: usize) -> Verdict<Sim> {
 fn the_first_server_to_leave_is_still_asked_after_many_moves() -> Verdict {
     let mut sim = moves_past(1, 6)?;
     sim.run_for(ms(10_000))?;
+    blocks().for_each(|addr| assert_eq!(sim.good_holders(addr), [0, 1, 7], "{addr:?}"));
+    sim.inject(&[Wear(0, Cleared)])?;
+    sim.run_for(ms(3000))?;
     assert_all_good_on(&sim, [0, 7]);
     Ok(())
 }

@@ -1,7 +1,9 @@
 //! Damage that no reader meets.
 
+use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
-use onecopy_sim::{Host, Sim, Verdict, ms};
+use onecopy_sim::{Config, Host, Sim, Verdict, ms};
+use onecopy_wire::block::STRIPE_BLOCKS;
 use onecopy_wire::session::Placement;
 
 use crate::script::*;
@@ -36,6 +38,32 @@ fn the_scrub_reads_each_block_once_a_period() -> Verdict {
         assert!((190..=210).contains(&scrubbed), "{scrubbed}");
     }
     Ok(())
+}
+
+/// Seven rotten blocks a disk are too few to have it reread.
+#[test]
+fn every_copy_is_read_in_a_period_of_running_time_whoever_restarts_or_leads() -> Verdict {
+    let scenario = |mut config: Config| {
+        let restarted = [&[0][..], &[1], &[0, 1]][config.seed as usize % 3];
+        config.server.scrub_period = ms(40_000);
+        let mut sim = Sim::healthy(config)?;
+        let blocks = Vec::from_iter((0..14).map(|at| block(at * STRIPE_BLOCKS)));
+        for &addr in &blocks {
+            sim.write(0, addr, Placement::Uncached)?;
+        }
+        sim.run_for(ms(1000))?;
+        (0..14).try_for_each(|at| sim.inject(&[Damage(at % 2, blocks[at])]))?;
+        for _ in 0..4 {
+            restarted.iter().try_for_each(|&at| sim.inject(&[Crash(Host::Server(at))]))?;
+            sim.run_for(ms(10_000))?;
+            restarted.iter().try_for_each(|&at| sim.inject(&[Start(Host::Server(at))]))?;
+            sim.run_for(ms(10_200))?;
+        }
+        blocks.iter().for_each(|&addr| assert_eq!(sim.good_holders(addr), [0, 1], "{addr:?}"));
+        sim.finish()
+    };
+    // As after orderly stops, which begin no pass of their own.
+    Guard::OldDiskIsReread.without(|| for_each_timing(6, scenario))
 }
 
 #[test]

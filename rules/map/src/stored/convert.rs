@@ -215,6 +215,8 @@ impl From<&map::Standing> for Standing {
             map::Standing::Expected => Self::Expected,
             map::Standing::Absent => Self::Absent,
             map::Standing::Lost => Self::Lost,
+            map::Standing::Suspect => Self::Suspect,
+            map::Standing::Crowded => Self::Crowded,
         }
     }
 }
@@ -225,6 +227,8 @@ impl From<Standing> for map::Standing {
             Standing::Expected => Self::Expected,
             Standing::Absent => Self::Absent,
             Standing::Lost => Self::Lost,
+            Standing::Suspect => Self::Suspect,
+            Standing::Crowded => Self::Crowded,
         }
     }
 }

@@ -137,8 +137,8 @@ impl Device {
         self.loads.len() >= MAX_LOADS
     }
 
-    pub fn is_rereading(&self) -> bool {
-        self.loads.values().any(|(load, _)| load.purpose == Purpose::Reread)
+    pub fn is_loading(&self, is_meant: impl Fn(&Load) -> bool) -> bool {
+        self.loads.values().any(|(load, _)| is_meant(load))
     }
 
     /// Whether work that nobody waits for would not queue ahead of a caller for long.

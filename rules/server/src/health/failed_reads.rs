@@ -50,10 +50,10 @@ impl FailedReads {
         !self.fails_now && self.latest & 1 == 0
     }
 
-    /// A number to choose a block by, if a trial is due. `is_suspect`: it fails another lane's reads.
-    fn take_trial(&mut self, now: Time, is_suspect: bool) -> Option<u64> {
+    /// A number to choose a block by, if a trial is due. `fails_elsewhere`: for another lane.
+    fn take_trial(&mut self, now: Time, fails_elsewhere: bool) -> Option<u64> {
         let has_failed = self.latest & 1 == 1;
-        if !(self.is_failing || has_failed || is_suspect) || now < self.next_trial {
+        if !(self.is_failing || has_failed || fails_elsewhere) || now < self.next_trial {
             return None;
         }
         self.next_trial = if has_failed && !self.is_failing { now } else { now + TRIAL_GAP };
@@ -67,9 +67,9 @@ impl Cx<'_> {
     pub fn count_read(&mut self, loaded: Loaded<'_>) {
         let has_failed = loaded.content().is_none();
         if has_failed {
-            self.host.device.rereading.note_failure(loaded);
+            self.note_failed_read();
         }
-        let is_rereading = self.host.device.rereading.is_due();
+        let is_rereading = self.host.device.rereading.is_due(self.disk);
         if self.host.device.failed_reads.note(has_failed, is_rereading) {
             match self.host.device.failed_reads.is_failing {
                 true => tracing::warn!("the disk fails most reads; leaving them to the partners"),

@@ -1,7 +1,8 @@
-//! A server that the map has given up on says so when it is fit to store shards again.
+//! A server keeps its standing in the map true: that it is there, and how fit its disk is.
 
 use std::time::Duration;
 
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::map::{Change, Proposal, Servers, ShardEntry, Standing};
 use onecopy_wire::{LaneId, ServerId, ShardId, Time};
 
@@ -13,16 +14,15 @@ const GAP: Duration = Duration::from_secs(1);
 pub(crate) struct Presence {
     /// As the lane last heard of them.
     pub servers: Servers,
-    is_called_absent: bool,
-    next_objection: Time,
+    next_report: Time,
     /// The lane may still have blocks of a shard whose entry does not name this server.
     pub has_leftovers: bool,
 }
 
 impl Presence {
-    pub fn new(me: ServerId, servers: &Servers) -> Self {
+    pub fn new(servers: &Servers) -> Self {
         let mut presence = Self::default();
-        presence.adopt(me, servers);
+        presence.adopt(servers);
         presence
     }
 
@@ -33,13 +33,12 @@ impl Presence {
 
     /// Whether the server was declared lost or has stayed away too long, and has not returned.
     pub fn is_given_up(&self, server: ServerId) -> bool {
-        self.servers.by_id.get(&server).is_some_and(|info| info.standing != Standing::Expected)
+        self.servers.standing(server).is_given_up()
     }
 
-    pub fn adopt(&mut self, me: ServerId, servers: &Servers) {
+    pub fn adopt(&mut self, servers: &Servers) {
         if servers.revision > self.servers.revision {
             self.servers = servers.clone();
-            self.is_called_absent = self.is_given_up(me);
         }
     }
 }
@@ -57,19 +56,36 @@ impl Host {
 }
 
 impl Cx<'_> {
-    pub fn object_to_absence(&mut self) {
-        let presence = &mut self.host.presence;
-        // One lane speaks for all, as any of them may be given the shards.
-        let is_fit = self.host.lane == LaneId(0)
-            && self.host.siblings.all_run()
-            && !self.host.device.is_hung
-            && !self.disk.is_full();
-        if presence.is_called_absent && is_fit && self.now >= presence.next_objection {
-            presence.next_objection = self.now + GAP;
-            let change = Change::Returned(self.host.me.server);
+    /// One lane speaks for all, as any of them may be given the shards.
+    pub fn report_standing(&mut self) {
+        let (me, presence) = (self.host.me.server, &self.host.presence);
+        if self.host.lane != LaneId(0) || self.now < presence.next_report {
+            return;
+        }
+        let mapped = presence.servers.standing(me);
+        let standing = self.own_standing(mapped);
+        let may_return =
+            || self.host.siblings.all_run() && !self.host.device.is_hung && !self.disk.is_full();
+        if standing != mapped && (!mapped.is_given_up() || may_return()) {
+            let change = Change::Standing(me, standing);
             let others = self.host.siblings.fresh().map(|report| report.cleared_at);
             let revision = others.fold(presence.cleared_at(), u64::min);
+            self.host.presence.next_report = self.now + GAP;
             self.net.propose(&[Proposal { shard: ShardId(0), revision, change }]);
+        }
+    }
+
+    fn own_standing(&self, mapped: Standing) -> Standing {
+        // A disk that was cleared gets no shard back until it has been read.
+        let is_suspect =
+            self.disk.is_suspect() || mapped == Standing::Suspect && self.may_hide_damage();
+        let mut all = self.host.presence.servers.by_id.values();
+        if is_suspect && Guard::SuspectDiskIsDrained.holds() {
+            Standing::Suspect
+        } else if self.disk.is_crowded() && all.any(|it| it.standing == Standing::Suspect) {
+            Standing::Crowded
+        } else {
+            Standing::Expected
         }
     }
 }

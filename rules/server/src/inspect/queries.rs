@@ -36,6 +36,7 @@ impl Server {
                 Answer::Unavailable(format!("node {node} is not connected to this server"))
             }
             Query::Addresses => Answer::Unavailable("only a process has addresses".into()),
+            Query::ClearSuspect => Answer::Unavailable("only the store counts failed reads".into()),
             Query::Revoke(..) => {
                 Answer::Unavailable("only a process has connections to end".into())
             }
@@ -160,7 +161,8 @@ impl Server {
             disk_full: io.disk.is_full(),
             disk_hung: host.device.is_hung,
             fails_reads: host.device.failed_reads.is_failing,
-            is_rereading: host.device.rereading.is_due(),
+            is_suspect: io.disk.is_suspect(),
+            is_rereading: host.device.rereading.is_due(io.disk),
             ram_capacity: host.ram.capacity() as u64,
             ram_used: host.ram.used_frames() as u64,
             ram_blocks: host.ram.occupied() as u64,

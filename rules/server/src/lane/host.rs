@@ -94,7 +94,7 @@ impl Host {
             clock_jumped: Time::ZERO,
             shard_count: map.shards.len(),
             volumes: map.volumes.clone(),
-            presence: Presence::new(me.server, &map.servers),
+            presence: Presence::new(&map.servers),
             ram: Ram::new(arena, &map.volumes, map.shards.len()),
             staged: AheadBuffer::default(),
             device: Device::new(),

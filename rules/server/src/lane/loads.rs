@@ -73,12 +73,13 @@ impl Shards {
             shard.repairs.expire(cx, &shard.entry);
             shard.inherited.read_back(cx, &shard.entry);
             shard.walk_damaged(cx);
+            shard.scrub.tick(cx, &shard.entry);
         }
         if cx.host.device.has_time() {
             cx.read_on_trial(self.by_id.values().map(|shard| &shard.entry));
         }
         cx.gauge_disk(self.by_id.values().map(|shard| &shard.entry));
-        self.reread(cx);
+        cx.reread(self.by_id.values().map(|shard| &shard.entry));
     }
 }
 
@@ -121,7 +122,11 @@ impl Shard {
         let cause = flaw.map(|flaw| flaw.cause);
         cx.host.counters.failed_reads +=
             u64::from(has_failed && cause.is_none_or(|it| it == Cause::Unreadable));
-        if !has_failed || cause.is_none() {
+        let is_torn = || {
+            cx.disk.torn(shard).iter().any(|it| (it.addr, it.version) == (addr, load.version))
+                && Guard::TornWriteIsNoWear.holds()
+        };
+        if !has_failed || cause.is_none() && !is_torn() {
             cx.count_read(loaded);
         }
         let noted = match (has_failed, cause) {
@@ -143,7 +148,11 @@ impl Shard {
             (Purpose::Supply { .. } | Purpose::SupplyReplaced { .. }, _) => {}
             (Purpose::Trial | Purpose::Probe | Purpose::ReadBack { .. }, _) => {}
             (Purpose::Unmirrored { .. }, _) => {}
-            (Purpose::Reread, _) => self.reread(cx),
+            (Purpose::Reread, _) => drop(cx.reread_shard(&self.entry)),
+            (Purpose::MirrorScrub, _) => {
+                cx.host.counters.scrubbed += 1;
+                self.walk_damaged(cx);
+            }
             (Purpose::Retry, _) => {
                 let is_current = self.is_current(cx, wanted);
                 let ended = self.repairs.on_read_again(cx, &self.entry, wanted, loaded, is_current);
@@ -197,6 +206,7 @@ impl Shard {
             Purpose::Resync(attempt) => primary.on_copy_loaded(cx, attempt, load, bytes),
             Purpose::Scrub(batch) => primary.on_scrubbed(cx, batch, load, bytes),
             Purpose::Compare(_)
+            | Purpose::MirrorScrub
             | Purpose::Supply { .. }
             | Purpose::SupplyReplaced { .. }
             | Purpose::ReadBack { .. }

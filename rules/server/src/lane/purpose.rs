@@ -13,6 +13,8 @@ pub(crate) enum Purpose {
     Resync(u64),
     /// To see that it is intact, and have the mirror compare its own. It may be one of a batch.
     Scrub(Option<u32>),
+    /// To see that it is intact, on the mirror.
+    MirrorScrub,
     /// To compare it with the primary's.
     Compare(Sample),
     /// For another server, whose copy is damaged.

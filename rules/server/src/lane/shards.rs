@@ -82,7 +82,7 @@ impl Shards {
 
     /// A shard whose list of former holders has overflowed takes its sources from these.
     pub fn adopt_servers(&mut self, cx: &mut Cx<'_>, servers: &Servers) {
-        cx.host.presence.adopt(cx.host.me.server, servers);
+        cx.host.presence.adopt(servers);
         for entry in self.entries.iter().filter(|it| it.former.has_overflowed) {
             if cx.host.has_shard(entry.shard) {
                 cx.meet_peers(entry);

@@ -12,6 +12,7 @@ use onecopy_wire::{LaneId, Member, ServerId, Time};
 
 use crate::health::device::WriteComparison;
 use crate::health::reach::Reach;
+use crate::repair::rereading::RereadingProgress;
 
 /// An older report says nothing of the present.
 const FRESH: Duration = Duration::from_millis(250);
@@ -66,16 +67,6 @@ pub(crate) struct DiskHealth {
     pub writes: WriteComparison,
     pub is_stuck: bool,
     pub fails_reads: bool,
-}
-
-/// The passes over the whole disk are numbered, so that the lanes begin and end each together.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct RereadingProgress {
-    /// The reads that have failed since the last pass. Zero during one.
-    pub failures: u32,
-    /// The last pass that the lane has begun, and the last in which it has read all its blocks.
-    pub begun: u32,
-    pub read: u32,
 }
 
 /// The last report of each other lane.

@@ -22,7 +22,6 @@ pub use self::cache::sharing::{Contention, Readership};
 pub(super) use self::cache::staging::Staged;
 use self::cache::transits::Transits;
 use self::repair::check::Check;
-use self::repair::scrub::Scrub;
 use self::replication::absence::Absences;
 use self::replication::follower::{Follower, SyncState};
 use self::replication::hand_over::HandOver;
@@ -92,7 +91,6 @@ pub(super) struct Primary {
     /// The last write from before this revision. A former holder may have its only good copy, and a
     /// check reads only what has committed.
     check_after: Version,
-    scrub: Scrub,
     /// Blocks that the previous primary had in RAM, and how often each was read.
     warm: Vec<(BlockAddr, u8)>,
     witnessing: Witnessing,
@@ -143,7 +141,6 @@ impl Primary {
             hand_over: HandOver::default(),
             check: Check::new(entry),
             check_after: start,
-            scrub: Scrub::new(cx, entry.term.0),
             warm,
             witnessing: Witnessing::default(),
         };
@@ -193,7 +190,6 @@ impl Primary {
         if self.log.committed() >= self.check_after {
             self.pump_check(cx);
         }
-        self.scrub(cx);
         self.send_warm_list(cx);
         if self.may_cache(cx.now) {
             self.warm_up(cx);

@@ -1,4 +1,4 @@
-//! The mirror's side of the scrub: reads its own copy of a block, and compares the checksums.
+//! The mirror compares its copy of a block with the one that the primary has just read.
 
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::known_map::is_deleted;
@@ -18,6 +18,11 @@ impl Mirror {
             // The primary has no write of the block under way, so the versions must be equal.
             tracing::warn!(block = ?addr, "the scrub found another version than the primary's");
             self.tell(cx, ToPrimary::Diverged);
+        } else if sample.batch.is_none()
+            && sample.is_confirmed
+            && cx.disk.checksum(self.shard, addr) == Some(sample.checksum)
+        {
+            // Nobody waits for this, and the disk's own scrub holds the bytes to that checksum.
         } else if !cx.host.device.is_swamped() {
             let purpose = Purpose::Compare(sample);
             cx.load(self.shard, Load { addr, version, term: self.term, purpose });

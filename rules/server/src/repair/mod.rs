@@ -6,6 +6,7 @@ pub(crate) mod compare;
 pub(crate) mod cursor;
 pub(crate) mod merge;
 pub(crate) mod rereading;
+pub(crate) mod scrub;
 pub(crate) mod search;
 pub(crate) mod supply;
 pub(crate) mod torn;

@@ -74,6 +74,7 @@ impl Shards {
             roster: is_news.then(|| cx.host.nodes.ids()),
             disk_full,
             fails_reads: cx.host.device.failed_reads.is_failing,
+            may_hide_damage: cx.may_hide_damage(),
             disk_speed,
             read_times: cx.host.device.read_times(),
             reads_queue: cx.host.device.wants_comparing(),

@@ -61,6 +61,7 @@ pub(crate) struct Partner {
     pub passes_on_complaint: bool,
     pub disk_full: bool,
     pub fails_reads: bool,
+    pub may_hide_damage: bool,
     pub disk_speed: DiskSpeed,
     pub read_times: ReadTimes,
     pub reads_queue: bool,
@@ -111,6 +112,7 @@ impl Partner {
         (self.fit_to_lead, self.disk_speed) = (beat.fit_to_lead, beat.disk_speed);
         (self.read_times, self.reads_queue) = (beat.read_times, beat.reads_queue);
         (self.write_times, self.quickest_echo) = (beat.write_times, beat.quickest_echo);
+        self.may_hide_damage = beat.may_hide_damage;
         (self.fails_reads, self.passes_on_complaint) = (beat.fails_reads, beat.node_misses_you);
         (self.last_beat, self.answered) = (beat.sent, self.answered.max(beat.answers));
         self.leaving_since = beat.is_leaving.then(|| self.leaving_since.unwrap_or(now));

@@ -27,6 +27,7 @@ impl ServerStatus {
         self.disk_full |= lane.disk_full;
         self.disk_hung |= lane.disk_hung;
         self.fails_reads |= lane.fails_reads;
+        self.is_suspect |= lane.is_suspect;
         self.is_rereading |= lane.is_rereading;
         self.ram_capacity += lane.ram_capacity;
         self.ram_used += lane.ram_used;

@@ -46,7 +46,9 @@ pub struct ServerStatus {
     pub disk_hung: bool,
     /// Its disk fails most reads, so it cannot be relied on for any block, damaged or not.
     pub fails_reads: bool,
-    /// Its disk has shown damage, and has yet to be read in full.
+    /// Its disk has failed too many reads to count as a sound copy, and nobody has cleared it.
+    pub is_suspect: bool,
+    /// Its disk has shown damage or may be old, and has yet to be read in full.
     pub is_rereading: bool,
     /// The size of its RAM, in blocks.
     pub ram_capacity: u64,

@@ -243,6 +243,7 @@ impl World {
             Query::Addresses => Answer::Addresses(Vec::new()),
             Query::Checksums(..) => Answer::Checksums(Default::default()),
             Query::Revoke(..) => Answer::Revoked,
+            Query::ClearSuspect => Answer::Cleared { was_suspect: false },
             Query::PastEnd { .. } | Query::Stored { .. } => unreachable!("a scan lists no volume"),
             Query::Kept(..) => unreachable!("a scan reads no block"),
         }
@@ -311,6 +312,7 @@ impl World {
             has_long_queue: false,
             unreached_partners: Vec::new(),
             sought_partners: Vec::new(),
+            is_suspect: false,
             is_rereading: false,
             ram_capacity: 1 << 20,
             ram_used: 0,

@@ -145,7 +145,7 @@ fn failed_reads_add_up_over_the_lanes_and_have_all_of_them_reread() {
 }
 
 #[test]
-fn a_disk_does_not_count_as_sound_between_a_pass_and_its_repeat() -> Verdict {
+fn a_damaged_disk_is_read_once_and_stays_suspect() -> Verdict {
     let (mut sim, [one, other]) = filled(config(), 40)?;
     let damaged = [&one[26..], &other[34..]].concat();
     sim.inject(&Vec::from_iter(damaged.iter().map(|&it| Damage(0, it))))?;
@@ -153,13 +153,12 @@ fn a_disk_does_not_count_as_sound_between_a_pass_and_its_repeat() -> Verdict {
     let is_rereading = |sim: &mut Sim| sim.status(0).unwrap().is_rereading;
     sim.run_to(is_rereading)?;
     sim.run_to(|sim| !is_rereading(sim))?;
-    assert!(!sim.run_until(ms(2000), is_rereading)?);
+    let is_trusted = |sim: &mut Sim| !sim.status(0).unwrap().is_suspect;
+    assert!(!sim.run_until(ms(2000), |sim| is_rereading(sim) || is_trusted(sim))?);
     ensure_repaired(&sim, &damaged)
 }
 
-/// A known issue: reads that are wrong by chance look like rot that goes on.
 #[test]
-#[should_panic(expected = "it never rests")]
 fn a_disk_on_which_every_pass_meets_wrong_bytes_is_not_read_for_ever() {
     let (mut sim, [read, _]) = filled(config(), 40).unwrap();
     sim.inject(&[Wear(0, Wear::Rot(60))]).unwrap();

@@ -125,7 +125,7 @@ impl Primary {
             if blocks.is_empty() {
                 self.check.finish_batch(cx.now, end, has_mirror);
             }
-            self.scrub_blocks(cx, &blocks, Some(self.check.batches));
+            self.scrub_blocks(cx, &blocks, self.check.batches);
         }
     }
 
@@ -152,15 +152,16 @@ impl Primary {
         }
         let own = cx.disk.damage(self.shard);
         let mirrored = if self.followers.is_empty() { own } else { mirrored? };
-        let fails_reads = cx.host.device.failed_reads.is_failing
+        let may_hide_damage = cx.may_hide_damage()
             || !self.followers.is_empty()
-                && cx.host.partners.of(self.shard, self.partner).fails_reads;
-        let is_whole = own.damaged + mirrored.damaged == 0 && !fails_reads;
+                && cx.host.partners.of(self.shard, self.partner).may_hide_damage;
+        let is_whole = own.damaged + mirrored.damaged == 0
+            && !(may_hide_damage && Guard::SuspectDiskFreesNoCopy.holds());
         let has_asked = finished.is_some_and(|at| cx.now - at >= LAST_CHANCE)
             && (own.damaged == own.lost || mirrored.damaged == 0);
         (is_whole || has_asked && !former.is_checked).then(|| {
             self.check.next_report = cx.now + REPORT_GAP;
-            if is_whole { Change::Released } else { Change::Checked { is_whole } }
+            if is_whole { Change::Released } else { Change::Checked }
         })
     }
 

@@ -1,66 +1,19 @@
-//! Reads every copy of every block, slowly, so that damage is mended while one is still good.
-//!
-//! A pass begins at a region drawn at random, so that short terms cover the whole shard too.
+//! Has the mirror compare each block that a scrub or a check has read on this disk.
 
-use onecopy_wire::block::{REGIONS, mix};
 use onecopy_wire::peer::{Comparison, Sample, ToMirror};
 use onecopy_wire::session::Demand;
-use onecopy_wire::{BlockAddr, Time, Version};
+use onecopy_wire::{BlockAddr, Version};
 
 use crate::disk::Stored;
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
 use crate::primary::Primary;
-use crate::repair::cursor::Cursor;
 use crate::repair::search::Bytes;
 
-/// The most blocks of one shard in a tick: 1.25 MiB a second.
-const STEP: usize = 4;
-
-pub(in crate::primary) struct Scrub {
-    cursor: Cursor,
-    /// When the region before this one was due.
-    paced: Time,
-}
-
-impl Scrub {
-    pub fn new(cx: &Cx<'_>, salt: u64) -> Self {
-        let region = mix(cx.host.me.incarnation.0 ^ salt) as usize % REGIONS;
-        Self { cursor: Cursor { region, from: BlockAddr(0) }, paced: cx.now }
-    }
-}
-
 impl Primary {
-    pub(in crate::primary) fn scrub(&mut self, cx: &mut Cx<'_>) {
-        let gap = cx.host.settings.scrub_period / REGIONS as u32;
-        if gap.is_zero() || !self.may_cache(cx.now) {
-            return;
-        }
-        let mut room = STEP;
-        for _ in 0..REGIONS {
-            let Scrub { cursor, paced } = &mut self.scrub;
-            if room == 0 || cx.now - *paced < gap || !cx.host.device.has_time() {
-                return;
-            }
-            let region = cursor.region;
-            let mut page = cursor.take_in_region(cx, self.shard, room);
-            if cursor.region != region {
-                (cursor.region, *paced) = (cursor.region % REGIONS, *paced + gap);
-            }
-            room -= page.len();
-            page.retain(|block| !block.discarded);
-            self.scrub_blocks(cx, &page, None);
-        }
-    }
-
-    pub(in crate::primary) fn scrub_blocks(
-        &self,
-        cx: &mut Cx<'_>,
-        blocks: &[Stored],
-        batch: Option<u32>,
-    ) {
+    pub(in crate::primary) fn scrub_blocks(&self, cx: &mut Cx<'_>, blocks: &[Stored], batch: u32) {
         for &Stored { addr, version, .. } in blocks {
-            let purpose = Purpose::Scrub(batch);
+            let purpose = Purpose::Scrub(Some(batch));
             cx.load(self.shard, Load { addr, version, term: self.term, purpose });
         }
     }

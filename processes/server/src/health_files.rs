@@ -1,0 +1,182 @@
+//! Keeps the disk's health across restarts: its count of failed reads, and the scrub's places.
+//!
+//! One thread writes both, so that no lane waits for a file.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use onecopy_cluster::{DataDir, replace_file};
+use onecopy_server_rules::disk::{SUSPECT_AFTER, ScrubPlace};
+use onecopy_store::Health;
+use onecopy_wire::block::REGIONS;
+use onecopy_wire::{BlockAddr, ShardId};
+use parking_lot::Mutex;
+
+use crate::directories::{BLOCKS, Directories};
+use crate::record;
+
+/// In each tier's directory, so that replacing one tier does not clear the other.
+const FAILURES: &str = "blocks.failures";
+const SCRUB: &str = "blocks.scrub";
+/// With a period of a week, a crash sets the scrub back by a minute.
+const SAVES_PER_PERIOD: u32 = 10_000;
+
+/// Shard, region, address, and milliseconds waited.
+type StoredPlace = (u32, u16, u64, u64);
+
+pub struct HealthFiles {
+    directories: Arc<Directories>,
+    health: Arc<Health>,
+    scrub_period: Duration,
+    saved: Mutex<Saved>,
+}
+
+struct Saved {
+    failed_reads: u32,
+    has_warned: bool,
+    places_at: Instant,
+    is_closed: bool,
+}
+
+impl HealthFiles {
+    /// Fills in `health`, and saves it from now on.
+    pub fn open(
+        directories: Arc<Directories>,
+        health: Arc<Health>,
+        scrub_period: Duration,
+    ) -> io::Result<Arc<Self>> {
+        let counts = Vec::from_iter(directories.each().map(|dir| read_failures(dir.path())));
+        health.set_failed_reads(counts.iter().copied().fold(0, u32::max));
+        health.scrub_places().extend(read_places(directories.data.path()));
+        let failed_reads = counts.into_iter().fold(u32::MAX, u32::min);
+        let saved =
+            Saved { failed_reads, has_warned: false, places_at: Instant::now(), is_closed: false };
+        let files = Arc::new(Self { directories, health, scrub_period, saved: saved.into() });
+        let weak = Arc::downgrade(&files);
+        let saver = thread::Builder::new().name("disk-health".into()).spawn(move || {
+            while weak.upgrade().map(|files| files.tend()).is_some() {
+                thread::park_timeout(DataDir::CHECK_GAP);
+            }
+        })?;
+        files.health.wake_on_change(saver.thread().clone());
+        Ok(files)
+    }
+
+    /// Saves it for the last time. Call it once the lanes have ended.
+    pub fn close(&self) {
+        self.save(true);
+    }
+
+    fn tend(&self) {
+        self.save(false);
+        let Directories { data, disk, .. } = &*self.directories;
+        let dir = disk.as_ref().filter(|it| it.path().join(BLOCKS).exists()).unwrap_or(data);
+        if let Ok((stored, free)) = stored_and_free(dir.path()) {
+            self.health.set_crowded(is_crowded(stored, free, self.health.is_crowded()));
+        }
+    }
+
+    fn save(&self, is_last: bool) {
+        let (mut saved, count) = (self.saved.lock(), self.health.failed_reads());
+        let are_places_due = !self.scrub_period.is_zero()
+            && (is_last || saved.places_at.elapsed() >= self.scrub_period / SAVES_PER_PERIOD);
+        let is_due = !saved.is_closed && (are_places_due || count != saved.failed_reads);
+        saved.is_closed |= is_last;
+        // By now the paths may lead to another process's files.
+        if !is_due || self.directories.check().is_err() {
+            return;
+        }
+        if count != saved.failed_reads {
+            // One tier may take it though the other does not.
+            let writes = self.directories.each().map(|dir| write_failures(dir, count));
+            match writes.filter_map(Result::err).last() {
+                None => saved.failed_reads = count,
+                Some(_) if std::mem::replace(&mut saved.has_warned, true) => {}
+                Some(cause) => tracing::warn!("cannot write {FAILURES}, and will try on: {cause}"),
+            }
+        }
+        if are_places_due {
+            saved.places_at = Instant::now();
+            if let Err(cause) = self.write_places() {
+                tracing::debug!("cannot write {SCRUB}: {cause}");
+            }
+        }
+    }
+
+    /// In place and with no sync. The start after a crash reads every block anyway.
+    fn write_places(&self) -> io::Result<()> {
+        let stored = |(shard, it): (&ShardId, &ScrubPlace)| -> StoredPlace {
+            (shard.0, it.region as u16, it.from.0, it.waited.as_millis() as u64)
+        };
+        let places = Vec::from_iter(self.health.scrub_places().iter().map(stored));
+        let (dir, bytes) = (&self.directories.data, record::encode(&places));
+        let mut options = File::options();
+        options.write(true).create(true).truncate(false).mode(0o600);
+        dir.with_reserve(|| options.open(dir.path().join(SCRUB))?.write_all_at(&bytes, 0))
+    }
+}
+
+/// A disk that cannot give its count back is suspect.
+fn read_failures(dir: &Path) -> u32 {
+    match fs::read(dir.join(FAILURES)) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => 0,
+        read => read.ok().and_then(|bytes| record::parse(&bytes)).unwrap_or(SUSPECT_AFTER),
+    }
+}
+
+fn write_failures(dir: &DataDir, count: u32) -> io::Result<()> {
+    dir.with_reserve(|| replace_file(&dir.path().join(FAILURES), &record::encode(&count)))
+}
+
+fn read_places(dir: &Path) -> impl Iterator<Item = (ShardId, ScrubPlace)> + use<> {
+    let bytes = fs::read(dir.join(SCRUB)).unwrap_or_default();
+    let places: Vec<StoredPlace> = record::parse(&bytes).unwrap_or_default();
+    places.into_iter().map(|(shard, region, from, waited_ms)| {
+        let (region, waited) = (usize::from(region) % REGIONS, Duration::from_millis(waited_ms));
+        (ShardId(shard), ScrubPlace { region, from: BlockAddr(from), waited })
+    })
+}
+
+fn stored_and_free(dir: &Path) -> io::Result<(u64, u64)> {
+    let usage = rustix::fs::statvfs(dir)?;
+    Ok((fs::metadata(dir.join(BLOCKS))?.blocks() * 512, usage.f_bavail * usage.f_frsize))
+}
+
+/// From when the store has four fifths of the space that it could have, until it has two thirds.
+fn is_crowded(stored: u64, free: u64, was_crowded: bool) -> bool {
+    free < stored / if was_crowded { 2 } else { 4 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_files_keep_their_layout() {
+        let dir = tempfile::tempdir().unwrap();
+        let write = |name: &str, body: &[u8]| {
+            let framed = [&(body.len() as u32).to_le_bytes(), body].concat();
+            let sum = onecopy_wire::crc32c(&framed).to_le_bytes();
+            fs::write(dir.path().join(name), [&sum[..], &framed].concat()).unwrap();
+        };
+        write(FAILURES, &[1, 5]);
+        write(SCRUB, &[1, 1, 3, 9, 17, 100]);
+        let place =
+            ScrubPlace { region: 9, from: BlockAddr(17), waited: Duration::from_millis(100) };
+        assert_eq!(read_failures(dir.path()), 5);
+        assert_eq!(Vec::from_iter(read_places(dir.path())), [(ShardId(3), place)]);
+    }
+
+    #[test]
+    fn a_damaged_count_is_suspect_and_a_missing_one_is_not() {
+        let dir = tempfile::tempdir().unwrap();
+        assert_eq!(read_failures(dir.path()), 0);
+        fs::write(dir.path().join(FAILURES), [0; 10]).unwrap();
+        assert_eq!(read_failures(dir.path()), SUSPECT_AFTER);
+    }
+}

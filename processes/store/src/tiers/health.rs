@@ -1,0 +1,69 @@
+//! What all lanes know of their disks' health. The server keeps it in files beside the store.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::{Mutex, MutexGuard, OnceLock};
+use std::thread::Thread;
+
+use onecopy_server_rules::disk::{SUSPECT_AFTER, ScrubPlace};
+use onecopy_wire::ShardId;
+
+/// The health of both tiers together.
+#[derive(Default)]
+pub struct Health {
+    /// It stops at [`SUSPECT_AFTER`].
+    failed_reads: AtomicU32,
+    is_crowded: AtomicBool,
+    scrub_places: Mutex<BTreeMap<ShardId, ScrubPlace>>,
+    saver: OnceLock<Thread>,
+}
+
+impl Health {
+    /// Has `saver` unparked whenever the count of failed reads changes.
+    pub fn wake_on_change(&self, saver: Thread) {
+        self.saver.set(saver).expect("one thread saves it");
+    }
+
+    /// Since the disk was new or cleared, and no more than make it suspect.
+    pub fn failed_reads(&self) -> u32 {
+        self.failed_reads.load(SeqCst)
+    }
+
+    /// Replaces that count.
+    pub fn set_failed_reads(&self, count: u32) {
+        self.change_count(|_| Some(count));
+    }
+
+    /// Says whether this one makes the disk suspect.
+    pub(super) fn note_failed_read(&self) -> bool {
+        self.change_count(|it| (it < SUSPECT_AFTER).then(|| it + 1)) == Some(SUSPECT_AFTER - 1)
+    }
+
+    /// Says whether the disk was suspect.
+    pub(super) fn clear_suspect(&self) -> bool {
+        self.change_count(|it| (it >= SUSPECT_AFTER).then_some(0)).is_some()
+    }
+
+    /// Whether the disk is too full to take on a shard that could stay elsewhere.
+    pub fn is_crowded(&self) -> bool {
+        self.is_crowded.load(SeqCst)
+    }
+
+    /// Notes that.
+    pub fn set_crowded(&self, is_crowded: bool) {
+        self.is_crowded.store(is_crowded, SeqCst);
+    }
+
+    /// Every lane takes this lock at its tick, so do no I/O under it.
+    pub fn scrub_places(&self) -> MutexGuard<'_, BTreeMap<ShardId, ScrubPlace>> {
+        self.scrub_places.lock().expect("nothing panics under this lock")
+    }
+
+    /// Returns the count before, if it has changed.
+    fn change_count(&self, change: impl FnMut(u32) -> Option<u32>) -> Option<u32> {
+        let before = self.failed_reads.fetch_update(SeqCst, SeqCst, change).ok()?;
+        self.saver.get().into_iter().for_each(Thread::unpark);
+        Some(before)
+    }
+}
