@@ -15,7 +15,7 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: The coordinators have no leader, so nothing can fail over or start.
+          summary: The coordinators have no leader. Without a majority of them, every read and write waits.
       - alert: OnecopyDiskBehind
         expr: onecopy_server_shards{duty="behind"} > 0
         labels: { severity: critical }

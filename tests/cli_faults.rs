@@ -296,29 +296,38 @@ fn back_up_pair(cluster: &mut TestCluster) -> [PathBuf; 2] {
     })
 }
 
+/// That release noted its writes with no witness in the format of the note of floors.
 #[test]
-fn a_pairs_hosts_expose_disks_that_lose_a_write_of_an_outage_and_pass_those_that_keep_it() {
-    let (mut cluster, pair) = (filled_pair(), [server(0), server(1)]);
-    let coordinators = [0, 1, 2].map(Role::Coordinator);
-    for round in [1, 2] {
-        let volume = cluster.client(0).volume("db").unwrap();
-        common::assert_holds(&volume, 0..1, round - 1);
-        cluster.settle();
-        let backups = (round == 2).then(|| back_up_pair(&mut cluster));
-        cluster.settle();
-        coordinators.iter().for_each(|&role| cluster.kill(role));
-        common::fill(&volume, 0..1, round, Placement::Uncached);
-        pair.iter().for_each(|&role| cluster.kill(role));
-        drop(volume);
-        for (&role, old) in pair.iter().zip(backups.iter().flatten()) {
-            swap_disk(&mut cluster, role, Some(old));
+fn the_hosts_notes_of_0_3_0_expose_disks_that_lose_a_write_and_pass_those_that_keep_it() {
+    for is_lost in [false, true] {
+        let mut cluster = filled_pair();
+        let roles = cluster.processes();
+        cluster.freeze_together(roles.clone()).unwrap();
+        let backups = Vec::from_iter(roles.iter().map(|&role| {
+            let backup = cluster.data_dir(role).with_extension("old");
+            fs::rename(back_up(&cluster, role), &backup).map(|()| backup).unwrap()
+        }));
+        roles.iter().for_each(|&role| cluster.thaw(role).unwrap());
+        fill(&cluster, 0..1, 1);
+        std::thread::sleep(Duration::from_secs(1));
+        roles.iter().for_each(|&role| cluster.kill(role));
+        for (&role, old) in roles.iter().zip(&backups) {
+            if is_lost || matches!(role, Role::Coordinator(_)) {
+                swap_disk(&mut cluster, role, Some(old));
+            } else {
+                fs::copy(old.join("map.seen"), cluster.data_dir(role).join("map.seen")).unwrap();
+            }
         }
-        coordinators.iter().chain(&pair).for_each(|&role| cluster.restart(role).unwrap());
-        eventually("they have a leader", || {
-            cluster.onecopy("volume list").output().status.success()
-        });
+        let notes = common::files(&cluster.file().credentials.join("state")).into_iter();
+        for note in notes.filter(|it| it.extension().is_some_and(|kind| kind == "floors")) {
+            fs::rename(&note, note.with_extension("unwitnessed")).unwrap();
+        }
+        cluster.start_in_order().unwrap();
+        match is_lost {
+            true => drop(cluster.onecopy("read db 0").fails("missing acknowledged writes")),
+            false => assert_holds(&cluster, 0..1, 1),
+        }
     }
-    cluster.onecopy("read db 0").fails("missing acknowledged writes");
 }
 
 #[test]
@@ -341,7 +350,6 @@ fn a_lone_server_acknowledges_no_write_while_the_coordinators_are_away() {
     let volume = cluster.client(0).volume("db").unwrap();
     let coordinators = [0, 1, 2].map(Role::Coordinator);
     coordinators.iter().for_each(|&role| cluster.freeze(role).unwrap());
-    // Longer than a whole pair would wait.
     let hasty = volume.with_timeout(Duration::from_secs(4));
     hasty.write(0, &pattern(0, 2)).expect_err("only its own disk would know");
     coordinators.iter().for_each(|&role| cluster.thaw(role).unwrap());
@@ -350,16 +358,18 @@ fn a_lone_server_acknowledges_no_write_while_the_coordinators_are_away() {
 }
 
 #[test]
-fn reads_writes_status_and_audit_go_on_without_coordinators() {
+fn status_and_audit_go_on_without_coordinators_while_reads_and_writes_wait() {
     let mut cluster = filled_pair();
     let volume = cluster.client(1 << 20).volume("db").unwrap();
-    (0..3).for_each(|id| cluster.kill(Role::Coordinator(id)));
     common::fill(&volume, BLOCKS, 1, Placement::Keep);
-    common::assert_holds(&volume, BLOCKS, 1);
+    (0..3).for_each(|id| cluster.kill(Role::Coordinator(id)));
+    let hasty = volume.with_timeout(Duration::from_secs(3));
+    hasty.write(0, &pattern(0, 1)).expect_err("it has no witness");
+    assert!(hasty.read(9).is_err(), "the node answers with no lease");
     let status = status(&cluster);
     assert_eq!(
         (&status["healthy"], &status["warnings"][0]["code"]),
-        (&json!(true), &json!("no-leader"))
+        (&json!(false), &json!("no-leader"))
     );
     cluster.onecopy("audit").ok();
 
@@ -367,4 +377,5 @@ fn reads_writes_status_and_audit_go_on_without_coordinators() {
     cluster.start_all().unwrap();
     cluster.settle();
     assert_eq!(cluster.onecopy("read db 9").bytes(), pattern(9, 1));
+    common::assert_holds(&volume, BLOCKS, 1);
 }

@@ -82,12 +82,18 @@ fn callers_see_a_killed_or_frozen_server_only_as_a_wait() {
 }
 
 #[test]
-fn a_node_goes_on_without_coordinators() {
+fn a_nodes_calls_wait_without_coordinators_and_end_once_they_are_back() {
     let mut setup = Setup::new();
     let client = setup.cluster.client(1 << 20);
-    (0..3).for_each(|id| setup.cluster.kill(Role::Coordinator(id)));
     let volume = client.volume(NAME).unwrap();
-    volume.write(0, &counter(1)).unwrap();
+    (0..3).for_each(|id| setup.cluster.kill(Role::Coordinator(id)));
+    std::thread::scope(|scope| {
+        let write = scope.spawn(|| volume.write(0, &counter(1)));
+        std::thread::sleep(LEASE * 3);
+        assert!(!write.is_finished(), "it has no witness");
+        setup.cluster.start_all().unwrap();
+        write.join().unwrap().unwrap();
+    });
     volume.evict(0);
     assert_eq!(value_of(&volume.read(0).unwrap()), 1);
     let past_end = volume.read(BLOCKS);

@@ -12,7 +12,7 @@ use onecopy_wire::{BLOCK_SIZE, BlockAddr, ServerId};
 use serde_json::Value;
 
 use crate::common::{StopOnDrop, TestCluster, eventually, logs, pattern, server};
-use crate::{BLOCKS, add, assert_whole, filled, kill_coordinators, rot, staged, start};
+use crate::{BLOCKS, add, assert_whole, filled, freeze_coordinators, rot, staged, start};
 
 pub fn inject(cluster: &TestCluster, id: u32, fault: &str) {
     fs::write(cluster.data_dir(server(id)).join("fault"), fault).unwrap();
@@ -71,12 +71,12 @@ fn tear_a_write() -> Option<(TestCluster, [u32; 2], Vec<Role>)> {
     writer.read(7).unwrap();
 
     // The power fails: nobody takes over, the mirror stores nothing, and the commit is never sealed.
-    let coordinators = kill_coordinators(&mut cluster)?;
     let path = cluster.data_dir(server(primary)).join("blocks");
     eventually("the store rests", || {
         let idle = fs::metadata(&path).unwrap().modified().unwrap().elapsed();
         idle.is_ok_and(|idle| idle > Duration::from_millis(300))
     });
+    let coordinators = freeze_coordinators(&mut cluster);
     inject(&cluster, mirror, "hang");
     inject(&cluster, primary, "fail-sync");
     writer.write(7, &pattern(7, 1)).unwrap_err();

@@ -46,14 +46,13 @@ fn staged<T>(attempt: impl FnMut() -> Option<T>) -> T {
     std::iter::repeat_with(attempt).take(5).flatten().next().expect("every set-up was spoilt")
 }
 
-/// So that no server can go on alone. `None` if one already does.
-fn kill_coordinators(cluster: &mut TestCluster) -> Option<Vec<Role>> {
+/// So that no server can go on alone. A primary still orders writes, until its lease ends.
+fn freeze_coordinators(cluster: &mut TestCluster) -> Vec<Role> {
     let mut coordinators = cluster.processes();
     coordinators.retain(|it| !matches!(it, Role::Server(_)));
     cluster.settle();
-    coordinators.iter().for_each(|&role| cluster.kill(role));
-    let shards = onecopy_inspect::status(cluster.file()).shards;
-    shards.unprotected.is_empty().then_some(coordinators)
+    cluster.freeze_together(coordinators.clone()).unwrap();
+    coordinators
 }
 
 /// Changes a bit in each of these blocks that a server stores. Returns how many that is.

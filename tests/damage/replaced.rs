@@ -8,10 +8,10 @@ use onecopy_wire::BlockAddr;
 
 use crate::common::{TestCluster, eventually, pattern, server};
 use crate::detour::Detour;
-use crate::{BLOCKS, filled, kill_coordinators, rot, staged};
+use crate::{BLOCKS, filled, freeze_coordinators, rot};
 
 /// Leaves round 1 of block 7 on the dead primary alone. Returns that server, and its successor.
-fn after_a_takeover() -> Option<(TestCluster, [u32; 2])> {
+fn after_a_takeover() -> (TestCluster, [u32; 2]) {
     let mut cluster = filled(2);
     let detour = Detour::new(&cluster);
     for id in [0, 1] {
@@ -33,12 +33,12 @@ fn after_a_takeover() -> Option<(TestCluster, [u32; 2])> {
     let (writer, reader) = (open(), open());
     writer.scan(7).unwrap();
 
-    let coordinators = kill_coordinators(&mut cluster)?;
+    let coordinators = freeze_coordinators(&mut cluster);
     detour.hold();
     writer.write(7, &pattern(7, 1)).unwrap_err();
     drop(writer);
     cluster.kill(server(primary));
-    coordinators.iter().for_each(|&role| cluster.restart(role).unwrap());
+    coordinators.iter().for_each(|&role| cluster.thaw(role).unwrap());
     eventually("the mirror leads", || {
         // A server that hears neither its partner nor any node takes nothing over.
         let _ = reader.read_many(BLOCKS.step_by(16));
@@ -47,7 +47,7 @@ fn after_a_takeover() -> Option<(TestCluster, [u32; 2])> {
     // Until it learns that it leads, it would still take the write.
     cluster.client(0).volume("db").unwrap().scan(6).unwrap();
     detour.release();
-    Some((cluster, [primary, mirror]))
+    (cluster, [primary, mirror])
 }
 
 /// Reads round 0 of block 7 with both servers, and then with the old primary gone.
@@ -63,7 +63,7 @@ fn assert_undone(cluster: &mut TestCluster, primary: u32) {
 
 #[test]
 fn the_old_primary_supplies_the_version_that_its_write_replaced() {
-    let (mut cluster, [primary, mirror]) = staged(after_a_takeover);
+    let (mut cluster, [primary, mirror]) = after_a_takeover();
     assert_eq!(rot(&cluster, mirror, [7]), 1);
     cluster.restart(server(primary)).unwrap();
     assert_undone(&mut cluster, primary);
@@ -71,7 +71,7 @@ fn the_old_primary_supplies_the_version_that_its_write_replaced() {
 
 #[test]
 fn it_does_so_after_that_version_was_read_and_both_servers_have_restarted() {
-    let (mut cluster, [primary, mirror]) = staged(after_a_takeover);
+    let (mut cluster, [primary, mirror]) = after_a_takeover();
     assert!(cluster.client(0).volume("db").unwrap().scan(7).unwrap()[..] == pattern(7, 0));
     cluster.kill(server(mirror));
     assert_eq!(rot(&cluster, mirror, [7]), 1);
@@ -83,7 +83,7 @@ fn it_does_so_after_that_version_was_read_and_both_servers_have_restarted() {
 
 #[test]
 fn with_that_version_rotten_on_both_disks_recover_brings_the_write_back() {
-    let (mut cluster, [primary, mirror]) = staged(after_a_takeover);
+    let (mut cluster, [primary, mirror]) = after_a_takeover();
     assert_eq!([primary, mirror].map(|id| rot(&cluster, id, [7])), [1, 1]);
     cluster.restart(server(primary)).unwrap();
     eventually("it is lost", || {

@@ -22,7 +22,7 @@ use crate::common::{
     Onecopy, StopOnDrop, TestCluster, assert_holds, eventually, fill, pattern, server,
 };
 use crate::failing_reads::inject;
-use crate::{BLOCKS, add, assert_whole, kill_coordinators, staged, start};
+use crate::{BLOCKS, add, assert_whole, freeze_coordinators, staged, start};
 
 /// Its disk gets the writes that are undone.
 const KEEPER: u32 = 0;
@@ -105,7 +105,7 @@ fn write_to_one_disk(cluster: &mut TestCluster) -> Option<()> {
     let writer = Client::connect(cluster.file(), options).unwrap().volume("db").unwrap();
     eventually("the writer is connected", || writer.read_many(written()).is_ok());
 
-    let coordinators = kill_coordinators(cluster)?;
+    let coordinators = freeze_coordinators(cluster);
     inject(cluster, HEIR, "hang");
     let pages = Vec::from_iter(written().map(|block| pattern(block, 1)));
     let writes = written().zip(pages.iter().map(Vec::as_slice));

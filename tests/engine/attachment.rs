@@ -173,7 +173,7 @@ fn buffers_stay_warm_through_a_takeover_and_the_hand_back() {
 }
 
 #[test]
-fn an_engine_waits_without_servers_and_goes_on_without_coordinators() {
+fn an_engine_waits_without_servers_or_coordinators_and_then_goes_on() {
     let mut setup = Setup::new();
     let engine = setup.open(Access::Exclusive).unwrap();
     let (grant, ..) = take(&engine, 0);
@@ -184,8 +184,9 @@ fn an_engine_waits_without_servers_and_goes_on_without_coordinators() {
     setup.cluster.settle();
 
     (0..3).for_each(|id| setup.cluster.kill(Role::Coordinator(id)));
-    let lease = engine.lease();
-    eventually("it is renewed", || is_live(&engine) && engine.lease() != lease);
+    eventually("its lease lapses again", || engine.lease() == Lease::Lapsed);
+    setup.cluster.start_all().unwrap();
+    eventually("both are back again", || is_live(&engine) && engine.holds(grant));
     engine.write(0, &[1; BLOCK_SIZE], Placement::Keep).unwrap();
 }
 

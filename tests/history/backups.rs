@@ -767,7 +767,7 @@ fn a_plan_names_an_older_disk_behind_a_symlink() {
 }
 
 #[test]
-fn a_plan_names_a_pairs_disks_that_lack_a_write_of_an_outage() {
+fn a_plan_names_a_pairs_disks_that_lack_the_last_write_before_an_outage() {
     let mut cluster = filled(TestCluster::start(2));
     let (disks, volume) = ([0, 1].map(server), cluster.client(0).volume("v").unwrap());
     back_up(&cluster);
@@ -779,8 +779,10 @@ fn a_plan_names_a_pairs_disks_that_lack_a_write_of_an_outage() {
     }
     cluster.settle();
     assert_holds(&volume, 0..1, 1);
-    COORDINATORS.into_iter().for_each(|role| cluster.kill(role));
     fill(&volume, 0..1, 2, Placement::Uncached);
+    COORDINATORS.into_iter().for_each(|role| cluster.kill(role));
+    let timeout = onecopy_protocol::timing::LEASE;
+    eventually("the pair stops", || volume.with_timeout(timeout).read(0).is_err());
     lose_coordinators(&mut cluster);
     drop(volume);
     plan(&cluster, &backup(&cluster), &[0, 1]).ok();

@@ -1,39 +1,52 @@
-//! A server is paused, and wakes with its partner down and all the coordinators restarted.
+//! A server is paused or cut off, and returns with its partner down and all the coordinators restarted.
 
 use std::fs;
 use std::sync::Arc;
-use std::sync::atomic::AtomicIsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicIsize};
 use std::time::Duration;
 
 use onecopy_client::{Client, Options};
+use onecopy_cluster::Address;
 use onecopy_launch::{Spec, Threads};
 
 use crate::common::{TestCluster, eventually, server};
 use crate::restored::Route;
 use crate::{BLOCKS, COORDINATORS, copy, expect, filled, swap_disk, write};
 
-/// Thaws server 1, and sees that it asks for its partner and answers no read.
-fn expect_it_to_wait(cluster: &mut TestCluster) {
-    // A shorter one is no pause.
-    std::thread::sleep(Duration::from_secs(1));
+/// Lets server 1 come back, and sees that it asks for its partner and answers no read.
+fn expect_it_to_wait(cluster: &mut TestCluster, come_back: impl FnOnce(&TestCluster)) {
     COORDINATORS.into_iter().for_each(|role| cluster.restart(role).unwrap());
-    cluster.thaw(server(1)).unwrap();
+    come_back(cluster);
     let client = Client::connect(cluster.file(), Options::default()).unwrap();
     let volume = client.volume("v").unwrap().with_timeout(Duration::from_secs(2));
     eventually("server 1 says why it waits", || {
         let log = fs::read_to_string(cluster.log_path(server(1))).unwrap();
         assert!(volume.read(BLOCKS.start).is_err(), "it took the shard over");
-        log.contains("this server was paused")
+        log.contains("`onecopy declare-lost 0`")
     });
 }
 
 #[test]
 fn it_serves_nothing_old_under_coordinators_from_a_backup() {
+    miss_a_failover_that_the_coordinators_forget(true);
+}
+
+#[test]
+fn nor_if_it_was_only_cut_off() {
+    miss_a_failover_that_the_coordinators_forget(false);
+}
+
+fn miss_a_failover_that_the_coordinators_forget(is_paused: bool) {
     let (mut cluster, route) = (TestCluster::start(2), Route::new());
+    let is_cut = Arc::new(AtomicBool::new(false));
+    let detour = |address: &Address| {
+        let is_cut = Arc::clone(&is_cut);
+        route.to_if(address.clone(), move || !is_cut.load(SeqCst))
+    };
     let mut files = [cluster.file().clone(), cluster.file().clone()];
-    files[0].servers[1].address = route.to(files[0].servers[1].address.clone());
-    files[1].coordinators.iter_mut().for_each(|it| it.address = route.to(it.address.clone()));
+    files[0].servers[1].address = detour(&files[0].servers[1].address);
+    files[1].coordinators.iter_mut().for_each(|it| it.address = detour(&it.address));
     for (id, file) in (0..).zip(files) {
         let path = cluster.dir().join(format!("routed-{id}.toml"));
         file.save(&path).unwrap();
@@ -47,7 +60,11 @@ fn it_serves_nothing_old_under_coordinators_from_a_backup() {
     for role in COORDINATORS {
         copy(cluster.data_dir(role), &cluster.data_dir(role).with_extension("spare"));
     }
-    cluster.freeze(server(1)).unwrap();
+    if is_paused {
+        cluster.freeze(server(1)).unwrap()
+    } else {
+        is_cut.store(true, SeqCst)
+    }
     // Or it would find the later map in its sockets.
     route.reset();
     COORDINATORS.into_iter().for_each(|role| cluster.thaw(role).unwrap());
@@ -55,7 +72,9 @@ fn it_serves_nothing_old_under_coordinators_from_a_backup() {
     cluster.kill(server(0));
     COORDINATORS.into_iter().for_each(|role| swap_disk(&mut cluster, role));
     fs::remove_dir_all(cluster.file().credentials.join("state")).unwrap();
-    expect_it_to_wait(&mut cluster);
+    expect_it_to_wait(&mut cluster, |it| {
+        if is_paused { it.thaw(server(1)).unwrap() } else { is_cut.store(false, SeqCst) }
+    });
 }
 
 /// The partner tells its new lanes in place of a welcome, and is heard no more.
@@ -93,8 +112,6 @@ fn nor_if_its_partner_was_back_with_other_lanes() {
     COORDINATORS.into_iter().for_each(|role| swap_disk(&mut cluster, role));
     fs::remove_dir_all(cluster.file().credentials.join("state")).unwrap();
 
-    // A shorter one is no pause.
-    std::thread::sleep(Duration::from_secs(1));
     dials_left.store(1, SeqCst);
     cluster.thaw(server(0)).unwrap();
     eventually("server 0 dials again", || dials_left.load(SeqCst) < 0);
@@ -109,7 +126,7 @@ fn nor_if_its_partner_was_back_with_other_lanes() {
                 scope.spawn(move || assert!(volume.read(block).is_err(), "it took a shard over"));
             }
         });
-        log.contains("this server was paused")
+        log.contains("`onecopy declare-lost 1`")
     });
 }
 
@@ -118,7 +135,7 @@ fn waiting_after_a_plain_restart() -> TestCluster {
     COORDINATORS.into_iter().for_each(|role| cluster.kill(role));
     cluster.freeze(server(1)).unwrap();
     cluster.kill(server(0));
-    expect_it_to_wait(&mut cluster);
+    expect_it_to_wait(&mut cluster, |it| it.thaw(server(1)).unwrap());
     cluster
 }
 

@@ -89,8 +89,10 @@ impl Fault {
                 kill(rig, &victims, Duration::from_millis(300), |_, _| ());
                 sleep(Duration::from_millis(150 * turn));
             }),
-            Freeze | FreezeWithLeader | FreezeGateway | FreezeCoordinators => {
+            Freeze | FreezeWithLeader | FreezeGateway => freeze(rig, &victims, HOLD),
+            FreezeCoordinators => {
                 freeze(rig, &victims, HOLD);
+                return Outage { name, start, end: now(), excused: Excused::Everyone };
             }
             Stall => freeze(rig, &victims, Duration::from_millis(rand::random_range(600..1600))),
             Cut | CutWithNode | CutWithLeader | CutNode => {

@@ -14,7 +14,7 @@ use crate::rig::Process::{self, Coordinator, Doomed, Heir, Library, Server};
 use crate::rig::{Rig, within_a_minute};
 use crate::switch::Harm;
 
-/// Its writes have all had a witness. Gives the leader too.
+/// Gives the leader too.
 fn written_pair() -> (Rig, Process) {
     let rig = Rig::start(2);
     rig.cli.ok("volume create v --size 1MiB");
@@ -44,10 +44,19 @@ fn assert_serves(volume: &Volume) {
     }
 }
 
+/// Sees that nothing is served, starts the coordinators that are `down`, and sees that all is.
+fn assert_waits_for(rig: &mut Rig, down: &[Process], volume: &Volume) {
+    let hasty = volume.with_timeout(Duration::from_secs(3));
+    assert!(hasty.write(0, bytes_of(block(0), 1)[..].try_into().unwrap()).is_err());
+    assert!(hasty.read(1).is_err());
+    down.iter().for_each(|&it| rig.spawn(it));
+    assert_serves(volume);
+}
+
 const PATIENCE: Duration = Duration::from_secs(30);
 
 #[test]
-fn a_pair_serves_on_after_a_pause_just_as_the_followers_die() {
+fn a_pair_goes_on_after_a_pause_just_as_the_followers_die_once_they_are_back() {
     let (mut rig, leader) = written_pair();
     let volume = open_uncached(&rig, Library, PATIENCE);
     volume.read_many(BLOCKS).unwrap();
@@ -55,11 +64,11 @@ fn a_pair_serves_on_after_a_pause_just_as_the_followers_die() {
     rig.pause(Server(1));
     sleep(Duration::from_secs(2));
     rig.signal(Server(1), Signal::CONT);
-    assert_serves(&volume);
+    assert_waits_for(&mut rig, &followers(leader), &volume);
 }
 
 #[test]
-fn a_pair_serves_on_after_one_nodes_cut_under_a_leader_with_no_majority() {
+fn so_it_does_after_one_nodes_cut_under_a_leader_with_no_majority() {
     let (mut rig, leader) = written_pair();
     let volume = open_uncached(&rig, Library, PATIENCE);
     let cut_off = open_uncached(&rig, Heir, Duration::from_secs(4));
@@ -68,11 +77,11 @@ fn a_pair_serves_on_after_one_nodes_cut_under_a_leader_with_no_majority() {
     cut(&rig, |one, other| (one, other) == (Heir, Server(0)));
     assert!(cut_off.read_many(BLOCKS).is_err(), "server 0 leads none of the blocks");
     rig.switch.heal();
-    assert_serves(&volume);
+    assert_waits_for(&mut rig, &followers(leader), &volume);
 }
 
 #[test]
-fn a_node_writes_on_in_an_outage_while_most_nodes_stay_cut_from_one_server() {
+fn a_node_writes_on_after_an_outage_while_most_nodes_stay_cut_from_one_server() {
     let (mut rig, leader) = written_pair();
     let volume = open_uncached(&rig, Library, PATIENCE);
     let cut_off = [Heir, Doomed].map(|it| open_uncached(&rig, it, Duration::from_secs(4)));
@@ -90,7 +99,7 @@ fn a_node_writes_on_in_an_outage_while_most_nodes_stay_cut_from_one_server() {
         }
         let writer = scope.spawn(|| {
             assert!(within_a_minute(|| has_failed.load(Ordering::SeqCst)));
-            assert_serves(&volume);
+            assert_waits_for(&mut rig, &followers(leader), &volume);
         });
         let outcome = writer.join();
         is_done.store(true, Ordering::SeqCst);

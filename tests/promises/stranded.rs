@@ -59,5 +59,5 @@ fn a_pair_that_writes_gets_a_witness_in_its_reach() {
         write_all(&rig, 2);
         leader(&rig).is_some_and(|it| it != old)
     });
-    assert!(has_moved, "the pair writes on with no witness");
+    assert!(has_moved, "the lead has not moved");
 }

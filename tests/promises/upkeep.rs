@@ -111,6 +111,9 @@ impl Upkeep {
                 rig.stop(old);
                 sleep(HOLD.saturating_sub(now() - killed));
                 rig.spawn(server);
+                // The shards of a server that dies just then wait for it.
+                let name = format!("{self:?} {server:?}");
+                return Outage { name, start, end: now(), excused: Excused::Everyone };
             }
             BadCable => harm(rig, Harm::Garble, Duration::from_secs(2), between(server, |_| true)),
         }

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use onecopy_auth::{Credential, Encryption};
 use onecopy_client::{Client, Placement};
-use onecopy_cluster::{Control, Role};
+use onecopy_cluster::Control;
 use onecopy_inspect::{Status, Verdict};
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::proof::Proof;
@@ -116,26 +116,25 @@ fn a_late_claim_stops_a_whole_pair_unless_its_signer_is_revoked() {
     }
 }
 
-/// Block 0 of `db` is written with no coordinator running, and then both disks go back to before that.
-fn lose_an_unwitnessed_write(cluster: &mut TestCluster, write: impl FnOnce()) {
-    let (pair, coordinators) = ([0, 1].map(server), [0, 1, 2].map(Role::Coordinator));
-    let backups = pair.map(|role| {
-        let disk = cluster.data_dir(role).to_owned();
-        let backup = disk.with_extension("old");
-        cluster.freeze(role).unwrap();
-        assert!(Command::new("cp").arg("-aT").args([&disk, &backup]).status().unwrap().success());
-        cluster.thaw(role).unwrap();
-        backup
-    });
+/// Block 0 of `db` is written, and then the coordinators and both disks go back to before that.
+fn lose_a_write_with_its_witness(cluster: &mut TestCluster, write: impl FnOnce()) {
+    let roles = cluster.processes();
+    let backup_of = |cluster: &TestCluster, role| cluster.data_dir(role).with_extension("old");
+    cluster.freeze_together(roles.clone()).unwrap();
+    for &role in &roles {
+        let paths = [cluster.data_dir(role), &backup_of(cluster, role)];
+        assert!(Command::new("cp").arg("-aT").args(paths).status().unwrap().success());
+    }
+    roles.iter().for_each(|&role| cluster.thaw(role).unwrap());
     cluster.settle();
-    coordinators.iter().for_each(|&role| cluster.kill(role));
     write();
-    for (role, backup) in pair.into_iter().zip(backups) {
+    cluster.freeze_together(roles.clone()).unwrap();
+    for role in roles {
         cluster.kill(role);
         fs::remove_dir_all(cluster.data_dir(role)).unwrap();
-        fs::rename(backup, cluster.data_dir(role)).unwrap();
+        fs::rename(backup_of(cluster, role), cluster.data_dir(role)).unwrap();
     }
-    coordinators.into_iter().chain(pair).for_each(|role| cluster.restart(role).unwrap());
+    cluster.start_all().unwrap();
 }
 
 #[test]
@@ -145,7 +144,7 @@ fn a_writer_is_believed_about_a_disk_that_nobody_vouches_for() {
     let volume = Client::connect(&file, Default::default()).unwrap().volume("db").unwrap();
     fill(&volume, 0..1, 0, Placement::Uncached);
     cluster.settle();
-    lose_an_unwitnessed_write(&mut cluster, || fill(&volume, 0..1, 1, Placement::Uncached));
+    lose_a_write_with_its_witness(&mut cluster, || fill(&volume, 0..1, 1, Placement::Uncached));
     let error = volume.read(0).map(drop).expect_err("an old block was served");
     assert!(error.to_string().contains("missing acknowledged writes"), "{error}");
     cluster.onecopy("read db 0").fails("missing acknowledged writes");
@@ -177,7 +176,7 @@ fn so_is_a_node_that_has_only_read_the_write_from_storage_ram() {
     fill(&writer, 0..1, 0, Placement::Uncached);
     assert!(*reader.scan(0).unwrap() == *pattern(0, 0));
     cluster.settle();
-    lose_an_unwitnessed_write(&mut cluster, || {
+    lose_a_write_with_its_witness(&mut cluster, || {
         fill(&writer, 0..1, 1, Placement::Evict);
         drop(writer);
         assert!(*reader.scan(0).unwrap() == *pattern(0, 1));

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use onecopy_map_rules::lone_lease::{LeaseRequest, Promise};
+use onecopy_map_rules::majority_lease::{LeaseRequest, Promise};
 use onecopy_map_rules::runs::Run;
 use onecopy_map_rules::{Action, Order, Outcome, Refusal};
 use onecopy_wire::history::Epoch;
@@ -159,12 +159,10 @@ pub enum FromLink {
     Heartbeat,
     /// A call, with a number for its answer.
     Call(u64, Call),
-    /// A server that has seen the map this far asks any coordinator for its lone primaries' lease.
+    /// A server that has seen the map this far asks any coordinator for the lease of its shards.
     AskLease(MapMark, LeaseRequest),
     /// A server has proposals and hears no leader, so it asks this coordinator to lead.
     Stranded,
-    /// Asks the leader to show that a majority still follows it.
-    Confirm,
 }
 
 /// To a [`crate::MapLink`].
@@ -196,6 +194,4 @@ pub enum ToLink {
     Promise(Promise),
     /// A voter's answer to a [`FromLink::Heartbeat`]: the servers whose own have ceased.
     Silent(Vec<ServerId>),
-    /// Answers a [`FromLink::Confirm`]. With no majority there is no answer.
-    Confirmed,
 }

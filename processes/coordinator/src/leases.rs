@@ -1,14 +1,20 @@
-//! Gives leases to primaries that have no mirror. See [`onecopy_map_rules::lone_lease`].
+//! Promises servers that their shards' terms stand. See [`onecopy_map_rules::majority_lease`].
 
-use onecopy_map_rules::lone_lease::{Giver, LeaseRequest, Promise};
+use onecopy_map_rules::majority_lease::{Giver, LeaseRequest, Promise};
 use onecopy_protocol::guard::Guard;
+use onecopy_wire::ServerId;
 use onecopy_wire::history::MapMark;
 
 use crate::leading;
 use crate::node::Node;
 
-/// What it can promise a process that has `seen` the map, whether or not it leads or has a leader.
-pub fn promise(node: &Node, seen: MapMark, request: LeaseRequest) -> Option<Promise> {
+/// What it can promise a `server` that has `seen` the map, whether or not it leads or has a leader.
+pub fn promise(
+    node: &Node,
+    server: ServerId,
+    seen: MapMark,
+    request: LeaseRequest,
+) -> Option<Promise> {
     // One that recovers may have forgotten an entry that committed with its help.
     if node.raft().is_err() && Guard::GiverHasCaughtUp.holds() {
         return None;
@@ -20,8 +26,8 @@ pub fn promise(node: &Node, seen: MapMark, request: LeaseRequest) -> Option<Prom
     if !is_ours && Guard::GiverOfOwnEpoch.holds() {
         return None;
     }
-    let LeaseRequest { asked, mut terms, .. } = request;
-    terms.retain(|term| term.stands_in(ledger.state.map()));
+    let (LeaseRequest { asked, mut terms }, map) = (request, ledger.state.map());
+    terms.retain(|term| term.is_held_by(server, map) && term.stands_in(map));
     if Guard::GiverReadsItsLog.holds() {
         let image = node.machine.store.whole_after(ledger.applied)?;
         for command in image.commands_after(ledger.position()) {

@@ -11,7 +11,7 @@ use onecopy_cluster::Interest;
 use onecopy_cluster::messages::{
     Answer, FromLink, KEEPALIVE, MAX_PROPOSALS, MAX_REQUEST, MapMark, ToLink,
 };
-use onecopy_map_rules::lone_lease::{LeaseRequest, MAX_TERMS};
+use onecopy_map_rules::majority_lease::{LeaseRequest, MAX_TERMS};
 use onecopy_map_rules::runs::Run;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{Change, MapUpdate, Proposal, ShardEntry};
@@ -62,10 +62,8 @@ impl Refusers {
     /// Whether `change` goes on without a server that is ahead of the map. That one may have gone on
     /// alone, so its partner's blocks may be old.
     fn forbids(&self, entry: &ShardEntry, change: Change) -> bool {
-        let Change::Members { primary, mirror, .. } = change else { return false };
-        let stays = |id| primary.server == id || mirror.is_some_and(|it| it.server == id);
         let is_ahead = |id| self.0.lock().get(&id).is_some_and(|it| it.is_ahead);
-        entry.in_sync().any(|it| !stays(it.server) && is_ahead(it.server))
+        entry.in_sync().any(|it| change.leaves_out(it.server) && is_ahead(it.server))
     }
 
     /// A refusal says whether the holder is ahead.
@@ -119,7 +117,6 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
     let mut in_flight = FuturesUnordered::new();
     let mut calls = FuturesUnordered::new();
     let mut pleas = FuturesUnordered::new();
-    let mut confirmations = FuturesUnordered::new();
     let mut gathered = Vec::new();
     link.announce().await?;
     loop {
@@ -140,11 +137,6 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
             Some(shards) = in_flight.next() => link.push(shards).await?,
             Some(answer) = calls.next() => link.send(answer).await?,
             Some(_) = pleas.next() => {}
-            Some(is_confirmed) = confirmations.next() => {
-                if is_confirmed {
-                    link.send(ToLink::Confirmed).await?;
-                }
-            }
             challenged = link.server_lock.challenged() => {
                 challenged?;
                 link.send(ToLink::Challenge).await?;
@@ -180,8 +172,6 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                             pleas.push(leading::ask_for_lead(node));
                         }
                     }
-                    FromLink::Confirm if !confirmations.is_empty() => {}
-                    FromLink::Confirm => confirmations.push(node.confirm_patiently().map(|it| it.is_ok())),
                     FromLink::Ping => link.keep_alive().await?,
                     FromLink::Propose(proposals) if proposals.len() > MAX_PROPOSALS => {
                         let reason = format!("a frame may hold {MAX_PROPOSALS} proposals at most");
@@ -282,14 +272,14 @@ impl Link<'_> {
     }
 
     async fn give_lease(&mut self, seen: MapMark, request: LeaseRequest) -> Result<(), Ended> {
-        let (holder, server) = (&self.framed.peer().holder, request.primary.server);
-        if *holder != Holder::Server(server) {
-            return Err(holder.may_not(format!("being server {server}")).into());
-        }
+        let holder = &self.framed.peer().holder;
+        let Holder::Server(server) = *holder else {
+            return Err(holder.may_not("asking for a server's lease").into());
+        };
         if request.terms.len() > MAX_TERMS {
             return Err(Ended::Rejected(format!("a lease may cover {MAX_TERMS} terms at most")));
         }
-        match leases::promise(self.node, seen, request) {
+        match leases::promise(self.node, server, seen, request) {
             // It does not count as a keepalive, which also tells a link why nobody leads.
             Some(promise) => self.framed.reply(ToLink::Promise(promise)).await,
             None => Ok(()),

@@ -222,27 +222,19 @@ impl Node {
     /// Succeeds once the ledger holds everything that any leader committed before this call.
     pub async fn confirm(&self) -> Result<(), String> {
         // Its heartbeat may wait for the one before.
-        self.confirm_within(CONFIRMATION + 2 * self.round_trip()).await
-    }
-
-    /// The same, for a failover, where nobody waits to be told that there is no majority.
-    pub async fn confirm_patiently(&self) -> Result<(), String> {
-        self.confirm_within(PEER_TIMEOUT).await
-    }
-
-    /// To a majority, as last measured. Zero if none answers soon enough to be led.
-    pub fn round_trip(&self) -> Duration {
-        let measured = self.round_trips.to_reach(self.majority, 1);
-        if measured < LEADER_SILENCE { measured } else { Duration::ZERO }
-    }
-
-    async fn confirm_within(&self, limit: Duration) -> Result<(), String> {
+        let limit = CONFIRMATION + 2 * self.round_trip();
         let option = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(limit);
         let read = self.raft()?.ensure_linearizable(option);
         match timeout(PEER_TIMEOUT, read).await {
             Ok(Ok(_)) if self.machine.ledger.borrow().is_formed() => Ok(()),
             _ => Err(self.why_not_leading()),
         }
+    }
+
+    /// To a majority, as last measured. Zero if none answers soon enough to be led.
+    pub fn round_trip(&self) -> Duration {
+        let measured = self.round_trips.to_reach(self.majority, 1);
+        if measured < LEADER_SILENCE { measured } else { Duration::ZERO }
     }
 
     pub fn why_not_leading(&self) -> String {

@@ -48,11 +48,7 @@ pub fn check_proposals(holder: &Holder, proposals: &[Proposal]) -> Result<Server
     let is_by = |server, proposal: &Proposal| match proposal.change {
         Change::Members { primary, .. } => primary.server == server,
         Change::Standing(id, standing) => id == server && !standing.is_given_up(),
-        Change::Floor(_)
-        | Change::Checked
-        | Change::Absent(_)
-        | Change::Released
-        | Change::Withdrawn => true,
+        Change::Floor(_) | Change::Checked | Change::Absent(_) | Change::Released => true,
     };
     match *holder {
         Holder::Server(server) if proposals.iter().all(|it| is_by(server, it)) => Ok(server),
@@ -65,19 +61,4 @@ pub fn check_proposals(holder: &Holder, proposals: &[Proposal]) -> Result<Server
 pub fn concerns(server: ServerId, proposal: &Proposal, map: &ClusterMap) -> bool {
     matches!(proposal.change, Change::Standing(..))
         || map.shards.get(proposal.shard.0 as usize).is_some_and(|entry| entry.involves(server))
-}
-
-#[cfg(test)]
-mod tests {
-    use onecopy_wire::ShardId;
-
-    use super::*;
-
-    #[test]
-    fn either_server_of_a_pair_may_withdraw_a_proposal() {
-        let withdrawal = [Proposal { shard: ShardId(0), revision: 1, change: Change::Withdrawn }];
-        for server in [0, 1].map(ServerId) {
-            assert_eq!(check_proposals(&Holder::Server(server), &withdrawal).ok(), Some(server));
-        }
-    }
 }

@@ -1,12 +1,13 @@
 //! How the front and the lanes talk. Nobody waits for another thread, which may have hung.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 
 use arc_swap::ArcSwapOption;
 use onecopy_auth::Access;
-use onecopy_map_rules::lone_lease::Promise;
+use onecopy_map_rules::majority_lease::Promise;
 use onecopy_net::{Released, Waker};
 use onecopy_os::clock;
 use onecopy_server_rules::LaneReport;
@@ -29,7 +30,7 @@ pub enum Letter {
     Question(Box<Question>),
     /// The question with this number needs no answer any more.
     Withdrawal(u64),
-    Promise(Box<Promise>),
+    Promise(Arc<Promise>),
 }
 
 /// A lane's part of a tool's query.
@@ -69,6 +70,11 @@ impl Mailbox {
     /// Says whether there was room for the letter. Otherwise it is dropped.
     pub fn post(&self, letter: Letter) -> bool {
         self.letters.try_send(letter).inspect(|()| self.wake()).is_ok()
+    }
+
+    /// Leaves a letter for the lane's next round, if there is room. That is a tick away at most.
+    pub fn leave(&self, letter: Letter) {
+        let _ = self.letters.try_send(letter);
     }
 
     pub fn wake(&self) {

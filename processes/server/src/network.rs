@@ -4,8 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use onecopy_copy_log::CopyLog;
-use onecopy_map_rules::fate::Fate;
-use onecopy_map_rules::lone_lease::LeaseRequest;
+use onecopy_map_rules::majority_lease::LeaseRequest;
 use onecopy_net::{LinkId, Links};
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_server_rules::{ConnId, CopyObserver, LaneReport, ServerNet};
@@ -100,44 +99,20 @@ impl ServerNet for Network {
         self.process.mailboxes[usize::from(self.lane.0)].report.store(Some(report));
     }
 
-    fn propose(&mut self, proposals: &[Proposal]) {
-        self.process.map_link.propose(proposals);
+    fn propose(&mut self, epoch: Epoch, proposals: &[Proposal]) {
+        self.process.map_link.propose(epoch, proposals);
     }
 
-    fn propose_move(&mut self, proposal: Proposal) {
-        self.process.map_link.propose_move(proposal);
+    fn epoch(&self) -> Epoch {
+        self.links.credential().epoch().expect("lanes start with a map")
     }
 
-    fn propose_in(&mut self, epoch: Epoch, proposal: Proposal) {
-        self.process.map_link.propose_in(epoch, proposal);
-    }
-
-    fn epoch(&self) -> Option<Epoch> {
-        self.links.credential().epoch()
-    }
-
-    fn fate(&self, shard: ShardId, revision: u64, mirror: Option<ServerId>) -> Fate {
-        self.process.map_link.fate(shard, revision, mirror)
-    }
-
-    fn majority_due(&self) -> Time {
-        self.process.map_link.majority_due()
-    }
-
-    fn leader_due(&self) -> Time {
-        self.process.map_link.leader_due()
+    fn coordinators_due(&self) -> Time {
+        self.process.map_link.coordinators_due()
     }
 
     fn is_silent_to_majority(&self, server: ServerId) -> bool {
         self.process.map_link.is_silent(server)
-    }
-
-    fn note_unwitnessed(&mut self, shard: ShardId, position: Version) {
-        self.process.unwitnessed.note(shard, position);
-    }
-
-    fn unwitnessed(&self, shard: ShardId) -> Version {
-        self.process.unwitnessed.found(shard)
     }
 
     fn ask_lease(&mut self, request: LeaseRequest) {

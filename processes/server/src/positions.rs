@@ -9,7 +9,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender, TryRecvError};
+use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::Duration;
 use std::{io, mem, thread};
 
@@ -21,49 +21,40 @@ use parking_lot::Mutex;
 use crate::directories::Directories;
 use crate::record;
 
-/// What both disks of a pair held while no coordinator answered.
-pub const UNWITNESSED: &str = "unwitnessed";
+/// What both disks of a pair held while no coordinator answered. Only release 0.3.0 wrote it.
+const UNWITNESSED: &str = "unwitnessed";
 /// The map's floors, which only a restore reads.
 const FLOORS: &str = "floors";
-const KINDS: [&str; 2] = [UNWITNESSED, FLOORS];
 /// The least time between two notes of a shard's floor.
 const FLOOR_GAP: Duration = Duration::from_millis(100);
-/// How long a lane waits for a note. Its partner suspects it only after much longer.
-const NOTE_WAIT: Duration = Duration::from_millis(200);
 /// The bytes for each shard's record.
 const SLOT: usize = 64;
 
 /// The history, and a checksum of the data directory's path. A copy of the cluster may share the host.
 type Owner = (HistoryId, u32);
-type Positions = BTreeMap<ShardId, Version>;
+pub type Positions = BTreeMap<ShardId, Version>;
 
-/// One kind of note, with a file for each path of the data directory.
+/// The note of floors, with a file for each path of the data directory.
 struct NoteFiles {
     files: Vec<(Owner, File)>,
     has_warned: bool,
 }
 
 impl NoteFiles {
-    /// Also returns what it holds. A server runs without the note if that cannot be kept.
-    fn open(
-        directories: &Directories,
-        history: HistoryId,
-        kind: &str,
-    ) -> io::Result<(Self, Positions)> {
-        let (mut files, mut furthest) = (Vec::new(), Positions::new());
+    /// A server runs without the note if that cannot be kept. A missing one is made at its full size,
+    /// as the file system may be full when a record is due.
+    fn open(directories: &Directories, history: HistoryId, shards: usize) -> io::Result<Self> {
+        let mut files = Vec::new();
         for owner in owners_of(directories, history)? {
-            let name = name_of(kind, owner);
+            let name = name_of(FLOORS, owner);
             let path = match directories.notes.read(&name) {
-                Some((path, found)) => {
-                    raise(&mut furthest, &found, owner);
-                    Ok(path)
-                }
-                None => directories.notes.write(&name, &[]),
+                Some((path, _)) => Ok(path),
+                None => directories.notes.write(&name, &vec![0; shards * SLOT]),
             };
             let file = path.and_then(|it| File::options().write(true).open(it));
             files.extend(file.inspect_err(warn).map(|it| (owner, it)));
         }
-        Ok((Self { files, has_warned: false }, furthest))
+        Ok(Self { files, has_warned: false })
     }
 
     fn write(&mut self, shard: ShardId, position: Version) {
@@ -79,30 +70,10 @@ impl NoteFiles {
     }
 }
 
-/// Makes the missing notes at their full size, as the file system may be full when a record is due.
-fn reserve(directories: &Directories, history: HistoryId, shards: usize) -> io::Result<()> {
-    let owners = owners_of(directories, history)?;
-    for name in owners.into_iter().flat_map(|owner| KINDS.map(|kind| name_of(kind, owner))) {
-        if directories.notes.read(&name).is_none() {
-            let _ = directories.notes.write(&name, &vec![0; shards * SLOT]).inspect_err(warn);
-        }
-    }
-    Ok(())
-}
-
-#[derive(Default)]
-struct Backlog {
-    unwritten: Positions,
-    /// Each is dropped once the positions that came with it are written.
-    waiters: Vec<SyncSender<()>>,
-    /// A wait has run out, and the writer has not caught up since.
-    is_late: bool,
-}
-
 /// Hands positions to a [`NoteWriter`].
-pub struct NoteSender(Arc<Mutex<Backlog>>, SyncSender<()>);
+pub struct NoteSender(Arc<Mutex<Positions>>, SyncSender<()>);
 /// Notes them on a thread of its own, as the root file system may hang.
-pub struct NoteWriter(Arc<Mutex<Backlog>>, Receiver<()>);
+pub struct NoteWriter(Arc<Mutex<Positions>>, Receiver<()>);
 
 pub fn floor_channel() -> (NoteSender, NoteWriter) {
     let (backlog, (bell, rung)) = (Arc::default(), mpsc::sync_channel(1));
@@ -112,28 +83,8 @@ pub fn floor_channel() -> (NoteSender, NoteWriter) {
 impl NoteSender {
     /// It never waits.
     pub fn send_floors(&self, entries: &[ShardEntry]) {
-        self.0.lock().unwritten.extend(entries.iter().map(|it| (it.shard, it.floor)));
+        self.0.lock().extend(entries.iter().map(|it| (it.shard, it.floor)));
         let _ = self.1.try_send(());
-    }
-
-    /// Waits until it is written, unless the writer is late.
-    fn send_and_wait(&self, shard: ShardId, position: Version, patience: Duration) {
-        let (waiter, written) = mpsc::sync_channel(0);
-        let mut backlog = self.0.lock();
-        backlog.unwritten.insert(shard, position);
-        let waiter = (!backlog.is_late).then_some(waiter);
-        backlog.waiters.extend(waiter);
-        drop(backlog);
-        let _ = self.1.try_send(());
-        if written.recv_timeout(patience) == Err(RecvTimeoutError::Timeout) {
-            // The writer may have caught up just now, and would then never clear the flag.
-            let mut backlog = self.0.lock();
-            let is_unwritten = written.try_recv() == Err(TryRecvError::Empty);
-            if is_unwritten && !mem::replace(&mut backlog.is_late, true) {
-                drop(backlog);
-                warn(&io::Error::other("its file system is slow, so writes go on ahead of it"));
-            }
-        }
     }
 }
 
@@ -145,67 +96,36 @@ impl NoteWriter {
         history: HistoryId,
         first: &[ShardEntry],
     ) -> io::Result<()> {
-        reserve(dirs, history, first.len())?;
-        let (mut files, _) = NoteFiles::open(dirs, history, FLOORS)?;
+        let mut files = NoteFiles::open(dirs, history, first.len())?;
         first.iter().for_each(|it| files.write(it.shard, it.floor));
-        self.spawn(FLOORS, FLOOR_GAP, move |shard, floor| files.write(shard, floor))
-    }
-
-    fn spawn(
-        self,
-        name: &str,
-        gap: Duration,
-        mut write: impl FnMut(ShardId, Version) + Send + 'static,
-    ) -> io::Result<()> {
         let Self(backlog, rung) = self;
-        thread::Builder::new().name(name.into()).spawn(move || {
+        thread::Builder::new().name(FLOORS.into()).spawn(move || {
             for () in rung {
-                let mut taken = backlog.lock();
-                let (due, waiters) =
-                    (mem::take(&mut taken.unwritten), mem::take(&mut taken.waiters));
-                drop(taken);
-                due.into_iter().for_each(|(shard, position)| write(shard, position));
-                let mut left = backlog.lock();
-                drop(waiters);
-                left.is_late &= !left.unwritten.is_empty();
-                drop(left);
-                thread::sleep(gap);
+                let due = mem::take(&mut *backlog.lock());
+                due.into_iter().for_each(|(shard, floor)| files.write(shard, floor));
+                thread::sleep(FLOOR_GAP);
             }
         })?;
         Ok(())
     }
 }
 
-/// A note that the lanes keep.
-pub struct PositionNote {
-    /// As it was at the start.
-    found: Positions,
-    sender: NoteSender,
-}
-
-impl PositionNote {
-    pub fn open(dirs: &Directories, history: HistoryId, kind: &str) -> io::Result<Self> {
-        let (mut files, found) = NoteFiles::open(dirs, history, kind)?;
-        let (sender, writer) = floor_channel();
-        writer.spawn(kind, Duration::ZERO, move |shard, at| files.write(shard, at))?;
-        Ok(Self { found, sender })
+/// How far release 0.3.0 had acknowledged each shard's writes with no witness.
+pub fn unwitnessed(directories: &Directories, history: HistoryId) -> io::Result<Positions> {
+    let mut furthest = Positions::new();
+    for owner in owners_of(directories, history)? {
+        if let Some((_, note)) = directories.notes.read(&name_of(UNWITNESSED, owner)) {
+            raise(&mut furthest, &note, owner);
+        }
     }
-
-    pub fn found(&self, shard: ShardId) -> Version {
-        self.found.get(&shard).copied().unwrap_or_default()
-    }
-
-    /// It precedes the acknowledgement, unless the file system is too slow for a lane to wait.
-    pub fn note(&self, shard: ShardId, position: Version) {
-        self.sender.send_and_wait(shard, position, NOTE_WAIT);
-    }
+    Ok(furthest)
 }
 
 /// The furthest that any note of this host shows for each shard.
 pub fn noted(directories: &Directories, history: HistoryId) -> io::Result<Positions> {
     let mut furthest = Positions::new();
     for owner in owners_of(directories, history)? {
-        let names = KINDS.map(|kind| name_of(kind, owner));
+        let names = [UNWITNESSED, FLOORS].map(|kind| name_of(kind, owner));
         for note in names.iter().flat_map(|it| directories.notes.read_every(it)) {
             raise(&mut furthest, &note, owner);
         }
@@ -247,7 +167,6 @@ fn warn(cause: &io::Error) {
 mod tests {
     use std::fs;
     use std::os::unix::fs::{MetadataExt, symlink};
-    use std::time::Instant;
 
     use onecopy_cluster::ClusterFile;
     use onecopy_wire::ServerId;
@@ -257,7 +176,6 @@ mod tests {
     const HISTORY: HistoryId = HistoryId(1);
     const SHARD: ShardId = ShardId(3);
     const SHARDS: usize = 200;
-    const LONG: Duration = Duration::from_secs(60);
 
     fn host() -> (tempfile::TempDir, ClusterFile) {
         let dir = tempfile::tempdir().unwrap();
@@ -272,52 +190,20 @@ mod tests {
     }
 
     fn note(dirs: &Directories, position: u64) {
-        let note = PositionNote::open(dirs, HISTORY, UNWITNESSED).unwrap();
-        note.sender.send_and_wait(SHARD, Version(position), LONG);
+        NoteFiles::open(dirs, HISTORY, SHARDS).unwrap().write(SHARD, Version(position));
     }
 
     fn found(dirs: &Directories) -> Version {
-        PositionNote::open(dirs, HISTORY, UNWITNESSED).unwrap().found(SHARD)
-    }
-
-    /// Each write takes a permit, and then reports its position.
-    fn hanging() -> (PositionNote, mpsc::Sender<()>, Receiver<Version>) {
-        let (sender, writer) = floor_channel();
-        let ((permit, permits), (report, written)) = (mpsc::channel(), mpsc::channel());
-        let write = move |_, position| {
-            if permits.recv().is_ok() {
-                report.send(position).unwrap();
-            }
-        };
-        writer.spawn("hanging", Duration::ZERO, write).unwrap();
-        (PositionNote { found: Positions::new(), sender }, permit, written)
-    }
-
-    #[test]
-    fn a_lane_waits_once_for_a_note_that_hangs_and_again_when_it_has_caught_up() {
-        let (note, permit, written) = hanging();
-        note.note(SHARD, Version(1));
-        let began = Instant::now();
-        note.sender.send_and_wait(SHARD, Version(2), LONG);
-        assert!(began.elapsed() < LONG, "it waited again");
-
-        (0..3).for_each(|_| permit.send(()).unwrap());
-        while written.recv_timeout(LONG).unwrap() != Version(2) {}
-        while note.sender.0.lock().is_late {
-            assert!(began.elapsed() < LONG, "it stays late");
-            thread::yield_now();
-        }
-        note.sender.send_and_wait(SHARD, Version(3), LONG);
-        assert_eq!(written.try_recv(), Ok(Version(3)));
+        noted(dirs, HISTORY).unwrap().get(&SHARD).copied().unwrap_or_default()
     }
 
     #[test]
     fn a_note_has_its_space_before_its_first_record() {
         let (_dir, file) = host();
         let dirs = directories(&file, "data");
-        reserve(&dirs, HISTORY, SHARDS).unwrap();
+        NoteFiles::open(&dirs, HISTORY, SHARDS).unwrap();
         assert_eq!(found(&dirs), Version::ZERO);
-        let name = name_of(UNWITNESSED, owners_of(&dirs, HISTORY).unwrap().pop_first().unwrap());
+        let name = name_of(FLOORS, owners_of(&dirs, HISTORY).unwrap().pop_first().unwrap());
         let made = dirs.notes.read(&name).unwrap().0.metadata().unwrap();
         assert_eq!(made.size(), (SHARDS * SLOT) as u64);
     }
@@ -355,27 +241,6 @@ mod tests {
         note(&directories(&file, "current"), 5);
         switch_to("older");
         assert_eq!(found(&directories(&file, "current/")), Version(5));
-        assert_eq!(noted(&directories(&file, "current"), HISTORY).unwrap()[&SHARD], Version(5));
         assert_eq!(found(&directories(&file, "newer")), Version(5), "by its real path");
-    }
-
-    // A known issue: not to wait would leave more writes with no note.
-    #[test]
-    #[should_panic(expected = "the waits add up")]
-    fn a_lane_waits_no_longer_for_a_slow_note_than_for_one_that_hangs() {
-        let (sender, writer) = floor_channel();
-        writer.spawn("slow", Duration::ZERO, |_, _| thread::sleep(NOTE_WAIT / 2)).unwrap();
-        let (note, began) = (PositionNote { found: Positions::new(), sender }, Instant::now());
-        (0..8).for_each(|shard| note.note(ShardId(shard), Version(1)));
-        assert!(began.elapsed() < NOTE_WAIT, "the waits add up");
-    }
-
-    // A known issue: to wait for it would stop the pair.
-    #[test]
-    #[should_panic(expected = "the note is behind")]
-    fn a_note_that_hangs_still_precedes_the_acknowledgement() {
-        let (note, _permit, written) = hanging();
-        note.note(SHARD, Version(1));
-        assert_eq!(written.try_recv(), Ok(Version(1)), "the note is behind");
     }
 }

@@ -1,10 +1,11 @@
 //! What the front and all lanes of a server have in common. A RAM hit writes none of it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use onecopy_cluster::{MapLink, OwnRun};
-use onecopy_map_rules::lone_lease::Promise;
+use onecopy_map_rules::majority_lease::Promise;
 use onecopy_server_rules::RamPool;
 use onecopy_wire::Member;
 use onecopy_wire::lanes::LaneTable;
@@ -15,7 +16,6 @@ use crate::health_files::HealthFiles;
 use crate::mail::{Letter, Mailbox};
 use crate::map_ancestry::MapAncestry;
 use crate::places::Places;
-use crate::positions::PositionNote;
 
 pub struct Process {
     pub me: Member,
@@ -23,7 +23,6 @@ pub struct Process {
     pub table: LaneTable,
     pub own_run: OwnRun,
     pub map_ancestry: Arc<MapAncestry>,
-    pub unwitnessed: PositionNote,
     pub map_link: MapLink,
     pub places: Places,
     pub complaints: Complaints,
@@ -46,13 +45,16 @@ pub struct Flags {
 }
 
 impl Process {
-    /// Has each coordinator's promise go straight to the lane that asked.
+    /// Has each coordinator's promise go straight to the lanes that have its shards.
     pub fn route_promises(self: &Arc<Self>) {
         let process = Arc::downgrade(self);
         self.map_link.on_promise(move |promise: Promise| {
-            if let (Some(process), Some(first)) = (process.upgrade(), promise.terms.first()) {
-                let lane = process.table.lane_of(first.shard);
-                process.mailboxes[usize::from(lane.0)].post(Letter::Promise(promise.into()));
+            let Some(process) = process.upgrade() else { return };
+            let promise = Arc::new(promise);
+            for lane in
+                BTreeSet::from_iter(promise.terms.iter().map(|it| process.table.lane_of(it.shard)))
+            {
+                process.mailboxes[usize::from(lane.0)].leave(Letter::Promise(Arc::clone(&promise)));
             }
         });
     }

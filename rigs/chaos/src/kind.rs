@@ -135,6 +135,16 @@ impl Kind {
         matches!(self, Rot | Damage | DamageInDrain | DamageInOwnDrain | DamageInGrowth)
     }
 
+    /// Whether calls may wait until it ends: no majority of the coordinators is up, or a server fails
+    /// just as their set changes.
+    pub fn may_stop_service(self) -> bool {
+        use Kind::*;
+        matches!(
+            self,
+            Restart | FreezeCoordinators | KillInChange | CutInChange | EmptyDiskInChange
+        )
+    }
+
     pub fn needs_proxies(self) -> bool {
         use Kind::*;
         matches!(

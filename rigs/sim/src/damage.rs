@@ -34,6 +34,8 @@ pub enum Wear {
     Migrate,
     /// Its last writes may be those of an earlier release, which had no barriers.
     LackBarriers,
+    /// A stopped disk ends in this many barriers, as release 0.3.0 wrote without the coordinators.
+    Barriers(u64),
     /// The writes that it has just torn have no seal, as an earlier release acknowledged without one.
     LackSeal,
     /// An operator clears the disk, if it is suspect.
@@ -84,6 +86,12 @@ impl Sim {
             Wear::Cleared => self.clear_suspect(at),
             Wear::Migrate => self.migrate(at),
             Wear::LackBarriers => self.servers[at].disk.lacks_barriers = true,
+            Wear::Barriers(count) => {
+                for entry in &self.world.coordinators.map().shards {
+                    self.servers[at].disk.durable.shard_mut(entry.shard).state.position.0 += count;
+                }
+                self.servers[at].disk.crash(0);
+            }
             Wear::LackSeal => {
                 let disk = &mut self.servers[at].disk;
                 disk.torn.append(&mut disk.unnoted);

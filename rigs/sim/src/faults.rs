@@ -26,6 +26,8 @@ pub enum Fault {
     /// Stops the machine without a word. Any tail of its unsynced writes is lost. The coordinators all
     /// stop, and so begin a new epoch when they start.
     PowerCut(Host),
+    /// The coordinators have no leader until they are started. A majority still gives leases.
+    LoseLeader,
     /// Shuts a node down cleanly.
     Close(usize),
     /// Asks a server to stop. It does once it has handed its shards over.
@@ -109,8 +111,10 @@ pub enum Fault {
     BackUp(usize),
     /// Cuts a server's power, and puts its disk back to the last copy.
     OldDisk(usize),
-    /// A stopped server's host loses its notes, as when all of it goes back.
-    LoseNotes(Host),
+    /// Copies the coordinators' disks, for [`Self::OldMap`].
+    BackUpMap,
+    /// Cuts the coordinators' power, and puts all their disks back to that copy.
+    OldMap,
     /// Cuts a server's power, and gives it an empty disk.
     EmptyDisk(usize),
     /// Deletes a running server's files, and tells it. It has them until it stops.
@@ -216,6 +220,10 @@ impl Sim {
         match fault {
             Fault::Crash(host) => self.stop(host, true),
             Fault::PowerCut(host) => self.stop(host, false),
+            Fault::LoseLeader => {
+                self.stop(Host::Coordinators, true);
+                self.world.coordinators.is_electing = true;
+            }
             Fault::Close(node) => self.close(node),
             Fault::Leave(at) if world.is_awake(Host::Server(at)) => self.servers[at].leave(world),
             Fault::Unlink(at) if world.is_awake(Host::Server(at)) => {
@@ -277,7 +285,11 @@ impl Sim {
             Fault::Wear(at, wear) => self.wear(at, wear),
             Fault::BackUp(at) => self.servers[at].backup = self.servers[at].disk.durable.clone(),
             Fault::OldDisk(at) => self.swap_disk(at, self.servers[at].backup.clone()),
-            Fault::LoseNotes(host) => self.world.machine_mut(host).unwitnessed.clear(),
+            Fault::BackUpMap => world.coordinators.back_up(),
+            Fault::OldMap => {
+                self.ruined.extend(world.coordinators.set_back());
+                self.stop(Host::Coordinators, false);
+            }
             Fault::EmptyDisk(at) => self.swap_disk(at, Image::default()),
             Fault::CloneDisk(at, has_same_address) => self.clone_disk(at, has_same_address)?,
             Fault::CloneNode(original, copy) => self.clone_node(original, copy)?,
@@ -326,7 +338,10 @@ impl Sim {
                 self.nodes[node].start(&mut self.world);
             }
             Host::Clone => self.start_clone(),
-            Host::Coordinators => return Ok(()),
+            Host::Coordinators => {
+                self.world.coordinators.is_electing = false;
+                return Ok(());
+            }
         }
         if self.cloned.is_some() && !self.seek_admission(host, true)? {
             return Ok(());

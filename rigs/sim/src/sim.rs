@@ -146,8 +146,8 @@ impl Sim {
                 let update = self.world.decide(from, &proposals);
                 self.publish(update)
             }
-            Event::AskLease(from, lane, request) => {
-                self.world.promise(from, lane, request);
+            Event::AskLease(from, epoch, request) => {
+                self.world.promise(from, epoch, request);
                 Ok(())
             }
             Event::Burst(load_number) => {

@@ -6,7 +6,7 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
-use onecopy_map_rules::lone_lease::{LeaseRequest, Promise};
+use onecopy_map_rules::majority_lease::{LeaseRequest, Promise};
 use onecopy_node_rules::OpId;
 use onecopy_server_rules::disk::Ticket;
 use onecopy_wire::BlockAddr;
@@ -62,6 +62,7 @@ pub enum Input {
     Synced(Ticket),
     /// An update, from a leader of this epoch.
     Map(Epoch, Rc<MapUpdate>),
+    Promise(Rc<Promise>),
     Lane(LaneId, LaneInput),
     /// A caller starts a random operation.
     Call,
@@ -92,8 +93,8 @@ pub enum Event {
     Arrive(End),
     /// Proposals reach the coordinators.
     Propose(Process, Vec<Proposal>),
-    /// So does a lane's request for a lease.
-    AskLease(Process, LaneId, LeaseRequest),
+    /// So does a server's request for a lease.
+    AskLease(Process, Epoch, LeaseRequest),
     /// A burst of calls begins, if the load with this number still runs.
     Burst(u32),
     Inject(Fault),

@@ -1,13 +1,12 @@
 //! All that the processes share: time, chance, the network, the map and the checkers' records.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_server_rules::Lies;
+use onecopy_wire::Time;
 use onecopy_wire::history::Epoch;
-use onecopy_wire::{ShardId, Time, Version};
 
 use crate::check::Verdict;
 use crate::check::copies::Ledger;
@@ -34,8 +33,6 @@ pub struct Machine {
     pub lies: Lies,
     /// Messages sent, over all its lives.
     pub sent: u64,
-    /// What its servers have noted outside their disks.
-    pub unwitnessed: BTreeMap<ShardId, Version>,
     /// That of the latest map that its process has had.
     pub epoch: Epoch,
     life: u32,

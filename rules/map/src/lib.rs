@@ -4,10 +4,9 @@
 //! Only a leader runs the rules, and logs hold their results ([`MapEdit`]), so any rule may change.
 
 mod edits;
-pub mod fate;
 pub mod last_known;
-pub mod lone_lease;
 mod loss;
+pub mod majority_lease;
 mod members;
 mod moves;
 mod orders;
@@ -101,10 +100,6 @@ impl MapState {
                 if may_hold_given_up {
                     self.banish(released.into_iter(), update);
                 }
-            }
-            (Change::Withdrawn, Some(entry)) => {
-                entry.revision += 1;
-                update.shards.push(*entry);
             }
             (Change::Absent(server), Some(entry)) => {
                 if entry.involves(server) && !entry.has_in_sync(server) {

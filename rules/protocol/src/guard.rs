@@ -60,8 +60,10 @@ pub enum Guard {
     JumpEndsLeases,
     /// 11: a primary answers only under a lease from its mirror.
     PrimaryNeedsLease,
-    /// 11: one that has no mirror answers only under a lease from a majority of the coordinators.
-    LonePrimaryNeedsLease,
+    /// 11: it also needs a lease from a majority of the coordinators.
+    PrimaryNeedsMajority,
+    /// 11: its partner passes that lease on, in case only the partner reaches them.
+    PartnerPassesLease,
     /// 11: a coordinator gives that lease only once it has caught up.
     GiverHasCaughtUp,
     /// 11: it gives none for a term that an entry of its log may end, committed or not.
@@ -86,6 +88,8 @@ pub enum Guard {
     ReclaimNeedsVersion,
     /// 14: a mirror leaves the map before a write commits without it.
     DropMirrorInMap,
+    /// 14: a server drops no partner that has not answered it in the coordinators' epoch.
+    DroppedPartnerKnewEpoch,
     /// 14: a server that hears nobody gives no silent partner up.
     DeafServerProposesNothing,
     /// 14: one whose nodes echo no block waits for its partner to go first.
@@ -114,14 +118,8 @@ pub enum Guard {
     BehindDiskRefuses,
     /// 18: nor does one whose history has skipped a version that a node has seen.
     SkippedVersionRefuses,
-    /// 18: a lone primary commits only what its witness knows to be on its disk.
-    LoneCommitWitnessed,
-    /// 18: so does a whole pair, while the witness is in reach.
-    PairedCommitWitnessed,
-    /// 18: neither of a pair goes on alone with a write that has no witness, or beside the pair's lease.
-    PartingIsWitnessed,
-    /// 18: the hosts of a pair note how far it has got with no witness.
-    HostNotesUnwitnessed,
+    /// 18: a primary commits only what its witness knows to be on its disks.
+    CommitIsWitnessed,
     /// 18: a primary that cannot reach the witness tells it by way of its partner.
     PartnerRelaysFloor,
     /// 18: a primary that keeps raising the floor does not keep its mirror from taking over.

@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use onecopy_map_rules::fate::Fate;
-use onecopy_map_rules::lone_lease::LeaseRequest;
+use onecopy_map_rules::majority_lease::LeaseRequest;
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::lanes::{Route, ServerLane};
@@ -51,30 +50,17 @@ pub trait ServerNet: CopyObserver {
     fn close_peer(&mut self, peer: ServerLane);
     /// Leaves a report for every other lane to take before its next tick, in place of the last.
     fn report(&mut self, report: Arc<LaneReport>);
-    /// Tries once to get these to the coordinators; the machine repeats what still matters. The
-    /// shards' entries, changed or not, come back as a map update.
-    fn propose(&mut self, proposals: &[Proposal]);
-    /// The same, for one that puts a newcomer in the mirror's place.
-    fn propose_move(&mut self, proposal: Proposal);
-    /// The same, for one that drops a member, and that no leader of another epoch may get.
-    fn propose_in(&mut self, epoch: Epoch, proposal: Proposal);
+    /// Tries once to get these to the coordinators, if they are still in `epoch`. The machine repeats
+    /// what still matters. The shards' entries, changed or not, come back as a map update.
+    fn propose(&mut self, epoch: Epoch, proposals: &[Proposal]);
     /// That of the map which the process follows.
-    fn epoch(&self) -> Option<Epoch>;
-    /// What has become of this lane's proposals of this mirror, or of none, at this revision of a shard's entry.
-    fn fate(&self, shard: ShardId, revision: u64, mirror: Option<ServerId>) -> Fate;
-    /// Tries once to get this to every coordinator. Each may answer this lane with a promise.
+    fn epoch(&self) -> Epoch;
+    /// Tries once to get this to every coordinator. Each may answer with a promise.
     fn ask_lease(&mut self, request: LeaseRequest);
-    /// By when the coordinators' leader should next be heard. It is long past if they have none.
-    fn leader_due(&self) -> Time;
-    /// By when a majority of them should next have answered.
-    fn majority_due(&self) -> Time;
+    /// By when their leader and a majority should next be heard. It is long past if either is missed.
+    fn coordinators_due(&self) -> Time;
     /// Whether a majority has just said that it has not heard this server for a few seconds.
     fn is_silent_to_majority(&self, server: ServerId) -> bool;
-    /// Notes outside the data directory that both disks hold `position`, which the floor does not
-    /// cover. The note outlasts the process, and may not outlast a power cut.
-    fn note_unwitnessed(&mut self, shard: ShardId, position: Version);
-    /// The last such note of an earlier process, or zero.
-    fn unwitnessed(&self, shard: ShardId) -> Version;
 }
 
 /// The world, for the length of one event.

@@ -1,10 +1,9 @@
 //! A storage server's rules.
 //!
 //! For each shard that it stores, a server is the primary, the mirror or outside, as the committed
-//! map says. A primary answers only under its mirror's lease, or the coordinators' if it has
-//! none, commits a write only when it is
-//! durable on the whole in-sync set and no old copy is readable, and knows where each block's one
-//! cached copy is.
+//! map says. A primary answers only under leases from its mirror and from a majority of the
+//! coordinators. It commits a write only when that is durable on the whole in-sync set, the
+//! coordinators know so, and no old copy is readable. It knows where each block's one cached copy is.
 //!
 //! A process has one [`Server`] for each of its lanes, each over its own share of the shards.
 
@@ -34,7 +33,7 @@ use onecopy_protocol::guard::Guard;
 use onecopy_protocol::settings::ServerSettings;
 use onecopy_wire::lanes::LaneTable;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Volumes};
-use onecopy_wire::{LaneId, Member, NodeId};
+use onecopy_wire::{LaneId, Member, NodeId, ShardId, Version};
 pub use primary::{Contention, Readership};
 
 use self::lane::host::{Cx, Host};
@@ -62,7 +61,14 @@ impl Server {
     ) -> Self {
         let mut host = Host::new(io.now, me, lane, map, settings, arena);
         let cx = &mut Cx { now: io.now, net: io.net, disk: io.disk, host: &mut host };
+        cx.follow_epoch();
         Self { shards: Shards::new(cx, map), host }
+    }
+
+    /// The host has noted that both of a shard's disks held `position`, which counts as a node's word
+    /// would. Call it before the first event.
+    pub fn recall(&mut self, shard: ShardId, position: Version) {
+        self.shards.by_id.get_mut(&shard).into_iter().for_each(|it| it.recall(position));
     }
 
     /// A node's connection, if it has one.
@@ -125,7 +131,8 @@ impl Server {
     pub fn tick(&mut self, io: &mut ServerIo<'_>) {
         self.handle(io, |shards, cx| {
             cx.host.tick(cx.now);
-            cx.host.note_awake(cx.now, cx.net.epoch());
+            cx.follow_epoch();
+            shards.ask_for_lease(cx);
             cx.host.ram.sweep(cx.net, cx.host.settings.swept_slots);
             cx.purge_deleted_volumes();
             cx.report_standing();
@@ -166,9 +173,8 @@ impl Server {
             shards.send_due_beats(cx);
             let proposals: Vec<_> = shards.all().filter_map(|shard| shard.review(cx)).collect();
             if !proposals.is_empty() {
-                cx.net.propose(&proposals);
+                cx.net.propose(cx.host.epoch, &proposals);
             }
-            shards.ask_lone_leases(cx);
         }
         shards.report_floors(cx);
         result

@@ -4,7 +4,6 @@
 //! to. Its fence then counts from the last lease, so a proposal's unknown outcome is never a risk.
 
 mod inherited;
-mod shunning;
 
 use std::collections::VecDeque;
 
@@ -15,7 +14,6 @@ use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{PeerMessage, Record, ReportedRole, SyncReply, ToMirror, ToPrimary};
 use onecopy_wire::{BlockAddr, Content, ServerId, ShardId, Term, Time, Version, block::REGIONS};
 
-use self::shunning::Shunning;
 use crate::disk::{Loaded, Ticket};
 use crate::lane::host::Cx;
 use crate::repair::search::Wanted;
@@ -49,9 +47,6 @@ pub(crate) struct Mirror {
     agrees_from: Option<Version>,
     /// A later write is acknowledged only once the floor covers it. `None` until the first.
     pub last_mark: Option<Version>,
-    /// The last two marks on the stream. Both disks have the earlier, and no later write has been
-    /// acknowledged without a witness.
-    pub marks: [Version; 2],
     previous_term: PreviousTerm,
     pub inherited: Inherited,
     acks: VecDeque<(Ticket, Ack)>,
@@ -67,7 +62,6 @@ pub(crate) struct Mirror {
     warm: Vec<(BlockAddr, u8)>,
     /// Its position when it began to ask for the lead.
     first_claim: Option<Version>,
-    shunning: Shunning,
 }
 
 impl Mirror {
@@ -79,7 +73,6 @@ impl Mirror {
             start: entry.start,
             agrees_from: Some(entry.start),
             last_mark: None,
-            marks: [previous_term.committed.unwrap_or(Version::ZERO); 2],
             previous_term,
             inherited: Inherited::default(),
             acks: VecDeque::new(),
@@ -90,7 +83,6 @@ impl Mirror {
             attempt: 0,
             warm: Vec::new(),
             first_claim: None,
-            shunning: Shunning::default(),
         }
     }
 
@@ -114,8 +106,7 @@ impl Mirror {
         let primary = entry.primary.filter(|_| entry.mirror == Some(cx.host.me))?;
         assert_eq!(entry.term, self.term, "a mirror lasts one term");
         let is_shunned = cx.host.partners.of(self.shard, self.primary).is_shunned();
-        let has_failed =
-            self.shunning.review(cx, entry, is_shunned) || cx.host.has_failed(self.shard, primary);
+        let has_failed = is_shunned || cx.host.has_failed(self.shard, primary);
         if !has_failed && primary_reported_role != Some(ReportedRole::Yielded) {
             self.first_claim = None;
             return None;
@@ -149,22 +140,15 @@ impl Mirror {
             ReportedRole::Yielded => {
                 self.previous_term.note_yield(cx.disk.state(self.shard).position)
             }
-            ReportedRole::Following
-            | ReportedRole::Outside { .. }
-            | ReportedRole::Deferring
-            | ReportedRole::Parting => {}
+            ReportedRole::Following | ReportedRole::Outside { .. } | ReportedRole::Deferring => {}
         }
         false
     }
 
     pub fn on_message(&mut self, cx: &mut Cx<'_>, message: ToMirror<'_>) {
         match message {
-            ToMirror::Append { after, committed, mut record } => {
+            ToMirror::Append { after, committed, record } => {
                 self.note_committed(cx, committed);
-                if let Record::Mark { complete, .. } = &mut record {
-                    // A barrier may come in the middle of a resync.
-                    *complete &= cx.disk.state(self.shard).complete;
-                }
                 self.append(cx, after, &record);
             }
             ToMirror::Warm(addrs) => {
@@ -349,7 +333,7 @@ impl Mirror {
             self.inherited.add((*addr, version), block, ticket);
         }
         if let Record::Mark { .. } = record {
-            (self.last_mark, self.marks) = (Some(version), [self.marks[1], version]);
+            self.last_mark = Some(version);
         }
         self.gap = None;
         self.acknowledge(ticket, Ack::Position(version));

@@ -2,12 +2,10 @@
 
 use std::time::Duration;
 
-use onecopy_map_rules::fate::{Fate, leaves_one, named_mirror};
-use onecopy_protocol::guard::Guard;
 use onecopy_protocol::known_map::merge_entry;
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
-use onecopy_wire::peer::{PeerMessage, ReportedRole, ShardBeat, ToMirror};
+use onecopy_wire::peer::{ReportedRole, ShardBeat, ToMirror};
 use onecopy_wire::session::{Failure, Reply, Request};
 use onecopy_wire::{Member, NodeId, ServerId, Term, Time, Version};
 
@@ -18,6 +16,7 @@ use crate::repair::scrub::Scrub;
 use crate::repair::search::Repairs;
 use crate::replication::candidate::Candidate;
 use crate::replication::fence::{NodeReports, PreviousTerm};
+use crate::replication::majority_lease::MajorityLease;
 use crate::replication::partner::ReportedRoles;
 use crate::sessions::nodes::Caller;
 
@@ -34,6 +33,7 @@ pub(crate) enum Role {
 pub(crate) struct Shard {
     pub entry: ShardEntry,
     pub role: Role,
+    pub majority_lease: MajorityLease,
     pub repairs: Repairs,
     /// From when it was the mirror, until it is in sync with a partner again.
     pub inherited: Inherited,
@@ -45,8 +45,6 @@ pub(crate) struct Shard {
     pub was_paired: bool,
     /// When the members were last proposed, at the present revision.
     proposed: Option<Time>,
-    /// It has proposed to go on alone, at the present revision, and that may yet commit.
-    is_parting: bool,
 }
 
 impl Shard {
@@ -54,6 +52,7 @@ impl Shard {
         Self {
             entry,
             role: Role::Outside(Candidate::default()),
+            majority_lease: MajorityLease::default(),
             repairs: Repairs::default(),
             inherited: Inherited::default(),
             scrub: Scrub::default(),
@@ -62,15 +61,12 @@ impl Shard {
             node_reports: NodeReports::default(),
             was_paired: false,
             proposed: None,
-            is_parting: false,
         }
     }
 
-    /// The host's note counts as a node's word would. Call it when the process starts.
-    pub fn recall_unwitnessed(&mut self, cx: &Cx<'_>) {
-        let noted = cx.net.unwitnessed(self.entry.shard);
-        if noted > self.entry.floor && Guard::HostNotesUnwitnessed.holds() {
-            self.node_reports.note_seen(noted);
+    pub fn recall(&mut self, position: Version) {
+        if position > self.entry.floor {
+            self.node_reports.note_seen(position);
         }
     }
 
@@ -102,7 +98,6 @@ impl Shard {
         match &self.role {
             _ if self.defers(cx) == Some(true) => ReportedRole::Deferring,
             Role::Primary(primary) => primary.reported_role(),
-            Role::Mirror(_) if self.is_parting => ReportedRole::Parting,
             Role::Mirror(_) => ReportedRole::Following,
             Role::Outside(_) => ReportedRole::Outside {
                 position: cx.disk.state(self.entry.shard).complete_position(),
@@ -146,8 +141,7 @@ impl Shard {
             return;
         };
         let (entry, me) = (self.entry, Some(cx.host.me));
-        (self.proposed, self.is_parting, self.reported_roles) = (None, false, ReportedRoles::new());
-        self.note_pairing();
+        (self.proposed, self.reported_roles) = (None, ReportedRoles::new());
         self.repairs.hurry();
         if entry.involves(self.me) {
             cx.meet_peers(&entry);
@@ -178,10 +172,6 @@ impl Shard {
     fn change_role(&mut self, cx: &mut Cx<'_>, old: &ShardEntry) {
         let (entry, me) = (&self.entry, Some(cx.host.me));
         let old_role = std::mem::replace(&mut self.role, Role::Outside(Candidate::default()));
-        let unwitnessed = match &old_role {
-            Role::Mirror(mirror) if entry.mirror.is_some() => mirror.marks[0],
-            _ => Version::ZERO,
-        };
         let (previous_term, warm) = match old_role {
             Role::Mirror(mut mirror) if old.mirror == me => {
                 self.inherited = std::mem::take(&mut mirror.inherited);
@@ -197,8 +187,7 @@ impl Shard {
         };
         if entry.primary == me {
             let mut primary = Primary::new(cx, entry, previous_term, warm);
-            // A hand-over may have overtaken the old primary's floor.
-            primary.note_stored(cx, unwitnessed);
+            primary.on_majority_lease(cx, self.majority_lease.until(cx.host));
             self.role = Role::Primary(Box::new(primary));
         } else if entry.mirror == me {
             self.role = Role::Mirror(Mirror::new(entry, self.partner(), previous_term));
@@ -209,10 +198,6 @@ impl Shard {
     pub fn review(&mut self, cx: &mut Cx<'_>) -> Option<Proposal> {
         if cx.host.device.is_hung {
             return None;
-        }
-        if self.parting(cx) == Some(Fate::Dropped) {
-            self.is_parting = false;
-            self.note_pairing();
         }
         let (entry, reported_role) =
             (&self.entry, self.reported_roles.get(&self.partner()).copied());
@@ -228,9 +213,8 @@ impl Shard {
                 primary.review(cx, entry, &self.reported_roles, &mut self.node_reports)
             }
         };
-        let change = change.filter(|&it| cx.may_propose(&self.entry, it));
-        let change = self.withdraw_parting(cx, change).or(change)?;
-        if self.defers(cx) != Some(false) {
+        let change = change.filter(|&it| cx.may_propose(&self.entry, it))?;
+        if self.defers(cx) != Some(false) || self.awaits_partner(cx, change) {
             return None;
         }
         let change = self.floor_before(cx, change).map_or(change, Change::Floor);
@@ -238,88 +222,26 @@ impl Shard {
         if self.primary().is_some() && matches!(change, Change::Floor(_)) {
             return None;
         }
-        if self.primary().is_none() || matches!(change, Change::Members { .. } | Change::Withdrawn)
-        {
+        if self.primary().is_none() || matches!(change, Change::Members { .. }) {
             if self.proposed.is_some_and(|at| cx.now - at < PROPOSAL_GAP) {
                 return None;
             }
             self.proposed = Some(cx.now);
         }
-        if self.parts(change) {
-            // The primary must hear of it before any later acknowledgement.
-            if !std::mem::replace(&mut self.is_parting, true) {
-                cx.host.beat_now(self.entry.shard, self.partner());
-            }
-            self.note_pairing();
-        }
-        let proposal = Proposal { shard: self.entry.shard, revision: self.entry.revision, change };
-        if (self.parts(change) || self.replaces_mirror(change))
-            && let Some(epoch) = cx.host.epoch_for_parting(cx.now, self.entry.shard, self.partner())
-        {
-            cx.net.propose_in(epoch, proposal);
-            return None;
-        }
-        if self.replaces_mirror(change) {
-            cx.net.propose_move(proposal);
-            return None;
-        }
-        Some(proposal)
+        Some(Proposal { shard: self.entry.shard, revision: self.entry.revision, change })
     }
 
-    /// Whether the map may have it alone already, so that the pair's lease would prove nothing.
-    pub fn may_have_parted(&self, cx: &Cx<'_>) -> bool {
-        self.parting(cx) == Some(Fate::Sent) && Guard::PartingIsWitnessed.holds()
-    }
-
-    fn parting(&self, cx: &Cx<'_>) -> Option<Fate> {
-        self.is_parting.then(|| cx.net.fate(self.entry.shard, self.entry.revision, None))
-    }
-
-    /// Takes back a proposal to part that is no longer `wanted`, or that it cannot see through.
-    /// The partner passes that on, as it may be the only one to reach the coordinators.
-    fn withdraw_parting(&self, cx: &mut Cx<'_>, wanted: Option<Change>) -> Option<Change> {
-        let is_wanted = matches!(wanted, Some(Change::Members { .. }));
-        if !self.may_have_parted(cx)
-            || matches!(self.role, Role::Outside(_))
-            || is_wanted && cx.now <= cx.net.leader_due()
-            || self.proposed.is_some_and(|at| cx.now - at < PROPOSAL_GAP)
-        {
-            return None;
-        }
-        let ShardEntry { shard, revision, .. } = self.entry;
-        let change = Change::Withdrawn;
-        let relay = PeerMessage::Relay(Proposal { shard, revision, change });
-        cx.tell_partner(shard, self.partner(), &relay);
-        (!is_wanted).then_some(change)
-    }
-
-    fn parts(&self, change: Change) -> bool {
-        self.entry.mirror.is_some() && leaves_one(change)
-    }
-
-    fn replaces_mirror(&self, change: Change) -> bool {
-        let ShardEntry { mirror, newcomer, .. } = self.entry;
-        mirror.is_some() && newcomer.is_some() && named_mirror(change) == Some(newcomer)
-    }
-
-    /// The floor that the map needs first, if one disk would be left with unwitnessed writes.
+    /// Before one of a restarted pair goes on alone, the floor must cover what both disks hold.
+    /// Releases up to 0.3.0 acknowledged such writes with no witness.
     fn floor_before(&self, cx: &Cx<'_>, change: Change) -> Option<Version> {
-        let unwitnessed = match (&self.role, self.reported_roles.get(&self.partner())) {
-            _ if !self.parts(change) || !Guard::PartingIsWitnessed.holds() => return None,
-            (Role::Primary(primary), _) => primary.last_unwitnessed(),
-            (Role::Mirror(mirror), _) => mirror.marks[0],
-            (Role::Outside(_), Some(&ReportedRole::Outside { position })) => {
-                position?.min(cx.disk.state(self.entry.shard).position)
-            }
-            (Role::Outside(_), _) => return None,
+        let (Role::Outside(_), &ReportedRole::Outside { position }) =
+            (&self.role, self.reported_roles.get(&self.partner())?)
+        else {
+            return None;
         };
-        (unwitnessed > self.entry.floor).then_some(unwitnessed)
-    }
-
-    fn note_pairing(&mut self) {
-        let stays_paired = !self.is_parting
-            && self.reported_roles.get(&self.partner()) == Some(&ReportedRole::Following);
-        self.primary_mut().into_iter().for_each(|it| it.set_stays_paired(stays_paired));
+        let common = position?.min(cx.disk.state(self.entry.shard).position);
+        let parts = self.entry.mirror.is_some() && change.leaves_out(self.partner());
+        (parts && common > self.entry.floor).then_some(common)
     }
 
     pub fn on_request(&mut self, cx: &mut Cx<'_>, caller: Caller, request: Request<'_>) {
@@ -359,14 +281,12 @@ impl Shard {
     pub fn on_beat(&mut self, cx: &mut Cx<'_>, sender: Member, beat: ShardBeat) -> bool {
         if beat.entry.revision == self.entry.revision {
             self.reported_roles.insert(sender.server, beat.reported_role);
-            self.note_pairing();
         }
-        let may_have_parted = self.may_have_parted(cx);
         match &mut self.role {
             Role::Mirror(mirror)
                 if self.entry.primary == Some(sender) && self.entry.term == beat.entry.term =>
             {
-                mirror.on_reported_role(cx, beat.reported_role) && !may_have_parted
+                mirror.on_reported_role(cx, beat.reported_role)
             }
             Role::Primary(primary) if self.entry.mirror == Some(sender) => {
                 primary.on_mirror_damage(beat.damage);
@@ -378,7 +298,6 @@ impl Shard {
 
     pub fn on_link_changed(&mut self, cx: &mut Cx<'_>, peer: ServerId) {
         self.reported_roles.remove(&peer);
-        self.note_pairing();
         let is_partner = peer == self.partner();
         match &mut self.role {
             Role::Primary(primary) => primary.on_link_changed(cx, peer),
@@ -418,12 +337,7 @@ impl Shard {
             {
                 cx.note_loss(self.entry.shard, version);
             }
-            let before = mirror.marks[0];
             mirror.on_message(cx, message);
-            // The primary acknowledges only after this disk's answer to the mark.
-            if mirror.marks[0] > before.max(self.entry.floor).max(self.entry.start) {
-                cx.net.note_unwitnessed(self.entry.shard, mirror.marks[0]);
-            }
         }
     }
 

@@ -429,9 +429,15 @@ pub enum Change {
     /// The holders have read all their blocks and their disks are sound, so the former holders may
     /// free theirs.
     Released,
-    /// A server takes back its proposal to go on alone. The new revision voids it.
-    Withdrawn,
     /// The proposer is there, with this standing. The shard plays no part. The revision is that of
     /// the servers if it has freed every shard that has left it, and otherwise zero.
     Standing(ServerId, Standing),
+}
+
+impl Change {
+    /// Whether it names an in-sync set without `server`.
+    pub fn leaves_out(self, server: ServerId) -> bool {
+        let Self::Members { primary, mirror, .. } = self else { return false };
+        primary.server != server && mirror.is_none_or(|it| it.server != server)
+    }
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::history::MapMark;
+use crate::history::{Epoch, MapMark};
 use crate::inspect::Damage;
 use crate::map::{Proposal, ShardEntry, Volumes};
 use crate::receipts::{Receipts, WriteId};
@@ -21,6 +21,8 @@ pub enum PeerMessage<'a> {
         roster_revision: u64,
         /// The shards that the sender will not take over for one lease.
         shards: Vec<(ShardId, Term)>,
+        /// What was left then of the coordinators' lease for the terms that the receiver leads.
+        from_majority: Vec<(ShardId, Term, std::time::Duration)>,
     },
     /// From a shard's primary in this term.
     ToMirror(ShardId, Term, #[serde(borrow)] ToMirror<'a>),
@@ -88,6 +90,8 @@ pub struct Beat {
     pub sent: Time,
     /// The `sent` of the last heartbeat that this link has brought it.
     pub answers: Time,
+    /// That of the coordinators whose map it has accepted.
+    pub epoch: Epoch,
     /// How many database nodes it has heard lately.
     pub nodes_heard: u32,
     /// It has missed the receiver's last heartbeats.
@@ -181,8 +185,6 @@ pub enum ReportedRole {
     /// It is in sync, but its files have gone. Its restarted partner has every acknowledged write,
     /// and should lead.
     Deferring,
-    /// It takes the primary's writes, but its proposal to lead alone may yet commit.
-    Parting,
 }
 
 /// A change to a shard's disk, as it is mirrored and stored.

@@ -30,6 +30,7 @@ pub struct Status {
     /// The state of the worst shard.
     pub verdict: Verdict,
     /// Every shard has both copies in sync, on servers that answered and know of no damage.
+    /// None waits for a majority of the coordinators.
     pub healthy: bool,
     /// It is healthy, every shard is in full service at its usual primary, none is moving, no node
     /// misses a server, and the coordinators have a leader that every server hears, and none that is
@@ -143,9 +144,10 @@ impl Status {
         map: Option<ClusterMap>,
     ) -> Self {
         let (shards, damage) = (Shards::of(&census), Damage::of(&census));
-        let healthy = shards.unprotected.is_empty() && damage.is_empty();
+        let is_halted = !coordinators.iter().any(|it| it.leader) && !shards.not_serving.is_empty();
+        let healthy = shards.unprotected.is_empty() && damage.is_empty() && !is_halted;
         let stopped = |shard| shards.not_serving.binary_search(shard).is_ok();
-        let verdict = match (healthy, shards.unprotected.iter().any(stopped)) {
+        let verdict = match (healthy, is_halted || shards.unprotected.iter().any(stopped)) {
             (true, _) => Verdict::Healthy,
             (false, false) => Verdict::Degraded,
             (false, true) => Verdict::Unavailable,

@@ -120,14 +120,14 @@ pub(crate) fn warnings(status: &Status, census: &Census) -> Vec<Warning> {
     let coordinators =
         status.coordinators.iter().map(|it| (it.id, it.state, it.problem.as_deref()));
     let coordinators = Vec::from_iter(coordinators);
-    let mut all = Vec::from_iter(not_serving(status));
+    let mut all = Vec::from_iter(no_leader(status));
+    all.extend(not_serving(status));
     all.extend(damage::lost_warning(status));
     all.extend(unprotected(status));
     all.extend(damage::damaged_warning(status));
     all.extend(damage::suspect_warning(status));
     all.extend(damage::rereading_warning(status));
     all.extend(damage::uncompared_warning(status));
-    all.extend(no_leader(status));
     all.extend(fileless::warning(status, census));
     all.extend(troubled("server", &Vec::from_iter(servers), SERVER_TROUBLES));
     all.extend(troubled("coordinator", &coordinators, &COORDINATOR_TROUBLES));
@@ -153,8 +153,8 @@ fn not_serving(Status { shards, .. }: &Status) -> Option<Warning> {
         code: "not-serving",
         cause: format!("{count} of {total} shards have no primary in full service"),
         remedy: "a start, takeover or hand-back needs up to 5 s; after that, see the other warnings. \
-                 A server that logs `this server was paused` waits for its partner, or for \
-                 `onecopy declare-lost` on that",
+                 The shards of a server that failed while the coordinators all restarted or changed \
+                 wait for it, or for `onecopy declare-lost`",
     })
 }
 
@@ -181,10 +181,22 @@ fn since(unix_seconds: u64) -> String {
 }
 
 fn no_leader(status: &Status) -> Option<Warning> {
+    let those = |state, words| {
+        let ids = status.coordinators.iter().filter(move |it| it.state == state).map(|it| it.id);
+        name_some("coordinator", ids)
+            .map_or_else(String::new, |names| format!("; {words}: {names}"))
+    };
     (!status.has_leader()).then(|| Warning {
         code: "no-leader",
-        cause: "the coordinators have no leader, so nothing can fail over, start or resize".into(),
-        remedy: "start the missing coordinators; shards in service go on meanwhile",
+        cause: format!(
+            "the coordinators have no leader, and without a majority of them every read and write \
+             waits{}{}",
+            those(CoordinatorState::Unreachable, "missing"),
+            those(CoordinatorState::Recovering, "restarted, and waiting for the others")
+        ),
+        remedy: "run `onecopy coordinator --id K --data DIR` for each missing one; if its disk or \
+                 host is gone, use an empty DIR on any host that its address leads to; if all run, \
+                 check the network between them",
     })
 }
 

@@ -109,7 +109,7 @@ fn silent_processes_are_named_and_not_taken_for_empty() {
     assert_eq!((status.verdict, status.healthy), (Verdict::Unavailable, false));
     assert_eq!(status.servers[1].state, ServerState::Silent);
     let codes = Vec::from_iter(status.warnings.iter().map(|warning| warning.code));
-    assert_eq!(codes, ["not-serving", "unprotected", "no-leader", "server-silent"]);
+    assert_eq!(codes, ["no-leader", "not-serving", "unprotected", "server-silent"]);
 }
 
 #[test]

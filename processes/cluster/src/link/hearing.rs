@@ -8,7 +8,7 @@ use std::time::Duration;
 use onecopy_os::clock;
 use onecopy_wire::{ServerId, Time};
 
-use super::MapLink;
+use super::{MapLink, State};
 use crate::messages::KEEPALIVE;
 
 /// How long an answer counts, unless the next comes sooner.
@@ -31,14 +31,15 @@ impl LastAnswers {
 }
 
 impl MapLink {
-    /// By when a majority should next have answered. It is long past if none is in reach.
-    pub fn majority_due(&self) -> Time {
+    /// By when a majority and a leader should next have been heard. It is long past if either is not
+    /// in reach.
+    pub fn coordinators_due(&self) -> Time {
         let voters = self.0.roster.voter_set().ids();
-        let hearing = &self.0.state.lock().hearing;
+        let State { hearing, leader_heard, .. } = &*self.0.state.lock();
         let answered = |id| hearing.answers.get(id).map_or(hearing.started, |(at, _)| *at);
         let mut times = Vec::from_iter(voters.iter().map(answered));
         times.sort_unstable_by(|one, other| other.cmp(one));
-        times[voters.len() / 2] + KEEPALIVE
+        times[voters.len() / 2].min(*leader_heard) + KEEPALIVE
     }
 
     /// Whether a majority has just said that it does not hear this server.

@@ -1,6 +1,6 @@
-//! Carries a lone primary's requests for a lease to every coordinator, and their promises back.
+//! Carries a server's requests for a lease to every coordinator, and their promises back.
 
-use onecopy_map_rules::lone_lease::{LeaseRequest, Promise};
+use onecopy_map_rules::majority_lease::{LeaseRequest, Promise};
 
 use super::{MapLink, Shared};
 use crate::messages::FromLink;

@@ -101,7 +101,6 @@ impl Shared {
                 self.roster.trust(to.id, after(KEEPALIVE))?;
                 is_trusted = true;
             }
-            let is_confirmed = matches!(message, ToLink::Confirmed);
             match message {
                 ToLink::Epoch(epoch) => {
                     self.roster.amend(&self.credential, to.id, |it| it.epoch = epoch);
@@ -115,7 +114,7 @@ impl Shared {
                 ToLink::Update(mark, update) => self.deliver(mark, update),
                 ToLink::Answer(number, answer) => self.note_answer(number, answer),
                 ToLink::Promise(promise) => self.note_promise(to.id, promise),
-                ToLink::StillHere | ToLink::Confirmed => {}
+                ToLink::StillHere => {}
                 ToLink::Silent(servers) => self.state.lock().hearing.note(to.id, servers),
                 ToLink::Challenge => {
                     own_run.inspect(|own| line.send_or_hang_up(&FromLink::Alive(own.run())));
@@ -134,8 +133,7 @@ impl Shared {
             let mut state = self.state.lock();
             if state.leader().is_some_and(|leader| Arc::ptr_eq(leader, &line)) {
                 self.credential.note_leader_heard();
-                state.proposals.drop_unless_for(epoch);
-                state.release_proposals(&line, is_confirmed);
+                state.release_proposals(&line, epoch);
             }
         }
         Ok(())

@@ -16,13 +16,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use onecopy_auth::Credential;
-use onecopy_map_rules::fate::Fate;
 use onecopy_net::Connection;
 use onecopy_os::clock;
 use onecopy_os::sync::{Condvar, Mutex};
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, ShardEntry};
-use onecopy_wire::{ServerId, ShardId, Time};
+use onecopy_wire::{ServerId, Time};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::calls::LinkCalls;
@@ -31,7 +30,7 @@ pub use self::own_run::OwnRun;
 use self::proposals::Proposals;
 use self::stranded::Stranded;
 use crate::connection::{Failure, after};
-use crate::messages::{Answer, FromLink, KEEPALIVE, MAX_PROPOSALS, MapMark, Reign};
+use crate::messages::{Answer, FromLink, MAX_PROPOSALS, MapMark, Reign};
 use crate::race::FirstTry;
 use crate::roster::Roster;
 use crate::{ClusterFile, Control, ControlError, CoordinatorEntry};
@@ -209,44 +208,12 @@ impl MapLink {
     ///
     /// They leave only once the leader has been heard since. A server that can send but not hear
     /// would otherwise take shards from healthy partners, and never learn that it must serve them.
-    /// One to part also waits until a majority has confirmed that leader.
-    pub fn propose(&self, proposals: &[Proposal]) {
-        self.hold(proposals, false, None);
-    }
-
-    /// The same, for one that puts a newcomer in the mirror's place. It too waits for that majority.
-    pub fn propose_move(&self, proposal: Proposal) {
-        self.hold(&[proposal], true, None);
-    }
-
-    /// The same, for one that drops a member, and that no leader of another epoch may get.
-    pub fn propose_in(&self, epoch: Epoch, proposal: Proposal) {
-        self.hold(&[proposal], true, Some(epoch));
-    }
-
-    fn hold(&self, proposals: &[Proposal], are_moves: bool, epoch: Option<Epoch>) {
+    /// They were judged in `epoch`, and no leader of another gets them.
+    pub fn propose(&self, epoch: Epoch, proposals: &[Proposal]) {
         let (mut state, now) = (self.0.state.lock(), Instant::now());
-        state.proposals.hold(proposals, are_moves, now);
-        epoch.inspect(|&epoch| state.proposals.bind(proposals, epoch));
-        if let Some(leader) = state.leader() {
-            leader.send_or_hang_up(&FromLink::Ping);
-            if state.proposals.need_majority(now) {
-                leader.send_or_hang_up(&FromLink::Confirm);
-            }
-        }
+        state.proposals.hold(epoch, proposals, now);
+        state.leader().inspect(|leader| leader.send_or_hang_up(&FromLink::Ping));
         state.review_stranding(now);
-    }
-
-    /// What has become of its proposals of this mirror, or of none, at this revision of a shard's entry.
-    pub fn fate(&self, shard: ShardId, revision: u64, mirror: Option<ServerId>) -> Fate {
-        let state = self.0.state.lock();
-        // Read under the lock, so that one that is called dropped can no longer leave.
-        state.proposals.fate(shard, revision, mirror, Instant::now())
-    }
-
-    /// By when a leader should next be heard. It is long past if there is none in reach.
-    pub fn leader_due(&self) -> Time {
-        self.0.state.lock().leader_heard + KEEPALIVE
     }
 }
 
@@ -257,9 +224,9 @@ impl State {
     }
 
     /// Sends the held proposals to the leader, which has just been heard.
-    fn release_proposals(&mut self, leader: &Connection, is_confirmed: bool) {
+    fn release_proposals(&mut self, leader: &Connection, epoch: Option<Epoch>) {
         (self.leader_heard, self.stranded) = (clock::now(), None);
-        for batch in self.proposals.release(is_confirmed, Instant::now()).chunks(MAX_PROPOSALS) {
+        for batch in self.proposals.release(epoch, Instant::now()).chunks(MAX_PROPOSALS) {
             leader.send_or_hang_up(&FromLink::Propose(batch.to_vec()));
         }
     }

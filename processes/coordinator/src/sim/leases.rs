@@ -1,4 +1,4 @@
-//! Lone primaries that never hear of their end, and go on asking every coordinator for a lease.
+//! Primaries that never hear of their end, and go on asking every coordinator for a lease.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use onecopy_cluster::messages::{Answer, Call, MapMark};
-use onecopy_map_rules::lone_lease::{LeaseRequest, LoneTerm, Promises};
+use onecopy_map_rules::majority_lease::{KnownTerm, LeaseRequest, Promises};
 use onecopy_map_rules::{Action, Order};
 use onecopy_protocol::timing::{HEARTBEAT, LEASE, after_drift};
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
@@ -30,7 +30,7 @@ const STRAGGLERS: usize = 4;
 
 struct Holder {
     primary: Member,
-    term: LoneTerm,
+    term: KnownTerm,
     /// Without one it passes for a process of whichever epoch a coordinator is in.
     seen: Option<MapMark>,
     promises: Promises,
@@ -59,7 +59,7 @@ async fn take_over() -> Holder {
         let primary = Member { server, incarnation };
         let ShardEntry { shard, term, revision, floor, .. } = entry;
         if entry.primary == Some(primary) {
-            let (term, promises) = (LoneTerm { shard, term, revision }, Promises::default());
+            let (term, promises) = (KnownTerm { shard, term }, Promises::default());
             return Holder {
                 primary,
                 term,
@@ -109,13 +109,13 @@ fn ask(holder: &Rc<RefCell<Holder>>) {
         ledger.is_formed() && !it.term.stands_in(ledger.state.map())
     });
     it.ended = it.ended.or(has_ended.then_some(asked));
-    let (seen, request) =
-        (it.seen, LeaseRequest { primary: it.primary, asked, terms: vec![it.term] });
+    let (server, seen, request) =
+        (it.primary.server, it.seen, LeaseRequest { asked, terms: vec![it.term] });
     for id in (0..).zip(nodes).filter_map(|(id, node)| node.map(|_| id)) {
         let (holder, request) = (Rc::clone(holder), request.clone());
         let answer = visit(id, move |node| async move {
             let seen = seen.unwrap_or_else(|| node.machine.ledger.borrow().mark());
-            leases::promise(&node, seen, request)
+            leases::promise(&node, server, seen, request)
         });
         scheduler::spawn(Owner::Harness, async move {
             let Ok(Some(promise)) = answer.await else { return };

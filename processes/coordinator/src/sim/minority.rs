@@ -222,14 +222,14 @@ pub async fn all_distant() {
     pass();
 }
 
-/// A failover waits for this confirmation.
+/// A server's start waits for this confirmation.
 pub async fn distant_confirmation() {
     calm(3).await;
     let leader = with(|world| world.leader()).expect("a calm cluster has a leader");
     with(|world| world.machines.values_mut().for_each(|it| it.distance = SLIGHT_DISTANCE));
     for _ in 0..20 {
         sleep(Duration::from_millis(with(|world| world.rng.random_range(0..500)))).await;
-        if leader.confirm_patiently().await.is_err() {
+        if leader.confirm().await.is_err() {
             with(|world| world.broken("slow: a majority did not confirm its leader".into()));
         }
     }
@@ -246,12 +246,12 @@ async fn far_apart() -> Arc<Node> {
     with(|world| world.leader()).expect("distant coordinators have a leader")
 }
 
-/// The steps of a failover, again and again: a confirmation, and a proposal that leaves just after it.
+/// Again and again: a confirmation, and a proposal that leaves just after it.
 pub async fn distant_failovers() {
     let leader = far_apart().await;
     for floor in 1..=20 {
         let change = Change::Floor(Version(floor));
-        let is_confirmed = leader.confirm_patiently().await.is_ok();
+        let is_confirmed = leader.confirm().await.is_ok();
         sleep(with(|world| world.any_span(Duration::from_millis(800)))).await;
         let proposal = Proposal { shard: ShardId(0), revision: 0, change };
         if !is_confirmed || !leader.proposals.submit(vec![proposal]).await {

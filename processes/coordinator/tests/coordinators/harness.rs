@@ -269,6 +269,10 @@ impl Watcher {
         self.first.shards[shard.0 as usize]
     }
 
+    pub fn propose(&self, proposals: &[Proposal]) {
+        self.link.propose(self.link.mark().epoch, proposals);
+    }
+
     /// Repeats a proposal until the shard's revision has moved, and returns its entry.
     pub fn swap(&self, proposal: Proposal) -> ShardEntry {
         let moved =
@@ -282,7 +286,7 @@ impl Watcher {
             }
             assert!(started.elapsed() < EVENTUALLY, "no answer to {proposal:?}");
             if repeat <= Instant::now() {
-                self.link.propose(&[proposal]);
+                self.propose(&[proposal]);
                 repeat = Instant::now() + Duration::from_millis(100);
             }
             self.heard.1.wait_until(&mut heard, repeat);

@@ -37,7 +37,7 @@ fn a_proposal_that_changes_nothing_is_still_answered() {
     let floor = Proposal { shard: ShardId(3), revision: 0, change: Change::Floor(Version(9)) };
     let nowhere = Proposal { shard: ShardId(u32::MAX), ..floor };
     let answer = eventually("an answer", || {
-        server.link.propose(&[nowhere, floor]);
+        server.propose(&[nowhere, floor]);
         server.updates().pop()
     });
     let [entry] = answer.shards[..] else { panic!("{answer:?}") };
@@ -53,7 +53,7 @@ fn an_idle_node_hears_of_a_floor_that_has_risen_far() {
     for floor in [Version(500), Version(1000)] {
         let report = Proposal { shard: ShardId(3), revision: 0, change: Change::Floor(floor) };
         eventually("the node hears of it", || {
-            server.link.propose(&[report]);
+            server.propose(&[report]);
             node.updates().pop().filter(|it| it.shards.iter().map(|it| it.floor).eq([floor]))
         });
     }
@@ -84,7 +84,7 @@ fn nothing_leaves_a_leader_without_a_majority() {
     followers.iter().for_each(|&id| cluster.freeze(id));
     let proposal = takeover(&server.first_entry(ShardId(0)), 1);
     // Far more than the queues hold. It must neither block nor break anything.
-    server.link.propose(&vec![proposal; 1_000_000]);
+    server.propose(&vec![proposal; 1_000_000]);
     let late = start_link(&cluster.file, Interest::Everything, drop);
     assert!(late.first_map(Duration::from_secs(3)).is_err());
     assert_eq!(server.updates(), []);
@@ -127,7 +127,7 @@ fn a_link_takes_nothing_from_coordinators_that_were_all_set_back() {
     cluster.start(0);
     // The other history grows longer than the one that the link has seen.
     for n in 0..50 {
-        server.link.propose(&[takeover(&server.first_entry(ShardId(1)), 1)]);
+        server.propose(&[takeover(&server.first_entry(ShardId(1)), 1)]);
         cluster.control.create_volume(&format!("v{n}"), 1).unwrap();
     }
     std::thread::sleep(Duration::from_secs(2));

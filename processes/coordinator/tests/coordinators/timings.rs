@@ -128,7 +128,8 @@ fn a_thousand_links() {
     let propose_and_wait = |entries: &[onecopy_wire::map::ShardEntry]| {
         timed(|| {
             for entry in entries {
-                servers[entry.home[0].0 as usize].propose(&[takeover(entry, 1)]);
+                let link = &servers[entry.home[0].0 as usize];
+                link.propose(link.mark().epoch, &[takeover(entry, 1)]);
             }
             let mut missing = entries.len() * nodes.len();
             while missing > 0 {

@@ -16,6 +16,7 @@ use crate::lane::{Lane, Machine};
 use crate::mail::{Letter, News, ToFront};
 use crate::network::{Network, Remote};
 use crate::partners::Partners;
+use crate::positions::Positions;
 use crate::process::Process;
 
 /// What one lane has of its own before the store is open.
@@ -36,7 +37,12 @@ pub struct Site<'a> {
 }
 
 impl Site<'_> {
-    pub fn build(&self, parts: Vec<Parts>, store: Tiers) -> Result<Vec<Lane>, ServerError> {
+    pub fn build(
+        &self,
+        parts: Vec<Parts>,
+        store: Tiers,
+        unwitnessed: &Positions,
+    ) -> Result<Vec<Lane>, ServerError> {
         self.process.route_promises();
         let table = &self.process.table;
         let stores = store.into_lanes(table.count(), |shard| table.lane_of(shard).0.into())?;
@@ -49,8 +55,9 @@ impl Site<'_> {
             let mut net = Network { lane: id, links, partners, process, copy_log: parts.copy_log };
             let mut io = ServerIo { now: clock::now(), net: &mut net, disk: &mut store };
             let settings = self.file.server_settings();
-            let server =
+            let mut server =
                 Server::new(&mut io, me, (id, table.clone()), self.map, settings, parts.arena);
+            unwitnessed.iter().for_each(|(&shard, &position)| server.recall(shard, position));
             server.claim_ram(&mut self.process.ram_pool.lock());
             let machine = Machine { server, net, store, lease_clock: LeaseClock::default() };
             let (news, waker) = self.to_front.clone();

@@ -35,9 +35,8 @@ use crate::mail::Mailbox;
 use crate::map_ancestry::MapAncestry;
 use crate::original::{self, Search};
 use crate::places::Places;
-use crate::positions::{self, PositionNote, UNWITNESSED};
 use crate::process::{Flags, Process};
-use crate::{ServerError, arena, known, labels, orderly_stop, restore};
+use crate::{ServerError, arena, known, labels, orderly_stop, positions, restore};
 
 /// How often a server that has no map yet looks whether it should stop.
 const STOP_CHECK: Duration = Duration::from_millis(100);
@@ -101,6 +100,7 @@ pub fn start(
     check_domain(file, id, &map)?;
     map_ancestry.begin(|| map_link.mark(), parts.iter().map(|it| it.poller.waker()).collect())?;
     let history = map_link.mark().history;
+    let unwitnessed = positions::unwitnessed(&map_ancestry.directories, history)?;
     floor_writer.start(&map_ancestry.directories, history, &map.shards)?;
     if !map.servers.by_id.contains_key(&id) {
         tracing::warn!("server {id} gets no shards until you run `onecopy add-server` for it");
@@ -112,7 +112,6 @@ pub fn start(
         health_files: HealthFiles::open(directories, store.health(), file.scrub_period)?,
         table: LaneTable::deal(id, &map.shards, count),
         own_run,
-        unwitnessed: PositionNote::open(&map_ancestry.directories, history, UNWITNESSED)?,
         map_ancestry,
         map_link,
         places: Places::new(open_files, count),
@@ -124,7 +123,7 @@ pub fn start(
     let (links, (sender, news)) = (Links::new(&poller, credential), mpsc::channel());
     let to_front = (sender, poller.waker());
     let site = Site { process: &process, file, map: &map, front_links: &links, to_front };
-    let lanes = site.build(parts, store)?;
+    let lanes = site.build(parts, store, &unwitnessed)?;
     let listener = port.listen().map_err(cannot_listen)?;
     tracing::info!(
         "server {id} listens on {address} with {count} lanes, as incarnation {}",

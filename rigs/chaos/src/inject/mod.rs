@@ -136,12 +136,11 @@ impl<'a> Injection<'a> {
         self.victims = victims.into();
         let least = match self.kind {
             Kind::Stall | Kind::Restart => PAST_A_LEASE.mul_f64(self.chance),
-            Kind::FreezeCoordinators | Kind::DiskFull | Kind::FreezeNode | Kind::CutNode => {
-                PAST_A_LEASE
-            }
+            Kind::DiskFull | Kind::FreezeNode | Kind::CutNode => PAST_A_LEASE,
+            kind if kind.may_stop_service() => PAST_A_LEASE,
             _ => Duration::ZERO,
         };
-        if !matches!(self.kind, Kind::Stall | Kind::Restart) {
+        if self.kind != Kind::Stall && !self.kind.may_stop_service() {
             self.stage.await_service(victims)?;
             // The victim must miss some writes, or it has nothing to catch up on.
             sleep(self.options.calm);
@@ -249,7 +248,8 @@ impl<'a> Injection<'a> {
         let names = |parties: &[Party]| Vec::from_iter(parties.iter().map(Party::to_string));
         let hit_node = self.victims.contains(&self.node);
         let excused = match kind {
-            Kind::Restart | Kind::KillSurvivors | Kind::UnmountedCluster => Excused::Everybody,
+            Kind::KillSurvivors | Kind::UnmountedCluster => Excused::Everybody,
+            _ if kind.may_stop_service() => Excused::Everybody,
             Kind::DiskFull => Excused::Writes,
             _ if hit_node => Excused::Nodes(names(&[self.node])),
             _ => Excused::Nobody,

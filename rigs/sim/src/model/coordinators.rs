@@ -7,16 +7,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use onecopy_map_rules::lone_lease::{Giver, LeaseRequest, Promise};
+use onecopy_map_rules::majority_lease::{Giver, LeaseRequest, Promise};
 use onecopy_map_rules::{Action, MapState, Order, VolumeEdit, VolumeRef};
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ServerInfo, Servers, ShardEntry};
-use onecopy_wire::{BlockAddr, LaneId, ServerId, ShardId, Term, Time, VolumeId};
+use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Time, VolumeId};
 
 use crate::config::Config;
 use crate::coverage::Path;
 use crate::dice::ms;
-use crate::timeline::{Event, Host, Input, LaneInput, Process};
+use crate::timeline::{Event, Host, Input, Process};
 use crate::trace::Short;
 use crate::world::World;
 
@@ -42,9 +42,14 @@ pub struct Coordinators {
     epoch: Epoch,
     /// Every update so far, to be sent again late.
     past: Vec<Rc<MapUpdate>>,
+    /// How many of those each host has been sent.
+    told: BTreeMap<Host, usize>,
+    /// A copy of their disks, and how many updates there had been.
+    backup: Option<(MapState, usize)>,
     /// Watchers that have missed an update.
     behind: BTreeSet<Host>,
-    /// Processes that they neither tell nor hear, as another has taken their server's name.
+    /// Processes that they neither tell nor hear, as another has taken their server's name, or as
+    /// they refuse the map.
     barred: BTreeSet<Host>,
     /// Since when each server's heartbeats have not come.
     silent_since: BTreeMap<Host, Time>,
@@ -55,6 +60,8 @@ pub struct Coordinators {
     pub detours: BTreeMap<Host, Duration>,
     /// The outdated maps that stopped servers will start on.
     held: BTreeMap<Host, ClusterMap>,
+    /// They are stopped only for want of a leader.
+    pub is_electing: bool,
     orders: u64,
     /// Calls that have reached them.
     pub calls: u64,
@@ -85,6 +92,8 @@ impl Coordinators {
             state: MapState::new(ClusterMap { shards, servers, ..ClusterMap::default() }),
             epoch: Epoch::default(),
             past: Vec::new(),
+            told: BTreeMap::new(),
+            backup: None,
             behind: BTreeSet::new(),
             barred: BTreeSet::new(),
             silent_since: BTreeMap::new(),
@@ -92,6 +101,7 @@ impl Coordinators {
             in_flight: BTreeMap::new(),
             detours: BTreeMap::new(),
             held: BTreeMap::new(),
+            is_electing: false,
             orders: 0,
             calls: 0,
             proposed: 0,
@@ -116,6 +126,21 @@ impl Coordinators {
     /// The map that a server starts on.
     pub fn first_map(&self, host: Host) -> &ClusterMap {
         self.held.get(&host).unwrap_or(self.map())
+    }
+
+    pub fn back_up(&mut self) {
+        self.backup = Some((self.state.clone(), self.past.len()));
+    }
+
+    /// Whoever has heard of a later change refuses their map from now on. Returns the shards whose
+    /// members it has forgotten.
+    pub fn set_back(&mut self) -> Vec<ShardId> {
+        let Some((state, updates)) = self.backup.take() else { return Vec::new() };
+        let later = std::mem::replace(&mut self.state, state);
+        self.past.truncate(updates);
+        self.barred.extend(self.told.iter().filter(|it| *it.1 > updates).map(|it| *it.0));
+        let entries = later.map().shards.iter().zip(&self.map().shards);
+        entries.filter(|(new, old)| new.revision != old.revision).map(|it| it.0.shard).collect()
     }
 
     pub fn bar(&mut self, host: Host) {
@@ -145,9 +170,11 @@ impl Coordinators {
 
 impl World {
     pub fn reaches_map(&self, host: Host) -> bool {
-        self.is_awake(Host::Coordinators)
-            && !self.network.is_cut(Host::Coordinators, host)
-            && !self.coordinators.is_barred(host)
+        self.is_awake(Host::Coordinators) && self.would_hear_map(host)
+    }
+
+    fn would_hear_map(&self, host: Host) -> bool {
+        !self.network.is_cut(Host::Coordinators, host) && !self.coordinators.is_barred(host)
     }
 
     /// They have all restarted. Each watcher hears of that with the map that it is sent next.
@@ -174,17 +201,10 @@ impl World {
         }
     }
 
-    /// By when, on its own clock, a server should next hear their leader.
-    pub fn leader_due(&self, host: Host) -> Time {
-        self.due_after(host, self.coordinators.deaf_since.get(&host))
-    }
-
-    /// The same for their answers to its heartbeats, which need both directions.
-    pub fn majority_due(&self, host: Host) -> Time {
-        self.due_after(host, self.coordinators.silent_since.get(&host)).min(self.leader_due(host))
-    }
-
-    fn due_after(&self, host: Host, broken: Option<&Time>) -> Time {
+    /// By when, on its own clock, a server should next hear them. That needs both directions.
+    pub fn coordinators_due(&self, host: Host) -> Time {
+        let Coordinators { silent_since, deaf_since, .. } = &self.coordinators;
+        let broken = silent_since.get(&host).into_iter().chain(deaf_since.get(&host)).min();
         let ago = broken.map_or(Duration::ZERO, |&at| self.timeline.now() - at);
         Time((self.clock(host) + KEEPALIVE).0.saturating_sub(ago.as_nanos() as u64))
     }
@@ -226,23 +246,24 @@ impl World {
         changed
     }
 
-    pub fn ask_lease(&mut self, host: Host, lane: LaneId, request: LeaseRequest) {
+    pub fn ask_lease(&mut self, host: Host, request: LeaseRequest) {
         self.machine_mut(host).sent += 1;
         let lost = self.network.is_cut(host, Host::Coordinators) || self.mishap();
         if let (Some(process), false) = (self.process(host), lost) {
-            let delay = self.map_delay();
-            self.timeline.after(delay, Event::AskLease(process, lane, request));
+            let (delay, epoch) = (self.map_delay(), self.machine(host).epoch);
+            self.timeline.after(delay, Event::AskLease(process, epoch, request));
         }
     }
 
     /// Their own simulator has the givers that lag, restart and lose their disks.
-    pub fn promise(&mut self, to: Process, lane: LaneId, request: LeaseRequest) {
+    pub fn promise(&mut self, to: Process, epoch: Epoch, request: LeaseRequest) {
         let LeaseRequest { asked, mut terms, .. } = request;
         terms.retain(|term| term.stands_in(self.coordinators.map()));
-        if self.reaches_map(to.host) {
+        let has_majority = self.is_awake(Host::Coordinators) || self.coordinators.is_electing;
+        if has_majority && self.would_hear_map(to.host) && epoch == self.coordinators.epoch {
             let giver = Giver { id: 0, run: 0, generation: 0, voters: 1, fellows: Vec::new() };
             let promise = Promise { giver, asked, terms };
-            let input = Input::Lane(lane, LaneInput::Promise(promise.into()));
+            let input = Input::Promise(promise.into());
             let delay = self.map_delay();
             self.timeline.after(delay, Event::Input(to, input));
         }
@@ -293,6 +314,7 @@ impl World {
             self.coordinators.behind.insert(host);
         } else if self.machine(host).running {
             self.machine_mut(Host::Coordinators).sent += 1;
+            self.coordinators.told.insert(host, self.coordinators.past.len());
             let delay = self.map_delay();
             self.wake(host, delay, Input::Map(self.coordinators.epoch, Rc::clone(update)));
         }

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onecopy_map_rules::fate::{Fate, leaves_one, named_mirror};
-use onecopy_map_rules::lone_lease::LeaseRequest;
+use onecopy_map_rules::majority_lease::LeaseRequest;
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_server_rules::{ConnId, CopyObserver, LaneReport, ServerNet};
 use onecopy_wire::frame::{Caller, PartnerHello};
@@ -43,8 +42,6 @@ pub struct Links {
     peers: BTreeMap<ServerLane, End>,
     /// The partners, and when and how this lane dials each. The lower id dials.
     dialled: BTreeMap<ServerLane, (Time, Route)>,
-    /// By shard and mirror, the last revision at which a proposal of that has left.
-    left: BTreeMap<(ShardId, Option<ServerId>), u64>,
     /// Since when each link has had a partner of another epoch.
     foreign: BTreeMap<End, Time>,
     /// Since when the lane has had no idle moment.
@@ -172,14 +169,6 @@ impl ServerNet for ServerWires<'_> {
         self.links.role(conn.into()).and_then(|_| self.world.credential_at(conn.into()))
     }
 
-    fn note_unwitnessed(&mut self, shard: ShardId, position: Version) {
-        self.world.machine_mut(self.shared.host).unwitnessed.insert(shard, position);
-    }
-
-    fn unwitnessed(&self, shard: ShardId) -> Version {
-        self.world.machine(self.shared.host).unwitnessed.get(&shard).copied().unwrap_or_default()
-    }
-
     fn close_node(&mut self, conn: ConnId) {
         if self.links.role(conn.into()).is_some() {
             self.links.close(self.world, conn.into());
@@ -222,44 +211,19 @@ impl ServerNet for ServerWires<'_> {
         self.shared.reports.insert(self.lane, report);
     }
 
-    fn propose(&mut self, proposals: &[Proposal]) {
-        // A cut may have begun just after the leader was confirmed, so only an outage holds one back.
-        let is_confirmed = self.world.is_awake(Host::Coordinators);
-        let mut leaving = proposals.to_vec();
-        leaving.retain(|it| is_confirmed || !leaves_one(it.change));
-        let named = |it: &Proposal| Some(((it.shard, named_mirror(it.change)?), it.revision));
-        self.links.left.extend(leaving.iter().filter_map(named));
-        self.world.propose(self.shared.host, &leaving);
-    }
-
-    fn propose_move(&mut self, proposal: Proposal) {
-        if self.world.is_awake(Host::Coordinators) {
-            self.propose(&[proposal]);
-        }
-    }
-
-    fn propose_in(&mut self, epoch: Epoch, proposal: Proposal) {
+    fn propose(&mut self, epoch: Epoch, proposals: &[Proposal]) {
         let has_ended = epoch != self.world.coordinators.epoch();
         if !self.world.coverage.note(Path::ProposalOfOldEpoch, has_ended) {
-            self.propose_move(proposal);
+            self.world.propose(self.shared.host, proposals);
         }
     }
 
-    fn epoch(&self) -> Option<Epoch> {
-        Some(self.world.machine(self.shared.host).epoch)
+    fn epoch(&self) -> Epoch {
+        self.world.machine(self.shared.host).epoch
     }
 
-    fn fate(&self, shard: ShardId, revision: u64, mirror: Option<ServerId>) -> Fate {
-        let has_left = self.links.left.get(&(shard, mirror)) == Some(&revision);
-        if has_left { Fate::Sent } else { Fate::Dropped }
-    }
-
-    fn leader_due(&self) -> Time {
-        self.world.leader_due(self.shared.host)
-    }
-
-    fn majority_due(&self) -> Time {
-        self.world.majority_due(self.shared.host)
+    fn coordinators_due(&self) -> Time {
+        self.world.coordinators_due(self.shared.host)
     }
 
     fn is_silent_to_majority(&self, server: ServerId) -> bool {
@@ -267,7 +231,7 @@ impl ServerNet for ServerWires<'_> {
     }
 
     fn ask_lease(&mut self, request: LeaseRequest) {
-        self.world.ask_lease(self.shared.host, self.lane, request);
+        self.world.ask_lease(self.shared.host, request);
     }
 }
 

@@ -173,6 +173,7 @@ impl ServerHost {
                 self.disk.spare = None;
             }
             Input::Map(_, update) => self.tell_lanes(world, &LaneInput::Map(update)),
+            Input::Promise(promise) => self.tell_lanes(world, &LaneInput::Promise(promise)),
             Input::Tick => self.tell_lanes(world, &LaneInput::Tick),
             Input::Call | Input::Retry(_) | Input::Updater(_) | Input::Alarm => {
                 unreachable!("only nodes have callers")

@@ -19,7 +19,7 @@ pub fn run(sim: &mut Sim, dice: &mut Dice, load: &Load) -> Verdict {
         let faults = failure(sim, dice, server);
         sim.inject(&faults)?;
         if may_lose_leader(&faults) && dice.chance(0.5) {
-            sim.inject(&[Fault::Crash(Host::Coordinators)])?;
+            sim.inject(&[dice.pick(&[Fault::LoseLeader, Fault::Crash(Host::Coordinators)])])?;
             sim.inject_after(dice.up_to(ELECTION), Fault::Start(Host::Coordinators));
         }
         let short = dice.any_scale(ms(10)..=ms(3000));

@@ -51,19 +51,21 @@ fn outlast(mut sim: Sim, bad: Host, faults: &[Fault]) -> Verdict {
     sim.finish()
 }
 
-/// Both servers' proposals have to wait for the next leader.
+/// Both servers' proposals have to wait for the next leader. They are repeated every 200 ms, so which
+/// comes first depends on when it is elected.
 fn outlast_with_election(config: Config, faults: impl Fn(&Sim, Host) -> Vec<Fault>) -> Verdict {
     let (config, bad) = pair(config);
+    let election = ms(1700 + config.seed / TIMINGS * 50);
     let mut sim = busy(config, Load::default())?;
-    sim.inject(&[Crash(Host::Coordinators)])?;
-    sim.inject_after(ms(1700), Start(Host::Coordinators));
+    sim.inject(&[LoseLeader])?;
+    sim.inject_after(election, Start(Host::Coordinators));
     let faults = faults(&sim, bad);
     outlast(sim, bad, &faults)
 }
 
 #[test]
 fn a_deaf_server_does_not_win_after_an_election() {
-    let scenario = || for_each_timing(TIMINGS, |config| outlast_with_election(config, cuts_to));
+    let scenario = || for_each_timing(4 * TIMINGS, |config| outlast_with_election(config, cuts_to));
     scenario().unwrap();
     // As for a server whose nodes fell silent before it could try one.
     Guard::BadLinkDefers.without(|| needs(Guard::DeafServerProposesNothing, Progress, scenario));
@@ -71,13 +73,13 @@ fn a_deaf_server_does_not_win_after_an_election() {
 
 #[test]
 fn a_mute_server_does_not_win_after_an_election() -> Verdict {
-    for_each_timing(TIMINGS, |config| outlast_with_election(config, cuts_from))
+    for_each_timing(4 * TIMINGS, |config| outlast_with_election(config, cuts_from))
 }
 
 #[test]
 fn a_server_that_drops_large_packets_does_not_win_after_an_election() {
     needs(Guard::BadLinkDefers, Progress, || {
-        for_each_timing(TIMINGS, |it| outlast_with_election(it, |_, bad| vec![DropLarge(bad)]))
+        for_each_timing(4 * TIMINGS, |it| outlast_with_election(it, |_, bad| vec![DropLarge(bad)]))
     });
 }
 
@@ -446,4 +448,16 @@ fn two_nodes_that_are_each_cut_from_another_server_of_a_pair_are_both_served() {
     let cuts = [Cut(N0, S0), Cut(Host::Node(1), S1)];
     sim.inject(&cuts).unwrap();
     expect_no_wait(sim.run_for(ms(35_000)));
+}
+
+/// A known issue: nothing shows that its link still drops large packets.
+#[test]
+#[should_panic(expected = "it held the write up")]
+fn a_server_that_is_taken_back_with_nothing_to_copy_holds_no_write_up() {
+    let mut sim = Sim::healthy(config()).unwrap();
+    sim.inject(&[Crash(S1), Start(S1), DropLarge(S1)]).unwrap();
+    sim.run_for(ms(3000)).unwrap();
+    let began = sim.now();
+    sim.write(0, BLOCK, Placement::Uncached).unwrap();
+    assert!(sim.now() - began < ms(500), "it held the write up");
 }

@@ -103,13 +103,13 @@ fn a_shard_needs_no_operator_if_a_fileless_server_dies_as_its_partner_returns() 
 
 #[test]
 fn a_fileless_server_does_not_defer_to_a_partner_that_was_set_back() -> Verdict {
-    for (fileless, is_witnessed) in [(0, false), (1, false), (0, true), (1, true)] {
+    for (fileless, is_in_outage) in [(0, false), (1, false), (0, true), (1, true)] {
         let (mut sim, partner) = (Sim::healthy(config())?, 1 - fileless);
         sim.inject(&[BackUp(partner)])?;
-        if !is_witnessed {
+        let version = sim.write(0, BLOCK, Placement::Uncached)?;
+        if is_in_outage {
             sim.inject(&[Crash(Host::Coordinators)])?;
         }
-        let version = sim.write(0, BLOCK, Placement::Uncached)?;
         sim.inject(&[Crash(Host::Node(0)), Unlink(fileless), OldDisk(partner)])?;
         sim.inject(&[Start(Host::Coordinators), Start(Host::Server(partner))])?;
         assert!(await_exit(&mut sim, fileless)?);

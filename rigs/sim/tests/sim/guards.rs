@@ -19,6 +19,12 @@ pub fn needs(guard: Guard, promise: Promise, scenario: impl Fn() -> Verdict) {
     assert_eq!(violation.promise, promise, "{violation}");
 }
 
+/// The same, where the coordinators' lease would end the scenario's fault a moment later.
+pub fn needs_beside_majority(guard: Guard, promise: Promise, scenario: impl Fn() -> Verdict) {
+    scenario().unwrap();
+    Guard::PrimaryNeedsMajority.without(|| needs(guard, promise, scenario));
+}
+
 pub fn some_seed_needs(guard: Guard, promise: Promise, first: u64) {
     let breaks =
         |&seed: &u64| run_seed_in_one_lane(seed, false).is_err_and(|it| it.promise == promise);
@@ -177,27 +183,24 @@ fn a_hand_over_ends_every_session_first() {
 
 #[test]
 fn after_both_restart_the_disk_that_is_further_ahead_leads() {
-    let scenario = |meanwhile: &[Fault]| {
+    let scenario = |also: &[Fault]| {
         for_each_timing(12, |config| {
             let mut sim = Sim::healthy(config)?;
             sim.write(0, BLOCK, Placement::Uncached)?;
-            sim.inject(&[&[BackUp(0)], meanwhile].concat())?;
+            sim.inject(&[BackUp(0), BackUpMap])?;
             sim.write(0, BLOCK, Placement::Uncached)?;
-            sim.inject(&[Crash(Host::Node(0)), OldDisk(0), PowerCut(S1)])?;
+            sim.inject(&[&[Crash(Host::Node(0)), OldDisk(0), PowerCut(S1)], also].concat())?;
             sim.finish()
         })
     };
-    // The floor keeps the older disk out, unless the pair went on without the coordinators.
+    // The floor keeps the older disk out, unless the coordinators have gone back too.
     needs(Guard::FurthestDiskLeads, Progress, || scenario(&[]));
-    let after_an_outage = || scenario(&[Crash(Host::Coordinators)]);
-    // The host's note then does, if it is left.
-    needs(Guard::FurthestDiskLeads, Progress, after_an_outage);
-    Guard::HostNotesUnwitnessed.without(|| needs(Guard::FurthestDiskLeads, Saved, after_an_outage));
+    needs(Guard::FurthestDiskLeads, Saved, || scenario(&[OldMap]));
 }
 
 #[test]
 fn the_old_mirrors_lease_is_not_enough_once_the_newcomer_may_have_its_place() {
-    needs(Guard::LeaseFromEveryFollower, Fresh, || {
+    needs_beside_majority(Guard::LeaseFromEveryFollower, Fresh, || {
         let mut sim = Sim::healthy(config_with_spare())?;
         sim.write(0, BLOCK, Placement::Keep)?;
         sim.inject(&[Drain(1)])?;

@@ -143,8 +143,9 @@ fn an_update_that_declines_has_read_a_current_version() {
 
 #[test]
 fn a_stuck_function_costs_writers_one_turn_and_readers_nothing() {
-    for fault in [None, Some(Freeze(Host::Node(0))), Some(Crash(Host::Node(0)))] {
-        let mut sim = calm(config()).unwrap();
+    let faults = [None, Some(Freeze(Host::Node(0))), Some(Crash(Host::Node(0)))];
+    for (seed, fault) in (0..60).zip(faults.into_iter().cycle()) {
+        let mut sim = calm(with_near_witness(Config { seed, ..config() })).unwrap();
         sim.call(0, BLOCK, update(ms(900), Ending::Write)).unwrap();
         sim.run_to(|sim| sim.function_runs() == 1).unwrap();
         sim.inject(fault.as_slice()).unwrap();
@@ -391,9 +392,11 @@ fn distant_loops_of_conditional_writes_all_win() {
 #[test]
 #[should_panic(expected = "the loop starved")]
 fn a_distant_loop_of_conditional_writes_wins_beside_updates() {
-    let mut sim = distant(config(), 200).unwrap();
-    let wins = repeat_calls(&mut sim, &[&[QUICK], &[QUICK], &[Op::Read]]).unwrap();
-    assert!(wins[2] > 0, "the loop starved: {wins:?}");
+    for seed in 0..10 {
+        let mut sim = distant(Config { seed, ..config() }, 200).unwrap();
+        let wins = repeat_calls(&mut sim, &[&[QUICK], &[QUICK], &[Op::Read]]).unwrap();
+        assert!(wins[2] > 0, "the loop starved: {wins:?}");
+    }
 }
 
 /// A known issue: each writer misses a turn, and then holds the line for a round trip.

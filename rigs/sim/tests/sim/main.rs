@@ -26,7 +26,7 @@ mod lanes;
 #[cfg(debug_assertions)]
 mod late_writes;
 #[cfg(debug_assertions)]
-mod lone_leases;
+mod majority;
 #[cfg(debug_assertions)]
 mod merges;
 mod moves;

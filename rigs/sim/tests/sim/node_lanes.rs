@@ -10,7 +10,7 @@ use onecopy_wire::block::STRIPE_BLOCKS;
 use onecopy_wire::session::Placement;
 use onecopy_wire::{BlockAddr, ServerId, ShardId};
 
-use crate::guards::needs;
+use crate::guards::{needs, needs_beside_majority};
 use crate::script::*;
 
 const N0: Host = Host::Node(0);
@@ -96,7 +96,7 @@ fn a_copy_of_a_node_cannot_tell_a_new_primary_that_the_original_has_moved_on() {
 
 #[test]
 fn an_attachment_starts_only_once_every_lanes_shards_are_clear() {
-    needs(Guard::AttachmentAwaitsEveryLane, Exclusive, || {
+    needs_beside_majority(Guard::AttachmentAwaitsEveryLane, Exclusive, || {
         let mut sim =
             Sim::healthy(Config { engines: 1, servers: 4, ..config_of([[0, 1], [2, 3]]) })?;
         sim.write(1, block_of(1), Placement::Keep)?;

@@ -99,12 +99,17 @@ fn database_caches_stay_warm_through_a_failover_and_the_hand_back() -> Verdict {
 }
 
 #[test]
-fn a_healthy_cluster_works_with_every_coordinator_down() -> Verdict {
-    let mut sim = busy(config(), Load::default())?;
-    sim.inject(&[Crash(Host::Coordinators)])?;
-    sim.run_for(ms(20_000))?;
-    assert_eq!([sim.duty(0), sim.duty(1)], [Duty::Serving, Duty::Mirroring]);
-    sim.finish()
+fn a_busy_cluster_waits_while_every_coordinator_is_down_and_then_goes_on() -> Verdict {
+    for_each_timing(10, |config| {
+        let stop = [Crash, PowerCut][config.seed as usize % 2];
+        let mut sim = busy(config, Load::default())?;
+        sim.excuse(&OUTAGE);
+        sim.inject(&[stop(Host::Coordinators)])?;
+        sim.run_for(ms(20_000))?;
+        sim.outlast_outage(BLOCK)?;
+        assert_eq!([sim.duty(0), sim.duty(1)], [Duty::Serving, Duty::Mirroring]);
+        sim.finish()
+    })
 }
 
 #[test]

@@ -6,7 +6,7 @@ use onecopy_sim::Fault::*;
 use onecopy_sim::{Config, Fault, Host, Op, Promise, Sim, Verdict, ms};
 use onecopy_wire::session::{Placement, Source};
 
-use crate::guards::needs;
+use crate::guards::{needs, needs_beside_majority};
 use crate::script::*;
 
 #[test]
@@ -102,8 +102,12 @@ fn stale_primary(away: Fault, fence: Fence) -> Verdict {
 
 #[test]
 fn a_primary_that_is_cut_off_stops_answering_from_its_ram() {
-    needs(Guard::PrimaryNeedsLease, Promise::Fresh, || stale_primary(Isolate(S0), Fence::Timed));
-    needs(Guard::PrimaryNeedsLease, Promise::OneCopy, || stale_primary(Isolate(S0), Fence::Fast));
+    needs_beside_majority(Guard::PrimaryNeedsLease, Promise::Fresh, || {
+        stale_primary(Isolate(S0), Fence::Timed)
+    });
+    needs_beside_majority(Guard::PrimaryNeedsLease, Promise::OneCopy, || {
+        stale_primary(Isolate(S0), Fence::Fast)
+    });
 }
 
 #[test]

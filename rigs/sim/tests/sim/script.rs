@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use onecopy_protocol::settings::{Population, ServerSettings, Sharing};
-use onecopy_sim::{Config, Done, Host, Load, Op, Sim, Verdict, ms};
+use onecopy_protocol::timing::LEASE;
+use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Promise, Sim, Verdict, ensure, ms};
 use onecopy_wire::inspect::{Counters, Duty};
 use onecopy_wire::session::{Failure, Placement, Source};
 use onecopy_wire::{BlockAddr, Version, VolumeId};
@@ -70,6 +71,9 @@ pub fn for_each_timing(count: u64, scenario: impl Fn(Config) -> Verdict) -> Verd
 pub trait Script {
     fn write(&mut self, node: usize, addr: BlockAddr, placement: Placement) -> Verdict<Version>;
     fn read(&mut self, node: usize, addr: BlockAddr) -> Verdict<(Version, Source)>;
+    /// With the coordinators down, sees a read and a write wait. Then starts them, and sees both end
+    /// within 5 s.
+    fn outlast_outage(&mut self, addr: BlockAddr) -> Verdict;
     fn run_steps(&mut self, steps: u64) -> Verdict;
     /// Runs until `reached`, which must happen within 30 s.
     fn run_to(&mut self, reached: impl FnMut(&mut Sim) -> bool) -> Verdict;
@@ -94,6 +98,21 @@ impl Script for Sim {
             Done::Read(version, source) => Ok((version, source)),
             done => panic!("the read ended with {done:?}"),
         }
+    }
+
+    fn outlast_outage(&mut self, addr: BlockAddr) -> Verdict {
+        self.excuse(&OUTAGE);
+        self.run_for(LEASE)?;
+        let write = Op::Write(Placement::Uncached);
+        let calls = [self.call(0, addr, Op::Read)?, self.call(1, addr, write)?];
+        self.run_for(ms(2500))?;
+        let have_waited = calls.iter().all(|&call| self.result(call).is_none());
+        ensure(have_waited, Promise::Fresh, || "a call ended with no majority".into())?;
+        self.inject(&[Fault::Start(Host::Coordinators)])?;
+        let have_ended = self.run_until(ms(5000), |sim| {
+            matches!(calls.map(|it| sim.result(it)), [Some(Done::Read(..)), Some(Done::Written(_))])
+        })?;
+        ensure(have_ended, Promise::Progress, || "calls wait on after the outage".into())
     }
 
     fn run_steps(&mut self, steps: u64) -> Verdict {

@@ -110,13 +110,6 @@ fn seeds_that_once_failed_pass() {
     });
 }
 
-/// A known issue: nothing shows that its link still drops large packets.
-#[test]
-#[should_panic(expected = "Progress")]
-fn a_server_that_is_taken_back_with_nothing_to_copy_holds_no_write_up() {
-    run_all([7_709_242].into_par_iter());
-}
-
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {

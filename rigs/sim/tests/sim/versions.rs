@@ -61,16 +61,17 @@ fn a_term_starts_past_the_writes_that_its_primary_took_after_proposing() {
         expect_rise(last, sim.write(0, block(1), Placement::Uncached)?)?;
         sim.finish()
     };
-    // Otherwise those writes wait for a witness.
-    Guard::PartingIsWitnessed.without(|| needs(Guard::TermStartsPastDisk, Progress, scenario));
+    // Otherwise those writes wait for a witness and a lease.
+    Guard::CommitIsWitnessed.without(|| {
+        Guard::PrimaryNeedsMajority.without(|| needs(Guard::TermStartsPastDisk, Progress, scenario))
+    });
 }
 
 #[test]
-fn a_shard_writes_far_past_the_next_terms_step_with_no_coordinator() {
+fn a_shard_writes_far_past_the_next_terms_step() {
     let mut sim = with_versions_left(1 << 30).unwrap();
-    sim.inject(&[Crash(Host::Coordinators)]).unwrap();
     let last = write(&mut sim, 3 * LEAST_STEP).unwrap();
-    sim.inject(&[Crash(S0), Start(Host::Coordinators)]).unwrap();
+    sim.inject(&[Crash(S0)]).unwrap();
     assert!(write(&mut sim, 1).unwrap() > last);
     sim.finish().unwrap();
 }

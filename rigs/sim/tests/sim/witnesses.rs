@@ -4,7 +4,6 @@ use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::{Fresh, Progress, Saved};
 use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Sim, Verdict, ensure, ms, us};
-use onecopy_wire::gaps::Gaps;
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::session::Failure;
 use onecopy_wire::session::Placement::Uncached;
@@ -14,8 +13,6 @@ use crate::guards::needs;
 use crate::script::*;
 
 const NODES_DIE: [Fault; 3] = [Crash(Host::Node(0)), Crash(Host::Node(1)), Crash(Host::Node(2))];
-/// Otherwise the hosts would expose what a pair has written with no other witness.
-const HOSTS_FORGET: [Fault; 2] = [LoseNotes(S0), LoseNotes(S1)];
 
 /// Server 2 is server 0's partner in another shard.
 fn three_servers() -> Config {
@@ -31,7 +28,7 @@ fn written(config: Config, faults: &[Fault]) -> Verdict<(Sim, BlockAddr)> {
     sim.inject(faults)?;
     sim.write(0, addr, Uncached)?;
     sim.write(0, addr, Uncached)?;
-    sim.inject(&[BackUp(0), BackUp(1)])?;
+    sim.inject(&[BackUp(0), BackUp(1), BackUpMap])?;
     Ok((sim, addr))
 }
 
@@ -49,19 +46,19 @@ fn loses_its_last_write(config: Config, before: &[Fault], after: &[Fault]) -> Ve
 fn a_lone_disk_is_exposed_though_everything_has_restarted() {
     let restarts =
         [PowerCut(S2), PowerCut(Host::Coordinators), Start(Host::Coordinators), Start(S2)];
-    needs(Guard::LoneCommitWitnessed, Fresh, || {
+    needs(Guard::CommitIsWitnessed, Fresh, || {
         loses_its_last_write(three_servers(), &[Crash(S1)], &restarts)
     });
 }
 
 #[test]
 fn the_coordinators_expose_it_where_there_is_no_third_server() {
-    needs(Guard::LoneCommitWitnessed, Fresh, || loses_its_last_write(config(), &[Crash(S1)], &[]));
+    needs(Guard::CommitIsWitnessed, Fresh, || loses_its_last_write(config(), &[Crash(S1)], &[]));
 }
 
 #[test]
 fn the_coordinators_expose_it_when_the_third_server_falls_silent() {
-    needs(Guard::LoneCommitWitnessed, Fresh, || {
+    needs(Guard::CommitIsWitnessed, Fresh, || {
         loses_its_last_write(three_servers(), &[Crash(S1), Cut(S0, S2)], &[])
     });
 }
@@ -78,8 +75,8 @@ fn a_lone_primary_acknowledges_nothing_while_no_witness_is_in_reach() {
         sim.read(1, addr)?;
         sim.finish()
     };
-    needs(Guard::LoneCommitWitnessed, Fresh, || scenario(config()));
-    needs(Guard::LoneCommitWitnessed, Fresh, || scenario(three_servers()));
+    needs(Guard::CommitIsWitnessed, Fresh, || scenario(config()));
+    needs(Guard::CommitIsWitnessed, Fresh, || scenario(three_servers()));
 }
 
 #[test]
@@ -95,14 +92,14 @@ fn a_lone_primarys_write_goes_through_once_the_witness_is_back() -> Verdict {
 
 #[test]
 fn a_pair_whose_disks_both_go_back_is_exposed() {
-    needs(Guard::PairedCommitWitnessed, Fresh, || {
+    needs(Guard::CommitIsWitnessed, Fresh, || {
         loses_its_last_write(config(), &[], &[OldDisk(1), Start(S1)])
     });
 }
 
 #[test]
 fn a_disk_that_goes_back_as_its_partner_is_lost_is_exposed() {
-    needs(Guard::PairedCommitWitnessed, Saved, || {
+    needs(Guard::CommitIsWitnessed, Saved, || {
         loses_its_last_write(config(), &[], &[DeclareLost(1)])
     });
 }
@@ -132,17 +129,16 @@ fn a_busy_pair_that_goes_back_by_a_moment_serves_nothing_old_until_the_loss_is_a
         scenario(Config { seed, ..config() }).unwrap();
     }
     // Whether the loss shows first as an old read depends on the timing.
-    let unguarded = Guard::PairedCommitWitnessed.without(|| for_each_timing(40, scenario));
+    let unguarded = Guard::CommitIsWitnessed.without(|| for_each_timing(40, scenario));
     let violation = unguarded.expect_err("no check missed the guard");
     assert!([Fresh, Saved].contains(&violation.promise), "{violation}");
 }
 
 #[test]
 fn a_pair_has_its_witness_while_only_the_mirror_reaches_it() {
-    needs(Guard::PartnerRelaysFloor, Fresh, || {
+    needs(Guard::PartnerRelaysFloor, Progress, || {
         let cut = [Cut(S0, Host::Coordinators), Cut(Host::Coordinators, S0)];
-        let after = [&[OldDisk(1)], &HOSTS_FORGET[..], &[Rejoin(S0), Start(S1)]].concat();
-        loses_its_last_write(config(), &cut, &after)
+        loses_its_last_write(config(), &cut, &[OldDisk(1), Rejoin(S0), Start(S1)])
     });
 }
 
@@ -161,7 +157,7 @@ fn a_primary_that_is_cut_from_the_witness_does_not_wait_for_each_write() -> Verd
 
 #[test]
 fn a_pair_waits_out_an_election_for_its_witness() {
-    needs(Guard::PairedCommitWitnessed, Fresh, || {
+    needs(Guard::CommitIsWitnessed, Fresh, || {
         let (mut sim, addr) = written(config(), &[])?;
         sim.inject(&[Crash(Host::Coordinators)])?;
         sim.inject_after(ms(1500), Start(Host::Coordinators));
@@ -175,22 +171,6 @@ fn a_pair_waits_out_an_election_for_its_witness() {
 }
 
 #[test]
-fn with_no_witness_in_reach_only_a_pairs_first_write_waits_and_the_floor_catches_up() -> Verdict {
-    let (mut sim, addr) = written(config(), &[])?;
-    sim.inject(&[Crash(Host::Coordinators)])?;
-    let began = sim.now();
-    let last = (0..100).map(|_| sim.write(0, addr, Uncached)).last().unwrap()?;
-    assert!(sim.now() - began < ms(2400), "{:?}", sim.now() - began);
-
-    sim.inject(&[Start(Host::Coordinators)])?;
-    sim.run_for(ms(300))?;
-    assert_eq!(sim.map().locate(addr).floor, last);
-    let next = sim.write(0, addr, Uncached)?;
-    assert_eq!(sim.map().locate(addr).floor, next);
-    sim.finish()
-}
-
-#[test]
 fn a_primary_that_keeps_raising_the_floor_does_not_keep_its_mirror_from_taking_over() {
     let scenario = || {
         let mut sim = busy(config(), Load { burst_gap: ms(2), ..Load::default() })?;
@@ -201,10 +181,7 @@ fn a_primary_that_keeps_raising_the_floor_does_not_keep_its_mirror_from_taking_o
     };
     scenario().unwrap();
     // As in a move, when the primary does not hand the shard over by itself.
-    // The mirror's refusal of leases would also let it through, a lease later.
-    Guard::PartingIsWitnessed.without(|| {
-        Guard::LeadFollowsNodes.without(|| needs(Guard::TakeoverOutrunsFloor, Progress, scenario));
-    });
+    Guard::LeadFollowsNodes.without(|| needs(Guard::TakeoverOutrunsFloor, Progress, scenario));
 }
 
 /// The snapshot is from when the mirror claimed a head start, and the shard has gone on since.
@@ -215,7 +192,7 @@ fn a_mirror_that_is_set_back_with_its_claim_to_a_head_start_serves_nothing_old()
         sim.inject(&[Cut(S1, Host::Coordinators), Cut(Host::Node(0), S0), Cut(Host::Node(1), S0)])?;
         sim.run_for(ms(2000)).map(|()| sim)
     };
-    let scenario = |outcome: (Vec<Host>, Duty)| {
+    let scenario = || {
         let (twin, mut sim) = (claiming()?, claiming()?);
         sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
         sim.inject(&[Rejoin(Host::Node(0)), Rejoin(Host::Node(1))])?;
@@ -224,14 +201,10 @@ fn a_mirror_that_is_set_back_with_its_claim_to_a_head_start_serves_nothing_old()
         sim.restore_memory(twin, 1)?;
         sim.inject(&[Start(Host::Node(1))])?;
         sim.run_for(ms(4000))?;
-        assert_eq!((sim.in_sync(), sim.duty(1)), outcome);
+        assert_eq!((sim.in_sync(), sim.duty(1)), (vec![S1], Duty::Behind));
         Ok(())
     };
-    // The claim has been withdrawn since, and so is void.
-    scenario((vec![S0, S1], Duty::Mirroring)).unwrap();
-    Guard::PartingIsWitnessed.without(|| {
-        needs(Guard::BehindDiskRefuses, Fresh, || scenario((vec![S1], Duty::Behind)));
-    });
+    needs(Guard::BehindDiskRefuses, Fresh, scenario);
 }
 
 /// Each proposal takes 8 s, as in a leader's log with no majority. One server stalls, so the other
@@ -242,7 +215,8 @@ fn parts_late(config: Config, survivor: usize, writes_first: bool) -> Verdict {
     sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
     if writes_first {
         sim.inject(&[Crash(Host::Coordinators)])?;
-        sim.write(0, addr, Uncached)?;
+        sim.call(0, addr, Op::Write(Uncached))?;
+        sim.run_for(ms(3000))?;
         sim.inject(&[Crash(other)])?;
         sim.run_for(ms(3000))?;
         sim.inject(&[Start(Host::Coordinators)])?;
@@ -254,33 +228,24 @@ fn parts_late(config: Config, survivor: usize, writes_first: bool) -> Verdict {
         sim.run_for(ms(5000))?;
     }
     sim.run_to(|sim| sim.in_sync() == [alone])?;
-    sim.inject(&[&NODES_DIE[..], &[OldDisk(survivor)], &HOSTS_FORGET].concat())?;
+    sim.inject(&[&NODES_DIE[..], &[OldDisk(survivor)]].concat())?;
     sim.repair()?;
     sim.run_for(ms(10_000))?;
     sim.perform(1, addr, Op::Read).map(drop)
 }
 
 #[test]
-fn a_pair_acknowledges_nothing_without_a_witness_while_a_proposal_to_part_may_commit() {
-    for survivor in [0, 1] {
-        needs(Guard::PartingIsWitnessed, Fresh, || {
-            for_each_timing(10, |config| parts_late(config, survivor, false))
+fn one_of_a_pair_that_parts_around_an_outage_is_exposed_when_its_disk_goes_back() {
+    for (survivor, writes_first) in [(0, false), (0, true), (1, false), (1, true)] {
+        needs(Guard::CommitIsWitnessed, Fresh, || {
+            for_each_timing(10, |config| parts_late(config, survivor, writes_first))
         });
     }
 }
 
+/// A hand-over commits late, behind a write that waits for its witness, and the old primary dies at once.
 #[test]
-fn nor_does_one_of_them_go_on_alone_before_the_earlier_writes_have_one() {
-    for survivor in [0, 1] {
-        needs(Guard::PartingIsWitnessed, Fresh, || {
-            for_each_timing(10, |config| parts_late(config, survivor, true))
-        });
-    }
-}
-
-/// A hand-over commits late, behind a write with no witness, and the old primary dies at once.
-#[test]
-fn nor_does_a_primary_that_was_just_handed_the_shard() -> Verdict {
+fn a_primary_that_was_just_handed_the_shard_has_a_witness_for_what_it_inherits() -> Verdict {
     for_each_timing(5, |config| {
         let mut sim = Sim::healthy(config)?;
         sim.inject(&[Crash(S0)])?;
@@ -291,18 +256,19 @@ fn nor_does_a_primary_that_was_just_handed_the_shard() -> Verdict {
         sim.run_to(|sim| sim.duty(1) != Duty::Serving)?;
         sim.run_for(ms(300))?;
         sim.inject(&[S0, S1].map(|host| Cut(host, Host::Coordinators)))?;
-        let version = sim.write(0, BLOCK, Uncached)?;
+        sim.excuse(&OUTAGE);
+        let write = sim.call(0, BLOCK, Op::Write(Uncached))?;
         sim.run_to(|sim| sim.in_sync() == [S0, S1])?;
-        assert!(sim.map().locate(BLOCK).floor < version);
+        assert_eq!(sim.result(write), None);
         sim.inject(&[Crash(S1), Detour(S0, 0), Rejoin(S0)])?;
-        sim.run_to(|sim| sim.in_sync() == [S0])?;
+        let Done::Written(version) = sim.wait(write)? else { panic!("the write failed") };
         let floor = sim.map().locate(BLOCK).floor;
         ensure(floor >= version, Fresh, || format!("it is alone with {floor:?} for {version:?}"))
     })
 }
 
 #[test]
-fn a_lost_proposal_to_part_is_withdrawn_before_the_next_outage() -> Verdict {
+fn a_lost_proposal_to_part_holds_no_write_up() -> Verdict {
     for_each_timing(8, |config| {
         let (proposer, returns) = (config.seed as usize % 2, config.seed % 4 < 2);
         let [proposer, other] = [proposer, 1 - proposer].map(Host::Server);
@@ -315,7 +281,6 @@ fn a_lost_proposal_to_part_is_withdrawn_before_the_next_outage() -> Verdict {
             sim.inject(&[Rejoin(proposer)])?;
         }
         sim.run_for(ms(3000))?;
-        sim.inject(&[Crash(Host::Coordinators)])?;
         sim.write(0, addr, Uncached)?;
         assert_eq!(sim.in_sync(), [S0, S1]);
         sim.finish()
@@ -323,15 +288,14 @@ fn a_lost_proposal_to_part_is_withdrawn_before_the_next_outage() -> Verdict {
 }
 
 #[test]
-fn a_pair_serves_on_after_a_pause_under_a_leader_with_no_majority() -> Verdict {
+fn a_pair_goes_on_after_an_outage_in_which_one_of_them_paused() -> Verdict {
     for_each_timing(4, |config| {
         let paused = Host::Server(config.seed as usize % 2);
         let (mut sim, addr) = written(config, &[])?;
         sim.inject(&[Crash(Host::Coordinators), Freeze(paused)])?;
         sim.run_for(ms(1500))?;
         sim.inject(&[Thaw(paused)])?;
-        sim.perform(0, addr, Op::Scan)?;
-        sim.write(0, addr, Uncached)?;
+        sim.outlast_outage(addr)?;
         sim.finish()
     })
 }
@@ -349,15 +313,14 @@ fn a_write_just_behind_a_slow_report_is_reported_soon_after() -> Verdict {
     sim.finish()
 }
 
-/// Both disks lose a write with no witness, and the pair forms again while its writer is frozen.
+/// Both disks and the coordinators lose a write, and the pair forms again while its writer is frozen.
 fn unaware(config: Config) -> Verdict<(Sim, BlockAddr)> {
     let (mut sim, addr) = written(config, &[])?;
     sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
-    sim.inject(&[Crash(Host::Coordinators)])?;
     sim.write(0, addr, Uncached)?;
     sim.inject(&[Freeze(Host::Node(0)), Crash(Host::Node(1)), Crash(Host::Node(2))])?;
     let start = [Start(Host::Coordinators), Start(S0), Start(S1)];
-    sim.inject(&[&[OldDisk(0), OldDisk(1)], &HOSTS_FORGET[..], &start].concat())?;
+    sim.inject(&[[OldDisk(0), OldDisk(1), OldMap], start].concat())?;
     sim.run_for(ms(8000))?;
     assert_eq!((sim.in_sync(), sim.duty(0)), (vec![S0, S1], Duty::Serving));
     Ok((sim, addr))
@@ -478,72 +441,31 @@ fn a_refusal_outlasts_its_primary_and_its_node_though_no_coordinator_has_heard_o
     })
 }
 
-// A known issue: the pair cannot tell this from a proposal that has committed behind a cut.
 #[test]
-#[should_panic(expected = "promise: Progress")]
-fn a_pair_serves_on_though_the_coordinators_fail_with_its_proposal_to_part_on_its_way() {
-    let (mut sim, addr) = written(config(), &[]).unwrap();
-    sim.inject(&[Detour(S0, 1000), Freeze(S1)]).unwrap();
-    sim.run_for(ms(1500)).unwrap();
-    sim.inject(&[Crash(Host::Coordinators), Thaw(S1)]).unwrap();
-    sim.run_for(ms(2000)).unwrap();
-    sim.perform(0, addr, Op::Scan).unwrap();
-}
-
-fn goes_back_after_an_outage(config: Config, afterwards: &[Fault]) -> Verdict {
-    let (mut sim, addr) = written(config, &[])?;
-    sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
-    sim.inject(&[Crash(Host::Coordinators)])?;
-    sim.perform(0, addr, Op::Write(Uncached))?;
-    sim.inject(&[&NODES_DIE, &[OldDisk(0), OldDisk(1)][..], afterwards].concat())?;
-    sim.repair()?;
-    sim.perform(1, addr, Op::Read).map(drop)
+fn a_pair_goes_on_after_an_outage_that_began_with_its_proposal_to_part_on_its_way() -> Verdict {
+    let (mut sim, addr) = written(config(), &[])?;
+    sim.inject(&[Detour(S0, 1000), Freeze(S1)])?;
+    sim.run_for(ms(1500))?;
+    sim.inject(&[Crash(Host::Coordinators), Thaw(S1)])?;
+    sim.outlast_outage(addr)?;
+    sim.finish()
 }
 
 #[test]
-fn a_pair_that_wrote_without_the_coordinators_is_exposed_when_both_disks_go_back() {
-    // Here only the note of the mirror's host is read by a server that leads.
+fn nothing_is_lost_when_both_hosts_go_back_to_before_an_outage() {
+    let scenario = |config, afterwards: &[Fault]| {
+        let (mut sim, addr) = written(config, &[])?;
+        sim.excuse(&OUTAGE);
+        sim.inject(&[Crash(Host::Coordinators)])?;
+        sim.perform(0, addr, Op::Write(Uncached))?;
+        sim.inject(&[&NODES_DIE, &[OldDisk(0), OldDisk(1)][..], afterwards].concat())?;
+        sim.repair()?;
+        sim.read(1, addr)?;
+        sim.finish()
+    };
     for afterwards in [&[][..], &[Start(Host::Coordinators), DeclareLost(0)]] {
-        needs(Guard::HostNotesUnwitnessed, Fresh, || {
-            for_each_timing(8, |config| goes_back_after_an_outage(config, afterwards))
+        needs(Guard::CommitIsWitnessed, Fresh, || {
+            for_each_timing(8, |config| scenario(config, afterwards))
         });
     }
-}
-
-// A known issue: a pair goes on without the coordinators, and only its hosts witness those writes.
-#[test]
-#[should_panic(expected = "promise: Fresh")]
-fn so_it_is_when_its_hosts_go_back_too() {
-    for_each_timing(8, |config| goes_back_after_an_outage(config, &HOSTS_FORGET)).unwrap();
-}
-
-// The same known issue: a node's report is only in memory until a disk has synced it.
-#[test]
-#[should_panic(expected = "promise: Fresh")]
-fn a_node_exposes_a_loss_though_it_dies_with_its_primary_before_its_report_is_synced() {
-    let scenario = |config| {
-        let (mut sim, addr) = unaware(config)?;
-        sim.inject(&[Crash(Host::Coordinators), StallSyncs(0), StallSyncs(1)])?;
-        sim.inject(&[Thaw(Host::Node(0))])?;
-        sim.run_to(|sim| sim.duty(0) == Duty::Behind)?;
-        sim.inject(&[Crash(Host::Node(0)), PowerCut(S0), PowerCut(S1)])?;
-        sim.run_for(ms(1000))?;
-        sim.repair()?;
-        sim.perform(1, addr, Op::Read).map(drop)
-    };
-    for_each_timing(8, scenario).unwrap();
-}
-
-// The same known issue: a disk keeps the gaps of only so many terms.
-#[test]
-#[should_panic(expected = "promise: Fresh")]
-fn a_node_exposes_a_loss_after_any_number_of_changes_of_primary() {
-    let (mut sim, addr) = unaware(config()).unwrap();
-    for _ in 0..Gaps::MAX / 2 {
-        sim.inject(&[Crash(S0)]).unwrap();
-        sim.run_to(|sim| sim.in_sync() == [S1] && sim.duty(1) == Duty::Serving).unwrap();
-        sim.inject(&[Start(S0)]).unwrap();
-        sim.run_to(|sim| sim.in_sync() == [S0, S1] && sim.duty(0) == Duty::Serving).unwrap();
-    }
-    is_exposed_by_its_writer(sim, addr).unwrap();
 }

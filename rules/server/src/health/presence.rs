@@ -71,7 +71,7 @@ impl Cx<'_> {
             let others = self.host.siblings.fresh().map(|report| report.cleared_at);
             let revision = others.fold(presence.cleared_at(), u64::min);
             self.host.presence.next_report = self.now + GAP;
-            self.net.propose(&[Proposal { shard: ShardId(0), revision, change }]);
+            self.net.propose(self.host.epoch, &[Proposal { shard: ShardId(0), revision, change }]);
         }
     }
 

@@ -145,8 +145,7 @@ impl Server {
             cpu_micros: 0,
             work_micros: 0,
             device: String::new(),
-            misses_coordinators: host.stalls.waited(io.net.leader_due().min(io.net.majority_due()))
-                >= LEADER_SILENCE,
+            misses_coordinators: host.stalls.waited(io.net.coordinators_due()) >= LEADER_SILENCE,
             has_long_queue: io.now < host.nodes.queue_until
                 || host.device.has_queue_over(DISK_PATIENCE),
             unreached_partners: (host.partners.links.iter())

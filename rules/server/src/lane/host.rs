@@ -7,6 +7,7 @@ use onecopy_protocol::settings::ServerSettings;
 use onecopy_protocol::timing::Stalls;
 use onecopy_wire::activity::Activity;
 use onecopy_wire::block::mix;
+use onecopy_wire::history::Epoch;
 use onecopy_wire::inspect::Counters;
 use onecopy_wire::lanes::{LaneTable, ServerLane};
 use onecopy_wire::map::{ClusterMap, ShardEntry, Volumes};
@@ -23,7 +24,6 @@ use crate::primary::Staged;
 use crate::replication::copy_window::Budget;
 use crate::replication::partner::Partner;
 use crate::replication::partners::Partners;
-use crate::replication::pauses::Pauses;
 use crate::replication::witness::FloorReports;
 use crate::sessions::contests::Contests;
 use crate::sessions::nodes::Nodes;
@@ -45,6 +45,10 @@ pub(crate) struct Host {
     pub is_fileless: bool,
     /// Leases that were asked for until then are void.
     pub clock_jumped: Time,
+    /// When this lane last asked the coordinators for a lease.
+    pub lease_asked: Time,
+    /// The coordinators', at the last tick. No leader of another gets this lane's proposals.
+    pub epoch: Epoch,
     pub shard_count: usize,
     pub volumes: Volumes,
     pub presence: Presence,
@@ -61,7 +65,6 @@ pub(crate) struct Host {
     /// How many RAM hits have had their wait noted.
     pub timed_hits: u64,
     pub stalls: Stalls,
-    pub pauses: Pauses,
     pub resync_budget: Budget,
     /// Something happened that may let a shard take a step or make a proposal.
     pub review_due: bool,
@@ -92,6 +95,8 @@ impl Host {
             is_asked_to_stop: false,
             is_fileless: false,
             clock_jumped: Time::ZERO,
+            lease_asked: Time::ZERO,
+            epoch: Epoch::default(),
             shard_count: map.shards.len(),
             volumes: map.volumes.clone(),
             presence: Presence::new(&map.servers),
@@ -107,7 +112,6 @@ impl Host {
             activity: Activity::default(),
             timed_hits: 0,
             stalls: Stalls::default(),
-            pauses: Pauses::default(),
             resync_budget: Budget::default(),
             review_due: true,
             last_token: Token(mix(mix(me.incarnation.0) ^ name)),

@@ -36,7 +36,6 @@ impl Shards {
                 shards.leftovers.note(cx, entry);
             }
         }
-        shards.all().for_each(|shard| shard.recall_unwitnessed(cx));
         shards
     }
 

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use onecopy_map_rules::majority_lease::KnownTerm;
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::{LaneId, Member, ServerId, Time};
 
@@ -37,8 +38,8 @@ pub struct LaneReport {
     pub(crate) cleared_at: u64,
     /// It draws on the budget for resyncs.
     pub(crate) is_copying: bool,
-    /// It has waited too long for an answer to its floors.
-    pub(crate) misses_coordinators: bool,
+    /// Those of its shards, for the lane that asks for the lease.
+    pub(crate) terms: Vec<KnownTerm>,
 }
 
 /// How a lane hears one of its links.

@@ -27,7 +27,6 @@ use self::replication::follower::{Follower, SyncState};
 use self::replication::hand_over::HandOver;
 pub(super) use self::replication::hand_over::listing_time;
 use self::replication::log::Log;
-use self::replication::lone_lease::LoneLease;
 use self::replication::witness::Witnessing;
 use self::sessions::leases::Session;
 use self::writes::arrivals::Arrivals;
@@ -66,7 +65,8 @@ pub(super) struct Primary {
     start: Version,
     /// Until when it may answer.
     leased_until: Time,
-    lone_lease: LoneLease,
+    /// How far the coordinators' lease lets that reach.
+    majority_until: Time,
     /// It takes no lease until it knows this revision of the volumes.
     generation: u64,
     /// The roster revision that the mirror has, which is the nodes that it may answer.
@@ -122,7 +122,7 @@ impl Primary {
             inherited,
             start,
             leased_until: Time::ZERO,
-            lone_lease: LoneLease::default(),
+            majority_until: Time::ZERO,
             generation: entry.generation,
             vouched: 0,
             followers: Vec::from_iter(entry.mirror.map(mirror)),
@@ -144,7 +144,6 @@ impl Primary {
             warm,
             witnessing: Witnessing::default(),
         };
-        primary.lease_itself(cx);
         primary.check_inheritance(entry.floor);
         primary
     }
@@ -177,7 +176,7 @@ impl Primary {
     }
 
     pub fn tick(&mut self, cx: &mut Cx<'_>) {
-        self.lease_itself(cx);
+        self.extend_lease(cx);
         self.expire_sessions(cx);
         self.expire_challenges(cx);
         self.expire_turns(cx);
@@ -230,7 +229,7 @@ impl Primary {
         }
         self.review_hand_over(cx, entry);
         self.invite_followers(cx, entry, reported_roles);
-        self.review_followers(cx, entry)
+        self.review_followers(cx)
             .or_else(|| self.report_check(cx))
             .or_else(|| self.report_absence(cx, entry))
     }
@@ -267,11 +266,7 @@ impl Primary {
 
     /// The record that starts the term.
     fn mark(&self) -> Record<'static> {
-        self.mark_at(self.start)
-    }
-
-    fn mark_at(&self, position: Version) -> Record<'static> {
-        Record::Mark { position, term: self.term, complete: true, receipts: None }
+        Record::Mark { position: self.start, term: self.term, complete: true, receipts: None }
     }
 
     /// A position up to which every write has committed.

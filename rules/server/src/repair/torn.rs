@@ -59,8 +59,8 @@ fn try_to_read(cx: &mut Cx<'_>, entry: &ShardEntry, (addr, version): Wanted) -> 
     None
 }
 
-/// The writes above the floor that at most one other version follows. Two may be barriers, and the
-/// pair may have acknowledged what lies before those with no coordinator in reach.
+/// The writes above the floor that at most one other version follows. Two may be barriers, and
+/// release 0.3.0 may have acknowledged what lies before those with no coordinator in reach.
 fn unwitnessed(cx: &Cx<'_>, entry: &ShardEntry) -> Vec<Torn> {
     let spares = Guard::UndoSparesAcknowledged.holds();
     // An earlier release needed no witness or barrier, and the other disk may have been set back.

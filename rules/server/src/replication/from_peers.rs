@@ -2,7 +2,6 @@
 
 use onecopy_protocol::timing::SUSPECT;
 use onecopy_wire::lanes::ServerLane;
-use onecopy_wire::map::Change;
 use onecopy_wire::peer::{Beat, MergeStep, PeerMessage, ShardBeat, ToMirror};
 use onecopy_wire::{Member, ShardId};
 
@@ -65,6 +64,7 @@ impl Shards {
             shards: shards.collect(),
             sent: cx.now,
             answers: partner.last_beat,
+            epoch: cx.host.epoch,
             nodes_heard: cx.host.nodes_heard(),
             misses_you: partner.is_missed(&cx.host.stalls),
             misses_several: cx.host.has_several_bad_links(),
@@ -93,28 +93,21 @@ impl Shards {
     ) {
         match message {
             PeerMessage::Beat(beat) => self.on_beat(cx, peer, sender, beat),
-            PeerMessage::Leased { asked, roster_revision, shards } => {
+            PeerMessage::Leased { asked, roster_revision, shards, from_majority } => {
                 let partner = cx.host.partners.link_mut(peer);
                 partner.answered = partner.answered.max(asked);
                 partner.pace.note_round_trip(cx.now - asked);
+                self.on_passed_leases(cx, asked, &from_majority);
                 for (shard, term) in shards {
-                    let paired = self.by_id.get_mut(&shard).filter(|it| !it.may_have_parted(cx));
-                    if let Some(it) = paired.and_then(|it| it.led(sender, term)) {
+                    if let Some(it) = self.by_id.get_mut(&shard).and_then(|it| it.led(sender, term))
+                    {
                         it.on_leased(cx, sender, asked, roster_revision);
                     }
                 }
             }
             // Only the process around these rules knows the map's history.
             PeerMessage::Seen(_) => {}
-            PeerMessage::Relay(proposal) => match self.by_id.get(&proposal.shard) {
-                Some(it)
-                    if proposal.change == Change::Withdrawn
-                        && it.entry.has_in_sync(sender.server) =>
-                {
-                    cx.net.propose(&[proposal]);
-                }
-                _ => self.relay_floor(cx, sender, proposal),
-            },
+            PeerMessage::Relay(proposal) => self.relay_floor(cx, sender, proposal),
             PeerMessage::ToMirror(shard, term, message) => {
                 if let ToMirror::SyncBegin { entry, .. } = message {
                     self.adopt(cx, entry);
@@ -172,16 +165,18 @@ impl Shards {
         cx.host.partners.link_mut(peer).note_beat(cx.now, &mut beat);
         cx.host.review_due = true;
         let mut shards = Vec::new();
-        for part in beat.shards {
+        for &part in &beat.shards {
             self.adopt(cx, part.entry);
             let shard = self.by_id.get_mut(&part.entry.shard);
             if shard.is_some_and(|it| it.on_beat(cx, sender, part)) {
                 shards.push((part.entry.shard, part.entry.term));
             }
         }
-        if !shards.is_empty() {
+        let from_majority = self.leases_to_pass(cx, sender, &beat);
+        if !shards.is_empty() || !from_majority.is_empty() {
             let (asked, roster_revision) = (beat.sent, beat.roster_revision);
-            cx.tell_peer(peer, &PeerMessage::Leased { asked, roster_revision, shards });
+            let leased = PeerMessage::Leased { asked, roster_revision, shards, from_majority };
+            cx.tell_peer(peer, &leased);
         }
     }
 }

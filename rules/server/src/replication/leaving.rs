@@ -73,7 +73,7 @@ impl Cx<'_> {
     pub fn may_propose(&self, entry: &ShardEntry, change: Change) -> bool {
         let partner = entry.partner_of(self.host.me.server);
         self.host.leaving_since.is_none()
-            || matches!(change, Change::Floor(_) | Change::Withdrawn)
+            || matches!(change, Change::Floor(_))
             || self.host.is_fileless
                 && (!entry.has_in_sync(partner) || self.host.can_relieve(entry))
     }

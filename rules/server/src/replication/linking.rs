@@ -121,14 +121,11 @@ impl Shards {
             }
         }
         let partners = &mut cx.host.partners;
-        let removed = old.iter().filter_map(|(peer, _)| partners.links.remove_entry(peer));
-        let last = removed.max_by_key(|(_, it)| it.away_since());
+        let removed = old.iter().filter_map(|(peer, _)| partners.links.remove(peer));
+        let last = removed.max_by_key(Partner::away_since);
         partners.lanes.learn(server, table.clone());
         for peer in Vec::from_iter(self.links_with(cx, server)) {
-            cx.add_link(peer, |now| last.clone().map_or_else(|| Partner::met_at(now), |it| it.1));
-            if let Some((old, _)) = last {
-                cx.host.pauses.carry_over(old, peer);
-            }
+            cx.add_link(peer, |now| last.clone().unwrap_or_else(|| Partner::met_at(now)));
         }
     }
 

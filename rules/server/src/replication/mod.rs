@@ -4,13 +4,14 @@
 
 pub(crate) mod candidate;
 pub(crate) mod copy_window;
+pub(crate) mod epochs;
 pub(crate) mod fence;
 pub(crate) mod from_peers;
 pub(crate) mod leaving;
 pub(crate) mod leftovers;
 pub(crate) mod linking;
 pub(crate) mod losses;
+pub(crate) mod majority_lease;
 pub(crate) mod partner;
 pub(crate) mod partners;
-pub(crate) mod pauses;
 pub(crate) mod witness;

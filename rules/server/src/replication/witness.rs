@@ -1,4 +1,4 @@
-//! Carries a lane's floors to the coordinators, and notices when they are out of reach.
+//! Carries a lane's floors to the coordinators.
 //!
 //! One report is on its way at a time, with every shard that is due. So however many writes there
 //! are, a lane puts one proposal for each shard ahead of a failover's. A late one also goes
@@ -20,8 +20,8 @@ use crate::shard::Shard;
 const REPEAT: Duration = Duration::from_millis(200);
 /// The first is also followed up this soon, so that a slow commit takes a whole burst of writes along.
 const FOLLOW_UP: Duration = Duration::from_millis(30);
-/// How long a whole pair waits for the coordinators. It outlasts an election.
-const WITNESS_WAIT: Duration = Duration::from_secs(2);
+/// For how long after a late answer the partners pass reports on.
+const RELAY_SPAN: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct FloorReports {
@@ -35,20 +35,11 @@ pub(crate) struct FloorReports {
     relaying: BTreeMap<ShardId, Version>,
     /// Since when they have had no answer.
     owed_since: Option<Time>,
-    /// That has been for all of this lane's patience.
-    pub is_overdue: bool,
-    /// Whole pairs commit without waiting, until the next answer.
-    pub is_given_up: bool,
 }
 
 impl FloorReports {
     pub fn note_answer(&mut self) {
-        self.is_due = true;
-        self.stop_waiting();
-    }
-
-    fn stop_waiting(&mut self) {
-        (self.owed_since, self.is_overdue, self.is_given_up) = (None, false, false);
+        (self.is_due, self.owed_since) = (true, None);
     }
 }
 
@@ -64,9 +55,10 @@ impl Shards {
         }
         let proposals = Vec::from_iter(self.all().filter_map(Shard::report_floor));
         if proposals.is_empty() {
-            return cx.host.floor_reports.stop_waiting();
+            cx.host.floor_reports.owed_since = None;
+            return;
         }
-        cx.net.propose(&proposals);
+        cx.net.propose(cx.host.epoch, &proposals);
         cx.host.floor_reports.is_followed_up = is_early;
         if is_early {
             return;
@@ -74,8 +66,7 @@ impl Shards {
         cx.host.floor_reports.sent = cx.now;
         let owed_since = *cx.host.floor_reports.owed_since.get_or_insert(cx.now);
         if cx.host.stalls.waited(owed_since) >= REPEAT {
-            cx.host.floor_reports.relayed_until = cx.now + WITNESS_WAIT;
-            cx.review_patience(owed_since);
+            cx.host.floor_reports.relayed_until = cx.now + RELAY_SPAN;
         }
         if cx.now < cx.host.floor_reports.relayed_until && Guard::PartnerRelaysFloor.holds() {
             for proposal in proposals {
@@ -92,7 +83,7 @@ impl Shards {
             && entry.primary == Some(sender)
         {
             cx.host.floor_reports.relaying.insert(entry.shard, floor);
-            cx.net.propose(&[proposal]);
+            cx.net.propose(cx.host.epoch, &[proposal]);
         }
     }
 }
@@ -112,22 +103,5 @@ impl Cx<'_> {
             relaying.remove(&entry.shard);
             self.host.beat_now(entry.shard, entry.partner_of(self.host.me.server));
         }
-    }
-
-    /// What the rest of the process has waited counts too, or a caller would wait once for each lane.
-    fn review_patience(&mut self, owed_since: Time) {
-        let has_lasted = |since| self.host.stalls.waited(since) >= WITNESS_WAIT;
-        let is_overdue = has_lasted(owed_since);
-        let is_given_up = is_overdue
-            || has_lasted(self.net.leader_due())
-            || self.host.siblings.fresh().any(|report| report.misses_coordinators);
-        let reports = &mut self.host.floor_reports;
-        if is_given_up && !reports.is_given_up {
-            tracing::warn!(
-                "the coordinators do not answer; shards with a mirror go on without them"
-            );
-        }
-        reports.is_overdue |= is_overdue;
-        reports.is_given_up |= is_given_up;
     }
 }

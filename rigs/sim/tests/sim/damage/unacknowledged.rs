@@ -10,6 +10,11 @@ fn is_readable(sim: &mut Sim) -> Verdict {
     ensure(matches!(done, Done::Read(..)), Promise::Saved, || format!("the read gives {done:?}"))
 }
 
+/// Leaves a stopped server and the map as release 0.3.0 did after writes without the coordinators.
+fn as_if_unwitnessed(server: usize) -> [Fault; 2] {
+    [Wear(server, Barriers(2)), OldMap]
+}
+
 /// The mirror takes over with a write that its disk has lost, and that the primary may lack.
 fn after_a_takeover(config: Config) -> Verdict<Sim> {
     let mut sim = Sim::healthy(config)?;
@@ -44,10 +49,9 @@ fn a_mirror_that_takes_over_repairs_such_a_write_before_anybody_asks() -> Verdic
     })
 }
 
-fn rot_an_unmirrored_write(config: Config, before: &[Fault], after: &[Fault]) -> Verdict {
+fn rot_an_unmirrored_write(config: Config, after: &[Fault]) -> Verdict {
     let mut sim = Sim::healthy(config)?;
     sim.excuse(&[Failure::Corrupt]);
-    sim.inject(before)?;
     sim.write(0, BLOCK, Placement::Uncached)?;
     sim.inject(&[Cut(S0, S1)])?;
     sim.call(0, BLOCK, WRITE)?;
@@ -62,14 +66,14 @@ fn rot_an_unmirrored_write(config: Config, before: &[Fault], after: &[Fault]) ->
 #[test]
 fn a_block_outlasts_the_rot_of_a_write_that_only_the_primary_had() {
     needs(Guard::UnmirroredIsRead, Promise::Saved, || {
-        for_each_timing(20, |config| rot_an_unmirrored_write(config, &[], &[]))
+        for_each_timing(20, |config| rot_an_unmirrored_write(config, &[]))
     });
 }
 
 #[test]
 fn a_block_outlasts_such_rot_though_the_mirror_is_declared_lost() {
     needs(Guard::UnmirroredIsRead, Promise::Saved, || {
-        for_each_timing(20, |config| rot_an_unmirrored_write(config, &[], &[DeclareLost(1)]))
+        for_each_timing(20, |config| rot_an_unmirrored_write(config, &[DeclareLost(1)]))
     });
 }
 
@@ -80,12 +84,13 @@ fn a_server_that_goes_on_alone_undoes_no_acknowledged_write() -> Verdict {
         let mut sim = Sim::healthy(config)?;
         sim.excuse(&[Failure::Corrupt]);
         sim.write(0, BLOCK, Placement::Uncached)?;
-        if !is_witnessed {
-            sim.inject(&[Crash(Host::Coordinators)])?;
-        }
+        sim.inject(&[BackUpMap])?;
         sim.write(0, BLOCK, Placement::Uncached)?;
         sim.inject(&[Crash(WRITER), Wear(1 - lost, Tear), EmptyDisk(lost)])?;
         sim.inject(&[Damage(1 - lost, BLOCK)])?;
+        if !is_witnessed {
+            sim.inject(&as_if_unwitnessed(1 - lost))?;
+        }
         sim.inject(&[Start(Host::Coordinators), DeclareLost(lost)])?;
         sim.repair()?;
         sim.run_for(ms(10_000))?;
@@ -119,11 +124,10 @@ fn spoil_an_acknowledged_write(config: Config, count: u64, faults: &[Fault]) -> 
     sim.excuse(&[Failure::Corrupt, Failure::DiskBehind, Failure::Unavailable]);
     sim.write(0, BLOCK, Placement::Uncached)?;
     sim.run_for(ms(200))?;
-    sim.inject(&[BackUp(1)])?;
-    sim.inject(faults)?;
+    sim.inject(&[BackUp(1), BackUpMap])?;
     (1..count).try_for_each(|other| sim.write(0, block(other), Placement::Uncached).map(drop))?;
     let version = sim.write(0, BLOCK, Placement::Uncached)?;
-    sim.inject(&[Wear(0, Tear), OldDisk(1), Start(S0), Start(S1)])?;
+    sim.inject(&[&[Wear(0, Tear), OldDisk(1)], faults, &[Start(S0), Start(S1)]].concat())?;
     sim.repair()?;
     sim.run_for(ms(10_000))?;
     let done = scan(&mut sim, BLOCK)?;
@@ -137,60 +141,17 @@ fn an_acknowledged_write_is_not_undone_though_its_writer_is_idle() -> Verdict {
 }
 
 #[test]
-fn nor_is_one_of_a_pair_that_has_been_going_on_without_coordinators() {
+fn nor_is_one_that_an_earlier_release_covered_with_barriers() {
     needs(Guard::UndoSparesAcknowledged, Promise::Saved, || {
-        for_each_timing(20, |it| spoil_an_acknowledged_write(it, 2, &[Crash(Host::Coordinators)]))
+        for_each_timing(20, |it| spoil_an_acknowledged_write(it, 2, &as_if_unwitnessed(0)))
     });
 }
 
 #[test]
-fn nor_is_the_first_write_of_a_pair_without_coordinators() {
+fn nor_is_the_first_that_it_covered() {
     needs(Guard::UndoSparesAcknowledged, Promise::Saved, || {
-        for_each_timing(20, |it| spoil_an_acknowledged_write(it, 1, &[Crash(Host::Coordinators)]))
+        for_each_timing(20, |it| spoil_an_acknowledged_write(it, 1, &as_if_unwitnessed(0)))
     });
-}
-
-#[test]
-fn a_pair_without_coordinators_still_undoes_a_rotten_write_that_only_the_primary_had() {
-    needs(Guard::UnmirroredIsRead, Promise::Saved, || {
-        for_each_timing(20, |config| {
-            rot_an_unmirrored_write(config, &[Crash(Host::Coordinators)], &[])
-        })
-    });
-}
-
-#[test]
-fn a_barrier_that_is_lost_with_its_link_is_sent_again() -> Verdict {
-    for_each_timing(20, |config| {
-        let mut sim = Sim::healthy(config)?;
-        sim.inject(&[Crash(Host::Coordinators)])?;
-        sim.write(0, BLOCK, Placement::Uncached)?;
-        sim.inject(&[StallSyncs(0)])?;
-        let first = sim.call(0, BLOCK, WRITE)?;
-        sim.run_for(ms(20))?;
-        sim.inject(&[Cut(S0, S1), ResumeDisk(0)])?;
-        sim.run_for(ms(20))?;
-        let second = sim.call(1, block(1), WRITE)?;
-        sim.run_for(ms(20))?;
-        sim.inject(&[Reset(S1), Rejoin(S1)])?;
-        for write in [first, second] {
-            assert!(matches!(sim.wait(write)?, Done::Written(_)));
-        }
-        sim.finish()
-    })
-}
-
-#[test]
-fn a_barrier_does_not_make_a_newcomers_copy_complete() -> Verdict {
-    let mut config = config_with_spare();
-    config.server.resync_blocks_per_s = 1;
-    let mut sim = filled(config)?;
-    sim.inject(&[Drain(1)])?;
-    sim.run_to(|sim| sim.counters(0).resync_copies > 0)?;
-    sim.inject(&[Crash(Host::Coordinators)])?;
-    sim.write(0, BLOCK, Placement::Uncached)?;
-    assert_eq!(sim.status(2).unwrap().shards[0].position, None);
-    Ok(())
 }
 
 #[test]
@@ -202,12 +163,14 @@ fn neither_disk_undoes_an_acknowledged_write_while_the_coordinators_are_away() -
         sim.write(0, BLOCK, Placement::Uncached)?;
         sim.run_for(ms(200))?;
         sim.inject(&[BackUp(old)])?;
-        if !is_witnessed {
-            sim.inject(&[Crash(Host::Coordinators)])?;
-        }
+        sim.inject(&[BackUpMap])?;
         let version = sim.write(0, BLOCK, Placement::Uncached)?;
         sim.inject(&[Crash(WRITER), Crash(Host::Coordinators)])?;
-        sim.inject(&[Wear(1 - old, Tear), OldDisk(old), Start(S0), Start(S1)])?;
+        sim.inject(&[Wear(1 - old, Tear), OldDisk(old)])?;
+        if !is_witnessed {
+            sim.inject(&as_if_unwitnessed(1 - old))?;
+        }
+        sim.inject(&[Start(S0), Start(S1)])?;
         sim.run_for(ms(10_000))?;
         sim.repair()?;
         sim.run_for(ms(10_000))?;
@@ -220,24 +183,9 @@ fn neither_disk_undoes_an_acknowledged_write_while_the_coordinators_are_away() -
 /// The barrier is for an earlier write.
 #[test]
 fn a_write_that_only_the_primary_had_is_undone_though_a_barrier_follows_it() {
-    let scenario = || {
-        let mut sim = Sim::healthy(config())?;
-        sim.excuse(&[Failure::Corrupt]);
-        sim.inject(&[Crash(Host::Coordinators)])?;
-        sim.write(0, BLOCK, Placement::Uncached)?;
-        sim.inject(&[StallSyncs(0)])?;
-        for (addr, fault) in [(block(1), Cut(S0, S1)), (BLOCK, ResumeDisk(0))] {
-            sim.call(0, addr, WRITE)?;
-            sim.run_for(ms(20))?;
-            sim.inject(&[fault])?;
-        }
-        sim.run_for(ms(50))?;
-        sim.inject(&[Crash(WRITER), PowerCut(S0), PowerCut(S1), Damage(0, BLOCK)])?;
-        sim.repair()?;
-        sim.run_for(ms(20_000))?;
-        is_readable(&mut sim)
-    };
-    scenario().unwrap();
+    needs(Guard::UnmirroredIsRead, Promise::Saved, || {
+        for_each_timing(20, |config| rot_an_unmirrored_write(config, &[Wear(0, Barriers(1))]))
+    });
 }
 
 /// It leaves the same disk and the same map as the next test, so nothing can tell the two apart.
@@ -249,7 +197,7 @@ fn a_server_that_goes_on_alone_undoes_no_write_that_an_earlier_release_acknowled
         sim.write(0, BLOCK, Placement::Uncached)?;
         sim.run_for(ms(1000))?;
         sim.inject(&[Crash(Host::Coordinators)])?;
-        Guard::PairedCommitWitnessed.without(|| sim.write(0, BLOCK, Placement::Uncached))?;
+        Guard::CommitIsWitnessed.without(|| sim.write(0, BLOCK, Placement::Uncached))?;
         sim.inject(&[Crash(WRITER), Wear(0, Tear), EmptyDisk(1)])?;
         sim.inject(faults)?;
         sim.inject(&[Start(Host::Coordinators), DeclareLost(1)])?;
@@ -266,7 +214,7 @@ fn a_server_that_goes_on_alone_undoes_no_write_that_an_earlier_release_acknowled
 #[test]
 #[should_panic(expected = "promise: Saved")]
 fn a_server_that_goes_on_alone_undoes_a_spoiled_write_of_an_earlier_release() {
-    rot_an_unmirrored_write(config(), &[], &[Wear(0, LackBarriers), DeclareLost(1)]).unwrap();
+    rot_an_unmirrored_write(config(), &[Wear(0, LackBarriers), DeclareLost(1)]).unwrap();
 }
 
 /// The primary stops at once and cannot read the write, and the mirror is set back to before it.
@@ -276,7 +224,7 @@ fn spoil_what_an_earlier_release_acknowledged(faults: &[Fault]) -> Verdict {
     sim.write(0, BLOCK, Placement::Uncached)?;
     sim.run_for(ms(1000))?;
     sim.inject(&[BackUp(1), Crash(Host::Coordinators)])?;
-    Guard::PairedCommitWitnessed.without(|| sim.write(0, BLOCK, Placement::Uncached))?;
+    Guard::CommitIsWitnessed.without(|| sim.write(0, BLOCK, Placement::Uncached))?;
     sim.inject(&[Crash(WRITER), Wear(0, Tear), OldDisk(1), Wear(0, LackBarriers)])?;
     sim.inject(faults)?;
     sim.repair()?;
@@ -303,7 +251,7 @@ fn nor_one_that_it_acknowledged_before_any_seal() {
 #[test]
 #[should_panic(expected = "promise: Saved")]
 fn a_pair_undoes_a_spoiled_write_of_an_earlier_release() {
-    rot_an_unmirrored_write(config(), &[], &[Wear(0, LackBarriers)]).unwrap();
+    rot_an_unmirrored_write(config(), &[Wear(0, LackBarriers)]).unwrap();
 }
 
 /// An undo is several records, and those that have landed leave a gap in the versions.

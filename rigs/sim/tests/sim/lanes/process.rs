@@ -69,21 +69,33 @@ fn loses_its_last_write(lanes: usize, lanes_after: usize) -> Verdict {
 
 #[test]
 fn a_lost_write_is_found_out_whichever_lane_has_the_shard_after_the_restart() {
-    needs(Guard::LoneCommitWitnessed, Fresh, || loses_its_last_write(2, 1));
-    needs(Guard::LoneCommitWitnessed, Fresh, || loses_its_last_write(1, 2));
+    needs(Guard::CommitIsWitnessed, Fresh, || loses_its_last_write(2, 1));
+    needs(Guard::CommitIsWitnessed, Fresh, || loses_its_last_write(1, 2));
 }
 
 #[test]
-fn only_one_lane_of_a_pair_waits_long_for_coordinators_that_are_gone() -> Verdict {
+fn every_lane_waits_for_coordinators_that_are_gone_and_then_goes_on() -> Verdict {
     let mut sim = pair(config())?;
-    let blocks = [0, 1].map(|shard| block_of(&sim, shard));
-    sim.inject(&[Crash(Host::Coordinators)])?;
-    assert!(time_write(&mut sim, 0, blocks[0])? < ms(2400));
-    assert!(time_write(&mut sim, 0, blocks[1])? < ms(500));
-    for addr in blocks.repeat(10) {
-        assert!(time_write(&mut sim, 0, addr)? < ms(20));
+    for addr in [0, 1].map(|shard| block_of(&sim, shard)) {
+        sim.inject(&[Crash(Host::Coordinators)])?;
+        sim.outlast_outage(addr)?;
     }
     sim.finish()
+}
+
+#[test]
+fn another_lane_asks_for_the_lease_when_the_first_hangs() -> Verdict {
+    Guard::PartnerPassesLease.without(|| {
+        let mut sim = pair(config())?;
+        let addr = block_of(&sim, 1);
+        sim.inject(&[PauseLane(0, 0)])?;
+        for _ in 0..60 {
+            assert!(time_write(&mut sim, 0, addr)? < ms(200));
+            sim.run_for(ms(50))?;
+        }
+        assert_eq!(in_sync(&sim, 1), [S0, S1]);
+        sim.finish()
+    })
 }
 
 #[test]

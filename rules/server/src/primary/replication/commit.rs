@@ -17,7 +17,6 @@ impl Primary {
         if let Some(position) = self.last_stored(cx) {
             self.note_stored(cx, position);
         }
-        self.review_barrier(cx);
         if let Phase::Marking(ticket) = self.phase
             && self.is_safe(cx, ticket, self.start)
         {
@@ -54,7 +53,7 @@ impl Primary {
     fn is_safe(&self, cx: &Cx<'_>, ticket: Ticket, version: Version) -> bool {
         !matches!(self.phase, Phase::Behind(_))
             && self.is_stored(cx, ticket, version)
-            && self.is_witnessed(cx, version)
+            && self.is_witnessed(version)
             && self.is_leased(cx.now)
     }
 
@@ -69,12 +68,7 @@ impl Primary {
         stored.last().map(|(_, version)| version)
     }
 
-    pub(in crate::primary) fn is_stored(
-        &self,
-        cx: &Cx<'_>,
-        ticket: Ticket,
-        version: Version,
-    ) -> bool {
+    fn is_stored(&self, cx: &Cx<'_>, ticket: Ticket, version: Version) -> bool {
         let is_excused =
             |it: &Follower| it.member.server != self.partner && !Guard::CommitAfterNewcomer.holds();
         let is_mirrored = self

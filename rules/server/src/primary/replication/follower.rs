@@ -4,7 +4,6 @@
 
 use std::time::Duration;
 
-use onecopy_map_rules::fate::Fate;
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{PeerMessage, Record, ReportedRole, ToMirror, ToPrimary};
@@ -20,7 +19,7 @@ const RESYNC_BACK_OFF: Duration = Duration::from_millis(500);
 
 pub(in crate::primary) enum SyncState {
     Copying(Resync),
-    /// It may be in the map, or never get there. Once the proposal has left, only a new revision tells.
+    /// It may be in the map, or never get there. Only a new revision tells.
     Proposed,
     InSync,
 }
@@ -62,25 +61,9 @@ impl Follower {
         self.takes_writes() && cx.host.partners.of(shard, self.member.server).disk_full
     }
 
-    /// If it is to replace the mirror, what has become of the proposals of that.
-    fn fate_of_move(&self, cx: &Cx<'_>, entry: &ShardEntry) -> Option<Fate> {
-        (!self.is_in_sync() && entry.mirror.is_some())
-            .then(|| cx.net.fate(entry.shard, entry.revision, Some(self.member.server)))
-    }
-
-    /// Whether it was to replace the mirror, but no proposal of that has left or still can.
-    fn is_unheard_of(&self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
-        self.fate_of_move(cx, entry) == Some(Fate::Dropped)
-    }
-
-    /// Whether it has filled up before any proposal to put it in the mirror's place has left.
-    fn is_full_newcomer(&self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
-        self.is_full(cx, entry.shard)
-            && self.fate_of_move(cx, entry).is_some_and(|fate| fate != Fate::Sent)
-    }
-
     fn has_failed(&self, cx: &Cx<'_>, shard: ShardId) -> bool {
         self.has_diverged
+            || !self.is_in_sync() && self.is_full(cx, shard)
             || cx.host.has_failed(shard, self.member)
             || cx.is_left_by(shard, self.member.server)
     }
@@ -89,6 +72,12 @@ impl Follower {
 impl Primary {
     pub fn is_followed_by(&self, member: Member) -> bool {
         self.followers.iter().any(|follower| follower.member == member)
+    }
+
+    /// Those that the map may have in sync, though this server has not heard so.
+    pub fn proposed_followers(&self) -> impl Iterator<Item = ServerId> {
+        let proposed = self.followers.iter().filter(|it| it.may_be_in_map() && !it.is_in_sync());
+        proposed.map(|it| it.member.server)
     }
 
     pub(in crate::primary) fn follower(&mut self, server: ServerId) -> Option<&mut Follower> {
@@ -122,7 +111,7 @@ impl Primary {
             follower.sync_state = SyncState::InSync;
             entry.mirror == Some(follower.member)
         });
-        self.lease_itself(cx);
+        self.extend_lease(cx);
         self.on_floor(cx, entry.floor);
         self.commit_durable(cx);
     }
@@ -198,24 +187,14 @@ impl Primary {
     }
 
     /// Drops the followers that have failed, and says how the in-sync set should change.
-    pub(in crate::primary) fn review_followers(
-        &mut self,
-        cx: &mut Cx<'_>,
-        entry: &ShardEntry,
-    ) -> Option<Change> {
-        while let Some(hopeless) = self.followers.iter().find(|it| match it.may_be_in_map() {
-            true => {
-                (it.has_failed(cx, self.shard) || it.is_full_newcomer(cx, entry))
-                    && (it.is_unheard_of(cx, entry) || !Guard::DropMirrorInMap.holds())
-            }
-            false => it.has_failed(cx, self.shard) || it.is_full(cx, self.shard),
+    pub(in crate::primary) fn review_followers(&mut self, cx: &mut Cx<'_>) -> Option<Change> {
+        while let Some(hopeless) = self.followers.iter().find(|it| {
+            it.has_failed(cx, self.shard)
+                && (!it.may_be_in_map() || !Guard::DropMirrorInMap.holds())
         }) {
             self.give_up(cx, hopeless.member.server);
         }
-        // A full newcomer is not proposed again, so that the proposal that is held runs out.
-        let in_map = || {
-            self.followers.iter().filter(|it| it.may_be_in_map() && !it.is_full_newcomer(cx, entry))
-        };
+        let in_map = || self.followers.iter().filter(|it| it.may_be_in_map());
         if in_map().all(|it| it.is_in_sync() && !it.has_failed(cx, self.shard)) {
             return None;
         }
@@ -256,12 +235,8 @@ impl Primary {
             if matches!(self.phase, Phase::Marking(_)) {
                 self.append_to(cx, follower, self.inherited, self.mark());
             }
-            let writes = self.log.pending().map(|write| (write.version, write.record()));
-            let barrier = self.log.barrier().map(|it| (it.version, self.mark_at(it.version)));
-            let mut records = Vec::from_iter(writes.chain(barrier));
-            records.sort_by_key(|it| it.0);
-            for (version, record) in records.into_iter().filter(|it| it.0 > follower.durable) {
-                self.append_to(cx, follower, Version(version.0 - 1), record);
+            for write in self.log.pending().filter(|it| it.version > follower.durable) {
+                self.append_to(cx, follower, write.after(), write.record());
             }
         }
         self.followers.iter_mut().for_each(|follower| follower.needs_resend = false);
@@ -281,7 +256,7 @@ impl Primary {
     pub(in crate::primary) fn dismiss_follower(&mut self, cx: &mut Cx<'_>, server: ServerId) {
         self.followers.retain(|follower| follower.member.server != server);
         self.next_resync = cx.now + RESYNC_BACK_OFF;
-        self.lease_itself(cx);
+        self.extend_lease(cx);
         self.commit_durable(cx);
     }
 }

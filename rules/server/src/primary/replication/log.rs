@@ -16,7 +16,7 @@ use crate::sessions::nodes::Caller;
 
 /// Past this many, writers are pushed back.
 const MAX_PENDING: usize = 512;
-const _: () = assert!((MAX_PENDING as u64) + 1 < versions::LEAST_STEP);
+const _: () = assert!((MAX_PENDING as u64) < versions::LEAST_STEP);
 
 pub(in crate::primary) struct Pending {
     pub version: Version,
@@ -49,28 +49,19 @@ impl Pending {
     }
 }
 
-/// A mark between writes. It takes a version, and no disk undoes a write that lies before two.
-#[derive(Clone, Copy)]
-pub(in crate::primary) struct Barrier {
-    pub version: Version,
-    pub ticket: Ticket,
-}
-
 pub(in crate::primary) struct Log {
     /// Every write up to here has committed.
     committed: Version,
-    /// One for each later version, or `None` where that has committed too or is the barrier's.
+    /// One for each later version, or `None` where that has committed too.
     entries: VecDeque<Option<Pending>>,
     pending: usize,
-    /// Until every disk has it.
-    barrier: Option<Barrier>,
     /// Writes up to here were found durable, and have committed unless something else held them up.
     examined: Version,
 }
 
 impl Log {
     pub fn after(committed: Version) -> Self {
-        Self { committed, entries: VecDeque::new(), pending: 0, barrier: None, examined: committed }
+        Self { committed, entries: VecDeque::new(), pending: 0, examined: committed }
     }
 
     pub fn committed(&self) -> Version {
@@ -82,7 +73,7 @@ impl Log {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.pending == 0 && self.barrier.is_none()
+        self.pending == 0
     }
 
     pub fn is_full(&self) -> bool {
@@ -108,32 +99,11 @@ impl Log {
     pub fn take(&mut self, version: Version) -> Option<Pending> {
         let write = self.entries.get_mut(self.index(version)?)?.take()?;
         self.pending -= 1;
-        self.advance();
-        Some(write)
-    }
-
-    pub fn barrier(&self) -> Option<Barrier> {
-        self.barrier
-    }
-
-    pub fn push_barrier(&mut self, barrier: Barrier) {
-        assert_eq!(barrier.version, self.next_version(), "versions rise by one");
-        assert!(self.barrier.replace(barrier).is_none(), "one barrier is on its way at a time");
-        self.entries.push_back(None);
-    }
-
-    pub fn end_barrier(&mut self) {
-        self.barrier = None;
-        self.advance();
-    }
-
-    fn advance(&mut self) {
-        while self.barrier.is_none_or(|it| it.version != self.committed.next())
-            && self.entries.pop_front_if(|entry| entry.is_none()).is_some()
-        {
+        while self.entries.pop_front_if(|entry| entry.is_none()).is_some() {
             self.committed = self.committed.next();
         }
         assert_eq!(self.is_empty(), self.entries.is_empty(), "the count matches the log");
+        Some(write)
     }
 
     /// The first write that has not been examined.

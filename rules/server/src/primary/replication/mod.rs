@@ -5,6 +5,5 @@ pub(super) mod commit;
 pub(super) mod follower;
 pub(super) mod hand_over;
 pub(super) mod log;
-pub(super) mod lone_lease;
 pub(super) mod resync;
 pub(super) mod witness;

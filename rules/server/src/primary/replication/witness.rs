@@ -1,8 +1,6 @@
 //! A write commits only once the coordinators hold it as the shard's floor.
 //!
-//! Otherwise disks that lose their last writes could lead on, and nobody would know. A whole pair
-//! goes on while the coordinators are out of reach, once both disks have two barriers past the write,
-//! so that neither takes it for unacknowledged. A primary with no mirror waits.
+//! Otherwise disks that lose their last writes could lead on, and nobody would know.
 
 use std::ops::Range;
 
@@ -13,7 +11,6 @@ use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::ToMirror;
 
 use crate::lane::host::Cx;
-use crate::primary::replication::log::Barrier;
 use crate::primary::{Phase, Primary};
 use crate::replication::fence::NodeReports;
 
@@ -25,69 +22,15 @@ pub(in crate::primary) struct Witnessing {
     reported: Version,
     /// The map's floor.
     floor: Version,
-    /// The last two barriers that every disk holds. The later was ordered only once every disk held
-    /// all before the earlier, so no write that a disk lacks is ever followed by two.
-    barriers: [Version; 2],
-    /// Neither of the pair has a proposal open to go on alone.
-    stays_paired: bool,
 }
 
 impl Primary {
-    pub(in crate::primary) fn is_witnessed(&self, cx: &Cx<'_>, version: Version) -> bool {
-        version <= self.witnessing.floor
-            || self.goes_on_unwitnessed(cx) && !self.needs_barrier(version)
-            || !self.needs_witness()
+    pub(in crate::primary) fn is_witnessed(&self, version: Version) -> bool {
+        version <= self.witnessing.floor || !Guard::CommitIsWitnessed.holds()
     }
 
-    fn goes_on_unwitnessed(&self, cx: &Cx<'_>) -> bool {
-        cx.host.floor_reports.is_given_up
-            && self.has_in_sync_follower()
-            && (self.witnessing.stays_paired || !Guard::PartingIsWitnessed.holds())
-    }
-
-    pub fn set_stays_paired(&mut self, stays_paired: bool) {
-        self.witnessing.stays_paired = stays_paired;
-    }
-
-    /// No write past this has been acknowledged without a witness. Its reports will reach it.
-    pub fn last_unwitnessed(&self) -> Version {
-        self.witnessing.stored.min(self.witnessing.barriers[0].max(self.start))
-    }
-
-    fn needs_barrier(&self, version: Version) -> bool {
-        version > self.start.max(self.witnessing.floor).max(self.witnessing.barriers[0])
-            && Guard::UndoSparesAcknowledged.holds()
-    }
-
-    /// Ends the barrier that every disk holds, and orders the next if a stored write waits for one.
-    pub(in crate::primary) fn review_barrier(&mut self, cx: &mut Cx<'_>) {
-        if let Some(Barrier { version, ticket }) = self.log.barrier() {
-            if !self.is_stored(cx, ticket, version) {
-                return;
-            }
-            self.witnessing.barriers = [self.witnessing.barriers[1], version];
-            self.log.end_barrier();
-            if self.witnessing.barriers[0] > self.witnessing.floor {
-                cx.net.note_unwitnessed(self.shard, self.witnessing.barriers[0]);
-            }
-        }
-        if self.phase == Phase::Open
-            && self.goes_on_unwitnessed(cx)
-            && self.needs_barrier(self.witnessing.stored)
-        {
-            let version = self.log.next_version();
-            self.append(cx, Version(version.0 - 1), self.mark_at(version));
-            let ticket = cx.stage(self.shard, &self.mark_at(version));
-            self.log.push_barrier(Barrier { version, ticket });
-        }
-    }
-
-    pub(in crate::primary) fn has_in_sync_follower(&self) -> bool {
-        self.followers.iter().any(|follower| follower.is_in_sync())
-    }
-
-    pub fn note_stored(&mut self, cx: &mut Cx<'_>, position: Version) {
-        if position > self.witnessing.stored && self.needs_witness() {
+    pub(in crate::primary) fn note_stored(&mut self, cx: &mut Cx<'_>, position: Version) {
+        if position > self.witnessing.stored && Guard::CommitIsWitnessed.holds() {
             (self.witnessing.stored, cx.host.floor_reports.is_due) = (position, true);
         }
     }
@@ -170,12 +113,5 @@ impl Primary {
 
     fn unordered(&self) -> Range<Version> {
         self.log.next_version()..versions::past_loss(self.log.committed())
-    }
-
-    fn needs_witness(&self) -> bool {
-        match self.has_in_sync_follower() {
-            true => Guard::PairedCommitWitnessed.holds(),
-            false => Guard::LoneCommitWitnessed.holds(),
-        }
     }
 }

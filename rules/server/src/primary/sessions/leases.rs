@@ -52,31 +52,50 @@ impl Primary {
         }
         let given = (asked + after_drift(LEASE), roster_revision);
         self.follower(giver.server).expect("only followers are heard").lease = given;
-        // Whichever of them is the mirror may take over, so the least lease is the one that counts.
-        let others = self
-            .followers
-            .iter()
-            .filter(|it| it.may_be_in_map() && Guard::LeaseFromEveryFollower.holds());
-        let (until, vouched) =
-            others.fold(given, |least, it| (least.0.min(it.lease.0), least.1.min(it.lease.1)));
-        self.vouched = self.vouched.max(vouched);
-        self.set_lease(cx, self.leased_until.max(until.min(self.lone_limit())));
-        self.commit_durable(cx);
-        cx.resume(self.shard);
+        self.vouched = self.vouched.max(self.followers_lease().map_or(roster_revision, |it| it.1));
+        self.serve_on(cx);
     }
 
-    /// Answers nothing until its followers, or the coordinators, have promised again.
+    /// A majority of the coordinators has promised that the term stands `until` then.
+    pub fn on_majority_lease(&mut self, cx: &mut Cx<'_>, until: Time) {
+        if until > self.majority_until {
+            self.majority_until = until;
+            self.serve_on(cx);
+        }
+    }
+
+    /// Answers nothing until its followers and the coordinators have promised again.
     pub fn end_lease(&mut self, cx: &mut Cx<'_>) {
         self.set_lease(cx, Time::ZERO);
-        self.lone_lease.until = Time::ZERO;
+        self.majority_until = Time::ZERO;
         self.followers.iter_mut().for_each(|follower| follower.lease.0 = Time::ZERO);
     }
 
-    /// With no mirror that could take over, it needs only the coordinators' promise.
-    pub(in crate::primary) fn lease_itself(&mut self, cx: &mut Cx<'_>) {
-        if !self.needs_lease() && !self.hand_over.has_yielded() {
-            let until = self.lone_limit().min(cx.now + after_drift(LEASE));
-            self.set_lease(cx, self.leased_until.max(until));
+    fn serve_on(&mut self, cx: &mut Cx<'_>) {
+        self.extend_lease(cx);
+        if self.is_leased(cx.now) {
+            self.commit_durable(cx);
+            cx.resume(self.shard);
+        }
+    }
+
+    /// As far as both its followers and the coordinators have promised.
+    pub(in crate::primary) fn extend_lease(&mut self, cx: &mut Cx<'_>) {
+        let followers = self.followers_lease().filter(|_| self.needs_lease()).map(|it| it.0);
+        let majority = Guard::PrimaryNeedsMajority.holds().then_some(self.majority_until);
+        let limits = followers.into_iter().chain(majority);
+        let until = limits.fold(cx.now + after_drift(LEASE), Time::min);
+        if until > self.leased_until && !self.hand_over.has_yielded() {
+            self.set_lease(cx, until);
+        }
+    }
+
+    /// Whichever of them is the mirror may take over, so the least lease is the one that counts.
+    fn followers_lease(&self) -> Option<(Time, u64)> {
+        let leases = self.followers.iter().filter(|it| it.may_be_in_map()).map(|it| it.lease);
+        match Guard::LeaseFromEveryFollower.holds() {
+            true => leases.reduce(|least, it| (least.0.min(it.0), least.1.min(it.1))),
+            false => leases.max(),
         }
     }
 

@@ -1,45 +1,41 @@
-//! The lease of a primary that has no mirror to give it one. A majority of the coordinators does.
+//! The lease that every primary needs from a majority of the coordinators, who alone can end its term.
 //!
 //! A coordinator promises only what it sees: nothing in its log, committed or not, ends the term.
 //! An entry commits once a majority has it. So no lease that is asked for afterwards finds a majority,
 //! and whoever learns of the entry need wait only for the earlier ones. That takes no leader and
-//! no disk, and a coordinator need not remember what it has promised.
+//! no disk, and a coordinator need not remember what it has promised. A log that does not end a term
+//! ends no later one, so the promise holds for those too.
 //!
 //! A process that another has replaced lacks what that one has stored, and may not know. Every majority
 //! with it has a member that does, so only givers that take each other for coordinators make one.
 
 use std::collections::BTreeMap;
 
-use onecopy_wire::map::{Change, ClusterMap, Proposal};
-use onecopy_wire::{Member, ShardId, Term, Time};
+use onecopy_wire::map::ClusterMap;
+use onecopy_wire::{ServerId, ShardId, Term, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::Action;
 use onecopy_protocol::guard::Guard;
 
 /// The most terms in one request.
 pub const MAX_TERMS: usize = 512;
 
-/// A term that a primary leads alone.
+/// The newest term that a server knows of one of its shards, whether it leads that or not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LoneTerm {
+pub struct KnownTerm {
     /// The shard.
     pub shard: ShardId,
     /// The term.
     pub term: Term,
-    /// The last revision of the shard's entry that the primary knows.
-    pub revision: u64,
 }
 
-/// What one lane of a server asks of every coordinator.
+/// What a server asks of every coordinator at each heartbeat, for all its lanes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaseRequest {
-    /// Who asks.
-    pub primary: Member,
-    /// When, by its own clock.
+    /// When, by the server's clock.
     pub asked: Time,
     /// For which terms.
-    pub terms: Vec<LoneTerm>,
+    pub terms: Vec<KnownTerm>,
 }
 
 /// One coordinator of a set.
@@ -72,37 +68,18 @@ pub struct Promise {
     /// The request's.
     pub asked: Time,
     /// The request's terms, less those that may have ended.
-    pub terms: Vec<LoneTerm>,
+    pub terms: Vec<KnownTerm>,
 }
 
-impl LoneTerm {
+impl KnownTerm {
     /// Whether `map` shows no later term. It may have yet to show this one.
     pub fn stands_in(self, map: &ClusterMap) -> bool {
         map.shards.get(self.shard.0 as usize).is_some_and(|entry| entry.term <= self.term)
     }
 
-    /// Whether `proposal` may take the shard from `primary`.
-    pub fn may_end_by(self, proposal: &Proposal, primary: Member) -> bool {
-        proposal.shard == self.shard
-            && proposal.revision >= self.revision
-            && matches!(proposal.change, Change::Members { primary: next, .. } if next != primary)
-    }
-}
-
-/// Whether `action` may end a term of `primary`.
-pub fn may_depose(action: &Action, primary: Member) -> bool {
-    match *action {
-        Action::DeclareLost { server, .. }
-        | Action::DeclareLostAndBar { server, .. }
-        | Action::AcceptDiskLoss(server, _)
-        | Action::PreferPartners(server, _) => server == primary.server,
-        Action::CreateVolume { .. }
-        | Action::CreateCompressedVolume { .. }
-        | Action::Volume { .. }
-        | Action::Servers { .. }
-        | Action::Revoke(_)
-        | Action::GiveUpHolders { .. }
-        | Action::Relocate(_) => false,
+    /// Whether `map` has the shard on `server`.
+    pub fn is_held_by(self, server: ServerId, map: &ClusterMap) -> bool {
+        map.shards.get(self.shard.0 as usize).is_some_and(|entry| entry.involves(server))
     }
 }
 

@@ -1,0 +1,262 @@
+//! A primary, alone or with its mirror, is out of reach of the coordinators.
+
+use onecopy_protocol::guard::Guard;
+use onecopy_sim::Fault::*;
+use onecopy_sim::Promise::{Fresh, Progress};
+use onecopy_sim::{Config, Done, Fault, Host, Op, Sim, Verdict, ensure, ms};
+use onecopy_wire::inspect::Duty;
+use onecopy_wire::session::{Placement, Source};
+
+use crate::guards::needs;
+use crate::script::*;
+
+const N0: Host = Host::Node(0);
+const OUTSIDE: [Host; 3] = [Host::Node(1), Host::Node(2), Host::Coordinators];
+
+fn apart(near: &[Host], far: &[Host]) -> Vec<Fault> {
+    let pairs = near.iter().flat_map(|&near| far.iter().map(move |&far| (near, far)));
+    pairs.flat_map(|(near, far)| [Cut(near, far), Cut(far, near)]).collect()
+}
+
+/// Server 0 leads alone, and nothing that it holds is missing on server 1.
+fn alone() -> Verdict<Sim> {
+    let mut sim = Sim::healthy(config())?;
+    sim.excuse(&OUTAGE);
+    sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.inject(&[Crash(S1)])?;
+    sim.run_to(|sim| sim.in_sync() == [S0])?;
+    sim.run_for(ms(2000))?;
+    Ok(sim)
+}
+
+/// The other side writes the block, and the cut-off node asks for it.
+fn expect_no_answer(sim: &mut Sim) -> Verdict {
+    sim.write(1, BLOCK, Placement::Uncached)?;
+    let read = sim.call(0, BLOCK, Op::Scan)?;
+    sim.run_for(ms(2000))?;
+    assert_eq!(sim.result(read), None);
+    Ok(())
+}
+
+#[test]
+fn it_answers_nothing_once_its_heir_leads() {
+    needs(Guard::PrimaryNeedsMajority, Fresh, || {
+        let mut sim = alone()?;
+        sim.inject(&apart(&[S0, N0], &[&OUTSIDE[..], &[S1]].concat()))?;
+        sim.inject(&[Start(S1), WriteOffUnseen(0)])?;
+        expect_no_answer(&mut sim)?;
+        sim.finish()
+    });
+}
+
+#[test]
+fn a_lease_from_a_server_that_it_has_resynced_does_not_count() {
+    needs(Guard::PrimaryNeedsMajority, Fresh, || {
+        let mut sim = alone()?;
+        // The proposal that would put server 1 in the map never arrives.
+        sim.inject(&[Start(S1)])?;
+        sim.inject(&apart(&[S0, S1, N0], &OUTSIDE))?;
+        sim.run_for(ms(3000))?;
+        assert_eq!((sim.in_sync(), sim.duty(1)), (vec![S0], Duty::CatchingUp));
+        // A second process of server 1 could now be the heir, so this one's lease must not help.
+        let read = sim.call(0, BLOCK, Op::Scan)?;
+        sim.run_for(ms(2000))?;
+        let is_silent = sim.result(read).is_none();
+        ensure(is_silent, Fresh, || "it answers under that server's lease".into())?;
+        sim.finish()
+    });
+}
+
+#[test]
+fn it_waits_while_the_coordinators_are_down_and_then_goes_on() -> Verdict {
+    let mut sim = alone()?;
+    sim.inject(&[Crash(Host::Coordinators)])?;
+    sim.run_for(ms(2000))?;
+    let read = sim.call(0, BLOCK, Op::Read)?;
+    sim.run_for(ms(2000))?;
+    assert_eq!(sim.result(read), None);
+    sim.inject(&[Start(Host::Coordinators)])?;
+    sim.run_for(ms(500))?;
+    assert!(sim.result(read).is_some());
+    sim.finish()
+}
+
+#[test]
+fn a_pause_with_the_clock_standing_still_ends_its_lease() {
+    needs(Guard::JumpEndsLeases, Fresh, || {
+        let mut sim = alone()?;
+        sim.inject(&[Freeze(S0), Cut(Host::Coordinators, S0), Cut(S1, S0), Cut(S0, S1)])?;
+        sim.inject(&[Cut(Host::Coordinators, N0), Cut(S1, N0), Cut(N0, S1)])?;
+        sim.inject(&[Cut(Host::Node(1), S0), Cut(Host::Node(2), S0)])?;
+        sim.inject(&[Start(S1), WriteOffUnseen(0)])?;
+        sim.write(1, BLOCK, Placement::Uncached)?;
+        sim.inject(&[ThawBehind(S0)])?;
+        let read = sim.call(0, BLOCK, Op::Scan)?;
+        sim.run_for(ms(2000))?;
+        assert_eq!(sim.result(read), None);
+        sim.finish()
+    });
+}
+
+/// One server pauses, and the other's proposal to go on alone commits unheard behind a cut.
+#[test]
+fn a_pair_answers_nothing_while_a_copy_of_one_of_them_may_lead_alone() {
+    for survivor in [0, 1] {
+        needs(Guard::PrimaryNeedsMajority, Fresh, || {
+            let [alone, other] = [survivor, 1 - survivor].map(Host::Server);
+            let mut sim = Sim::healthy(config())?;
+            sim.excuse(&OUTAGE);
+            sim.write(0, BLOCK, Placement::Uncached)?;
+            sim.inject(&[S0, S1, N0].map(|host| Cut(Host::Coordinators, host)))?;
+            sim.inject(&[Freeze(other)])?;
+            sim.run_to(|sim| sim.in_sync() == [alone])?;
+            sim.inject(&apart(&[S0, S1, N0], &OUTSIDE))?;
+            sim.inject(&[Thaw(other)])?;
+            // A copy of the survivor would have waited out its fence by then.
+            sim.run_for(ms(3000))?;
+            let read = sim.call(0, BLOCK, Op::Scan)?;
+            sim.run_for(ms(2000))?;
+            let is_silent = sim.result(read).is_none();
+            ensure(is_silent, Fresh, || "it answers under the pair's lease".into())?;
+            sim.finish()
+        });
+    }
+}
+
+#[test]
+fn a_pair_that_is_cut_off_with_its_node_answers_nothing_once_both_are_declared_lost() {
+    needs(Guard::PrimaryNeedsMajority, Fresh, || {
+        let mut sim = Sim::healthy(config())?;
+        sim.excuse(&OUTAGE);
+        sim.write(0, BLOCK, Placement::Keep)?;
+        sim.inject(&apart(&[S0, S1, N0], &OUTSIDE))?;
+        sim.inject(&[WriteOffUnseen(0), WriteOffUnseen(1)])?;
+        sim.run_for(ms(2000))?;
+        let write = Op::Write(Placement::Uncached);
+        let calls = [sim.call(0, BLOCK, Op::Read)?, sim.call(0, block(1), write)?];
+        sim.run_for(ms(5000))?;
+        let is_answered = |&it| matches!(sim.result(it), Some(Done::Read(..) | Done::Written(_)));
+        ensure(!calls.iter().any(is_answered), Fresh, || "a lost pair answers".into())
+    });
+}
+
+#[test]
+fn a_primary_that_is_cut_from_the_coordinators_alone_keeps_its_lease_without_a_gap() {
+    needs(Guard::PartnerPassesLease, Progress, || {
+        let mut sim = Sim::healthy(config())?;
+        sim.write(0, BLOCK, Placement::Keep)?;
+        sim.inject(&apart(&[S0], &[Host::Coordinators]))?;
+        let has_lapsed = sim.run_until(ms(5000), |sim| sim.duty(0) != Duty::Serving)?;
+        ensure(!has_lapsed, Progress, || "its lease lapsed".into())?;
+        sim.write(1, BLOCK, Placement::Keep)?;
+        sim.finish()
+    });
+}
+
+#[test]
+fn no_lease_lapses_in_an_election() -> Verdict {
+    let mut sim = Sim::healthy(config())?;
+    sim.inject(&[LoseLeader])?;
+    assert!(!sim.run_until(ms(3000), |sim| sim.duty(0) != Duty::Serving)?);
+    sim.finish()
+}
+
+/// Those that the partner hears could be a copy of the cluster.
+#[test]
+fn a_partner_passes_on_no_lease_of_another_epoch() -> Verdict {
+    let mut sim = Sim::healthy(config())?;
+    sim.inject(&apart(&[S0], &[Host::Coordinators]))?;
+    sim.inject(&[PowerCut(Host::Coordinators), Start(Host::Coordinators)])?;
+    sim.run_for(ms(1300))?;
+    assert!(!sim.run_until(ms(5000), |sim| sim.duty(0) == Duty::Serving)?);
+    sim.finish()
+}
+
+#[test]
+fn the_caches_are_warm_and_right_after_an_outage() -> Verdict {
+    for stop in [Crash, PowerCut] {
+        let mut sim = Sim::healthy(config())?;
+        let kept = sim.write(2, block(1), Placement::Keep)?;
+        let evicted = sim.write(2, block(2), Placement::Evict)?;
+        sim.write(0, BLOCK, Placement::Keep)?;
+        sim.inject(&[stop(Host::Coordinators)])?;
+        sim.outlast_outage(BLOCK)?;
+        sim.run_for(ms(1000))?;
+        assert_eq!(sim.read(2, block(1))?, (kept, Source::Local));
+        assert_eq!(sim.read(1, block(2))?, (evicted, Source::Ram));
+        sim.read(0, BLOCK)?;
+        sim.finish()?;
+    }
+    Ok(())
+}
+
+/// `writer` has led alone, unknown to `stale`, and stops with its nodes as the coordinators go back.
+fn expect_it_to_wait(sim: &mut Sim, writer: Host, stale: Host) -> Verdict {
+    let version = sim.write(1, BLOCK, Placement::Uncached)?;
+    sim.inject(&[writer, Host::Node(1), Host::Node(2)].map(PowerCut))?;
+    sim.inject(&[OldMap, Start(Host::Coordinators)])?;
+    sim.inject(&[Thaw(stale), Rejoin(stale), Rejoin(N0)])?;
+    sim.run_for(ms(5000))?;
+    let done = sim.perform(0, BLOCK, Op::Scan)?;
+    ensure(matches!(done, Done::Failed(_)), Fresh, || format!("{done:?} after {version:?}"))
+}
+
+#[test]
+fn no_server_goes_on_alone_under_coordinators_from_a_backup() {
+    let scenario = |config: Config| {
+        let (stale, writer) = [(S0, S1), (S1, S0)][config.seed as usize % 2];
+        let pause = (config.seed % 4 >= 2).then_some(Freeze(stale));
+        let mut sim = Sim::healthy(config)?;
+        sim.excuse(&OUTAGE);
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.inject(&[&[BackUpMap, Isolate(stale), Isolate(N0)], pause.as_slice()].concat())?;
+        expect_it_to_wait(&mut sim, writer, stale)
+    };
+    for seed in 0..8 {
+        needs(Guard::DroppedPartnerKnewEpoch, Fresh, || scenario(Config { seed, ..config() }));
+    }
+}
+
+#[test]
+fn nor_does_one_that_never_heard_that_its_partner_was_in_sync_again() {
+    needs(Guard::DroppedPartnerKnewEpoch, Fresh, || {
+        let mut sim = alone()?;
+        sim.inject(&[BackUpMap, Isolate(N0), Detour(S0, 100), Start(S1)])?;
+        sim.run_to(|sim| sim.is_proposing(0))?;
+        sim.inject(&[Isolate(S0)])?;
+        expect_it_to_wait(&mut sim, S1, S0)
+    });
+}
+
+#[test]
+fn a_server_that_dies_as_the_coordinators_restart_is_awaited_until_it_is_back_or_lost() -> Verdict {
+    for_each_timing(8, |config| {
+        let dead = config.seed as usize % 2;
+        let end = [Start(Host::Server(dead)), DeclareLost(dead)][config.seed as usize / 2 % 2];
+        let mut sim = Sim::healthy(config)?;
+        sim.excuse(&OUTAGE);
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        let outage = [PowerCut(Host::Coordinators), Crash(Host::Server(dead))];
+        sim.inject(&[&outage[..], &[Start(Host::Coordinators)]].concat())?;
+        sim.run_for(ms(10_000))?;
+        assert_eq!(sim.in_sync(), [S0, S1]);
+        let began = sim.now();
+        sim.inject(&[end])?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        assert!(sim.now() - began < ms(5000));
+        sim.finish()
+    })
+}
+
+#[test]
+fn one_that_dies_a_heartbeat_later_is_not() -> Verdict {
+    for dead in [S0, S1] {
+        let mut sim = Sim::healthy(config())?;
+        sim.inject(&[PowerCut(Host::Coordinators), Start(Host::Coordinators)])?;
+        sim.run_for(ms(100))?;
+        sim.inject(&[Crash(dead)])?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.finish()?;
+    }
+    Ok(())
+}
