@@ -1,7 +1,9 @@
 //! `declare-lost` and `accept-loss`: going on without a server or a disk that will not come back.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, bail, ensure};
-use onecopy_cluster::{ClusterFile, Control, LossReport};
+use onecopy_cluster::{ClusterFile, Control, LossReport, Succession};
 use onecopy_inspect::ServerState::{self, Behind, Down, Mismatch, Silent};
 use onecopy_inspect::{PartnerDisks, name_some, partner_disks, refusal_by, who_hears};
 use onecopy_wire::map::ClusterMap;
@@ -10,6 +12,12 @@ use serde_json::json;
 
 use crate::global::Global;
 use crate::output::{confirm, remark};
+
+/// What becomes of a shard whose loss is accepted, by either command.
+const MERGED: &str = "go on with the newest version of each block on any disk that answers, LOSING \
+    the acknowledged writes that all of those lack; unanswered writes may appear, even if their \
+    retries were refused";
+const STUCK: &str = "stay unavailable until this disk returns, unless you add --accept-data-loss";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -23,7 +31,7 @@ pub struct Options {
     // `--dry-run`. See journal/declaring-a-server-lost.md.
     #[arg(long, short)]
     yes: bool,
-    /// Give up writes though a partner's disk is missing, and may hold more of them
+    /// Give up writes though another disk of those shards is missing, and may hold more of them
     // Ends the wait for a partner; no gain was measured. Off, as that disk may have the newest
     // blocks. Use it only if it is gone for good. See journal/merging-disks.md.
     #[arg(long)]
@@ -34,63 +42,105 @@ pub struct Options {
 pub struct DeclareOptions {
     #[command(flatten)]
     options: Options,
-    /// Let shards that only it held go on from their outdated mirrors, losing acknowledged writes
+    /// Let shards that only it held go on with what their other disks have, losing acknowledged writes
     // Brings stopped shards back; no gain was measured. Off, as writes are lost. Use it only if the
     // server's disk is gone for good. See journal/declaring-a-server-lost.md.
     #[arg(long)]
     accept_data_loss: bool,
 }
 
+/// What giving up a server's disk would mean, as the map and the other disks are now.
+struct Stakes {
+    map: ClusterMap,
+    disks: PartnerDisks,
+    report: LossReport,
+}
+
+impl Stakes {
+    fn look(file: &ClusterFile, control: &Control, server: ServerId) -> Result<Self> {
+        let map = control.map()?;
+        let report = LossReport::of(&map, server)?;
+        let disks = partner_disks(file, &map, server);
+        Ok(Self { report: report.given(&disks.successions), map, disks })
+    }
+
+    /// The servers that do not answer, and whose disks a merge would go without.
+    fn silent(&self) -> BTreeSet<ServerId> {
+        self.disks.successions.iter().flat_map(Succession::given_up).copied().collect()
+    }
+
+    /// Refuses a loss that is wider than the one that was `shown`, or than it need be.
+    fn check_loss(&self, shown: &Self, server: ServerId, is_forced: bool) -> Result<()> {
+        if let Some(names) = name_some("server", self.silent().iter().filter(|&&id| id != server)) {
+            ensure!(
+                is_forced,
+                "{names} may have a better copy, which this would erase, and does not answer; \
+                 start it first, or add --force if its disk is lost too"
+            );
+        }
+        ensure!(
+            self.report.at_risk.iter().all(|shard| shown.report.at_risk.contains(shard)),
+            "more shards are at risk than a moment ago, so nothing was changed; repeat the command"
+        );
+        Ok(())
+    }
+
+    fn at_risk(&self, fate: &str) -> String {
+        let mut text = match name_some("shard", &self.report.at_risk) {
+            Some(shards) => format!("AT RISK, with no other current copy: {shards}\n  they {fate}"),
+            None => "no acknowledged write is at risk".into(),
+        };
+        let whole = self.disks.successions.iter().filter(|it| it.is_whole());
+        let earlier = whole.filter(|it| !it.is_exact(&self.map)).map(|it| it.shard);
+        text.extend(name_some("shard", earlier).map(|shards| {
+            format!(
+                "\nunanswered writes may appear in {shards}, whose whole disk is from \
+                 before the last failover, so those go on only if a loss is accepted"
+            )
+        }));
+        text
+    }
+
+    fn print(&self, global: &Global, applied: bool, text: &str) -> Result<()> {
+        let LossReport { mut survived, mut at_risk } = self.report.clone();
+        at_risk.extend(survived.extract_if(.., |shard| self.disks.behind.contains(shard)));
+        let unproven = &self.disks.unproven;
+        let json = json!({
+            "applied": applied, "survived": survived, "at_risk": at_risk, "unproven": unproven
+        });
+        global.print(&json, text)
+    }
+}
+
 pub fn declare_lost(declare: DeclareOptions, global: &Global) -> Result<()> {
     let DeclareOptions { options, accept_data_loss } = declare;
     let (file, server) = (global.current_cluster_file()?, ServerId(options.server));
     let control = Control::new(&file);
-    let (mut report, map) = (control.at_risk(server)?, control.map()?);
-    let disks = partner_disks(&file, &map, server);
-    let fate = match accept_data_loss {
-        true if !disks.silent.is_empty() || !disks.incomplete.is_empty() => {
-            "go on from a mirror that may have only a part of them, LOSING any or all of their blocks"
-        }
-        true => {
-            "go on from an outdated mirror, LOSING the writes acknowledged since its disk was in sync"
-        }
-        false => "stay unavailable until this disk returns, unless you add --accept-data-loss",
-    };
-    let mut stakes = declared_stakes(&report, &disks, server, fate);
-    stakes.extend(name_some("server", &disks.unseen).map(|partners| {
-        format!(
-            "\nAT RISK if server {server} is only cut off, together with {partners} and some nodes\n  \
-             a pair serves without the coordinators, and what it writes there is LOST if its shards \
-             go on here from other disks; power those hosts off first"
-        )
-    }));
+    let mut shown = Stakes::look(&file, &control, server)?;
+    let text = declared_stakes(&shown, accept_data_loss);
     if options.dry_run {
-        return print(global, &with_behind(report, &disks.behind), &disks, false, &stakes);
+        return shown.print(global, false, &text);
     }
-    let check = |disks: &PartnerDisks| {
-        check_stopped(&file, &map, server)?;
-        match name_some("server", disks.silent.union(&disks.incomplete)) {
-            Some(names) if accept_data_loss && !options.force => bail!(
-                "{names} shows no copy of some shards that are at risk, or only a part, so all their \
-                 blocks could be lost; start it on the disk that it had when last in sync, or add \
-                 --force if that is lost too"
-            ),
-            _ => Ok(()),
+    let choose = |now: &Stakes| {
+        check_stopped(&file, &now.map, server)?;
+        if accept_data_loss {
+            check_has_copies(&now.disks, options.force)?;
+            now.check_loss(&shown, server, options.force)?;
         }
+        let allowed =
+            now.disks.successions.iter().filter(|it| accept_data_loss || it.is_exact(&now.map));
+        anyhow::Ok(allowed.cloned().collect())
     };
     if !options.yes {
-        check(&disks)?;
+        choose(&shown)?;
     }
-    options.agree(&stakes, &format!("Nobody hears from server {server}. Is it stopped?"))?;
+    options.agree(&text, &format!("Nobody hears from server {server}. Is it stopped?"))?;
     // It may have come back while the question or the order waited, or a partner's disk have gone.
-    let mut fresh = options.yes.then_some(&disks);
-    report = control.declare_lost_if(server, accept_data_loss, || match fresh.take() {
-        Some(disks) => check(disks),
-        None => check(&partner_disks(&file, &control.map()?, server)),
-    })?;
-    let next = match report.at_risk.len() {
-        stuck if stuck > 0 && !accept_data_loss => format!("{stuck} shards {fate}"),
-        _ if !disks.behind.is_empty() => {
+    shown.report =
+        control.declare_lost_with(server, || choose(&Stakes::look(&file, &control, server)?))?;
+    let next = match shown.report.at_risk.len() {
+        stuck if stuck > 0 && !accept_data_loss => format!("{stuck} shards {STUCK}"),
+        _ if !shown.disks.behind.is_empty() => {
             format!("keep the disk of server {server}, and see `disk-behind` in `onecopy status`")
         }
         _ => format!(
@@ -98,25 +148,19 @@ pub fn declare_lost(declare: DeclareOptions, global: &Global) -> Result<()> {
              keep any disk that it had until `onecopy status` shows every shard served"
         ),
     };
-    let text = format!("server {server} is declared lost; {next}");
-    print(global, &with_behind(report, &disks.behind), &disks, true, &text)
+    shown.print(global, true, &format!("server {server} is declared lost; {next}"))
 }
 
-fn declared_stakes(
-    report: &LossReport,
-    disks: &PartnerDisks,
-    server: ServerId,
-    fate: &str,
-) -> String {
-    let PartnerDisks { behind, unproven, .. } = disks;
+fn declared_stakes(stakes: &Stakes, accept_data_loss: bool) -> String {
+    let (report, PartnerDisks { behind, unproven, incomplete, .. }) =
+        (&stakes.report, &stakes.disks);
     let is_whole = |shard: &&ShardId| !behind.contains(shard) && !unproven.contains(shard);
     let whole = report.survived.iter().filter(is_whole).count();
     let mut lines = vec![format!("{whole} shards go on from their mirror, whole")];
     lines.extend(name_some("shard", unproven).map(|shards| {
         format!(
-            "NOT PROVEN whole, as their mirror has restarted or does not answer: {shards}\n  \
-             if its disk has gone back, as to a backup, what the pair wrote while no coordinator \
-             answered is LOST unnoticed; in that case start server {server} instead"
+            "NOT PROVEN whole, as their mirror does not answer: {shards}\n  \
+             they go on once it runs, unless its disk lacks a write"
         )
     }));
     lines.extend(name_some("shard", behind).map(|shards| {
@@ -126,14 +170,23 @@ fn declared_stakes(
         )
     }));
     if behind.is_empty() && unproven.is_empty() || !report.at_risk.is_empty() {
-        lines.push(at_risk(report, fate));
+        lines.push(stakes.at_risk(if accept_data_loss { MERGED } else { STUCK }));
+    }
+    if accept_data_loss && !incomplete.is_empty() {
+        lines.push("  some have no complete copy, and may LOSE any or all of their blocks".into());
     }
     lines.join("\n")
 }
 
-fn with_behind(mut report: LossReport, behind: &[ShardId]) -> LossReport {
-    report.at_risk.extend(report.survived.extract_if(.., |shard| behind.contains(shard)));
-    report
+fn check_has_copies(disks: &PartnerDisks, is_forced: bool) -> Result<()> {
+    match name_some("server", &disks.incomplete) {
+        Some(names) if !is_forced => bail!(
+            "{names} shows no copy of some shards that are at risk, or only a part, so all their \
+             blocks could be lost; start their servers on the disks that they had when last in \
+             sync, or add --force if those are lost too"
+        ),
+        _ => Ok(()),
+    }
 }
 
 fn check_stopped(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> Result<()> {
@@ -169,64 +222,53 @@ fn is_out_of_reach(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> Re
 pub fn accept_loss(options: Options, global: &Global) -> Result<()> {
     let (file, server) = (global.cluster_file_with_keepers()?, ServerId(options.server));
     let control = Control::new(&file);
-    let report = control.at_risk(server)?;
-    let mut disks = partner_disks(&file, &control.map()?, server);
-    let fate =
-        "go on with the newest copy of each block on any disk that answers, LOSING what all lack";
-    let stopped = name_some("shard", &disks.behind).map_or_else(String::new, |shards| {
-        format!(
-            "\nAT RISK too, as their mirror's disk is no better: {shards}\n  \
-             they stay stopped until it is declared lost, and this is repeated"
-        )
-    });
-    let stakes = at_risk(&report, fate) + &stopped;
+    let look = || {
+        let mut stakes = Stakes::look(&file, &control, server)?;
+        // The shards that it still leads are left alone.
+        let Stakes { disks, report: LossReport { survived, at_risk }, .. } = &mut stakes;
+        let is_led = |shard: &mut ShardId| disks.successions.iter().all(|it| it.shard != *shard);
+        survived.extend(at_risk.extract_if(.., is_led));
+        anyhow::Ok(stakes)
+    };
     ensure!(
         state(&file, server)? == Behind,
         "server {server} does not report a disk that is behind, so there is no loss to accept; \
          see `onecopy status`"
     );
+    let mut shown = look()?;
     ensure!(
-        !report.at_risk.is_empty(),
+        !shown.disks.successions.is_empty(),
         "the partner of server {server} was in sync too, and its disk is no better; to go on from \
          server {server}, stop the partner, run `onecopy declare-lost` for it, start it again, \
          and repeat this"
     );
+    let stopped = name_some("shard", &shown.disks.behind).map_or_else(String::new, |shards| {
+        format!(
+            "\nAT RISK too, as their mirror's disk is no better: {shards}\n  \
+             they stay stopped until it is declared lost, and this is repeated"
+        )
+    });
+    let text = shown.at_risk(MERGED) + &stopped;
     if options.dry_run {
-        return print(global, &with_behind(report, &disks.behind), &disks, false, &stakes);
+        return shown.print(global, false, &text);
     }
-    check_merges_all(&disks, options.force)?;
-    options.agree(&stakes, &format!("Is there no newer disk for server {server}?"))?;
-    if !options.yes {
-        // A holder may have come back while the question waited, and must not be given up.
-        disks = partner_disks(&file, &control.map()?, server);
-        check_merges_all(&disks, options.force)?;
-    }
-    if !disks.partly_silent.is_empty() {
-        let silent = disks.silent.union(&disks.silent_others).copied().collect();
-        control.give_up_holders(server, disks.partly_silent.clone(), silent)?;
-    }
-    let theirs = control.prefer_partners(server, &disks.better)?.at_risk;
-    let mut report = control.accept_disk_loss(server, &disks.alone)?;
+    shown.check_loss(&shown, server, options.force)?;
+    options.agree(&text, &format!("Is there no newer disk for server {server}?"))?;
+    // A holder may have come back while the question waited, and must not be given up.
+    control.accept_loss(server, || {
+        let now = look()?;
+        ensure!(!now.silent().contains(&server), "server {server} no longer answers; start it");
+        now.check_loss(&shown, server, options.force)?;
+        shown = now;
+        Ok(shown.disks.successions.clone())
+    })?;
+    let merged = shown.report.at_risk.len();
     let text = format!(
-        "{} shards go on from the disk of server {server}, and {} from its partners'{stopped}",
-        report.at_risk.len(),
-        theirs.len()
+        "{} shards go on from a whole disk, and {merged} with the newest version of each block; \
+         keep their servers running until the cluster is healthy{stopped}",
+        shown.disks.successions.len() - merged
     );
-    report.at_risk.extend(theirs);
-    print(global, &with_behind(report, &disks.behind), &disks, true, &text)
-}
-
-fn check_merges_all(disks: &PartnerDisks, is_forced: bool) -> Result<()> {
-    if is_forced {
-        return Ok(());
-    }
-    if let Some(names) = name_some("server", disks.silent.union(&disks.silent_others)) {
-        bail!(
-            "{names} may have a better copy, which this would erase, and does not answer; \
-             start it first, or add --force if its disk is lost too"
-        );
-    }
-    Ok(())
+    shown.print(global, true, &text)
 }
 
 impl Options {
@@ -240,25 +282,4 @@ fn state(file: &ClusterFile, server: ServerId) -> Result<ServerState> {
     file.server(server)?;
     let mut servers = onecopy_inspect::status(file).servers.into_iter();
     Ok(servers.find(|report| report.id == server).expect("it is in the file").state)
-}
-
-fn at_risk(report: &LossReport, fate: &str) -> String {
-    match name_some("shard", &report.at_risk) {
-        Some(shards) => format!("AT RISK, with no other current copy: {shards}\n  they {fate}"),
-        None => "no acknowledged write is at risk".into(),
-    }
-}
-
-fn print(
-    global: &Global,
-    report: &LossReport,
-    disks: &PartnerDisks,
-    applied: bool,
-    text: &str,
-) -> Result<()> {
-    let LossReport { survived, at_risk } = report;
-    let json = json!({
-        "applied": applied, "survived": survived, "at_risk": at_risk, "unproven": disks.unproven
-    });
-    global.print(&json, text)
 }

@@ -118,7 +118,10 @@ enum Command {
     /// A failed server is normally replaced by its mirrors unaided. This is for the rest: shards that
     /// wait for it after a restart of both their servers, or of which it had the only current copy.
     DeclareLost(loss::DeclareOptions),
-    /// Let a server go on from an old or empty disk, though it had the only current copy
+    /// Go on though a server that had the only current copy is back on an old or empty disk
+    ///
+    /// A shard loses nothing if another disk has every acknowledged write. Otherwise each block gets
+    /// its newest version on any disk, and unanswered writes may appear.
     AcceptLoss(loss::Options),
     /// Go on from a backup of the coordinators and from the servers' disks, with everything stopped
     ///

@@ -218,7 +218,13 @@ fn an_outdated_mirror_serves_only_once_the_loss_is_accepted() {
     cluster.restart(server(1)).unwrap();
     eventually("it answers", || status(&cluster)["servers"][1]["state"] == "waiting");
     assert!(cluster.onecopy("declare-lost 0 --dry-run").ok().contains("AT RISK"));
-    assert!(cluster.onecopy("declare-lost 0 --yes").ok().contains("16 shards stay unavailable"));
+    assert!(cluster.onecopy("declare-lost 0 --yes").ok().contains("shards stay unavailable"));
+    let control = onecopy_cluster::Control::new(cluster.file());
+    let (map, volume) = (control.map().unwrap(), control.volume("db").unwrap().id);
+    for block in BLOCKS {
+        let entry = map.locate(onecopy_wire::BlockAddr::new(volume, block));
+        assert_eq!(entry.primary.unwrap().server.0, 0, "block {block} went to the outdated mirror");
+    }
     assert_eq!(status(&cluster)["verdict"], "unavailable");
     cluster.onecopy("declare-lost 0 --yes --accept-data-loss").ok();
     assert_holds(&cluster, BLOCKS, 0);

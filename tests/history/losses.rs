@@ -2,12 +2,13 @@
 
 use std::fs;
 
-use onecopy_cluster::{Control, ControlError};
+use onecopy_cluster::{Control, ControlError, Succession};
 use onecopy_inspect::{ServerState, status, who_hears};
-use onecopy_wire::ServerId;
+use onecopy_wire::{BlockAddr, ServerId};
+use serde_json::json;
 
 use crate::common::{Onecopy, TestCluster, eventually, pattern, server};
-use crate::{COORDINATORS, copy, expect, filled, kill_all, supervise, swap_disk, write};
+use crate::{BLOCKS, COORDINATORS, copy, expect, filled, kill_all, supervise, swap_disk, write};
 
 fn await_state(cluster: &TestCluster, id: usize, state: ServerState) {
     eventually(&format!("server {id} is {state:?}"), || {
@@ -97,8 +98,37 @@ fn a_mirror_that_came_back_empty_is_not_called_whole() {
     cluster.restart(server(1)).unwrap();
     await_state(&cluster, 0, ServerState::Behind);
     await_state(&cluster, 1, ServerState::Waiting);
-    cluster.onecopy("accept-loss 0 --yes").ok();
+    assert_eq!(cluster.onecopy("accept-loss 0 --yes").json()["at_risk"], json!([]));
     supervise(&mut cluster);
+    expect(&cluster, "v", 1);
+}
+
+#[test]
+fn only_the_shards_that_a_dropped_mirror_missed_a_write_of_need_a_loss_accepted() {
+    let mut cluster = filled(TestCluster::start(2));
+    cluster.settle();
+    let (control, volume) = (Control::new(cluster.file()), cluster.client(0).volume("v").unwrap());
+    let map = control.map().unwrap();
+    let entry_of = |block| map.locate(BlockAddr::new(volume.id(), block));
+    let is_led = |&block: &u64| entry_of(block).primary.unwrap().server == ServerId(0);
+    let missed = BLOCKS.into_iter().find(is_led).unwrap();
+    cluster.kill(server(1));
+    volume.write(missed, &pattern(missed, 2)).unwrap();
+    eventually("it is alone", || {
+        control.map().unwrap().shards.iter().all(|it| it.mirror.is_none())
+    });
+    cluster.kill(server(0));
+    cluster.restart(server(1)).unwrap();
+    await_state(&cluster, 1, ServerState::Waiting);
+
+    let report = cluster.onecopy("declare-lost 0 --yes").json();
+    assert!(report["at_risk"].as_array().unwrap().contains(&json!(entry_of(missed).shard)));
+    for block in BLOCKS.filter(is_led).filter(|&it| entry_of(it) != entry_of(missed)) {
+        assert!(volume.scan(block).unwrap()[..] == pattern(block, 1));
+    }
+    let stakes = cluster.onecopy("declare-lost 0 --accept-data-loss --dry-run").ok();
+    assert!(stakes.contains("unanswered writes may appear"), "{stakes}");
+    cluster.onecopy("declare-lost 0 --accept-data-loss --yes").ok();
     expect(&cluster, "v", 1);
 }
 
@@ -147,11 +177,12 @@ fn a_frozen_server_that_was_declared_lost_rejoins_when_it_wakes() {
 fn a_server_that_returns_after_the_check_is_not_declared_lost_on_its_word() {
     let mut cluster = stranded();
     let (control, mut checks) = (Control::new(cluster.file()), 0);
-    let declared = control.declare_lost_if(ServerId(0), true, || {
+    let declared = control.declare_lost_with(ServerId(0), || {
         checks += 1;
         anyhow::ensure!(checks == 1, "it is running");
+        let successions = Succession::all_without(&control.map()?, ServerId(0));
         supervise(&mut cluster);
-        Ok(())
+        Ok(successions)
     });
     assert_eq!(declared.unwrap_err().to_string(), "it is running");
     expect(&cluster, "v", 3);
@@ -166,8 +197,8 @@ fn coordinators_that_do_not_answer_are_no_sign_that_a_server_has_stopped() {
 }
 
 #[test]
-fn declaring_a_server_lost_names_the_risk_when_its_partner_is_out_of_reach_too() {
-    let (mut cluster, risk) = (filled(TestCluster::start(2)), "together with server 1");
+fn a_mirror_that_does_not_answer_is_not_called_whole() {
+    let (mut cluster, risk) = (filled(TestCluster::start(2)), "NOT PROVEN");
     cluster.freeze_together(vec![server(0), server(1)]).unwrap();
     assert!(cluster.onecopy("declare-lost 0 --dry-run").ok().contains(risk));
     cluster.onecopy("declare-lost 0").fails(risk);

@@ -7,13 +7,13 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use onecopy_client::{Error, Placement, WriteOptions};
-use onecopy_cluster::{ClusterFile, Control};
+use onecopy_cluster::{ClusterFile, Control, Source, Succession};
 use onecopy_launch::{Port, Process, Role};
 use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
 use onecopy_store::{Target, damage_block, offsets_of};
 use onecopy_wire::inspect::{Answer, Query, ShardStatus};
 use onecopy_wire::map::ShardEntry;
-use onecopy_wire::{BLOCK_SIZE, BlockAddr, ServerId, Version, ZERO_BLOCK};
+use onecopy_wire::{BLOCK_SIZE, BlockAddr, ServerId, ShardId, Version, ZERO_BLOCK};
 use serde_json::{Value, json};
 
 use crate::common::{TestCluster, assert_holds, eventually, fill, pattern, server};
@@ -248,6 +248,39 @@ fn an_accepted_loss_merges_the_partners_blocks_and_the_newcomers() {
 }
 
 #[test]
+fn so_does_declaring_the_server_lost() {
+    let (mut cluster, declare) = (TestCluster::start(2), "declare-lost 0 --accept-data-loss --yes");
+    let (late, (newcomer, _port)) = lose_the_disk_during_a_move(&mut cluster);
+    cluster.kill(server(0));
+    drop(newcomer);
+    cluster.restart(server(1)).unwrap();
+    eventually("it answers", || !shards_on(&cluster, 1).is_empty());
+    cluster.onecopy(declare).fails("server 2 may have a better copy");
+    let _newcomer = cluster.start_by_hand("server", 2, cluster.file_path());
+    eventually("it answers", || shards_on(&cluster, 2).len() == 16);
+    accept(&cluster, declare);
+    let volume = cluster.client(0).volume("db").unwrap();
+    assert_holds(&volume, late.end..WRITTEN.end, 0);
+    assert_holds(&volume, late.clone(), 1);
+
+    cluster.restart(server(0)).unwrap();
+    cluster.onecopy("drain 1 --wait").ok();
+    cluster.kill(server(1));
+    assert_holds(&volume, late.end..WRITTEN.end, 0);
+    assert_holds(&volume, late, 1);
+}
+
+#[test]
+fn a_newcomer_leads_with_what_it_has_if_both_the_others_are_gone() {
+    let mut cluster = TestCluster::start(2);
+    let (late, _newcomer) = lose_the_disk_during_a_move(&mut cluster);
+    cluster.kill(server(0));
+    cluster.onecopy("declare-lost 0 --accept-data-loss --yes").fails("or only a part");
+    accept(&cluster, "declare-lost 0 --accept-data-loss --yes --force");
+    assert_holds(&cluster.client(0).volume("db").unwrap(), late, 1);
+}
+
+#[test]
 fn an_accepted_loss_waits_for_no_newcomer_that_is_given_up() {
     let mut cluster = TestCluster::start(2);
     drop(lose_the_disk_during_a_move(&mut cluster));
@@ -335,7 +368,11 @@ fn a_merge_outlasts_its_sources_and_a_repeated_force_gives_up_only_the_silent() 
     let (late, (newcomer, _port)) = lose_the_disk_during_a_move(&mut cluster);
     // The order that the command gives just before a source dies.
     drop(newcomer);
-    Control::new(cluster.file()).accept_disk_loss(ServerId(0), &[]).unwrap();
+    let (heir, source) = (ServerId(0), Source::Merge { without: Vec::new() });
+    let of_all = (0..16).map(|id| Succession { shard: ShardId(id), heir, source: source.clone() });
+    Control::new(cluster.file())
+        .accept_loss(heir, || anyhow::Ok(of_all.clone().collect()))
+        .unwrap();
     cluster.restart(server(1)).unwrap();
     eventually("it answers", || !shards_on(&cluster, 1).is_empty());
     await_state(&cluster, 0, "behind");

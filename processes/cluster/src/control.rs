@@ -7,7 +7,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use onecopy_auth::Credential;
-use onecopy_map_rules::{Action, LossReport, NewServer, Order, Outcome, RECEIPTS, Refusal};
+use onecopy_map_rules::{
+    Action, LossReport, NewServer, Order, Outcome, RECEIPTS, Refusal, Succession,
+};
 use onecopy_os::random;
 use onecopy_os::sync::Mutex;
 use onecopy_protocol::timing::LEASE;
@@ -104,58 +106,52 @@ impl Control {
         Ok(LossReport::of(&self.map()?, server)?)
     }
 
-    /// Declares a server lost. Shards at risk stay as they are unless `accept_loss`. If it still
-    /// runs somewhere, its lease on those has run out by the time that this returns.
+    /// Declares a server lost, with no look at any disk. Shards at risk stay as they are, unless
+    /// `accept_loss`: then each waits for all its other holders, and merges their disks.
     pub fn declare_lost(
         &self,
         server: ServerId,
         accept_loss: bool,
     ) -> Result<LossReport, ControlError> {
-        self.declare_lost_if(server, accept_loss, || Ok(()))
+        self.declare_lost_with(server, || match accept_loss {
+            true => Ok(Succession::all_without(&self.map()?, server)),
+            false => Ok(Vec::new()),
+        })
     }
 
-    /// The same, if `check` passes and none of the server's shards has changed since it began.
-    /// After a change, as by the server's return, `check` runs again.
-    pub fn declare_lost_if<E: From<ControlError>>(
+    /// Declares a server lost, and passes on the shards that `choose` names. That runs again if any
+    /// of the server's shards has changed since it began, as by the server's return. If the server
+    /// still runs somewhere, its lease on those has run out by the time that this returns.
+    pub fn declare_lost_with<E: From<ControlError>>(
         &self,
         server: ServerId,
-        accept_loss: bool,
-        check: impl FnMut() -> Result<(), E>,
+        mut choose: impl FnMut() -> Result<Vec<Succession>, E>,
     ) -> Result<LossReport, E> {
-        let report = as_loss(self.order_if(Action::DeclareLost { server, accept_loss }, check)?)?;
-        if accept_loss && !report.at_risk.is_empty() {
+        let mut passes_any = false;
+        let choose = || choose().inspect(|it| passes_any = !it.is_empty());
+        let report =
+            self.pass_on(|successions| Action::DeclareLost { server, successions }, choose)?;
+        if passes_any {
             thread::sleep(LEASE);
         }
         Ok(report)
     }
 
-    /// Lets `server` lead the shards that only it held, though its disk is old or empty. It first
-    /// takes what only its partners have, except in the shards that go on `alone`.
-    pub fn accept_disk_loss(
+    /// The same for a server that runs on an old, empty or incomplete disk, and stays.
+    pub fn accept_loss<E: From<ControlError>>(
         &self,
         server: ServerId,
-        alone: &[ShardId],
-    ) -> Result<LossReport, ControlError> {
-        as_loss(self.order(Action::AcceptDiskLoss(server, alone.to_vec()))?)
+        choose: impl FnMut() -> Result<Vec<Succession>, E>,
+    ) -> Result<LossReport, E> {
+        self.pass_on(|successions| Action::AcceptLoss { server, successions }, choose)
     }
 
-    /// See [`Action::GiveUpHolders`].
-    pub fn give_up_holders(
+    fn pass_on<E: From<ControlError>>(
         &self,
-        server: ServerId,
-        shards: Vec<ShardId>,
-        holders: Vec<ServerId>,
-    ) -> Result<LossReport, ControlError> {
-        as_loss(self.order(Action::GiveUpHolders { server, shards, holders })?)
-    }
-
-    /// Lets its partners lead those of `shards` that only `server` held.
-    pub fn prefer_partners(
-        &self,
-        server: ServerId,
-        shards: &[ShardId],
-    ) -> Result<LossReport, ControlError> {
-        as_loss(self.order(Action::PreferPartners(server, shards.to_vec()))?)
+        action: impl Fn(Vec<Succession>) -> Action,
+        mut choose: impl FnMut() -> Result<Vec<Succession>, E>,
+    ) -> Result<LossReport, E> {
+        Ok(as_loss(self.order_with(&action(Vec::new()), || choose().map(&action))?)?)
     }
 
     /// Adds a server and drains others, in one step. Returns the shards that are moving then.
@@ -203,35 +199,33 @@ impl Control {
 
     /// Carries out `action` on whatever the map is by then.
     pub(crate) fn order(&self, action: Action) -> Result<Outcome, ControlError> {
-        self.order_if(action, || Ok(()))
+        self.order_with(&action, || Ok(action.clone()))
     }
 
     /// Carries out `action` on a map that has passed `check`, whose time does not count.
-    fn order_if<E: From<ControlError>>(
+    fn order_with<E: From<ControlError>>(
         &self,
-        action: Action,
-        mut check: impl FnMut() -> Result<(), E>,
+        like: &Action,
+        mut decide: impl FnMut() -> Result<Action, E>,
     ) -> Result<Outcome, E> {
         let mut deadline = self.deadline();
-        let mut order =
-            Order { id: random::number(), basis: self.basis(&action, deadline)?, action };
+        let (id, mut basis) = (random::number(), self.basis(like, deadline)?);
         loop {
             let began = Instant::now();
-            check()?;
+            let action = decide()?;
             deadline += began.elapsed();
-            match self.execute(order.clone(), deadline) {
+            match self.execute(Order { id, basis, action }, deadline) {
                 Err(ControlError::Refused(Refusal::Stale)) => {}
                 result => return Ok(result?),
             }
             thread::sleep(MAX_BACKOFF.mul_f64(random::fraction()));
-            let basis = self.basis(&order.action, deadline)?;
+            let before = std::mem::replace(&mut basis, self.basis(like, deadline)?);
             // The order may have applied unseen, and its receipt be gone by now.
-            if basis.abs_diff(order.basis) >= RECEIPTS as u64 {
+            if basis.abs_diff(before) >= RECEIPTS as u64 {
                 return Err(
                     ControlError::Unavailable("the order's outcome is unknown".into()).into()
                 );
             }
-            order.basis = basis;
         }
     }
 

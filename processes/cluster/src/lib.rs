@@ -27,7 +27,7 @@ mod trial;
 pub mod units;
 mod validation;
 
-pub use onecopy_map_rules::{LossReport, Refusal, check_volume_name};
+pub use onecopy_map_rules::{Holding, LossReport, Refusal, Source, Succession, check_volume_name};
 
 pub use self::address::Address;
 pub use self::control::{Control, ControlError};

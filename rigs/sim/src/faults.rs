@@ -125,11 +125,11 @@ pub enum Fault {
     CloneNode(usize, usize),
     /// An operator stops a server and declares it lost, accepting no loss of data.
     DeclareLost(usize),
-    /// As [`Self::DeclareLost`], but shards that only it held go on from their partners' disks.
+    /// As [`Self::DeclareLost`], but shards that only it held go on with what the other disks have.
     WriteOff(usize),
     /// The same for a server that is out of reach, and runs on.
     WriteOffUnseen(usize),
-    /// An operator lets a server lead with whatever its disk and any running partner's hold.
+    /// An operator lets the shards that only a server held go on with what it and the others have.
     AcceptDiskLoss(usize),
     /// An operator deletes the volume with this id.
     DeleteVolume(u32),
@@ -355,7 +355,10 @@ impl Sim {
         if let Host::Server(at) = host
             && std::mem::take(&mut self.servers[at].is_fileless)
         {
-            if !self.resting_on(at).is_empty() || self.is_proposing(at) {
+            // A proposal on its way may yet make a newcomer the mirror.
+            let is_newcomer =
+                self.map().shards.iter().any(|it| it.newcomer == Some(ServerId(at as u32)));
+            if !self.resting_on(at).is_empty() || self.is_proposing(at) || is_newcomer {
                 self.stopped_without_files.push(at);
             }
             self.stop(host, false);

@@ -16,6 +16,7 @@ pub mod restore;
 pub mod runs;
 mod servers;
 pub mod stored;
+mod succession;
 mod volumes;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -32,6 +33,7 @@ pub use self::orders::{Action, Order, Outcome};
 pub use self::placement::{PlacementError, SHARDS_LED, check_servers, initial_map};
 pub use self::refusal::Refusal;
 pub use self::servers::NewServer;
+pub use self::succession::{Holding, Source, Succession};
 pub use self::volumes::{VolumeEdit, VolumeRef, check_volume_name};
 
 /// How many results are kept for operators who lost their answer and ask again.
@@ -125,11 +127,7 @@ impl MapState {
             Action::CreateVolume { .. }
             | Action::CreateCompressedVolume { .. }
             | Action::Volume { .. } => self.map.volumes.revision,
-            Action::DeclareLost { server, .. }
-            | Action::DeclareLostAndBar { server, .. }
-            | Action::AcceptDiskLoss(server, _)
-            | Action::GiveUpHolders { server, .. }
-            | Action::PreferPartners(server, _) => {
+            Action::DeclareLost { server, .. } | Action::AcceptLoss { server, .. } => {
                 let homed = self.map.shards.iter().filter(|entry| entry.home.contains(server));
                 homed.map(|entry| entry.revision).sum()
             }
@@ -170,24 +168,11 @@ impl MapState {
                 update.volumes = Some(self.map.volumes.clone());
                 Outcome::Volume(volume)
             }
-            Action::DeclareLost { server, accept_loss } => {
-                let report = self.declare_lost(server, accept_loss, unix_seconds, &mut update)?;
-                self.note_lost(server, &mut update);
-                Outcome::Loss(report)
+            Action::DeclareLost { server, ref successions } => {
+                Outcome::Loss(self.declare_lost(server, successions, unix_seconds, &mut update)?)
             }
-            Action::DeclareLostAndBar { server, accept_loss } => {
-                let members = self.map.shards.iter().flat_map(|entry| entry.in_sync());
-                self.lost.extend(members.filter(|member| member.server == server));
-                Outcome::Loss(self.declare_lost(server, accept_loss, unix_seconds, &mut update)?)
-            }
-            Action::AcceptDiskLoss(server, ref alone) => {
-                Outcome::Loss(self.accept_disk_loss(server, alone, unix_seconds, &mut update)?)
-            }
-            Action::GiveUpHolders { server, ref shards, ref holders } => {
-                Outcome::Loss(self.give_up_holders(server, shards, holders, &mut update)?)
-            }
-            Action::PreferPartners(server, ref shards) => {
-                Outcome::Loss(self.prefer_partners(server, shards, unix_seconds, &mut update)?)
+            Action::AcceptLoss { server, ref successions } => {
+                Outcome::Loss(self.accept_loss(server, successions, unix_seconds, &mut update)?)
             }
             Action::Relocate(ref moved) => Outcome::Moving(self.relocate(moved, &mut update)?),
             Action::Servers { ref add, ref drain } => {

@@ -1,11 +1,13 @@
 //! What an operator can do about a server or a disk that will not come back.
 
-use onecopy_wire::map::{ClusterMap, GivenUp, MapUpdate, ShardEntry};
+use std::collections::BTreeSet;
+
+use onecopy_wire::map::{ClusterMap, GivenUp, MapUpdate, Servers, ShardEntry};
 use onecopy_wire::{Incarnation, Member, ServerId, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::members::assert_stays_valid;
-use super::{MapState, Refusal, set_members};
+use super::{MapState, Refusal, Source, Succession, set_members};
 use onecopy_protocol::versions;
 
 /// An incarnation that no process has. It stands in the map for whichever run leads next.
@@ -14,14 +16,14 @@ pub const NOBODY: Incarnation = Incarnation(u64::MAX);
 /// The shards whose in-sync set has a given server.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LossReport {
-    /// Those whose other member holds every acknowledged write.
+    /// Those of which another disk holds every acknowledged write.
     pub survived: Vec<ShardId>,
-    /// Those that have no other member, so that acknowledged writes go with its disk.
+    /// The others, whose acknowledged writes may go with its disk.
     pub at_risk: Vec<ShardId>,
 }
 
 impl LossReport {
-    /// What losing `server` would mean. Changes nothing.
+    /// What losing `server` would mean, as far as the map shows. Changes nothing.
     pub fn of(map: &ClusterMap, server: ServerId) -> Result<Self, Refusal> {
         if !map.shards.iter().any(|entry| entry.home.contains(&server)) {
             return Err(Refusal::NoSuchServer(server));
@@ -37,121 +39,157 @@ impl LossReport {
         }
         Ok(report)
     }
+
+    /// The same, where `successions` have found whole disks.
+    pub fn given(mut self, successions: &[Succession]) -> Self {
+        let is_whole = |shard| successions.iter().any(|it| it.shard == shard && it.is_whole());
+        self.survived.extend(self.at_risk.extract_if(.., |shard| is_whole(*shard)));
+        self.survived.sort();
+        self
+    }
 }
 
 impl MapState {
     pub(super) fn declare_lost(
         &mut self,
         server: ServerId,
-        accept_loss: bool,
+        successions: &[Succession],
+        unix_seconds: u64,
+        update: &mut MapUpdate,
+    ) -> Result<LossReport, Refusal> {
+        let mirrored = LossReport::of(&self.map, server)?.survived;
+        let report = self.pass_on(server, successions, unix_seconds, update)?;
+        for shard in mirrored {
+            let entry = &mut self.map.shards[shard.0 as usize];
+            let survivor = entry.in_sync().find(|it| it.server != server).expect("it is mirrored");
+            set_members(entry, survivor, None, Version::ZERO, unix_seconds);
+            update.shards.push(*entry);
+        }
+        self.banish_given_up(successions, update);
+        self.note_lost(server, update);
+        Ok(report)
+    }
+
+    pub(super) fn accept_loss(
+        &mut self,
+        server: ServerId,
+        successions: &[Succession],
+        unix_seconds: u64,
+        update: &mut MapUpdate,
+    ) -> Result<LossReport, Refusal> {
+        let report = self.pass_on(server, successions, unix_seconds, update)?;
+        self.banish_given_up(successions, update);
+        Ok(report)
+    }
+
+    /// Gives shards that had only `server` in sync to their heirs, all or none.
+    fn pass_on(
+        &mut self,
+        server: ServerId,
+        successions: &[Succession],
         unix_seconds: u64,
         update: &mut MapUpdate,
     ) -> Result<LossReport, Refusal> {
         let report = LossReport::of(&self.map, server)?;
-        for shard in report.survived.iter().chain(&report.at_risk) {
-            let entry = &mut self.map.shards[shard.0 as usize];
-            let survivor = entry.in_sync().find(|member| member.server != server);
-            match survivor {
-                Some(survivor) => set_members(entry, survivor, None, Version::ZERO, unix_seconds),
-                None if accept_loss => {
-                    start_over(entry, entry.partner_of(server), false, unix_seconds)
-                }
-                None => continue,
-            }
-            update.shards.push(*entry);
+        let mut open = BTreeSet::from_iter(&report.at_risk);
+        let applies = |it: &Succession| {
+            open.remove(&it.shard) && fits(&self.map.shards[it.shard.0 as usize], it)
+        };
+        if !successions.iter().all(applies) {
+            return Err(Refusal::Stale);
         }
-        Ok(report)
-    }
-
-    pub(super) fn prefer_partners(
-        &mut self,
-        server: ServerId,
-        shards: &[ShardId],
-        unix_seconds: u64,
-        update: &mut MapUpdate,
-    ) -> Result<LossReport, Refusal> {
-        let mut report = LossReport::of(&self.map, server)?;
-        report.at_risk.retain(|shard| shards.contains(shard));
-        for shard in &report.at_risk {
-            let entry = &mut self.map.shards[shard.0 as usize];
-            start_over(entry, entry.partner_of(server), true, unix_seconds);
-            update.shards.push(*entry);
-        }
-        Ok(report)
-    }
-
-    /// A holder that is left takes the place of a partner that is given up, as a merge always
-    /// waits for the partner. Moves later part the two, if they should not share a shard.
-    pub(super) fn give_up_holders(
-        &mut self,
-        server: ServerId,
-        shards: &[ShardId],
-        holders: &[ServerId],
-        update: &mut MapUpdate,
-    ) -> Result<LossReport, Refusal> {
-        let mut report = LossReport::of(&self.map, server)?;
-        report.at_risk.retain(|shard| shards.contains(shard));
-        for shard in &report.at_risk {
+        for &Succession { shard, heir, ref source } in successions {
             let entry = &mut self.map.shards[shard.0 as usize];
             let old = *entry;
-            entry.newcomer.take_if(|id| holders.contains(id));
-            holders.iter().for_each(|&id| entry.former.remove(id));
-            // An overflowed list must still name one for the partner's place, and one for a check to release.
-            let mut unlisted =
-                entry.unlisted(&self.map.servers).into_iter().filter(|id| !holders.contains(id));
-            while entry.former.iter().count() < 2 && entry.former.has_overflowed {
-                match unlisted.next() {
-                    Some(id) => entry.former.push_front(id),
-                    None => entry.former.has_overflowed = false,
+            seat(entry, heir);
+            match source {
+                &Source::WholeDisk { position } => open_term(entry, heir, position, unix_seconds),
+                Source::Merge { without } => {
+                    start_over(entry, heir, without, &self.map.servers, unix_seconds);
                 }
             }
-            if holders.contains(&entry.partner_of(server))
-                && let Some(other) = entry.newcomer.take().or(entry.former.iter().next())
-            {
-                entry.former.remove(other);
-                entry.home = [server, other];
-            }
-            entry.revision += 1;
             assert_stays_valid(&old, entry);
             update.shards.push(*entry);
         }
-        self.banish(holders.iter().copied(), update);
-        Ok(report)
+        Ok(report.given(successions))
     }
 
-    pub(super) fn accept_disk_loss(
-        &mut self,
-        server: ServerId,
-        alone: &[ShardId],
-        unix_seconds: u64,
-        update: &mut MapUpdate,
-    ) -> Result<LossReport, Refusal> {
-        let report = LossReport::of(&self.map, server)?;
-        for shard in &report.at_risk {
-            let entry = &mut self.map.shards[shard.0 as usize];
-            start_over(entry, server, !alone.contains(shard), unix_seconds);
-            update.shards.push(*entry);
+    /// A disk that a merge goes without must free its blocks before it holds the shard again.
+    fn banish_given_up(&mut self, successions: &[Succession], update: &mut MapUpdate) {
+        let merges =
+            successions.iter().filter(|it| self.map.shards[it.shard.0 as usize].awaits_merge);
+        let given_up = Vec::from_iter(merges.flat_map(Succession::given_up).copied());
+        if !given_up.is_empty() {
+            self.banish(given_up.into_iter(), update);
         }
-        Ok(report)
     }
 }
 
-/// Opens a term in which `server` may lead with whatever its disk holds. If it `merges`, it first
-/// adds what only the shard's other disks have.
-fn start_over(entry: &mut ShardEntry, server: ServerId, merges: bool, unix_seconds: u64) {
+/// A floor changes no revision, so it may have passed a disk since the operator looked.
+fn fits(entry: &ShardEntry, succession: &Succession) -> bool {
+    entry.may_be_on(succession.heir)
+        && !matches!(succession.source, Source::WholeDisk { position } if position < entry.floor)
+}
+
+/// Only one of the pair can lead, so any other heir takes the second's place, as a move would.
+fn seat(entry: &mut ShardEntry, heir: ServerId) {
+    if !entry.home.contains(&heir) {
+        entry.newcomer.take_if(|id| *id == heir);
+        entry.former.remove(heir);
+        entry.former.push_front(std::mem::replace(&mut entry.home[1], heir));
+    }
+}
+
+fn open_term(entry: &mut ShardEntry, heir: ServerId, past: Version, unix_seconds: u64) {
     // The term must rise even if the same placeholder is already there.
-    entry.primary = None;
-    let lost = versions::past_loss(entry.start.max(entry.floor));
-    set_members(entry, Member { server, incarnation: NOBODY }, None, lost, unix_seconds);
+    (entry.primary, entry.awaits_merge) = (None, false);
+    set_members(entry, Member { server: heir, incarnation: NOBODY }, None, past, unix_seconds);
+}
+
+/// Opens a term in which `heir` may lead with whatever it has, once it has merged the other disks.
+fn start_over(
+    entry: &mut ShardEntry,
+    heir: ServerId,
+    without: &[ServerId],
+    servers: &Servers,
+    unix_seconds: u64,
+) {
+    open_term(entry, heir, versions::past_loss(entry.start.max(entry.floor)), unix_seconds);
     entry.floor = Version::ZERO;
     entry.loss_accepted_below = entry.start;
-    entry.awaits_merge = merges;
+    entry.awaits_merge = entry.sources_of(heir, servers).any(|id| !without.contains(&id));
+    if entry.awaits_merge {
+        drop_holders(entry, heir, without, servers);
+    }
+}
+
+/// A merge waits for every holder in the entry. One that is left takes the place of a partner that
+/// is dropped. Moves later part the two, if they should not share a shard.
+fn drop_holders(entry: &mut ShardEntry, heir: ServerId, holders: &[ServerId], servers: &Servers) {
+    entry.newcomer.take_if(|id| holders.contains(id));
+    holders.iter().for_each(|&id| entry.former.remove(id));
+    // An overflowed list must still name one for the partner's place, and one for a check to release.
+    let mut unlisted = entry.unlisted(servers).into_iter().filter(|id| !holders.contains(id));
+    while entry.former.iter().count() < 2 && entry.former.has_overflowed {
+        match unlisted.next() {
+            Some(id) => entry.former.push_front(id),
+            None => entry.former.has_overflowed = false,
+        }
+    }
+    if holders.contains(&entry.partner_of(heir))
+        && let Some(other) = entry.newcomer.take().or(entry.former.iter().next())
+    {
+        entry.former.remove(other);
+        entry.home = [heir, other];
+    }
 }
 
 /// A server is about to lead with its disk at `position`. If it is the heir of an accepted loss and
 /// has not merged, later writes are given up, and no later merge may bring them back.
 pub(super) fn note_heir(entry: &mut ShardEntry, position: Version) {
-    if !entry.awaits_merge && entry.primary.is_some_and(|it| it.incarnation == NOBODY) {
+    let is_heir = entry.loss_accepted_below == entry.start
+        && entry.primary.is_some_and(|it| it.incarnation == NOBODY);
+    if is_heir && !entry.awaits_merge {
         let lost = GivenUp { above: position, below: entry.loss_accepted_below };
         entry.given_up = entry.given_up.and(lost);
     }

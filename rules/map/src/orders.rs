@@ -4,7 +4,7 @@ use onecopy_wire::map::Volume;
 use onecopy_wire::{Serial, ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use super::{LossReport, NewServer, VolumeEdit, VolumeRef};
+use super::{LossReport, NewServer, Succession, VolumeEdit, VolumeRef};
 
 /// What an operator can ask for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,17 +25,6 @@ pub enum Action {
         /// The change.
         edit: VolumeEdit,
     },
-    /// [`Self::DeclareLost`] as earlier releases' logs hold it. It also refuses the server's
-    /// incarnations from then on, and those logs must replay as they were applied.
-    DeclareLostAndBar {
-        /// The server.
-        server: ServerId,
-        /// Whether shards that only it held go on from the partner's outdated disk.
-        accept_loss: bool,
-    },
-    /// Lets a server lead the shards that only it held, though its disk is old or empty. It first
-    /// takes what only the shards' other holders have, except in the shards listed.
-    AcceptDiskLoss(ServerId, Vec<ShardId>),
     /// Changes the set of servers in one step, so that no shard moves twice.
     Servers {
         /// A server to give a share of the shards.
@@ -47,24 +36,20 @@ pub enum Action {
     Revoke(Serial),
     /// Gives servers other addresses or domains, and moves apart the copies that then share one.
     Relocate(Vec<NewServer>),
-    /// Lets a server's partners lead some of the shards that only it held, as their disks are better.
-    PreferPartners(ServerId, Vec<ShardId>),
     /// Takes a server out of every in-sync set. If it was only paused or cut off, it rejoins as
     /// after a failover.
     DeclareLost {
         /// The server.
         server: ServerId,
-        /// Whether shards that only it held go on from the partner's outdated disk.
-        accept_loss: bool,
+        /// For shards that only it held. The rest of those go on waiting for it.
+        successions: Vec<Succession>,
     },
-    /// Gives up more disks of shards that only one server held, so that no merge waits for them.
-    GiveUpHolders {
+    /// Goes on with shards that only one server held, whose disk is old, empty or incomplete.
+    AcceptLoss {
         /// That server.
         server: ServerId,
-        /// The shards.
-        shards: Vec<ShardId>,
-        /// The servers whose disks are lost too.
-        holders: Vec<ServerId>,
+        /// The shards, and their heirs.
+        successions: Vec<Succession>,
     },
     /// Makes a volume, with the victim cache on and compression off.
     CreateVolume {

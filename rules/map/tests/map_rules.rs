@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use onecopy_map_rules::{
     Action, LossReport, MapState, NOBODY, Order, Outcome, PlacementError, RECEIPTS, Refusal,
-    SHARDS_LED, VolumeEdit, initial_map,
+    SHARDS_LED, Source, Succession, VolumeEdit, initial_map,
 };
 use onecopy_wire::map::{Change, ClusterMap, Proposal, ShardEntry, Volume};
 use onecopy_wire::{BlockAddr, Incarnation, Member, ServerId, ShardId, Term, Version};
@@ -276,22 +276,10 @@ fn a_repeated_order_applies_once_even_when_its_receipt_is_gone() {
 fn a_lost_server_that_still_runs_may_be_in_sync_again() {
     let (mut state, a, b) = cluster();
     swap(&mut state, a, Some(b)).unwrap();
-    let report = lose(&mut state, Action::DeclareLost { server: a.server, accept_loss: false });
+    let report = lose(&mut state, Action::DeclareLost { server: a.server, successions: vec![] });
     assert_eq!(report, LossReport { survived: vec![SHARD], at_risk: vec![] });
     assert_eq!((entry(&state).primary, entry(&state).mirror), (Some(b), None));
     assert_eq!(swap(&mut state, b, Some(a)).unwrap().mirror, Some(a));
-}
-
-#[test]
-fn a_lost_servers_mirror_leads_and_in_an_earlier_log_its_incarnation_is_refused() {
-    let (mut state, a, b) = cluster();
-    swap(&mut state, a, Some(b)).unwrap();
-    let declare = Action::DeclareLostAndBar { server: a.server, accept_loss: false };
-    let report = lose(&mut state, declare);
-    assert_eq!(report, LossReport { survived: vec![SHARD], at_risk: vec![] });
-    assert_eq!((entry(&state).primary, entry(&state).mirror), (Some(b), None));
-    assert_eq!([swap(&mut state, a, None), swap(&mut state, b, Some(a))], [None; 2]);
-    assert!(swap(&mut state, b, Some(restarted(a))).is_some());
     assert_eq!(LossReport::of(state.map(), ServerId(9)), Err(Refusal::NoSuchServer(ServerId(9))));
 }
 
@@ -301,13 +289,17 @@ fn the_only_copy_is_given_up_only_when_an_operator_accepts_that() {
     swap(&mut state, a, None).unwrap();
     raise_floor(&mut state, 10);
     let (before, mut cautious) = (entry(&state), state.clone());
-    let report = lose(&mut cautious, Action::DeclareLost { server: a.server, accept_loss: false });
+    let report = lose(&mut cautious, Action::DeclareLost { server: a.server, successions: vec![] });
     assert_eq!((report.at_risk, entry(&cautious)), (vec![SHARD], before));
 
-    let declare = Action::DeclareLost { server: a.server, accept_loss: true };
-    for (action, heir) in
-        [(declare, b), (Action::AcceptDiskLoss(a.server, Vec::new()), restarted(a))]
-    {
+    let (server, source) = (a.server, Source::Merge { without: vec![] });
+    let declare =
+        Action::DeclareLost { server, successions: Succession::all_without(state.map(), server) };
+    let accept = Action::AcceptLoss {
+        server,
+        successions: vec![Succession { shard: SHARD, heir: server, source }],
+    };
+    for (action, heir) in [(declare, b), (accept, restarted(a))] {
         let mut state = state.clone();
         lose(&mut state, action);
         let after = entry(&state);

@@ -1,6 +1,8 @@
 //! Which shards move when servers join, drain and stay away.
 
-use onecopy_map_rules::{Action, MapState, NewServer, Order, Refusal, initial_map};
+use onecopy_map_rules::{
+    Action, MapState, NewServer, Order, Refusal, Source, Succession, initial_map,
+};
 use onecopy_wire::map::{Change, GivenUp, Proposal, ServerInfo, ShardEntry, Standing};
 use onecopy_wire::{Incarnation, Member, ServerId, ShardId, Version};
 
@@ -157,7 +159,8 @@ fn a_released_holder_of_given_up_writes_gets_no_shard_until_it_has_freed_them() 
         Vec::from_iter(cluster.shards().iter().copied().filter(|it| it.involves(gone)))
     };
     its_shards(&cluster).into_iter().for_each(|it| cluster.propose(it, members(gone, None)));
-    let action = Action::DeclareLost { server: gone, accept_loss: true };
+    let successions = Succession::all_without(cluster.state.map(), gone);
+    let action = Action::DeclareLost { server: gone, successions };
     let basis = cluster.state.basis(&action);
     cluster.state.execute(&Order { id: u64::MAX, basis, action }, 0).unwrap();
     for entry in its_shards(&cluster) {
@@ -202,8 +205,10 @@ fn a_released_holder_of_given_up_writes_is_banished_though_the_list_left_it_out(
 #[test]
 fn a_holder_that_the_list_left_out_takes_the_place_of_a_partner_that_is_given_up() {
     let mut cluster = with_an_overflowed_list(GivenUp::default());
-    let (server, holders) = (ServerId(0), [1, 2, 3, 4, 6].map(ServerId).into());
-    let action = Action::GiveUpHolders { server, shards: vec![ShardId(0)], holders };
+    let (server, without) = (ServerId(0), [1, 2, 3, 4, 6].map(ServerId).into());
+    let succession =
+        Succession { shard: ShardId(0), heir: server, source: Source::Merge { without } };
+    let action = Action::AcceptLoss { server, successions: vec![succession] };
     let basis = cluster.state.basis(&action);
     cluster.state.execute(&Order { id: 0, basis, action }, 0).unwrap();
     let sources = cluster.shards()[0].sources_of(server, &cluster.state.map().servers);

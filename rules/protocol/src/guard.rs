@@ -76,6 +76,8 @@ pub enum Guard {
     Fence,
     /// 12: the fast fence waits for every node on the old primary's roster.
     FastFenceHearsAll,
+    /// 12: a new primary answers nothing until its disk shows its term.
+    TermStoredFirst,
     /// 12: a primary answers only the nodes that its mirror knows of.
     ServesOnlyRoster,
     /// 11: a node that has hung up stays on the roster while it has a session.
@@ -286,10 +288,10 @@ pub enum Guard {
     MirrorAheadStopsLoans,
     /// 53: after an accepted loss, the heir takes the blocks that its partner has newer.
     HeirMergesPartner,
+    /// 53: a whole disk that reaches the floor leads with no merge.
+    WholeDiskLeads,
     /// 53: it takes no write that an earlier loss gave up.
     GivenUpStaysLost,
-    /// 53: nor one that a failover dropped.
-    DroppedStaysDropped,
     /// 53: an heir that goes on alone with an incomplete disk gives up every earlier version.
     IncompleteHeirGivesUpAll,
     /// 54: a version that an uncommitted write has replaced still repairs other copies.

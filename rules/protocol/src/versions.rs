@@ -29,12 +29,6 @@ pub fn past_loss(reached: Version) -> Version {
     step(reached, 10)
 }
 
-/// Whether a term that starts at `mark`, on a disk at `position`, may be the first after a loss.
-/// Half the step is enough, as the disk may be past what the map knew. A failover's is far less.
-pub fn may_span_loss(position: Version, mark: Version) -> bool {
-    mark >= step(position, 11)
-}
-
 /// Where the primary of `entry` starts with its disk at `position`. A mirror takes writes until it
 /// learns that it has won, which may be any time after it proposed.
 pub fn first_of(entry: &ShardEntry, position: Version) -> Version {
@@ -80,16 +74,6 @@ mod tests {
     #[test]
     fn a_shard_in_the_last_term_of_format_1_outlasts_a_century() {
         assert!(left_after_a_century(Version(1_048_575 << 44), 3000) > 0);
-    }
-
-    #[test]
-    fn a_loss_never_passes_for_a_failover() {
-        for floor in [Version::ZERO, Version(u64::MAX / 2), LAST] {
-            let entry = ShardEntry { floor, ..ShardEntry::unformed(ShardId(0), [ServerId(0); 2]) };
-            let position = Version(floor.0 + 100);
-            assert!(may_span_loss(position, next_start(&entry, past_loss(floor))));
-            assert_eq!(may_span_loss(position, next_start(&entry, position)), floor == LAST);
-        }
     }
 
     #[test]

@@ -343,7 +343,7 @@ impl Shard {
 
     pub fn on_durable(&mut self, cx: &mut Cx<'_>) {
         match &mut self.role {
-            Role::Primary(primary) => primary.commit_durable(cx),
+            Role::Primary(primary) => primary.on_durable(cx),
             Role::Mirror(mirror) => mirror.on_durable(cx),
             Role::Outside(candidate) => cx.host.review_due |= candidate.is_marking(),
         }

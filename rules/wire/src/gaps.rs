@@ -30,11 +30,6 @@ impl Gaps {
 
     /// Whether `version` lies in one.
     pub fn contains(&self, version: Version) -> bool {
-        self.around(version).is_some()
-    }
-
-    /// The last one that `version` lies in.
-    pub fn around(&self, version: Version) -> Option<(Version, Version)> {
-        self.between.iter().copied().rfind(|&(position, mark)| position < version && version < mark)
+        self.between.iter().any(|&(position, mark)| position < version && version < mark)
     }
 }

@@ -63,8 +63,7 @@ pub struct MergeListing {
     pub region: u16,
     /// As asked.
     pub from: BlockAddr,
-    /// Each with its version, and whether it is discarded. A write that is not known to have
-    /// committed is followed by the version that it replaced, or by zero if that cannot be supplied.
+    /// Each with its version, and whether it is discarded.
     pub blocks: Vec<(BlockAddr, Version, bool)>,
     /// Where the region goes on, if it does.
     pub next: Option<BlockAddr>,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use onecopy_cluster::messages::{Answer, Call, MapMark};
 use onecopy_map_rules::majority_lease::{KnownTerm, LeaseRequest, Promises};
-use onecopy_map_rules::{Action, Order};
+use onecopy_map_rules::{Action, Order, Succession};
 use onecopy_protocol::timing::{HEARTBEAT, LEASE, after_drift};
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
 use onecopy_wire::{Incarnation, Member, Time};
@@ -81,8 +81,10 @@ async fn take_over() -> Holder {
 }
 
 async fn write_off(primary: Member) {
+    let (Answer::Map(map), _) = operators::call(Call::Map).await else { panic!() };
+    let successions = Succession::all_without(&map, primary.server);
     let (id, action) =
-        (host::random(), Action::DeclareLost { server: primary.server, accept_loss: true });
+        (host::random(), Action::DeclareLost { server: primary.server, successions });
     let (Answer::Basis(basis), _) = operators::call(Call::Basis(action.clone())).await else {
         panic!()
     };

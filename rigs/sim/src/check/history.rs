@@ -162,6 +162,26 @@ impl History {
         }
     }
 
+    /// A disk that goes on has `stamp` at `version`, which may be a write's unanswered first try.
+    /// That must stand in for an acknowledged retry that is lost, and may outlive a refused one.
+    pub fn keep_first_try(&mut self, addr: BlockAddr, version: Version, stamp: Stamp) {
+        if version <= self.latest(addr) {
+            return;
+        }
+        let Some(write) = self.writes.get_mut(&stamp) else {
+            return self.write_called(addr, Stamp::ZEROS, None);
+        };
+        match write.fate {
+            Fate::Applied(retry) if retry > version => {
+                write.fate = Fate::Applied(version);
+                let known = Known { stamp: Some(stamp), follows: None };
+                self.blocks.entry(addr).or_default().versions.insert(version, known);
+            }
+            Fate::Refused => write.fate = Fate::Open,
+            Fate::Applied(_) | Fate::Open => {}
+        }
+    }
+
     /// Finds the write that made a version whose bytes are seen for the first time.
     fn attribute(&mut self, addr: BlockAddr, version: Version, stamp: Stamp) -> Verdict {
         if stamp == Stamp::ZEROS {

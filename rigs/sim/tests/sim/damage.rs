@@ -11,13 +11,13 @@ use onecopy_node_rules::OpId;
 use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Wear::*;
-use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Plan, Promise, Sim, Verdict, ensure, ms};
+use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Promise, Sim, Verdict, ensure, ms};
 use onecopy_wire::block::STRIPE_BLOCKS;
 use onecopy_wire::inspect::{Answer, Damage as Counts, Duty, Query};
 use onecopy_wire::session::{Failure, Placement};
 use onecopy_wire::{BlockAddr, ServerId, ShardId};
 
-use crate::guards::{needs, some_seed_needs};
+use crate::guards::needs;
 use crate::script::*;
 
 const BLOCKS: u64 = 100;
@@ -372,7 +372,18 @@ fn a_failing_disk_that_has_nothing_left_to_read_leads_again() -> Verdict {
 
 #[test]
 fn random_moves_lose_a_last_copy_if_nobody_keeps_it() {
-    some_seed_needs(Guard::FormerHolderKeepsBlocks, Promise::Saved, Plan::FIRST_WITH_MOVES);
+    let scenario = |config: Config| {
+        let (leaver, steps) = (config.seed as usize % 2, config.seed / 2 * 3);
+        let mut sim = filled(Config { servers: 3, ..config })?;
+        sim.excuse(&[Failure::Corrupt, Failure::Unavailable]);
+        sim.set_load(Some(Load::default()));
+        sim.inject(&[Drain(leaver)])?;
+        sim.run_steps(steps)?;
+        sim.inject(&[PowerCut(Host::Server(leaver)), Wear(1 - leaver, Rot(50))])?;
+        sim.run_for(ms(5000))?;
+        sim.finish()
+    };
+    needs(Guard::FormerHolderKeepsBlocks, Promise::Saved, || for_each_timing(60, scenario));
 }
 
 /// Both lose their power while a write has reached only the primary, where it is torn.

@@ -233,48 +233,157 @@ fn after_dropped_writes(config: Config) -> Verdict<(Sim, Version)> {
 /// Server 1's disk meets `before`, takes another write, suffers `harm`, and takes what server 0 has.
 fn merge_after_dropped_writes(config: Config, before: &[Fault], harm: Fault) -> Verdict {
     let (mut sim, version) = after_dropped_writes(config)?;
-    let read = |sim: &mut Sim| {
-        let found = [sim.read(2, BLOCK)?.0, sim.read(2, block(1))?.0];
-        ensure(found == [version, Version::ZERO], Once, || format!("the reads give {found:?}"))
-    };
-    read(&mut sim)?;
+    assert_eq!(read_both(&mut sim)?, [version, Version::ZERO]);
     sim.write(2, block(2), Placement::Uncached)?;
     sim.inject(before)?;
     sim.write(2, block(2), Placement::Uncached)?;
-    sim.inject(&[harm])?;
-    sim.repair()?;
-    sim.run_to(|sim| sim.duty(1) == Duty::Behind)?;
-    sim.run_for(LEASE)?;
-    sim.inject(&[AcceptDiskLoss(1)])?;
-    sim.await_health()?;
-    read(&mut sim)?;
+    accept_loss_of(&mut sim, 1, harm)?;
+    let [over, of_empty] = read_both(&mut sim)?;
+    assert!(over > version && of_empty > version, "a version that survives was left out");
     sim.finish()
 }
 
+fn read_both(sim: &mut Sim) -> Verdict<[Version; 2]> {
+    Ok([sim.read(2, BLOCK)?.0, sim.read(2, block(1))?.0])
+}
+
+fn accept_loss_of(sim: &mut Sim, server: usize, harm: Fault) -> Verdict {
+    sim.inject(&[harm])?;
+    sim.repair()?;
+    sim.run_to(|sim| sim.duty(server) == Duty::Behind)?;
+    sim.run_for(LEASE)?;
+    sim.inject(&[AcceptDiskLoss(server)])?;
+    sim.await_health()
+}
+
 #[test]
-fn a_merge_brings_back_no_write_that_a_failover_dropped() {
-    needs(Guard::DroppedStaysDropped, Once, || {
-        for_each_timing(10, |it| merge_after_dropped_writes(it, &[BackUp(1)], OldDisk(1)))
+fn a_merge_takes_the_newest_version_whatever_the_heirs_disk_knows_of_a_failover() -> Verdict {
+    let old = OldDisk(1);
+    for (before, harm) in [(&[BackUp(1)][..], old), (&[], old), (&[], Wear(1, LoseIndex(100)))] {
+        for_each_timing(10, |config| merge_after_dropped_writes(config, before, harm))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_older_disk_adds_no_dropped_write_to_one_that_reaches_the_floor() {
+    needs(Guard::WholeDiskLeads, Once, || {
+        for_each_timing(10, |config| {
+            let (mut sim, version) = after_dropped_writes(config)?;
+            sim.inject(&[BackUp(0)])?;
+            sim.repair()?;
+            sim.await_health()?;
+            let last = sim.write(2, block(2), Placement::Uncached)?;
+            sim.inject(&[PowerCut(S0), DeclareLost(1)])?;
+            accept_loss_of(&mut sim, 0, OldDisk(0))?;
+            let found = read_both(&mut sim)?;
+            ensure(found == [version, Version::ZERO], Once, || format!("it reads {found:?}"))?;
+            assert_eq!(sim.read(2, block(2))?.0, last);
+            sim.finish()
+        })
     });
 }
 
-// Known issue 127: the heir may have lost acknowledged retries of those writes.
 #[test]
-#[should_panic(expected = "the reads give")]
-fn an_heir_that_has_lost_its_index_takes_no_write_that_it_dropped() {
-    merge_after_dropped_writes(config(), &[], Wear(1, LoseIndex(100))).unwrap();
+fn a_dropped_mirror_that_missed_no_write_leads_with_no_loss_accepted() -> Verdict {
+    let mut sim = Sim::healthy(config())?;
+    let version = sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.inject(&[Crash(S1)])?;
+    sim.run_to(|sim| sim.in_sync() == [S0])?;
+    sim.inject(&[PowerCut(S0), Start(S1)])?;
+    sim.run_for(LEASE)?;
+    sim.inject(&[DeclareLost(0)])?;
+    assert_eq!(sim.read(1, BLOCK)?.0, version);
+    assert_eq!(sim.map().shards[0].loss_accepted_below, Version::ZERO);
+    sim.finish()
 }
 
-// Known issue 127: no disk shows any more that the writes were dropped.
+/// Server 0 leads alone and copies to server 2. At any step of that it loses its disk, or dies for
+/// good. The checks excuse only the writes that no disk has.
 #[test]
-#[should_panic(expected = "the reads give")]
-fn an_heir_whose_disk_is_from_before_a_failover_takes_no_write_that_it_dropped() {
-    merge_after_dropped_writes(config(), &[], OldDisk(1)).unwrap();
+fn both_commands_keep_what_a_newcomer_has_with_or_without_the_partner() -> Verdict {
+    for_each_timing(160, |config| {
+        let (is_declared, has_partner) = (config.seed % 2 == 0, config.seed % 4 < 2);
+        let steps = config.seed / 4 * 5;
+        let mut sim = Sim::healthy(Config { servers: 3, ..config })?;
+        sim.excuse(&[Failure::DiskBehind]);
+        let write_all = |sim: &mut Sim| {
+            (0..BLOCKS).try_for_each(|at| sim.write(0, block(at), Placement::Uncached).map(drop))
+        };
+        write_all(&mut sim)?;
+        let mirrored = sim.map().shards[0].floor;
+        sim.inject(&[Crash(S1)])?;
+        write_all(&mut sim)?;
+        sim.inject(&[Drain(1)])?;
+        let copied =
+            |sim: &mut Sim| (0..BLOCKS).map(block).find(|&it| sim.good_holders(it).contains(&2));
+        sim.run_to(|sim| copied(sim).is_some())?;
+        sim.run_steps(steps)?;
+        let addr = copied(&mut sim).unwrap();
+        sim.inject(&[PowerCut(S0)])?;
+        // A proposal on its way may yet make the newcomer the mirror.
+        sim.run_for(ms(100))?;
+        sim.inject(&[EmptyDisk(0)])?;
+        sim.inject((!is_declared).then_some(Start(S0)).as_slice())?;
+        sim.inject(has_partner.then_some(Start(S1)).as_slice())?;
+        sim.run_for(LEASE * 2)?;
+        sim.inject(&[if is_declared { WriteOff(0) } else { AcceptDiskLoss(0) }])?;
+        sim.run_for(ms(200))?;
+        assert!(sim.read(1, addr)?.0 > mirrored);
+        read_all_and_finish(sim)
+    })
 }
 
-// Known issue 127: the heir's old disk shows the failover, and not the retry.
+/// Server 0 is deposed under load, and a move begins. Server 1 then loses its disk.
 #[test]
-#[should_panic(expected = "the retried write is lost")]
+fn a_loss_after_a_failover_and_in_a_move_keeps_all_that_any_disk_has() -> Verdict {
+    for_each_timing(240, |config| {
+        let seed = config.seed;
+        let mut sim = busy(Config { servers: 3, ..config }, Load::default())?;
+        sim.inject(&[BackUp(1), Cut(S0, S1)])?;
+        sim.run_for(ms(seed % 7))?;
+        sim.inject(&[Crash(S0)])?;
+        sim.run_to(|sim| sim.in_sync() == [S1])?;
+        sim.run_steps(seed)?;
+        sim.inject((seed % 5 > 0).then_some(BackUp(1)).as_slice())?;
+        sim.run_for(LEASE * 2)?;
+        sim.set_load(None);
+        sim.await_idle()?;
+        sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
+        sim.inject(&[Drain(0)])?;
+        sim.run_to(|sim| sim.counters(1).resync_copies > 0)?;
+        sim.run_steps(seed / 8)?;
+        sim.inject(&[[OldDisk(1), EmptyDisk(1), Wear(1, LoseIndex(50))][seed as usize % 3]])?;
+        sim.repair()?;
+        sim.run_for(LEASE * 2)?;
+        sim.inject(&[if seed % 2 == 0 { AcceptDiskLoss(1) } else { WriteOff(1) }])?;
+        sim.set_load(Some(Load::default()));
+        sim.run_steps(seed * 3)?;
+        sim.inject(&[PowerCut(Host::Server(seed as usize / 6 % 3))])?;
+        read_all_and_finish(sim)
+    })
+}
+
+#[test]
+fn a_new_primary_answers_no_read_before_its_disk_shows_its_term() {
+    needs(Guard::TermStoredFirst, Once, || {
+        let mut sim = Sim::healthy(config())?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.run_for(LEASE)?;
+        // The dead node keeps the fence up, and so the term's mark back.
+        sim.inject(&[Crash(Host::Node(0)), Crash(S0), StallSyncs(1)])?;
+        let read = sim.call(1, BLOCK, Op::Scan)?;
+        sim.run_to(|sim| sim.in_sync() == [S1])?;
+        sim.run_for(ms(300))?;
+        ensure(sim.counters(1).flash_reads == 0, Once, || "it has answered".into())?;
+        sim.repair()?;
+        assert!(matches!(sim.wait(read)?, Done::Read(..)));
+        assert_eq!(sim.duty(1), Duty::Starting, "the read waited for the fence");
+        sim.finish()
+    });
+}
+
+#[test]
 fn an_heir_that_went_back_to_before_a_retry_takes_the_write_from_the_deposed_disk() {
     let scenario = || {
         let mut sim = Sim::healthy(config())?;

@@ -1,13 +1,14 @@
 //! A shard's primary, for the length of one term.
 //!
-//! It starts behind a fence, lending only what has surely committed. Once the old term can no longer
-//! be read, it marks the start of its own on every in-sync disk, which commits all that it
-//! inherited, and opens for writes. It caches nothing until the old term's leases have run out.
+//! It starts behind a fence: it stores its term, and then lends what has surely committed. Once the
+//! old term can no longer be read, it marks the start of its own on every in-sync disk, which commits
+//! all that it inherited, and opens for writes. It caches nothing until the old leases have run out.
 
 mod cache;
 mod repair;
 mod replication;
 mod sessions;
+mod term_record;
 mod writes;
 
 use onecopy_wire::inspect::Duty;
@@ -29,6 +30,7 @@ pub(super) use self::replication::hand_over::listing_time;
 use self::replication::log::Log;
 use self::replication::witness::Witnessing;
 use self::sessions::leases::Session;
+use self::term_record::TermRecord;
 use self::writes::arrivals::Arrivals;
 use self::writes::challenges::HeldWrites;
 use self::writes::retries::Ages;
@@ -58,6 +60,7 @@ pub(super) struct Primary {
     /// The shard's other home server.
     partner: ServerId,
     phase: Phase,
+    term_record: TermRecord,
     previous_term: PreviousTerm,
     /// The disk's position when the term began.
     inherited: Version,
@@ -118,6 +121,7 @@ impl Primary {
             term: entry.term,
             partner: entry.partner_of(cx.host.me.server),
             phase: Phase::Fenced,
+            term_record: TermRecord::Due,
             previous_term,
             inherited,
             start,
@@ -224,8 +228,12 @@ impl Primary {
             node_reports,
         ) {
             let mark = self.mark();
-            self.phase = Phase::Marking(cx.stage(self.shard, &mark));
+            let ticket = cx.stage(self.shard, &mark);
+            self.phase = Phase::Marking(ticket);
+            self.term_record.note_staged(ticket);
             self.append(cx, self.inherited, mark);
+        } else {
+            self.store_term(cx);
         }
         self.review_hand_over(cx, entry);
         self.invite_followers(cx, entry, reported_roles);

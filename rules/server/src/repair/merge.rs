@@ -4,7 +4,6 @@
 //! Each such block becomes missing at the other's version. A repair then fetches the bytes, and a
 //! resync leaves the other's alone. The map says when a merge is due, so a crash only repeats it.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
@@ -21,9 +20,6 @@ use crate::repair::cursor::Cursor;
 
 /// A source that has yet to hear of the loss ignores a question, so it is asked again after this.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
-
-/// The most replaced versions that a listing considers, so that it fits in a frame.
-const MAX_REPLACED: usize = 16 * PAGE;
 
 /// A block, a version of it, and whether that is a discard.
 type Listed = (BlockAddr, Version, bool);
@@ -101,8 +97,7 @@ impl Merge {
         if !is_asked || (usize::from(listing.region), listing.from) != (region, from) {
             return;
         }
-        for versions in listing.blocks.chunk_by(|a, b| a.0 == b.0) {
-            let (addr, version, is_discarded) = last_not_dropped(cx, entry, versions);
+        for (addr, version, is_discarded) in listing.blocks {
             if is_wanted(cx, entry, addr, version) {
                 self.staged = match is_discarded {
                     true => cx.apply(entry.shard, &Record::Copy { addr, version, content: None }),
@@ -122,15 +117,6 @@ impl Merge {
         cx.host.review_due |= self.is_done();
         self.ask(cx, entry);
     }
-}
-
-/// The newest of one block's `versions` that no failover has dropped. The source knows of no doubt
-/// about the oldest, so that counts whatever this disk's history says.
-fn last_not_dropped(cx: &Cx<'_>, entry: &ShardEntry, versions: &[Listed]) -> Listed {
-    let (oldest, in_doubt) = versions.split_last().expect("a block is listed with a version");
-    let state = cx.disk.state(entry.shard);
-    let stands = |it: &&Listed| it.1 != Version::ZERO && !state.has_dropped(it.1);
-    *in_doubt.iter().find(stands).unwrap_or(oldest)
 }
 
 fn is_wanted(cx: &Cx<'_>, entry: &ShardEntry, addr: BlockAddr, version: Version) -> bool {
@@ -156,24 +142,11 @@ pub(crate) fn list(cx: &mut Cx<'_>, entry: &ShardEntry, heir: ServerId, at: Curs
     let may_hold_given_up = cx.disk.state(shard).complete_position() < Some(entry.given_up.below)
         && Guard::GivenUpStaysLost.holds();
     let is_given_up = |version| may_hold_given_up && entry.given_up.contains(version);
-    let uncommitted = cx.disk.uncommitted(shard).into_iter().take(MAX_REPLACED);
-    let kept = BTreeSet::from_iter(uncommitted.map(|it| (it.addr, it.replaced)));
-    let mut blocks = Vec::new();
     let landed = page.into_iter().filter_map(|it| last_landed(cx, entry, &torn, it));
-    for block @ (addr, last, _) in landed.filter(|it| !is_given_up(it.1)) {
-        blocks.push(block);
-        // A failover may have dropped the last write, which must then not hide these.
-        for &(_, version) in kept.range((addr, Version::ZERO)..(addr, last)).rev() {
-            let is_offered = cx.replaced(entry, (addr, version)).is_some()
-                && !torn.iter().any(|it| (it.addr, it.version) == (addr, version))
-                && !is_given_up(version);
-            blocks.push((addr, if is_offered { version } else { Version::ZERO }, false));
-        }
-    }
     let listing = MergeListing {
         region: at.region as u16,
         from: at.from,
-        blocks,
+        blocks: landed.filter(|it| !is_given_up(it.1)).collect(),
         next: (has_news && after.region == at.region).then_some(after.from),
     };
     cx.tell_partner(

@@ -43,7 +43,7 @@ impl Primary {
         if let Phase::Behind(_) = self.phase {
             return cx.reply(caller, None, Reply::Failed(Failure::DiskBehind));
         }
-        if !self.may_answer(cx.now, caller.sender) {
+        if !self.may_answer(cx.now, caller.sender) || !self.has_stored_term() {
             return cx.turn_away(caller, Reply::Busy);
         }
         let refusal = refusal(cx, &request).or_else(|| self.admit_attached(cx, caller, &request));
