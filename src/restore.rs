@@ -55,9 +55,9 @@ pub struct PlanOptions {
     /// The new file to write
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
-    /// Go on despite the risks that it names, such as losing the writes that no surveyed disk has
-    // Gives a plan where none is safe; no gain was measured. Off, as writes may be lost. Use it
-    // once every disk that survives is surveyed. See journal/145-restore-names-no-risk.md.
+    /// Accept that the writes which no surveyed disk has are lost. No plan is written without it
+    // Required, as only the coordinators could tell a disk from an older copy of it. Without it, the
+    // command only names the risks. See journal/140-restore-takes-an-outdated-disk.md.
     #[arg(long)]
     accept_data_loss: bool,
     /// Take disks that last ran under different starts of the coordinators. One from a copy of the
@@ -131,16 +131,29 @@ fn plan(file: &ClusterFile, options: PlanOptions, global: &Global) -> Result<()>
     let surveys = surveys.collect::<Result<Vec<Survey>>>()?;
     let plan =
         onecopy_coordinator::restore::plan(file, coordinator, &backup, surveys, no_disk_is_a_copy)?;
-    let risks = risks(&plan.findings);
+    let mut lines = Vec::from_iter(risks(&plan.findings).map(|risk| format!("AT RISK: {risk}")));
+    lines.extend(cautions(&plan));
     ensure!(
-        risks.is_empty() || accept_data_loss,
-        "{}; use the latest backup, and survey every server on its own latest disk, or if nothing \
-         later is left, add --accept-data-loss",
-        risks.join("; ")
+        accept_data_loss,
+        "no plan was written, as a restore always needs --accept-data-loss\n{}\n\
+         next: use the latest backup, survey every server on its own latest disk, and add that flag",
+        lines.join("\n")
     );
     save(file, &out, &plan)?;
+    lines.push(
+        "next: run `onecopy restore apply` for every coordinator and surveyed server, start them, \
+         and restart the databases; then back a coordinator up again, as earlier backups will be \
+         of another history"
+            .into(),
+    );
+    global.print(&plan.findings, lines.join("\n"))
+}
 
-    let mut lines = Vec::from_iter(risks.iter().map(|risk| format!("AT RISK: {risk}")));
+/// What an operator should check, though it shows no loss.
+fn cautions(plan: &Plan) -> Vec<String> {
+    let mut lines = Vec::from_iter(name_some("server", &plan.findings.outdated).map(|it| {
+        format!("the disk of {it} is behind: it lacks writes that it had when last known in sync")
+    }));
     let Findings { recovered, grown, empty, importing, shrinking, .. } = &plan.findings;
     let volumes = [
         ("volumes that nothing names, sized to their last block, and perhaps not whole", recovered),
@@ -159,20 +172,15 @@ fn plan(file: &ClusterFile, options: PlanOptions, global: &Global) -> Result<()>
         )
     }));
     lines.push(
-        "not checked: whether a surveyed disk is itself an older copy, such as a snapshot, unless \
-         its host's note is later; its later writes are lost, even in shards that are not named here"
+        "the cluster gets the newest state that the surveyed disks hold; nothing can show that one \
+         is not itself an older copy, such as a snapshot, so in any shard later writes may be lost, \
+         and unanswered writes may appear"
             .into(),
     );
-    lines.push(
-        "next: run `onecopy restore apply` for every coordinator and surveyed server, start them, \
-         and restart the databases; then back a coordinator up again, as earlier backups will be \
-         of another history"
-            .into(),
-    );
-    global.print(&plan.findings, lines.join("\n"))
+    lines
 }
 
-fn risks(findings: &Findings) -> Vec<String> {
+fn risks(findings: &Findings) -> impl Iterator<Item = String> {
     let Findings { behind, missing, doubtful, uninformed, superseded, .. } = findings;
     let risks = [
         name_some("server", missing).map(|it| format!("no survey shows a shard on {it}")),
@@ -194,7 +202,7 @@ fn risks(findings: &Findings) -> Vec<String> {
             )
         }),
     ];
-    risks.into_iter().flatten().collect()
+    risks.into_iter().flatten()
 }
 
 /// These files travel between hosts, so the first line ties the rest to its cluster and its bytes.

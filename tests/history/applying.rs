@@ -5,7 +5,7 @@ use std::fs;
 use onecopy_cluster::{CoordinatorState, HostNotes};
 use onecopy_launch::{Role, Spec};
 
-use crate::backups::{apply, backup, lose_coordinators, plan, servers};
+use crate::backups::{Planning, apply, backup, lose_coordinators, plan, servers};
 use crate::common::{BINARY, TestCluster, eventually, server};
 use crate::files::in_namespace;
 use crate::restored::back_up;
@@ -15,7 +15,7 @@ fn planned(spec: &Spec) -> TestCluster {
     let mut cluster = filled(TestCluster::with(spec));
     back_up(&cluster);
     lose_coordinators(&mut cluster);
-    plan(&cluster, &backup(&cluster), &servers(&cluster)).ok();
+    plan(&cluster, &backup(&cluster), &servers(&cluster)).names_no_risk();
     cluster
 }
 

@@ -55,6 +55,20 @@ fn plan_from(cluster: &TestCluster, coordinator: u32, backup: &Path, servers: &[
     })
 }
 
+pub trait Planning {
+    /// Writes the plan, and returns what the command said.
+    fn names_no_risk(self) -> String;
+}
+
+impl Planning for Onecopy {
+    #[track_caller]
+    fn names_no_risk(self) -> String {
+        let said = self.arg("--accept-data-loss").ok();
+        assert!(!said.contains("AT RISK"), "{said}");
+        said
+    }
+}
+
 pub fn apply(cluster: &TestCluster, role: Role) -> Onecopy {
     let command = cluster.onecopy(&format!("restore apply --{role} --data"));
     command.arg(cluster.data_dir(role)).arg(cluster.dir().join("plan"))
@@ -98,8 +112,8 @@ fn forget_the_map(cluster: &TestCluster) {
 }
 
 /// Returns what the plan said.
-fn restore_from(cluster: &mut TestCluster, backup: &Path) -> String {
-    let said = plan(cluster, backup, &servers(cluster)).ok();
+pub fn restore_from(cluster: &mut TestCluster, backup: &Path) -> String {
+    let said = plan(cluster, backup, &servers(cluster)).names_no_risk();
     apply_all(cluster);
     supervise(cluster);
     said
@@ -182,7 +196,7 @@ fn a_restore_takes_no_copys_directory_before_or_after_the_plan() {
     let live = cluster.data_dir(COORDINATORS[0]).to_owned();
     plan(&cluster, &live, &[0, 1]).fails("from a copy");
     swap_disk(&mut cluster, server(0));
-    plan(&cluster, &live, &[0, 1]).ok();
+    plan(&cluster, &live, &[0, 1]).names_no_risk();
     swap_disk(&mut cluster, server(0));
     apply(&cluster, server(0)).fails("not as any survey");
     swap_disk(&mut cluster, server(0));
@@ -409,7 +423,7 @@ fn the_only_current_disk_is_used_though_it_missed_a_cold_start() {
             continue;
         }
         kill_all(&mut cluster);
-        plan(&cluster, &backup, &[0, 1]).ok();
+        plan(&cluster, &backup, &[0, 1]).names_no_risk();
     }
     lose_coordinators(&mut cluster);
 
@@ -444,7 +458,7 @@ fn a_plan_that_was_applied_in_part_can_be_made_again() {
     kill_all(&mut cluster);
     let live = cluster.data_dir(COORDINATORS[0]).to_owned();
     for applied in [server(0), COORDINATORS[0], server(1)] {
-        plan(&cluster, &live, &[0, 1]).ok();
+        plan(&cluster, &live, &[0, 1]).names_no_risk();
         apply(&cluster, applied).ok();
     }
     let earlier = fs::read(cluster.dir().join("plan")).unwrap();
@@ -463,7 +477,7 @@ fn just_restored() -> TestCluster {
     cluster.kill(server(1));
     write(&cluster, "v", 2);
     kill_all(&mut cluster);
-    plan(&cluster, cluster.data_dir(COORDINATORS[0]), &[0, 1, 2]).ok();
+    plan(&cluster, cluster.data_dir(COORDINATORS[0]), &[0, 1, 2]).names_no_risk();
     apply_all(&cluster);
     cluster
 }
@@ -485,7 +499,7 @@ fn a_backup_and_a_disk_that_both_missed_the_start_after_a_restore_cannot_rule_ou
     kill_all(&mut cluster);
     let planned = || plan(&cluster, &backup(&cluster), &[0, 1, 2]);
     planned().fails("--no-disk-is-a-copy");
-    planned().arg("--no-disk-is-a-copy").ok();
+    planned().arg("--no-disk-is-a-copy").names_no_risk();
     apply_all(&cluster);
     supervise(&mut cluster);
     expect(&cluster, "v", 2);
@@ -501,12 +515,14 @@ fn a_disk_that_has_not_run_since_one_restore_takes_part_in_the_next() {
         cluster.freeze_together([COORDINATORS[0]]).unwrap();
         copy(&live, &backup(&cluster));
         cluster.thaw(COORDINATORS[0]).unwrap();
-        plan(&cluster, &backup(&cluster), &[0, 1, 2]).output().status.success()
+        let planned =
+            plan(&cluster, &backup(&cluster), &[0, 1, 2]).arg("--accept-data-loss").output();
+        planned.status.success() && !String::from_utf8_lossy(&planned.stdout).contains("AT RISK")
     });
     kill_all(&mut cluster);
 
     // A plan that reaches only that disk is replaced too.
-    plan(&cluster, &live, &[0, 1, 2]).ok();
+    plan(&cluster, &live, &[0, 1, 2]).names_no_risk();
     apply(&cluster, server(0)).ok();
     restore_from(&mut cluster, &live);
     expect(&cluster, "v", 2);
@@ -548,7 +564,7 @@ fn a_directory_that_root_makes_in_a_restore_goes_to_its_parents_owner() {
     let (mut cluster, home) = (filled(TestCluster::start(2)), scratch());
     back_up(&cluster);
     lose_coordinators(&mut cluster);
-    plan(&cluster, &backup(&cluster), &[0, 1]).ok();
+    plan(&cluster, &backup(&cluster), &[0, 1]).names_no_risk();
     std::os::unix::fs::chown(&home, Some(OWNER), None).unwrap();
     let data = home.path().join("coordinator/data");
     let command = cluster.onecopy("restore apply --coordinator 0 --data");
@@ -568,7 +584,7 @@ fn a_plan_writes_nothing_to_its_backup() {
         BTreeSet::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)))
     };
     let before = contents();
-    let said = plan(&cluster, &backup(&cluster), &[0, 1]).ok();
+    let said = plan(&cluster, &backup(&cluster), &[0, 1]).names_no_risk();
     assert!(contents() == before, "so it can be on a read-only mount");
     assert!(said.contains("back a coordinator up again"), "{said}");
     plan_from(&cluster, 1, &backup(&cluster), &[0, 1]).fails("belongs to coordinator 0");
@@ -581,12 +597,12 @@ fn a_second_plan_from_the_first_surveys_takes_the_disks_that_the_first_was_appli
     cluster = filled(cluster);
     lose_coordinators(&mut cluster);
     let again = plan(&cluster, &backup(&cluster), &[0, 1, 2]);
-    plan(&cluster, &backup(&cluster), &[0, 1, 2]).ok();
+    plan(&cluster, &backup(&cluster), &[0, 1, 2]).names_no_risk();
     for role in [0, 1].map(server) {
         apply(&cluster, role).ok();
     }
     fs::remove_file(cluster.dir().join("plan")).unwrap();
-    again.ok();
+    again.names_no_risk();
     apply_all(&cluster);
     supervise(&mut cluster);
     expect(&cluster, "v", 1);
@@ -723,38 +739,38 @@ fn assert_plan_names_a_shard(cluster: &TestCluster) {
 #[test]
 fn a_plan_names_a_lone_disk_that_was_set_back_to_after_the_backup() {
     let (mut cluster, _) = with_an_older_lone_disk();
-    plan(&cluster, &backup(&cluster), &[0, 1]).ok();
+    plan(&cluster, &backup(&cluster), &[0, 1]).names_no_risk();
     swap_disk(&mut cluster, server(0));
     assert_plan_names_a_shard(&cluster);
     let backup = backup(&cluster);
+    plan(&cluster, &backup, &[0, 1]).fails("the disk of server 0 is behind");
     restore_despite(&mut cluster, &backup, "no disk has every write");
     expect(&cluster, "v", 2);
 }
 
-// A known issue: it looks like a host that stopped when its copy was made.
+/// Nothing tells this from a host that stopped when its copy was made.
 #[test]
-#[should_panic(expected = "the plan names no shard")]
-fn a_plan_names_an_older_disk_whose_hosts_note_is_no_later() {
+fn a_restore_asks_though_it_can_name_no_older_disk_and_gives_what_that_holds() {
     let (mut cluster, old_note) = with_an_older_lone_disk();
     swap_disk(&mut cluster, server(0));
     fs::write(floors_note(&cluster).0, old_note).unwrap();
-    assert_plan_names_a_shard(&cluster);
+    let backup = backup(&cluster);
+    plan(&cluster, &backup, &[0, 1]).fails("always needs --accept-data-loss");
+    assert!(!cluster.dir().join("plan").exists());
+    assert!(restore_from(&mut cluster, &backup).contains("later writes may be lost"));
+    expect(&cluster, "v", 2);
 }
 
-// A known issue: it looks like a copy of the cluster, which must not be held to the original's note.
+/// Nothing tells this from a copy of the cluster.
 #[test]
-#[should_panic(expected = "the plan names no shard")]
-fn a_plan_names_an_older_disk_that_is_surveyed_at_another_path() {
+fn a_restore_asks_before_it_takes_an_older_disk_that_is_surveyed_at_another_path() {
     let (cluster, _) = with_an_older_lone_disk();
     let (disk, out) = (cluster.data_dir(server(0)), cluster.dir().join("survey-0"));
     let survey = cluster.onecopy("restore survey --server 0 --data");
     survey.arg(disk.with_extension("spare")).arg("--out").arg(&out).ok();
-    let planned = || plan(&cluster, &backup(&cluster), &[1]).arg(&out).arg("--accept-data-loss");
-    let said = planned().ok();
-    assert!(said.contains("was found for server 0") && said.contains("itself an older copy"));
-    let unforced = plan(&cluster, &backup(&cluster), &[1]).arg(&out).ok();
-    assert!(unforced.contains("was found for server 0"));
-    assert!(!planned().json()["behind"].as_array().unwrap().is_empty(), "the plan names no shard");
+    for words in ["was found for server 0", "itself an older copy"] {
+        plan(&cluster, &backup(&cluster), &[1]).arg(&out).fails(words);
+    }
 }
 
 #[test]
@@ -785,7 +801,7 @@ fn a_plan_names_a_pairs_disks_that_lack_the_last_write_before_an_outage() {
     eventually("the pair stops", || volume.with_timeout(timeout).read(0).is_err());
     lose_coordinators(&mut cluster);
     drop(volume);
-    plan(&cluster, &backup(&cluster), &[0, 1]).ok();
+    plan(&cluster, &backup(&cluster), &[0, 1]).names_no_risk();
     disks.into_iter().for_each(|role| swap_disk(&mut cluster, role));
     assert_plan_names_a_shard(&cluster);
 }

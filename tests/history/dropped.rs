@@ -1,16 +1,18 @@
 //! A restore beside a deposed primary, whose disk has writes that its heir went on without.
 
+use onecopy_client::Volume;
 use onecopy_cluster::Control;
+use onecopy_protocol::settings::Fence;
 use onecopy_server_rules::disk::{Disk, ShardState};
 use onecopy_store::{TierOptions, Tiers};
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::WriteId;
 use onecopy_wire::{BLOCK_SIZE, BlockAddr, Content, NodeId, ServerId, ShardId, Version};
 
-use crate::backups::{backup, lose_coordinators, restore_despite};
+use crate::backups::{backup, lose_coordinators, restore_despite, restore_from};
 use crate::common::{TestCluster, scratch, server};
 use crate::restored::back_up;
-use crate::{BLOCKS, copy, expect, filled};
+use crate::{BLOCKS, copy, expect, filled, supervise};
 
 /// A cluster that has stopped after server 1 took over from server 0.
 struct Deposed {
@@ -23,8 +25,15 @@ struct Deposed {
 }
 
 impl Deposed {
-    fn new() -> Self {
+    /// `call` is all that server 1 has answered, for the empty block.
+    fn new(call: impl FnOnce(&Volume, u64)) -> Self {
         let mut cluster = filled(TestCluster::start(2));
+        // A read is then answered long before the term's mark.
+        let mut file = cluster.file().clone();
+        file.fence = Fence::Timed;
+        file.save(cluster.file_path()).unwrap();
+        cluster.kill(server(1));
+        supervise(&mut cluster);
         back_up(&cluster);
         let control = Control::new(cluster.file());
         let (volume, map) = (control.volume("v").unwrap().id, control.map().unwrap());
@@ -34,9 +43,9 @@ impl Deposed {
         let blocks = pairs.find(|&[a, b]| entry_of(a).shard == entry_of(b).shard).unwrap();
         let shard = entry_of(blocks[0]).shard;
         cluster.settle();
+        let client = cluster.client(0).volume("v").unwrap();
         cluster.kill(server(0));
-        // Unlike a read, this waits until the new term's mark is durable.
-        cluster.client(0).volume("v").unwrap().discard(blocks[1]).unwrap();
+        call(&client, blocks[1]);
         lose_coordinators(&mut cluster);
 
         let heir = with_store(&cluster, 1, |store| store.state(shard).clone());
@@ -61,18 +70,11 @@ impl Deposed {
         with_store(&self.cluster, id, |store| store.stage(self.shard, &mark));
     }
 
-    /// Says whether the empty block has server 0's write afterwards.
-    fn restore_revives(&mut self) -> bool {
-        let backup = backup(&self.cluster);
-        restore_despite(&mut self.cluster, &backup, "no disk has every write");
+    /// Whether the empty block has server 0's write.
+    fn has_revived(&self) -> bool {
         let volume = self.cluster.client(0).volume("v").unwrap();
         let page = volume.read_many([self.empty]).unwrap().remove(0);
         page.iter().any(|&byte| byte != 0)
-    }
-
-    fn assert_restore_changes_nothing(mut self) {
-        assert!(!self.restore_revives(), "a dropped write is back");
-        expect(&self.cluster, "v", 1);
     }
 }
 
@@ -88,30 +90,22 @@ fn with_store<T>(cluster: &TestCluster, id: u32, work: impl FnOnce(&mut Tiers) -
 }
 
 #[test]
-fn a_restore_merges_no_write_that_a_failover_dropped() {
-    let deposed = Deposed::new();
-    // The power failed as its resync began, when it was ahead of its primary's disk.
-    deposed.mark_incomplete(0, deposed.heir.position.next());
-    deposed.assert_restore_changes_nothing();
+fn a_restore_takes_no_dropped_write_beside_an_heir_that_has_only_answered_a_read() {
+    let mut deposed = Deposed::new(|volume, block| drop(volume.scan(block).unwrap()));
+    let backup = backup(&deposed.cluster);
+    restore_from(&mut deposed.cluster, &backup);
+    assert!(!deposed.has_revived(), "a dropped write is back");
+    expect(&deposed.cluster, "v", 1);
 }
 
 #[test]
-fn but_it_merges_one_that_its_disk_knows_to_have_committed() {
-    let mut deposed = Deposed::new();
-    with_store(&deposed.cluster, 0, |store| {
-        let state = store.state(deposed.shard).clone();
-        store.note_committed(deposed.shard, Version::ZERO..=state.position);
-        store.stage(deposed.shard, &state.mark_with(state.receipts.clone()));
-    });
-    deposed.mark_incomplete(0, deposed.heir.position.next());
-    assert!(deposed.restore_revives());
-}
-
-// Known issue 127: the leader does not know that its own last writes were dropped.
-#[test]
-#[should_panic(expected = "a dropped write is back")]
-fn a_deposed_primary_with_the_only_complete_disk_keeps_no_dropped_write() {
-    let deposed = Deposed::new();
-    deposed.mark_incomplete(1, deposed.heir.position);
-    deposed.assert_restore_changes_nothing();
+fn a_restore_with_no_whole_disk_takes_each_newest_version_and_says_so() {
+    for incomplete in [0, 1] {
+        // Unlike a read, this waits until the new term's mark is durable.
+        let mut deposed = Deposed::new(|volume, block| _ = volume.discard(block).unwrap());
+        deposed.mark_incomplete(incomplete, deposed.heir.position.next());
+        let backup = backup(&deposed.cluster);
+        let said = restore_despite(&mut deposed.cluster, &backup, "no disk has every write");
+        assert!(said.contains("unanswered writes may appear") && deposed.has_revived(), "{said}");
+    }
 }

@@ -14,7 +14,7 @@ use onecopy_wire::{BlockAddr, Serial, ServerId, Version, VolumeId};
 use rand::prelude::*;
 
 use crate::backups::{
-    add_server, apply, backup, begin_to_add_server, lose_coordinators, plan, servers,
+    Planning, add_server, apply, backup, begin_to_add_server, lose_coordinators, plan, servers,
 };
 use crate::common::{TestCluster, pattern, scratch, server};
 use crate::restored::back_up;
@@ -207,10 +207,10 @@ fn check(seed: u64) {
 
     let planned = || plan(cluster, &backup(cluster), &surveyed);
     let is_whole = fates.iter().all(|&it| it == Fate::Whole);
-    let findings = match is_whole && !is_moving {
-        true => planned().arg("--no-disk-is-a-copy").json(),
-        false => planned().arg("--accept-data-loss").arg("--no-disk-is-a-copy").json(),
-    };
+    if is_whole && !is_moving {
+        planned().arg("--no-disk-is-a-copy").names_no_risk();
+    }
+    let findings = planned().arg("--accept-data-loss").arg("--no-disk-is-a-copy").json();
     eprintln!("{findings}");
     let named = ["behind", "doubtful"].map(|it| findings[it].as_array().unwrap().clone()).concat();
     for role in COORDINATORS.into_iter().chain(surveyed.iter().map(|&id| server(id))) {

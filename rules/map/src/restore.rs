@@ -106,6 +106,8 @@ pub struct Findings {
     pub behind: Vec<ShardId>,
     /// What some of those lose.
     pub undone: Vec<Undone>,
+    /// Servers that were last known in sync with a shard, and whose disks lack some of it.
+    pub outdated: BTreeSet<ServerId>,
     /// Servers that may have been given shards, and that show none.
     pub missing: Vec<ServerId>,
     /// The other shards of those servers, which they may have gone on with alone.
@@ -163,6 +165,7 @@ pub fn rebuild(
         } else if findings.missing.iter().any(|&id| entry.involves(id)) {
             findings.doubtful.push(entry.shard);
         }
+        findings.outdated.extend(copies.outdated(entry));
         findings.undone.extend_from_slice(&copies.undone);
         for (&volume, &end) in copies.kept().iter().flat_map(|(_, it)| &it.ends) {
             ends.entry(volume).and_modify(|it| *it = end.max(*it)).or_insert(end);
