@@ -12,8 +12,6 @@ use crate::host::{self, COORDINATOR_PORT, Host, SERVER_PORT};
 use crate::output::{or_dash, table};
 use crate::up::Settings;
 
-const COORDINATORS: usize = 3;
-
 #[derive(clap::Args)]
 pub struct Options {
     /// The storage servers. A DOMAIN is what hosts may fail together with, such as a rack
@@ -23,7 +21,7 @@ pub struct Options {
     /// Read them from a file instead, one a line
     #[arg(long, value_name = "FILE")]
     hosts: Option<PathBuf>,
-    /// The 1, 3 or 5 coordinators [default: three of the servers' hosts, far apart]
+    /// The 1, 3 or 5 coordinators [default: five of the servers' hosts, or else three, far apart]
     #[arg(long, value_name = "HOST[:PORT],..", value_delimiter = ',')]
     coordinators: Vec<String>,
     /// Serve metrics to other machines too, and not only on loopback
@@ -92,7 +90,7 @@ fn parse_all(arguments: &[String]) -> Result<Vec<Host>> {
 
 fn plan(servers: &[Host], mut coordinators: Vec<Host>) -> Result<ClusterFile> {
     if coordinators.is_empty() {
-        coordinators = far_apart(servers)?;
+        coordinators = choose_coordinators(servers)?;
     }
     let mut taken = BTreeSet::new();
     let coordinators = addresses(&coordinators, COORDINATOR_PORT, &mut taken)?;
@@ -104,18 +102,31 @@ fn plan(servers: &[Host], mut coordinators: Vec<Host>) -> Result<ClusterFile> {
     Ok(file)
 }
 
-/// Three different hosts, in as many domains as there are.
-fn far_apart(servers: &[Host]) -> Result<Vec<Host>> {
+/// Nothing is served without a majority, and five keep one if a host fails while another is serviced.
+/// Three are better only if they survive the loss of any domain, and five would not.
+fn choose_coordinators(servers: &[Host]) -> Result<Vec<Host>> {
+    let three = far_apart(servers, 3).context(
+        "three coordinators need three hosts; list more, or name them with --coordinators",
+    )?;
+    let five = far_apart(servers, 5);
+    Ok(five.filter(|five| survives_a_domain(five) || !survives_a_domain(&three)).unwrap_or(three))
+}
+
+fn survives_a_domain(coordinators: &[Host]) -> bool {
+    let crowd =
+        |domain| coordinators.iter().filter(|it| it.domain.as_ref() == Some(domain)).count();
+    coordinators.iter().flat_map(|it| &it.domain).all(|it| 2 * crowd(it) < coordinators.len())
+}
+
+/// That many different hosts, spread evenly over the domains.
+fn far_apart(servers: &[Host], wanted: usize) -> Option<Vec<Host>> {
     let mut chosen: Vec<Host> = Vec::new();
-    while chosen.len() < COORDINATORS {
+    while chosen.len() < wanted {
         let unused = servers.iter().filter(|host| chosen.iter().all(|it| it.name != host.name));
         let crowd = |host: &&Host| chosen.iter().filter(|it| it.domain == host.domain).count();
-        let next = unused.min_by_key(crowd).context(
-            "three coordinators need three hosts; list more, or name them with --coordinators",
-        )?;
-        chosen.push(Host { port: None, ..next.clone() });
+        chosen.push(Host { port: None, ..unused.min_by_key(crowd)?.clone() });
     }
-    Ok(chosen)
+    Some(chosen)
 }
 
 /// A host without a port gets the first one from `usual` that it does not use yet.

@@ -45,6 +45,22 @@ fn a_list_saved_on_windows_spreads_the_coordinators_over_its_racks() {
 }
 
 #[test]
+fn five_hosts_get_five_coordinators_and_no_rack_of_three_has_a_majority() {
+    for (hosts, wanted) in [
+        ("a=1 b=1 c=1 d=1 e=2 f=2 g=2 h=3", "a e h b f"),
+        ("a b c d e", "a b c d e"),
+        ("a a b c d", "a b c"),
+        ("a=1 b=1 c=1 d=2 e=3", "a d e"),
+    ] {
+        let dir = scratch();
+        let path = dir.path().join("cluster.toml");
+        Onecopy::new(&format!("init {hosts}")).cluster(&path).ok();
+        let file = ClusterFile::load(&path).unwrap();
+        assert_eq!(addresses(&file).0.join(" ").replace(":7300", ""), wanted);
+    }
+}
+
+#[test]
 fn a_list_never_splits_a_rack() {
     let dir = scratch();
     let (list, path) = (dir.path().join("hosts"), dir.path().join("cluster.toml"));
