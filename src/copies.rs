@@ -27,8 +27,9 @@ pub fn locate(Target { volume, block }: Target, global: &Global) -> Result<()> {
 }
 
 pub fn audit(global: &Global) -> Result<()> {
-    let audit = onecopy_inspect::audit(&global.current_cluster_file()?);
-    global.print(&audit, describe_audit(&audit)?)?;
+    let (file, verified) = global.cluster_file_to_report_on()?;
+    let audit = onecopy_inspect::audit(&file);
+    global.print_report(verified, &audit, &describe_audit(&audit)?)?;
     ensure!(
         !audit.found_damage(),
         "the audit found damage; keep the logs, then see \"An audit fails\" in docs/operations.md"

@@ -4,11 +4,17 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use onecopy_cluster::{ClusterFile, Control, ControlError, ServerEntry};
 use serde::Serialize;
 
 use crate::output::write_out;
+
+/// Long enough for the coordinators to replace their leader.
+pub const ELECTION_WAIT: Duration = Duration::from_secs(3);
+/// Why a command fails that could ask only the servers.
+pub const UNVERIFIED: &str = "this report is unverified: no majority of the coordinators answers, \
+    and only they know which servers to believe; start them, or check the cluster file and the network";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Options of every command")]
@@ -41,12 +47,18 @@ impl Global {
         Ok(file)
     }
 
-    /// The cluster file with the servers that the map lists now, or else that its own know of.
+    /// The cluster file with the servers and the revocations that the map lists now.
     pub fn current_cluster_file(&self) -> Result<ClusterFile> {
         let file = self.cluster_file_to_inspect()?;
-        match Control::new(&file).with_timeout(Duration::from_secs(1)).map() {
-            Ok(map) => Ok(file.as_of(&map)),
-            Err(ControlError::Unavailable(_)) => Ok(onecopy_inspect::discover_servers(&file)),
+        Ok(file.as_of(&Control::new(&file).map()?))
+    }
+
+    /// The same, or else the file as it is. Says whether it is the former.
+    pub fn cluster_file_to_report_on(&self) -> Result<(ClusterFile, bool)> {
+        let file = self.cluster_file_to_inspect()?;
+        match Control::new(&file).with_timeout(ELECTION_WAIT).map() {
+            Ok(map) => Ok((file.as_of(&map), true)),
+            Err(ControlError::Unavailable(_)) => Ok((file, false)),
             Err(error) => Err(error.into()),
         }
     }
@@ -56,11 +68,22 @@ impl Global {
         let mut file = self.cluster_file_to_inspect()?;
         let map = Control::new(&file).map()?;
         file.learn_servers(&map.servers);
+        file.revoked.extend(&map.revoked);
         let is_keeper = |id| map.shards.iter().any(|entry| entry.may_be_on(id));
         file.servers.retain(|&ServerEntry { id, .. }| {
             map.servers.by_id.contains_key(&id) && (!map.has_retired(id) || is_keeper(id))
         });
         Ok(file)
+    }
+
+    /// Prints what servers have said. Unless it is `verified`, it is marked so and the command fails.
+    pub fn print_report(&self, verified: bool, report: &impl Serialize, text: &str) -> Result<()> {
+        let mut report = serde_json::to_value(report)?;
+        report["verified"] = verified.into();
+        let heading = if verified { "" } else { "UNVERIFIED, as the servers tell it: " };
+        self.print(&report, format!("{heading}{text}"))?;
+        ensure!(verified, UNVERIFIED);
+        Ok(())
     }
 
     /// Prints a command's result: `value` for programs, or `text` for people.

@@ -21,7 +21,7 @@ struct Row {
 }
 
 pub fn run(global: &Global) -> Result<()> {
-    let file = global.current_cluster_file()?;
+    let (file, verified) = global.cluster_file_to_report_on()?;
     let lost = onecopy_inspect::lost_blocks(&file);
     let volumes = Control::new(&file).with_timeout(Duration::from_secs(1)).volumes();
     let volumes = volumes.unwrap_or_default();
@@ -36,7 +36,7 @@ pub fn run(global: &Global) -> Result<()> {
         false => Vec::from_iter(rows.iter().map(Row::text)).join("\n"),
     };
     let shown = json!({ "volumes": rows, "unknown_shards": lost.unknown, "undecided_shards": lost.undecided });
-    global.print(&shown, text)?;
+    global.print_report(verified, &shown, &text)?;
     if let Some(shards) = name_some("shard", &lost.unknown) {
         bail!("the list may lack blocks: no primary of {shards} answers; see `onecopy status`");
     }

@@ -8,7 +8,7 @@ use onecopy_cluster::{ClusterFile, CoordinatorStatus, parse_time};
 use onecopy_inspect::{Resync, ServerReport, ServerState, Status, Verdict, count};
 use serde::Serialize;
 
-use crate::global::Global;
+use crate::global::{ELECTION_WAIT, Global, UNVERIFIED};
 use crate::output::{or_dash, size, table};
 
 /// The most servers listed without `--all`.
@@ -30,7 +30,9 @@ pub struct Options {
 pub fn run(Options { all, wait }: Options, global: &Global) -> Result<()> {
     let (file, started) = (global.cluster_file_to_inspect()?, Instant::now());
     let mut status = look(&file)?;
-    while !status.healthy && started.elapsed() < wait.unwrap_or_default() {
+    while !status.healthy && started.elapsed() < wait.unwrap_or_default()
+        || status.awaits_map() && started.elapsed() < ELECTION_WAIT
+    {
         thread::sleep(POLL);
         status = look(&file)?;
     }
@@ -48,6 +50,7 @@ pub fn run(Options { all, wait }: Options, global: &Global) -> Result<()> {
         status.is_heard(),
         "no process of this cluster answers; start it, or check --cluster and the network"
     );
+    ensure!(status.verified, UNVERIFIED);
     ensure!(status.healthy || wait.is_none(), "the cluster is not healthy: {}", status.summary());
     Ok(())
 }
@@ -58,7 +61,7 @@ pub fn look(file: &ClusterFile) -> Result<Status> {
     status.refusal().map_or(Ok(status), |cause| Err(anyhow!(cause)))
 }
 
-pub fn verdict(Status { verdict, shards, damage, .. }: &Status) -> String {
+pub fn verdict(Status { verdict, verified, shards, damage, .. }: &Status) -> String {
     let total = shards.total;
     match verdict {
         Verdict::Healthy => format!("HEALTHY: all {total} shards have both copies in sync"),
@@ -67,6 +70,11 @@ pub fn verdict(Status { verdict, shards, damage, .. }: &Status) -> String {
             let lone = format!("{count} of {total} shards serve from their only current copy");
             let causes = damage.summary().into_iter().chain((count > 0).then_some(lone));
             format!("DEGRADED: {}", Vec::from_iter(causes).join("; "))
+        }
+        Verdict::Unverified => "UNVERIFIED: no majority of the coordinators answers".into(),
+        Verdict::Unavailable if !verified => {
+            let count = shards.not_serving.len();
+            format!("UNAVAILABLE, UNVERIFIED: {count} of {total} shards do not seem to serve")
         }
         Verdict::Unavailable => {
             format!("UNAVAILABLE: {} of {total} shards do not serve", shards.not_serving.len())

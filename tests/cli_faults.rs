@@ -364,7 +364,7 @@ fn a_lone_server_acknowledges_no_write_while_the_coordinators_are_away() {
 }
 
 #[test]
-fn status_and_audit_go_on_without_coordinators_while_reads_and_writes_wait() {
+fn status_and_audit_are_unverified_without_coordinators_while_reads_and_writes_wait() {
     let mut cluster = filled_pair();
     let volume = cluster.client(1 << 20).volume("db").unwrap();
     common::fill(&volume, BLOCKS, 1, Placement::Keep);
@@ -372,12 +372,13 @@ fn status_and_audit_go_on_without_coordinators_while_reads_and_writes_wait() {
     let hasty = volume.with_timeout(Duration::from_secs(3));
     hasty.write(0, &pattern(0, 1)).expect_err("it has no witness");
     assert!(hasty.read(9).is_err(), "the node answers with no lease");
-    let status = status(&cluster);
+    let status = cluster.onecopy("status --json").fails("unverified");
+    let status: Value = serde_json::from_str(&status).unwrap();
     assert_eq!(
         (&status["healthy"], &status["warnings"][0]["code"]),
         (&json!(false), &json!("no-leader"))
     );
-    cluster.onecopy("audit").ok();
+    assert!(cluster.onecopy("audit").fails("unverified").contains("clean"));
 
     swap_disk(&mut cluster, Role::Coordinator(0), None);
     cluster.start_all().unwrap();

@@ -52,7 +52,7 @@ fn head(status: &Status) -> Vec<Line<'_>> {
     let colour = match status.verdict {
         Verdict::Healthy => Color::Green,
         Verdict::Degraded => Color::Yellow,
-        Verdict::Unavailable => Color::Red,
+        Verdict::Unavailable | Verdict::Unverified => Color::Red,
     };
     let aside = format!("   {} database nodes   q quits", status.database_nodes);
     let verdict = Line::from(vec![status::verdict(status).fg(colour).bold(), aside.dim()]);

@@ -232,7 +232,12 @@ fn without_a_majority_calls_wait_and_status_names_the_command_that_ends_it() {
     assert!(hasty.read(0).is_err() && hasty.read(SPARE_BLOCKS.start).is_err());
     expect_warning(&cluster, "no-leader", "missing: coordinator 0; restarted");
     assert_eq!(status(cluster.file()).verdict, Verdict::Unavailable);
-    assert!(cluster.onecopy("status").ok().contains("run `onecopy coordinator --id K --data DIR`"));
+    assert!(
+        cluster
+            .onecopy("status")
+            .fails("unverified")
+            .contains("run `onecopy coordinator --id K --data DIR`")
+    );
 
     std::fs::remove_dir_all(cluster.data_dir(COORDINATORS[0])).unwrap();
     cluster.restart(COORDINATORS[0]).unwrap();

@@ -130,9 +130,8 @@ fn a_server_that_restarts_says_no_hello_to_a_revoked_key() {
     cluster.wait_until(PATIENCE, |status| status.healthy).unwrap();
 }
 
-// A known issue: nothing that this command can reach knows of the revocation.
+// Nothing that this command can reach knows of the revocation.
 #[test]
-#[should_panic(expected = "it believes the revoked key")]
 fn a_command_that_reaches_only_a_revoked_server_refuses_it() {
     let mut cluster = cluster_with_volumes();
     let (mut file, id) = (cluster.file().clone(), ServerId(0));
@@ -154,8 +153,19 @@ fn a_command_that_reaches_only_a_revoked_server_refuses_it() {
                 .try_for_each(|it| wire.next_body().and_then(|_| wire.stream.send(it)));
         }
     });
-    eventually("status hears it", || {
-        let problem = onecopy_inspect::status(&file).servers.remove(0).problem;
-        problem.expect("it believes the revoked key").contains("is revoked")
-    });
+    let path = cluster.dir().join("astray.toml");
+    file.save(&path).unwrap();
+    let report = |command: &str| {
+        let printed =
+            cluster.onecopy(&format!("{command} --json")).cluster(&path).fails("unverified");
+        serde_json::from_str::<serde_json::Value>(&printed).unwrap()
+    };
+    let status = report("status");
+    assert!(status["servers"][0]["pid"].is_number(), "it was not heard: {status}");
+    assert_eq!([&status["verified"], &status["healthy"], &status["settled"]], [false; 3]);
+    assert_eq!([&report("audit")["verified"], &report("lost-blocks")["verified"]], [false; 2]);
+    assert!(cluster.onecopy("status").cluster(&path).fails("unverified").contains("UNVERIFIED"));
+    let options =
+        onecopy_client::Options { connect_timeout: Duration::from_secs(2), ..Default::default() };
+    assert!(onecopy_client::Client::connect(&file, options).is_err());
 }

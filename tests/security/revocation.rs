@@ -256,7 +256,9 @@ fn the_tools_refuse_a_revoked_server() {
     revoke_elsewhere(&cluster, serial_of(&cluster, Holder::Server(ServerId(2))));
     assert_server_2_is_refused(&cluster);
     (0..3).for_each(|id| cluster.kill(Role::Coordinator(id)));
-    assert_server_2_is_refused(&cluster);
+    for command in ["status", "audit"] {
+        assert!(cluster.onecopy(command).fails("unverified").contains("UNVERIFIED"));
+    }
     (0..3).for_each(|id| cluster.restart(Role::Coordinator(id)).unwrap());
     (0..2).for_each(|id| cluster.kill(server(id)));
     assert_server_2_is_refused(&cluster);

@@ -144,18 +144,17 @@ fn an_audit_with_an_older_file_and_no_coordinator_misses_no_server() {
     let mut cluster = TestCluster::start(2);
     let older = cluster.dir().join("older.toml");
     fs::copy(cluster.file_path(), &older).unwrap();
-    let (added, _port) = add_server(&cluster, "");
+    let (_added, _port) = add_server(&cluster, "");
     cluster.settle();
     (0..3).for_each(|id| cluster.kill(Role::Coordinator(id)));
-    assert_eq!(cluster.onecopy("audit").cluster(&older).json()["servers"], 3);
-    let status = cluster.onecopy("status").cluster(&older).json();
-    assert_eq!(status["servers"].as_array().unwrap().len(), 3);
-    drop(added);
-    let audit = cluster.onecopy("audit --json").cluster(&older).fails("could not reach");
+    let audit = cluster.onecopy("audit --json").cluster(&older).fails("unverified");
     assert_eq!(
         serde_json::from_str::<Value>(&audit).unwrap()["unreachable"][0]["node"],
         "server 2"
     );
+    cluster.start_all().unwrap();
+    cluster.settle();
+    assert_eq!(cluster.onecopy("audit").cluster(&older).json()["servers"], 3);
 }
 
 #[test]

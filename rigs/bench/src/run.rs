@@ -78,7 +78,8 @@ pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
     run.prepare()?;
     let (meter, tally) = Meter::during(&cluster, || run.phase("measuring", plan.measured));
     let tally = tally?;
-    let audit = (!options.no_audit).then(|| onecopy_inspect::audit(&cluster));
+    let map = (!options.no_audit).then(|| Control::new(&cluster).map()).transpose()?;
+    let audit = map.map(|map| onecopy_inspect::audit(&cluster.as_of(&map)));
     Ok(Report::new(settings, &tally, &meter, &run.faults, audit))
 }
 
@@ -94,7 +95,8 @@ fn load(options: &Options) -> Result<Load> {
 
 fn capacity(status: &Status) -> Result<Capacity> {
     match status.verdict {
-        Verdict::Healthy => {}
+        // The nodes wait for the coordinators themselves.
+        Verdict::Healthy | Verdict::Unverified => {}
         Verdict::Degraded => note(&format!("the cluster is degraded: {}", status.summary())),
         Verdict::Unavailable => {
             bail!("the cluster does not serve ({}); see `onecopy status`", status.summary())

@@ -74,8 +74,6 @@ pub enum Query {
     /// Answered by [`Answer::Revoked`], once that is on the server's disk. With it goes the
     /// signature of its [`crate::proof::Attestation`].
     Revoke(Serial, Vec<u8>),
-    /// Where the server would look for each of the others. Answered by [`Answer::Addresses`].
-    Addresses,
     /// A page of a shard's blocks, from a region and an address in it on. Only an administrator may
     /// ask. Answered by [`Answer::Checksums`].
     Checksums(ShardId, (u16, BlockAddr)),
@@ -137,8 +135,6 @@ pub enum Answer {
     LastHeard(Option<Duration>),
     /// See [`Query::Revoke`].
     Revoked,
-    /// See [`Query::Addresses`]. It may list servers that have been drained.
-    Addresses(Vec<(ServerId, String)>),
     /// See [`Query::Checksums`].
     Checksums(ChecksumPage),
     /// See [`Query::ClearSuspect`].

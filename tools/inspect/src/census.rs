@@ -1,17 +1,17 @@
 //! Who is there: every server's own account of itself, its shards and its database nodes.
 //!
-//! It needs no coordinator, as servers pass on the committed map entries of their shards.
+//! Only the coordinators know which servers there are, and which are revoked. So a census is verified
+//! only if its cluster file is [as of their map](ClusterFile::as_of).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use onecopy_auth::{AuthError, Pass};
-use onecopy_cluster::{ClusterFile, Control, ServerEntry};
+use onecopy_cluster::{ClusterFile, ServerEntry};
 use onecopy_net::NetError;
 use onecopy_net::admin::ServerClient;
 use onecopy_wire::inspect::{Answer, Duty, Query, ServerStatus, ShardStatus};
 use onecopy_wire::map::{ClusterMap, ShardEntry};
-use onecopy_wire::{Member, NodeId, Serial, ServerId, ShardId};
+use onecopy_wire::{Member, NodeId, ServerId, ShardId};
 
 use crate::damage::is_sound;
 use crate::findings::Cache;
@@ -62,14 +62,12 @@ impl Census {
             match client.ask(&Query::Status)? {
                 Answer::Status(status) => match status.refused_map {
                     Some(why) => Err(Silence::OtherHistory(why)),
-                    None => Ok((client.peer(), *status)),
+                    None => Ok(*status),
                 },
                 other => Err(other.into()),
             }
         };
         let answers = parallel::map(&file.servers, |entry| (entry.id, ask(entry)));
-        let from_map = || Some(Control::new(file).with_timeout(patience).map().ok()?.revoked);
-        let answers = drop_revoked(answers, from_map);
         let mut map = file.initial_map().unwrap_or_default();
         // The file may have more or fewer servers than the cluster was formed with.
         if let Some(status) = answers.iter().find_map(|(_, answer)| answer.as_ref().ok()) {
@@ -195,25 +193,6 @@ impl Census {
         let answered = |member| self.account(member, entry.shard).and(member).filter(has_files);
         Some([answered(entry.primary)?.server, answered(entry.mirror)?.server])
     }
-}
-
-type Answers<T> = Vec<(ServerId, Result<T, Silence>)>;
-
-/// If a server calls another revoked, the map decides. Without one their word counts, so a revoked
-/// server can have the others named, but is not believed itself.
-fn drop_revoked(
-    answers: Answers<(Pass, ServerStatus)>,
-    from_map: impl FnOnce() -> Option<BTreeSet<Serial>>,
-) -> Answers<ServerStatus> {
-    let statuses = answers.iter().flat_map(|(_, answer)| answer);
-    let told = BTreeSet::from_iter(statuses.clone().flat_map(|(_, it)| &it.revoked).copied());
-    let is_any_accused = statuses.clone().any(|(pass, _)| told.contains(&pass.serial));
-    let revoked = is_any_accused.then(from_map).flatten().unwrap_or(told);
-    let check = |(Pass { serial, holder, .. }, status)| match revoked.contains(&serial) {
-        true => Err(NetError::from(AuthError::Revoked { serial, holder }).into()),
-        false => Ok(status),
-    };
-    answers.into_iter().map(|(id, answer)| (id, answer.and_then(check))).collect()
 }
 
 /// Connects to a server as an administrator.

@@ -13,7 +13,6 @@ use serde::Serialize;
 
 use crate::census::Census;
 use crate::damage::Damage;
-use crate::discovery::widen;
 use crate::placement::Placement;
 use crate::server_report::{ServerReport, ServerState};
 use crate::warnings::{Warning, warnings};
@@ -29,8 +28,11 @@ const RETAKES: usize = 2;
 pub struct Status {
     /// The state of the worst shard.
     pub verdict: Verdict,
-    /// Every shard has both copies in sync, on servers that answered and know of no damage.
-    /// None waits for a majority of the coordinators.
+    /// The same as the servers tell it, verified or not.
+    pub reported: Verdict,
+    /// A majority of the coordinators gave the map. Without it, a revoked server may pass for a true one.
+    pub verified: bool,
+    /// It is verified, and every shard has both copies in sync, on servers that answered and know of no damage.
     pub healthy: bool,
     /// It is healthy, every shard is in full service at its usual primary, none is moving, no node
     /// misses a server, and the coordinators have a leader that every server hears, and none that is
@@ -70,6 +72,8 @@ pub enum Verdict {
     Degraded,
     /// It lacks a copy and does not serve.
     Unavailable,
+    /// It serves, if the servers that answered are to be believed.
+    Unverified,
 }
 
 /// The shards, in sum.
@@ -113,8 +117,7 @@ pub fn status(file: &ClusterFile) -> Status {
         let map = coordinators.iter().any(|it| it.leader).then(|| control.map().ok()).flatten();
         let mut census = census.join().expect("the census panicked");
         let Some(current) = map.as_ref().map(|map| file.as_of(map)) else {
-            let (widened, census) = widen(file, census);
-            return Status::of(&widened, catch_up(&widened, census, &[]), coordinators, None);
+            return Status::of(file, catch_up(file, census, &[]), coordinators, None);
         };
         if (&current.servers, &current.revoked) != (&file.servers, &file.revoked) {
             census = Census::take(&current, ANSWER_TIMEOUT);
@@ -147,11 +150,13 @@ impl Status {
         let is_halted = !coordinators.iter().any(|it| it.leader) && !shards.not_serving.is_empty();
         let healthy = shards.unprotected.is_empty() && damage.is_empty() && !is_halted;
         let stopped = |shard| shards.not_serving.binary_search(shard).is_ok();
-        let verdict = match (healthy, is_halted || shards.unprotected.iter().any(stopped)) {
+        let reported = match (healthy, is_halted || shards.unprotected.iter().any(stopped)) {
             (true, _) => Verdict::Healthy,
             (false, false) => Verdict::Degraded,
             (false, true) => Verdict::Unavailable,
         };
+        let is_in_doubt = map.is_none() && reported != Verdict::Unavailable;
+        let verdict = if is_in_doubt { Verdict::Unverified } else { reported };
         let report = |entry: &ServerEntry| ServerReport::of(entry, &census.servers[&entry.id]);
         let info = |id: &ServerId| map.as_ref()?.servers.by_id.get(id);
         let is_draining = |id: &ServerId| info(id).is_some_and(|info| info.is_draining);
@@ -162,8 +167,10 @@ impl Status {
             && !census.present().any(|server| server.misses_coordinators);
         let mut status = Self {
             verdict,
-            healthy,
-            settled: healthy
+            reported,
+            verified: map.is_some(),
+            healthy: verdict == Verdict::Healthy,
+            settled: verdict == Verdict::Healthy
                 && coordinated
                 && census.present().all(|server| server.unreached_partners.is_empty())
                 && shards.not_serving.is_empty()
@@ -187,6 +194,12 @@ impl Status {
     /// Whether a majority of the coordinators follows a leader.
     pub fn has_leader(&self) -> bool {
         self.coordinators.iter().any(|coordinator| coordinator.leader)
+    }
+
+    /// Whether a majority of the coordinators answered without giving the map, as during an election.
+    pub fn awaits_map(&self) -> bool {
+        let answered = self.coordinators.iter().filter(|it| it.pid.is_some()).count();
+        !self.verified && 2 * answered > self.coordinators.len()
     }
 
     /// Whether any process answered.

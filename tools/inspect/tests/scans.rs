@@ -138,7 +138,7 @@ fn every_lost_block_is_listed_once_and_a_repairable_one_is_only_counted() {
     let found = lost_blocks(&fake.file);
     assert!(found.unknown.is_empty() && found.by_volume[&block(0).volume()].iter().eq(lost));
     let (status, audit) = (status(&fake.file), audit(&fake.file));
-    assert!(status.verdict == Verdict::Degraded && !audit.is_clean());
+    assert!(status.reported == Verdict::Degraded && !audit.is_clean());
     for damage in [status.damage, audit.damage] {
         assert_eq!((damage.lost_blocks, damage.damaged_copies), (40_000, 80_001));
     }
@@ -151,10 +151,13 @@ fn every_lost_block_is_listed_once_and_a_repairable_one_is_only_counted() {
 #[test]
 fn blocks_that_are_yet_to_be_compared_are_no_sound_copy() {
     let fake = Fake::start(3, 2, 10);
-    assert!(status(&fake.file).healthy);
+    assert_eq!(status(&fake.file).reported, Verdict::Healthy);
     fake.change(|world| world.unconfirmed = 1);
     let status = status(&fake.file);
-    assert!(!status.healthy && status.damage.summary().unwrap().contains("comparing"));
+    assert!(
+        status.reported == Verdict::Degraded
+            && status.damage.summary().unwrap().contains("comparing")
+    );
     assert!(status.warnings.iter().any(|it| it.code == "blocks-uncompared"));
 }
 
@@ -168,14 +171,15 @@ fn a_server_is_up_while_a_move_to_it_waits_for_the_shards_first_server_to_lead()
     });
     let status = status(&fake.file);
     assert!(status.servers.iter().all(|it| it.state == ServerState::Up), "{:?}", status.warnings);
-    assert!(status.healthy && !status.settled);
+    assert!(status.reported == Verdict::Healthy && !status.settled);
+    assert_eq!((status.verdict, status.healthy), (Verdict::Unverified, false));
 }
 
 #[test]
 fn status_asks_again_if_a_server_answered_before_its_shards_moved_to_it() {
     let fake = Fake::start(3, 1, 0);
     fake.change(|world| world.early_statuses = 2);
-    assert_eq!(status(&fake.file).verdict, Verdict::Healthy);
+    assert_eq!(status(&fake.file).reported, Verdict::Healthy);
     fake.change(|world| world.early_statuses = usize::MAX);
     assert_eq!(status(&fake.file).verdict, Verdict::Unavailable);
 }
@@ -185,7 +189,7 @@ fn so_it_does_if_one_answered_before_the_lead_passed_to_it() {
     let fake = Fake::start(3, 1, 0);
     fake.change(|world| world.map.shards.iter_mut().for_each(|entry| entry.mirror = None));
     fake.change(|world| world.mirrors_statuses = 2);
-    assert_eq!(status(&fake.file).verdict, Verdict::Degraded);
+    assert_eq!(status(&fake.file).reported, Verdict::Degraded);
     fake.change(|world| world.mirrors_statuses = usize::MAX);
     assert_eq!(status(&fake.file).verdict, Verdict::Unavailable);
 }

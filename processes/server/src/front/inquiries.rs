@@ -66,7 +66,7 @@ impl Front {
                 let lane = self.process.table.lane_of(shard).0.into();
                 lane..lane + 1
             }
-            Query::Addresses | Query::ClearSuspect => 0..1,
+            Query::ClearSuspect => 0..1,
             _ if is_for_node(&query) => 0..1,
             _ => 0..self.process.mailboxes.len(),
         };
@@ -197,7 +197,6 @@ impl Front {
         status.pid = std::process::id();
         status.files_gone = process.map_ancestry.directories.gone().map(ToString::to_string);
         status.refused_map = process.map_link.refusal().map(|it| it.to_string());
-        status.revoked = self.links.credential().revoked_beyond(0).into_iter().flatten().collect();
         status.refused_copy = process.own_run.last_copy().map(|(at, ago)| (at, ago.as_secs()));
         status.cpu_micros = clock::cpu_used().as_micros() as u64;
         status.work_micros = work::total().as_micros() as u64;

@@ -36,11 +36,6 @@ impl Lane {
                 let was_suspect = machine.store.clear_suspect();
                 return self.to_front.answer(number, Answer::Cleared { was_suspect });
             }
-            Query::Addresses => {
-                let servers = machine.net.partners.file.servers.iter();
-                let addresses = servers.map(|it| (it.id, it.address.to_string())).collect();
-                return self.to_front.answer(number, Answer::Addresses(addresses));
-            }
             Query::Status => {
                 let status = self.status();
                 return self.to_front.answer(number, Answer::Status(status.into()));

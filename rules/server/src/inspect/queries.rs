@@ -35,7 +35,6 @@ impl Server {
             Query::Frames(node, _) | Query::LastHeard { by: Some(node), .. } => {
                 Answer::Unavailable(format!("node {node} is not connected to this server"))
             }
-            Query::Addresses => Answer::Unavailable("only a process has addresses".into()),
             Query::ClearSuspect => Answer::Unavailable("only the store counts failed reads".into()),
             Query::Revoke(..) => {
                 Answer::Unavailable("only a process has connections to end".into())
@@ -141,7 +140,6 @@ impl Server {
             refused_copy: None,
             files_gone: None,
             refused_map: None,
-            revoked: Vec::new(),
             cpu_micros: 0,
             work_micros: 0,
             device: String::new(),

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::Damage;
 use crate::activity::Activity;
 use crate::map::ShardEntry;
-use crate::{Member, NodeId, Serial, ServerId, Version};
+use crate::{Member, NodeId, ServerId, Version};
 
 /// A server's state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,8 +24,6 @@ pub struct ServerStatus {
     pub files_gone: Option<String>,
     /// Why it does not follow the coordinators' map, if it has refused that.
     pub refused_map: Option<String>,
-    /// The credentials that it knows to be revoked.
-    pub revoked: Vec<Serial>,
     /// The CPU time that its process has used.
     pub cpu_micros: u64,
     /// The time that its loops have spent in turns that did work, so without idle polling.

@@ -240,7 +240,6 @@ impl World {
                 Answer::Damaged(rest.take(PAGE).collect())
             }
             Query::LastHeard { .. } => Answer::LastHeard(None),
-            Query::Addresses => Answer::Addresses(Vec::new()),
             Query::Checksums(..) => Answer::Checksums(Default::default()),
             Query::Revoke(..) => Answer::Revoked,
             Query::ClearSuspect => Answer::Cleared { was_suspect: false },
@@ -301,7 +300,6 @@ impl World {
             refused_copy: None,
             files_gone: None,
             refused_map: None,
-            revoked: Vec::new(),
             cpu_micros: 0,
             work_micros: 0,
             device: "none".into(),
