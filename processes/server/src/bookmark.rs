@@ -10,6 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use onecopy_cluster::{DataDir, DataDirError};
+use onecopy_map_rules::ancestry::Found;
 use onecopy_wire::history::{Epoch, HistoryId, MapMark};
 use onecopy_wire::{VolumeId, crc32c};
 
@@ -18,15 +19,6 @@ pub const NAME: &str = "map.seen";
 const SLOTS: [usize; 2] = [0, 4096];
 const SLOT: usize = 52;
 const SIZE: usize = SLOTS[1] + SLOT;
-
-/// What a directory holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Found {
-    /// It is new, or the file was deleted.
-    Nothing,
-    Damaged,
-    Mark(MapMark),
-}
 
 pub fn read(dir: &Path) -> io::Result<Found> {
     match fs::read(dir.join(NAME)) {

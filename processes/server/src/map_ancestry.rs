@@ -1,4 +1,4 @@
-//! Which maps a server may follow: only those that descend from all that its data rests on.
+//! Reads and writes the files on which [`onecopy_map_rules::ancestry`] decides.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -7,10 +7,10 @@ use std::sync::{Arc, OnceLock};
 use std::thread;
 
 use onecopy_cluster::DataDirError;
+use onecopy_map_rules::ancestry::{Found, Objection, Past, needs_sync};
 use onecopy_map_rules::last_known::LastKnown;
 use onecopy_net::Waker;
 use onecopy_os::clock;
-use onecopy_protocol::guard::Guard;
 use onecopy_store::{Label, Store, Tiers};
 use onecopy_wire::history::{Epoch, HistoryId, MapMark};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
@@ -18,7 +18,7 @@ use onecopy_wire::{Serial, Time};
 use parking_lot::Mutex;
 
 use crate::ServerError;
-use crate::bookmark::{self, Bookmark, Found};
+use crate::bookmark::{self, Bookmark};
 use crate::directories::Directories;
 use crate::known::{self, KnownFile};
 
@@ -48,13 +48,8 @@ impl MapAncestry {
     pub fn read(directories: Arc<Directories>) -> Result<Arc<Self>, ServerError> {
         mark_first_release(&directories)?;
         let found = bookmark::read(directories.data.path())?;
-        let seen = match (found, directories.history()?) {
-            (Found::Mark(mark), Some(history)) if mark.history != history => {
-                return Err(ServerError::TiersOfTwoHistories(directories.data.path().into()));
-            }
-            (Found::Mark(mark), _) => Some(mark),
-            (_, history) => history.map(MapMark::start_of),
-        };
+        let seen = found.starting_mark(directories.history()?);
+        let seen = seen.map_err(|objection| explain(objection, &directories))?;
         let known = known::read(directories.data.path())?.unwrap_or_default().lasting();
         let known = Mutex::new((known, None));
         let (bookmark, told, bell, durable, failure) = Default::default();
@@ -73,37 +68,18 @@ impl MapAncestry {
         }))
     }
 
-    /// Refuses a first map that was set back. It gives out volumes' ids again, so a new volume
-    /// would show a lost one's blocks, and deleting it would erase them.
+    /// Refuses a first map that was set back.
     pub fn check(&self, map: &ClusterMap, epoch: Epoch, store: &Tiers) -> Result<(), ServerError> {
         // Nothing of it is written until it has been accepted.
         self.known.lock().0.note(&map.clone().into());
-        let mut map = map.clone();
-        let data = &self.directories.data;
-        let mut is_unknown = false;
-        let has_shards = store.shards().next().is_some();
-        let disks_epoch = self.directories.disk.as_ref().and_then(|it| it.identity().epoch);
-        match self.found {
-            Found::Mark(mark) if mark.epoch != Epoch::default() => {}
-            // No map is set back within an epoch.
-            _ if data.identity().epoch == Some(epoch.id) => {}
-            // New flash. The disk tier cannot vouch for one that holds something.
-            Found::Nothing if !has_shards && disks_epoch == Some(epoch.id) => {}
-            Found::Damaged => {
-                return Err(ServerError::BookmarkDamaged(data.path().join(bookmark::NAME)));
-            }
-            // It has not run in this epoch, so it stores no volume that was made in it.
-            _ if Guard::UnmarkedServerPredatesEpoch.holds() => {
-                map.volumes.last_id = epoch.last_volume;
-                // A copy of the cluster gives the same terms and versions to other bytes.
-                is_unknown = self.found == Found::Nothing && has_shards;
-            }
-            _ => {}
-        }
-        if store.is_ahead_of(&map) {
-            return Err(ServerError::MapLost);
-        }
-        if is_unknown { Err(ServerError::BookmarkMissing(data.path().into())) } else { Ok(()) }
+        let past = Past {
+            found: self.found,
+            epoch: self.directories.data.identity().epoch,
+            disk_tier_epoch: self.directories.disk.as_ref().and_then(|it| it.identity().epoch),
+            has_shards: store.shards().next().is_some(),
+        };
+        let verdict = past.check_first_map(map.clone(), epoch, |map| store.is_ahead_of(map));
+        verdict.map_err(|objection| explain(objection, &self.directories))
     }
 
     /// Call it once the first map is accepted, or a refused one would lock the true one out.
@@ -139,8 +115,7 @@ impl MapAncestry {
     /// Says whether the server may act on `update`. A failover waits for no sync: the terms in the
     /// store vouch for it.
     pub fn advance(&self, mark: MapMark, update: &MapUpdate) -> bool {
-        let MapUpdate { volumes, servers, revoked, .. } = update;
-        let durably = volumes.is_some() || servers.is_some() || !revoked.is_empty();
+        let durably = needs_sync(update);
         self.write(mark, durably);
         self.remember(Some(mark), update, durably);
         self.failure.get().is_none()
@@ -223,6 +198,16 @@ impl MapAncestry {
             _ if durably => self.durable.store(bookmark.mark.position, Ordering::Release),
             _ => {}
         }
+    }
+}
+
+fn explain(objection: Objection, directories: &Directories) -> ServerError {
+    let dir = directories.data.path();
+    match objection {
+        Objection::TwoHistories => ServerError::TiersOfTwoHistories(dir.into()),
+        Objection::BookmarkDamaged => ServerError::BookmarkDamaged(dir.join(bookmark::NAME)),
+        Objection::BookmarkMissing => ServerError::BookmarkMissing(dir.into()),
+        Objection::MapLost => ServerError::MapLost,
     }
 }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 use onecopy_cluster::ClusterFile;
+use onecopy_map_rules::ancestry::Found;
 use onecopy_map_rules::restore::{ShardCopy, Survey, Undone};
 use onecopy_os::clock;
 use onecopy_server_rules::disk::{Disk, ShardState, Torn};
@@ -18,7 +19,7 @@ use onecopy_wire::block::REGIONS;
 use onecopy_wire::history::{Epoch, HistoryId, MapMark};
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Version, VolumeId};
 
-use crate::bookmark::{self, Found};
+use crate::bookmark;
 use crate::directories::Directories;
 use crate::map_ancestry::MapAncestry;
 use crate::start::tier_options;

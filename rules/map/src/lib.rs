@@ -3,6 +3,7 @@
 //! Every change is a compare-and-swap, so a command that is repeated or arrives late does nothing.
 //! Only a leader runs the rules, and logs hold their results ([`MapEdit`]), so any rule may change.
 
+pub mod ancestry;
 mod edits;
 pub mod last_known;
 mod loss;
