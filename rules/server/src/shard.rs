@@ -18,7 +18,7 @@ use crate::replication::candidate::Candidate;
 use crate::replication::fence::{NodeReports, PreviousTerm};
 use crate::replication::majority_lease::MajorityLease;
 use crate::replication::partner::ReportedRoles;
-use crate::sessions::nodes::Caller;
+use crate::sessions::Caller;
 
 /// How soon a proposal that had no effect is made again.
 const PROPOSAL_GAP: Duration = Duration::from_millis(200);

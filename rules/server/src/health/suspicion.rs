@@ -50,7 +50,7 @@ impl Host {
     /// How many nodes spoke lately to the lane that heard the most.
     pub fn nodes_heard(&self) -> u32 {
         let elsewhere = self.listeners().map(|report| self.siblings.nodes_heard(report));
-        elsewhere.fold(self.nodes.heard_lately, u32::max)
+        elsewhere.fold(self.nodes.heard_lately(), u32::max)
     }
 
     pub fn own_hearing(&self) -> impl Iterator<Item = LinkHearing> {
@@ -134,7 +134,7 @@ impl Host {
     }
 
     fn has_stalled_node(&self) -> bool {
-        (self.nodes.has_stalled || self.listeners().any(|it| it.has_stalled_node))
+        (self.nodes.has_stalled() || self.listeners().any(|it| it.has_stalled_node))
             && Guard::BadLinkDefers.holds()
     }
 

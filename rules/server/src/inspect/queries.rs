@@ -144,7 +144,7 @@ impl Server {
             work_micros: 0,
             device: String::new(),
             misses_coordinators: host.stalls.waited(io.net.coordinators_due()) >= LEADER_SILENCE,
-            has_long_queue: io.now < host.nodes.queue_until
+            has_long_queue: host.nodes.has_long_queue(io.now)
                 || host.device.has_queue_over(DISK_PATIENCE),
             unreached_partners: (host.partners.links.iter())
                 .filter(|(_, it)| it.is_avoided(io.now) && it.live(&host.stalls).is_some())

@@ -12,7 +12,7 @@ use onecopy_wire::inspect::Counters;
 use onecopy_wire::lanes::{LaneTable, ServerLane};
 use onecopy_wire::map::{ClusterMap, ShardEntry, Volumes};
 use onecopy_wire::peer::PeerMessage;
-use onecopy_wire::{BlockAddr, LaneId, Member, ServerId, SessionId, ShardId, Time, Token};
+use onecopy_wire::{BlockAddr, LaneId, Member, ServerId, ShardId, Time, Token};
 
 use crate::cache::ram::Ram;
 use crate::disk::Disk;
@@ -25,8 +25,7 @@ use crate::replication::copy_window::Budget;
 use crate::replication::partner::Partner;
 use crate::replication::partners::Partners;
 use crate::replication::witness::FloorReports;
-use crate::sessions::contests::Contests;
-use crate::sessions::nodes::Nodes;
+use crate::sessions::Nodes;
 use crate::{Arena, ServerNet};
 
 pub(crate) struct Host {
@@ -57,7 +56,6 @@ pub(crate) struct Host {
     pub device: Device,
     pub nodes: Nodes,
     pub echoes: Echoes,
-    pub contests: Contests,
     pub partners: Partners,
     pub floor_reports: FloorReports,
     pub counters: Counters,
@@ -69,7 +67,6 @@ pub(crate) struct Host {
     /// Something happened that may let a shard take a step or make a proposal.
     pub review_due: bool,
     last_token: Token,
-    last_session: SessionId,
 }
 
 impl Host {
@@ -105,7 +102,6 @@ impl Host {
             device: Device::new(),
             nodes: Nodes::default(),
             echoes: Echoes::default(),
-            contests: Contests::default(),
             partners: Partners::default(),
             floor_reports: FloorReports::default(),
             counters: Counters::default(),
@@ -115,7 +111,6 @@ impl Host {
             resync_budget: Budget::default(),
             review_due: true,
             last_token: Token(mix(mix(me.incarnation.0) ^ name)),
-            last_session: SessionId(0),
         }
     }
 
@@ -137,11 +132,6 @@ impl Host {
     pub fn next_token(&mut self) -> Token {
         self.last_token.0 = self.last_token.0.wrapping_add(1);
         self.last_token
-    }
-
-    pub fn next_session(&mut self) -> SessionId {
-        self.last_session.0 += 1;
-        self.last_session
     }
 
     /// Whether the block may be put in RAM.
@@ -182,7 +172,7 @@ impl Cx<'_> {
             let mut sizes =
                 old.by_id.iter().filter_map(|(id, it)| Some((it, volumes.by_id.get(id)?)));
             if sizes.any(|(old, new)| old.blocks != new.blocks) {
-                nodes.last_resize = volumes.revision;
+                nodes.note_resize(volumes.revision);
             }
             device.purge_due = true;
             ram.set_limits(volumes);

@@ -40,7 +40,7 @@ impl Shards {
     }
 
     fn beat_for(&self, cx: &mut Cx<'_>, peer: ServerLane) -> Beat {
-        let roster_revision = cx.host.nodes.revision;
+        let roster_revision = cx.host.nodes.revision();
         let partner = cx.host.partners.link_mut(peer);
         (partner.beat_due, partner.beat_sent) = (false, cx.now);
         let is_news = partner.roster_sent.replace(roster_revision) != Some(roster_revision);

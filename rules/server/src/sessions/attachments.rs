@@ -8,7 +8,7 @@ use onecopy_wire::session::ToNode;
 
 use crate::Shards;
 use crate::lane::host::Cx;
-use crate::sessions::nodes::Sender;
+use crate::sessions::Sender;
 
 /// An attachment's node is taken for gone once it has hung up, or been silent for this long.
 /// That only decides who is refused. Taking over from a living node is as safe.

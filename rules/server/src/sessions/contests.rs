@@ -12,7 +12,7 @@ use onecopy_protocol::timing::LEASE;
 use onecopy_wire::session::ToNode;
 use onecopy_wire::{NodeId, NodeLane, Time};
 
-use crate::lane::host::{Cx, Host};
+use crate::lane::host::Cx;
 use crate::{ConnId, Server, ServerIo};
 
 /// How long a node that was idle has to answer.
@@ -45,7 +45,7 @@ struct Contest {
 
 /// The hellos that are held, by their connections.
 #[derive(Default)]
-pub(crate) struct Contests {
+pub(super) struct Contests {
     open: BTreeMap<ConnId, Contest>,
     /// The last that its node has owned to.
     vouched_for: Option<ConnId>,
@@ -69,9 +69,10 @@ impl Server {
         node: NodeId,
         dial: u64,
     ) -> bool {
-        let Host { nodes, contests, .. } = &mut self.host;
+        let nodes = &mut self.host.nodes;
         let same = nodes.holder_of(node, NodeLane::of_dial(dial));
-        let asks_sibling = contests.vouched_for != Some(conn) && Guard::NodeVouchesForLanes.holds();
+        let asks_sibling =
+            nodes.contests.vouched_for != Some(conn) && Guard::NodeVouchesForLanes.holds();
         let holder = same.or_else(|| nodes.connection_of(node).filter(|_| asks_sibling));
         let Some(holder) = holder.filter(|_| Guard::LiveNodeStays.holds()) else { return false };
         let call = match same {
@@ -81,20 +82,22 @@ impl Server {
         io.net.to_node(holder, &call);
         let (is_late, is_sibling) = (nodes.is_superseded(node, dial), same.is_none());
         let contest = Contest { holder, since: io.now, is_late, is_sibling, answer: None };
-        contests.open.insert(conn, contest);
+        nodes.contests.open.insert(conn, contest);
         true
     }
 
     /// A held hello that can now be answered, the latest first. Its connection may have ended.
     pub fn next_ruling(&mut self) -> Option<(ConnId, Ruling)> {
-        let Host { contests, nodes, stalls, .. } = &mut self.host;
+        let (nodes, stalls) = (&mut self.host.nodes, &self.host.stalls);
         let ruling = |it: &Contest| match stalls.waited(it.since) {
             _ if it.answer == Some(false) => Some(Ruling::Copy),
             _ if it.answer.is_some() || !nodes.is_open(it.holder) => Some(Ruling::Reconsider),
             waited if it.is_late && waited > ROLL_CALL_WAIT => Some(Ruling::Late),
             waited => (waited > LIFE).then_some(Ruling::Reconsider),
         };
-        let found = contests.open.iter().rev().find_map(|(&conn, it)| Some((conn, ruling(it)?)));
+        let found =
+            nodes.contests.open.iter().rev().find_map(|(&conn, it)| Some((conn, ruling(it)?)));
+        let contests = &mut nodes.contests;
         found.inspect(|&(conn, _)| {
             let is_own = contests.open.remove(&conn).is_some_and(|it| it.answer == Some(true));
             contests.vouched_for = is_own.then_some(conn);
@@ -106,15 +109,13 @@ impl Cx<'_> {
     /// Closes the connections that stay silent in a roll call. A hello ends the node's sessions, so it
     /// waits until the process that may still be at the other end has no lease left.
     pub(crate) fn close_silent_holders(&mut self) {
-        let host = &mut *self.host;
-        for contest in host.contests.open.values().filter(|it| !it.is_late) {
-            let is_silent = |heard| host.stalls.waited(heard) > LEASE;
-            if host.nodes.is_open(contest.holder)
-                && host.stalls.waited(contest.since) > ROLL_CALL_WAIT
-                && host.nodes.last_heard_on(contest.holder).is_some_and(is_silent)
-            {
-                self.net.close_node(contest.holder);
-                host.nodes.disconnect(contest.holder);
+        let (nodes, stalls) = (&mut self.host.nodes, &self.host.stalls);
+        let is_overdue = |it: &&Contest| !it.is_late && stalls.waited(it.since) > ROLL_CALL_WAIT;
+        let overdue = nodes.contests.open.values().filter(is_overdue);
+        for holder in Vec::from_iter(overdue.map(|it| it.holder)) {
+            if nodes.last_heard_on(holder).is_some_and(|heard| stalls.waited(heard) > LEASE) {
+                self.net.close_node(holder);
+                nodes.disconnect(holder);
             }
         }
     }

@@ -5,7 +5,7 @@ use onecopy_wire::session::{Reply, Request, ToNode, ToServer};
 use onecopy_wire::{NodeId, NodeLane, ShardId, Time};
 
 use crate::lane::host::Cx;
-use crate::sessions::nodes::{Caller, Sender};
+use crate::sessions::{Caller, Sender};
 use crate::{ConnId, Server, ServerIo, Shards};
 
 impl Server {
@@ -128,7 +128,7 @@ impl Shards {
             }
             ToServer::Present(call) | ToServer::Sibling(call) => {
                 let is_own = matches!(message, ToServer::Sibling(_));
-                cx.host.contests.note_answer(sender.conn, ConnId(call), is_own);
+                cx.host.nodes.contests.note_answer(sender.conn, ConnId(call), is_own);
             }
             ToServer::CannotReach(server, shards) => {
                 cx.hear_complaint(sender, server, &shards);
@@ -165,7 +165,7 @@ impl Shards {
         let leases = self.primaries().filter_map(|it| Some((it.shard(), it.renew(cx, sender)?)));
         let (leases, busy_for) = (leases.collect(), cx.now - cx.net.last_idle());
         let busy_micros = busy_for.as_micros().try_into().unwrap_or(u16::MAX);
-        let renewed = ToNode::Renewed { asked, time: cx.host.nodes.time, busy_micros, leases };
+        let renewed = ToNode::Renewed { asked, time: cx.host.nodes.time(), busy_micros, leases };
         cx.net.to_node(sender.conn, &renewed);
     }
 }

@@ -1,7 +1,15 @@
 //! The database nodes that are connected to a lane, and the way in for what they say.
+//!
+//! Their state is [`Nodes`]: the roster, the connections, the hellos that wait, and the logical time.
+//! Only this folder admits or drops a node. The rest of the lane may ask who is there, give an
+//! arrival its time and a session its id, and answer a [`Caller`] through `Cx::reply`.
 
-pub(crate) mod attachments;
-pub(crate) mod contests;
-pub(crate) mod from_nodes;
-pub(crate) mod nodes;
-pub(crate) mod proofs;
+mod attachments;
+mod contests;
+mod from_nodes;
+mod nodes;
+mod proofs;
+
+pub use self::contests::Ruling;
+pub(crate) use self::nodes::{Account, Caller, Nodes, Sender};
+pub use self::proofs::Signer;

@@ -8,9 +8,10 @@ use onecopy_protocol::guard::Guard;
 use onecopy_wire::inspect::NodeStatus;
 use onecopy_wire::map::Volumes;
 use onecopy_wire::session::{LeasedGrant, Reply, ToNode};
-use onecopy_wire::{BlockAddr, LogicalTime, NodeId, NodeLane, ShardId, Time, Version};
+use onecopy_wire::{BlockAddr, LogicalTime, NodeId, NodeLane, SessionId, ShardId, Time, Version};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::contests::Contests;
 use crate::ConnId;
 use crate::lane::host::Cx;
 
@@ -120,8 +121,9 @@ impl LastDeletion {
 pub(crate) struct Nodes {
     roster: BTreeMap<NodeId, Listing>,
     connections: FxHashMap<ConnId, Connection>,
-    /// That of the last arrival.
-    pub time: LogicalTime,
+    pub(super) contests: Contests,
+    last_session: SessionId,
+    time: LogicalTime,
     /// When the newest connection arrived, even if it has ended, and whose it was.
     last_connected: (LogicalTime, NodeId),
     /// The same of any other node.
@@ -129,18 +131,14 @@ pub(crate) struct Nodes {
     told_at: Time,
     last_deletion: LastDeletion,
     /// The revision of the volumes with which it last heard of a new size.
-    pub last_resize: u64,
-    /// Rises whenever the roster changes.
-    pub revision: u64,
-    /// How many nodes spoke lately, as of the last tick.
-    pub heard_lately: u32,
-    /// When the last of them ceases to count, unless it speaks again.
-    pub heard_until: Time,
-    /// Some connection has lately failed to answer a probe, or to carry an answer.
-    pub has_stalled: bool,
+    last_resize: u64,
+    revision: u64,
+    heard_lately: u32,
+    heard_until: Time,
+    has_stalled: bool,
     unanswered_until: Time,
     /// Until when some node's calls are known to have waited for seconds for their turn.
-    pub queue_until: Time,
+    queue_until: Time,
     recent: FxHashSet<NodeId>,
     probed: Time,
     /// Who was asked to come back. They do so at their next tick, unless told sooner.
@@ -161,11 +159,51 @@ impl Nodes {
         self.turned_away.retain(|(_, conn)| self.connections.contains_key(conn));
     }
 
-    pub fn note_unanswered(&mut self, now: Time) {
+    /// That of the last arrival.
+    pub fn time(&self) -> LogicalTime {
+        self.time
+    }
+
+    /// Rises whenever the roster changes.
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    /// How many nodes spoke lately, as of the last tick.
+    pub fn heard_lately(&self) -> u32 {
+        self.heard_lately
+    }
+
+    /// When the last of them ceases to count, unless it speaks again.
+    pub fn heard_until(&self) -> Time {
+        self.heard_until
+    }
+
+    /// Some connection has lately failed to answer a probe, or to carry an answer.
+    pub fn has_stalled(&self) -> bool {
+        self.has_stalled
+    }
+
+    /// Whether some node's calls have lately waited for seconds for their turn.
+    pub fn has_long_queue(&self, now: Time) -> bool {
+        now < self.queue_until
+    }
+
+    /// Some volume has a new size in this revision, which nodes must hear of before their next lease.
+    pub fn note_resize(&mut self, revision: u64) {
+        self.last_resize = revision;
+    }
+
+    pub fn next_session(&mut self) -> SessionId {
+        self.last_session.0 += 1;
+        self.last_session
+    }
+
+    pub(super) fn note_unanswered(&mut self, now: Time) {
         self.unanswered_until = now + WORD_LIFE;
     }
 
-    pub fn note_queue(&mut self, now: Time) {
+    pub(super) fn note_queue(&mut self, now: Time) {
         self.queue_until = now + WORD_LIFE;
     }
 
@@ -176,12 +214,19 @@ impl Nodes {
     }
 
     /// Whether a later dial of this node's lane has already arrived.
-    pub fn is_superseded(&self, node: NodeId, dial: u64) -> bool {
+    pub(super) fn is_superseded(&self, node: NodeId, dial: u64) -> bool {
         let last = self.roster.get(&node).and_then(|it| it.lanes.get(&NodeLane::of_dial(dial)));
         last.is_some_and(|&(last, _)| last >= dial)
     }
 
-    pub fn connect(&mut self, now: Time, conn: ConnId, node: NodeId, dial: u64, label: &str) {
+    pub(super) fn connect(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        node: NodeId,
+        dial: u64,
+        label: &str,
+    ) {
         let new = || Listing { listed: self.revision + 1, ..Listing::default() };
         let listing = self.roster.entry(node).or_insert_with(new);
         let (lane, listed) = (NodeLane::of_dial(dial), listing.listed);
@@ -217,7 +262,7 @@ impl Nodes {
         if self.last_connected.1 == node { self.last_of_others } else { self.last_connected.0 }
     }
 
-    pub fn disconnect(&mut self, conn: ConnId) {
+    pub(super) fn disconnect(&mut self, conn: ConnId) {
         if let Some(Connection { sender, .. }) = self.connections.remove(&conn)
             && let Some(listing) = self.roster.get_mut(&sender.node)
             && let Some((_, conn)) = listing.lanes.get_mut(&sender.lane)
@@ -227,14 +272,14 @@ impl Nodes {
     }
 
     /// Drops the disconnected nodes that have no session.
-    pub fn forget_departed(&mut self, mut has_session: impl FnMut(NodeId) -> bool) {
+    pub(super) fn forget_departed(&mut self, mut has_session: impl FnMut(NodeId) -> bool) {
         let before = self.roster.len();
         self.roster.retain(|&node, listing| listing.is_connected() || has_session(node));
         self.revision += u64::from(self.roster.len() != before);
     }
 
     /// Notes that a connection spoke, and says whose it is.
-    pub fn hear(&mut self, now: Time, conn: ConnId, asks: bool) -> Option<Sender> {
+    pub(super) fn hear(&mut self, now: Time, conn: ConnId, asks: bool) -> Option<Sender> {
         let Connection { sender, heard, probed, has_asked, .. } =
             self.connections.get_mut(&conn)?;
         (*heard, *probed) = (now, None);
@@ -244,7 +289,7 @@ impl Nodes {
         Some(*sender)
     }
 
-    pub fn limit(&mut self, conn: ConnId, account: Account) {
+    pub(super) fn limit(&mut self, conn: ConnId, account: Account) {
         if let Some(it) = self.connections.get_mut(&conn) {
             it.sender.account = Some(account);
         }
@@ -255,15 +300,15 @@ impl Nodes {
     }
 
     /// The connection of one of a node's lanes.
-    pub fn holder_of(&self, node: NodeId, lane: NodeLane) -> Option<ConnId> {
+    pub(super) fn holder_of(&self, node: NodeId, lane: NodeLane) -> Option<ConnId> {
         self.roster.get(&node)?.lanes.get(&lane)?.1
     }
 
-    pub fn is_first_claim(&mut self, conn: ConnId, shard: ShardId) -> bool {
+    pub(super) fn is_first_claim(&mut self, conn: ConnId, shard: ShardId) -> bool {
         self.connections.get_mut(&conn).is_some_and(|it| it.claimed.insert(shard))
     }
 
-    pub fn note_unproved(&mut self, conn: ConnId, shard: ShardId, version: Version) {
+    pub(super) fn note_unproved(&mut self, conn: ConnId, shard: ShardId, version: Version) {
         if let Some(it) = self.connections.get_mut(&conn) {
             it.unproved.insert(shard, version);
         }
@@ -290,11 +335,11 @@ impl Nodes {
     }
 
     /// When a connected node last spoke.
-    pub fn last_heard(&self, node: NodeId) -> Option<Time> {
+    pub(super) fn last_heard(&self, node: NodeId) -> Option<Time> {
         self.last_heard_on(self.connection_of(node)?)
     }
 
-    pub fn last_heard_on(&self, conn: ConnId) -> Option<Time> {
+    pub(super) fn last_heard_on(&self, conn: ConnId) -> Option<Time> {
         Some(self.connections.get(&conn)?.heard)
     }
 
@@ -384,7 +429,7 @@ impl Cx<'_> {
 
     /// Comes before the answer to a node that knew this revision of the volumes. One that is cut
     /// from the coordinators would otherwise go on renewing a deleted volume's frames.
-    pub fn tell_of_deletions(&mut self, conn: ConnId, known: u64) {
+    pub(super) fn tell_of_deletions(&mut self, conn: ConnId, known: u64) {
         let (nodes, volumes) = (&mut self.host.nodes, &self.host.volumes);
         let needed = nodes.last_deletion.revision(volumes).max(nodes.last_resize);
         if known < needed

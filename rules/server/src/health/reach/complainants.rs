@@ -11,7 +11,7 @@ use onecopy_wire::{Bytes, NodeId, ServerId, ShardId, Time, ZERO_BLOCK};
 use super::PROOF_LIFE;
 use crate::ConnId;
 use crate::lane::host::Cx;
-use crate::sessions::nodes::Sender;
+use crate::sessions::Sender;
 
 /// An echo is renewed after this long, so that a lasting complaint has no gap.
 const RENEW_AFTER: Duration = Duration::from_millis(500);

@@ -8,7 +8,7 @@ use crate::lane::purpose::Purpose;
 use crate::primary::Primary;
 use crate::primary::cache::reads::Found;
 use crate::primary::cache::transits::{Reader, Use};
-use crate::sessions::nodes::Caller;
+use crate::sessions::Caller;
 
 impl Primary {
     /// Grants a block that is nowhere, or that is in RAM for nobody else and would leave it anyway.

@@ -8,7 +8,7 @@ use crate::cache::index::Index;
 use crate::cache::sweep::Sweep;
 use crate::primary::Primary;
 use crate::primary::cache::sharing::Contention;
-use crate::sessions::nodes::Account;
+use crate::sessions::Account;
 
 /// A grant that is out.
 #[derive(Clone, Copy)]

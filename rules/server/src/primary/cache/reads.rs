@@ -14,7 +14,7 @@ use crate::primary::Primary;
 use crate::primary::cache::sharing::Readership;
 use crate::primary::cache::transits::{Reader, Use};
 use crate::repair::search::{Bytes, LoadFailure};
-use crate::sessions::nodes::Caller;
+use crate::sessions::Caller;
 
 /// The bytes of a committed version.
 #[derive(Clone, Copy)]
@@ -124,7 +124,7 @@ impl Primary {
         cx.prove(caller, it.version);
         let content = cx.host.ram.content(slot, it);
         let reply = Reply::Block { version: it.version, source: Source::Ram, content };
-        cx.net.to_node(caller.sender.conn, &caller.reply(cx.host.nodes.time, grant, reply));
+        cx.net.to_node(caller.sender.conn, &caller.reply(cx.host.nodes.time(), grant, reply));
     }
 
     pub(in crate::primary) fn reclaim(

@@ -14,7 +14,7 @@ use crate::lane::purpose::Purpose;
 use crate::primary::Primary;
 use crate::primary::cache::reads::Found;
 use crate::primary::cache::transits::Use;
-use crate::sessions::nodes::Caller;
+use crate::sessions::Caller;
 
 /// The buffer has a place for so many slots of RAM, within these bounds.
 const SLOTS_A_PLACE: usize = 16;

@@ -5,7 +5,7 @@ use onecopy_wire::{BlockAddr, Time, Version};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::sessions::nodes::Caller;
+use crate::sessions::Caller;
 
 /// A read that waits for bytes.
 #[derive(Clone, Copy)]

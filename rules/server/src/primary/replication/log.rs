@@ -12,7 +12,7 @@ use onecopy_wire::session::Placement;
 use onecopy_wire::{Content, LogicalTime, Version};
 
 use crate::disk::{Intact, Ticket};
-use crate::sessions::nodes::Caller;
+use crate::sessions::Caller;
 
 /// Past this many, writers are pushed back.
 const MAX_PENDING: usize = 512;

@@ -130,7 +130,7 @@ impl Primary {
             SyncReply::Complete => {
                 assert!(resync.is_compared() && !resync.is_relief, "a mirror lacks no block");
                 if !self.needs_lease() {
-                    self.vouched = cx.host.nodes.revision;
+                    self.vouched = cx.host.nodes.revision();
                 }
                 // From now its lease is extended only with the newcomer's consent.
                 self.follower(to).expect("it is copying").sync_state = SyncState::Proposed;

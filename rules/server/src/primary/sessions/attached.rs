@@ -9,7 +9,7 @@ use onecopy_wire::{BlockAddr, NodeId, Term, VolumeId};
 
 use crate::lane::host::Cx;
 use crate::primary::Primary;
-use crate::sessions::nodes::Caller;
+use crate::sessions::Caller;
 
 impl Primary {
     /// What to answer instead, if the request's volume is attached and that stands in its way.

@@ -14,7 +14,7 @@ use crate::primary::cache::holdings::Holding;
 use crate::primary::cache::sharing::Contention;
 use crate::primary::cache::transits::Recall;
 use crate::primary::{Phase, Primary};
-use crate::sessions::nodes::{Caller, Sender};
+use crate::sessions::{Caller, Sender};
 
 /// How long an expired session that is in nobody's way is kept, in case its node renews it.
 const GRACE: Duration = Duration::from_secs(2);
@@ -170,7 +170,7 @@ impl Primary {
             return None;
         }
         self.sessions.entry(sender.node).or_insert_with(|| Session {
-            id: cx.host.next_session(),
+            id: cx.host.nodes.next_session(),
             conn: sender.conn,
             lane: sender.lane,
             expires: Time::ZERO,

@@ -11,7 +11,7 @@ use crate::primary::cache::holdings::Holding;
 use crate::primary::cache::reads;
 use crate::primary::cache::transits::Use;
 use crate::primary::{Phase, Primary};
-use crate::sessions::nodes::Caller;
+use crate::sessions::Caller;
 
 impl Primary {
     pub fn on_request(&mut self, cx: &mut Cx<'_>, caller: Caller, request: Request<'_>) {

@@ -15,7 +15,7 @@ use onecopy_wire::{Block, BlockAddr, Bytes, Checksum, Content, LogicalTime};
 use crate::ConnId;
 use crate::lane::host::Cx;
 use crate::primary::Primary;
-use crate::sessions::nodes::Caller;
+use crate::sessions::Caller;
 
 /// Past this many, the credential that has the most is pushed back.
 const MAX_HELD: usize = 512;

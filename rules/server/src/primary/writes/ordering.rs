@@ -11,7 +11,7 @@ use crate::disk::Ticket;
 use crate::lane::host::Cx;
 use crate::primary::replication::log::Pending;
 use crate::primary::{Phase, Primary};
-use crate::sessions::nodes::Caller;
+use crate::sessions::Caller;
 
 fn id_of(caller: Caller, write: &Write<'_>) -> WriteId {
     let Write { number, confirmed_below, content, if_version, .. } = *write;

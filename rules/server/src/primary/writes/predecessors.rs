@@ -7,7 +7,7 @@ use onecopy_wire::session::{Reply, Write};
 
 use crate::lane::host::Cx;
 use crate::primary::{Phase, Primary};
-use crate::sessions::nodes::Caller;
+use crate::sessions::Caller;
 
 impl Primary {
     /// The write with its condition spelled out, unless its predecessor has not been ordered.

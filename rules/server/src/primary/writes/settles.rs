@@ -11,7 +11,7 @@ use onecopy_wire::{BlockAddr, LogicalTime};
 
 use crate::lane::host::Cx;
 use crate::primary::{Phase, Primary};
-use crate::sessions::nodes::Caller;
+use crate::sessions::Caller;
 
 /// Past this many, settles are pushed back.
 const MAX_WAITING: usize = 4096;
@@ -72,7 +72,7 @@ impl Primary {
 
     /// Spares the reads of all but the newest connections a look at the writes under way.
     pub(in crate::primary) fn note_ended_writes(&mut self, cx: &Cx<'_>) {
-        self.settles.ended_until = self.oldest_write().unwrap_or(cx.host.nodes.time);
+        self.settles.ended_until = self.oldest_write().unwrap_or(cx.host.nodes.time());
     }
 
     fn answer_settles(&mut self, cx: &mut Cx<'_>) {

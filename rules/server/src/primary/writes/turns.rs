@@ -19,7 +19,7 @@ use crate::health::device::ZEROS;
 use crate::lane::host::Cx;
 use crate::primary::cache::transits::Use;
 use crate::primary::{Phase, Primary};
-use crate::sessions::nodes::Caller;
+use crate::sessions::Caller;
 
 /// Past this many blocks with a turn, those who would start another are pushed back.
 const MAX_TURNS: usize = 4096;
@@ -298,6 +298,6 @@ impl Primary {
         let content = pending.content().unwrap_or(*ZEROS);
         // It gets no proof, as a crash may yet undo this write.
         let reply = Reply::Block { version, source: Source::Ram, content };
-        cx.net.to_node(caller.sender.conn, &caller.reply(cx.host.nodes.time, None, reply));
+        cx.net.to_node(caller.sender.conn, &caller.reply(cx.host.nodes.time(), None, reply));
     }
 }
