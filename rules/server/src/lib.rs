@@ -22,7 +22,7 @@ mod shard;
 
 use std::ops::DerefMut;
 
-pub use self::cache::ram::{RamPool, ram_bytes};
+pub use self::cache::{RamPool, ram_bytes};
 pub use self::health::lies::Lies;
 pub use self::lane::siblings::LaneReport;
 pub use self::replication::linking::lane_for;

@@ -14,7 +14,6 @@ impl Server {
         let holdings = |addr| Some(self.primary_of(addr)?.holdings());
         for &addr in blocks {
             ram.prefetch_bucket(addr);
-            ram.policy.prefetch(addr);
             holdings(addr).inspect(|it| it.prefetch_bucket(addr));
         }
         for &addr in blocks {

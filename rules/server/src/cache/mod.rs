@@ -1,8 +1,19 @@
 //! Storage RAM: which blocks a lane holds, and in which frames.
 //!
-//! It decides nothing about freshness. A primary tells it what to keep and what to drop.
+//! Its state is [`Ram`]: the frames, their index, the policy, and the blocks staged beside them. It
+//! decides nothing about freshness. A primary may look a block up, and tell it what to keep and what
+//! to drop. Every such change is reported to the observer of copies from here.
+//!
+//! [`Index`] and [`Sweep`] are plain containers, which a primary's directory uses too.
 
-pub(crate) mod index;
-pub(crate) mod lookahead;
-pub(crate) mod ram;
-pub(crate) mod sweep;
+mod index;
+mod lookahead;
+mod ram;
+mod staging;
+mod sweep;
+
+pub(crate) use self::index::Index;
+pub(crate) use self::ram::{Ram, Resident};
+pub use self::ram::{RamPool, ram_bytes};
+pub(crate) use self::staging::Staged;
+pub(crate) use self::sweep::Sweep;

@@ -12,7 +12,8 @@ use onecopy_wire::inspect::{
 };
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Time, Version};
 
-use crate::primary::{Holdings, Primary, Staged};
+use crate::cache::Staged;
+use crate::primary::{Holdings, Primary};
 use crate::shard::{Role, Shard};
 use crate::{Server, ServerIo};
 
@@ -230,19 +231,19 @@ impl Server {
         FramePage {
             rows,
             next,
-            counted: (ram.occupied() + self.host.staged.blocks().count()) as u64,
+            counted: (ram.occupied() + self.host.ram.all_staged().count()) as u64,
         }
     }
 
     /// The staged blocks are listed with the first page of RAM.
     fn staged_in<'a>(&'a self, scope: &'a Scope) -> impl Iterator<Item = &'a Staged> {
-        let staged = &self.host.staged;
+        let ram = &self.host.ram;
         let (named, is_first_page) = match scope {
             Scope::Blocks(addrs) => (&addrs[..], false),
             Scope::Page(from) => (&[][..], *from == 0),
         };
-        let named = named.iter().filter_map(|&addr| staged.get(addr));
-        named.chain(staged.blocks().filter(move |_| is_first_page))
+        let named = named.iter().filter_map(|&addr| ram.staged(addr));
+        named.chain(ram.all_staged().filter(move |_| is_first_page))
     }
 
     fn directory_page(&self, scope: &Scope) -> (Vec<DirectoryRow>, Option<u64>) {

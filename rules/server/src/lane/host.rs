@@ -1,6 +1,5 @@
 //! The state that all of a lane's shards share.
 
-use onecopy_protocol::ahead::AheadBuffer;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::known_map::{has_victim_cache, merge_volumes};
 use onecopy_protocol::settings::ServerSettings;
@@ -14,13 +13,12 @@ use onecopy_wire::map::{ClusterMap, ShardEntry, Volumes};
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::{BlockAddr, LaneId, Member, ServerId, ShardId, Time, Token};
 
-use crate::cache::ram::Ram;
+use crate::cache::Ram;
 use crate::disk::Disk;
 use crate::health::device::Device;
 use crate::health::presence::Presence;
 use crate::health::reach::Echoes;
 use crate::lane::siblings::Siblings;
-use crate::primary::Staged;
 use crate::replication::copy_window::Budget;
 use crate::replication::partner::Partner;
 use crate::replication::partners::Partners;
@@ -52,7 +50,6 @@ pub(crate) struct Host {
     pub volumes: Volumes,
     pub presence: Presence,
     pub ram: Ram,
-    pub staged: AheadBuffer<Staged>,
     pub device: Device,
     pub nodes: Nodes,
     pub echoes: Echoes,
@@ -98,7 +95,6 @@ impl Host {
             volumes: map.volumes.clone(),
             presence: Presence::new(&map.servers),
             ram: Ram::new(arena, &map.volumes, map.shards.len()),
-            staged: AheadBuffer::default(),
             device: Device::new(),
             nodes: Nodes::default(),
             echoes: Echoes::default(),
@@ -176,7 +172,7 @@ impl Cx<'_> {
             }
             device.purge_due = true;
             ram.set_limits(volumes);
-            let staged = self.host.staged.blocks().map(|it| it.addr);
+            let staged = self.host.ram.all_staged().map(|it| it.addr);
             let barred = Vec::from_iter(staged.filter(|&addr| !self.host.caches(addr)));
             self.unstage_all(|addr| barred.contains(&addr));
         }

@@ -20,7 +20,6 @@ use rustc_hash::FxHashMap;
 
 pub(super) use self::cache::holdings::Holdings;
 pub use self::cache::sharing::{Contention, Readership};
-pub(super) use self::cache::staging::Staged;
 use self::cache::transits::Transits;
 use self::repair::check::Check;
 use self::replication::absence::Absences;

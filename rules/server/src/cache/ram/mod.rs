@@ -7,6 +7,7 @@ mod compression;
 #[cfg(test)]
 mod compression_tests;
 mod frames;
+mod history;
 mod memory;
 mod pool;
 mod quotas;
@@ -17,6 +18,7 @@ mod tests;
 
 use onecopy_policy::prefetch::prefetch;
 use onecopy_policy::{Lookup, RamPolicy, Rank};
+use onecopy_protocol::ahead::AheadBuffer;
 use onecopy_protocol::copies::{CopyEvent, LeaseKey};
 use onecopy_wire::map::Volumes;
 use onecopy_wire::{
@@ -29,8 +31,7 @@ use self::frames::{Frames, Usage};
 use self::memory::Memory;
 pub use self::pool::RamPool;
 use self::quotas::Quotas;
-use crate::cache::index::Index;
-use crate::cache::sweep::Sweep;
+use crate::cache::{Index, Staged, Sweep};
 use crate::primary::Readership;
 use crate::{Arena, CopyObserver};
 
@@ -97,7 +98,8 @@ pub(crate) struct Ram {
     quotas: Quotas,
     sweep: Sweep<ShardId>,
     shard_count: usize,
-    pub policy: RamPolicy,
+    policy: RamPolicy,
+    pub(super) staged: AheadBuffer<Staged>,
 }
 
 impl Ram {
@@ -120,6 +122,7 @@ impl Ram {
             sweep: Sweep::new(capacity),
             shard_count,
             policy: RamPolicy::new(capacity),
+            staged: AheadBuffer::default(),
         };
         ram.set_limits(volumes);
         ram
@@ -172,6 +175,7 @@ impl Ram {
 
     pub fn prefetch_bucket(&self, addr: BlockAddr) {
         self.index.prefetch_bucket(addr);
+        self.policy.prefetch(addr);
     }
 
     pub fn prefetch_slot(&self, addr: BlockAddr) {

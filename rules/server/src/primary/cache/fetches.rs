@@ -21,7 +21,7 @@ impl Primary {
             Some((slot, it)) if !is_scan && it.readership.is_none() => {
                 self.read_ram(cx, caller, Use::Fetch, slot, it);
             }
-            None if cx.host.staged.get(addr).is_none() && cx.may_read_ahead() => {
+            None if cx.host.ram.staged(addr).is_none() && cx.may_read_ahead() => {
                 let since = cx.disk.version(self.shard, addr);
                 let reader = Reader { caller, since, wanted_for: Use::Fetch };
                 self.transits.begin(addr).readers.push(reader);
@@ -59,7 +59,7 @@ impl Primary {
         cx.host.counters.reads_ahead_used += 1;
         if is_kept {
             cx.host.ram.note_read(addr, source == Source::Ram);
-            cx.host.ram.policy.note_grant(addr);
+            cx.host.ram.note_grant(addr);
         }
     }
 

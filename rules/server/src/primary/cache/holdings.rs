@@ -4,8 +4,8 @@ use onecopy_wire::inspect::DirectoryRow;
 use onecopy_wire::session::Source;
 use onecopy_wire::{BlockAddr, Checksum, NodeId, Token, Version};
 
-use crate::cache::index::Index;
-use crate::cache::sweep::Sweep;
+use crate::cache::Index;
+use crate::cache::Sweep;
 use crate::primary::Primary;
 use crate::primary::cache::sharing::Contention;
 use crate::sessions::Account;

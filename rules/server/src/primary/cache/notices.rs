@@ -40,7 +40,7 @@ impl Primary {
         let bytes = bytes.filter(|_| populates || reason != Reason::Scanned);
         if matches!(reason, Reason::Evicted | Reason::Scanned) {
             cx.host.counters.evictions += 1;
-            cx.host.ram.policy.note_eviction(addr, hits);
+            cx.host.ram.note_eviction(addr, hits);
         }
         self.release(cx, addr);
         match bytes.map(|bytes| holding.verify(addr, bytes)) {
@@ -114,7 +114,7 @@ impl Primary {
                 && cx.host.caches(addr)
                 && cx.host.reloads(addr)
             {
-                cx.host.ram.policy.inherit(addr, reads);
+                cx.host.ram.inherit(addr, reads);
                 cx.host.device.queue_reload(addr);
             }
         }

@@ -6,7 +6,7 @@ use onecopy_wire::activity::Activity;
 use onecopy_wire::session::{Demand, Failure, Reply, Source};
 use onecopy_wire::{BlockAddr, Checksum, Content, UNREAD, Version};
 
-use crate::cache::ram::Resident;
+use crate::cache::Resident;
 use crate::health::device::ZEROS;
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};

@@ -107,7 +107,7 @@ impl Primary {
                 .and_then(|(_, resident)| resident.readership)
                 .or_else(|| self.turns.bars(caller.sender.conn, addr).then(Default::default));
             if write.placement == Placement::Evict {
-                cx.host.ram.policy.note_eviction(addr, 0);
+                cx.host.ram.note_eviction(addr, 0);
             }
             match write.placement {
                 Placement::Keep if readership.is_none() => {

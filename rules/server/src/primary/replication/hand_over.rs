@@ -11,7 +11,7 @@ use onecopy_wire::Time;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::ToMirror;
 
-use crate::cache::ram::Ram;
+use crate::cache::Ram;
 use crate::lane::host::Cx;
 use crate::primary::Primary;
 
@@ -125,7 +125,7 @@ impl Primary {
         let copies = (from..to).filter_map(|slot| ram.resident(slot as u32));
         let addrs = copies.filter(|it| !ram.is_void(it)).map(|it| it.addr);
         let addrs = addrs.filter(|addr| addr.shard(cx.host.shard_count) == self.shard);
-        let blocks = addrs.map(|addr| (addr, ram.policy.bequest(addr))).collect();
+        let blocks = addrs.map(|addr| (addr, ram.bequest(addr))).collect();
         self.tell(cx, self.partner, ToMirror::Warm(blocks));
         self.hand_over.step = if is_last { Step::Releasing } else { Step::Listing(to) };
         if is_last && Guard::HandOverEndsSessions.holds() {

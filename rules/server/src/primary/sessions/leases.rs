@@ -183,7 +183,7 @@ impl Primary {
         let node = sender.node;
         let holding = Holding { addr, node, token, version, checksum, contention, fetched_from };
         self.holdings.insert(holding, sender.account);
-        let is_proven = fetched_from.is_none() && cx.host.ram.policy.note_grant(addr);
+        let is_proven = fetched_from.is_none() && cx.host.ram.note_grant(addr);
         Some(LeasedGrant { token, lease, is_proven })
     }
 
