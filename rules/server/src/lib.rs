@@ -23,7 +23,7 @@ mod shard;
 use std::ops::DerefMut;
 
 pub use self::cache::{RamPool, ram_bytes};
-pub use self::health::lies::Lies;
+pub use self::health::Lies;
 pub use self::lane::siblings::LaneReport;
 pub use self::replication::linking::lane_for;
 pub use self::sessions::Ruling;
@@ -99,10 +99,10 @@ impl Server {
     /// Every record up to `ticket` is durable.
     pub fn on_durable(&mut self, io: &mut ServerIo<'_>, ticket: Ticket) {
         self.handle(io, |shards, cx| {
-            cx.host.device.note_durable(cx.now, ticket);
+            cx.host.work.note_durable(cx.now, ticket);
             // Partners must stop sending writes before these eat the reserve.
             let is_full = cx.disk.is_full();
-            if std::mem::replace(&mut cx.host.device.was_full, is_full) != is_full {
+            if cx.host.work.note_fullness(is_full) {
                 cx.host.beat_all_now();
             }
             for shard in shards.all() {
@@ -163,7 +163,7 @@ impl Server {
         if cx.host.resync_budget.due.take_if(|due| *due <= cx.now).is_some() {
             shards.primaries().for_each(|primary| primary.pump_resyncs(cx));
         }
-        while let Some(addr) = cx.host.device.next_reload() {
+        while let Some(addr) = cx.host.work.next_reload() {
             if let Some(primary) = shards.primary_of(addr) {
                 primary.reload(cx, addr);
             }

@@ -212,7 +212,7 @@ impl Mirror {
 
     /// The block stays as it is until the bytes are read back. The copy is acknowledged after that.
     fn copy_as_repair(&mut self, cx: &mut Cx<'_>, wanted: Wanted, content: Content<'_>) {
-        if !content.is_intact() || cx.host.device.is_swamped() {
+        if !content.is_intact() || cx.host.work.is_swamped() {
             return self.tell(cx, ToPrimary::Diverged);
         }
         self.reading_back.push((wanted, cx.disk.version(self.shard, wanted.0)));

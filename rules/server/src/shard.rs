@@ -196,7 +196,7 @@ impl Shard {
 
     /// Takes whatever step is due, and says what to ask of the coordinators.
     pub fn review(&mut self, cx: &mut Cx<'_>) -> Option<Proposal> {
-        if cx.host.device.is_hung {
+        if cx.host.health.disk().is_hung() {
             return None;
         }
         let (entry, reported_role) =

@@ -1,4 +1,4 @@
-//! The work that a server has given its disk, and whether the disk is still doing it.
+//! Whether a disk still does its work, and how quickly.
 
 mod gauge;
 mod pace;
@@ -7,39 +7,26 @@ mod tests;
 mod write_pace;
 
 use std::collections::VecDeque;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::known_map::is_deleted;
 use onecopy_protocol::timing::{DISK_PATIENCE, Stalls};
-use onecopy_wire::peer::{DiskSpeed, ReadTimes, Record, WriteTimes};
-use onecopy_wire::{BlockAddr, Content, ShardId, Time, Version, ZERO_BLOCK};
-use rustc_hash::{FxHashMap, FxHashSet};
+use onecopy_wire::Time;
+use onecopy_wire::peer::{DiskSpeed, ReadTimes, WriteTimes};
 
 use self::gauge::Gauge;
 use self::pace::ReadPace;
 pub(crate) use self::write_pace::WriteComparison;
 use self::write_pace::WritePace;
 use crate::Server;
-use crate::disk::{Intact, Queueing, ShardState, Ticket};
+use crate::disk::{Queueing, Ticket};
 use crate::health::failed_reads::FailedReads;
 use crate::health::lies::{Liar, Question};
-use crate::lane::host::Cx;
-use crate::lane::purpose::{Load, Purpose};
+use crate::lane::disk_work::Progress;
 use crate::lane::siblings::DiskHealth;
-use crate::repair::rereading::Rereading;
 
-/// Past this many loads, reads are pushed back.
-const MAX_LOADS: usize = 8192;
-/// Past this many loads, reloads wait, so that they never queue ahead of a caller for long.
-const RELOAD_BELOW: usize = 64;
-/// Past this many loads, or while the oldest work has waited this long, nothing is read ahead.
-const READ_AHEAD_BELOW: usize = 256;
+/// While the oldest work has waited this long, nothing is read ahead.
 const READ_AHEAD_LAG: Duration = Duration::from_millis(100);
-/// The length of the population queue.
-const MAX_RELOADS: usize = 1024;
-
 /// A disk with less lag is prompt.
 const PROMPT: Duration = DISK_PATIENCE.checked_div(4).expect("4 is not zero");
 /// How long a disk that was slow is given no resync, since writes would wait for it again.
@@ -47,30 +34,15 @@ const PROBATION: Duration = Duration::from_secs(5);
 /// For this long after it was slow, a disk leads only once it has been prompt for as long as a probation.
 const DISTRUST: Duration = Duration::from_secs(60);
 
-/// An unwritten block.
-pub(crate) static ZEROS: LazyLock<Content<'static>> = LazyLock::new(|| Content::of(&ZERO_BLOCK));
-
 #[derive(Default)]
 pub(crate) struct Device {
-    staged: Ticket,
-    pub durable: Ticket,
-    /// With when each began.
-    loads: FxHashMap<u64, (Load, Time)>,
-    last_tag: u64,
-    /// The loads whose blocks have been repaired since they began.
-    overtaken: FxHashSet<u64>,
-    reloads: VecDeque<BlockAddr>,
-    /// When each kind of work last made progress, or began.
-    writes_moved: Time,
-    loads_moved: Time,
+    /// As it was last shown.
+    work: Progress,
     /// It has stopped doing this lane's work.
     is_stuck: bool,
     /// It has stopped doing that of any lane.
-    pub is_hung: bool,
-    pub failed_reads: FailedReads,
-    pub rereading: Rereading,
-    /// As of the last commit.
-    pub was_full: bool,
+    is_hung: bool,
+    pub(super) failed_reads: FailedReads,
     /// The last ticket at each tick that saw a new one, until it is durable.
     unsynced: VecDeque<(Ticket, Time)>,
     /// How long its oldest work had waited at the last tick.
@@ -101,74 +73,25 @@ pub(crate) struct Device {
     distrust_ends: Time,
     /// It asks for no hand-back before this.
     leads_from: Time,
-    /// The disk may hold blocks of deleted volumes.
-    pub purge_due: bool,
     pub(super) liar: Liar,
 }
 
 impl Device {
-    pub fn new() -> Self {
-        Self { purge_due: true, ..Self::default() }
+    pub(super) fn note_work(&mut self, work: Progress) {
+        let writes_moved = work.writes_moved.max(self.work.writes_moved);
+        self.work = Progress { writes_moved, ..work };
     }
 
-    pub fn note_durable(&mut self, now: Time, ticket: Ticket) {
-        if ticket > self.durable {
-            (self.durable, self.writes_moved) = (ticket, now);
-        }
-    }
-
-    /// Also says whether a repair has overtaken it.
-    pub fn finish_load(&mut self, now: Time, tag: u64) -> (Load, bool) {
-        self.loads_moved = now;
-        let (load, _) = self.loads.remove(&tag).expect("each load finishes once");
-        (load, !self.overtaken.is_empty() && self.overtaken.remove(&tag))
-    }
-
-    /// The block has new bytes at the version that it had.
-    fn note_repair(&mut self, addr: BlockAddr) {
-        let is_overtaken = |load: &Load| {
-            load.addr == addr && !load.purpose.is_of_replaced() && load.purpose != Purpose::Probe
-        };
-        let loads = self.loads.iter().filter(|(_, (load, _))| is_overtaken(load));
-        self.overtaken.extend(loads.map(|(&tag, _)| tag));
-    }
-
-    pub fn is_swamped(&self) -> bool {
-        self.loads.len() >= MAX_LOADS
-    }
-
-    pub fn is_loading(&self, is_meant: impl Fn(&Load) -> bool) -> bool {
-        self.loads.values().any(|(load, _)| is_meant(load))
-    }
-
-    /// Whether work that nobody waits for would not queue ahead of a caller for long.
-    pub fn has_time(&self) -> bool {
-        self.loads.len() < RELOAD_BELOW
+    pub fn is_hung(&self) -> bool {
+        self.is_hung
     }
 
     pub fn has_time_ahead(&self) -> bool {
-        self.loads.len() < READ_AHEAD_BELOW && self.wait < READ_AHEAD_LAG
+        self.wait < READ_AHEAD_LAG
     }
 
-    /// How many blocks the population queue holds.
-    pub fn reloads_queued(&self) -> usize {
-        self.reloads.len()
-    }
-
-    /// How many more blocks the population queue takes.
-    pub fn reload_room(&self) -> usize {
-        MAX_RELOADS - self.reloads.len()
-    }
-
-    /// Says whether there was room.
-    pub fn queue_reload(&mut self, addr: BlockAddr) -> bool {
-        let has_room = self.reload_room() > 0;
-        self.reloads.extend(has_room.then_some(addr));
-        has_room
-    }
-
-    pub fn next_reload(&mut self) -> Option<BlockAddr> {
-        self.has_time().then(|| self.reloads.pop_front())?
+    pub fn reads(&self) -> &FailedReads {
+        &self.failed_reads
     }
 
     /// Takes the store's account of its queues, and what the partners say of their disks.
@@ -209,12 +132,12 @@ impl Device {
     }
 
     /// Notes how far behind the disk is. It may be far behind and still make progress.
-    pub fn measure_lag(&mut self, now: Time, stalls: &Stalls, elsewhere: DiskHealth) {
-        if self.unsynced.back().is_none_or(|&(last, _)| last < self.staged) {
-            self.unsynced.push_back((self.staged, now));
+    pub(super) fn measure_lag(&mut self, now: Time, stalls: &Stalls, elsewhere: DiskHealth) {
+        if self.unsynced.back().is_none_or(|&(last, _)| last < self.work.staged) {
+            self.unsynced.push_back((self.work.staged, now));
         }
-        while self.unsynced.pop_front_if(|(ticket, _)| *ticket <= self.durable).is_some() {}
-        let read = self.loads.values().map(|&(_, began)| began).min();
+        while self.unsynced.pop_front_if(|(ticket, _)| *ticket <= self.work.durable).is_some() {}
+        let read = self.work.oldest_load;
         let write = self.unsynced.front().map(|&(_, staged)| staged);
         let waited = |since: Option<Time>, not_before: Time| {
             since.map_or(Duration::ZERO, |since| stalls.waited(since.max(not_before)))
@@ -228,9 +151,9 @@ impl Device {
         let is_load = queued_write.is_none() && keeps_pace && !self.is_outpaced;
         // All lanes' writes are in one line, so this lane's may wait for the whole of it.
         if is_load && self.write_pace.has_moved() {
-            self.writes_moved = now;
+            self.work.writes_moved = now;
         }
-        let writes_until = if is_load { self.writes_moved } else { excused.writes_until };
+        let writes_until = if is_load { self.work.writes_moved } else { excused.writes_until };
         self.own_lag = waited(write, writes_until)
             .max(self.own_queue_lag)
             .max(waited(self.recording_since, Time::ZERO));
@@ -278,11 +201,11 @@ impl Device {
     ///
     /// A record of the map that hangs counts only in a lane that has no copy in sync. Until then it
     /// is lag, so that a prompt partner drops the server, and no last copy stops.
-    pub fn check_progress(&mut self, stalls: &Stalls, elsewhere: DiskHealth) -> bool {
+    pub(super) fn check_progress(&mut self, stalls: &Stalls, elsewhere: DiskHealth) -> bool {
         let stuck = |has_work, moved| has_work && stalls.waited(moved) > DISK_PATIENCE;
         self.is_stuck = Guard::HungDiskFails.holds()
-            && (stuck(self.staged > self.durable, self.writes_moved)
-                || stuck(!self.loads.is_empty(), self.loads_moved));
+            && (stuck(self.work.staged > self.work.durable, self.work.writes_moved)
+                || stuck(self.work.oldest_load.is_some(), self.work.loads_moved));
         let cannot_record =
             self.recording_since.is_some_and(|since| stuck(!self.is_in_sync, since));
         let is_hung = self.is_stuck || elsewhere.is_stuck || cannot_record;
@@ -292,7 +215,7 @@ impl Device {
 
     /// What this lane itself sees, so that no two lanes keep each other's verdict alive.
     pub fn health(&self) -> DiskHealth {
-        let fails_reads = self.failed_reads.fails_now;
+        let fails_reads = self.failed_reads.fails_now();
         let (wait, lag, queue_lag) = (self.own_wait, self.own_lag, self.own_queue_lag);
         let (writes, is_stuck) = (self.write_comparison, self.is_stuck);
         DiskHealth { wait, lag, queue_lag, writes, is_stuck, fails_reads }
@@ -303,114 +226,12 @@ impl Server {
     /// What only the process knows of its disk: the store's queues, and since when it has been
     /// writing its record of the map, if it is. Say so before each tick.
     pub fn note_disk(&mut self, queueing: Queueing, recording_since: Option<Time>) {
-        let (me, device) = (self.host.me.server, &mut self.host.device);
+        let (me, device) = (self.host.me.server, &mut self.host.health.device);
         let linked = self.host.partners.links.values().filter(|it| it.link.is_some());
         device.compare_pace(device.now, queueing, linked.clone().map(|it| it.read_times));
         let speakers = linked.filter(|it| it.speaker(&self.host.stalls).is_some());
         device.compare_writes(device.now, speakers.filter_map(|it| it.write_times));
         device.recording_since = recording_since;
         device.is_in_sync = self.shards.by_id.values().any(|it| it.entry.has_in_sync(me));
-    }
-}
-
-impl Cx<'_> {
-    /// Starts to make a record durable, without showing it to readers.
-    pub fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
-        let ticket = self.disk.stage(shard, record);
-        self.note_staged(ticket)
-    }
-
-    /// Stages a missing version and publishes it at once.
-    pub fn apply_missing(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
-        let ticket = self.disk.stage_missing(shard, addr, version);
-        self.publish(ticket, addr);
-        self.note_staged(ticket)
-    }
-
-    fn note_staged(&mut self, ticket: Ticket) -> Ticket {
-        let device = &mut self.host.device;
-        assert!(ticket > device.staged, "tickets rise");
-        if device.staged <= device.durable {
-            device.writes_moved = self.now;
-        }
-        device.staged = ticket;
-        ticket
-    }
-
-    pub fn publish(&mut self, ticket: Ticket, addr: BlockAddr) {
-        self.disk.publish(ticket);
-        self.host.device.purge_due |= is_deleted(&self.host.volumes, addr);
-    }
-
-    /// Stages a record and publishes it at once.
-    pub fn apply(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
-        if let Record::Copy { addr, version, .. } = *record
-            && self.disk.version(shard, addr) == version
-        {
-            self.host.device.note_repair(addr);
-        }
-        let ticket = self.stage(shard, record);
-        if let Record::Write { addr, .. } | Record::Copy { addr, .. } = *record {
-            self.publish(ticket, addr);
-        }
-        ticket
-    }
-
-    /// As [`Self::apply`], unless the record has bytes that fail their checksum. Returns those too.
-    pub fn apply_if_intact(
-        &mut self,
-        shard: ShardId,
-        record: &Record<'_>,
-    ) -> Option<(Ticket, Option<Intact>)> {
-        let (Record::Write { content: Some(content), .. }
-        | Record::Copy { content: Some(content), .. }) = *record
-        else {
-            return Some((self.apply(shard, record), None));
-        };
-        let (copy, mut record) = (self.disk.take_in(content)?, record.clone());
-        if let Record::Write { content, .. } | Record::Copy { content, .. } = &mut record {
-            *content = Some(copy.content());
-        }
-        Some((self.apply(shard, &record), Some(copy.clone())))
-    }
-
-    /// Records that the disk holds all of a shard, up to its present position.
-    pub fn mark_complete(&mut self, shard: ShardId) -> Ticket {
-        let &ShardState { position, term, .. } = self.disk.state(shard);
-        self.stage(shard, &Record::Mark { position, term, complete: true, receipts: None })
-    }
-
-    pub fn is_durable(&self, ticket: Ticket) -> bool {
-        ticket <= self.host.device.durable
-    }
-
-    pub fn load(&mut self, shard: ShardId, load: Load) {
-        let tag = self.note_load(load);
-        match load.purpose.is_of_replaced() {
-            true => self.disk.read_replaced(shard, load.addr, load.version, tag),
-            false => self.disk.read(shard, load.addr, tag),
-        }
-    }
-
-    pub fn probe(&mut self) {
-        let (addr, version, term) = Default::default();
-        let tag = self.note_load(Load { addr, version, term, purpose: Purpose::Probe });
-        self.disk.probe(tag);
-    }
-
-    pub fn note_load(&mut self, load: Load) -> u64 {
-        let device = &mut self.host.device;
-        if device.loads.is_empty() {
-            device.loads_moved = self.now;
-        }
-        device.last_tag += 1;
-        device.loads.insert(device.last_tag, (load, self.now));
-        device.last_tag
-    }
-
-    pub fn purge_deleted_volumes(&mut self) {
-        if std::mem::take(&mut self.host.device.purge_due) {
-            self.disk.drop_volumes(&|volume| self.host.volumes.is_deleted(volume));
-        }
     }
 }

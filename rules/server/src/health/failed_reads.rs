@@ -26,11 +26,8 @@ const CHOICE: usize = 16;
 pub(crate) struct FailedReads {
     /// A bit for each read that failed, the latest lowest.
     latest: u32,
-    /// Most of those have failed.
-    pub fails_now: bool,
-    /// It fails now, or did during the rereading that is under way. Good and bad stretches of one
-    /// disk would otherwise send its shards back and forth.
-    pub is_failing: bool,
+    fails_now: bool,
+    is_failing: bool,
     next_trial: Time,
     trials: u64,
 }
@@ -43,6 +40,17 @@ impl FailedReads {
         self.fails_now = self.latest.count_ones() >= limit;
         let is_failing = self.fails_now || self.is_failing && is_rereading;
         std::mem::replace(&mut self.is_failing, is_failing) != is_failing
+    }
+
+    /// Whether most of the latest reads have failed.
+    pub fn fails_now(&self) -> bool {
+        self.fails_now
+    }
+
+    /// It fails now, or did during the rereading that is under way. Good and bad stretches of one
+    /// disk would otherwise send its shards back and forth.
+    pub fn is_failing(&self) -> bool {
+        self.is_failing
     }
 
     /// Whether a block that keeps failing is at fault itself, and not the whole disk.
@@ -69,9 +77,9 @@ impl Cx<'_> {
         if has_failed {
             self.note_failed_read();
         }
-        let is_rereading = self.host.device.rereading.is_due(self.disk);
-        if self.host.device.failed_reads.note(has_failed, is_rereading) {
-            match self.host.device.failed_reads.is_failing {
+        let is_rereading = self.host.rereading.is_due(self.disk);
+        if self.host.health.device.failed_reads.note(has_failed, is_rereading) {
+            match self.host.health.device.failed_reads.is_failing {
                 true => tracing::warn!("the disk fails most reads; leaving them to the partners"),
                 false => tracing::info!("the disk reads well again"),
             }
@@ -81,7 +89,8 @@ impl Cx<'_> {
 
     /// Reads some block that is not known to be damaged, if a trial is due.
     pub fn read_on_trial<'a>(&mut self, entries: impl Iterator<Item = &'a ShardEntry>) {
-        let (reads, elsewhere) = (&mut self.host.device.failed_reads, self.host.siblings.disk());
+        let (reads, elsewhere) =
+            (&mut self.host.health.device.failed_reads, self.host.siblings.disk());
         let Some(choice) = reads.take_trial(self.now, elsewhere.fails_reads) else { return };
         let mut entries = Vec::from_iter(entries);
         entries.sort_by_key(|entry| mix(choice ^ u64::from(entry.shard.0)));

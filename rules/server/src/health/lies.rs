@@ -68,6 +68,6 @@ impl Liar {
 impl Server {
     /// For the simulator. It has no effect in a build without debug assertions.
     pub fn tell_lies(&mut self, lies: Lies) {
-        self.host.device.liar.lies = lies;
+        self.host.health.device.liar.lies = lies;
     }
 }

@@ -18,7 +18,7 @@ use crate::ConnId;
 use crate::lane::host::Cx;
 
 /// No link under 5 Mbit/s takes a block there and back in this time.
-pub(crate) const PROMPT: Duration = Duration::from_millis(25);
+pub(super) const PROMPT: Duration = Duration::from_millis(25);
 /// The most of an echo's time that is put down to its node's distance.
 const FARTHEST: Duration = Duration::from_millis(100);
 /// How long an echo is awaited before the next node is tried.
@@ -52,7 +52,7 @@ struct Trial {
 }
 
 #[derive(Default)]
-pub(crate) struct Echoes {
+pub(super) struct Echoes {
     trials: VecDeque<Trial>,
     next: Time,
     /// When each echo of the last [`TRIAL_LIFE`] came back, and its cost.
@@ -137,13 +137,13 @@ impl Trial {
 
 impl Cx<'_> {
     pub fn hear_echo(&mut self, conn: ConnId, distance: Duration) {
-        self.host.echoes.note_answer(self.now, conn, distance);
+        self.host.health.echoes.note_answer(self.now, conn, distance);
         self.believe_complainant(conn);
     }
 
     /// Sends a block to the next node in turn, if that is due.
     pub fn try_reach(&mut self) {
-        let echoes = &mut self.host.echoes;
+        let echoes = &mut self.host.health.echoes;
         if self.now < echoes.next {
             return;
         }

@@ -68,7 +68,7 @@ impl Host {
     }
 
     fn verdict(&self, question: Question, of: ServerId, truth: bool) -> bool {
-        self.device.liar.answer(question, Some(of), truth)
+        self.health.device.liar.answer(question, Some(of), truth)
     }
 
     fn seems_failed(&self, shard: ShardId, member: Member) -> bool {
@@ -83,8 +83,8 @@ impl Host {
         };
         let grace = if defers { DEFERENCE } else { Duration::ZERO };
         let silence = self.stalls.waited(partner.heard);
-        let is_slow_alone =
-            partner.disk_speed == DiskSpeed::Slow && self.device.may_judge(partner.read_times);
+        let is_slow_alone = partner.disk_speed == DiskSpeed::Slow
+            && self.health.device.may_judge(partner.read_times);
         match partner.link {
             Some(linked) if linked != member => true,
             _ if hearing.has_faded && self.hears_nobody() && !partner.is_silent_to_majority => {
@@ -122,12 +122,15 @@ impl Host {
 
     /// Of any lane, lately.
     pub fn quickest_echo(&self) -> Option<Duration> {
-        self.listeners().filter_map(|it| it.quickest_echo).chain(self.echoes.quickest()).min()
+        self.listeners()
+            .filter_map(|it| it.quickest_echo)
+            .chain(self.health.echoes.quickest())
+            .min()
     }
 
     /// A lane that has tried no node goes by the worst that another has found.
     fn reach(&self) -> Reach {
-        match self.echoes.reach {
+        match self.health.echoes.reach {
             Reach::Unknown => self.listeners().map(|it| it.reach).max().unwrap_or_default(),
             own => own,
         }

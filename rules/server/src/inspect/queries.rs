@@ -123,7 +123,7 @@ impl Server {
             self.shards.by_id.values().map(|it| self.shard_status(io, it)).collect();
         shards.sort_by_key(|status| status.entry.shard);
         let activity =
-            Activity { queued: host.device.reloads_queued() as u64, ..host.activity.clone() };
+            Activity { queued: host.work.reloads_queued() as u64, ..host.activity.clone() };
         let lane = LaneStatus {
             is_hung: false,
             shards: shards.len(),
@@ -146,7 +146,7 @@ impl Server {
             device: String::new(),
             misses_coordinators: host.stalls.waited(io.net.coordinators_due()) >= LEADER_SILENCE,
             has_long_queue: host.nodes.has_long_queue(io.now)
-                || host.device.has_queue_over(DISK_PATIENCE),
+                || host.health.disk().has_queue_over(DISK_PATIENCE),
             unreached_partners: (host.partners.links.iter())
                 .filter(|(_, it)| it.is_avoided(io.now) && it.live(&host.stalls).is_some())
                 .map(|(peer, _)| peer.server)
@@ -157,10 +157,10 @@ impl Server {
                 .map(|(peer, _)| peer.server)
                 .collect(),
             disk_full: io.disk.is_full(),
-            disk_hung: host.device.is_hung,
-            fails_reads: host.device.failed_reads.is_failing,
+            disk_hung: host.health.disk().is_hung(),
+            fails_reads: host.health.disk().reads().is_failing(),
             is_suspect: io.disk.is_suspect(),
-            is_rereading: host.device.rereading.is_due(io.disk),
+            is_rereading: host.rereading.is_due(io.disk),
             ram_capacity: host.ram.capacity() as u64,
             ram_used: host.ram.used_frames() as u64,
             ram_blocks: host.ram.occupied() as u64,

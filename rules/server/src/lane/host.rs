@@ -15,13 +15,14 @@ use onecopy_wire::{BlockAddr, LaneId, Member, ServerId, ShardId, Time, Token};
 
 use crate::cache::Ram;
 use crate::disk::Disk;
-use crate::health::device::Device;
-use crate::health::presence::Presence;
-use crate::health::reach::Echoes;
+use crate::health::Health;
+use crate::lane::disk_work::DiskWork;
 use crate::lane::siblings::Siblings;
+use crate::repair::rereading::Rereading;
 use crate::replication::copy_window::Budget;
 use crate::replication::partner::Partner;
 use crate::replication::partners::Partners;
+use crate::replication::presence::Presence;
 use crate::replication::witness::FloorReports;
 use crate::sessions::Nodes;
 use crate::{Arena, ServerNet};
@@ -50,9 +51,10 @@ pub(crate) struct Host {
     pub volumes: Volumes,
     pub presence: Presence,
     pub ram: Ram,
-    pub device: Device,
+    pub work: DiskWork,
+    pub health: Health,
+    pub rereading: Rereading,
     pub nodes: Nodes,
-    pub echoes: Echoes,
     pub partners: Partners,
     pub floor_reports: FloorReports,
     pub counters: Counters,
@@ -95,9 +97,10 @@ impl Host {
             volumes: map.volumes.clone(),
             presence: Presence::new(&map.servers),
             ram: Ram::new(arena, &map.volumes, map.shards.len()),
-            device: Device::new(),
+            work: DiskWork::new(),
+            health: Health::default(),
+            rereading: Rereading::default(),
             nodes: Nodes::default(),
-            echoes: Echoes::default(),
             partners: Partners::default(),
             floor_reports: FloorReports::default(),
             counters: Counters::default(),
@@ -113,9 +116,8 @@ impl Host {
     pub fn tick(&mut self, now: Time) {
         self.stalls.tick(now);
         self.siblings.tick(now);
-        self.device.measure_lag(now, &self.stalls, self.siblings.disk());
         self.nodes.tick(now);
-        self.echoes.tick(now, &self.stalls, |conn| self.nodes.is_open(conn));
+        self.review_health(now);
         self.floor_reports.is_due = true;
         self.review_due = true;
     }
@@ -163,14 +165,14 @@ pub(crate) struct Cx<'a> {
 impl Cx<'_> {
     /// Takes in a list of volumes, and starts to drop the blocks that it no longer allows.
     pub fn adopt_volumes(&mut self, heard: Volumes) {
-        let Host { ram, volumes, device, nodes, .. } = self.host;
+        let Host { ram, volumes, work, nodes, .. } = self.host;
         if let Some(old) = merge_volumes(volumes, heard) {
             let mut sizes =
                 old.by_id.iter().filter_map(|(id, it)| Some((it, volumes.by_id.get(id)?)));
             if sizes.any(|(old, new)| old.blocks != new.blocks) {
                 nodes.note_resize(volumes.revision);
             }
-            device.purge_due = true;
+            work.note_volumes_changed();
             ram.set_limits(volumes);
             let staged = self.host.ram.all_staged().map(|it| it.addr);
             let barred = Vec::from_iter(staged.filter(|&addr| !self.host.caches(addr)));
@@ -202,7 +204,7 @@ impl Cx<'_> {
 
     /// Sends on a link, unless this server plays dead because its disk hangs.
     pub fn tell_peer(&mut self, peer: ServerLane, message: &PeerMessage<'_>) {
-        if !self.host.device.is_hung {
+        if !self.host.health.disk().is_hung() {
             self.net.to_peer(peer, message);
         }
     }

@@ -14,7 +14,7 @@ use crate::shard::{Role, Shard};
 
 impl Shards {
     pub(crate) fn on_loaded(&mut self, cx: &mut Cx<'_>, tag: u64, loaded: Loaded<'_>) {
-        let (load, is_overtaken) = cx.host.device.finish_load(cx.now, tag);
+        let (load, is_overtaken) = cx.host.work.finish_load(cx.now, tag);
         if let Purpose::ReadBack { is_confirmed } = load.purpose {
             if let Some(shard) = self.of(load.addr) {
                 shard.on_read_back(cx, (load.addr, load.version), loaded, is_confirmed);
@@ -75,7 +75,7 @@ impl Shards {
             shard.walk_damaged(cx);
             shard.scrub.tick(cx, &shard.entry);
         }
-        if cx.host.device.has_time() {
+        if cx.host.work.has_time() {
             cx.read_on_trial(self.by_id.values().map(|shard| &shard.entry));
         }
         cx.gauge_disk(self.by_id.values().map(|shard| &shard.entry));

@@ -21,7 +21,7 @@ pub(crate) struct Shards {
 impl Shards {
     pub fn new(cx: &mut Cx<'_>, map: &ClusterMap) -> Self {
         if cx.disk.needs_rereading() {
-            cx.host.device.rereading.resume();
+            cx.host.rereading.resume();
         }
         let (by_id, leftovers) = Default::default();
         let mut shards = Self { by_id, entries: map.shards.clone(), leftovers };

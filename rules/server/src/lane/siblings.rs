@@ -11,8 +11,8 @@ use onecopy_map_rules::majority_lease::KnownTerm;
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::{LaneId, Member, ServerId, Time};
 
-use crate::health::device::WriteComparison;
-use crate::health::reach::Reach;
+use crate::health::Reach;
+use crate::health::WriteComparison;
 use crate::repair::rereading::RereadingProgress;
 
 /// An older report says nothing of the present.
@@ -34,7 +34,7 @@ pub struct LaneReport {
     pub(crate) disk: DiskHealth,
     pub(crate) rereading: RereadingProgress,
     pub(crate) is_catching_up: bool,
-    /// See [`Presence::cleared_at`](crate::health::presence::Presence::cleared_at).
+    /// See [`Presence::cleared_at`](crate::replication::presence::Presence::cleared_at).
     pub(crate) cleared_at: u64,
     /// It draws on the budget for resyncs.
     pub(crate) is_copying: bool,

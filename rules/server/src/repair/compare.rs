@@ -23,7 +23,7 @@ impl Mirror {
             && cx.disk.checksum(self.shard, addr) == Some(sample.checksum)
         {
             // Nobody waits for this, and the disk's own scrub holds the bytes to that checksum.
-        } else if !cx.host.device.is_swamped() {
+        } else if !cx.host.work.is_swamped() {
             let purpose = Purpose::Compare(sample);
             cx.load(self.shard, Load { addr, version, term: self.term, purpose });
         }

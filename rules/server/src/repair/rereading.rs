@@ -85,7 +85,7 @@ fn progress_of(siblings: &Siblings) -> impl Iterator<Item = RereadingProgress> {
 impl Cx<'_> {
     /// Whether the disk may well have damage that nobody has met.
     pub fn may_hide_damage(&self) -> bool {
-        self.disk.is_suspect() || self.host.device.rereading.is_due(self.disk)
+        self.disk.is_suspect() || self.host.rereading.is_due(self.disk)
     }
 
     /// A block that was not known to be damaged could not be read.
@@ -102,13 +102,13 @@ impl Cx<'_> {
 
     /// The disk is all that is left of a shard. One pass in this process is enough.
     pub fn doubt_disk(&mut self) {
-        if self.host.device.rereading.progress.begun == 0 && Guard::OldDiskIsReread.holds() {
+        if self.host.rereading.progress.begun == 0 && Guard::OldDiskIsReread.holds() {
             self.want_rereading();
         }
     }
 
     fn want_rereading(&mut self) {
-        self.host.device.rereading.is_wanted = true;
+        self.host.rereading.is_wanted = true;
         self.disk.set_needs_rereading(true);
     }
 
@@ -116,7 +116,7 @@ impl Cx<'_> {
     pub fn reread<'a>(&mut self, entries: impl Iterator<Item = &'a ShardEntry> + Clone) {
         // Every lane takes part in a pass, and one speaks for all.
         let is_first = self.host.lane.0 == 0;
-        let rereading = &mut self.host.device.rereading;
+        let rereading = &mut self.host.rereading;
         if rereading.begin(self.disk.is_suspect(), &self.host.siblings) {
             if is_first {
                 tracing::warn!("some blocks are damaged or in doubt; reading all the others too");
@@ -127,8 +127,8 @@ impl Cx<'_> {
             return;
         }
         let unfinished = entries.filter(|entry| self.reread_shard(entry)).count();
-        let is_reading = self.host.device.is_loading(|it| it.purpose == Purpose::Reread);
-        let rereading = &mut self.host.device.rereading;
+        let is_reading = self.host.work.is_loading(|it| it.purpose == Purpose::Reread);
+        let rereading = &mut self.host.rereading;
         if unfinished == 0 && !is_reading {
             rereading.progress.read = rereading.progress.begun;
         }
@@ -145,24 +145,24 @@ impl Cx<'_> {
     pub fn reread_shard(&mut self, &ShardEntry { shard, term, .. }: &ShardEntry) -> bool {
         let damage = self.disk.damage(shard);
         // Lost blocks are no work under way, unless the disk would only go on to fail the rest.
-        let lost = if self.host.device.failed_reads.fails_now { 0 } else { damage.lost };
+        let lost = if self.host.health.disk().reads().fails_now() { 0 } else { damage.lost };
         let reading =
             self.host.siblings.fresh().filter(|it| it.rereading.read < it.rereading.begun);
         let rate = self.host.settings.resync_blocks_per_s.div_ceil(1 + reading.count() as u32);
-        let mut unread = self.host.device.rereading.unread.remove(&shard);
+        let mut unread = self.host.rereading.unread.remove(&shard);
         while let Some(cursor) = unread
             && damage.damaged - lost < BACKLOG
-            && self.host.device.has_time()
-            && self.host.device.rereading.budget.allows(self.now, rate)
+            && self.host.work.has_time()
+            && self.host.rereading.budget.allows(self.now, rate)
         {
             let blocks;
             (blocks, unread) = cursor.take(self, shard, BATCH);
-            self.host.device.rereading.budget.spend(blocks.len().max(1) as f64);
+            self.host.rereading.budget.spend(blocks.len().max(1) as f64);
             for Stored { addr, version, .. } in blocks {
                 self.load(shard, Load { addr, version, term, purpose: Purpose::Reread });
             }
         }
-        self.host.device.rereading.unread.extend(unread.map(|cursor| (shard, cursor)));
+        self.host.rereading.unread.extend(unread.map(|cursor| (shard, cursor)));
         unread.is_some()
     }
 }

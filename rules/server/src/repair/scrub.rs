@@ -36,7 +36,7 @@ impl Scrub {
             matches!(load.purpose, Purpose::Scrub(None) | Purpose::MirrorScrub)
                 && load.addr.shard(cx.host.shard_count) == shard
         };
-        self.is_reading = self.is_reading && cx.host.device.is_loading(is_own);
+        self.is_reading = self.is_reading && cx.host.work.is_loading(is_own);
         if !self.is_reading {
             cx.disk.set_scrub_place(shard, place);
             self.step(cx, entry, &mut place);
@@ -53,7 +53,7 @@ impl Scrub {
         };
         let (gap, mut room) = (cx.host.settings.scrub_period / REGIONS as u32, STEP);
         for _ in 0..REGIONS {
-            if room == 0 || place.waited < gap || !cx.host.device.has_time() {
+            if room == 0 || place.waited < gap || !cx.host.work.has_time() {
                 return;
             }
             let mut cursor = Cursor { region: place.region, from: place.from };

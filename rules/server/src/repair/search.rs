@@ -170,7 +170,7 @@ impl Repairs {
                 return None;
             }
             // A disk that reads nothing may come back with the only right copy.
-            if !search.is_rotten && !cx.host.device.failed_reads.reads_others() {
+            if !search.is_rotten && !cx.host.health.disk().reads().reads_others() {
                 return Some((self.searches.remove(&wanted)?.loads, Err(LoadFailure::NoAnswer)));
             }
         }

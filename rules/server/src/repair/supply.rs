@@ -30,7 +30,7 @@ impl Cx<'_> {
         } else {
             Purpose::Supply { to, is_confirmed: !condition.is_unconfirmed }
         };
-        if !self.host.device.is_swamped() {
+        if !self.host.work.is_swamped() {
             self.load(entry.shard, Load { addr, version, term: entry.term, purpose });
         }
     }

@@ -23,7 +23,7 @@ impl Server {
         self.handle(io, |shards, cx| {
             let Some(partner) = cx.host.partners.links.get_mut(&peer) else { return };
             partner.heard = cx.now;
-            if let Some(sender) = partner.link.filter(|_| !cx.host.device.is_hung) {
+            if let Some(sender) = partner.link.filter(|_| !cx.host.health.disk().is_hung()) {
                 shards.on_peer_message(cx, peer, sender, message);
             }
         });
@@ -45,11 +45,11 @@ impl Shards {
         (partner.beat_due, partner.beat_sent) = (false, cx.now);
         let is_news = partner.roster_sent.replace(roster_revision) != Some(roster_revision);
         let (disk_full, is_leaving) = (cx.disk.is_full(), cx.host.leaving_since.is_some());
-        let disk_speed = cx.host.device.speed(cx.now);
+        let disk_speed = cx.host.health.disk().speed(cx.now);
         // A new process may not yet have met the partners that it must catch up with.
         let fit_to_lead = !disk_full
             && !is_leaving
-            && cx.host.device.is_fit_to_lead()
+            && cx.host.health.disk().is_fit_to_lead()
             && cx.now - cx.host.started > SUSPECT
             && !self.by_id.values().any(|shard| shard.is_catching_up(cx))
             && !cx.host.siblings.fresh().any(|report| report.is_catching_up);
@@ -73,12 +73,12 @@ impl Shards {
             roster_revision,
             roster: is_news.then(|| cx.host.nodes.ids()),
             disk_full,
-            fails_reads: cx.host.device.failed_reads.is_failing,
+            fails_reads: cx.host.health.disk().reads().is_failing(),
             may_hide_damage: cx.may_hide_damage(),
             disk_speed,
-            read_times: cx.host.device.read_times(),
-            reads_queue: cx.host.device.wants_comparing(),
-            write_times: cx.host.device.write_times(),
+            read_times: cx.host.health.disk().read_times(),
+            reads_queue: cx.host.health.disk().wants_comparing(),
+            write_times: cx.host.health.disk().write_times(),
             fit_to_lead,
             is_leaving,
         }

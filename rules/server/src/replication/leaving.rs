@@ -53,7 +53,7 @@ impl Server {
         let mut paired = self.shards.by_id.values().filter(|shard| {
             shard.entry.mirror.is_some() && shard.entry.in_sync().any(|member| member == host.me)
         });
-        host.device.is_hung
+        host.health.disk().is_hung()
             || now - since > HAND_OVER_TIMEOUT + listing_time(&host.ram)
             || !paired.any(|shard| host.can_relieve(&shard.entry))
     }

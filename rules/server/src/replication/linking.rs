@@ -70,8 +70,8 @@ impl Shards {
         self.drop_unneeded_links(cx);
         // A server whose disk hangs ignores its partners, so its links cannot go on afterwards.
         let host = &mut *cx.host;
-        let hang_changed = host.device.check_progress(&host.stalls, host.siblings.disk());
-        if hang_changed && host.device.is_hung {
+        let hang_changed = host.check_disk_progress();
+        if hang_changed && host.health.disk().is_hung() {
             tracing::warn!("the disk has stopped answering; leaving the shards to the partners");
         }
         let late =

@@ -14,4 +14,5 @@ pub(crate) mod losses;
 pub(crate) mod majority_lease;
 pub(crate) mod partner;
 pub(crate) mod partners;
+pub(crate) mod presence;
 pub(crate) mod witness;

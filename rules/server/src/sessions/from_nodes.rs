@@ -105,7 +105,7 @@ impl Shards {
                 }
             }
             ToServer::Renew { asked, volumes_revision } => {
-                cx.host.echoes.note_renewal(cx.now, sender.conn);
+                cx.host.health.note_renewal(cx.now, sender.conn);
                 cx.tell_of_deletions(sender.conn, volumes_revision);
                 self.on_renew(cx, sender, asked);
             }

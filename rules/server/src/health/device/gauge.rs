@@ -73,7 +73,7 @@ impl Gauge {
 impl Cx<'_> {
     /// Starts a batch of reads, if one is due.
     pub fn gauge_disk<'a>(&mut self, entries: impl Iterator<Item = &'a ShardEntry>) {
-        let (device, stalls) = (&mut self.host.device, &self.host.stalls);
+        let (device, work, stalls) = (&self.host.health.device, &self.host.work, &self.host.stalls);
         let mut partners = self.host.partners.links.values();
         // Reads of a disk behind flash would fill the flash with blocks that nobody wants.
         let is_wanted = device.read_times()[1].is_none()
@@ -81,18 +81,20 @@ impl Cx<'_> {
                 it.reads_queue && it.read_times[1].is_none() && it.live(stalls).is_some()
             });
         if !is_wanted
-            || !device.has_time_ahead()
-            || device.loads.values().any(|(load, _)| load.purpose == Purpose::Trial)
+            || !work.has_time_ahead(device)
+            || work.is_loading(|load| load.purpose == Purpose::Trial)
         {
             return;
         }
         let mut entries = Vec::from_iter(entries);
-        let (mut left, first) = (device.gauge.next_batch(self.now), device.gauge.shard);
+        let gauge = &mut self.host.health.device.gauge;
+        let (mut left, first) = (gauge.next_batch(self.now), gauge.shard);
         entries.sort_by_key(|entry| (entry.shard < first, entry.shard));
         for &&ShardEntry { shard, term, .. } in &entries {
             let list =
                 |at: Cursor| self.disk.list(shard, at.region, at.from, STRIPE_BLOCKS as usize);
-            for Stored { addr, version, .. } in self.host.device.gauge.pick(shard, &mut left, list)
+            for Stored { addr, version, .. } in
+                self.host.health.device.gauge.pick(shard, &mut left, list)
             {
                 self.load(shard, Load { addr, version, term, purpose: Purpose::Trial });
             }

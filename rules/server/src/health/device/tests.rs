@@ -12,6 +12,12 @@ struct Watched {
     other_lanes: DiskHealth,
 }
 
+impl Device {
+    fn note_durable(&mut self, now: Time, ticket: Ticket) {
+        (self.work.durable, self.work.writes_moved) = (ticket, now);
+    }
+}
+
 fn at_rate(rate: u32) -> ReadTimes {
     [Some(Duration::from_secs(1) / rate), None]
 }
@@ -28,9 +34,7 @@ impl Watched {
     }
 
     fn begin_read(&mut self) {
-        let (addr, version, term) = Default::default();
-        let load = Load { addr, version, term, purpose: Purpose::Probe };
-        self.device.loads.insert(0, (load, self.now));
+        self.device.work.oldest_load = Some(self.now);
     }
 
     /// A queue of reads goes on at `rate` a second, beside a partner that does `partners_rate`.
@@ -56,10 +60,10 @@ impl Watched {
             }
             while commit_ends <= now {
                 device.queueing.commits.add(GROUP, took);
-                device.note_durable(now, Ticket(device.durable.0 + u64::from(GROUP)));
+                device.note_durable(now, Ticket(device.work.durable.0 + u64::from(GROUP)));
                 commit_ends = commit_ends + took;
             }
-            device.staged = Ticket(device.durable.0 + 2048);
+            device.work.staged = Ticket(device.work.durable.0 + 2048);
             device.compare_writes(now, partners.iter().copied());
         });
         slow_after
@@ -68,7 +72,7 @@ impl Watched {
     fn read_for(&mut self, time: Duration) {
         self.begin_read();
         self.run(time, |_, _| {});
-        self.device.finish_load(self.now, 0);
+        (self.device.work.oldest_load, self.device.work.loads_moved) = (None, self.now);
     }
 }
 
@@ -76,7 +80,7 @@ impl Watched {
 fn time_in_the_servers_own_queues_is_no_lag_but_ends_reading_ahead() {
     let mut it = Watched::default();
     it.begin_read();
-    it.device.staged = Ticket(1);
+    it.device.work.staged = Ticket(1);
     it.run(2 * DISK_PATIENCE, |device, now| {
         device.queueing = Queueing { reads_until: now, writes_until: now, ..Default::default() };
     });
@@ -102,7 +106,7 @@ fn a_record_of_the_map_that_hangs_silences_no_lane_that_is_in_sync() {
     (it.device.recording_since, it.device.is_in_sync) = (Some(it.now), true);
     it.run(2 * DISK_PATIENCE, |_, _| {});
     it.device.check_progress(&it.stalls, DiskHealth::default());
-    assert!(!it.device.is_hung && !it.device.may_judge(ReadTimes::default()));
+    assert!(!it.device.is_hung() && !it.device.may_judge(ReadTimes::default()));
     assert_eq!(it.device.speed(it.now), DiskSpeed::Slow);
 }
 
@@ -127,7 +131,7 @@ fn wait_until_dropped(partners_rate: u32) -> Option<Duration> {
     while slow.now - Time::ZERO < Duration::from_secs(20) {
         slow.run(TICK, |device, now| {
             let busy = now - Time::ZERO;
-            device.loads.get_mut(&0).unwrap().1 = Time::ZERO + busy * 150 / 250;
+            device.work.oldest_load = Some(Time::ZERO + busy * 150 / 250);
             let has_queue = busy * (250 - 150) > Duration::from_secs(DEVICE_DEPTH.into());
             let service = Service { reads: (busy * 150).as_secs(), busy, has_queue };
             let reads_until = Time::ZERO + busy.saturating_sub(Duration::from_secs(256) / 150);
@@ -196,14 +200,14 @@ fn a_lane_that_hears_only_an_idle_partner_goes_by_the_partners_of_the_other_lane
 #[test]
 fn a_write_that_waits_behind_other_lanes_commits_shows_no_hung_disk_until_those_stop() {
     let (mut it, partners) = (Watched::default(), [writing(600, 15)]);
-    it.device.staged = Ticket(1);
+    it.device.work.staged = Ticket(1);
     let mut has_failed_after = |blocks| {
         it.run(2 * DISK_PATIENCE, |device, now| {
             device.queueing.commits.add(blocks, TICK);
             device.compare_writes(now, partners.into_iter());
         });
         it.device.check_progress(&it.stalls, DiskHealth::default());
-        [it.device.is_hung, it.device.speed(it.now) == DiskSpeed::Slow]
+        [it.device.is_hung(), it.device.speed(it.now) == DiskSpeed::Slow]
     };
     assert_eq!([15, 0].map(&mut has_failed_after), [[false; 2], [true; 2]]);
 }
@@ -267,7 +271,7 @@ fn a_disk_that_has_recovered_from_slow_reads_judges_only_one_that_is_far_slower(
 #[test]
 fn a_disk_that_has_recovered_from_a_slow_sync_judges_at_once() {
     let mut it = Watched::default();
-    it.device.staged = Ticket(1);
+    it.device.work.staged = Ticket(1);
     it.run(DISK_PATIENCE + 2 * TICK, |_, _| {});
     assert_eq!(it.device.speed(it.now), DiskSpeed::Slow);
     it.run(TICK, |device, now| device.note_durable(now, Ticket(1)));

@@ -40,8 +40,8 @@ impl Cx<'_> {
         if host.partners.with(server).all(|(_, it)| it.live(&host.stalls).is_none()) {
             return host.partners.note_complaint(self.now, node, server, shards);
         }
-        let is_on_its_way = host.echoes.is_owed_by(conn);
-        let it = host.echoes.complainants.entry(conn).or_default();
+        let is_on_its_way = host.health.echoes.is_owed_by(conn);
+        let it = host.health.echoes.complainants.entry(conn).or_default();
         if it.has_echoed_within(PROOF_LIFE, self.now) {
             host.partners.note_complaint(self.now, node, server, shards);
         }
@@ -54,7 +54,7 @@ impl Cx<'_> {
     }
 
     pub(super) fn believe_complainant(&mut self, conn: ConnId) {
-        if let Some(it) = self.host.echoes.complainants.get_mut(&conn)
+        if let Some(it) = self.host.health.echoes.complainants.get_mut(&conn)
             && let Some((node, server, shards)) = it.pending.take()
         {
             it.echoed = Some(self.now);

@@ -72,7 +72,7 @@ impl Primary {
 impl Cx<'_> {
     /// Whether the disk has time for a read ahead. If not, that counts as dropped.
     pub(in crate::primary) fn may_read_ahead(&mut self) -> bool {
-        let has_time = self.host.device.has_time_ahead();
+        let has_time = self.host.work.has_time_ahead(self.host.health.disk());
         self.host.counters.reads_ahead_dropped += u64::from(!has_time);
         has_time
     }

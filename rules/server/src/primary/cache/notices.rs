@@ -58,7 +58,7 @@ impl Primary {
             None if populates => {
                 let may_reload =
                     cx.host.settings.population != Population::Ship && cx.host.reloads(addr);
-                let is_queued = may_reload && cx.host.device.queue_reload(addr);
+                let is_queued = may_reload && cx.host.work.queue_reload(addr);
                 cx.host.counters.dropped_overload += u64::from(!is_queued);
             }
             None => {}
@@ -108,14 +108,14 @@ impl Primary {
 
     /// Reloads some of what the previous primary had in RAM.
     pub(in crate::primary) fn warm_up(&mut self, cx: &mut Cx<'_>) {
-        let step = WARM_STEP.min(cx.host.device.reload_room() / 2).min(self.warm.len());
+        let step = WARM_STEP.min(cx.host.work.reload_room() / 2).min(self.warm.len());
         for (addr, reads) in self.warm.drain(self.warm.len() - step..) {
             if addr.shard(cx.host.shard_count) == self.shard
                 && cx.host.caches(addr)
                 && cx.host.reloads(addr)
             {
                 cx.host.ram.inherit(addr, reads);
-                cx.host.device.queue_reload(addr);
+                cx.host.work.queue_reload(addr);
             }
         }
         if self.warm.is_empty() {

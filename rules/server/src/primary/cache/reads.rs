@@ -7,7 +7,7 @@ use onecopy_wire::session::{Demand, Failure, Reply, Source};
 use onecopy_wire::{BlockAddr, Checksum, Content, UNREAD, Version};
 
 use crate::cache::Resident;
-use crate::health::device::ZEROS;
+use crate::lane::disk_work::ZEROS;
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
 use crate::primary::Primary;
@@ -61,7 +61,7 @@ impl Primary {
         if !self.may_show(cx.now, version) {
             return cx.turn_away(caller, Reply::Busy);
         }
-        if cx.host.device.is_swamped() {
+        if cx.host.work.is_swamped() {
             cx.host.counters.busy += 1;
             return cx.reply(caller, None, Reply::Busy);
         }

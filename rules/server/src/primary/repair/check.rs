@@ -113,7 +113,7 @@ impl Primary {
         self.begin_pass(cx, has_mirror);
         while let Some(pass) = &mut self.check.pass
             && pass.batch.as_ref().is_none_or(|batch| cx.now - batch.began > BATCH_TIMEOUT)
-            && cx.host.device.has_time()
+            && cx.host.work.has_time()
             && cx.may_copy()
         {
             let (mut blocks, end) = pass.done.take(cx, self.shard, BATCH);

@@ -106,7 +106,7 @@ impl Primary {
     /// first, which makes any move.
     fn should_partner_lead(&self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
         let partner = cx.host.partners.of(self.shard, self.partner);
-        let fails_reads = cx.host.device.failed_reads.is_failing;
+        let fails_reads = cx.host.health.disk().reads().is_failing();
         let is_first = entry.home[0] == self.partner;
         if fails_reads != partner.fails_reads {
             if entry.newcomer.is_some() { is_first } else { fails_reads }

@@ -15,7 +15,7 @@ use onecopy_wire::{BlockAddr, Time, Version};
 use rustc_hash::FxHashMap;
 
 use crate::ConnId;
-use crate::health::device::ZEROS;
+use crate::lane::disk_work::ZEROS;
 use crate::lane::host::Cx;
 use crate::primary::cache::transits::Use;
 use crate::primary::{Phase, Primary};

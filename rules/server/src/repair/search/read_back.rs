@@ -30,7 +30,7 @@ impl Cx<'_> {
             self.store_repair(shard, (addr, version), content, is_confirmed);
             return false;
         };
-        if self.host.device.is_swamped() {
+        if self.host.work.is_swamped() {
             return false;
         }
         let (term, purpose) = (self.disk.state(shard).term, Purpose::ReadBack { is_confirmed });

@@ -64,8 +64,11 @@ impl Cx<'_> {
         }
         let mapped = presence.servers.standing(me);
         let standing = self.own_standing(mapped);
-        let may_return =
-            || self.host.siblings.all_run() && !self.host.device.is_hung && !self.disk.is_full();
+        let may_return = || {
+            self.host.siblings.all_run()
+                && !self.host.health.disk().is_hung()
+                && !self.disk.is_full()
+        };
         if standing != mapped && (!mapped.is_given_up() || may_return()) {
             let change = Change::Standing(me, standing);
             let others = self.host.siblings.fresh().map(|report| report.cleared_at);

@@ -1,0 +1,239 @@
+//! The records and reads that a lane has given its disk.
+
+use std::collections::VecDeque;
+use std::sync::LazyLock;
+
+use onecopy_protocol::known_map::is_deleted;
+use onecopy_wire::peer::Record;
+use onecopy_wire::{BlockAddr, Content, ShardId, Time, Version, ZERO_BLOCK};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::disk::{Intact, ShardState, Ticket};
+use crate::health::Device;
+use crate::lane::host::Cx;
+use crate::lane::purpose::{Load, Purpose};
+
+/// Past this many loads, reads are pushed back.
+const MAX_LOADS: usize = 8192;
+/// Past this many loads, reloads wait, so that they never queue ahead of a caller for long.
+const RELOAD_BELOW: usize = 64;
+/// Past this many loads, nothing is read ahead.
+const READ_AHEAD_BELOW: usize = 256;
+/// The length of the population queue.
+const MAX_RELOADS: usize = 1024;
+
+/// An unwritten block.
+pub(crate) static ZEROS: LazyLock<Content<'static>> = LazyLock::new(|| Content::of(&ZERO_BLOCK));
+
+/// How far the disk has come with a lane's work.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Progress {
+    pub staged: Ticket,
+    pub durable: Ticket,
+    /// When the oldest load that is under way began.
+    pub oldest_load: Option<Time>,
+    pub writes_moved: Time,
+    pub loads_moved: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct DiskWork {
+    staged: Ticket,
+    durable: Ticket,
+    /// With when each began.
+    loads: FxHashMap<u64, (Load, Time)>,
+    last_tag: u64,
+    /// The loads whose blocks have been repaired since they began.
+    overtaken: FxHashSet<u64>,
+    reloads: VecDeque<BlockAddr>,
+    /// When each kind of work last made progress, or began.
+    writes_moved: Time,
+    loads_moved: Time,
+    /// As of the last commit.
+    was_full: bool,
+    /// The disk may hold blocks of deleted volumes.
+    purge_due: bool,
+}
+
+impl DiskWork {
+    pub fn new() -> Self {
+        Self { purge_due: true, ..Self::default() }
+    }
+
+    pub fn note_durable(&mut self, now: Time, ticket: Ticket) {
+        if ticket > self.durable {
+            (self.durable, self.writes_moved) = (ticket, now);
+        }
+    }
+
+    /// Also says whether a repair has overtaken it.
+    pub fn finish_load(&mut self, now: Time, tag: u64) -> (Load, bool) {
+        self.loads_moved = now;
+        let (load, _) = self.loads.remove(&tag).expect("each load finishes once");
+        (load, !self.overtaken.is_empty() && self.overtaken.remove(&tag))
+    }
+
+    /// The block has new bytes at the version that it had.
+    fn note_repair(&mut self, addr: BlockAddr) {
+        let is_overtaken = |load: &Load| {
+            load.addr == addr && !load.purpose.is_of_replaced() && load.purpose != Purpose::Probe
+        };
+        let loads = self.loads.iter().filter(|(_, (load, _))| is_overtaken(load));
+        self.overtaken.extend(loads.map(|(&tag, _)| tag));
+    }
+
+    pub fn is_swamped(&self) -> bool {
+        self.loads.len() >= MAX_LOADS
+    }
+
+    pub fn is_loading(&self, is_meant: impl Fn(&Load) -> bool) -> bool {
+        self.loads.values().any(|(load, _)| is_meant(load))
+    }
+
+    /// Whether work that nobody waits for would not queue ahead of a caller for long.
+    pub fn has_time(&self) -> bool {
+        self.loads.len() < RELOAD_BELOW
+    }
+
+    pub fn has_time_ahead(&self, device: &Device) -> bool {
+        self.loads.len() < READ_AHEAD_BELOW && device.has_time_ahead()
+    }
+
+    /// How many blocks the population queue holds.
+    pub fn reloads_queued(&self) -> usize {
+        self.reloads.len()
+    }
+
+    /// How many more blocks the population queue takes.
+    pub fn reload_room(&self) -> usize {
+        MAX_RELOADS - self.reloads.len()
+    }
+
+    /// Says whether there was room.
+    pub fn queue_reload(&mut self, addr: BlockAddr) -> bool {
+        let has_room = self.reload_room() > 0;
+        self.reloads.extend(has_room.then_some(addr));
+        has_room
+    }
+
+    pub fn next_reload(&mut self) -> Option<BlockAddr> {
+        self.has_time().then(|| self.reloads.pop_front())?
+    }
+
+    /// Says whether that is news.
+    pub fn note_fullness(&mut self, is_full: bool) -> bool {
+        std::mem::replace(&mut self.was_full, is_full) != is_full
+    }
+
+    pub fn note_volumes_changed(&mut self) {
+        self.purge_due = true;
+    }
+
+    pub fn progress(&self) -> Progress {
+        let Self { staged, durable, writes_moved, loads_moved, .. } = *self;
+        let oldest_load = self.loads.values().map(|&(_, began)| began).min();
+        Progress { staged, durable, oldest_load, writes_moved, loads_moved }
+    }
+}
+
+impl Cx<'_> {
+    /// Starts to make a record durable, without showing it to readers.
+    pub fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
+        let ticket = self.disk.stage(shard, record);
+        self.note_staged(ticket)
+    }
+
+    /// Stages a missing version and publishes it at once.
+    pub fn apply_missing(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
+        let ticket = self.disk.stage_missing(shard, addr, version);
+        self.publish(ticket, addr);
+        self.note_staged(ticket)
+    }
+
+    fn note_staged(&mut self, ticket: Ticket) -> Ticket {
+        let work = &mut self.host.work;
+        assert!(ticket > work.staged, "tickets rise");
+        if work.staged <= work.durable {
+            work.writes_moved = self.now;
+        }
+        work.staged = ticket;
+        ticket
+    }
+
+    pub fn publish(&mut self, ticket: Ticket, addr: BlockAddr) {
+        self.disk.publish(ticket);
+        self.host.work.purge_due |= is_deleted(&self.host.volumes, addr);
+    }
+
+    /// Stages a record and publishes it at once.
+    pub fn apply(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
+        if let Record::Copy { addr, version, .. } = *record
+            && self.disk.version(shard, addr) == version
+        {
+            self.host.work.note_repair(addr);
+        }
+        let ticket = self.stage(shard, record);
+        if let Record::Write { addr, .. } | Record::Copy { addr, .. } = *record {
+            self.publish(ticket, addr);
+        }
+        ticket
+    }
+
+    /// As [`Self::apply`], unless the record has bytes that fail their checksum. Returns those too.
+    pub fn apply_if_intact(
+        &mut self,
+        shard: ShardId,
+        record: &Record<'_>,
+    ) -> Option<(Ticket, Option<Intact>)> {
+        let (Record::Write { content: Some(content), .. }
+        | Record::Copy { content: Some(content), .. }) = *record
+        else {
+            return Some((self.apply(shard, record), None));
+        };
+        let (copy, mut record) = (self.disk.take_in(content)?, record.clone());
+        if let Record::Write { content, .. } | Record::Copy { content, .. } = &mut record {
+            *content = Some(copy.content());
+        }
+        Some((self.apply(shard, &record), Some(copy.clone())))
+    }
+
+    /// Records that the disk holds all of a shard, up to its present position.
+    pub fn mark_complete(&mut self, shard: ShardId) -> Ticket {
+        let &ShardState { position, term, .. } = self.disk.state(shard);
+        self.stage(shard, &Record::Mark { position, term, complete: true, receipts: None })
+    }
+
+    pub fn is_durable(&self, ticket: Ticket) -> bool {
+        ticket <= self.host.work.durable
+    }
+
+    pub fn load(&mut self, shard: ShardId, load: Load) {
+        let tag = self.note_load(load);
+        match load.purpose.is_of_replaced() {
+            true => self.disk.read_replaced(shard, load.addr, load.version, tag),
+            false => self.disk.read(shard, load.addr, tag),
+        }
+    }
+
+    pub fn probe(&mut self) {
+        let (addr, version, term) = Default::default();
+        let tag = self.note_load(Load { addr, version, term, purpose: Purpose::Probe });
+        self.disk.probe(tag);
+    }
+
+    pub fn note_load(&mut self, load: Load) -> u64 {
+        let work = &mut self.host.work;
+        if work.loads.is_empty() {
+            work.loads_moved = self.now;
+        }
+        work.last_tag += 1;
+        work.loads.insert(work.last_tag, (load, self.now));
+        work.last_tag
+    }
+
+    pub fn purge_deleted_volumes(&mut self) {
+        if std::mem::take(&mut self.host.work.purge_due) {
+            self.disk.drop_volumes(&|volume| self.host.volumes.is_deleted(volume));
+        }
+    }
+}
