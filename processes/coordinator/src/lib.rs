@@ -28,6 +28,7 @@ mod listener;
 mod log_file;
 mod machine;
 mod node;
+mod obstacle;
 mod peers;
 mod permits;
 mod probes;

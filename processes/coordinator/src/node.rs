@@ -25,6 +25,7 @@ use crate::ledger::Applied;
 use crate::lineage::Lineage;
 use crate::links::{Heartbeats, Refusers};
 use crate::machine::Machine;
+use crate::obstacle::Obstacle;
 use crate::peers::{Dialler, Peer, Sender};
 use crate::probes::{self, RoundTrips};
 use crate::runs::Runs;
@@ -52,8 +53,7 @@ pub struct Node {
     /// Tells this process from an earlier one with the same id.
     pub run: u64,
     pub machine: Machine,
-    /// What keeps recovery from ending.
-    pub obstacle: Mutex<String>,
+    pub obstacle: Mutex<Obstacle>,
     /// Set while it leads and its ledger is up to date.
     pub reign: watch::Sender<Option<Reign>>,
     /// When it last took the lead, or offered it to a follower that asked.

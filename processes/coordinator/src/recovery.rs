@@ -34,6 +34,7 @@ use crate::image::Image;
 use crate::ledger::Ledger;
 use crate::lineage::{Lineage, UNRELATED};
 use crate::node::Node;
+use crate::obstacle::Obstacle;
 use crate::peers::{Peer, REPLACED, Request, rejected};
 use crate::vetting::Sightings;
 use crate::{shutdown_images, succession};
@@ -46,8 +47,6 @@ const NORMAL_WAIT: Duration = Duration::from_secs(5);
 const FOUNDING_WAIT: Duration = Duration::from_millis(500);
 
 const COMPARING: &str = "it is comparing the coordinators' logs";
-const PARTED: &str = "neither is erased; start each coordinator on its own latest directory, \
-    or stop those of the wrong history, move their directories aside, and keep them";
 
 /// What one coordinator tells a recovering one about itself.
 #[derive(Debug, Serialize, Deserialize)]
@@ -66,6 +65,8 @@ pub struct Progress {
     contradicts: bool,
     vote: Vote,
     last: LogId,
+    /// Where its snapshot ends.
+    snapshot: u64,
     sightings: Sightings,
     /// Only while it votes.
     lineage: Option<Lineage>,
@@ -99,6 +100,7 @@ impl Progress {
             contradicts: asker.is_some_and(|mark| image.contradicts(mark)),
             vote: image.vote,
             last: image.last(),
+            snapshot: image.snapshot.position(),
             sightings: node.vetted.sightings(),
             lineage: raft.and(node.vetted.relatives.lineage.get().cloned()),
             founders: node.machine.store.founders.of(node.voter_set.generation),
@@ -139,7 +141,7 @@ pub async fn recover(node: &Node) -> Image {
         started,
     };
     let mut pause = FIRST_PAUSE;
-    let mut warned = String::new();
+    let mut warned = None;
     loop {
         let obstacle = match recovery.attempt().await {
             Ok(image) => {
@@ -148,9 +150,9 @@ pub async fn recover(node: &Node) -> Image {
             }
             Err(obstacle) => obstacle,
         };
-        if started.elapsed() > NORMAL_WAIT && warned != obstacle {
+        if started.elapsed() > NORMAL_WAIT && warned.as_ref() != Some(&obstacle) {
             tracing::warn!("coordinator {} does not vote yet: {obstacle}", node.id);
-            warned.clone_from(&obstacle);
+            warned = Some(obstacle.clone());
         }
         *node.obstacle.lock() = obstacle;
         sleep(pause).await;
@@ -160,7 +162,7 @@ pub async fn recover(node: &Node) -> Image {
 
 /// Whether it waits for an operator to choose between two histories.
 pub fn has_parted(node: &Node) -> bool {
-    node.raft().is_err_and(|obstacle| obstacle.ends_with(PARTED))
+    node.raft().is_err() && node.obstacle.lock().has_parted()
 }
 
 struct Recovery<'a> {
@@ -178,7 +180,7 @@ struct Recovery<'a> {
 }
 
 impl Recovery<'_> {
-    async fn attempt(&mut self) -> Result<Image, String> {
+    async fn attempt(&mut self) -> Result<Image, Obstacle> {
         let own = Progress::of(self.node);
         let everyone = self.peers.iter_mut().chain(&mut self.outsiders);
         let mut answers = join_all(everyone.map(|peer| progress(self.node, peer, &own))).await;
@@ -204,10 +206,10 @@ impl Recovery<'_> {
         if let Some(obstacle) = without_leader
             && !self.may_do_without_leader(&answers).await
         {
-            return Err(obstacle);
+            return Err(obstacle.into());
         }
         let mut failures = answers.iter().filter_map(|answer| answer.as_ref().err());
-        if let Some(parted) = failures.find(|why| why.ends_with(PARTED)) {
+        if let Some(parted) = failures.find(|why| why.has_parted()) {
             return Err(parted.clone());
         }
         if answers.iter().any(Result::is_err) && are_founders(&own, answers.iter().flatten()) {
@@ -252,7 +254,7 @@ impl Recovery<'_> {
 
     /// The others may be a majority that commits nothing, as one has a slow link. They must all have
     /// turned from the process before this one ahead of these `answers`, or it could commit on with them.
-    async fn may_do_without_leader(&mut self, answers: &[Result<Progress, String>]) -> bool {
+    async fn may_do_without_leader(&mut self, answers: &[Result<Progress, Obstacle>]) -> bool {
         let runs = Vec::from_iter(answers.iter().flatten().map(|progress| progress.run));
         if runs.len() < answers.len() || self.started.elapsed() < NORMAL_WAIT {
             return false;
@@ -273,7 +275,7 @@ impl Recovery<'_> {
 
     async fn leaders_image(
         &mut self,
-        answers: &[Result<Progress, String>],
+        answers: &[Result<Progress, Obstacle>],
         voters: usize,
     ) -> Result<Image, String> {
         let heard = answers.iter().enumerate().filter_map(|(i, it)| Some((i, it.as_ref().ok()?)));
@@ -303,14 +305,14 @@ impl Recovery<'_> {
     }
 
     /// Of voters that refuse each other it hears only those of the most advanced, or it would join them.
-    fn choose_lineage(&mut self, answers: &mut [Result<Progress, String>]) {
+    fn choose_lineage(&mut self, answers: &mut [Result<Progress, Obstacle>]) {
         let voters = answers.iter().flatten().filter(|it| it.voting);
         let chosen = voters.max_by_key(|it| it.last).and_then(|it| it.lineage.clone());
         for (peer, answer) in self.peers.iter().zip(&mut *answers) {
             let theirs = answer.as_ref().ok().and_then(|it| it.lineage.as_ref());
             if theirs.zip(chosen.as_ref()).is_some_and(|(it, chosen)| !it.is_related_to(chosen)) {
                 let why = format!("it and another voter refuse each other: {UNRELATED}");
-                *answer = Err(failed(peer, &rejected(why)));
+                *answer = Err(failed(peer, &rejected(why)).into());
             }
         }
         let heard = || answers.iter().flatten();
@@ -351,9 +353,11 @@ impl Recovery<'_> {
         &mut self,
         own: &Progress,
         others: &[Progress],
-    ) -> Result<Image, String> {
-        let ahead = others.iter().enumerate().filter(|(_, other)| other.last > own.last);
-        let mut image: Image = match ahead.max_by_key(|(_, other)| other.last) {
+    ) -> Result<Image, Obstacle> {
+        // Of equal logs all take the latest snapshot, which leaves least to an earlier format's replay.
+        let reach = |it: &Progress| (it.last, it.snapshot);
+        let ahead = others.iter().enumerate().filter(|(_, other)| reach(other) > reach(own));
+        let mut image: Image = match ahead.max_by_key(|(_, other)| reach(other)) {
             Some((index, _)) => fetch(&mut self.peers[index], Request::Image).await?,
             None => self.node.machine.store.image().clone(),
         };
@@ -363,7 +367,9 @@ impl Recovery<'_> {
         }
         let mut marks = all().filter_map(|progress| progress.committed);
         if marks.any(|mark| !image.holds(mark)) && Guard::HistoriesStayApart.holds() {
-            return Err(format!("the coordinators' disks hold different histories; {PARTED}"));
+            return Err(Obstacle::Parted(
+                "the coordinators' disks hold different histories".into(),
+            ));
         }
         let votes = all().filter(|_| Guard::RecoveryKeepsHighestVote.holds());
         let votes = votes.map(|progress| progress.vote).chain([image.vote]);
@@ -412,25 +418,25 @@ fn check_set<'a>(image: &Image, all: impl Iterator<Item = &'a Progress>) -> Resu
 }
 
 /// Whether `image` may replace the node's own.
-pub fn check_descent(node: &Node, image: &Image) -> Result<(), String> {
+pub fn check_descent(node: &Node, image: &Image) -> Result<(), Obstacle> {
     let own = node.machine.store.image().mark();
     if own.is_none_or(|mark| image.holds(mark)) || !Guard::HistoriesStayApart.holds() {
         return Ok(());
     }
-    Err(format!("its disk holds another history than the others' map; {PARTED}"))
+    Err(Obstacle::Parted("its disk holds another history than the others' map".into()))
 }
 
 /// The progress of a peer in the same history and set. One in a newer set ends this node's generation.
-pub async fn progress(node: &Node, peer: &mut Peer, own: &Progress) -> Result<Progress, String> {
+pub async fn progress(node: &Node, peer: &mut Peer, own: &Progress) -> Result<Progress, Obstacle> {
     let progress: Progress = fetch(peer, Request::Progress(own.committed)).await?;
     let contradicts = |mark| node.machine.store.image().contradicts(mark);
     let has_parted = progress.contradicts || progress.committed.is_some_and(contradicts);
     if has_parted && Guard::HistoriesStayApart.holds() {
         let CoordinatorEntry { id, address, .. } = &peer.entry;
-        return Err(format!(
-            "coordinator {id} at {address} holds another history than coordinator {}; {PARTED}",
+        return Err(Obstacle::Parted(format!(
+            "coordinator {id} at {address} holds another history than coordinator {}",
             node.id
-        ));
+        )));
     }
     node.machine.store.founders.learn(progress.generation, &progress.founders);
     if (progress.generation, &progress.voters) != (own.generation, &own.voters) {
@@ -440,14 +446,14 @@ pub async fn progress(node: &Node, peer: &mut Peer, own: &Progress) -> Result<Pr
             succession::follow(node, peer, progress.generation).await;
         }
         let differs = format!("it takes the coordinators to be {:?}", progress.voters);
-        return Err(failed(peer, &Ended::Rejected(differs)));
+        return Err(failed(peer, &Ended::Rejected(differs)).into());
     }
     if progress.is_unrelated_to(own) {
-        return Err(failed(peer, &rejected(UNRELATED)));
+        return Err(failed(peer, &rejected(UNRELATED)).into());
     }
     node.vetted.note(peer.entry.id, progress.run, &own.sightings, &progress.sightings);
     if node.vetted.is_replaced(progress.run) {
-        return Err(failed(peer, &rejected(REPLACED)));
+        return Err(failed(peer, &rejected(REPLACED)).into());
     }
     Ok(progress)
 }

@@ -1,4 +1,7 @@
 //! Raft's log: an [`Image`] in memory, whose every change goes to the file in the same order.
+//!
+//! A stored vote also stands for a campaign in the next term: a start takes that to have happened. So a
+//! candidate's vote is durable before it is cast, and it can ask the others while its disk syncs.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::fmt::Debug;
@@ -55,7 +58,7 @@ impl Store {
             earlier_run.get_or_init(|| "its map.log is damaged".into());
         }
         let image = match found {
-            Found::Image(image) => *image,
+            Found::Image(image) => Image { vote: after_campaign(&image), ..*image },
             Found::Nothing | Found::Damaged => Image::blank(voters.clone()),
         };
         // Otherwise the disk or the file may be from before a change, and recovery finds out which.
@@ -165,6 +168,12 @@ impl Store {
     }
 }
 
+/// No less than any vote that a process can have cast while its disk held `image`. It names no
+/// coordinator, as Raft stops a leader that hears of a vote for itself that it never cast.
+fn after_campaign(image: &Image) -> Vote {
+    Vote::new(image.vote.leader_id().term + 1, u32::MAX)
+}
+
 fn writer_stopped() -> io::Error {
     io::Error::other("an earlier write to the disk failed")
 }
@@ -225,24 +234,25 @@ impl RaftLogStorage<Types> for Store {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        let edit = Edit::Vote(*vote);
-        // That the candidate has won need not be durable, as no start believes it.
-        if self.image().vote.leader_id() == vote.leader_id() {
-            let campaign = self.campaign.lock().take();
-            if let Some(stored) = campaign {
-                stored.await.map_err(|_| writer_stopped())??;
-            }
-            return self.change(editing_unsynced(edit), Box::new(drop)).await;
+        let (last, next) = (*self.image().vote.leader_id(), *vote.leader_id());
+        assert!(next >= last, "no vote is taken back");
+        let campaign = self.campaign.lock().take();
+        let is_own = self.voter == Some(next.node_id);
+        if let Some(stored) = campaign.filter(|_| is_own) {
+            stored.await.map_err(|_| writer_stopped())??;
         }
-        // A candidate stores its own vote while the others store theirs, and before it leads. If it
-        // asked only afterwards, another would have time to stand too.
-        if self.voter == Some(vote.leader_id().node_id) && !vote.is_committed() {
-            let (done, stored) = oneshot::channel();
-            *self.campaign.lock() = Some(stored);
-            return self.change(editing(edit), self.after_vote(done)).await;
+        // The file does not say that the candidate has won.
+        if next == last {
+            self.image().vote = *vote;
+            return Ok(());
         }
         let (done, stored) = oneshot::channel();
-        self.change(editing(edit), self.after_vote(done)).await?;
+        self.change(editing(Edit::Vote(*vote)), self.after_vote(done)).await?;
+        // The last vote stands for this one. If it waited, another would have time to stand too.
+        if is_own && next.term == last.term + 1 {
+            *self.campaign.lock() = Some(stored);
+            return Ok(());
+        }
         stored.await.map_err(|_| writer_stopped())?
     }
 
@@ -264,6 +274,8 @@ impl RaftLogStorage<Types> for Store {
     }
 
     async fn truncate_after(&mut self, last_kept: Option<LogId>) -> io::Result<()> {
+        let snapshot = self.image().snapshot.position();
+        assert!(last_kept.next_index() > snapshot, "a snapshot holds only committed entries");
         self.note_reach();
         self.change_durably(editing(Edit::Truncate(last_kept.next_index()))).await
     }
@@ -279,6 +291,7 @@ impl RaftLogStorage<Types> for Store {
 #[cfg(test)]
 mod tests {
     use openraft::EntryPayload;
+    use tokio::time::timeout;
 
     use super::*;
 
@@ -300,6 +313,25 @@ mod tests {
         store.image().edit(Edit::Append(entries.collect()));
         assert!(store.whole_after(at(1)).is_some());
         store
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_start_knows_of_every_vote_that_was_reported_as_saved() {
+        let on_disk =
+            || Found::Image(Image::of(Vote::new(5, 0), Ledger::blank([0, 1, 2].into())).into());
+        // A campaign and another, one that skips a term, and a vote for another.
+        for (votes, saved) in [(&[(6, 2), (7, 2)][..], 1), (&[(7, 2)], 0), (&[(6, 1)], 0)] {
+            let (writer, _hung_disk) = mpsc::channel(8);
+            let start = || Store::new(on_disk(), &[0, 1, 2].into(), writer.clone()).unwrap();
+            let mut store = Store { voter: Some(2), ..start() };
+            store.image().vote = Vote::new(5, 0);
+            for (count, &(term, id)) in votes.iter().enumerate() {
+                let vote = Vote::new(term, id);
+                let is_saved = timeout(PEER_TIMEOUT, store.save_vote(&vote)).await.is_ok();
+                assert!(!is_saved || start().image().vote >= vote, "{vote} is forgotten");
+                assert_eq!(is_saved, count < saved);
+            }
+        }
     }
 
     #[tokio::test]

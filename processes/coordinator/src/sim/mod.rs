@@ -456,6 +456,11 @@ fn a_set_that_has_ended_does_not_start_again_on_old_disks() {
 }
 
 #[test]
+fn coordinators_with_equal_logs_all_start_from_the_latest_snapshot() {
+    always(restarts::latest_snapshot);
+}
+
+#[test]
 fn recovery_covers_every_vote_and_entry_that_may_have_been_promised() {
     always(restarts::forgotten_vote);
     always(restarts::highest_vote);

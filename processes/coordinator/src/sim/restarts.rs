@@ -14,6 +14,7 @@ use super::scheduler::{self, Owner};
 use super::world::with;
 use super::{HEALING, any_size, faults, machine, operators, repeat, start};
 use crate::consensus::{LogId, Vote};
+use crate::image::Image;
 use crate::log_file::{self, Found};
 
 /// A cluster that has been calm for a while. Returns its coordinators in any order.
@@ -323,6 +324,24 @@ pub async fn highest_vote() {
     [id, third].into_iter().for_each(machine::start);
     let (vote, _) = await_vote(id).await;
     expect(vote.leader_id().term >= 1000, "votes again: in a term in which it may have voted");
+    pass();
+}
+
+/// All stop with the same log, and one has a snapshot of all of it.
+pub async fn latest_snapshot() {
+    let ids = calm(3).await;
+    let node = with(|world| world.leader()).expect("a calm cluster has a leader");
+    let (ledger, vote) = (node.machine.ledger.borrow().clone(), node.machine.store.image().vote);
+    let position = ledger.position();
+    ids.iter().copied().for_each(machine::crash);
+    restart_on(node.id, Some(log_file::encode(&Image::of(vote, ledger))));
+    ids.iter().copied().for_each(machine::start);
+    for id in ids {
+        await_vote(id).await;
+        let node = with(|world| world.machine(id).node.clone()).expect("it votes");
+        let own = node.machine.store.image().snapshot.position();
+        expect(own >= position, "replayed: entries whose result a snapshot has");
+    }
     pass();
 }
 

@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use onecopy_cluster::Interest;
-use onecopy_wire::{ServerId, ShardId};
+use onecopy_wire::map::{Change, Proposal, ShardEntry};
+use onecopy_wire::{ServerId, ShardId, Version};
 
 use crate::changes::prepare;
 use crate::harness::{Cluster, EVENTUALLY, Watcher, start_link, takeover};
@@ -58,6 +59,37 @@ fn forming_and_committing() {
     report_idle_cpu(&cluster);
     cluster.freeze(cluster.settle()[1]);
     report("the same, one frozen", (0..200).map(|_| timed(|| drop(cluster.volume_names()))));
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn floors_and_failovers() {
+    for servers in [36, 750] {
+        let cluster = Cluster::running(3, servers);
+        let (heard, hearings) = mpsc::channel();
+        let link = start_link(&cluster.file, Interest::Server(ServerId(0)), move |update| {
+            let _ = heard.send(update.shards);
+        });
+        let mut entries = link.first_map(EVENTUALLY).unwrap().shards;
+        entries.retain(|it| it.home[0] == ServerId(0));
+        let commit = |proposals: &[Proposal], is_answer: &dyn Fn(&ShardEntry) -> bool| {
+            timed(|| {
+                link.propose(link.mark().epoch, proposals);
+                while !hearings.recv_timeout(EVENTUALLY).unwrap().iter().any(is_answer) {}
+            })
+        };
+        let floors = (1..=2000).map(|floor| {
+            let (shard, change) = (entries[0].shard, Change::Floor(Version(floor)));
+            commit(&[Proposal { shard, revision: 0, change }], &|it| it.floor.0 == floor)
+        });
+        report(&format!("{servers} servers, a floor"), floors);
+        let failovers = (0..1000).map(|revision| {
+            let takeovers = entries[1..].iter().map(|it| takeover(it, revision));
+            let takeovers = Vec::from_iter(takeovers.map(|it| Proposal { revision, ..it }));
+            commit(&takeovers, &|it| it.revision > revision)
+        });
+        report(&format!("{servers} servers, a takeover of 7 shards"), failovers);
+    }
 }
 
 #[test]
@@ -125,7 +157,7 @@ fn a_thousand_links() {
     servers.iter().chain(&nodes).for_each(|link| drop(link.first_map(EVENTUALLY).unwrap()));
     println!("1,000 first maps: {:.1?}", started.elapsed());
 
-    let propose_and_wait = |entries: &[onecopy_wire::map::ShardEntry]| {
+    let propose_and_wait = |entries: &[ShardEntry]| {
         timed(|| {
             for entry in entries {
                 let link = &servers[entry.home[0].0 as usize];
