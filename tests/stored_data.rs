@@ -21,6 +21,8 @@ use tempfile::TempDir;
 const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
 /// Of a build between 317d1f6 and 0.3.0, whose rules for the map were neither's.
 const UNRELEASED: &str = "01ee0fc-killed";
+/// Coordinator 0 alone has logged an order to delete `db`.
+const DEPOSED: &str = "5184592-deposed";
 /// Where an archive has its hosts' notes, which belong among the credentials.
 const NOTES: &str = "host-notes";
 /// More than flash holds, so that both tiers have some.
@@ -34,7 +36,7 @@ macro_rules! archives {
         clusters { $($cluster:ident: $cluster_file:literal, $check:ident;)* }
         exports { $($exports:ident: $exports_file:literal;)* }
     ) => {
-        const TESTED: &[&str] = &[$($cluster_file,)* $($exports_file,)* UNRELEASED];
+        const TESTED: &[&str] = &[$($cluster_file,)* $($exports_file,)* UNRELEASED, DEPOSED];
 
         $(mod $cluster {
             #[test]
@@ -107,6 +109,11 @@ fn coordinators_convert_logs_of_different_lengths() {
         }
     };
     check_cluster("7c9d4db-killed", cut_logs, assert_whole_after_events);
+}
+
+#[test]
+fn a_restore_drops_an_order_that_a_leader_of_0_2_0_never_committed() {
+    check_cluster(DEPOSED, restore, assert_whole);
 }
 
 #[test]

@@ -161,6 +161,20 @@ def outage(cluster: Cluster, name: str) -> None:
     cluster.store(f"{name}-outage")
 
 
+def deposed(cluster: Cluster, name: str) -> None:
+    """Killed with an order to delete `db` in the log of coordinator 0 alone, as a cut-off leader leaves it."""
+    fill_db(cluster)
+    cluster.kill("server-0", "server-1")
+    logs = {(path := cluster.dir / it / "map.log"): path.read_bytes() for it in COORDINATORS}
+    cluster.run("volume delete db --yes", check=False)
+    ahead, *behind = logs
+    until(lambda: ahead.read_bytes() != logs[ahead])
+    cluster.kill(*COORDINATORS)
+    for path in behind:
+        path.write_bytes(logs[path])
+    cluster.store(f"{name}-deposed")
+
+
 def lose_writes(cluster: Cluster) -> None:
     """Server 0 takes writes alone, and then goes on from an empty disk."""
     cluster.run("volume create lost --size 1MiB")
@@ -227,7 +241,7 @@ def exports(cluster: Cluster, name: str) -> None:
     cluster.archive(f"{name}-exports", ["file", "stream"])
 
 
-KINDS = {it.__name__: it for it in [stopped, killed, outage, exports]}
+KINDS = {it.__name__: it for it in [stopped, killed, outage, deposed, exports]}
 KINDS |= {f"eventful-{it.__name__}": eventful(it) for it in [stopped, killed]}
 
 

@@ -9,7 +9,7 @@ use super::{LossReport, NewServer, Succession, VolumeEdit, VolumeRef};
 /// What an operator can ask for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Action {
-    /// As [`Self::CreateVolume`], but with compression on. Stored logs hold it.
+    /// As [`Self::CreateVolume`], but with compression on.
     CreateCompressedVolume {
         /// What to call it.
         name: String,
