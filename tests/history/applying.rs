@@ -76,9 +76,11 @@ fn a_restore_fails_on_a_full_disk_tier_and_is_finished_once_that_has_room() {
     }
     let mut cluster =
         planned(&Spec { servers: Some(2), flash_cache: Some(1 << 20), ..Spec::default() });
+    // The blocks' file stays the real one, as an open store may move blocks down from flash.
     let mut command = in_namespace(
-        "cp -a server-0/disk saved; mount -t tmpfs -o nr_inodes=32 none server-0/disk
+        "cp -al server-0/disk saved; mount -t tmpfs -o nr_inodes=32 none server-0/disk
          cp -a saved/. server-0/disk; for n in $(seq 32); do touch server-0/disk/$n || break; done
+         mount --bind saved/blocks server-0/disk/blocks
          exec \"$0\" restore apply --server 0 --data server-0 plan --cluster cluster.toml",
     );
     let output = command.arg(BINARY).current_dir(cluster.dir()).output().unwrap();
