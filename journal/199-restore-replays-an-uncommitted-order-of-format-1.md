@@ -14,11 +14,16 @@ A failed `volume delete` then cost all of 512 acknowledged writes, and a failed 
 **What failed.** The first fix also dropped the log's last change to the volumes, which nothing speaks for. But that order has nearly always committed. So a deleted volume came back, which
 `every_block_of_every_archive_reads_back_after_a_restore` caught, and the newest volume lost its name. That part was undone. Stopping at the snapshot would cost every name since.
 
-**Still open.** A name or a size can be wrong. The plan lists the volumes that it has renamed or grown, but names a risk only if a server is `uninformed`. Such a log is the same as one whose order committed.
-`volume_orders_that_a_deposed_leader_took_in_format_1_are_dropped` is expected to fail.
+**What that left open.** A name or a size could be wrong. The plan lists the volumes that it has renamed or grown, but names a risk only if a server is `uninformed`. Such a log is the same as one whose order committed.
 
-**Tests.** `blocks_are_not_left_to_be_erased_by_a_list_that_no_server_confirms`, `a_delete_or_a_shrink_in_format_1_is_doubted_until_a_server_has_seen_it` and `a_doubted_delete_or_shrink_cuts_off_no_block`.
+**Closed** (a549223f). Format 1 is no special case any more: a restore applies an entry only if it is known to have committed. The log cannot show that, but a server of 0.2.0
+synced its `map.seen` before it acted on any order, and that proves every entry up to there. So all of 0.2.0's archives restore with their names.
 
-**Cost.** With `uninformed` servers, or after an order that committed and that no server noted, a deleted volume's blocks that a disk had yet to erase come back as `recovered-ID`. An unfinished shrink is undone in the same way.
+An entry that is dropped may have committed after all. If it made a volume, the blocks come back as `recovered-ID`. If it grew one, the blocks past the old end are kept.
+
+**Tests.** `a_restore_drops_an_order_that_a_leader_of_0_2_0_never_committed` restores a cluster of 0.2.0 in which one log has `volume delete db`. Release 0.3.0 calls that volume `recovered-2`.
+Also `volume_orders_that_a_deposed_leader_took_in_format_1_are_dropped` and `no_entry_that_may_have_committed_or_not_costs_a_block`.
+
+**Cost.** An order that committed while no surveyed server listened is undone. Servers of 0.1.0 kept no `map.seen`, so volumes made since its last snapshot lose their names in a restore.
 
 Found by: a tester of `restore`, and the rest by a tester of the fix.
