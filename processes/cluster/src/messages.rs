@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+pub use onecopy_map_rules::link::KEEPALIVE;
 use onecopy_map_rules::majority_lease::{LeaseRequest, Promise};
 use onecopy_map_rules::runs::Run;
 use onecopy_map_rules::{Action, Order, Outcome, Refusal};
@@ -24,8 +25,6 @@ pub const MAX_REQUEST: usize = 64 << 10;
 pub const MAX_PROPOSALS: usize = 512;
 /// The longest frame that a coordinator sends.
 pub const MAX_REPLY: usize = 128 << 20;
-/// How often a coordinator shows an idle link that it is still there.
-pub const KEEPALIVE: Duration = Duration::from_secs(1);
 
 /// The first frame of a connection.
 pub type Hello = onecopy_wire::frame::Hello<Caller>;

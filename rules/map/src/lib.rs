@@ -6,6 +6,7 @@
 pub mod ancestry;
 mod edits;
 pub mod last_known;
+pub mod link;
 mod loss;
 pub mod majority_lease;
 mod members;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use onecopy_net::Connection;
-use onecopy_os::{random, thread};
+use onecopy_os::{clock, random, thread};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
 
 use super::Shared;
@@ -115,7 +115,9 @@ impl Shared {
                 ToLink::Answer(number, answer) => self.note_answer(number, answer),
                 ToLink::Promise(promise) => self.note_promise(to.id, promise),
                 ToLink::StillHere => {}
-                ToLink::Silent(servers) => self.state.lock().hearing.note(to.id, servers),
+                ToLink::Silent(servers) => {
+                    self.state.lock().hearing.note(clock::now(), to.id, servers)
+                }
                 ToLink::Challenge => {
                     own_run.inspect(|own| line.send_or_hang_up(&FromLink::Alive(own.run())));
                 }

@@ -4,18 +4,16 @@
 //! leader is known the moment that it is elected, whatever became of the old one.
 
 mod calls;
-mod hearing;
 mod leases;
 mod lines;
 mod own_run;
-mod proposals;
-mod stranded;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use onecopy_auth::Credential;
+use onecopy_map_rules::link::{KEEPALIVE, LastAnswers, Proposals, Stranded};
 use onecopy_net::Connection;
 use onecopy_os::clock;
 use onecopy_os::sync::{Condvar, Mutex};
@@ -25,10 +23,7 @@ use onecopy_wire::{ServerId, Time};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::calls::LinkCalls;
-use self::hearing::LastAnswers;
 pub use self::own_run::OwnRun;
-use self::proposals::Proposals;
-use self::stranded::Stranded;
 use crate::connection::{Failure, after};
 use crate::messages::{Answer, FromLink, MAX_PROPOSALS, MapMark, Reign};
 use crate::race::FirstTry;
@@ -88,7 +83,7 @@ struct State {
     proposals: Proposals,
     hearing: LastAnswers,
     leader_heard: Time,
-    stranded: Option<Stranded>,
+    stranded: Stranded,
     /// By number, the calls that are waited for.
     answers: BTreeMap<u64, Option<Answer>>,
     last_call: u64,
@@ -142,9 +137,9 @@ impl MapLink {
                 lines: BTreeMap::new(),
                 failures: BTreeMap::new(),
                 proposals: Proposals::default(),
-                hearing: LastAnswers::new(),
+                hearing: LastAnswers::new(clock::now()),
                 leader_heard: clock::now(),
-                stranded: None,
+                stranded: Stranded::default(),
                 answers: BTreeMap::new(),
                 last_call: 0,
                 thread_error: None,
@@ -210,10 +205,24 @@ impl MapLink {
     /// would otherwise take shards from healthy partners, and never learn that it must serve them.
     /// They were judged in `epoch`, and no leader of another gets them.
     pub fn propose(&self, epoch: Epoch, proposals: &[Proposal]) {
-        let (mut state, now) = (self.0.state.lock(), Instant::now());
+        let (mut state, now) = (self.0.state.lock(), clock::now());
         state.proposals.hold(epoch, proposals, now);
         state.leader().inspect(|leader| leader.send_or_hang_up(&FromLink::Ping));
         state.review_stranding(now);
+    }
+
+    /// By when a majority and a leader should next have been heard. It is long past if either is not
+    /// in reach.
+    pub fn coordinators_due(&self) -> Time {
+        let voters = self.0.roster.voter_set().ids();
+        let state = self.0.state.lock();
+        state.hearing.majority_heard(&voters).min(state.leader_heard) + KEEPALIVE
+    }
+
+    /// Whether a majority has just said that it does not hear this server.
+    pub fn is_silent(&self, server: ServerId) -> bool {
+        let voters = self.0.roster.voter_set().ids();
+        self.0.state.lock().hearing.is_silent(clock::now(), &voters, server)
     }
 }
 
@@ -223,10 +232,20 @@ impl State {
         reign.map(|_| line)
     }
 
+    fn review_stranding(&mut self, now: Time) {
+        self.stranded.note_proposal(now, self.leader().is_some());
+        // Every leader would refuse a server that one has refused.
+        let plea = self.refusal.is_none().then(|| self.stranded.take_plea(now)).flatten();
+        let followers = self.lines.values().filter(|(_, reign)| reign.is_none());
+        if let Some((line, _)) = plea.and_then(|turn| followers.cycle().nth(turn)) {
+            line.send_or_hang_up(&FromLink::Stranded);
+        }
+    }
+
     /// Sends the held proposals to the leader, which has just been heard.
     fn release_proposals(&mut self, leader: &Connection, epoch: Option<Epoch>) {
-        (self.leader_heard, self.stranded) = (clock::now(), None);
-        for batch in self.proposals.release(epoch, Instant::now()).chunks(MAX_PROPOSALS) {
+        (self.leader_heard, self.stranded) = (clock::now(), Stranded::default());
+        for batch in self.proposals.release(epoch, self.leader_heard).chunks(MAX_PROPOSALS) {
             leader.send_or_hang_up(&FromLink::Propose(batch.to_vec()));
         }
     }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
+use onecopy_map_rules::link::KEEPALIVE;
 use onecopy_map_rules::majority_lease::{Giver, LeaseRequest, Promise};
 use onecopy_map_rules::{Action, MapState, Order, VolumeEdit, VolumeRef};
 use onecopy_wire::history::Epoch;
@@ -23,8 +24,6 @@ use crate::world::World;
 const LATEST: Duration = ms(4000);
 /// How long a server sends no heartbeat before the others are told.
 const SILENCE: Duration = ms(3000);
-/// How often they speak to a server that they have nothing to tell.
-const KEEPALIVE: Duration = ms(1000);
 
 /// Volumes are named for their ids.
 pub fn volume_action(id: u32, edit: VolumeEdit) -> Action {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use onecopy_map_rules::link::Proposals;
 use onecopy_map_rules::majority_lease::LeaseRequest;
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_server_rules::{ConnId, CopyObserver, LaneReport, ServerNet};
@@ -212,9 +213,14 @@ impl ServerNet for ServerWires<'_> {
     }
 
     fn propose(&mut self, epoch: Epoch, proposals: &[Proposal]) {
-        let has_ended = epoch != self.world.coordinators.epoch();
-        if !self.world.coverage.note(Path::ProposalOfOldEpoch, has_ended) {
-            self.world.propose(self.shared.host, proposals);
+        // Here they leave even if the leader is not heard, as a cut may begin just after it was.
+        let (mut held, now) = (Proposals::default(), self.world.clock(self.shared.host));
+        held.hold(epoch, proposals, now);
+        let leaving = held.release(Some(self.world.coordinators.epoch()), now);
+        if leaving.is_empty() {
+            self.world.coverage.note(Path::ProposalOfOldEpoch, !proposals.is_empty());
+        } else {
+            self.world.propose(self.shared.host, &leaving);
         }
     }
 

@@ -1,28 +1,29 @@
 //! Holds a server's proposals until the leader is heard.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use onecopy_wire::ShardId;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{Change, Proposal};
+use onecopy_wire::{ShardId, Time};
 
 /// A proposal that has waited this long for the leader's voice may no longer be wanted.
 pub(super) const PROPOSAL_LIFE: Duration = Duration::from_millis(500);
 
 struct HeldProposal {
     proposal: Proposal,
-    made: Instant,
+    made: Time,
     epoch: Epoch,
 }
 
 /// Each shard's latest floor and latest other proposal. The floors come last, as one may rule a new
 /// primary out.
 #[derive(Default)]
-pub(super) struct Proposals(BTreeMap<(bool, ShardId), HeldProposal>);
+pub struct Proposals(BTreeMap<(bool, ShardId), HeldProposal>);
 
 impl Proposals {
-    pub fn hold(&mut self, epoch: Epoch, proposals: &[Proposal], now: Instant) {
+    /// Keeps these for a leader of `epoch`.
+    pub fn hold(&mut self, epoch: Epoch, proposals: &[Proposal], now: Time) {
         for &proposal in proposals {
             let key = (matches!(proposal.change, Change::Floor(_)), proposal.shard);
             self.0.insert(key, HeldProposal { proposal, made: now, epoch });
@@ -30,7 +31,7 @@ impl Proposals {
     }
 
     /// Gives those that are to leave now for a leader of `epoch`, and drops the rest.
-    pub fn release(&mut self, epoch: Option<Epoch>, now: Instant) -> Vec<Proposal> {
+    pub fn release(&mut self, epoch: Option<Epoch>, now: Time) -> Vec<Proposal> {
         let is_due = |it: &HeldProposal| now - it.made < PROPOSAL_LIFE && Some(it.epoch) == epoch;
         std::mem::take(&mut self.0).into_values().filter(is_due).map(|it| it.proposal).collect()
     }
@@ -51,7 +52,7 @@ mod tests {
 
     #[test]
     fn they_leave_only_for_a_leader_of_their_epoch_and_the_floors_last() {
-        let ([parting, floor], now) = (parting_and_floor(), Instant::now());
+        let ([parting, floor], now) = (parting_and_floor(), Time::ZERO);
         let [own, other] = [1, 2].map(|id| Epoch { id, ..Epoch::default() });
         for (leaders, released) in [(own, vec![parting, floor]), (other, Vec::new())] {
             let mut proposals = Proposals::default();
@@ -62,7 +63,7 @@ mod tests {
 
     #[test]
     fn one_that_has_waited_too_long_never_leaves() {
-        let ([parting, floor], now) = (parting_and_floor(), Instant::now());
+        let ([parting, floor], now) = (parting_and_floor(), Time::ZERO);
         let (mut proposals, epoch) = (Proposals::default(), Epoch::default());
         proposals.hold(epoch, &[parting], now);
         proposals.hold(epoch, &[floor], now + PROPOSAL_LIFE);

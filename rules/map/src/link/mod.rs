@@ -1,0 +1,14 @@
+//! What a server's link to the coordinators decides. The process adds the threads and the sockets.
+
+mod hearing;
+mod proposals;
+mod stranded;
+
+use std::time::Duration;
+
+pub use self::hearing::LastAnswers;
+pub use self::proposals::Proposals;
+pub use self::stranded::Stranded;
+
+/// How often a coordinator shows an idle link that it is still there.
+pub const KEEPALIVE: Duration = Duration::from_secs(1);
