@@ -26,3 +26,5 @@ Bad sectors that appear behind a pass are still not looked for. The partner repa
 `so_is_one_that_gets_more_bad_sectors_while_it_is_being_read` is an expected failure.
 
 Found by: the check of the promises under load.
+
+Closed since: [a damaged disk stays suspect](128-suspect-disks.md).

@@ -12,3 +12,5 @@ The fix of 128 is kept, as lost blocks are worse. Reading each wrong block again
 So it shows only the endless passes, and a right fix would not make it pass.
 
 Found by: a tester of the fix of 128.
+
+Closed since: [a damaged disk stays suspect](128-suspect-disks.md).

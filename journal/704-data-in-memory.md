@@ -3,7 +3,7 @@
 **Problem.** A server whose data directory was on tmpfs acknowledged writes, and `status` called it healthy. `fsync` succeeds there, so nothing
 told the operator that a reboot would empty it. Some systems put `/tmp` on tmpfs.
 
-**Decision.** `server` and `coordinator` refuse such a directory before they write to it, unless the cluster is a trial. They look at the
+**Decision** (8a2804e8). `server` and `coordinator` refuse such a directory before they write to it, unless the cluster is a trial. They look at the
 directory and at each entry in it, since a second tier is a link or a mount point.
 
 | option | why it lost |
