@@ -7,7 +7,6 @@
 
 #[cfg(feature = "authority")]
 mod authority;
-mod calendar;
 mod channel;
 mod credential;
 mod error;

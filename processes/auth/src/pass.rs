@@ -11,7 +11,7 @@ use x509_parser::certificate::{X509Certificate, X509CertificateParser};
 use x509_parser::nom::Parser;
 use x509_parser::oid_registry::Oid;
 
-use crate::{AuthError, calendar};
+use crate::AuthError;
 
 /// The certificate extension that holds the claims. The arc 2.25 needs no registration.
 pub(crate) const CLAIMS_OID: &[u64] = &[2, 25, 0x6f6e_6563_6f70_7931];
@@ -138,7 +138,7 @@ pub struct Pass {
 impl Pass {
     #[cfg(feature = "authority")]
     pub(crate) fn new(cluster: ClusterId, holder: Holder, valid_for: Option<Duration>) -> Self {
-        let expires = valid_for.map(|life| calendar::now().saturating_add(life).as_secs());
+        let expires = valid_for.map(|life| now().saturating_add(life).as_secs());
         Self { cluster, serial: Serial(onecopy_os::random::number()), holder, expires }
     }
 
@@ -156,6 +156,14 @@ impl Pass {
 
     /// Whether it has ended.
     pub fn has_expired(&self) -> bool {
-        self.expires.is_some_and(|expires| calendar::now().as_secs() > expires)
+        self.expires.is_some_and(|expires| now().as_secs() > expires)
     }
 }
+
+/// Read at each use, so that a wall clock that was wrong does no harm once it is set right.
+fn now() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod wall_clock;

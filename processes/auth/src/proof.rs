@@ -7,8 +7,8 @@ use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::sign::Signer;
 
+use crate::Pass;
 use crate::pass::parse_certificate;
-use crate::{Pass, calendar};
 
 /// Comes before each statement, so that no signature of a handshake passes for one.
 const CONTEXT: &[u8] = b"onecopy statement\0";
@@ -30,7 +30,7 @@ impl Notary {
     /// Who signed `statement`, if the cluster's authority has issued that credential.
     pub fn signer_of(&self, statement: &[u8], proof: &[u8]) -> Option<Pass> {
         let (signature, certificate) = proof.split_at_checked(SIGNATURE_BYTES)?;
-        let now = UnixTime::since_unix_epoch(calendar::now());
+        let now = UnixTime::now();
         self.verifier.verify_client_cert(&certificate.into(), &[], now).ok()?;
         let parsed = parse_certificate(certificate)?;
         let key = UnparsedPublicKey::new(&ED25519, &parsed.public_key().subject_public_key.data);

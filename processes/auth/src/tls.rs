@@ -11,7 +11,6 @@ use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, SignatureScheme};
 
 use crate::Pass;
-use crate::calendar::Calendar;
 use crate::proof::Notary;
 use crate::provider::provider;
 
@@ -41,7 +40,7 @@ impl Settings {
         let roots = Arc::new(roots);
         let provider = Arc::new(provider());
 
-        let mut dialling = ClientConfig::builder_with_details(provider.clone(), Arc::new(Calendar))
+        let mut dialling = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
@@ -53,7 +52,7 @@ impl Settings {
         let signer =
             own.choose_scheme(&[SignatureScheme::ED25519]).ok_or("its key is not Ed25519")?;
         let notary = Notary { certificate: chain[0].clone(), signer, verifier: callers.clone() };
-        let mut accepting = ServerConfig::builder_with_details(provider, Arc::new(Calendar))
+        let mut accepting = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(callers)
             .with_single_cert(chain, key)?;
