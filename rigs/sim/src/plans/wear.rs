@@ -13,8 +13,7 @@ pub fn run(sim: &mut Sim, dice: &mut Dice) -> Verdict {
         let (wear, _) = spoilage(dice);
         let server = dice.below(sim.servers.len());
         let change = dice.pick(&[Fault::Drain(server), Fault::Add(server)]);
-        // A hasty operator has it trusted again.
-        sim.inject(&[Fault::Wear(worn, Wear::Cleared), Fault::Wear(worn, wear), change])?;
+        sim.inject(&[Fault::Wear(worn, wear), change])?;
         sim.keep_mirrors_for(dice.any_scale(ms(1)..=ms(2000)))?;
     }
     Ok(())

@@ -85,9 +85,9 @@ fn move_with_unnoticed_damage() -> Verdict {
 #[test]
 fn the_holders_read_all_their_blocks_before_a_former_one_frees_its_own() {
     move_with_unnoticed_damage().unwrap();
-    // Otherwise the stayer finds all its damage once the copying has met some.
-    Guard::DamagedDiskIsReread
-        .without(|| needs(Guard::HoldersReadFirst, Promise::Saved, move_with_unnoticed_damage));
+    // Otherwise the stayer is suspect, and finds all its damage, once the copying has met some.
+    let scenario = || needs(Guard::HoldersReadFirst, Promise::Saved, move_with_unnoticed_damage);
+    Guard::DamagedDiskIsReread.without(|| Guard::SuspectDiskFreesNoCopy.without(scenario));
 }
 
 #[test]
