@@ -67,6 +67,11 @@ impl SlotSet {
         self.add(slot / WORD, 1 << (slot % WORD));
     }
 
+    /// Says whether it had the slot.
+    pub fn remove(&mut self, slot: Slot) -> bool {
+        self.take(slot / WORD, 1 << (slot % WORD)) != 0
+    }
+
     pub fn pop_first(&mut self) -> Option<Slot> {
         let (&at, word) = self.words.first_key_value()?;
         let bit = word.trailing_zeros();

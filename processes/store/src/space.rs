@@ -54,6 +54,8 @@ pub struct Space {
     /// The free slots below the frontier.
     free: SlotSet,
     holes: SlotSet,
+    /// Slots in use whose space is a copy's too, so that freeing one leaves a hole.
+    shared: SlotSet,
     /// With the commit from which on the journal has no use for each.
     retired: VecDeque<(u64, Slot)>,
     /// The most that a compaction takes. Discarded blocks have entries, though they have no slots.
@@ -66,8 +68,15 @@ impl Space {
         let (size, mut holes) = (device.slots()?, device.holes()?);
         let capacity = holes.pop_if(|last| last.end == size).map_or(size, |last| last.start);
         let frontier = capacity.min(MAX_SLOTS).max(used.end());
+        let (copied, mut shared) = (device.shared()?, SlotSet::default());
+        copied
+            .iter()
+            .cloned()
+            .flatten()
+            .filter(|&it| used.contains(it))
+            .for_each(|it| shared.insert(it));
         let (mut free, mut hollow) = (used.others_below(frontier), SlotSet::default());
-        for run in holes {
+        for run in holes.into_iter().chain(copied) {
             free.move_to(&mut hollow, run.start..run.end.min(capacity));
         }
         let retired = VecDeque::new();
@@ -77,6 +86,7 @@ impl Space {
             prepared: frontier,
             free,
             holes: hollow,
+            shared,
             retired,
             for_compaction: 0,
         })
@@ -131,7 +141,9 @@ impl Space {
     /// Frees some of those slots.
     pub fn release(&mut self, durable: u64) {
         let next = || self.retired.pop_front_if(|&mut (commit, _)| commit < durable);
-        std::iter::from_fn(next).take(RELEASES_PER_TURN).for_each(|(_, it)| self.free.insert(it));
+        for (_, slot) in std::iter::from_fn(next).take(RELEASES_PER_TURN) {
+            if self.shared.remove(slot) { &mut self.holes } else { &mut self.free }.insert(slot);
+        }
     }
 
     pub fn capacity(&self) -> Slot {

@@ -71,6 +71,11 @@ impl FileDevice {
     }
 }
 
+fn slots_touching(bytes: Range<u64>) -> Range<Slot> {
+    let size = BLOCK_SIZE as u64;
+    (bytes.start / size) as Slot..bytes.end.div_ceil(size) as Slot
+}
+
 impl Device for FileDevice {
     fn kind(&self) -> &'static str {
         self.kind
@@ -90,10 +95,11 @@ impl Device for FileDevice {
         let inside = byte_offset(slots.start)..byte_offset(slots.end.min(size));
         let growth = byte_offset(slots.end.saturating_sub(size));
         let total = |runs: Vec<Range<u64>>| runs.iter().map(|it| it.end - it.start).sum::<u64>();
+        let shared = total(extents::shared(&self.file, inside.clone())?);
         let wanted = match extents::unallocated(&self.file, inside.clone())? {
             // A full XFS would refuse even that.
-            Some(holes) if holes.is_empty() && growth == 0 => return Ok(()),
-            Some(holes) => growth + total(holes),
+            Some(holes) if holes.is_empty() && growth + shared == 0 => return Ok(()),
+            Some(holes) => growth + shared + total(holes),
             None => {
                 let lacking =
                     byte_offset(size).saturating_sub(self.file.metadata()?.blocks() * 512);
@@ -107,7 +113,12 @@ impl Device for FileDevice {
         if wanted > 0 && is_tight {
             return Err(Errno::NOSPC.into());
         }
-        self.allocate(FallocateFlags::empty(), slots)
+        // Other file systems that share space take more for every write anyway.
+        let unshares = shared > 0 && self.kind == "xfs";
+        self.allocate(
+            if unshares { FallocateFlags::UNSHARE_RANGE } else { FallocateFlags::empty() },
+            slots,
+        )
     }
 
     fn give_back(&self, slots: Range<Slot>) -> io::Result<()> {
@@ -115,13 +126,20 @@ impl Device for FileDevice {
     }
 
     fn holes(&self) -> io::Result<Vec<Range<Slot>>> {
-        let (size, all) = (BLOCK_SIZE as u64, 0..byte_offset(self.slots()?));
+        let all = 0..byte_offset(self.slots()?);
         let holes = match extents::unallocated(&self.file, all.clone())? {
             Some(holes) => holes,
             None => extents::unwritten(&self.file, all)?,
         };
-        let slots = |it: Range<u64>| (it.start / size) as Slot..it.end.div_ceil(size) as Slot;
-        Ok(holes.into_iter().map(slots).collect())
+        Ok(holes.into_iter().map(slots_touching).collect())
+    }
+
+    fn shared(&self) -> io::Result<Vec<Range<Slot>>> {
+        let shared = extents::shared(&self.file, 0..byte_offset(self.slots()?))?;
+        let mut runs = Vec::from_iter(shared.into_iter().map(slots_touching));
+        // Two extents may meet within a slot.
+        runs.dedup_by(|next, run| (next.start <= run.end).then(|| run.end = next.end).is_some());
+        Ok(runs)
     }
 
     fn read(&self, slot: Slot, into: &mut Buffer) -> io::Result<()> {

@@ -46,6 +46,11 @@ pub trait Device: Send + Sync {
     /// Runs of slots that may have no space set aside, in order. Slots never written may be in them.
     fn holes(&self) -> io::Result<Vec<Range<Slot>>>;
 
+    /// The slots whose space is a copy's too. It is not set aside for them.
+    fn shared(&self) -> io::Result<Vec<Range<Slot>>> {
+        Ok(Vec::new())
+    }
+
     fn read(&self, slot: Slot, into: &mut Buffer) -> io::Result<()>;
 
     /// A queue of reads for one lane, if the device can have one. It rings `bell` for those that end

@@ -18,7 +18,7 @@ pub use replay::replay;
 use crate::catalog::Catalog;
 use crate::device::{Device, Slot};
 use crate::error::Unusable;
-use crate::format::{Head, Label, PageRef, SMALLEST_FILE, decode};
+use crate::format::{Head, Label, PageRef, RING, SMALLEST_FILE, decode, head_slots};
 use crate::journal::{Chain, Journal, Reader};
 use crate::slot_set::Used;
 use crate::space::Space;
@@ -72,9 +72,18 @@ pub fn open(device: &dyn Device, label: Option<Label>) -> Result<Opened, Unusabl
     }
     let Recovered { mut head, next_commit, pages, catalog, damaged_heads, .. } = found;
     head.label = label;
+    unshare_next_writes(device, &head)?;
     let heads = heads::settle(device, &mut head, next_commit)?;
     let journal = Journal::new(Chain::new(head, pages), heads, !device.is_memory());
     Ok(Opened { catalog, journal, space: Space::of(device, used)?, mended: damaged_heads })
+}
+
+/// The heads and the journal's next page are written where they are, so those need space of their own.
+fn unshare_next_writes(device: &dyn Device, head: &Head) -> io::Result<()> {
+    let shared = device.shared()?;
+    let slots = (0..RING as u64).flat_map(head_slots).chain(head.end.slots);
+    let mut slots = slots.filter(|slot| shared.iter().any(|run| run.contains(slot)));
+    slots.try_for_each(|slot| device.set_aside(slot..slot + 1))
 }
 
 impl Recovered {

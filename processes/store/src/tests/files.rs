@@ -1,7 +1,10 @@
 //! What is particular to real files.
 
 use std::fs::{self, File};
+use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
 
 use rustix::event::{PollFd, PollFlags, poll};
 
@@ -167,4 +170,34 @@ fn space_that_is_set_aside_and_never_written_is_no_hole() {
     assert_eq!(device.holes().unwrap(), holes);
     device.set_aside(0..1024).unwrap();
     assert_eq!(device.holes().unwrap(), []);
+}
+
+#[test]
+#[ignore = "needs root, a loop device and mkfs.xfs"]
+fn a_store_that_was_copied_on_xfs_outlives_a_full_disk() {
+    let dir = tempfile::tempdir().unwrap();
+    let script = "truncate -s 400M image; mkfs.xfs -q image; mkdir xfs; mount -o loop image xfs
+        cd xfs; echo; read _";
+    // The mount ends with its holder, and that with this test.
+    let mut holder = Command::new("unshare");
+    holder.args(["--mount", "sh", "-ec", script]).current_dir(&dir);
+    let mut holder = holder.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    holder.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+    let xfs = PathBuf::from(format!("/proc/{}/cwd", holder.id()));
+
+    let mut driver = Driver::in_dir(&xfs, StoreOptions::default());
+    (0..3).for_each(|_| driver.write(0..3000));
+    driver.store.close().unwrap();
+    let mut copy = Command::new("cp");
+    assert!(
+        copy.args(["--reflink", "blocks", "copy"]).current_dir(&xfs).status().unwrap().success()
+    );
+    let mut driver = Driver::restarted(1 << 20, open_flash(&xfs, Default::default()), driver.model);
+    driver.idle();
+    let mut filler = File::create(xfs.join("filler")).unwrap();
+    io::copy(&mut io::repeat(1), &mut filler).unwrap_err();
+    (0..100).for_each(|round| driver.write(8 * round..8 * (round + 1)));
+    driver.assert_contents();
+    drop((driver, filler, holder.stdin.take()));
+    holder.wait().unwrap();
 }
