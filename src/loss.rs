@@ -159,8 +159,9 @@ fn declared_stakes(stakes: &Stakes, accept_data_loss: bool) -> String {
     let mut lines = vec![format!("{whole} shards go on from their mirror, whole")];
     lines.extend(name_some("shard", unproven).map(|shards| {
         format!(
-            "NOT PROVEN whole, as their mirror does not answer: {shards}\n  \
-             they go on once it runs, unless its disk lacks a write"
+            "NOT PROVEN whole, as their mirror does not answer or has a suspect disk: {shards}\n  \
+             they go on while it runs, unless it lacks a write; keep the lost server's disk, for \
+             blocks that it cannot read"
         )
     }));
     lines.extend(name_some("shard", behind).map(|shards| {

@@ -287,7 +287,7 @@ fn a_disk_that_lost_writes_does_not_show_its_slots_last_tenants() {
     }
     assert!(lost.len() > 50, "only {} writes were lost", lost.len());
     cluster.restart(server(0)).unwrap();
-    cluster.settle();
+    cluster.clear_and_settle();
     for (block, page) in (0..).zip(volume.read_many(0..256).unwrap()) {
         assert!(page[..] == page_with_own_crc(block, round), "block {block} has other data");
     }

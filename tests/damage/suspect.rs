@@ -51,6 +51,16 @@ fn a_disk_stays_suspect_through_restarts_until_it_is_cleared() {
 }
 
 #[test]
+fn declare_lost_calls_no_shard_whole_that_would_rest_on_a_suspect_disk() {
+    let cluster = with_suspect(2);
+    let unproven =
+        |id| cluster.onecopy(&format!("declare-lost {id} --dry-run")).json()["unproven"].take();
+    assert_eq!([0, 1].map(|id| unproven(id).as_array().unwrap().len()), [0, 16]);
+    let said = cluster.onecopy("declare-lost 1 --dry-run").ok();
+    assert!(said.starts_with("0 shards go on") && said.contains("suspect disk"), "{said}");
+}
+
+#[test]
 fn failed_reads_add_up_across_restarts() {
     let mut cluster = filled(2);
     rot(&cluster, 0, 0..7);

@@ -15,7 +15,7 @@ use crate::status::ANSWER_TIMEOUT;
 pub struct PartnerDisks {
     /// Shards that count as mirrored, on a disk that has come back old, empty or incomplete.
     pub behind: Vec<ShardId>,
-    /// The mirrored shards whose mirror does not answer.
+    /// The mirrored shards whose mirror does not answer, or has a suspect disk.
     pub unproven: Vec<ShardId>,
     /// How each shard would go on that only the server held, unless it still leads that.
     pub successions: Vec<Succession>,
@@ -30,6 +30,7 @@ pub fn partner_disks(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> 
         let status = census.servers.get(&server)?.as_ref().ok()?;
         status.shards.iter().find(|it| it.entry.shard == shard)
     };
+    let is_suspect = |id| matches!(census.servers.get(&id), Some(Ok(it)) if it.is_suspect);
     let mut found = PartnerDisks::default();
     for entry in map.shards.iter().filter(|entry| entry.has_in_sync(server)) {
         let (shard, own) = (entry.shard, disk(server, entry.shard));
@@ -39,7 +40,7 @@ pub fn partner_disks(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> 
             let is_behind = |it: &ShardStatus| it.position.is_none_or(|at| at < floor);
             if disk(mirror.server, shard).is_some_and(is_behind) {
                 found.behind.push(shard);
-            } else if disk(mirror.server, shard).is_none() {
+            } else if disk(mirror.server, shard).is_none() || is_suspect(mirror.server) {
                 found.unproven.push(shard);
             }
             continue;
