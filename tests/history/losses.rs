@@ -144,6 +144,7 @@ fn a_mirror_that_has_lost_the_last_write_is_not_called_whole() {
     cluster.settle();
     let volume = cluster.client(0).volume("v").unwrap();
     volume.write(0, &pattern(0, 2)).unwrap();
+    let shard = BlockAddr::new(volume.id(), 0).shard(16);
     drop(volume);
     kill_all(&mut cluster);
     swap_disk(&mut cluster, server(0));
@@ -152,7 +153,8 @@ fn a_mirror_that_has_lost_the_last_write_is_not_called_whole() {
     }
     await_state(&cluster, 0, ServerState::Waiting);
     let said = cluster.onecopy("declare-lost 1 --dry-run").ok();
-    assert!(!said.contains(all_clear) && said.starts_with("0 shards go on"), "{said}");
+    assert!(!said.contains(all_clear), "{said}");
+    assert_eq!(cluster.onecopy("declare-lost 1 --dry-run").json()["at_risk"], json!([shard]));
 }
 
 #[test]
