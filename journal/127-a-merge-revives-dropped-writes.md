@@ -1,41 +1,69 @@
-# 127: a merge brought back writes that a failover had dropped
+# 127, 706: one rule for a shard whose last current disk is lost
 
 **How it showed.** A primary died with 16 unanswered writes on its disk alone. After the failover, 8 of those blocks were read, and 8 were discarded. Later the power failed, and `restore` got all three true disks.
-All 16 blocks then had the dropped bytes. With one bad sector in another, unacknowledged write, the plan named no risk. With no damage, a power cut during a copy was enough. `accept-loss` did the same.
+All 16 blocks then had the dropped bytes, and `accept-loss` did the same. A merge takes any later version, and neither a read nor a discard of an empty block leaves one.
 
-**Cause.** A merge took any later version from any holder, and a deposed primary is one. A read leaves no version, and neither does a discard of an empty block.
+706 was found by reading: `declare-lost --accept-data-loss` merged nothing, so in a move it erased what only the newcomer had.
 
-**Fix.** The heir leaves a version out if two disks agree that it was dropped:
+## The first fix, a filter, lost acknowledged writes
 
-- The heir's disk is complete, and the version lies in a [gap](196-a-node-was-not-believed-late.md) of its history. The gap of an accepted loss does not count, since a merge fills it, and its width tells it from a failover's. Nor does one that begins before a known loss.
-- The source does not know it to have committed. It then still keeps the version before, and lists that too. That version counts in its place.
+The heir left a version out if it lay in a failover's [gap](196-a-node-was-not-believed-late.md) of its own history, and the source did not know it to have committed (3e79987d). All 16 blocks then held.
+But a node retries an unanswered write, and the retry is acknowledged under a new version. If the heir has lost that, the dropped write has the only copy of acknowledged bytes.
+
+| the heir's disk | lost, though the deposed disk had the bytes |
+|---|---|
+| had lost part of its index | 24 of 24 retries. The filter got an exception for that (37798b8c) |
+| was a copy from between the failover and the retries | 24 of 24, in 4 of 4 runs |
+| had gone back unseen, as in [103](103-a-witness-for-every-commit.md) | 16 of 64 in five runs, and all 64 in one |
+
+And dropped writes still came back if the heir was the deposed disk, was from before the failover, or was incomplete. That made five expected failures.
+
+No filter can be right. Take one history in which a dropped write is retried, and one in which its block is only read. Lose the heir's disk back to just before that, and the disks are the same in both.
+So one of the two must be given up. An operator who accepts a loss can check for a write that appeared, and cannot get back one that was erased.
+
+## The rule (9f0eff5e)
+
+1. A whole disk that reaches the floor has every acknowledged write. It leads, and nothing is merged, so no older disk adds a version.
+2. Otherwise a loss is accepted, each block gets its newest version, and the command says that unanswered writes may appear.
+
+The first case is sound since every acknowledged write now has a witness. `Succession::choose` is the rule, for both commands and for the simulator, and takes the floor as an argument.
+One order carries its results. `accept-loss` used to send three (`GiveUpHolders`, `PreferPartners`, `AcceptDiskLoss`), and started over even the shards that the server was serving.
 
 | option | why it lost |
 |---|---|
 | a deposed disk is no source | it may have the only good copy of an older block |
-| the entry's given-up range | it is one range, and two failovers have acknowledged writes between them |
-| the gap alone | a disk that was set back unseen has acknowledged writes in its gap, and a dropped write would hide the version under it |
+| hold the filter to the floor from before the loss | a disk that reaches the floor needs no merge, so this is the rule with dead code |
+| let a later, incomplete disk lead a restore | tried: a leader keeps its own missing versions, so a block that had been readable failed its reads |
+| always merge | a shard that has lost nothing would get dropped writes back, and need a loss accepted |
+| count a disk as whole only in the current term | a true disk that turns up after `declare-lost` would be merged with an older one |
+| `declare-lost` points to `accept-loss` in a move | that needs a host for the lost server, and the default would still erase blocks |
 
-**Tests.** `a_restore_merges_no_write_that_a_failover_dropped` and `but_it_merges_one_that_its_disk_knows_to_have_committed` with real stores and processes, and `only_a_failovers_gap_with_no_known_loss_shows_a_write_as_dropped`.
-In the simulator, `a_merge_brings_back_no_write_that_a_failover_dropped` fails without its guard.
-The simulator used to excuse the loss of the version under a dropped write, and now requires it. Both first cases were run again, and all 16 blocks held.
+A whole disk of an earlier term leaves one window: its successor answered reads behind its fence, and lost its disk before its mark was witnessed. The commands name those shards, and `declare-lost` needs its flag for them.
+An accepted loss clears the floor, so a repeated command would have taken any complete disk for whole. The rule also asks for `loss_accepted_below`.
 
-**Cost.** A listing has a further row for each version that is kept under an uncommitted write. No encoding has changed, and the fix needs both servers on this build.
-A disk notes commits up to 100 ms late. So if an heir went back unseen, as in [103](103-a-witness-for-every-commit.md), and a loss of its disk is accepted later, that merge no longer brings back the last of the writes that 103 lost.
-Two testers lost 16 of 64 that way in five runs, and all 64 in one. The second also lost 24 of 24 acknowledged retries, in 4 of 4 runs, with a copy of the heir's disk from between the failover and those retries.
-The earlier build kept both kinds. `an_heir_that_went_back_to_before_a_retry_takes_the_write_from_the_deposed_disk` is expected to fail. Holding the heir to the floor from before the loss could end that, and was not tried.
-The fix is kept, as the old bug needed no old disk and named no risk. No test shows any more that the version under a dropped write is taken.
+**What stayed.** The given-up range and banishment ([132](132-merging-every-holder.md), [134](134-second-loss.md)) keep a second loss from undoing the first. Deleting them would shorten the rule,
+but would bring back acknowledged writes that an operator has already written off, and that promise is not withdrawn. Its price stands: until a pair is in sync again, a second merge takes nothing in that range from a half-filled disk.
 
-**Left.** The disk that leads must know of the failover. It does not if it is the deposed one, as when every later disk is incomplete, or if it was set back to before. An operator has then accepted a loss of that shard.
-`a_deposed_primary_with_the_only_complete_disk_keeps_no_dropped_write` and `an_heir_whose_disk_is_from_before_a_failover_takes_no_write_that_it_dropped` are expected to fail.
+## A new primary stores its term first
 
-Nor does any disk know if the cluster died before the heir's mark, which waits for the fence. The heir answers reads meanwhile. A restore then lets the deposed disk lead, as it is further, and names no risk.
-A first form of the tests met that by chance. The heir's disk looks like one that was set back, so preferring it could cost acknowledged writes. `a_deposed_primary_does_not_lead_before_its_heir_has_marked_the_term` is expected to fail.
+A restore has no floor, and goes by the disks' terms. A mirror that took over answered reads behind its fence, before its disk showed the term. If everything died then, the deposed disk led, as it was further.
+The new primary now stores the term, with its gap, before it answers. The position stays. Writing the term's mark early would have carried a disk that lacks a write past the floor.
 
-An heir with an incomplete disk takes dropped writes as before. `an_heir_that_has_lost_its_index_takes_no_write_that_it_dropped` is expected to fail.
+That is one flush before a failover's first read. It was timed from the kill of a primary to the answer of a read, on two servers with a real disk, alternately with and without, seven times each.
+The machine had a load of 50 on 32 cores, so the cost is lost in the spread:
 
-**What failed.** At first an incomplete heir skipped them too. A tester showed that it may have lost a node's acknowledged retries of those very writes, and lost 24 of 24 that the deposed disk had. They are kept again.
-A plan that let the later, incomplete disk lead passed the test of the deposed primary. But a leader keeps its own holes, where a source's are passed over, so a block that had been readable failed its reads. That was undone.
-Surveys that carry the gaps would let the plan undo the deposed disk's writes, at the price of a new field in their format. That was not tried. In the second case no disk has the gap any more, and the writes look like acknowledged ones that the heir has lost.
+| fence | without, ms | with, ms |
+|---|---|---|
+| fast | 119 (111 to 132) | 124 (98 to 155) |
+| timed | 130 (116 to 149) | 130 (115 to 145) |
 
-Found by: a tester.
+## Tests, and what they showed
+
+`a_whole_disk_leads_and_otherwise_every_disk_that_answers_is_merged` tries 1,296 states of four holders. In the simulator the guards are `WholeDiskLeads` and `TermStoredFirst`, and 400 runs lose a disk in a move, by either command.
+Its checks excuse nothing beside a whole disk, and now require a lost retry's surviving first try. On real processes: `so_does_declaring_the_server_lost`, `a_newcomer_leads_with_what_it_has_if_both_the_others_are_gone`,
+`only_the_shards_that_a_dropped_mirror_missed_a_write_of_need_a_loss_accepted` and `a_restore_takes_no_dropped_write_beside_an_heir_that_has_only_answered_a_read`.
+
+- I had expected only writes with no answer at all to appear. The twelfth run brought back a write whose retry had been refused. The command says that too.
+- The further record shifts every seed. Seed 4000000983 then deleted a newcomer's files while the proposal that made it the mirror was on its way, and the primary's too. The shard rightly refused,
+  but the simulated operator wrote off only one of the two. It now writes off both.
+- `random_moves_lose_a_last_copy_if_nobody_keeps_it` [had passed by one seed](465-a-half-open-connection-stalled-a-drain.md) in 3,000, and now found none. It stages its fault at 60 points of a move instead.

@@ -41,7 +41,17 @@ Or it may be of another directory: the copy is surveyed at another path, or is f
 In the first kind, a cluster that stopped at the copy leaves the same backup, disks and notes, and there the plan is right. A note that is synced before each acknowledgement would cover the power cut and the 100 ms,
 but every write would then depend on the root disk, and another host would still know nothing. Only naming every shard would cover all.
 
-The plan says that it has not checked this. `a_plan_names_an_older_disk_whose_hosts_note_is_no_later` and `a_plan_names_an_older_disk_that_is_surveyed_at_another_path` are expected to fail.
+**So a restore always asks** (74803002). At first the plan only said that it had not checked this, and two tests were expected to fail. A plan that needs no flag reads as a proof, and none can be given.
+It now needs `--accept-data-loss` every time, and promises the newest state that the surveyed disks hold. Without the flag it prints what it can show, which now includes the servers whose disks are behind.
+
+| option | why it lost |
+|---|---|
+| more notes, or synced ones | each narrows the case, and another host still knows nothing |
+| delete the host's note | it is the only thing that names a snapshot that was mounted by mistake, while the true disk still exists |
+| merge every shard | it brings back [dropped writes](127-a-merge-revives-dropped-writes.md) where every disk is the latest |
+
+It costs scripts a flag, and they can no longer tell a named risk by the exit status. `--json` has the risks.
+Tests: `a_restore_asks_though_it_can_name_no_older_disk_and_gives_what_that_holds` and `a_restore_asks_before_it_takes_an_older_disk_that_is_surveyed_at_another_path`.
 
 **Tried against it.** With a disk tier and an outdated mirror, either tier was set back, emptied or lost a page. The plan named the shards each time, except that a survey refuses an empty disk tier. With its flash gone,
 though, a disk tier showed no shard, since the shards' states are on flash, and the restore put all 1,024 blocks back to the mirror's. A survey now lists every shard that has blocks, and an incomplete
