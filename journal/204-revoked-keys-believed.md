@@ -24,3 +24,17 @@ No fix exists for a command that must work without the coordinators: its files a
 **Cost.** A new frame from coordinators, a field in a server's status, and a file. `status` asks the servers twice once anything has been revoked.
 
 Found by: the review of 317d1f6.
+
+## Closed for commands
+
+The entry above proves that a command cannot both work without the coordinators and refuse a revoked server. Nothing is served without their majority any more, so the first was given up, in b52b45cb.
+`status`, `audit` and `lost-blocks` print what they heard as unverified, and fail. `healthy` is false then. The servers' word on revocations went from their status, and so did
+the discovery of servers through each other, which had a command dial whatever address a server named.
+
+**What lost.** Printing nothing: an operator needs `status` most in an outage. Failing at once: every election would then fail a health check, so these commands wait up to 3 s for one.
+
+**What stays.** Servers still pass signed revocations and lists of volumes to nodes. That serves a node which alone is cut from the coordinators, while they have a majority.
+Such a node, if it hears no true server either, still believes someone who has stolen a server's key. A revoked server that runs the true program gets no lease, so its nodes wait.
+To close the rest, every node would need a lease from the coordinators, or proof of its server's.
+
+**Cost.** Without a majority, a cluster file that lacks a server no longer finds it. An audit names it as unreachable.
