@@ -223,7 +223,7 @@ fn nor_does_one_that_never_heard_that_its_partner_was_in_sync_again() {
         let mut sim = alone()?;
         sim.inject(&[BackUpMap, Isolate(N0), Detour(S0, 100), Start(S1)])?;
         sim.run_to(|sim| sim.is_proposing(0))?;
-        sim.inject(&[Isolate(S0)])?;
+        sim.inject(&[Isolate(S0), Deafen(S0)])?;
         expect_it_to_wait(&mut sim, S1, S0)
     });
 }
