@@ -406,28 +406,19 @@ fn spoiled_with_nothing_kept() -> TestCluster {
     cluster
 }
 
-fn assert_written_are_readable(cluster: &TestCluster) {
-    let has_mirrors = || onecopy_inspect::status(cluster.file()).shards.unprotected.is_empty();
-    let volume = cluster.client(0).volume("db").unwrap();
-    eventually("both serve", || volume.read_many([1]).is_ok() && has_mirrors());
-    assert!(volume.read_many(written()).is_ok(), "the versions before are buried");
-}
-
-// A known issue, like the next: nothing lists those writes as in doubt.
 #[test]
-#[should_panic(expected = "the versions before are buried")]
-fn spoiled_writes_of_format_1_are_undone_when_both_restart() {
+fn spoiled_writes_of_format_1_are_not_undone_and_recover_brings_back_the_versions_before() {
     let mut cluster = spoiled_with_nothing_kept();
     [KEEPER, HEIR].into_iter().for_each(|id| restart_in_lanes(&mut cluster, id, 2));
-    assert_written_are_readable(&cluster);
-}
-
-#[test]
-#[should_panic(expected = "the versions before are buried")]
-fn spoiled_writes_of_format_1_are_undone_by_a_restore() {
-    let mut cluster = spoiled_with_nothing_kept();
-    restore_after(&mut cluster, drop);
-    assert_written_are_readable(&cluster);
+    eventually("they are known to be lost", || {
+        let lost = onecopy_inspect::lost_blocks(cluster.file()).by_volume;
+        lost.into_values().flatten().eq(written())
+    });
+    cluster.onecopy("read db 0").fails("onecopy recover");
+    let recover = || cluster.onecopy(&format!("recover db --restore-from {HEIR} --yes")).output();
+    eventually("they are restored", || recover().status.success());
+    cluster.clear_and_settle();
+    assert_whole(&cluster);
 }
 
 #[test]

@@ -10,7 +10,9 @@ use onecopy_launch::LocalCluster;
 use onecopy_wire::{BLOCK_SIZE, crc32c};
 use tempfile::TempDir;
 
-use crate::common::{BINARY, Onecopy, eventually, files, pattern, scratch};
+use crate::common::{
+    BINARY, Onecopy, PATIENCE, assert_holds, eventually, files, in_lanes, pattern, scratch,
+};
 
 const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/0.2.0.tar.gz");
 /// The CRC-32C's own polynomial, which can be added to any page without changing its CRC.
@@ -21,11 +23,15 @@ pub fn forge(data: &Path, block: u64) {
     let (page, mut other) = (pattern(block, 0), pattern(block, 0));
     other.iter_mut().zip(POLYNOMIAL).for_each(|(byte, term)| *byte ^= term);
     assert_eq!(crc32c(&other), crc32c(&page));
+    replace(data, &page, &other);
+}
+
+fn replace(data: &Path, page: &[u8], other: &[u8]) {
     for path in files(data).into_iter().filter(|path| path.ends_with("blocks")) {
         let (file, disk) =
             (File::options().write(true).open(&path).unwrap(), fs::read(&path).unwrap());
         for (at, _) in disk.chunks(BLOCK_SIZE).enumerate().filter(|(_, slot)| *slot == page) {
-            file.write_all_at(&other, (at * BLOCK_SIZE) as u64).unwrap();
+            file.write_all_at(other, (at * BLOCK_SIZE) as u64).unwrap();
         }
     }
 }
@@ -44,8 +50,7 @@ fn a_wrong_page_that_passes_its_crc_is_never_read_and_the_rest_are_confirmed() {
     let dir = old_directory();
     forge(&dir.path().join("server-0"), 100);
     forge(&dir.path().join("server-1"), 101);
-    let mut cluster =
-        LocalCluster::prepare(Path::new(BINARY), dir.path(), &crate::common::in_lanes()).unwrap();
+    let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
     cluster.start_all().unwrap();
 
     let volume = Client::connect(cluster.file(), Options::default()).unwrap().volume("db").unwrap();
@@ -58,4 +63,38 @@ fn a_wrong_page_that_passes_its_crc_is_never_read_and_the_rest_are_confirmed() {
         let mut servers = status["servers"].as_array().unwrap().iter();
         servers.all(|it| it["unconfirmed_blocks"] == 0 && it["damaged_copies"] == 2)
     });
+}
+
+/// Starts the cluster, in which only server 0 has the `lone` blocks, and releases them.
+fn assert_barred_until_recovered(dir: &Path, lone: u64) {
+    let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir, &in_lanes()).unwrap();
+    cluster.start_in_order().unwrap();
+    let path = cluster.file_path().to_owned();
+    let onecopy = |line| Onecopy::new(line).cluster(&path);
+    eventually("they are listed", || {
+        let lost = onecopy_inspect::lost_blocks(cluster.file()).by_volume;
+        lost.values().map(|blocks| blocks.len()).sum::<u64>() == lone
+    });
+    onecopy("read db 100").fails("onecopy recover");
+    let recover = || onecopy("recover db --restore-from 0 --yes").output().status.success();
+    eventually("they are released", recover);
+    cluster.wait_until_settled(PATIENCE).unwrap();
+    let client = Client::connect(cluster.file(), Options::default()).unwrap();
+    assert_holds(&client.volume("db").unwrap(), 0..400, 0);
+}
+
+#[test]
+fn a_copy_beside_a_rotten_one_is_barred_until_recover_releases_it() {
+    let dir = old_directory();
+    for block in 100..104 {
+        replace(&dir.path().join("server-1"), &pattern(block, 0), b"rot");
+    }
+    assert_barred_until_recovered(dir.path(), 4);
+}
+
+#[test]
+fn so_is_every_copy_beside_an_empty_disk() {
+    let dir = old_directory();
+    fs::remove_dir_all(dir.path().join("server-1")).unwrap();
+    assert_barred_until_recovered(dir.path(), 470);
 }

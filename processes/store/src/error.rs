@@ -42,6 +42,13 @@ pub enum StoreError {
          If that is gone for good, the flash tier is of no use alone, but {SET_ASIDE}"
     )]
     DiskBehindFlash { path: PathBuf },
+    #[error(
+        "the last commit that release 0.2.0 made in {path} does not read back, so the file was not \
+         converted or changed. If the power failed, that commit was never acknowledged: run \
+         0.2.0's `onecopy server` on this directory for a moment, which drops it, and start again. \
+         Otherwise, or if this message returns, the disk has failed: {SET_ASIDE}"
+    )]
+    BadLastCommit { path: PathBuf },
     #[error("cannot write or sync {path}: {cause}; check the disk before starting again")]
     Failed { path: PathBuf, cause: String },
 }
@@ -55,6 +62,8 @@ pub enum Unusable {
     Damaged(&'static str),
     /// So many reads fail that a failure says nothing of its slot.
     Unsteady,
+    /// Of format 1, which keeps nothing to show whether that commit was acknowledged.
+    BadLastCommit,
     NoRoom {
         mebibytes: u64,
     },
@@ -72,6 +81,7 @@ impl Unusable {
             Self::OtherFormat(found) => StoreError::OtherFormat { path, found },
             Self::Damaged(what) => StoreError::Damaged { path, what },
             Self::Unsteady => StoreError::Unsteady { path },
+            Self::BadLastCommit => StoreError::BadLastCommit { path },
             Self::NoRoom { mebibytes } => StoreError::NoRoom { path, mebibytes },
         }
     }

@@ -206,8 +206,8 @@ pub enum Guard {
     HoldersReadFirst,
     /// 49: a block from the store's format 1 is confirmed only if both copies are equal.
     UnconfirmedIsCompared,
-    /// 49: nor is it read until the partner has answered.
-    BlindCrcAwaitsPartner,
+    /// 49: nor is it served or copied while no second copy agrees.
+    LoneCrcIsBarred,
     /// 51: a disk on which several blocks have turned out damaged is read in full.
     DamagedDiskIsReread,
     /// 51: so is one that may be a copy of a running server's.

@@ -80,6 +80,8 @@ pub enum Supply<'a> {
     Disputed,
     /// It has another version, or cannot read this one.
     Nothing,
+    /// Its disk has not been replaced, and this version never reached it.
+    Missed,
 }
 
 /// A server's state, as far as it concerns one partner.

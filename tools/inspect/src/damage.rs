@@ -144,7 +144,7 @@ pub(crate) fn uncompared_warning(status: &Status) -> Option<Warning> {
              and their reads wait while the other copy's server is away"
         ),
         remedy: "start every server and stop none; if one is gone for good, \
-                 run `onecopy declare-lost` on it, even if you did before the upgrade",
+                 start it on an empty directory, and release the blocks with `onecopy recover`",
     })
 }
 

@@ -14,7 +14,7 @@ use crate::recovery::{InDoubt, replay};
 /// Its two heads began the file.
 pub const HEADS: [Slot; 2] = [0, 1];
 
-/// What a store held at its last whole commit.
+/// What a store held at its last commit.
 pub struct Contents {
     /// That commit's head, and its slot.
     pub head: (Slot, Box<Buffer>),
@@ -37,23 +37,24 @@ impl Heads {
         self.0[0].slot
     }
 
-    /// A commit began only when the one before was durable, so only the newer can be torn.
+    /// A commit began only when the one before was durable, so only the newer can be torn. But a
+    /// tear looks like the rot of acknowledged writes, so neither is taken for the other.
+    pub fn check_last_commit(&self, device: &dyn Device) -> Result<(), Unusable> {
+        let (older, newer) = match &self.0[..] {
+            [older, newer] if older.commit + 1 == newer.commit => (older, newer),
+            _ => return Ok(()),
+        };
+        let mut blocks = InDoubt::default();
+        let mut note = |bytes: &[u8]| entry::decode(bytes, &mut |entry| blocks.note(&entry));
+        let read = newer.read_journal(device, older.end, &mut note);
+        let is_whole = read.is_ok() && blocks.check(device).is_some_and(|bad| bad.is_empty());
+        if is_whole { Ok(()) } else { Err(Unusable::BadLastCommit) }
+    }
+
     pub fn contents(mut self, device: &dyn Device) -> Result<Contents, Unusable> {
-        let mut head = self.0.pop().expect("there is a head");
-        let mut unreadable = Vec::new();
-        if let Some(older) = self.0.pop().filter(|older| older.commit + 1 == head.commit) {
-            let mut blocks = InDoubt::default();
-            let mut note = |bytes: &[u8]| entry::decode(bytes, &mut |entry| blocks.note(&entry));
-            let read = head.read_journal(device, older.end, &mut note);
-            match read.ok().and_then(|_| blocks.check(device)) {
-                None => head = older,
-                // A compaction that began and ended in this commit left no trace of what they replaced.
-                Some(_) if head.start == older.end && head.start != older.start => {}
-                Some(writes) => unreadable = writes,
-            }
-        }
+        let head = self.0.pop().expect("there is a head");
         let read = |visit: Visit<'_>| head.read_journal(device, head.start, visit);
-        let (mut catalog, pages) = replay(entry::decode, &unreadable, read)?;
+        let (mut catalog, pages) = replay(entry::decode, &[], read)?;
         for state in catalog.states.values_mut() {
             *state = entry::state(state.position, state.complete);
         }

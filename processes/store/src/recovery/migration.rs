@@ -15,6 +15,7 @@ use crate::format1::{Contents, HEADS, Heads};
 use crate::slot_set::Used;
 
 pub fn migrate(device: &dyn Device, heads: Heads) -> Result<Recovered, Unusable> {
+    heads.check_last_commit(device)?;
     let Contents { head: (slot, old_head), pages, mut catalog } = heads.contents(device)?;
     let (size, mut used) = (device.slots()?, Used::heads());
     for slot in catalog.index.slots().chain(pages).filter(|&slot| !is_head_slot(slot)) {

@@ -119,15 +119,32 @@ impl Store {
 
     /// The label of the store in `dir`, if there is one. It blocks, and changes nothing.
     pub fn label_in(dir: &Path) -> Result<Option<Label>, StoreError> {
+        Self::inspect(dir, |_, heads| match heads {
+            Found::Current(heads) => Ok(heads.newest().label),
+            Found::Format1(_) => Ok(Label::default()),
+        })
+    }
+
+    /// Fails if `dir` has a store of format 1 that would be refused. It blocks, and changes nothing.
+    pub(crate) fn check_convertible(dir: &Path) -> Result<(), StoreError> {
+        let checked = Self::inspect(dir, |device, heads| match heads {
+            Found::Current(_) => Ok(()),
+            Found::Format1(heads) => heads.check_last_commit(device),
+        });
+        checked.map(drop)
+    }
+
+    fn inspect<T>(
+        dir: &Path,
+        look: impl FnOnce(&dyn Device, Found) -> Result<T, Unusable>,
+    ) -> Result<Option<T>, StoreError> {
         let path = dir.join(FILE_NAME);
         let read = || -> Result<_, Unusable> {
             if !path.try_exists()? {
                 return Ok(None);
             }
-            Ok(Some(match recovery::read_heads(&FileDevice::open(&path, Duration::ZERO)?)? {
-                Found::Current(heads) => heads.newest().label,
-                Found::Format1(_) => Label::default(),
-            }))
+            let device = FileDevice::open(&path, Duration::ZERO)?;
+            look(&device, recovery::read_heads(&device)?).map(Some)
         };
         read().map_err(|why| why.at(&path))
     }

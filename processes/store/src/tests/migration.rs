@@ -1,6 +1,8 @@
 //! A store of format 1 becomes one of format 2, whenever the power fails and whatever has rotted.
 
-use onecopy_server_rules::disk::{Disk, Torn};
+use std::fs;
+
+use onecopy_server_rules::disk::Disk;
 use onecopy_wire::{BlockAddr, checksum, crc32c};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -11,9 +13,9 @@ use super::medium::{Image, Medium};
 use super::model::{Model, SHARDS, bytes, shards};
 use super::sample::{self, KILLED_CHANGES, TIERS_CHANGES};
 use super::tier_rig::Rig;
-use crate::device::Slot;
+use crate::device::{FILE_NAME, Slot};
 use crate::format::{HEAD_MAGIC, PAGE_MAGIC, claimed_format, is_head_slot};
-use crate::{StoreError, Target};
+use crate::{DISK_DIR, StoreError, Target, TierOptions, Tiers};
 
 fn unconfirmed(disk: &dyn Disk) -> u64 {
     shards().map(|shard| disk.damage(shard).unconfirmed).sum()
@@ -23,11 +25,11 @@ fn with_bytes(model: &Model) -> impl Iterator<Item = (BlockAddr, u64)> {
     model.blocks.iter().filter_map(|(&addr, &(_, seed))| Some((addr, seed?)))
 }
 
-/// A block of the sample's last commit, and its slot.
-fn written_last(image: &Image) -> (BlockAddr, Slot) {
+/// The slot of a block of the sample's last commit.
+fn written_last(image: &Image) -> Slot {
     let model = sample::model(KILLED_CHANGES);
     let (addr, _) = with_bytes(&model).max_by_key(|&(_, seed)| seed).unwrap();
-    (addr, image.slots_of(Target::Block(addr))[0])
+    image.slots_of(Target::Block(addr))[0]
 }
 
 /// As release 0.2.0 decides it, and the builds that read no format after 2.
@@ -37,34 +39,27 @@ fn is_refused_as_newer(image: &Image) -> bool {
 
 #[test]
 fn a_power_cut_at_any_step_loses_nothing_nor_does_another_during_the_next_attempt() {
-    let (whole, mut rng) = (sample::killed(), SmallRng::seed_from_u64(1));
-    let mut torn = whole.clone();
-    torn.bytes(written_last(&whole).1).0[0] ^= 1;
-    for (image, changes) in [(whole, KILLED_CHANGES), (torn, KILLED_CHANGES - 4)] {
-        let allowed = Allowed { durable: sample::model(changes), in_doubt: Vec::new() };
-        let steps_of = |image| {
-            let medium = Medium::of(image);
-            medium.take_steps();
-            assert_eq!(medium.open().unwrap().bookkeeping_repairs(), 0, "the disk is sound");
-            assert!(is_refused_as_newer(&medium.image()));
-            medium.take_steps()
-        };
-        let steps = steps_of(image);
-        assert!(steps.len() >= 12);
-        for cut in steps.iter().flat_map(|step| cuts(step, &mut rng)).collect::<Vec<_>>() {
-            let again = steps_of(cut);
-            allowed.check(&again[rng.random_range(0..again.len())], &mut rng);
-            allowed.check(again.last().unwrap(), &mut rng);
-        }
+    let (image, mut rng) = (sample::killed(), SmallRng::seed_from_u64(1));
+    let allowed = Allowed { durable: sample::model(KILLED_CHANGES), in_doubt: Vec::new() };
+    let steps_of = |image| {
+        let medium = Medium::of(image);
+        medium.take_steps();
+        assert_eq!(medium.open().unwrap().bookkeeping_repairs(), 0, "the disk is sound");
+        assert!(is_refused_as_newer(&medium.image()));
+        medium.take_steps()
+    };
+    let steps = steps_of(image);
+    assert!(steps.len() >= 12);
+    for cut in steps.iter().flat_map(|step| cuts(step, &mut rng)).collect::<Vec<_>>() {
+        let again = steps_of(cut);
+        allowed.check(&again[rng.random_range(0..again.len())], &mut rng);
+        allowed.check(again.last().unwrap(), &mut rng);
     }
 }
 
-/// A block that moves into the slot of a torn one may have the same CRC, and make its commit whole.
 #[test]
-fn the_head_of_a_torn_commit_is_gone_before_any_free_slot_is_written() {
-    let mut image = sample::killed();
-    image.bytes(written_last(&image).1).0[0] ^= 1;
-    let medium = Medium::of(image);
+fn the_older_head_is_gone_before_any_free_slot_is_written() {
+    let medium = Medium::of(sample::killed());
     medium.take_steps();
     medium.open().unwrap();
     let steps = medium.take_steps();
@@ -121,15 +116,15 @@ fn blocks_are_unconfirmed_until_they_are_confirmed_or_written() {
 }
 
 #[test]
-fn an_unreadable_write_of_the_last_commit_is_still_reported_as_torn() {
-    let mut image = sample::killed();
-    let (addr, slot) = written_last(&image);
-    image.unreadable.insert(slot);
-    let [version, replaced] = [0, 4].map(|back| {
-        sample::model(KILLED_CHANGES - back).blocks.get(&addr).copied().unwrap_or_default().0
-    });
-    let store = Medium::of(image).open().unwrap();
-    assert_eq!(store.torn(addr.shard(SHARDS)), [Torn { addr, version, replaced }]);
+fn a_last_commit_that_does_not_read_back_leaves_the_file_as_it_is() {
+    let [mut rotten, mut unreadable] = [sample::killed(), sample::killed()];
+    let slot = written_last(&rotten);
+    rotten.bytes(slot).0[0] ^= 1;
+    unreadable.unreadable.insert(slot);
+    for medium in [rotten, unreadable].map(Medium::of) {
+        assert!(matches!(medium.open(), Err(StoreError::BadLastCommit { .. })));
+        assert_eq!(medium.state.lock().calls, 0);
+    }
 }
 
 #[test]
@@ -202,4 +197,18 @@ fn tiers_stay_paired_and_their_blocks_stay_unconfirmed_as_they_move() {
         assert_eq!(unconfirmed(&rig.tiers), (blocks.len() - confirmed) as u64);
         rig.tiers.close().unwrap();
     }
+}
+
+#[test]
+fn flash_is_not_converted_while_the_disk_behind_it_is_refused() {
+    let dir = sample::tiers();
+    let paths = [dir.path().join(FILE_NAME), dir.path().join(DISK_DIR).join(FILE_NAME)];
+    let mut disk = sample::killed();
+    disk.bytes(written_last(&disk)).0[0] ^= 1;
+    fs::write(&paths[1], Vec::from_iter((0..disk.slots).flat_map(|it| disk.bytes(it).0))).unwrap();
+    let contents = || paths.each_ref().map(|path| fs::read(path).unwrap());
+    let before = contents();
+    let refusal = Tiers::open(dir.path(), TierOptions::default()).err().unwrap();
+    assert!(matches!(refusal, StoreError::BadLastCommit { .. }), "{refusal}");
+    assert!(contents() == before);
 }

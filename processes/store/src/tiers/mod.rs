@@ -57,9 +57,11 @@ pub struct Tiers {
 impl Tiers {
     /// Opens or creates the tiers in the existing directory `dir`. Blocks.
     pub fn open(dir: &Path, options: TierOptions) -> Result<Self, StoreError> {
+        let path = dir.join(DISK_DIR);
+        // Release 0.2.0 could not run again with only one of its tiers converted.
+        Store::check_convertible(&path)?;
         let mut flash = Store::open(dir, options.flash)?;
         flash.note_barriers();
-        let path = dir.join(DISK_DIR);
         let may_have_forgotten = flash.is_salvaged() && path.join(FILE_NAME).exists();
         if options.flash_blocks.is_none() && !pairing::has_disk(&flash) && !may_have_forgotten {
             flash.clear_salvaged();

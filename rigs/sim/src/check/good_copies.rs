@@ -3,7 +3,6 @@
 
 use std::time::Duration;
 
-use onecopy_server_rules::disk::Cause;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{BlockAddr, ServerId, Version};
 use rustc_hash::FxHashSet;
@@ -52,14 +51,24 @@ impl Sim {
         self.harmed.touched.iter().any(|it| it.0 == addr)
     }
 
-    /// Whether a fault took the last good copy of the block's present version, or left two copies
-    /// of format 1 that nobody can choose between.
+    /// Whether a fault took the last good copy of the block's present version, or left no two
+    /// copies of format 1 that agree.
     pub(crate) fn is_doomed(&self, addr: BlockAddr) -> bool {
-        let cells = self.map().locate(addr).home.map(|id| self.cell_on(id, addr));
-        let is_disputed =
-            cells.iter().any(|it| it.condition.flaw.is_some_and(|it| it.cause == Cause::Disputed));
-        self.harmed.doomed.contains(&(addr, cells[0].version))
-            || is_disputed && self.is_harmed(addr, cells[0].version)
+        let version = self.cell_on(self.map().locate(addr).home[0], addr).version;
+        self.harmed.doomed.contains(&(addr, version))
+            || self.is_unvouched(addr, version) && self.is_harmed(addr, version)
+    }
+
+    /// Whether its holders have it only from format 1, and no two of them agree undisputed.
+    fn is_unvouched(&self, addr: BlockAddr, version: Version) -> bool {
+        let entry = self.map().locate(addr);
+        let holders = entry.sources_of(entry.home[0], &self.map().servers).chain([entry.home[0]]);
+        let cells = FxHashSet::from_iter(holders).into_iter().map(|id| self.cell_on(id, addr));
+        let copies = Vec::from_iter(cells.filter(|it| it.version == version));
+        let good = || copies.iter().filter(|it| it.is_good());
+        copies.iter().any(|it| it.condition.is_unconfirmed || it.condition.is_disputed())
+            && good().all(|it| it.condition.is_unconfirmed)
+            && (good().count() < 2 || copies.iter().any(|it| it.condition.is_disputed()))
     }
 
     /// Judges the good copies that a server has just overwritten or freed.
@@ -107,7 +116,7 @@ impl Sim {
         })
     }
 
-    /// The blocks of which no holder, present or former, has a good copy.
+    /// The blocks of which no holder, present or former, has a good copy that it may use.
     pub fn lost_blocks(&self) -> Vec<BlockAddr> {
         let lost_of = |entry: &ShardEntry| {
             let disk = &self.servers[entry.home[0].0 as usize].disk.durable;
@@ -115,7 +124,8 @@ impl Sim {
             let is_asked =
                 |id| entry.involves(id) || entry.former.contains(id) || unlisted.contains(&id);
             let blocks = disk.shard(entry.shard).blocks().iter().filter(|&(&addr, cell)| {
-                !self.good_copies(addr, cell.version).any(is_asked)
+                (!self.good_copies(addr, cell.version).any(is_asked)
+                    || self.is_unvouched(addr, cell.version))
                     && !self.map().volumes.is_deleted(addr.volume())
             });
             Vec::from_iter(blocks.map(|(&addr, _)| addr))

@@ -182,12 +182,10 @@ impl Shard {
     /// Whether the bytes may be another page that passes the block's CRC.
     /// The scrub makes its own comparison.
     fn needs_comparing(&self, cx: &Cx<'_>, load: Load) -> bool {
-        let (shard, mut sources) = (self.entry.shard, cx.host.sources(&self.entry));
+        let shard = self.entry.shard;
         cx.disk.damage(shard).unconfirmed > 0
             && cx.disk.condition(shard, load.addr).is_unconfirmed
             && !matches!(load.purpose, Purpose::Scrub(_))
-            && (sources.any(|id| cx.host.live_partner(shard, id).is_some())
-                || Guard::BlindCrcAwaitsPartner.holds())
             && Guard::UnconfirmedIsCompared.holds()
     }
 

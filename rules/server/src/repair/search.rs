@@ -3,6 +3,7 @@
 //! The list is the store's own index, so it has no bound to overflow and outlasts a restart. Here
 //! are only the searches under way. A version names its bytes, so any copy of it will do.
 
+mod offers;
 mod read_back;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,7 @@ use onecopy_wire::peer::{PeerMessage, Supply};
 use onecopy_wire::{BlockAddr, Checksum, Content, ServerId, Time, Version};
 use smallvec::SmallVec;
 
+use self::offers::Offers;
 use crate::disk::{Condition, Flaw, Loaded};
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
@@ -57,8 +59,7 @@ struct Search {
     loads: SmallVec<[Load; 1]>,
     /// Of this disk's bytes, if they were read and only a CRC vouches for them.
     unconfirmed: Option<Checksum>,
-    /// Of another unconfirmed copy, which waits to be compared with this disk's.
-    offered: Option<Checksum>,
+    offers: Offers,
     /// This disk gave bytes that fail their CRC, so it has none worth keeping.
     is_rotten: bool,
     rounds: u8,
@@ -79,12 +80,20 @@ pub(crate) struct Repairs {
     walked: Option<BlockAddr>,
     next_walk: Time,
     pause: Duration,
+    was_converted: bool,
 }
 
 impl Repairs {
     /// More is damaged, or somebody new can be asked.
     pub fn hurry(&mut self) {
         (self.next_walk, self.pause) = (Time::ZERO, Duration::ZERO);
+    }
+
+    /// Whether this disk's copy of the shard came from format 1. Only that makes unconfirmed blocks,
+    /// and a resync may replace the last of them before it ends.
+    pub fn is_converted(&mut self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
+        self.was_converted |= cx.disk.damage(entry.shard).unconfirmed > 0;
+        self.was_converted
     }
 
     /// Keeps a load that failed, or found `unconfirmed` bytes, until a search has ended. Says whether
@@ -163,15 +172,16 @@ impl Repairs {
         if let Supply::Unconfirmed(content) = supply
             && self.is_uncompared(condition, wanted)
         {
+            let has_missed = cx.has_missed(entry, wanted, self.is_converted(cx, entry));
             let search = self.searches.get_mut(&wanted)?;
-            if search.rounds < ROUNDS {
-                search.offered = content.is_intact().then_some(content.checksum).or(search.offered);
+            // Its own kept version can second an offer, but is not stored as a repair.
+            let is_seconded = content.is_intact() && search.offers.note(sender, content.checksum);
+            let is_taken_alone = search.rounds == ROUNDS
+                && !search.offers.contradict(content.checksum)
+                && (has_missed || !Guard::LoneCrcIsBarred.holds());
+            if !(is_seconded && sender != cx.host.me.server || is_taken_alone) {
                 search.note_answer(cx, entry, wanted, sender);
                 return None;
-            }
-            // A disk that reads nothing may come back with the only right copy.
-            if !search.is_rotten && !cx.host.health.disk().reads().reads_others() {
-                return Some((self.searches.remove(&wanted)?.loads, Err(LoadFailure::NoAnswer)));
             }
         }
         let bytes = match supply {
@@ -187,7 +197,7 @@ impl Repairs {
                 None
             }
             Supply::Unconfirmed(content) => Some(Some(content)),
-            Supply::Disputed | Supply::Nothing => None,
+            Supply::Disputed | Supply::Nothing | Supply::Missed => None,
         };
         if let Some(content) = bytes.filter(|it| it.is_none_or(|content| content.is_intact())) {
             // Readers get these bytes before the repair is stored, so `recover` must stop now.
@@ -209,6 +219,9 @@ impl Repairs {
             return Some((self.searches.remove(&wanted)?.loads, Ok(content)));
         }
         let search = self.searches.get_mut(&wanted)?;
+        if supply == Supply::Missed && sender == entry.partner_of(cx.host.me.server) {
+            search.offers.note_never_mirrored();
+        }
         // Bytes that were damaged on their way are no refusal.
         if bytes.is_none() && !search.refused.contains(&sender) {
             search.refused.push(sender);
@@ -229,9 +242,8 @@ impl Repairs {
         let search = self.searches.get_mut(&wanted).filter(|it| it.deadline.is_none())?;
         search.is_rotten = matches!(loaded, Loaded::Damaged);
         let condition = cx.disk.condition(entry.shard, wanted.0);
-        let is_contradicted = |own: Content<'_>| {
-            condition.is_unconfirmed && search.offered.is_some_and(|it| it != own.checksum)
-        };
+        let is_contradicted =
+            |own: Content<'_>| condition.is_unconfirmed && search.offers.contradict(own.checksum);
         let bytes = match loaded.content() {
             // The read was of a later version.
             _ if cx.disk.version(entry.shard, wanted.0) != wanted.1 => Err(LoadFailure::NoAnswer),
@@ -241,7 +253,7 @@ impl Repairs {
                 }
                 Err(LoadFailure::NoAnswer)
             }
-            Some(Some(_)) if condition.is_unconfirmed && search.awaits_partner(cx, entry) => {
+            Some(Some(_)) if condition.is_unconfirmed && !search.offers.clear_own(cx) => {
                 Err(LoadFailure::NoAnswer)
             }
             Some(content) => Ok(content),
@@ -249,15 +261,14 @@ impl Repairs {
                 search.ask(cx, entry, wanted);
                 return None;
             }
-            None => Err(search.give_up(cx, entry, wanted.0, is_current)),
+            None => Err(search.give_up(cx, entry, wanted, is_current)),
         };
         Some((self.searches.remove(&wanted)?.loads, bytes))
     }
 
-    /// Whether this disk's copy is unconfirmed, and has yet to be read for a comparison.
+    /// Whether this disk has read no bytes of its own to compare an unconfirmed copy with.
     fn is_uncompared(&self, condition: Condition, wanted: Wanted) -> bool {
-        condition.is_unconfirmed
-            && !condition.is_disputed()
+        !condition.is_disputed()
             && self.searches.get(&wanted).is_none_or(|search| search.unconfirmed.is_none())
             && Guard::UnconfirmedIsCompared.holds()
     }
@@ -276,7 +287,7 @@ impl Repairs {
                 own.is_some_and(|own| own != theirs.checksum && theirs.is_intact())
             }
             Supply::Disputed => true,
-            Supply::Confirmed(None) | Supply::Nothing => false,
+            Supply::Confirmed(None) | Supply::Nothing | Supply::Missed => false,
         };
         let condition = cx.disk.condition(entry.shard, wanted.0);
         differs && condition.is_unconfirmed && !condition.is_disputed()
@@ -300,33 +311,14 @@ impl Search {
         for &source in &self.asked {
             cx.tell_partner(entry.shard, source, &PeerMessage::Want(wanted.0, wanted.1));
         }
-        // Its own disk may have the version from before an undone write. If only a CRC vouches for
-        // that, the others' copies come first.
-        if cx.replaced(entry, wanted).is_some_and(|it| !it.is_unconfirmed || self.rounds == ROUNDS)
-        {
+        // Its own disk may have the version from before an undone write.
+        if cx.replaced(entry, wanted).is_some() {
             self.asked.push(cx.host.me.server);
-            cx.on_want(entry, cx.host.me.server, wanted.0, wanted.1);
+            cx.on_want(entry, cx.host.me.server, wanted, false);
         }
         if self.asked.is_empty() {
             self.read_again(cx, entry, wanted);
         }
-    }
-
-    /// Whether the partner has yet to say if this disk's unconfirmed bytes are another page. Pages
-    /// that end in their own CRC pass for each other, and with a private seed any page may be one.
-    fn awaits_partner(&self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
-        let partner = entry.partner_of(cx.host.me.server);
-        let has_refused = self.refused.contains(&partner);
-        let is_gone = cx.host.presence.is_given_up(partner)
-            && cx.host.live_partner(entry.shard, partner).is_none();
-        // A resync goes to a partner that lacks the version, or to the server that replaces it.
-        let is_copied = self.loads.iter().any(|it| matches!(it.purpose, Purpose::Resync(_)));
-        self.offered.is_none()
-            && !has_refused
-            && !is_gone
-            && !is_copied
-            && Guard::BlindCrcAwaitsPartner.holds()
-            && Guard::UnconfirmedIsCompared.holds()
     }
 
     fn note_answer(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, wanted: Wanted, by: ServerId) {
@@ -345,14 +337,25 @@ impl Search {
         &self,
         cx: &mut Cx<'_>,
         entry: &ShardEntry,
-        addr: BlockAddr,
+        wanted @ (addr, _): Wanted,
         is_current: bool,
     ) -> LoadFailure {
         let host = &*cx.host;
-        let silent = || host.sources(entry).filter(|id| !self.refused.contains(id));
+        // A disk that reads nothing may come back with the copy that settles an offer.
+        if !self.offers.is_empty() && !self.is_rotten && !host.health.disk().reads().reads_others()
+        {
+            return LoadFailure::NoAnswer;
+        }
+        let has_answered = |id| self.refused.contains(&id) || self.offers.has(id);
+        let silent = || host.sources(entry).filter(|&id| !has_answered(id));
         let is_lost = silent().all(|id| host.has_stayed_away(entry.shard, id, cx.now));
         let may_answer = silent()
             .any(|id| entry.has_in_sync(id) || host.is_within_reach(entry.shard, id, cx.now));
+        if is_current
+            && (is_lost || silent().all(|id| host.presence.is_given_up(id)) && !may_answer)
+        {
+            self.offers.bar(cx, entry, wanted);
+        }
         // Only its bytes take a block off the list. A holder that falls silent has brought none.
         if let Some(flaw) = cx.disk.condition(entry.shard, addr).flaw
             && is_current

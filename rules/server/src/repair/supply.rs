@@ -3,7 +3,7 @@
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::{PeerMessage, Supply};
-use onecopy_wire::{BlockAddr, ServerId, Version};
+use onecopy_wire::{ServerId, Version};
 
 use crate::disk::{Cause, Condition, Loaded};
 use crate::lane::host::Cx;
@@ -11,10 +11,19 @@ use crate::lane::purpose::{Load, Purpose};
 use crate::repair::search::Wanted;
 
 impl Cx<'_> {
-    pub fn on_want(&mut self, entry: &ShardEntry, to: ServerId, addr: BlockAddr, version: Version) {
+    pub fn on_want(
+        &mut self,
+        entry: &ShardEntry,
+        to: ServerId,
+        (addr, version): Wanted,
+        is_converted: bool,
+    ) {
         let condition = self.disk.condition(entry.shard, addr);
         let purpose = if let Some(replaced) = self.replaced(entry, (addr, version)) {
             Purpose::SupplyReplaced { to, is_confirmed: !replaced.is_unconfirmed }
+        } else if self.has_missed(entry, (addr, version), is_converted) {
+            let missed = PeerMessage::Supply(addr, version, Supply::Missed);
+            return self.tell_partner(entry.shard, to, &missed);
         } else if self.disk.version(entry.shard, addr) != version || self.is_ahead_of(entry) {
             return self.tell_partner(
                 entry.shard,
@@ -42,6 +51,27 @@ impl Cx<'_> {
             || flaw.is_some_and(|flaw| flaw.cause == Cause::Missing);
         let may_supply = is_gone && !self.is_ahead_of(entry) && Guard::ReplacedIsSupplied.holds();
         may_supply.then(|| self.disk.replaced(entry.shard, addr, version))?
+    }
+
+    /// Whether this disk never got a version of format 1, as opposed to having lost it. An empty
+    /// disk that has replaced another gets no version before the one that is wanted.
+    pub fn has_missed(
+        &self,
+        entry: &ShardEntry,
+        (addr, version): Wanted,
+        is_converted: bool,
+    ) -> bool {
+        let condition = self.disk.condition(entry.shard, addr);
+        match self.disk.version(entry.shard, addr) {
+            // A resync leaves it missing after any failed read or late answer.
+            own if own == version => {
+                is_converted
+                    && condition.flaw.is_some_and(|flaw| flaw.cause == Cause::Missing)
+                    && self.replaced(entry, (addr, version)).is_none()
+            }
+            Version::ZERO => is_converted,
+            own => own < version || condition.is_unconfirmed,
+        }
     }
 
     /// Coordinators that have forgotten a term give its versions to other bytes.

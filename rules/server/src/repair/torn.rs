@@ -32,6 +32,10 @@ impl Unmirrored {
         mirrored: Version,
     ) -> Option<Vec<Torn>> {
         let (mut unreadable, mut is_known) = (cx.disk.torn(entry.shard), true);
+        // An earlier release acknowledged before it sealed, so only an operator gives its writes up.
+        if !cx.disk.has_barriers() && Guard::UndoSparesAcknowledged.holds() {
+            unreadable.retain(|write| write.version < entry.loss_accepted_below);
+        }
         for write in unwitnessed(cx, entry).into_iter().filter(|it| it.version > mirrored) {
             let wanted = (write.addr, write.version);
             match *self.0.entry(wanted).or_insert_with(|| try_to_read(cx, entry, wanted)) {

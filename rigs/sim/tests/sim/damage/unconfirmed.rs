@@ -15,6 +15,11 @@ fn blocks_of_format_1_are_compared_and_confirmed_promptly() -> Verdict {
         migrate(&mut sim, servers)?;
         assert_eq!(damage(&mut sim, servers[0]).unconfirmed, BLOCKS);
         sim.run_for(ms(6000))?;
+        // Only a confirmed copy repairs the damaged one.
+        if servers.len() == 2 {
+            assert_eq!(sim.lost_blocks(), [BLOCK]);
+            sim.write(0, BLOCK, Placement::Uncached)?;
+        }
         assert_eq!([0, 1].map(|at| damage(&mut sim, at)), [Counts::default(); 2]);
         assert_all_good_on(&sim, [0, 1]);
         sim.finish()?;
@@ -22,7 +27,8 @@ fn blocks_of_format_1_are_compared_and_confirmed_promptly() -> Verdict {
     Ok(())
 }
 
-/// Half of the blocks of one disk are other pages, which pass the CRC of format 1.
+/// Half of the blocks of one disk are other pages, which pass the CRC of format 1. The rest fail
+/// it, and leave the other disk's copies alone.
 fn with_wrong_pages(config: Config, liar: usize) -> Verdict<Sim> {
     let mut sim = Sim::healthy(Config { inspections: 0.01, ..config })?;
     sim.inject(&[Wear(liar, LoseWrites(100))])?;
@@ -37,7 +43,7 @@ fn two_unconfirmed_copies_that_differ_are_both_damaged_even_in_a_move() -> Verdi
         migrate(&mut sim, &[0, 1])?;
         sim.inject(&[Drain(1)])?;
         sim.run_to(|sim| sim.map().has_retired(ServerId(1)))?;
-        assert_eq!(damage(&mut sim, 0).lost, BLOCKS / 2);
+        assert_eq!(damage(&mut sim, 0).lost, BLOCKS);
         blocks().try_for_each(|addr| scan(&mut sim, addr).map(drop))?;
         sim.finish()
     };
@@ -59,9 +65,8 @@ fn a_read_that_comes_before_the_pass_gets_no_wrong_page() {
             for read in reads.collect::<Verdict<Vec<_>>>()? {
                 failed += u64::from(sim.wait(read)? == Done::Failed(Failure::Corrupt));
             }
-            // The other half fail their CRC, and are repaired at that slow pace.
             sim.run_for(ms(60_000))?;
-            assert_eq!([failed, damage(&mut sim, 1).damaged], [BLOCKS / 2; 2]);
+            assert_eq!([failed, damage(&mut sim, 1).damaged], [BLOCKS; 2]);
             Ok(())
         });
     }
@@ -69,7 +74,7 @@ fn a_read_that_comes_before_the_pass_gets_no_wrong_page() {
 
 #[test]
 fn a_wrong_page_is_not_served_while_the_mirror_is_away() {
-    needs(Guard::BlindCrcAwaitsPartner, Promise::Fresh, || {
+    needs(Guard::LoneCrcIsBarred, Promise::Fresh, || {
         for_each_timing(5, |mut config| {
             config.server.resync_blocks_per_s = 10;
             let mut sim = with_wrong_pages(config, 0)?;
@@ -86,7 +91,7 @@ fn a_wrong_page_is_not_served_while_the_mirror_is_away() {
 
 /// Half of them do not end in their plain CRC, but may end in one with a private seed.
 #[test]
-fn every_uncompared_page_waits_and_only_until_the_mirror_is_replaced() -> Verdict {
+fn every_uncompared_page_waits_for_the_mirror_and_is_barred_if_that_comes_back_empty() -> Verdict {
     let mut sim = filled(config())?;
     sim.excuse(&[Failure::Unavailable]);
     sim.inject(&[Crash(S1)])?;
@@ -96,34 +101,70 @@ fn every_uncompared_page_waits_and_only_until_the_mirror_is_replaced() -> Verdic
     let reads = reads.into_iter().map(|read| sim.wait(read)).collect::<Verdict<Vec<_>>>()?;
     assert_eq!(reads.iter().filter(|it| matches!(it, Done::Read(..))).count(), 0);
     sim.inject(&[EmptyDisk(1), Start(S1)])?;
-    sim.await_health()?;
-    blocks().try_for_each(|addr| sim.read(1, addr).map(drop))?;
+    sim.run_for(ms(20_000))?;
+    assert_eq!(damage(&mut sim, 0).lost, BLOCKS);
     sim.finish()
 }
 
 #[test]
-fn no_page_waits_for_a_mirror_that_is_declared_lost() -> Verdict {
+fn a_wrong_page_is_neither_served_nor_copied_once_the_mirror_is_declared_lost() {
+    needs(Guard::LoneCrcIsBarred, Promise::Saved, || {
+        let mut sim = with_wrong_pages(config_with_spare(), 0)?;
+        sim.excuse(&[Failure::Corrupt, Failure::Unavailable]);
+        sim.inject(&[Crash(S1)])?;
+        sim.run_to(|sim| sim.in_sync() == [S0])?;
+        sim.inject(&[Wear(0, Migrate), Start(S0), DeclareLost(1), Drain(1)])?;
+        sim.run_for(ms(30_000))?;
+        for addr in blocks() {
+            assert_eq!(scan(&mut sim, addr)?, Done::Failed(Failure::Corrupt));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_wrong_page_does_not_repair_a_rotten_copy() {
+    for (liar, rotten) in [(0, 1), (1, 0)] {
+        needs(Guard::LoneCrcIsBarred, Promise::Saved, || {
+            let mut sim = with_wrong_pages(config(), liar)?;
+            sim.excuse(&[Failure::Corrupt]);
+            sim.inject(&[Wear(rotten, Rot(100))])?;
+            migrate(&mut sim, &[0, 1])?;
+            sim.run_for(ms(20_000))?;
+            blocks().try_for_each(|addr| scan(&mut sim, addr).map(drop))?;
+            assert_eq!([0, 1].map(|at| damage(&mut sim, at).lost), [BLOCKS; 2]);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn writes_that_the_mirror_had_missed_before_the_upgrade_reach_it() -> Verdict {
     let mut sim = filled(config())?;
     sim.inject(&[Crash(S1)])?;
-    sim.run_to(|sim| sim.in_sync() == [S0])?;
-    sim.inject(&[Wear(0, Migrate), Start(S0), DeclareLost(1)])?;
-    blocks().try_for_each(|addr| sim.read(1, addr).map(drop))?;
+    for addr in [BLOCK, block(BLOCKS)] {
+        sim.write(0, addr, Placement::Uncached)?;
+    }
+    migrate(&mut sim, &[0, 1])?;
+    sim.run_for(ms(10_000))?;
+    assert_eq!([0, 1].map(|at| damage(&mut sim, at)), [Counts::default(); 2]);
+    assert_all_good_on(&sim, [0, 1]);
     sim.finish()
 }
 
-/// Both disks are bad. Neither can tell this from a rotten copy beside a right one, which is repaired.
 #[test]
-#[should_panic(expected = "Saved")]
-fn a_wrong_page_does_not_repair_a_rotten_copy() {
-    let scenario = || {
-        let mut sim = with_wrong_pages(config(), 0)?;
-        sim.excuse(&[Failure::Corrupt]);
-        sim.inject(&[Wear(1, Rot(100))])?;
-        migrate(&mut sim, &[0, 1])?;
-        sim.run_for(ms(20_000))?;
-        blocks().try_for_each(|addr| scan(&mut sim, addr).map(drop))
-    };
-    scenario().unwrap();
+fn so_they_do_if_the_resync_could_not_read_them() -> Verdict {
+    let mut sim = filled(config())?;
+    sim.inject(&[Crash(S1)])?;
+    sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.inject(&[Wear(0, Migrate), Wear(1, Migrate)])?;
+    sim.inject(&[Wear(0, FailReads(100)), Start(S0), Start(S1)])?;
+    sim.run_for(ms(15_000))?;
+    assert_eq!(damage(&mut sim, 1).damaged, 1);
+    sim.inject(&[Wear(0, FailReads(0))])?;
+    sim.run_for(ms(30_000))?;
+    assert_all_good_on(&sim, [0, 1]);
+    Ok(())
 }
 
 #[test]
@@ -150,7 +191,7 @@ fn a_good_copy_whose_reads_fail_for_a_while_is_not_replaced_by_a_wrong_page() {
             assert!(damage(&mut sim, honest).damaged > 0, "no read has failed");
             sim.inject(&[Wear(honest, FailReads(0))])?;
             sim.run_for(ms(30_000))?;
-            assert_eq!([0, 1].map(|at| damage(&mut sim, at).lost), [BLOCKS / 2; 2]);
+            assert_eq!([0, 1].map(|at| damage(&mut sim, at).lost), [BLOCKS; 2]);
             sim.finish()
         };
         scenario().unwrap();
