@@ -69,3 +69,5 @@ and the partner was set back too, the older block is served. A tester showed tha
 `nor_one_that_it_acknowledged_before_any_seal` shows it in the simulator, as an expected failure.
 
 Found by: a test with one bad disk under real servers. The remainders, by attempts to break the fix.
+
+What is still open here was [decided later](115-upgrades-refuse.md).

@@ -32,3 +32,5 @@ No release is affected, nor is 317d1f6, whose order is `DeclareLostAndBar`, thou
 A new variant of `Action` would have kept the old order's meaning.
 
 Found by: the simulator. The private seed, by an attempt to break the first fix. The changed replay was found by a tester of the fix.
+
+A lone copy is [now barred](115-upgrades-refuse.md).

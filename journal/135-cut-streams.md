@@ -14,3 +14,5 @@ Tried against it: a file that is cut at a block's end is, byte for byte, the exp
 and a note beside the file is lost by the same copy that cuts it. So only `--size` can tell. `a_file_that_was_cut_at_a_blocks_end_makes_no_volume` shows it, as an expected failure.
 
 Found by: the review of 317d1f6.
+
+Exports [now have a format](135-a-backup-proves-itself.md) that shows a cut.

@@ -138,6 +138,20 @@ fn a_wrong_page_does_not_repair_a_rotten_copy() {
     }
 }
 
+// A known issue: every kill and every resync leaves right pages that look the same.
+#[test]
+#[should_panic(expected = "promise: Saved")]
+fn nor_is_one_copied_that_the_mirror_never_had() {
+    let scenario = || {
+        let mut sim = filled(Config { inspections: 0.01, ..config() })?;
+        sim.excuse(&[Failure::Corrupt]);
+        sim.inject(&[Crash(S1), Wear(0, LoseWrites(100))])?;
+        fill(&mut sim).map(|()| sim)
+    };
+    let Ok(mut sim) = scenario() else { panic!("the set-up failed") };
+    migrate(&mut sim, &[0, 1]).and_then(|()| sim.run_for(ms(20_000))).unwrap();
+}
+
 #[test]
 fn writes_that_the_mirror_had_missed_before_the_upgrade_reach_it() -> Verdict {
     let mut sim = filled(config())?;
