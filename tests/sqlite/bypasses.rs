@@ -37,19 +37,22 @@ fn a_volume_cannot_be_attached_where_its_pragmas_would_go_unseen() {
         format!(".open file::memory:?vfs=onecopy\n{attach}\n{exclusive}"),
     ] {
         let (said, _) = across_a_freeze(&setup, "");
-        assert!(said.contains("main database"), "{said}");
+        assert!(said.contains("only database"), "{said}");
     }
 }
 
 #[test]
 #[ignore = "needs sqlite3"]
-fn a_local_file_can_be_attached_to_a_volume() {
+fn an_immutable_file_can_be_attached_to_a_volume() {
     let (cluster, mut shell) = bank("");
+    let path = cluster.dir().join("local.db").display().to_string();
+    let make = format!(".open {path}\nCREATE TABLE t AS SELECT 7;");
+    assert_eq!(Shell::start(cluster.file_path()).run(&make), "");
     let said = shell.run(&format!(
-        "ATTACH 'file:{}/local.db?vfs=unix' AS local; CREATE TABLE local.t AS SELECT 7;
-         INSERT INTO transfers SELECT * FROM t; SELECT id FROM transfers;",
-        cluster.dir().display()
+        "ATTACH 'file:{path}?vfs=unix&immutable=1' AS local;
+         INSERT INTO transfers SELECT * FROM t; SELECT id FROM transfers;"
     ));
+    assert!(shell.run("DELETE FROM t;").contains("readonly"));
     assert_eq!(said, "7");
     assert!(shell.run("PRAGMA locking_mode = EXCLUSIVE;").contains("NORMAL"));
     for mode in ["MEMORY", "OFF", "WAL"] {
@@ -81,11 +84,11 @@ fn connections_share_no_cache_even_if_they_ask_to() {
 fn a_connection_does_not_borrow_the_credential_of_another() {
     let (cluster, mut shell) = bank("");
     cluster.onecopy("volume create other --size 1GiB").ok();
-    assert_eq!(shell.run("ATTACH 'other' AS other; CREATE TABLE other.t (x); DETACH other;"), "");
+    assert_eq!(shell.run(".open file:other?vfs=onecopy\nCREATE TABLE t (x);"), "");
     let issued = cluster.onecopy("credential issue node narrow --volumes db").json();
     let (file, text) = (cluster.dir().join("narrow.toml"), fs::read_to_string(cluster.file_path()));
     fs::write(&file, format!("credential = {}\n{}", issued["file"], text.unwrap())).unwrap();
-    let attach = format!("ATTACH 'file:other?cluster={}' AS other;", file.display());
-    let said = shell.run(&attach);
-    assert!(said.contains("credential"), "{said}");
+    let open = format!(".open file:other?vfs=onecopy&cluster={}", file.display());
+    let said = shell.run(&format!(".connection 1\n{open}\nSELECT * FROM t;"));
+    assert!(said.contains("credential") && said.contains("I/O error"), "{said}");
 }

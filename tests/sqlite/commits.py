@@ -1,4 +1,4 @@
-"""Stops at the moment of a commit. Usage: commits.py LIBRARY MOMENT BEGIN. It prints how COMMIT ended."""
+"""Stops at the moment of a commit. Usage: commits.py LIBRARY MOMENT. It prints how COMMIT ended."""
 
 import ctypes
 import os
@@ -39,7 +39,7 @@ def delete_journal(*arguments):
 
 
 db = sqlite3.connect("file:db?vfs=onecopy", uri=True, isolation_level=None, timeout=60)
-db.executescript(sys.argv[3])
+db.execute("BEGIN")
 db.execute("DELETE FROM accounts")
 vfs[X_DELETE] = ctypes.cast(delete_journal, ctypes.c_void_p)
 try:

@@ -23,16 +23,16 @@ use crate::shell::{Shell, library, signal};
 use crate::wire::Wire;
 
 /// A process that deletes every account.
-fn committer(cluster_file: &Path, moment: &str, begin: &str) -> Process {
+fn committer(cluster_file: &Path, moment: &str) -> Process {
     let mut python = Command::new("/usr/bin/python3");
-    python.args(["-c", include_str!("commits.py"), &library(), moment, begin]);
+    python.args(["-c", include_str!("commits.py"), &library(), moment]);
     python.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     Process(python.env("ONECOPY_CLUSTER", cluster_file).spawn().unwrap())
 }
 
 /// It stops `moment` its journal is deleted.
 fn stopped_committer(cluster: &TestCluster, moment: &str) -> Process {
-    once_stopped(committer(cluster.file_path(), moment, "BEGIN"))
+    once_stopped(committer(cluster.file_path(), moment))
 }
 
 fn once_stopped(python: Process) -> Process {
@@ -66,19 +66,6 @@ fn a_commit_stands_if_the_lock_is_lost_before_the_file_has_shrunk() {
     wake(&committer);
     assert_committed(committer, &mut other);
     assert_eq!(other.run("INSERT INTO accounts VALUES (1, 2, 3); PRAGMA integrity_check;"), "ok");
-}
-
-#[test]
-#[ignore = "needs sqlite3 and python3"]
-fn a_commit_stands_though_another_volume_cannot_be_unlocked() {
-    let (cluster, mut other) = bank("");
-    cluster.onecopy("volume create idle --size 1GiB").ok();
-    assert_eq!(other.run("ATTACH 'idle' AS idle; CREATE TABLE idle.t (x); DETACH idle;"), "");
-    let begin = "ATTACH 'idle' AS idle; PRAGMA idle.synchronous = OFF; BEGIN IMMEDIATE";
-    let committer = once_stopped(committer(cluster.file_path(), "after", begin));
-    cluster.onecopy("volume delete idle --yes").ok();
-    wake(&committer);
-    assert_committed(committer, &mut other);
 }
 
 /// SQLite then takes the file for too short, and extends it.
@@ -157,7 +144,7 @@ fn commit_in_doubt(
 ) -> (bool, String) {
     let (cluster, mut other) = bank("");
     let detour = Detour::new(&cluster);
-    let mut committer = committer(&detour.file, "asks", "BEGIN");
+    let mut committer = committer(&detour.file, "asks");
     committer.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
     cut(&detour);
     writeln!(committer.0.stdin.as_mut().unwrap()).unwrap();
@@ -192,7 +179,7 @@ fn a_commit_whose_credential_is_revoked_under_it_waits_for_the_next_one() {
         let (detour, issued) = (Detour::new(&cluster), issue());
         let text = fs::read_to_string(&detour.file).unwrap();
         fs::write(&detour.file, format!("credential = {}\n{text}", issued["file"])).unwrap();
-        let mut committer = committer(&detour.file, "asks", "BEGIN");
+        let mut committer = committer(&detour.file, "asks");
         committer.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
         detour.lose_answers();
         writeln!(committer.0.stdin.as_mut().unwrap()).unwrap();

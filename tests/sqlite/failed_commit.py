@@ -1,107 +1,76 @@
-"""A transaction loses its lock, and its commit fails in a full-text table. No later answer may be old.
+"""A transaction loses its lock, and its commit fails in a full-text table, which keeps SQLite from unlocking.
 
-Usage: failed_commit.py LIBRARY READ_ONLY_CLUSTER_FILE CASE. The case is one of the functions below.
+No later answer may be old. The case is one of the functions below.
 """
 
-import os
-import sqlite3
-import subprocess
-import sys
+from volumes import CASE, answer, connect, freeze_during
 
-library, _, case = sys.argv[1:]
-loader = sqlite3.connect(":memory:")
-loader.enable_load_extension(True)
-loader.load_extension(library)
-db = sqlite3.connect("file:db?vfs=onecopy", uri=True, isolation_level=None, timeout=60)
+CHANGE = "PRAGMA user_version = 2; CREATE TABLE later (a); UPDATE notes SET body = 'new'"
+FRESH = {"PRAGMA user_version": [(2,)], "SELECT * FROM later": [], "SELECT * FROM notes": [("new",)]}
 
 
-def lose_the_lock():
-    writer = ["sqlite3", ":memory:", f".load {library}", ".open file:db?vfs=onecopy", ".timeout 60000"]
-    freeze = f'kill -STOP {os.getpid()}; "$@"; status=$?; kill -CONT {os.getpid()}; exit $status'
-    subprocess.run(["sh", "-c", freeze, "sh", *writer, "PRAGMA user_version = 2; CREATE TABLE later (a)"], check=True)
+def assert_nothing_is_old() -> None:
+    for sql, fresh in FRESH.items():
+        said = answer(db, sql)
+        assert said == fresh or isinstance(said, str), f"the answer is old: {sql}"
 
 
-def answer(sql):
-    try:
-        return db.execute(sql).fetchall()
-    except sqlite3.OperationalError as error:
-        return str(error)
-
-
-def fail_to_commit():
-    db.executescript("BEGIN; INSERT INTO words VALUES ('b'); INSERT INTO words VALUES ('c')")
-    lose_the_lock()
-    assert answer("COMMIT") == "disk I/O error"
+def query() -> None:
+    db.executescript("BEGIN; SELECT * FROM notes; INSERT INTO words VALUES ('b'); INSERT INTO words VALUES ('c')")
+    freeze_during(CHANGE)
+    assert answer(db, "COMMIT") == "disk I/O error"
     assert not db.in_transaction
 
 
-def query():
-    fail_to_commit()
-
-
-def begin():
-    fail_to_commit()
+def begin() -> None:
+    query()
     db.execute("BEGIN")
 
 
-def traced():
+def traced() -> None:
     db.set_trace_callback(lambda _: None)
-    fail_to_commit()
+    db.set_progress_handler(lambda: 0, 1000)
+    query()
 
 
-def ignored():
-    db.executescript("BEGIN; INSERT INTO words VALUES ('b'); INSERT INTO words VALUES ('c')")
-    lose_the_lock()
-    db.set_authorizer(lambda action, *_: sqlite3.SQLITE_IGNORE if action == sqlite3.SQLITE_PRAGMA else 0)
-    assert answer("COMMIT") == "disk I/O error"
-    db.set_authorizer(lambda *_: 0)
-    assert answer("PRAGMA user_version") != [(1,)], "the answer is old"
-
-
-def fail_in_a_reset():
+def reset() -> None:
     cursor = db.execute("INSERT INTO words VALUES ('b'), ('c') RETURNING 1")
-    lose_the_lock()
+    freeze_during(CHANGE)
     cursor.close()
+    assert answer(db, "SELECT 1") == [(1,)]
 
 
-def reset():
-    fail_in_a_reset()
-    assert answer("PRAGMA user_version") != [(1,)], "the answer is old"
-
-
-def reset_and_ping():
-    fail_in_a_reset()
-    answer("SELECT 1")  # The first statement may be interrupted.
-    assert answer("SELECT 1") == [(1,)]
-
-
-def reset_and_new_table():
-    fail_in_a_reset()
-    assert answer("SELECT * FROM later") == [], "the schema is old"
-
-
-def beside_a_cursor():
-    cursor = db.execute("SELECT value FROM json_each('[1, 2, 3]')")
-    fail_to_commit()
-    assert answer("PRAGMA user_version") != [(1,)], "the answer is old"
+def reset_and_begin() -> None:
+    reset()
     db.execute("BEGIN")
-    assert answer("PRAGMA user_version") != [(1,)], "the answer is old"
+
+
+def beside_a_cursor() -> None:
+    cursor = db.execute("SELECT value FROM json_each('[1, 2, 3]')")
+    query()
+    assert_nothing_is_old()
+    db.execute("BEGIN")
+    assert_nothing_is_old()
     cursor.close()
-    db.rollback()
 
 
-def reset_and_begin():
-    fail_in_a_reset()
-    answer("BEGIN")
+def advised() -> None:
+    query()
+    assert "BEGIN; ROLLBACK" in answer(db, "PRAGMA user_version")
+    db.executescript("BEGIN; ROLLBACK")
+    assert {sql: answer(db, sql) for sql in FRESH} == FRESH
 
 
-db.executescript(
-    "PRAGMA user_version = 1; CREATE VIRTUAL TABLE words USING fts5 (word); INSERT INTO words VALUES ('a')"
-)
-cases = [query, begin, traced, ignored, reset, reset_and_ping, reset_and_new_table, reset_and_begin, beside_a_cursor]
-{it.__name__: it for it in cases}[case]()
-version = answer("PRAGMA user_version")
-assert version != [(1,)], "the answer is old"
-assert version == [(2,)], version
-assert answer("SELECT * FROM words") == [("a",)]
+db = connect()
+db.executescript("""
+    PRAGMA mmap_size = 0; PRAGMA user_version = 1; CREATE TABLE notes AS SELECT 'old' AS body;
+    CREATE VIRTUAL TABLE words USING fts5 (word); INSERT INTO words VALUES ('a')
+""")
+# Python keeps it prepared.
+assert answer(db, "PRAGMA user_version") == [(1,)]
+globals()[CASE]()
+assert_nothing_is_old()
+db.rollback()
+assert {sql: answer(db, sql) for sql in FRESH} == FRESH
+assert answer(db, "SELECT * FROM words") == [("a",)]
 db.close()

@@ -57,9 +57,6 @@ for before, attempt in [
     (["BEGIN", "SELECT * FROM children"], "SELECT * FROM notes"),
     (["BEGIN IMMEDIATE"], "INSERT INTO notes VALUES ('child')"),
     (["BEGIN", spill], "COMMIT"),
-    # These need only pages that the parent's SQLite has in its own memory.
-    (["BEGIN", "SELECT * FROM children"], "SELECT count(*) FROM sqlite_master"),
-    (["BEGIN", "UPDATE notes SET body = 'new' WHERE rowid = 1"], "SELECT * FROM notes WHERE rowid = 1"),
 ]:
     for sql in before:
         db.execute(sql).fetchall()

@@ -16,6 +16,7 @@ fn a_control_block_that_dead_readers_have_filled_lets_others_in() {
     let (cluster, mut shell) = bank("");
     let volume = cluster.client(0).volume("db").unwrap();
     let mut block = volume.read(0).unwrap().to_vec();
+    block[HEADER - 1] = 1;
     // The two lengths come first, and each ends with a byte below 128.
     let mut ends = (HEADER..).filter(|&at| block[at] < 128);
     block.truncate(ends.nth(1).unwrap() + 1);

@@ -103,6 +103,22 @@ def use_default_shim():
     assert callers <= {ctypes.addressof(shim)}, "the shim was called with another VFS"
 
 
+def use_nothing():
+    """The extension changes no other VFS, and takes no hook."""
+    system.sqlite3_vfs_find.restype = POINTER(Vfs)
+    unix = system.sqlite3_vfs_find(b"unix").contents
+    methods = bytes(unix)[Vfs.name.offset :]
+    load(system)
+    volume = open_volume(system)
+    assert bytes(unix)[Vfs.name.offset :] == methods
+    with open("/proc/self/maps") as maps:
+        spans = [line.split()[0].split("-") for line in maps if "libonecopy_sqlite" in line and " r-x" in line]
+    # SQLite does not tell which function a hook has, but each is a word of the connection.
+    words = (ctypes.c_size_t * (system.sqlite3_msize(volume) // 8)).from_address(volume.value)
+    assert spans and len(words) > 50
+    assert not any(int(start, 16) <= word < int(end, 16) for word in words for start, end in spans)
+
+
 def copy_name(open_with_unix, name, _, flags):
     if not flags & WAL:
         return open_with_unix(name)
@@ -197,6 +213,7 @@ system = ctypes.CDLL("libsqlite3.so.0")
 {
     "name": lambda: use_shim(copy_name),
     "methods": lambda: use_shim(copy_methods),
+    "plain": use_nothing,
     "default": use_default_shim,
     "sqlites": use_three_sqlites,
     "fork": use_fork_handlers,

@@ -48,3 +48,9 @@ fn a_programs_fork_handlers_can_use_a_local_file() {
 fn fork_handlers_from_before_the_load_can_use_volumes_and_wait_for_threads_that_do() {
     assert_works("volumes");
 }
+
+#[test]
+#[ignore = "needs python3"]
+fn it_sets_no_hook_and_changes_no_other_vfs() {
+    assert_works("plain");
+}

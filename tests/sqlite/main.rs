@@ -21,7 +21,9 @@ mod lossy;
 #[allow(dead_code, reason = "these tests use a part of it")]
 mod raw_node;
 mod read_only;
+mod releases;
 mod shell;
+mod snapshots;
 mod swallowed;
 mod transfers;
 #[path = "../server/wire.rs"]
@@ -40,8 +42,12 @@ const ACCOUNTS: u64 = 5000;
 
 /// Accounts of 100 each, on several times as many pages as a pool holds.
 fn bank(setup: &str) -> (TestCluster, Shell) {
+    bank_of("1TiB", setup)
+}
+
+fn bank_of(size: &str, setup: &str) -> (TestCluster, Shell) {
     let cluster = TestCluster::start(3);
-    cluster.onecopy("volume create db --size 1TiB --compression").ok();
+    cluster.onecopy(&format!("volume create db --size {size} --compression")).ok();
     let mut shell = Shell::open(cluster.file_path());
     let said = shell.run(&format!(
         "{setup} CREATE TABLE transfers (id INTEGER PRIMARY KEY);
@@ -88,8 +94,8 @@ fn a_reader_that_froze_is_not_given_zeros_for_pages_that_have_gone() {
     signal(frozen.pid(), Signal::CONT);
     // Long enough for its own thread to find the lock gone, and the file shorter.
     thread::sleep(Duration::from_millis(500));
-    let said = frozen.run("SELECT body FROM notes;");
-    assert!(said.contains("another took its lock"), "{said}");
+    assert_eq!(frozen.run("SELECT body FROM notes;"), "kept");
+    assert_sound(&mut frozen);
 }
 
 #[test]
@@ -101,7 +107,7 @@ fn a_database_in_wal_mode_can_be_restored() {
     assert_eq!(Shell::start(cluster.file_path()).run(&make), "wal");
     assert_eq!(shell.run(&format!(".restore {path}\nSELECT * FROM t;")), "7");
     cluster.onecopy("volume create copy --size 1GiB").ok();
-    let copy = "VACUUM INTO 'copy'; ATTACH 'copy' AS copy; SELECT * FROM copy.t;";
+    let copy = "VACUUM INTO 'copy';\n.open file:copy?vfs=onecopy\nSELECT * FROM t;";
     assert_eq!(Shell::open(cluster.file_path()).run(copy), "7");
 }
 
@@ -159,13 +165,11 @@ fn what_cannot_work_is_refused_and_loses_nothing() {
     assert!(shell.run("PRAGMA journal_mode = WAL;").contains("DELETE or TRUNCATE"));
     assert!(shell.run("PRAGMA locking_mode = Exclusive;").contains("NORMAL"));
     cluster.onecopy("volume create small --size 1MiB").ok();
-    let said = shell.run(
-        "ATTACH 'small' AS small; CREATE TABLE small.t (x); \
-         BEGIN; INSERT INTO t VALUES (1); DELETE FROM accounts; COMMIT;",
-    );
-    assert!(said.contains("together with another"), "{said}");
-    assert!(shell.run("INSERT INTO t SELECT padding FROM accounts;").contains("full"));
-    assert_eq!(shell.run("VACUUM; SELECT count(*) FROM t;"), "0");
+    let mut small = Shell::try_open(cluster.file_path(), "small").0;
+    let fill =
+        "CREATE TABLE t (x); INSERT INTO t SELECT randomblob(900) FROM generate_series(1, 5000);";
+    assert!(small.run(fill).contains("full"));
+    assert_eq!(small.run("VACUUM; SELECT count(*) FROM t;"), "0");
     assert_sound(&mut shell);
 
     assert!(Shell::try_open(cluster.file_path(), "nope").1.contains("no volume \"nope\""));
@@ -192,12 +196,17 @@ fn a_volume_with_other_data_is_left_alone_though_its_first_block_is_empty() {
 fn the_manual_works_as_written() {
     let example = |language: &str| {
         let page = include_str!("../../docs/sqlite.md");
-        let (_, rest) = page.split_once(&format!("```{language}\n")).unwrap();
-        rest.split_once("```").unwrap().0.replace("target/release/libonecopy_sqlite", &library())
+        let blocks = page.split("```").filter_map(|it| it.strip_prefix(&format!("{language}\n")));
+        String::from_iter(blocks).replace("target/release/libonecopy_sqlite", &library())
     };
     let cluster = TestCluster::start(2);
     cluster.onecopy(example("sh").trim().strip_prefix("onecopy ").unwrap()).ok();
-    assert_eq!(Shell::start(cluster.file_path()).run(&example("sql")), "");
+    let mut shell = Shell::start(cluster.file_path());
+    assert_eq!(shell.run(&format!(".cd {}\n{}", cluster.dir().display(), example("sql"))), "");
+    assert_eq!(
+        shell.run("SELECT * FROM imported;\n.open local.db\nSELECT * FROM notes;"),
+        "hello\nhello"
+    );
     let mut python = Command::new("/usr/bin/python3");
     python.args(["-c", &example("python")]).env("ONECOPY_CLUSTER", cluster.file_path());
     let output = python.output().unwrap();

@@ -34,17 +34,20 @@ if is_patched:
 ctypes.CDLL(sys.argv[1]).sqlite3_onecopysqlite_init(None, None, routines)
 
 db = sqlite3.connect("file:db?vfs=onecopy", uri=True, isolation_level=None, timeout=60)
-db.executescript("ATTACH 'other' AS other; PRAGMA other.synchronous = OFF")
+if not is_patched:
+    db.executescript("SELECT * FROM transfers; ATTACH ':memory:' AS other; CREATE TABLE other.t (x)")
 for verdict in [sqlite3.SQLITE_OK, sqlite3.SQLITE_DENY, sqlite3.SQLITE_IGNORE]:
     db.set_authorizer(lambda action, *_: verdict if action == sqlite3.SQLITE_PRAGMA else sqlite3.SQLITE_OK)
     try:
         db.executescript("BEGIN; INSERT INTO transfers VALUES (1); INSERT INTO t VALUES (1); COMMIT")
+        sys.exit(f"it committed under {verdict}")
     except sqlite3.OperationalError:
-        pass
-    assert db.execute("SELECT * FROM transfers UNION ALL SELECT * FROM t").fetchall() == [], verdict
+        db.rollback()
 db.set_authorizer(None)
 if is_patched:
     sys.exit()
+db.execute("DETACH other")
+assert db.execute("SELECT * FROM transfers").fetchall() == []
 
 traced, insert = [], "INSERT INTO transfers VALUES (1)"
 db.set_trace_callback(traced.append)

@@ -18,7 +18,7 @@ def connect():
 
 
 def journal_length():
-    control = subprocess.check_output([sys.argv[2], "read", "db", "0"]).removeprefix(b"onecopy sqlite\n\x01")
+    control = subprocess.check_output([sys.argv[2], "read", "db", "0"]).removeprefix(b"onecopy sqlite\n\x02")
     _database, journal, *_ = re.findall(rb"[\x80-\xff]*[\x00-\x7f]", control)
     return sum((byte & 127) << 7 * place for place, byte in enumerate(journal))
 

@@ -8,7 +8,7 @@ use onecopy_cluster::Control;
 use onecopy_wire::{BLOCK_SIZE, BlockAddr};
 use rustix::process::Signal;
 
-use crate::common::{TestCluster, eventually, server};
+use crate::common::{BINARY, TestCluster, eventually, server};
 use crate::shell::{Shell, library, signal};
 use crate::{assert_sound, bank};
 
@@ -16,11 +16,11 @@ const SPILL: &str = "PRAGMA cache_size = 8; BEGIN; UPDATE accounts SET balance =
 /// The block that the journal begins in.
 const JOURNAL: u64 = 32;
 
-fn read_only(cluster: &TestCluster) -> Shell {
+pub fn read_only(cluster: &TestCluster) -> Shell {
     Shell::open(&read_only_file(cluster))
 }
 
-fn read_only_file(cluster: &TestCluster) -> PathBuf {
+pub fn read_only_file(cluster: &TestCluster) -> PathBuf {
     let issued = cluster.onecopy("credential issue node reader --volumes db --read-only").json();
     let (file, text) = (cluster.dir().join("reader.toml"), fs::read_to_string(cluster.file_path()));
     fs::write(&file, format!("credential = {}\n{}", issued["file"], text.unwrap())).unwrap();
@@ -53,73 +53,35 @@ fn a_read_only_credential_reads_each_commit_and_never_a_mixture() {
         assert_eq!(writer.run("SELECT count(*) FROM transfers;"), "0");
         assert_sound(&mut reader);
         assert_eq!(writer.run(change), "");
-        assert!(reader.run("SELECT sum(balance) FROM accounts;").contains("a writer has come"));
-        reader.run("ROLLBACK;");
+        assert_sound(&mut reader);
+        assert_eq!(reader.run("SELECT count(*) FROM transfers; COMMIT;"), "0");
     }
     assert_eq!(reader.run("SELECT id FROM transfers;"), "1");
     assert_eq!(writer.run(SPILL), "");
-    assert!(reader.run(".timeout 0\nSELECT sum(balance) FROM accounts;").contains("locked"));
+    assert_eq!(reader.run(".timeout 0\nBEGIN; SELECT id FROM transfers;"), "1");
+    assert_eq!(writer.run("COMMIT;"), "");
+    assert_sound(&mut reader);
+    assert_eq!(reader.run("COMMIT; SELECT sum(balance) FROM accounts;"), "0");
 }
 
 #[test]
 #[ignore = "needs sqlite3"]
-fn a_check_that_a_writer_overtakes_fails_and_reports_no_damage() {
+fn it_reads_past_a_silent_writer_though_that_goes_on_or_is_rolled_back() {
     let (cluster, mut writer) = bank("");
     let mut reader = read_only(&cluster);
-    for check in [
-        "PRAGMA integrity_check;",
-        "pragma main.QUICK_CHECK(1);",
-        "SELECT * FROM pragma_integrity_check;",
-        "PRAGMA mmap_size = 0; PRAGMA integrity_check;",
-    ] {
-        reader.run("BEGIN; SELECT count(*) FROM transfers;");
-        assert_eq!(writer.run("INSERT INTO transfers VALUES (NULL);"), "");
-        let said = reader.run(check);
-        assert!(said.contains("a writer has come") && said.contains("interrupted"), "{said}");
-        assert!(!said.contains("in database main"), "{said}");
-        // The interrupt is over, and this error ends the transaction.
-        assert!(reader.run("SELECT sum(balance) FROM accounts;").contains("I/O error"));
-        assert_sound(&mut reader);
-    }
-}
-
-#[test]
-#[ignore = "needs sqlite3"]
-fn a_writer_that_comes_after_its_last_page_lets_it_commit_to_a_temporary_table() {
-    let (cluster, mut writer) = bank("");
-    let mut reader = read_only(&cluster);
-    let create = "ATTACH ':memory:' AS memory; CREATE TABLE memory.t (x); CREATE TABLE temp.t (x);";
-    assert_eq!(reader.run(create), "");
-    let mut commit_to = |schema| {
-        let copy = format!("BEGIN; INSERT INTO {schema}.t SELECT count(*) FROM transfers;");
-        assert_eq!(reader.run(&copy), "");
-        assert_eq!(writer.run("INSERT INTO transfers VALUES (NULL);"), "");
-        reader.run("COMMIT;")
-    };
-    assert_eq!(commit_to("temp"), "");
-    assert!(commit_to("memory").contains("a writer has come"));
-    assert_eq!(reader.run("SELECT * FROM temp.t UNION ALL SELECT * FROM memory.t;"), "0");
-}
-
-#[test]
-#[ignore = "needs sqlite3"]
-fn it_reads_past_a_silent_writer_only_until_that_goes_on_or_is_rolled_back() {
-    let (cluster, mut writer) = bank("");
-    let mut reader = read_only(&cluster);
-    let sum = "SELECT sum(balance) FROM accounts;";
     assert_eq!(writer.run("BEGIN IMMEDIATE;"), "");
     signal(writer.pid(), Signal::STOP);
     assert_eq!(reader.run("BEGIN; SELECT count(*) FROM transfers;"), "0");
     signal(writer.pid(), Signal::CONT);
     assert_eq!(writer.run(&format!("COMMIT; {SPILL}")), "");
-    assert!(reader.run(sum).contains("a writer has come"));
+    assert_sound(&mut reader);
     reader.run("ROLLBACK;");
 
     signal(writer.pid(), Signal::KILL);
     assert_sound(&mut reader);
     assert_eq!(reader.run("BEGIN; SELECT count(*) FROM transfers;"), "0");
     assert_sound(&mut Shell::open(cluster.file_path()));
-    assert!(reader.run(sum).contains("a writer has come"));
+    assert_sound(&mut reader);
     reader.run("ROLLBACK;");
     assert_sound(&mut reader);
 }
@@ -154,41 +116,11 @@ pub fn run_as_reader(script: &str, arguments: &[&str]) -> String {
     let mut python = Command::new("/usr/bin/python3");
     python.args(["-c", script, &library()]).arg(read_only_file(&cluster)).args(arguments);
     python.current_dir(cluster.dir()).env("ONECOPY_CLUSTER", cluster.file_path());
+    python.env("PYTHONPATH", concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sqlite"));
+    python.env("PYTHONDONTWRITEBYTECODE", "1").env("ONECOPY_BINARY", BINARY);
     let output = python.output().unwrap();
     assert!(output.status.success(), "{output:?}");
     String::from_utf8_lossy(&output.stderr).into()
-}
-
-#[test]
-#[ignore = "needs python3"]
-fn a_write_that_a_writer_overtakes_is_not_left_half_done() {
-    run_as_reader(include_str!("overtaken_write.py"), &[]);
-}
-
-#[test]
-#[ignore = "needs python3"]
-fn an_overtaken_write_with_a_trigger_stands_only_if_it_succeeds() {
-    run_as_reader(include_str!("overtaken_reader.py"), &["trigger"]);
-}
-
-#[test]
-#[ignore = "needs python3"]
-fn an_overtaken_reader_commits_to_a_temporary_full_text_table() {
-    run_as_reader(include_str!("overtaken_reader.py"), &["commit"]);
-}
-
-#[test]
-#[ignore = "needs python3"]
-fn an_overtaken_write_ruins_no_file_without_a_journal() {
-    run_as_reader(include_str!("overtaken_reader.py"), &["spilt"]);
-}
-
-/// Without storage, each try would wait out the timeout.
-#[test]
-#[ignore = "needs python3"]
-fn a_refused_query_tries_its_lock_once() {
-    let said = run_as_reader(include_str!("overtaken_reader.py"), &["query"]);
-    assert_eq!(said.lines().count(), 1, "{said}");
 }
 
 #[test]
@@ -222,10 +154,8 @@ fn nor_does_one_full_disk_that_the_lock_is_not_on() {
     assert_only_reads(&cluster, &mut shell);
 }
 
-/// A known issue: each reader needs the exclusive lock to try the rollback.
 #[test]
 #[ignore = "needs sqlite3"]
-#[should_panic(expected = "the second reader was locked out")]
 fn two_read_at_once_beside_a_journal_that_cannot_be_rolled_back() {
     let (cluster, mut first) = fail_on_a_disk_that_the_lock_is_not_on();
     let mut second = Shell::open(cluster.file_path());

@@ -1,31 +1,24 @@
-"""`sqlite3_serialize` gives the whole database or fails.
-
-Usage: serialize.py LIBRARY READ_ONLY_CLUSTER_FILE CASE. The case is one of the functions below.
-"""
+"""`sqlite3_serialize` gives the whole database or fails. The case is one of the functions below."""
 
 import ctypes
 import os
 import sqlite3
 import subprocess
-import sys
 from ctypes import CFUNCTYPE, byref, c_char_p, c_int, c_int64, c_void_p
 
-library, cluster, case = sys.argv[1:]
-loader = sqlite3.connect(":memory:")
-loader.enable_load_extension(True)
-loader.load_extension(library)
-writer = sqlite3.connect("file:db?vfs=onecopy", uri=True, isolation_level=None, timeout=60)
-db = sqlite3.connect(f"file:db?vfs=onecopy&cluster={cluster}", uri=True, isolation_level=None, timeout=60)
+from volumes import CASE, READ_ONLY, answer, connect
+
+writer, db = connect(), connect(READ_ONLY)
 
 
 def overtake():
     writer.execute("INSERT INTO transfers VALUES (NULL)")
 
 
-def total(connection, name="main"):
+def total(connection):
     """The sum of the balances in an image, or None if the call fails."""
     try:
-        image = connection.serialize(name=name)
+        image = connection.serialize()
     except sqlite3.OperationalError:
         return None
     copy = sqlite3.connect(":memory:")
@@ -37,30 +30,8 @@ def total(connection, name="main"):
 
 def during():
     """A writer comes at each step of the call's statement, so also after it has its lock."""
-    db.execute("""ATTACH ? AS 'a"b'""", [f"file:db?cluster={cluster}"])
     db.execute("SELECT * FROM transfers").fetchall()
     db.set_progress_handler(overtake, 1)
-    assert total(db) == total(db, 'a"b') == 500_000
-
-
-def before():
-    for has_handler in [False, True]:
-        if has_handler:
-            db.set_progress_handler(lambda: 0, 1000)
-        db.executescript("BEGIN; SELECT count(*) FROM transfers")
-        assert total(db) == 500_000
-        overtake()
-        assert total(db) is None
-        db.execute("ROLLBACK")
-        assert total(db) == 500_000
-
-
-def cursor():
-    db.set_progress_handler(lambda: 0, 1000)
-    rows = db.execute("SELECT id FROM accounts")
-    overtake()
-    assert total(db) is None
-    rows.close()
     assert total(db) == 500_000
 
 
@@ -84,7 +55,7 @@ def changed_schema():
             pragmas.append("overtaken")
         return 0
 
-    uri, flags = f"file:db?vfs=onecopy&cluster={cluster}".encode(), 0x42
+    uri, flags = READ_ONLY.encode(), 0x42
     assert sqlite.sqlite3_open_v2(uri, byref(reader), flags, None) == 0
     start = b"PRAGMA busy_timeout = 60000; SELECT * FROM transfers; BEGIN"
     assert sqlite.sqlite3_exec(reader, start, None, None, None) == 0
@@ -97,53 +68,39 @@ def changed_schema():
     sqlite.sqlite3_close(reader)
 
 
-def traced():
-    db.set_trace_callback(lambda _: None)
-    db.executescript("BEGIN; SELECT count(*) FROM transfers")
-    overtake()
-    assert total(db) is None
+def deleted():
+    """No read of the volume succeeds once the call has its lock."""
+    calls = []
 
-
-def uncommitted():
-    for balance, setting in enumerate(["cache_size = 2000", "cache_size = 8", "mmap_size = 0"]):
-        writer.executescript(f"PRAGMA {setting}; BEGIN; UPDATE accounts SET balance = 7")
-        assert total(writer) == 35_000
-        writer.execute("UPDATE accounts SET balance = ?", [balance])
-        assert total(writer) == 5000 * balance
-        writer.execute("COMMIT")
-        assert total(db) == 5000 * balance
-
-
-def spilling():
-    """The writer loses its lock once the call's statement has begun."""
-    other = ["sqlite3", ":memory:", f".load {library}", ".open file:db?vfs=onecopy", ".timeout 60000"]
-    freeze = f'kill -STOP {os.getpid()}; "$@"; kill -CONT {os.getpid()}'
-    command, calls = ["sh", "-c", freeze, "sh", *other, "INSERT INTO transfers VALUES (1)"], []
-
-    def freeze_in_the_second_call():
+    def delete_in_the_second_call():
         # Python's first call only asks for the size.
-        if calls.count("statement") == 2 and "freeze" not in calls:
-            calls.append("freeze")
-            subprocess.run(command, check=True)
+        if len(calls) == 2 and db.getlimit(sqlite3.SQLITE_LIMIT_ATTACHED) == 0:
+            calls.append("deleted")
+            subprocess.run([os.environ["ONECOPY_BINARY"], "volume", "delete", "db", "--yes"], check=True)
 
-    def authorize(*_):
-        calls.append("statement")
-        return sqlite3.SQLITE_OK
-
-    writer.executescript("BEGIN; UPDATE accounts SET balance = 7 WHERE id > 2500; PRAGMA cache_size = 8")
-    writer.set_authorizer(authorize)
-    writer.set_progress_handler(freeze_in_the_second_call, 1)
-    assert total(writer) in [None, 267_500]
+    db.execute("SELECT * FROM transfers").fetchall()
+    db.set_trace_callback(calls.append)
+    db.set_progress_handler(delete_in_the_second_call, 1)
+    assert total(db) == 500_000 and "deleted" in calls, calls
 
 
-def counted():
-    """An overtaken reader can read no page, so these read none."""
-    db.executescript("BEGIN; SELECT count(*) FROM transfers")
-    overtake()
-    for sql in ["PRAGMA page_count", "PRAGMA main.page_count", "SELECT * FROM pragma_page_count"]:
-        assert db.execute(sql).fetchone()[0] > 500
+def late():
+    spill = "PRAGMA cache_size = 8; UPDATE accounts SET balance = 7"
+    for connection, start in [(db, "SELECT * FROM transfers"), (writer, "SELECT * FROM transfers"), (writer, spill)]:
+        connection.set_trace_callback(lambda _: None)
+        connection.set_progress_handler(lambda: 0, 1000)
+        connection.executescript(f"BEGIN; {start}")
+        assert total(connection) is None and connection.in_transaction
+        assert "pragma_page_count" in answer(connection, "PRAGMA page_count")
+        assert answer(connection, "SELECT page_count > 500 FROM pragma_page_count") == [(1,)]
+        connection.execute("ROLLBACK")
+        rows = connection.execute("SELECT id FROM pragma_page_count CROSS JOIN accounts")
+        assert total(connection) is None
+        assert len(rows.fetchall()) == 5000
+        assert total(connection) == 500_000
+        assert answer(connection, "PRAGMA page_count")[0][0] > 500
 
 
-{it.__name__: it for it in [during, before, cursor, changed_schema, traced, uncommitted, spilling, counted]}[case]()
+globals()[CASE]()
 db.close()
 writer.close()

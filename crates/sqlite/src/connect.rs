@@ -2,8 +2,8 @@
 //! that have one credential.
 
 use std::path::PathBuf;
+use std::process;
 use std::sync::{Arc, Weak};
-use std::{env, process};
 
 use onecopy_client::{Client, ClusterFile, Options};
 use onecopy_cluster::parse_size;
@@ -12,6 +12,7 @@ use onecopy_os::slots::Slots;
 use onecopy_os::sync::Mutex;
 use onecopy_wire::{ClusterId, Serial};
 
+use crate::database::Database;
 use crate::error::{Error, Result};
 
 type Key = (ClusterId, Serial);
@@ -20,14 +21,25 @@ type Clients = Vec<(Key, Weak<Client>)>;
 /// By process, as a forked child may find its parent's locked.
 static CLIENTS: Slots<Mutex<Clients>> = Slots::new();
 
-/// Takes the URI's parameter.
-pub fn cluster_file(cluster: Option<&str>) -> Result<ClusterFile> {
-    let path = cluster.map(PathBuf::from).or_else(|| Some(env::var_os("ONECOPY_CLUSTER")?.into()));
-    Ok(ClusterFile::load(path.ok_or(Error::NoCluster)?)?)
+/// What a connection's URI asks for.
+pub struct Uri {
+    pub volume: String,
+    pub cluster: Option<PathBuf>,
+    pub pool: Option<String>,
+    /// A setting under which SQLite would take no lock.
+    pub unlocked: Option<String>,
+}
+
+impl Uri {
+    pub fn open(&self) -> Result<Database> {
+        self.unlocked.clone().map_or(Ok(()), |it| Err(Error::Unlocked(it)))?;
+        let file = ClusterFile::load(self.cluster.as_ref().ok_or(Error::NoCluster)?)?;
+        Database::open(&file, client(&file, self.pool.as_deref())?, &self.volume)
+    }
 }
 
 /// The pool's size is set by the first connection that is open.
-pub fn client(file: &ClusterFile, pool: Option<&str>) -> Result<Arc<Client>> {
+fn client(file: &ClusterFile, pool: Option<&str>) -> Result<Arc<Client>> {
     let mut options =
         Options { label: format!("sqlite, pid {}", process::id()), ..Options::default() };
     if let Some(pool) = pool {

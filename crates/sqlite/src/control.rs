@@ -1,16 +1,17 @@
 //! The volume's layout, and its first block: the files' lengths and who holds which lock.
 
-use onecopy_client::{BLOCK_SIZE, Block};
+use onecopy_client::{BLOCK_SIZE, Block, Volume};
 use onecopy_wire::block::STRIPE_BLOCKS;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
+use crate::ring::Ring;
 
 pub const CONTROL_BLOCK: u64 = 0;
 /// So many fit, however large their beats and the lengths grow.
 pub const MAX_HOLDERS: usize = 350;
 const MAGIC: &[u8; 15] = b"onecopy sqlite\n";
-const LAYOUT: u8 = 1;
+const LAYOUT: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum File {
@@ -61,39 +62,80 @@ impl Holder {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Ousted {
     pub count: u64,
-    /// The [`Holder::id`] of the latest. [`crate::ousted`] keeps those before it.
+    /// The [`Holder::id`] of the latest. Blocks 2 to 15 keep those before it.
     pub last: u64,
 }
 
-#[derive(Clone, Debug, Default)]
-pub struct Control {
+/// What only the holder of a write lock changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Files {
     /// In bytes, by [`File`]. An empty journal does not exist.
-    pub lengths: [u64; 2],
+    lengths: [u64; 2],
+    /// The database's greatest length so far. No snapshot has a block beyond it.
+    pub longest: u64,
+    /// How many journals have been emptied.
+    pub journals: u64,
+    pub ring: Ring,
+}
+
+impl Files {
+    pub fn length(&self, file: File) -> u64 {
+        self.lengths[file as usize]
+    }
+
+    pub fn set_length(&mut self, file: File, length: u64) {
+        match file {
+            File::Database => self.longest = self.longest.max(length),
+            File::Journal => self.journals += u64::from(length < self.length(file)),
+        }
+        self.lengths[file as usize] = length;
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Control {
+    pub files: Files,
     pub holders: Vec<Holder>,
     pub ousted: Ousted,
 }
 
 impl Control {
+    pub fn read(volume: &Volume) -> Result<Self> {
+        Self::decode(&*volume.scan(CONTROL_BLOCK)?)
+    }
+
     pub fn decode(block: &Block) -> Result<Self> {
         match block.strip_prefix(MAGIC) {
-            Some([LAYOUT, body @ ..]) => {
-                let ((lengths, holders), rest) =
-                    postcard::take_from_bytes(body).map_err(|_| Error::Foreign)?;
-                // An earlier release has left zeros here, or no room.
-                let ousted = postcard::from_bytes(rest).unwrap_or_default();
-                Ok(Self { lengths, holders, ousted })
-            }
+            Some([1, body @ ..]) => Self::decode_layout_1(body).map_err(|_| Error::Foreign),
+            Some([LAYOUT, body @ ..]) => postcard::from_bytes(body).map_err(|_| Error::Foreign),
             Some([later, ..]) => Err(Error::LaterLayout(*later)),
             _ if block.iter().all(|&byte| byte == 0) => Ok(Self::default()),
             _ => Err(Error::Foreign),
         }
     }
 
+    /// No other block differs, so the next write of this one is the whole migration.
+    fn decode_layout_1(body: &[u8]) -> postcard::Result<Self> {
+        let ((lengths, holders), rest) = postcard::take_from_bytes(body)?;
+        // The earliest releases have left zeros here, or no room.
+        let ousted = postcard::from_bytes(rest).unwrap_or_default();
+        let files = Files { lengths, ..Files::default() };
+        Ok(Self {
+            files: Files { longest: files.length(File::Database), ..files },
+            holders,
+            ousted,
+        })
+    }
+
     /// An earlier release may have let more than [`MAX_HOLDERS`] in.
     pub fn encode(&self) -> Result<Block> {
         let mut block = [0; BLOCK_SIZE];
-        let fields = (MAGIC, LAYOUT, self.lengths, &self.holders, self.ousted);
-        postcard::to_slice(&fields, &mut block).map_err(|_| Error::Busy)?;
+        postcard::to_slice(&(MAGIC, LAYOUT, self), &mut block).map_err(|_| Error::Busy)?;
         Ok(block)
+    }
+
+    /// Whether there is a journal that no writer owns, and so the database may be half changed.
+    pub fn has_hot_journal(&self) -> bool {
+        self.files.length(File::Journal) > 0 && !self.holders.iter().any(|it| it.owns_journal)
     }
 }

@@ -1,37 +1,26 @@
 //! The database and its journal as two files of bytes, on one volume's blocks.
-//!
-//! Every write names the version that it replaces, learnt while the lock was surely held. Whoever
-//! breaks the lock rolls the journal back, which gives each page that matters a new version. So a
-//! write that a frozen process sends later finds a conflict.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use onecopy_client::{
-    BLOCK_SIZE, Block, Client, ClusterFile, Page, Placement, Request, Version, Volume, WriteOptions,
-};
-use rustc_hash::FxHashMap;
+use onecopy_client::{BLOCK_SIZE, Block, Client, ClusterFile, Failure, Page, Placement, Volume};
 
-use crate::control::{File, Level};
+use crate::blocks::{self, BLOCK, Versions, pieces};
+use crate::control::File;
 use crate::error::{Error, Result};
 use crate::lock::Lock;
-use crate::lookout::Lookout;
-use crate::originals::Originals;
+use crate::ring::{self, Ring};
+use crate::snapshot::Stored;
 use crate::vacancy;
 
-const BLOCK: u64 = BLOCK_SIZE as u64;
-/// Writes are sent when this many blocks wait, if no sync comes first.
-const BATCH: usize = 256;
-const MAX_VERSIONS: usize = 4096;
 /// Where a database's header says which kind of journal it has.
-pub const FORMATS: Range<usize> = 18..20;
+const FORMATS: Range<usize> = 18..20;
 const ROLLBACK_FORMATS: [u8; 2] = [1, 1];
-pub const WAL_FORMATS: [u8; 2] = [2, 2];
+const WAL_FORMATS: [u8; 2] = [2, 2];
 
-/// Writes that have not been sent. Those to the other file are sent first, which keeps their order.
+/// A file's writes that have not been sent.
 struct Unsent {
-    file: File,
     length: u64,
     blocks: BTreeMap<u64, Box<Block>>,
 }
@@ -43,19 +32,19 @@ enum Stage {
     Changed,
     /// The journal has been emptied. SQLite would report any error from here on as a failed commit.
     Ended,
+    /// A recovery has found no room. The rest of it is left out, and a snapshot shows its result.
+    Skipped,
 }
 
 pub struct Database {
     pub lock: Lock,
     volume: Volume,
-    unsent: Option<Unsent>,
-    /// Guesses at blocks' versions. A wrong one costs a round trip.
-    versions: FxHashMap<u64, Version>,
+    /// By [`File`].
+    unsent: [Option<Unsent>; 2],
+    versions: Versions,
     /// The block last copied from in this transaction, as SQLite reads some in small pieces.
-    last_read: Option<(u64, Page)>,
+    last_read: Option<(u64, Stored)>,
     stage: Stage,
-    /// Set in a transaction that found a journal which it cannot roll back. It only reads.
-    originals: Option<Originals>,
     _client: Arc<Client>,
 }
 
@@ -64,81 +53,32 @@ impl Database {
         let volume = client.volume(name)?;
         vacancy::check(file, &volume)?;
         let (unsent, versions, last_read) = Default::default();
-        Ok(Self {
-            lock: Lock::new(volume.clone())?,
-            volume,
-            unsent,
-            versions,
-            last_read,
-            stage: Stage::Unchanged,
-            originals: None,
-            _client: client,
-        })
+        let (lock, stage) = (Lock::new(volume.clone())?, Stage::Unchanged);
+        Ok(Self { lock, volume, unsent, versions, last_read, stage, _client: client })
     }
 
-    pub fn is_changed(&self) -> bool {
-        self.stage == Stage::Changed
-    }
-
-    pub fn acquire(&mut self, level: Level) -> Result<()> {
-        if self.originals.is_some() {
-            return self.lock.lock_entry().require_entry().and(Err(Error::NoRoom));
-        }
-        self.lock.acquire(level)?;
-        if matches!(self.lock.lock_entry().lookout, Some(Lookout::Control(_))) {
-            return self.find_originals().inspect_err(|_| self.unlock(false));
-        }
-        Ok(())
-    }
-
-    fn find_originals(&mut self) -> Result<()> {
-        (self.unsent, self.last_read, self.stage) = (None, None, Stage::Unchanged);
-        self.originals = Some(Originals::find(|at, into| self.read(File::Journal, at, into))?);
-        Ok(())
-    }
-
-    /// Makes a `change`. If that is part of a recovery and finds no room, it and the rest of the
-    /// recovery are left out, and the transaction reads what they would have written.
+    /// Every write, sync and truncation is made through this.
     pub fn change(&mut self, change: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
-        if self.originals.is_some() {
+        if self.stage == Stage::Skipped {
             return Ok(());
         }
         match change(self) {
             Err(error) if error.is_disk_full() && self.lock.lock_entry().is_recovering() => {
-                self.find_originals()
+                self.unlock(false);
+                self.lock.begin_without_room()?;
+                self.stage = Stage::Skipped;
+                Ok(())
             }
             result => result,
         }
     }
 
-    /// Whether SQLite is to see one.
-    pub fn has_journal(&self) -> bool {
-        self.originals.is_none() && self.length(File::Journal) > 0
-    }
-
     pub fn length(&self, file: File) -> u64 {
-        if let (File::Database, Some(originals)) = (file, &self.originals) {
-            return originals.length;
-        }
-        self.unsent(file)
-            .map_or_else(|| self.lock.lock_entry().length(file), |unsent| unsent.length)
+        self.unsent(file).map_or_else(|| self.lock.length(file), |unsent| unsent.length)
     }
 
     /// Fills `into`, with zeros past the end. Says whether the file had all of it.
     pub fn read(&mut self, file: File, offset: u64, into: &mut [u8]) -> Result<bool> {
-        let Some(originals) = self.originals.as_ref().filter(|_| file == File::Database) else {
-            return self.read_stored(file, offset, into);
-        };
-        let rest_of_page = originals.page_size - offset % originals.page_size;
-        let (first, rest) = into.split_at_mut(into.len().min(rest_of_page as usize));
-        let is_whole = match originals.in_journal(offset).filter(|_| offset < originals.length) {
-            Some(at) => self.read_stored(File::Journal, at, first)?,
-            None => self.read_stored(file, offset, first)?,
-        };
-        Ok((rest.is_empty() || self.read(file, offset + rest_of_page, rest)?) && is_whole)
-    }
-
-    fn read_stored(&mut self, file: File, offset: u64, into: &mut [u8]) -> Result<bool> {
         let present = self.length(file).saturating_sub(offset).min(into.len() as u64) as usize;
         for (index, in_block, in_buffer) in pieces(offset, present) {
             match self.unsent(file).and_then(|unsent| unsent.blocks.get(&index)) {
@@ -147,26 +87,26 @@ impl Database {
             }
         }
         // The length may be that of a later transaction, if the lock was broken.
-        if present < into.len() && self.lock.is_held() {
-            self.lock.lock_entry().confirm()?;
+        if present < into.len() {
+            self.lock.confirm_lengths()?;
         }
         into[present..].fill(0);
         Ok(present == into.len())
     }
 
-    /// The block that has a page of the database, unless the page is being written.
+    /// The block that has a page of the database, unless the page is being written or is an old one.
     pub fn pin(&self, offset: u64, size: usize) -> Result<Option<Page>> {
         let (file, index) = (File::Database, offset / BLOCK);
-        if self.originals.is_some()
-            || offset % BLOCK + size as u64 > BLOCK
+        if offset % BLOCK + size as u64 > BLOCK
             || offset + size as u64 > self.length(file)
             || self.unsent(file).is_some_and(|unsent| unsent.blocks.contains_key(&index))
         {
             return Ok(None);
         }
-        let page = self.volume.read(file.block(index))?;
-        self.lock.lock_entry().confirm()?;
-        Ok(Some(page))
+        Ok(match self.lock.read(file, index)? {
+            Stored::Current(page) => Some(page),
+            Stored::Copied(_) => None,
+        })
     }
 
     /// Takes care of the writes by which other journal modes would escape the fence.
@@ -186,7 +126,7 @@ impl Database {
                 Ok(())
             }
             File::Database if self.length(File::Journal) == 0 => {
-                self.lock.lock_entry().confirm().and(Err(Error::NoJournal))
+                self.lock.confirm().and(Err(Error::NoJournal))
             }
             // A restore copies this mark, and SQLite could then never open the database.
             File::Database if offset == 0 && bytes.get(FORMATS) == Some(&WAL_FORMATS) => {
@@ -199,67 +139,104 @@ impl Database {
 
     fn buffer(&mut self, file: File, offset: u64, bytes: &[u8]) -> Result<()> {
         self.stage = Stage::Changed;
-        if self.unsent.as_ref().is_some_and(|it| it.file != file || it.blocks.len() >= BATCH) {
+        // Half, so that a page of several blocks still fits the group.
+        let batch = self.ring().largest_group() as usize / 2;
+        if self.unsent(file).is_some_and(|it| it.blocks.len() > batch) {
             self.sync()?;
         }
         let length = self.length(file);
+        self.lock.confirm()?;
         for (index, in_block, in_buffer) in pieces(offset, bytes.len()) {
             let is_new = self.unsent(file).is_none_or(|it| !it.blocks.contains_key(&index));
             let keeps_some = is_new && in_block.len() < BLOCK_SIZE && index * BLOCK < length;
-            let stored = keeps_some.then(|| self.load(file, index)).transpose()?;
-            let unsent =
-                self.unsent.get_or_insert(Unsent { file, length, blocks: BTreeMap::new() });
+            let stored = keeps_some.then(|| self.load(file, index).map(|&it| Box::new(it)));
+            let stored = stored.transpose()?;
+            let unsent = &mut self.unsent[file as usize];
+            let unsent = unsent.get_or_insert(Unsent { length, blocks: BTreeMap::new() });
             let block = unsent.blocks.entry(index);
-            let block = block.or_insert_with(|| Box::new(stored.map_or([0; BLOCK_SIZE], |it| *it)));
+            let block = block.or_insert_with(|| stored.unwrap_or_else(|| [0; BLOCK_SIZE].into()));
             unsent.length = unsent.length.max(index * BLOCK + in_block.end as u64);
             block[in_block].copy_from_slice(&bytes[in_buffer]);
         }
         Ok(())
     }
 
-    /// Makes the unsent writes durable, and then the file's length. So an append is all or nothing.
+    /// Makes the unsent writes durable: first the journal's, along with the blocks that the
+    /// database's replace. A file's length follows its blocks, so an append is all or nothing.
     pub fn sync(&mut self) -> Result<()> {
-        let Some(Unsent { file, length, blocks }) = &mut self.unsent else { return Ok(()) };
-        self.last_read = None;
-        let placement = if *file == File::Journal { Placement::Uncached } else { Placement::Keep };
-        while !blocks.is_empty() {
-            self.lock.lock_entry().confirm()?;
-            let results = self.volume.batch(blocks.iter().map(|(&index, bytes)| {
-                let block = file.block(index);
-                let if_version = Some(self.versions.get(&block).copied().unwrap_or_default());
-                Request::Write(block, &bytes[..], WriteOptions { placement, if_version })
-            }));
-            for (index, result) in
-                blocks.keys().copied().collect::<Vec<_>>().into_iter().zip(results)
-            {
-                let version = match result {
-                    Err(onecopy_client::Error::Conflict { current }) => current,
-                    written => written.inspect(|_| drop(blocks.remove(&index)))?.version(),
-                };
-                self.versions.insert(file.block(index), version);
-            }
+        if self.unsent.iter().all(Option::is_none) {
+            return Ok(());
         }
-        let (file, length) = (*file, *length);
-        self.set_length(file, length)?;
-        self.unsent = None;
-        self.forget_old_versions();
+        self.last_read = None;
+        let (ring, group) = self.prepare_group()?;
+        let saves = (ring.head..).zip(&group).map(|(position, it)| (ring.block(position), it));
+        let ring = ring.appended(group.len());
+        self.send(File::Journal, saves.collect(), ring)?;
+        self.send(File::Database, Vec::new(), ring)
+    }
+
+    /// Gives what to append to the ring, and the ring, which is clear of the unsent journal.
+    fn prepare_group(&mut self) -> Result<(Ring, Vec<Block>)> {
+        self.lock.confirm()?;
+        let files = self.lock.lock_entry().files();
+        // It only puts back what readers have from the ring or the journal already.
+        if self.lock.lock_entry().is_recovering() {
+            return Ok((files.ring, Vec::new()));
+        }
+        let unsent = self.unsent(File::Database).into_iter().flat_map(|it| it.blocks.keys());
+        let indexes = Vec::from_iter(unsent.copied().filter(|it| it * BLOCK < files.longest));
+        let ring = self.ring();
+        let has_room = ring.has_room(indexes.len(), self.length(File::Journal));
+        let (ring, group) = match has_room.then(|| self.read_group(&indexes)) {
+            Some(Ok(group)) => (ring, group),
+            Some(Err(error)) if error.failure() != Some(Failure::Corrupt) => return Err(error),
+            // Readers without a lock stop no write, not even one that replaces a damaged block.
+            _ => (ring.with_gap(), Vec::new()),
+        };
+        self.lock.lock_entry().publish(|files| files.ring = ring)?;
+        Ok((ring, group))
+    }
+
+    fn read_group(&mut self, indexes: &[u64]) -> Result<Vec<Block>> {
+        let blocks = indexes.iter().map(|&it| File::Database.block(it));
+        let pages = blocks::scan(&self.volume, blocks.clone())?;
+        blocks.zip(&pages).for_each(|(block, page)| self.versions.learn(block, page.version()));
+        let list = (!indexes.is_empty()).then(|| ring::encode_list(indexes));
+        Ok(list.into_iter().chain(pages.iter().map(|page| **page)).collect())
+    }
+
+    /// Writes a file's unsent blocks and `saves`, and then publishes its length and the `ring`.
+    fn send(&mut self, file: File, saves: Vec<(u64, &Block)>, ring: Ring) -> Result<()> {
+        let length = self.length(file);
+        let unsent = self.unsent[file as usize].iter().flat_map(|it| &it.blocks);
+        let writes = unsent.map(|(&index, bytes)| (file.block(index), &**bytes)).chain(saves);
+        let placement = if file == File::Journal { Placement::Uncached } else { Placement::Keep };
+        self.versions.write(&self.volume, writes.collect(), placement, || self.lock.confirm())?;
+        self.lock.lock_entry().publish(|files| {
+            files.set_length(file, length);
+            files.ring = ring;
+        })?;
+        self.unsent[file as usize] = None;
         Ok(())
     }
 
     /// Emptying the journal is what commits a transaction.
     pub fn truncate(&mut self, file: File, length: u64) -> Result<()> {
-        if let Some(unsent) = self.unsent.as_mut().filter(|unsent| unsent.file == file) {
+        if file == File::Journal && self.unsent(File::Database).is_some() {
+            self.sync()?;
+        }
+        if let Some(unsent) = &mut self.unsent[file as usize] {
             unsent.blocks.split_off(&length.div_ceil(BLOCK));
             unsent.length = length;
         }
         self.sync()?;
-        let result = self.set_length(file, length);
+        let result = self.lock.lock_entry().publish(|files| files.set_length(file, length));
         // SQLite shrinks both files after the commit. The database's header has the size that counts.
         if self.stage == Stage::Ended {
             return Ok(());
         }
         result?;
-        if (file, length) == (File::Journal, 0) && self.is_changed() {
+        if (file, length) == (File::Journal, 0) && self.stage == Stage::Changed {
             self.stage = Stage::Ended;
         }
         Ok(())
@@ -267,58 +244,34 @@ impl Database {
 
     /// Ends a transaction. Whatever is still unsent was given up.
     pub fn unlock(&mut self, keep_shared: bool) {
-        (self.unsent, self.last_read, self.stage) = (None, None, Stage::Unchanged);
-        self.originals.take_if(|_| !keep_shared);
-        // SQLite would report an error as a failed commit, even one to another database. An entry
-        // that stays is lowered by the next change of the lock, or broken in time.
+        (self.unsent, self.last_read, self.stage) = ([None, None], None, Stage::Unchanged);
+        // SQLite would report an error as a failed commit. An entry that stays is lowered by the
+        // next change of the lock, or broken in time.
         drop(self.lock.release(keep_shared));
     }
 
     fn unsent(&self, file: File) -> Option<&Unsent> {
-        self.unsent.as_ref().filter(|unsent| unsent.file == file)
+        self.unsent[file as usize].as_ref()
     }
 
-    fn set_length(&self, file: File, length: u64) -> Result<()> {
-        let mut lock_entry = self.lock.lock_entry();
-        if lock_entry.length(file) == length {
-            lock_entry.confirm()
-        } else {
-            lock_entry.renew(Some((file, length)))
-        }
+    fn ring(&self) -> Ring {
+        self.lock.lock_entry().files().ring.placed(self.volume.blocks())
     }
 
-    fn load(&mut self, file: File, index: u64) -> Result<Page> {
+    fn load(&mut self, file: File, index: u64) -> Result<&Block> {
         let block = file.block(index);
-        let page = match (self.last_read.take().filter(|it| it.0 == block), file) {
-            (Some((_, page)), _) => page,
-            (None, File::Database) => self.volume.read(block)?,
-            (None, File::Journal) => self.volume.scan(block)?,
+        let stored = match self.last_read.take().filter(|it| it.0 == block) {
+            Some((_, stored)) => stored,
+            None => self.lock.read(file, index)?,
         };
-        // SQLite peeks at the header before it takes any lock.
-        if self.lock.is_held() {
-            self.lock.lock_entry().confirm()?;
-            self.last_read = Some((block, page.clone()));
-        }
-        self.forget_old_versions();
-        self.versions.insert(block, page.version());
-        Ok(page)
+        Ok(&self.last_read.insert((block, stored)).1)
     }
 
-    fn forget_old_versions(&mut self) {
-        if self.versions.len() > MAX_VERSIONS {
-            self.versions.clear();
+    /// For SQLite's look at the header before it takes any lock, which is only a hint.
+    pub fn peek(&self, into: &mut [u8]) -> Result<()> {
+        if self.length(File::Database) > 0 {
+            into.copy_from_slice(&self.volume.read(File::Database.block(0))?[..into.len()]);
         }
+        Ok(())
     }
-}
-
-/// Cuts a run of bytes into each block's index, its part of the block, and its part of the run.
-fn pieces(offset: u64, size: usize) -> impl Iterator<Item = (u64, Range<usize>, Range<usize>)> {
-    let mut done = 0;
-    std::iter::from_fn(move || {
-        let at = offset + done as u64;
-        let start = (at % BLOCK) as usize;
-        let count = (BLOCK_SIZE - start).min(size - done);
-        done += count;
-        (count > 0).then(|| (at / BLOCK, start..start + count, done - count..done))
-    })
 }

@@ -1,7 +1,7 @@
 //! Why a call of the VFS fails.
 
 use onecopy_client::Failure;
-use onecopy_cluster::FileError;
+use onecopy_cluster::{ControlError, FileError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -16,10 +16,17 @@ pub enum Error {
     )]
     Inherited,
     #[error(
-        "a writer has come, which a read-only credential or a full disk cannot keep out; \
-         retry the transaction"
+        "writers have replaced pages of this transaction, which has no lock, before it could \
+         copy them; retry the transaction, and enlarge the volume if that is small or nearly full"
     )]
-    Overtaken,
+    SnapshotLost,
+    #[error("cannot keep this transaction's pages in a temporary file; set TMPDIR: {0}")]
+    Copy(std::io::Error),
+    #[error(
+        "this connection has lost its lock, and SQLite still has its old pages; \
+         close its cursors and run `BEGIN; ROLLBACK`, or reopen it"
+    )]
+    Stale,
     #[error(
         "a transaction that failed must be rolled back first; \
          open the database with a credential that may write, and with room on the disks"
@@ -37,29 +44,27 @@ pub enum Error {
     Foreign,
     #[error("the database has layout {0}, from a later release of onecopy; use that release")]
     LaterLayout(u8),
-    #[error("a transaction cannot write this database together with another")]
-    SeveralDatabases,
     #[error(
-        "a transaction this large might write this database together with another; \
-         attach the volume before any file in WAL mode"
+        "a volume must be its connection's only database, apart from files with `immutable=1`; \
+         detach the other, and copy through a temporary table or use a second connection"
     )]
-    BehindWal,
+    Attached,
     #[error(
-        "cannot tell whether this transaction writes another database too; \
-         use an unpatched SQLite, or 3.39 or later"
+        "cannot tell whether another database is attached; use an unpatched SQLite or 3.39 or later, \
+         and no VFS on top that drops file controls"
     )]
     HiddenDatabases,
-    #[error(
-        "a volume can be attached only if the main database is a volume too; \
-         open the volume, and attach the other database as `file:PATH?vfs=unix`"
-    )]
-    ForeignMain,
+    #[error("locking_mode must be NORMAL")]
+    LockingMode,
     #[error("`{0}` would let SQLite read without a lock; leave it out")]
     Unlocked(String),
     #[error("a write needs a journal on the volume; set journal_mode to DELETE or TRUNCATE")]
     NoJournal,
-    #[error("there is not enough memory to serialize the database; use a backup")]
-    NoMemory,
+    #[error(
+        "sqlite3_serialize and its `PRAGMA page_count` cannot join a transaction or a cursor; \
+         call them first, or use a backup and `SELECT * FROM pragma_page_count`"
+    )]
+    LateSerialize,
     #[error("cannot start a thread: {0}")]
     Thread(#[from] std::io::Error),
     #[error(transparent)]
@@ -71,11 +76,24 @@ pub enum Error {
 }
 
 impl Error {
+    pub fn failure(&self) -> Option<Failure> {
+        match self {
+            Self::Storage(onecopy_client::Error::Failed { cause, .. }) => Some(*cause),
+            _ => None,
+        }
+    }
+
     pub fn is_disk_full(&self) -> bool {
-        matches!(
-            self,
-            Self::Storage(onecopy_client::Error::Failed { cause: Failure::DiskFull, .. })
-        )
+        self.failure() == Some(Failure::DiskFull)
+    }
+
+    /// Whether it ends by itself once the cluster is back.
+    pub fn is_outage(&self) -> bool {
+        self.failure() == Some(Failure::Unavailable)
+            || matches!(
+                self,
+                Self::Storage(onecopy_client::Error::Coordinators(ControlError::Unavailable(_)))
+            )
     }
 }
 

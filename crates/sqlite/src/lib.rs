@@ -2,21 +2,21 @@
 //!
 //! It keeps these true:
 //! - SQLite's locks hold across nodes. One that goes silent is broken, and its holder can then
-//!   neither return a page nor change one that matters.
+//!   change no page that matters.
+//! - A transaction reads the database as one commit left it, with or without its lock.
 //! - A page that SQLite copied answers no read in a later transaction.
+//! - It sets no trace, handler or hook in its host, and changes no other VFS.
 //!
 //! All `unsafe` code is in the `ffi` module.
 
+mod blocks;
 mod connect;
 mod control;
 mod database;
 mod error;
 mod ffi;
 mod lock;
-mod lock_entry;
-mod lookout;
 mod originals;
-mod ousted;
-mod registry;
-mod shared;
+mod ring;
+mod snapshot;
 mod vacancy;

@@ -1,10 +1,12 @@
-//! The database as it was before a transaction that failed, for a reader that cannot roll that back.
+//! The pages that a journal would put back, for a reader that does not roll it back.
 //!
 //! The journal has SQLite's documented format. As appends are safe here, it has one header, and
 //! records up to its end.
 
-use rustc_hash::FxHashMap;
+use onecopy_client::Volume;
 
+use crate::blocks::BLOCK;
+use crate::control::File;
 use crate::error::{Error, Result};
 
 /// The magic number, and a count of records that stands for "all".
@@ -15,44 +17,60 @@ const CHECKSUM_STRIDE: usize = 200;
 /// The number of the page that has this byte ends the records.
 const LOCK_BYTE: u64 = 1 << 30;
 
-pub struct Originals {
-    /// Of the database, in bytes.
-    pub length: u64,
-    pub page_size: u64,
-    /// By a page's index, its offset in the journal.
-    offsets: FxHashMap<u64, u64>,
+pub struct Originals<'a> {
+    /// In bytes, before the transaction.
+    pub database_length: u64,
+    volume: &'a Volume,
+    journal_length: u64,
+    page_size: u64,
+    checksum_seed: u32,
+    /// Where the next record begins, and the bytes from there to the end of a block.
+    offset: u64,
+    buffered: Vec<u8>,
 }
 
-impl Originals {
-    /// `read` fills a buffer from an offset of the journal, and says whether that had all of it.
-    pub fn find(mut read: impl FnMut(u64, &mut [u8]) -> Result<bool>) -> Result<Self> {
-        let mut header = [0; OPENING.len() + 4 * WORD];
-        let is_whole = read(0, &mut header)?;
-        let [seed, pages, sector_size, page_size] =
+impl<'a> Originals<'a> {
+    pub fn open(volume: &'a Volume, journal_length: u64) -> Result<Self> {
+        let header = volume.scan(File::Journal.block(0))?;
+        let [checksum_seed, pages, sector_size, page_size] =
             [0, 1, 2, 3].map(|index| word(&header[OPENING.len() + index * WORD..]));
-        if !is_whole || !header.starts_with(&OPENING) || !(512..=65536).contains(&page_size) {
+        let (offset, page_size) = (u64::from(sector_size), u64::from(page_size));
+        if !header.starts_with(&OPENING) || offset != BLOCK || !(512..=65536).contains(&page_size) {
             return Err(Error::HotJournal);
         }
-        let mut record = vec![0; page_size as usize + 2 * WORD];
-        let (mut at, page_size) = (u64::from(sector_size), u64::from(page_size));
-        let mut offsets = FxHashMap::default();
-        while read(at, &mut record)? {
-            let (page, checksum) = record[WORD..].split_at(page_size as usize);
-            let samples = page.iter().rev().skip(CHECKSUM_STRIDE - 1).step_by(CHECKSUM_STRIDE);
-            let sum = samples.fold(seed, |sum, &byte| sum.wrapping_add(byte.into()));
-            match u64::from(word(&record)).checked_sub(1) {
-                Some(index) if index == LOCK_BYTE / page_size => break,
-                Some(index) if sum == word(checksum) => offsets.insert(index, at + WORD as u64),
-                _ => return Err(Error::HotJournal),
-            };
-            at += record.len() as u64;
-        }
-        Ok(Self { length: u64::from(pages) * page_size, page_size, offsets })
+        let (database_length, buffered) = (u64::from(pages) * page_size, Vec::new());
+        Ok(Self {
+            database_length,
+            volume,
+            journal_length,
+            page_size,
+            checksum_seed,
+            offset,
+            buffered,
+        })
     }
 
-    /// Where the journal has this byte of the database, unless its page is unchanged.
-    pub fn in_journal(&self, offset: u64) -> Option<u64> {
-        Some(self.offsets.get(&(offset / self.page_size))? + offset % self.page_size)
+    /// A page's offset in the database, and its bytes.
+    pub fn next_page(&mut self) -> Result<Option<(u64, Vec<u8>)>> {
+        let size = self.page_size as usize + 2 * WORD;
+        if self.offset + size as u64 > self.journal_length {
+            return Ok(None);
+        }
+        while self.buffered.len() < size {
+            let index = (self.offset + self.buffered.len() as u64) / BLOCK;
+            self.buffered.extend(self.volume.scan(File::Journal.block(index))?.iter());
+        }
+        let (number, checksum) = (word(&self.buffered), word(&self.buffered[size - WORD..]));
+        let page = self.buffered[WORD..size - WORD].to_vec();
+        self.buffered.drain(..size);
+        self.offset += size as u64;
+        let samples = page.iter().rev().skip(CHECKSUM_STRIDE - 1).step_by(CHECKSUM_STRIDE);
+        let sum = samples.fold(self.checksum_seed, |sum, &byte| sum.wrapping_add(byte.into()));
+        match u64::from(number).checked_sub(1) {
+            Some(index) if index == LOCK_BYTE / self.page_size => Ok(None),
+            Some(index) if sum == checksum => Ok(Some((index * self.page_size, page))),
+            _ => Err(Error::HotJournal),
+        }
     }
 }
 

@@ -4,19 +4,14 @@
 //! the `unsafe` code here rests on that.
 #![allow(unsafe_op_in_unsafe_fn, reason = "these functions do little but follow SQLite's pointers")]
 
-mod attached;
-mod checks;
-mod commit_hook;
-mod companions;
+mod alone;
 mod copies;
 mod file;
-mod forks;
-mod inert;
-mod leftover;
-mod local;
-mod read_hook;
+mod pragmas;
+mod registry;
 mod schemas;
-mod serialize;
+mod shared;
+mod swallowed;
 mod vfs;
 
 use std::ffi::{CStr, CString, c_char, c_int};
@@ -50,8 +45,6 @@ unsafe extern "C" fn sqlite3_onecopysqlite_init(
     }
     if sqlite3_vfs_find(vfs::NAME.as_ptr()).is_null() {
         schemas::init(api);
-        forks::init();
-        local::init();
         sqlite3_vfs_register(vfs::create(), 0);
         sqlite3_auto_extension(Some(mem::transmute::<EntryPoint, unsafe extern "C" fn()>(on_open)));
     }
@@ -72,33 +65,21 @@ unsafe extern "C" fn on_open(
     sqlite3_exec(db, c"PRAGMA mmap_size = 65536".as_ptr(), None, ptr::null_mut(), ptr::null_mut())
 }
 
-/// Call it as SQLite names the connection of the volume `file`, before the program can set any.
-unsafe fn set_hooks(db: *mut sqlite3, file: *mut sqlite3_file) {
-    // Such a build takes no call for a connection that is still opening.
-    let is_too_early = sqlite3_compileoption_used(c"ENABLE_API_ARMOR".as_ptr()) != 0;
-    if !is_too_early && attached::file_of(db, c"main") == file {
-        commit_hook::set(db);
-        read_hook::set(db);
-    }
-}
-
-unsafe fn statements(db: *mut sqlite3) -> impl Iterator<Item = *mut sqlite3_stmt> {
-    let next = move |after| Some(sqlite3_next_stmt(db, after)).filter(|it| !it.is_null());
-    iter::successors(next(ptr::null_mut()), move |&it| next(it))
-}
-
 /// Those that have begun, and have neither ended nor been reset.
 unsafe fn running_statements(db: *mut sqlite3) -> impl Iterator<Item = *mut sqlite3_stmt> {
-    statements(db).filter(|&it| sqlite3_stmt_busy(it) != 0)
+    let next = move |after| Some(sqlite3_next_stmt(db, after)).filter(|it| !it.is_null());
+    let all = iter::successors(next(ptr::null_mut()), move |&it| next(it));
+    all.filter(|&it| sqlite3_stmt_busy(it) != 0)
 }
 
-/// Whether its text has one of the lower-case `words`, in any case and even inside another.
-unsafe fn has_any_word(statement: *mut sqlite3_stmt, words: &[&str]) -> bool {
-    let text = sqlite3_sql(statement);
-    !text.is_null() && {
-        let text = CStr::from_ptr(text).to_string_lossy().to_ascii_lowercase();
-        words.iter().any(|word| text.contains(word))
-    }
+/// A blob handle is a statement with no text.
+unsafe fn text_of<'a>(statement: *mut sqlite3_stmt) -> &'a [u8] {
+    sqlite3_sql(statement).as_ref().map_or(&[], |it| CStr::from_ptr(it).to_bytes())
+}
+
+unsafe fn has_word(statement: *mut sqlite3_stmt, word: &str) -> bool {
+    let mut words = text_of(statement).split(|&it| !it.is_ascii_alphanumeric() && it != b'_');
+    words.any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
 }
 
 /// As [`code`], for a call that closing a connection makes. A child that only exits says nothing.
@@ -113,13 +94,12 @@ unsafe fn code(result: Result<()>, otherwise: c_int) -> c_int {
         Err(Error::Busy) => return SQLITE_BUSY,
         Err(error) => error,
     };
-    let code = match error {
-        Error::Storage(onecopy_client::Error::Failed {
-            cause: Failure::OutOfRange { .. } | Failure::DiskFull,
-            ..
-        })
-        | Error::NoRoom => SQLITE_FULL,
-        Error::ReadOnly => SQLITE_READONLY,
+    let code = match (&error, error.failure()) {
+        (Error::NoRoom, _) | (_, Some(Failure::OutOfRange { .. } | Failure::DiskFull)) => {
+            SQLITE_FULL
+        }
+        (Error::ReadOnly, _) => SQLITE_READONLY,
+        (Error::Attached, _) => SQLITE_CANTOPEN,
         _ => otherwise,
     };
     let message = format!("onecopy: {error}");

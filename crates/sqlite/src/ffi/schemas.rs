@@ -1,4 +1,4 @@
-//! Lists a connection's databases, and runs no SQL to do so.
+//! Lists a connection's attached databases, and runs no SQL to do so.
 //!
 //! Inside a call to the VFS, a statement would restart the busy timeout, and could end the
 //! transaction that made the call.
@@ -9,6 +9,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::{ptr, slice};
 
 use libsqlite3_sys::*;
+
+use crate::error::{Error, Result};
+
+/// The main and the temporary database come before it.
+const FIRST_ATTACHED: c_int = 2;
 
 /// The table of functions as SQLite 3.39 has it, which is later than the bindings.
 #[repr(C)]
@@ -44,15 +49,21 @@ pub unsafe fn init(api: *mut sqlite3_api_routines) {
     }
 }
 
-/// `None` for an older SQLite that has been patched to another layout.
-pub unsafe fn names(db: *mut sqlite3) -> Option<Vec<CString>> {
+/// Fails for an older SQLite that has been patched to another layout, and under a VFS that
+/// does not pass the connection on.
+pub unsafe fn attached(db: *mut sqlite3) -> Result<Vec<CString>> {
+    if db.is_null() {
+        return Err(Error::HiddenDatabases);
+    }
     if let Some(routines) = LATER_ROUTINES.load(Relaxed).as_ref() {
-        return Some(until_null((0..).map(|index| (routines.db_name)(db, index))));
+        return Ok(until_null((FIRST_ATTACHED..).map(|index| (routines.db_name)(db, index))));
     }
     let OlderConnection { mutex, databases, count, .. } = *db.cast();
-    (mutex == sqlite3_db_mutex(db)).then(|| {
-        until_null(slice::from_raw_parts(databases, count as usize).iter().map(|it| it.name))
-    })
+    if mutex != sqlite3_db_mutex(db) {
+        return Err(Error::HiddenDatabases);
+    }
+    let all = slice::from_raw_parts(databases, count as usize);
+    Ok(until_null(all[FIRST_ATTACHED as usize..].iter().map(|it| it.name)))
 }
 
 unsafe fn until_null(names: impl Iterator<Item = *const c_char>) -> Vec<CString> {

@@ -1,21 +1,20 @@
 //! Opens, finds and deletes files. Temporary ones stay with SQLite's default VFS.
 
 use std::ffi::{CStr, c_char, c_int};
-use std::ptr;
+use std::path::{self, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::{env, ptr};
 
 use libsqlite3_sys::*;
-use onecopy_os::thread::without_cancellation;
 
 use super::file::{Handle, OpenFile};
+use super::registry::Registry;
+use super::shared::SharedDatabase;
 use super::{closing_code, code};
-use crate::connect;
+use crate::connect::Uri;
 use crate::control::File;
-use crate::database::Database;
 use crate::error::{Error, Result};
-use crate::registry::Registry;
-use crate::shared::SharedDatabase;
 
 pub const NAME: &CStr = c"onecopy";
 
@@ -43,7 +42,7 @@ pub unsafe fn create() -> *mut sqlite3_vfs {
 }
 
 fn database_of(journal: *const c_char) -> Option<SharedDatabase> {
-    BY_JOURNAL.at(journal.addr()).next()
+    BY_JOURNAL.at(journal.addr())
 }
 
 unsafe extern "C" fn open(
@@ -60,50 +59,53 @@ unsafe extern "C" fn open(
             .map_or(SQLITE_CANTOPEN, |open| open(local, name, file, flags, granted));
     }
     (*file).pMethods = ptr::null();
-    let handle = without_cancellation(|| match database_of(name) {
+    let handle = match database_of(name) {
         Some(database) => open_journal(database, flags),
-        None if flags & SQLITE_OPEN_MAIN_DB != 0 => open_database(name),
-        None => Err(Error::SeveralDatabases),
-    });
+        None if flags & SQLITE_OPEN_MAIN_DB != 0 => Ok(open_database(name)),
+        // It is a super-journal.
+        None => Err(Error::Attached),
+    };
     if let Some(granted) = granted.as_mut() {
         *granted = flags;
     }
     code(handle.map(|handle| OpenFile::init(file, handle)), SQLITE_CANTOPEN)
 }
 
-unsafe fn open_database(name: *const c_char) -> Result<Handle> {
-    refuse_unlocked_reads(name)?;
+unsafe fn open_database(name: *const c_char) -> Handle {
     let parameter = |key: &CStr| {
         let value = sqlite3_uri_parameter(name, key.as_ptr());
-        (!value.is_null()).then(|| CStr::from_ptr(value).to_string_lossy())
+        (!value.is_null()).then(|| CStr::from_ptr(value).to_string_lossy().into_owned())
     };
-    let file = connect::cluster_file(parameter(c"cluster").as_deref())?;
-    let client = connect::client(&file, parameter(c"pool").as_deref())?;
-    let database = SharedDatabase::new(Database::open(&file, client, &volume_of(name))?);
+    let cluster = parameter(c"cluster").map(PathBuf::from);
+    let cluster = cluster.or_else(|| Some(env::var_os("ONECOPY_CLUSTER")?.into()));
+    let database = SharedDatabase::new(Uri {
+        volume: volume_of(name),
+        cluster: cluster.map(|it| path::absolute(&it).unwrap_or(it)),
+        pool: parameter(c"pool"),
+        unlocked: unlocked_setting(name).map(|it| it.to_string_lossy().into()),
+    });
     let registration = BY_JOURNAL.add(sqlite3_filename_journal(name).addr(), &database);
-    Ok(Handle::new(database, File::Database, Some(registration)))
+    Handle::new(database, File::Database, Some(registration))
 }
 
-unsafe fn refuse_unlocked_reads(name: *const c_char) -> Result<()> {
+unsafe fn unlocked_setting(name: *const c_char) -> Option<&'static CStr> {
     let is_set = |key: &&CStr| sqlite3_uri_boolean(name, key.as_ptr(), 0) != 0;
     let is_built_in = |option: &&CStr| sqlite3_compileoption_used(option.as_ptr()) != 0;
-    let setting = ([c"immutable", c"nolock"].into_iter().find(is_set))
-        .or(Some(c"SQLITE_DEFAULT_LOCKING_MODE=1").filter(is_built_in));
-    setting.map_or(Ok(()), |it| Err(Error::Unlocked(it.to_string_lossy().into())))
+    ([c"immutable", c"nolock"].into_iter().find(is_set))
+        .or(Some(c"SQLITE_DEFAULT_LOCKING_MODE=1").filter(is_built_in))
 }
 
-fn open_journal(database: SharedDatabase, flags: c_int) -> Result<Handle> {
+unsafe fn open_journal(database: SharedDatabase, flags: c_int) -> Result<Handle> {
     // A writer that died before it touched the database may have left one.
     if flags & SQLITE_OPEN_CREATE != 0 {
-        database.lock()?.truncate(File::Journal, 0)?;
+        database.with(|it| it.truncate(File::Journal, 0))?;
     }
     Ok(Handle::new(database, File::Journal, None))
 }
 
 unsafe extern "C" fn delete(_: *mut sqlite3_vfs, name: *const c_char, _: c_int) -> c_int {
-    let empty = |it: SharedDatabase| it.lock()?.change(|it| it.truncate(File::Journal, 0));
-    let emptied = database_of(name).map_or(Ok(()), |it| without_cancellation(|| empty(it)));
-    closing_code(emptied, SQLITE_IOERR_DELETE)
+    let empty = |it: SharedDatabase| it.with(|it| it.change(|it| it.truncate(File::Journal, 0)));
+    closing_code(database_of(name).map_or(Ok(()), empty), SQLITE_IOERR_DELETE)
 }
 
 unsafe extern "C" fn access(
@@ -113,7 +115,7 @@ unsafe extern "C" fn access(
     exists: *mut c_int,
 ) -> c_int {
     let found = match database_of(name) {
-        Some(database) => database.lock().map(|it| it.has_journal()),
+        Some(database) => database.with(|it| Ok(it.length(File::Journal) > 0)),
         // A journal whose super-journal is gone counts as committed. None such ever commits here.
         None => Ok(CStr::from_ptr(name).to_bytes().starts_with(b"/")),
     };

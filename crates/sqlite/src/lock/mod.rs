@@ -1,5 +1,9 @@
 //! SQLite's five lock levels across nodes: waiting for them, and keeping them alive.
 
+mod entry;
+mod ousted;
+mod reads;
+
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -12,7 +16,9 @@ use onecopy_wire::Time;
 
 use crate::control::{Holder, Level};
 use crate::error::{Error, Result};
-use crate::lock_entry::LockEntry;
+use crate::snapshot::Snapshot;
+use entry::LockEntry;
+use reads::Cause;
 
 const HEARTBEAT: Duration = Duration::from_millis(250);
 /// A reader keeps its lock this long after a transaction, so that a run of them writes nothing.
@@ -52,35 +58,57 @@ struct State {
     lock_entry: LockEntry,
     usage: Use,
     refusal: Option<Refusal>,
+    /// Takes the place of the entry until the transaction ends.
+    snapshot: Option<(Snapshot, Cause)>,
 }
 
 pub struct Lock {
+    volume: Volume,
     shared: Arc<(Mutex<State>, Condvar)>,
     keeper: Option<Thread>,
 }
 
 impl Lock {
     pub fn new(volume: Volume) -> Result<Self> {
-        let state =
-            State { lock_entry: LockEntry::new(volume)?, usage: Use::Unlocked, refusal: None };
+        let lock_entry = LockEntry::new(volume.clone())?;
+        let state = State { lock_entry, usage: Use::Unlocked, refusal: None, snapshot: None };
         let shared = Arc::new((Mutex::new(state), Condvar::new()));
         let kept = Arc::clone(&shared);
         let keeper = onecopy_os::thread::spawn("onecopy-lock", move || keep(&kept.0, &kept.1));
-        Ok(Self { shared, keeper: Some(keeper?) })
+        Ok(Self { volume, shared, keeper: Some(keeper?) })
     }
 
     pub fn lock_entry(&self) -> MappedMutexGuard<'_, LockEntry> {
-        MutexGuard::map(self.shared.0.lock(), |state| &mut state.lock_entry)
+        MutexGuard::map(self.state(), |state| &mut state.lock_entry)
     }
 
-    pub fn is_held(&self) -> bool {
-        matches!(self.shared.0.lock().usage, Use::Locked { .. })
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.shared.0.lock()
+    }
+
+    /// Proves that nobody has broken the lock up to now.
+    pub fn confirm(&self) -> Result<()> {
+        self.lock_entry().confirm()
+    }
+
+    /// A reader that cannot write its entry gets a snapshot.
+    fn acquire_shared(&self) -> Result<()> {
+        if self.state().resume()? {
+            return Ok(());
+        }
+        let cause = match self.wait_for(Level::Shared) {
+            Err(Error::ReadOnly) => Cause::ReadOnly,
+            Err(error) if error.is_disk_full() => Cause::NoRoom,
+            result => return result,
+        };
+        Snapshot::latest(&self.volume).map(|it| self.begin(it, cause))
     }
 
     pub fn acquire(&self, level: Level) -> Result<()> {
-        if level == Level::Shared && self.shared.0.lock().resume()? {
-            return Ok(());
+        if level == Level::Shared {
+            return self.acquire_shared();
         }
+        self.state().require_entry()?;
         // Pending keeps new readers out while the old ones finish. It is not needed if there are none.
         let (is_pending, has_company) = {
             let lock_entry = self.lock_entry();
@@ -91,7 +119,7 @@ impl Lock {
         };
         if level == Level::Exclusive && !is_pending {
             // Readers may have begun to linger since.
-            self.shared.0.lock().refusal = None;
+            self.state().refusal = None;
             if !has_company && self.try_raise(level)?.is_empty() {
                 return Ok(());
             }
@@ -101,11 +129,11 @@ impl Lock {
     }
 
     pub fn release(&self, keep_shared: bool) -> Result<()> {
-        let mut state = self.shared.0.lock();
+        let mut state = self.state();
         let Use::Locked { has_written } = state.usage else { return Ok(()) };
-        if state.lock_entry.lookout.is_some() {
+        if state.snapshot.is_some() {
             if !keep_shared {
-                (state.usage, state.lock_entry.lookout) = (Use::Unlocked, None);
+                (state.usage, state.snapshot) = (Use::Unlocked, None);
             }
             return Ok(());
         }
@@ -129,7 +157,7 @@ impl Lock {
     fn wait_for(&self, level: Level) -> Result<()> {
         let began = clock::now();
         let first = self.try_raise(level)?;
-        if self.shared.0.lock().is_refused_again(level, &first, began) {
+        if self.state().is_refused_again(level, &first, began) {
             return Err(Error::Busy);
         }
         let (mut blockers, mut pause, mut looked) = (first.clone(), FIRST_PAUSE, began);
@@ -150,7 +178,7 @@ impl Lock {
             if gives_up {
                 if is_alive {
                     let refusal = Refusal { level, blockers, looked, alive: began };
-                    self.shared.0.lock().refusal = Some(refusal);
+                    self.state().refusal = Some(refusal);
                 }
                 return Err(Error::Busy);
             }
@@ -163,7 +191,7 @@ impl Lock {
     }
 
     fn try_raise(&self, level: Level) -> Result<Vec<Holder>> {
-        let mut state = self.shared.0.lock();
+        let mut state = self.state();
         let blockers = state.lock_entry.raise(level)?;
         if blockers.is_empty() {
             state.usage = Use::Locked { has_written: level > Level::Shared };
@@ -208,14 +236,14 @@ impl State {
 
 impl Drop for Lock {
     fn drop(&mut self) {
-        self.shared.0.lock().usage = Use::Closed;
+        self.state().usage = Use::Closed;
         self.shared.1.notify_one();
         self.keeper.take().into_iter().for_each(Thread::join);
     }
 }
 
-/// Shows that the holder lives, and ends a lingering lock. Errors can wait: an entry that is not
-/// written is broken in time, and the connection's next call reports that.
+/// Shows that the holder lives or keeps its snapshot ahead of the ring's tail, and ends a lingering
+/// lock. Errors can wait for the connection's next call, which meets them too.
 fn keep(state: &Mutex<State>, changed: &Condvar) {
     let mut state = state.lock();
     loop {
@@ -227,8 +255,10 @@ fn keep(state: &Mutex<State>, changed: &Condvar) {
                 drop(state.lock_entry.lower(false));
             }
             Use::Locked { .. } | Use::Lingering(_) => {
-                if clock::now() - state.lock_entry.written > HEARTBEAT {
-                    drop(state.lock_entry.renew(None));
+                if let Some(snapshot) = state.snapshot() {
+                    drop(snapshot.follow());
+                } else if clock::now() - state.lock_entry.written > HEARTBEAT {
+                    drop(state.lock_entry.renew());
                 }
                 MutexGuard::unlocked(&mut state, || thread::sleep(LINGER));
             }

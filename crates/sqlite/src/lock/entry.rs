@@ -11,10 +11,9 @@ use onecopy_os::{LeaseClock, clock, random};
 use onecopy_wire::Time;
 use rustc_hash::FxHashMap;
 
-use crate::control::{CONTROL_BLOCK, Control, File, Holder, Level, MAX_HOLDERS};
+use super::ousted;
+use crate::control::{CONTROL_BLOCK, Control, File, Files, Holder, Level, MAX_HOLDERS};
 use crate::error::{Error, Result, say};
-use crate::lookout::{self, Lookout};
-use crate::ousted;
 
 const TRUST: Duration = Duration::from_millis(2400);
 const SILENCE: Duration = Duration::from_secs(3);
@@ -25,20 +24,20 @@ const LONGEST_LOOK: Duration = Duration::from_millis(100);
 const RETRY: Duration = Duration::from_millis(100);
 
 pub struct LockEntry {
-    volume: Volume,
+    pub(super) volume: Volume,
     id: u64,
     beat: u64,
     control: Control,
     version: Version,
     /// When the control block was last known to be as `control` says.
-    pub seen: Time,
+    pub(super) seen: Time,
     /// When the last successful write of it began.
-    pub written: Time,
+    pub(super) written: Time,
     lease_clock: LeaseClock,
     /// For how long each holder's beat has been watched.
     silences: FxHashMap<(u64, u64), Duration>,
-    /// Takes the place of the entry, in a transaction that could not write one.
-    pub lookout: Option<Lookout>,
+    /// The files when the entry was last seen to stand, unless the database was being changed.
+    pub(super) last_sound: Option<Files>,
 }
 
 impl LockEntry {
@@ -54,14 +53,14 @@ impl LockEntry {
             written,
             lease_clock,
             silences,
-            lookout: None,
+            last_sound: None,
         };
         lock_entry.refresh()?;
         Ok(lock_entry)
     }
 
-    pub fn length(&self, file: File) -> u64 {
-        self.control.lengths[file as usize]
+    pub fn files(&self) -> Files {
+        self.control.files
     }
 
     pub fn mine(&self) -> Option<Holder> {
@@ -79,14 +78,14 @@ impl LockEntry {
     }
 
     /// Whether it is in a transaction that writes, as opposed to rolling another's back.
-    pub fn owns_journal(&self) -> bool {
+    fn owns_journal(&self) -> bool {
         self.mine().is_some_and(|it| it.owns_journal)
     }
 
     /// Whether it has locked the database to roll back a journal that it found.
     pub fn is_recovering(&self) -> bool {
         let is_for_that = |it: Holder| it.level == Level::Exclusive && !it.owns_journal;
-        self.mine().is_some_and(is_for_that) && self.length(File::Journal) > 0
+        self.mine().is_some_and(is_for_that) && self.files().length(File::Journal) > 0
     }
 
     pub fn refresh(&mut self) -> Result<()> {
@@ -106,30 +105,34 @@ impl LockEntry {
 
     /// Proves that nobody has broken the lock up to now, at no cost while it is trusted.
     pub fn confirm(&mut self) -> Result<()> {
-        if let Some(lookout) = &self.lookout {
-            return lookout.confirm(&self.volume);
-        }
+        if self.is_trusted() { Ok(()) } else { self.renew() }
+    }
+
+    fn is_trusted(&mut self) -> bool {
         // The machine may have been paused, with its clock standing still.
         if let Some(jump) = self.lease_clock.jump(clock::now()) {
             self.written = Time::ZERO;
             self.lease_clock.accept(jump);
         }
-        match self.mine() {
-            Some(_) if self.lease_clock.now() - self.written < TRUST => Ok(()),
-            _ => self.renew(None),
-        }
+        self.mine().is_some() && self.lease_clock.now() - self.written < TRUST
     }
 
-    /// Writes the entry again, and with it a file's new length.
-    pub fn renew(&mut self, new_length: Option<(File, u64)>) -> Result<()> {
-        self.require_entry()?;
+    pub fn renew(&mut self) -> Result<()> {
+        self.rewrite(|_| ())
+    }
+
+    /// Stores a `change` of the files. Even if it changes nothing, the lock is confirmed.
+    pub fn publish(&mut self, change: impl Fn(&mut Files)) -> Result<()> {
+        let mut files = self.files();
+        change(&mut files);
+        if files == self.files() && self.is_trusted() { Ok(()) } else { self.rewrite(change) }
+    }
+
+    fn rewrite(&mut self, change: impl Fn(&mut Files)) -> Result<()> {
         loop {
-            let mine = self.mine().ok_or(Error::LockLost)?;
-            let mut lengths = self.control.lengths;
-            if let Some((file, length)) = new_length {
-                lengths[file as usize] = length;
-            }
-            if self.swap(Some(mine), lengths)? {
+            let (mine, mut files) = (self.mine().ok_or(Error::LockLost)?, self.files());
+            change(&mut files);
+            if self.swap(Some(mine), files)? {
                 return Ok(());
             }
         }
@@ -137,41 +140,9 @@ impl LockEntry {
 
     /// Takes `level` unless it is blocked. Returns the holders that are in the way.
     pub fn raise(&mut self, level: Level) -> Result<Vec<Holder>> {
-        self.require_entry()?;
-        if level == Level::Shared && self.volume.client().is_read_only() {
-            return self.post_lookout();
+        if self.volume.client().is_read_only() {
+            return Err(Error::ReadOnly);
         }
-        match self.raise_entry(level) {
-            Err(error) if level == Level::Shared && error.is_disk_full() => self.post_lookout(),
-            raised => raised,
-        }
-    }
-
-    pub fn require_entry(&self) -> Result<()> {
-        match self.lookout {
-            None => Ok(()),
-            Some(_) if self.volume.client().is_read_only() => Err(Error::ReadOnly),
-            Some(_) => Err(Error::NoRoom),
-        }
-    }
-
-    /// Any live writer is in the way, as it would soon end the transaction.
-    fn post_lookout(&mut self) -> Result<Vec<Holder>> {
-        let journal = lookout::journal_version(&self.volume)?;
-        self.refresh()?;
-        let writers = self.control.holders.iter();
-        let writer = writers.copied().find(|it| it.id != self.id && it.level > Level::Shared);
-        if let Some(live) = writer.filter(|it| !self.is_dead(it)) {
-            return Ok(vec![live]);
-        }
-        self.lookout = Some(match self.length(File::Journal) {
-            0 => writer.map_or(Lookout::Journal(journal), Lookout::Writer),
-            _ => Lookout::Control(self.version),
-        });
-        Ok(Vec::new())
-    }
-
-    fn raise_entry(&mut self, level: Level) -> Result<Vec<Holder>> {
         let mut is_fresh = false;
         loop {
             let mine = self.mine();
@@ -185,7 +156,7 @@ impl LockEntry {
                 let owns_journal =
                     level == Level::Reserved || level > Level::Reserved && self.owns_journal();
                 let entry = Holder { id: self.id, beat: 0, level, owns_journal };
-                if self.swap(Some(entry), self.control.lengths)? {
+                if self.swap(Some(entry), self.files())? {
                     return Ok(blockers);
                 }
             } else if is_fresh {
@@ -201,7 +172,7 @@ impl LockEntry {
     pub fn lower(&mut self, keep_shared: bool) -> Result<()> {
         while let Some(mine) = self.mine() {
             let shared = Holder { level: Level::Shared, owns_journal: false, ..mine };
-            if self.swap(keep_shared.then_some(shared), self.control.lengths)? {
+            if self.swap(keep_shared.then_some(shared), self.files())? {
                 break;
             }
         }
@@ -209,27 +180,31 @@ impl LockEntry {
     }
 
     /// Says whether it won. If not, the control block has been read again.
-    fn swap(&mut self, entry: Option<Holder>, lengths: [u64; 2]) -> Result<bool> {
+    fn swap(&mut self, entry: Option<Holder>, files: Files) -> Result<bool> {
         self.beat += 1;
         let mut ousted = self.control.ousted;
         let is_dead_writer = |it: &&Holder| it.level > Level::Shared && self.is_dead(it);
         if let Some(writer) = self.control.holders.iter().find(is_dead_writer) {
             // What that writer has left on its way must end before its journal is rolled back.
             self.volume.settle()?;
-            if self.length(File::Journal) > 0 {
+            if self.files().length(File::Journal) > 0 {
                 ousted = ousted::add(&self.volume, ousted, writer.id)?;
             }
         }
         let entry = entry.map(|entry| Holder { beat: self.beat, ..entry });
-        let next = Control { lengths, holders: self.others().chain(entry).collect(), ousted };
+        let next = Control { files, holders: self.others().chain(entry).collect(), ousted };
         // In storage RAM, the block has no holder that a writer would have to wait for.
         let options = WriteOptions { placement: Placement::Evict, if_version: Some(self.version) };
         // It commits a transaction, whose caller must learn whether it did, however long that takes.
-        let empties_journal = lengths[File::Journal as usize] < self.length(File::Journal);
+        let empties_journal = files.journals > self.files().journals;
         let patient = empties_journal.then(|| self.volume.with_timeout(Duration::MAX));
         let (volume, began) = (patient.as_ref().unwrap_or(&self.volume), clock::now());
         match volume.write_with(CONTROL_BLOCK, &next.encode()?, options) {
             Ok(version) => {
+                if let Some(entry) = entry {
+                    let is_sound = entry.level < Level::Exclusive && !next.has_hot_journal();
+                    self.last_sound = is_sound.then_some(files);
+                }
                 (self.control, self.version) = (next, version);
                 (self.written, self.seen) = (began, clock::now());
                 Ok(true)
@@ -239,14 +214,20 @@ impl LockEntry {
                 // This read is final. While the entry stands, nobody else changes the journal.
                 insist(|| self.refresh_through(patient.as_ref()))?;
                 if self.mine().is_some() {
-                    return Ok(self.control.lengths == lengths);
+                    return Ok(self.files() == files);
                 }
                 let volume = patient.as_ref().unwrap_or(&self.volume);
                 let is_ousted =
                     insist(|| ousted::includes(volume, self.id, ousted, self.control.ousted))?;
                 Ok(!is_ousted.unwrap_or_else(|| never_answer()))
             }
-            Err(error) => Err(error.into()),
+            Err(error) => {
+                // The files may have changed, and only another write can tell.
+                if error.is_outcome_unknown() {
+                    self.written = Time::ZERO;
+                }
+                Err(error.into())
+            }
         }
     }
 }

@@ -5,7 +5,7 @@
 use onecopy_os::slots::{Slot, Slots};
 use onecopy_os::sync::Mutex;
 
-use crate::shared::SharedDatabase;
+use super::shared::SharedDatabase;
 
 type Place = Mutex<Option<SharedDatabase>>;
 
@@ -25,25 +25,8 @@ impl Registry {
         Registration(slot)
     }
 
-    pub fn at(&self, address: usize) -> impl Iterator<Item = SharedDatabase> {
-        let slots = self.0.taken().filter(move |it| it.key() == address);
-        slots.filter_map(|it| it.value.lock().clone())
-    }
-
-    pub fn has(&self, address: usize) -> bool {
-        self.0.find(address).is_some()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.taken().next().is_none()
-    }
-
-    /// For a forked child. It leaves out any that a vanished thread was using.
-    pub fn inherited(&self) -> impl Iterator<Item = usize> {
-        let is_inherited = |place: &Place| {
-            place.try_lock().is_some_and(|it| it.iter().any(|it| it.is_inherited()))
-        };
-        self.0.taken().filter(move |it| is_inherited(&it.value)).map(Slot::key)
+    pub fn at(&self, address: usize) -> Option<SharedDatabase> {
+        self.0.find(address)?.value.lock().clone()
     }
 }
 

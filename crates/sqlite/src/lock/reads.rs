@@ -1,0 +1,130 @@
+//! What a transaction reads: the stored blocks while it has its entry, and otherwise a snapshot.
+
+use super::{Lock, State, Use};
+use crate::control::{File, Level};
+use crate::error::{Error, Result};
+use crate::snapshot::{Snapshot, Stored};
+
+/// Why a transaction has no entry.
+#[derive(Clone, Copy)]
+pub(super) enum Cause {
+    ReadOnly,
+    NoRoom,
+    LockLost,
+    /// It has a copy of the whole database, so it need keep no writer out.
+    Copied,
+}
+
+impl Lock {
+    pub fn read(&self, file: File, index: u64) -> Result<Stored> {
+        if self.state().snapshot().is_none() {
+            let page = match file {
+                File::Database => self.volume.read(file.block(index))?,
+                File::Journal => self.volume.scan(file.block(index))?,
+            };
+            match self.confirm() {
+                Err(Error::LockLost) => {}
+                confirmed => return confirmed.map(|()| Stored::Current(page)),
+            }
+        }
+        let mut state = self.state();
+        state.snapshot().filter(|_| file == File::Database).ok_or(Error::LockLost)?.read(index)
+    }
+
+    /// A snapshot has no journal.
+    pub fn length(&self, file: File) -> u64 {
+        let mut state = self.state();
+        match (state.snapshot(), file) {
+            (Some(snapshot), File::Database) => snapshot.length(),
+            (Some(_), File::Journal) => 0,
+            (None, _) => state.lock_entry.files().length(file),
+        }
+    }
+
+    /// Proves that [`Self::length`] has been the transaction's own up to now.
+    pub fn confirm_lengths(&self) -> Result<()> {
+        let mut state = self.state();
+        let confirmed = if state.snapshot.is_some() { Ok(()) } else { state.lock_entry.confirm() };
+        if state.snapshot().is_some() { Ok(()) } else { confirmed }
+    }
+
+    /// Takes the place of a shared lock, beside a journal that cannot be rolled back.
+    pub fn begin_without_room(&self) -> Result<()> {
+        Snapshot::latest(&self.volume).map(|it| self.begin(it, Cause::NoRoom))
+    }
+
+    /// Takes the place of a shared lock, such that no later read needs the volume.
+    pub fn begin_with_copy(&self) -> Result<()> {
+        loop {
+            let copied =
+                Snapshot::latest(&self.volume).and_then(|mut it| it.complete().map(|()| it));
+            // Nothing has been seen of it, so a later one does as well.
+            if !matches!(copied, Err(Error::SnapshotLost)) {
+                return copied.map(|it| self.begin(it, Cause::Copied));
+            }
+        }
+    }
+
+    /// The same for a transaction that has begun, unless it writes.
+    pub fn copy_the_rest(&self) -> Result<()> {
+        let mut state = self.state();
+        if state.snapshot().is_none()
+            && matches!(state.usage, Use::Locked { .. })
+            && state.lock_entry.mine().is_some_and(|it| it.level == Level::Shared)
+            && let Some(files) = state.lock_entry.last_sound
+        {
+            state.snapshot = Some((Snapshot::at(&self.volume, files), Cause::Copied));
+            // An entry that stays is broken in time.
+            drop(state.lock_entry.lower(false));
+        }
+        state.snapshot().map_or(Ok(()), Snapshot::complete)
+    }
+
+    /// Whether it is in a transaction whose reads need the volume.
+    pub fn may_fail_a_read(&self) -> bool {
+        let mut state = self.state();
+        matches!(state.usage, Use::Locked { .. })
+            && state.snapshot().is_none_or(|it| !it.is_complete())
+    }
+
+    pub(super) fn begin(&self, snapshot: Snapshot, cause: Cause) {
+        let mut state = self.state();
+        // The last transaction's entry may linger. If it stays, it is broken in time.
+        drop(state.lock_entry.lower(false));
+        (state.snapshot, state.usage) =
+            (Some((snapshot, cause)), Use::Locked { has_written: false });
+        self.shared.1.notify_one();
+    }
+}
+
+impl State {
+    /// A reader whose lock is found broken gets one here.
+    pub(super) fn snapshot(&mut self) -> Option<&mut Snapshot> {
+        if self.snapshot.is_none()
+            && matches!(self.usage, Use::Locked { .. })
+            && self.lock_entry.mine().is_none()
+            && let Some(files) = self.lock_entry.last_sound
+        {
+            self.snapshot = Some((Snapshot::at(&self.lock_entry.volume, files), Cause::LockLost));
+        }
+        self.snapshot.as_mut().map(|it| &mut it.0)
+    }
+
+    /// Call it before a transaction asks to write.
+    pub(super) fn require_entry(&mut self) -> Result<()> {
+        match &self.snapshot {
+            None => Ok(()),
+            Some((_, Cause::ReadOnly)) => Err(Error::ReadOnly),
+            Some((_, Cause::NoRoom)) => Err(Error::NoRoom),
+            Some((_, Cause::LockLost)) => Err(Error::LockLost),
+            Some((snapshot, Cause::Copied)) => {
+                let blockers = self.lock_entry.raise(Level::Shared)?;
+                if !blockers.is_empty() || !snapshot.is_current(self.lock_entry.files()) {
+                    return self.lock_entry.lower(false).and(Err(Error::Busy));
+                }
+                self.snapshot = None;
+                Ok(())
+            }
+        }
+    }
+}

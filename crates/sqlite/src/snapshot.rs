@@ -1,0 +1,208 @@
+//! The database as one commit left it, for a reader that has no lock.
+//!
+//! No writer knows of such a reader, so none can spare its part of the [`crate::ring`]. Instead the
+//! reader follows the ring, and takes a private copy of each block as it is first overwritten. That
+//! needs the database's size at most, however much is written.
+
+use std::io::{Read, Seek, SeekFrom, Write};
+use std::ops::Deref;
+
+use onecopy_client::{BLOCK_SIZE, Block, Page, Version, Volume};
+use rustc_hash::FxHashMap;
+use tempfile::SpooledTempFile;
+
+use crate::blocks::{self, BLOCK};
+use crate::control::{Control, File, Files, Level};
+use crate::error::{Error, Result};
+use crate::originals::Originals;
+use crate::ring::{self, Ring};
+
+/// How many blocks are read at once.
+const BATCH: u64 = 256;
+/// Copies beyond this many bytes go to a temporary file.
+const IN_MEMORY: usize = 16 << 20;
+
+/// A block as a transaction sees it.
+pub enum Stored {
+    Current(Page),
+    Copied(Box<Block>),
+}
+
+impl Deref for Stored {
+    type Target = Block;
+
+    fn deref(&self) -> &Block {
+        match self {
+            Self::Current(page) => page,
+            Self::Copied(block) => block,
+        }
+    }
+}
+
+pub struct Snapshot {
+    volume: Volume,
+    /// Of the database, in bytes.
+    length: u64,
+    /// [`Files::journals`] when it began.
+    journals: u64,
+    /// It has a copy of each block that was saved in the ring before this.
+    position: u64,
+    /// The version of the journal's first block, from before a look that found no writer. Each
+    /// writer changes that block before the database, and unlike the control block it can be cached.
+    quiet: Option<Version>,
+    copies: SpooledTempFile,
+    /// By a block's index, where `copies` has it.
+    offsets: FxHashMap<u64, u64>,
+}
+
+impl Snapshot {
+    /// From a moment at which the database held no uncommitted change.
+    pub fn at(volume: &Volume, files: Files) -> Self {
+        Self {
+            volume: volume.clone(),
+            length: files.length(File::Database),
+            journals: files.journals,
+            position: files.ring.head,
+            quiet: None,
+            copies: SpooledTempFile::new(IN_MEMORY),
+            offsets: FxHashMap::default(),
+        }
+    }
+
+    /// Of the latest commit. It waits for no writer, dead or alive.
+    pub fn latest(volume: &Volume) -> Result<Self> {
+        loop {
+            let (files, quiet) = look(volume, journal_version(volume)?)?;
+            let mut snapshot = Self { quiet, ..Self::at(volume, files) };
+            if files.length(File::Journal) == 0 {
+                return Ok(snapshot);
+            }
+            let undone = snapshot.undo(Originals::open(volume, files.length(File::Journal)));
+            // Otherwise the next journal may have overwritten the one that was read.
+            if Control::read(volume)?.files.journals == files.journals {
+                return undone.map(|()| snapshot);
+            }
+        }
+    }
+
+    fn undo(&mut self, originals: Result<Originals>) -> Result<()> {
+        let mut originals = originals?;
+        self.length = originals.database_length;
+        while let Some((offset, page)) = originals.next_page()? {
+            for (index, in_block, in_page) in blocks::pieces(offset, page.len()) {
+                let is_whole = in_block.len() == BLOCK_SIZE;
+                let mut block = if is_whole { [0; BLOCK_SIZE] } else { *self.read(index)? };
+                block[in_block].copy_from_slice(&page[in_page]);
+                self.keep(index, &block)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn length(&self) -> u64 {
+        self.length
+    }
+
+    /// Whether the stored database is still just this.
+    pub fn is_current(&self, files: Files) -> bool {
+        files.journals == self.journals && files.length(File::Journal) == 0
+    }
+
+    /// Whether it has a copy of every block, and so needs the volume no more.
+    pub fn is_complete(&self) -> bool {
+        self.offsets.len() as u64 == self.length.div_ceil(BLOCK)
+    }
+
+    pub fn complete(&mut self) -> Result<()> {
+        for first in (0..self.length.div_ceil(BLOCK)).step_by(BATCH as usize) {
+            let indexes = Vec::from_iter((first..first + BATCH).filter(|&it| self.lacks(it)));
+            let pages =
+                blocks::scan(&self.volume, indexes.iter().map(|&it| File::Database.block(it)))?;
+            self.follow()?;
+            for (index, page) in indexes.into_iter().zip(pages) {
+                if self.lacks(index) {
+                    self.keep(index, &page)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn read(&mut self, index: u64) -> Result<Stored> {
+        if let Some(copy) = self.copy_of(index)? {
+            return Ok(copy);
+        }
+        let page = self.volume.read(File::Database.block(index))?;
+        // If it had been overwritten, its old bytes were in the ring by then.
+        self.follow()?;
+        Ok(self.copy_of(index)?.unwrap_or(Stored::Current(page)))
+    }
+
+    /// Copies what it needs of all that has been saved up to now.
+    pub fn follow(&mut self) -> Result<()> {
+        if self.is_complete() {
+            return Ok(());
+        }
+        let version = journal_version(&self.volume)?;
+        if self.quiet != Some(version) {
+            let (Files { ring, .. }, quiet) = look(&self.volume, version)?;
+            while self.position < ring.head {
+                self.copy_groups(ring)?;
+            }
+            self.quiet = quiet;
+        }
+        Ok(())
+    }
+
+    fn copy_groups(&mut self, ring: Ring) -> Result<()> {
+        self.require_in(ring)?;
+        let (mut next, mut saved) = (self.position, FxHashMap::default());
+        while next < ring.head.min(self.position + BATCH) {
+            let indexes = ring::decode_list(&*self.volume.scan(ring.block(next))?);
+            for (position, &index) in (next + 1..).zip(&indexes).filter(|it| self.lacks(*it.1)) {
+                saved.entry(index).or_insert(ring.block(position));
+            }
+            next += 1 + indexes.len() as u64;
+        }
+        let pages = blocks::scan(&self.volume, saved.values().copied())?;
+        self.require_in(Control::read(&self.volume)?.files.ring)?;
+        saved.keys().zip(pages).try_for_each(|(&index, page)| self.keep(index, &page))?;
+        self.position = next;
+        Ok(())
+    }
+
+    fn require_in(&self, ring: Ring) -> Result<()> {
+        if self.position < ring.tail { Err(Error::SnapshotLost) } else { Ok(()) }
+    }
+
+    fn lacks(&self, index: u64) -> bool {
+        index < self.length.div_ceil(BLOCK) && !self.offsets.contains_key(&index)
+    }
+
+    fn keep(&mut self, index: u64, block: &Block) -> Result<()> {
+        let new = self.lacks(index).then(|| self.offsets.len() as u64 * BLOCK);
+        let Some(offset) = self.offsets.get(&index).copied().or(new) else { return Ok(()) };
+        let found = self.copies.seek(SeekFrom::Start(offset));
+        found.and_then(|_| self.copies.write_all(block)).map_err(Error::Copy)?;
+        self.offsets.insert(index, offset);
+        Ok(())
+    }
+
+    fn copy_of(&mut self, index: u64) -> Result<Option<Stored>> {
+        let Some(&offset) = self.offsets.get(&index) else { return Ok(None) };
+        let mut block = Box::new([0; BLOCK_SIZE]);
+        let found = self.copies.seek(SeekFrom::Start(offset));
+        found.and_then(|_| self.copies.read_exact(&mut *block)).map_err(Error::Copy)?;
+        Ok(Some(Stored::Copied(block)))
+    }
+}
+
+fn journal_version(volume: &Volume) -> Result<Version> {
+    Ok(volume.read(File::Journal.block(0))?.version())
+}
+
+/// The files as they are now, and [`Snapshot::quiet`] given the version that was just read.
+fn look(volume: &Volume, version: Version) -> Result<(Files, Option<Version>)> {
+    let Control { files, holders, .. } = Control::read(volume)?;
+    Ok((files, holders.iter().all(|it| it.level == Level::Shared).then_some(version)))
+}

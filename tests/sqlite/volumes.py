@@ -1,0 +1,32 @@
+"""Loads the extension for a script whose arguments are LIBRARY READ_ONLY_CLUSTER_FILE CASE."""
+
+import os
+import sqlite3
+import subprocess
+import sys
+
+LIBRARY, READ_ONLY_CLUSTER, CASE = sys.argv[1:]
+WRITABLE = "file:db?vfs=onecopy"
+READ_ONLY = f"{WRITABLE}&cluster={READ_ONLY_CLUSTER}"
+loader = sqlite3.connect(":memory:")
+loader.enable_load_extension(True)
+loader.load_extension(LIBRARY)
+
+
+def connect(uri: str = WRITABLE) -> sqlite3.Connection:
+    return sqlite3.connect(uri, uri=True, isolation_level=None, timeout=60)
+
+
+def freeze_during(sql: str) -> None:
+    """Another process runs `sql`, and so breaks this one's locks."""
+    writer = ["sqlite3", ":memory:", f".load {LIBRARY}", f".open {WRITABLE}", ".timeout 60000", sql]
+    freeze = f'kill -STOP {os.getpid()}; "$@"; status=$?; kill -CONT {os.getpid()}; exit $status'
+    subprocess.run(["sh", "-c", freeze, "sh", *writer], check=True)
+
+
+def answer(db: sqlite3.Connection, sql: str) -> list | str:
+    """The rows, or the error."""
+    try:
+        return db.execute(sql).fetchall()
+    except sqlite3.OperationalError as error:
+        return str(error)
