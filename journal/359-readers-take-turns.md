@@ -14,3 +14,5 @@ at the old one's offsets. Today's exclusive lock is what rules such a holder out
 **Test.** `two_read_at_once_beside_a_journal_that_cannot_be_rolled_back` in `tests/sqlite/read_only.rs` is expected to fail.
 
 Found by: a tester of the fix for 521.
+
+**Since closed** by [snapshots](701-sqlite-snapshots.md): the reader copies the journal and gives up its lock.
