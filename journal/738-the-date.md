@@ -3,7 +3,7 @@
 **Problem.** A process read the date once and counted on, so that setting the wall clock could turn nobody away. But a host often boots with a wrong clock, and starts its
 services before that is set. Such a process accepted expired credentials, or refused good ones, until it was restarted. This was found by reading.
 
-**Decision.** Read the wall clock at each check, as the TLS library does by itself. Our own time provider is gone.
+**Decision** (9ec091e5). Read the wall clock at each check, as the TLS library does by itself. Our own time provider is gone.
 
 | option | why it lost |
 |---|---|

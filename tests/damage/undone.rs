@@ -433,7 +433,9 @@ fn a_read_that_fails_only_after_the_survey_does_not_stop_a_restore() {
         restore(&format!("survey --server {id} --data"), server(id)).arg("--out").arg(out).ok();
     }
     let planning = restore("plan --coordinator 0 --backup", Role::Coordinator(0));
-    planning.arg("--out").arg(&plan).arg(&first).arg(&second).ok();
+    let said =
+        planning.arg("--accept-data-loss").arg("--out").arg(&plan).arg(&first).arg(&second).ok();
+    assert!(!said.contains("AT RISK"), "{said}");
     erase(&cluster, KEEPER, 1);
     restore(&format!("apply --server {KEEPER} --data"), server(KEEPER)).arg(&plan).ok();
 }
