@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::io::Write;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 use std::{fs, thread};
 
 use onecopy_client::{BLOCK_SIZE, Client, Error, Failure, Options, Placement, Request};
@@ -186,10 +187,16 @@ fn an_upgrade_on_a_full_disk_serves_the_data() {
     let answers = |state| !matches!(state, ServerState::Down | ServerState::Silent);
     cluster.wait_until(PATIENCE, |status| answers(status.servers[0].state)).unwrap();
     Onecopy::new("declare-lost 1 --yes").cluster(cluster.file_path()).ok();
+    cluster.wait_until(PATIENCE, |status| status.shards.not_serving.is_empty()).unwrap();
+    let options = Options { timeout: Duration::from_secs(2), ..Options::default() };
+    let volume = Client::connect(cluster.file(), options).unwrap().volume("db").unwrap();
+    eventually("it answers for a discarded block", || volume.read(450).is_ok());
+    assert!(volume.read(0).is_err(), "a lone copy of format 1 was served");
+    // Each read now needs the full disk's copy to agree with the other.
+    cluster.restart(server(1)).unwrap();
     assert_serves(&cluster);
 
     disk.empty();
-    cluster.restart(server(1)).unwrap();
     cluster.wait_until_settled(PATIENCE).unwrap();
     cluster.kill(server(1));
     assert_serves(&cluster);
