@@ -63,3 +63,5 @@ started on empty disks, and the dead one was replaced. No read was wrong or wait
 A promise states the size of its set, and the server believes it. Coordinators are trusted, and one that is misconfigured as a set of one is of another history or does not start.
 
 Found by: the review of 317d1f6.
+
+**Closed for pairs too** by bd13b7b9: [no pair serves on its own word](no-pair-on-its-own.md).

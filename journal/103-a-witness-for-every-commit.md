@@ -104,3 +104,5 @@ The first must serve, by the promise that a restart of everything costs only tim
 A third server could witness some more of these writes. The two runs stay alike in a cluster of two, and whenever that server is down.
 
 Found by: the review of 317d1f6.
+
+**Closed** by bd13b7b9: [no pair serves on its own word](no-pair-on-its-own.md).

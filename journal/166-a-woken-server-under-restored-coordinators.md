@@ -24,3 +24,5 @@ That would break P2 and P6: the mirror is in sync, has never stopped and reaches
 Cost: a server's copy from a copy of the cluster that dials the original's leader keeps the true server from failing over, until that one dials again or the lead moves.
 
 Found by: a tester of the operator's tools.
+
+**Closed for a server that was cut off** by bd13b7b9: [no pair serves on its own word](no-pair-on-its-own.md).

@@ -1,4 +1,4 @@
-# 414: a short return of the coordinators splits a pair (open)
+# 414: a short return of the coordinators splits a pair
 
 **How it showed.** All the coordinators were down. They ran for a second, during which server 1 was cut from them, and died again. Then 64 of 64 reads and writes failed until they returned.
 
@@ -22,3 +22,5 @@ Server 1 sees the same bytes whether server 0 has heard the true coordinators or
 **Test.** `a_pair_outlasts_a_short_return_of_the_coordinators_that_one_server_missed` is expected to fail.
 
 Found by: a tester of the core.
+
+**Ended** by bd13b7b9: [no pair serves on its own word](no-pair-on-its-own.md).

@@ -24,3 +24,5 @@ A proposal that expires would not help, as the pair cannot know that it did not 
 `a_pair_serves_on_though_the_coordinators_fail_with_its_proposal_to_part_on_its_way` is expected to fail.
 
 Found by: a tester of the core. The node's cut was found by a tester of 107's fix.
+
+**Ended** by bd13b7b9: [no pair serves on its own word](no-pair-on-its-own.md).

@@ -11,3 +11,5 @@ With no delay, or with 300 ms, none waited over 0.24 s. No answer was wrong.
 **Test.** `a_lane_waits_no_longer_for_a_slow_note_than_for_one_that_hangs` is an expected failure.
 
 Found by: a tester of the fix for 462, on real processes.
+
+**Ended** by bd13b7b9: [no pair serves on its own word](no-pair-on-its-own.md).

@@ -25,7 +25,7 @@ pub struct LossReport {
 impl LossReport {
     /// What losing `server` would mean, as far as the map shows. Changes nothing.
     pub fn of(map: &ClusterMap, server: ServerId) -> Result<Self, Refusal> {
-        if !map.shards.iter().any(|entry| entry.home.contains(&server)) {
+        if !map.shards.iter().any(|entry| entry.involves(server)) {
             return Err(Refusal::NoSuchServer(server));
         }
         let mut report = Self::default();
@@ -58,7 +58,17 @@ impl MapState {
         update: &mut MapUpdate,
     ) -> Result<LossReport, Refusal> {
         let mirrored = LossReport::of(&self.map, server)?.survived;
+        let is_joining = |it: &&ShardEntry| {
+            it.involves(server) && it.primary.is_some() && !it.has_in_sync(server)
+        };
+        let joining = Vec::from_iter(self.map.shards.iter().filter(is_joining).map(|it| it.shard));
         let report = self.pass_on(server, successions, unix_seconds, update)?;
+        // A primary that has proposed it as the mirror waits for it until the next revision.
+        for shard in joining {
+            let entry = &mut self.map.shards[shard.0 as usize];
+            entry.revision += 1;
+            update.shards.push(*entry);
+        }
         for shard in mirrored {
             let entry = &mut self.map.shards[shard.0 as usize];
             let survivor = entry.in_sync().find(|it| it.server != server).expect("it is mirrored");

@@ -6,8 +6,10 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use onecopy_cluster::Interest;
+use onecopy_map_rules::majority_lease::{KnownTerm, LeaseRequest};
+use onecopy_protocol::timing::HEARTBEAT;
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
-use onecopy_wire::{ServerId, ShardId, Version};
+use onecopy_wire::{ServerId, ShardId, Time, Version};
 
 use crate::changes::prepare;
 use crate::harness::{Cluster, EVENTUALLY, Watcher, start_link, takeover};
@@ -173,6 +175,33 @@ fn a_thousand_links() {
     report("one change, to all 250 nodes", singles.chunks(1).map(propose_and_wait));
     println!("5,900 changes at once, to all 250 nodes: {:.1?}", propose_and_wait(rest));
     report_idle_cpu(&cluster);
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn leases_for_750_servers() {
+    onecopy_net::socket::raise_open_files_limit().unwrap();
+    let cluster = Cluster::running(3, 750);
+    let (map, started) = (cluster.control.map().unwrap(), Instant::now());
+    let (now, (answered, waits)) = (move || Time::ZERO + started.elapsed(), mpsc::channel());
+    let server = |id| {
+        let (link, answered) =
+            (start_link(&cluster.file, Interest::Server(id), drop), answered.clone());
+        link.on_promise(move |promise| _ = answered.send(now() - promise.asked));
+        link.first_map(EVENTUALLY).unwrap();
+        let own = map.shards.iter().filter(|it| it.involves(id));
+        (link, Vec::from_iter(own.map(|it| KnownTerm { shard: it.shard, term: it.term })))
+    };
+    let servers = Vec::from_iter((0..750).map(ServerId).map(server));
+    thread::scope(|scope| {
+        let (measuring, mut due) = (scope.spawn(|| report_idle_cpu(&cluster)), now());
+        for (link, terms) in servers.iter().cycle().take_while(|_| !measuring.is_finished()) {
+            link.ask_lease(LeaseRequest { asked: now(), terms: terms.clone() });
+            due = due + HEARTBEAT / 750;
+            thread::sleep(due - now());
+        }
+    });
+    report("a request for a lease, to each promise", waits.try_iter());
 }
 
 /// Run it under `taskset -c 0,1`, and count the elections that `ONECOPY_LOG` shows.

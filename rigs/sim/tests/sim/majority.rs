@@ -195,7 +195,8 @@ fn expect_it_to_wait(sim: &mut Sim, writer: Host, stale: Host) -> Verdict {
     let version = sim.write(1, BLOCK, Placement::Uncached)?;
     sim.inject(&[writer, Host::Node(1), Host::Node(2)].map(PowerCut))?;
     sim.inject(&[OldMap, Start(Host::Coordinators)])?;
-    sim.inject(&[Thaw(stale), Rejoin(stale), Rejoin(N0)])?;
+    // The heartbeats that the cut has held back would tell it.
+    sim.inject(&[Deafen(stale), Thaw(stale), Rejoin(stale), Rejoin(N0)])?;
     sim.run_for(ms(5000))?;
     let done = sim.perform(0, BLOCK, Op::Scan)?;
     ensure(matches!(done, Done::Failed(_)), Fresh, || format!("{done:?} after {version:?}"))
@@ -217,14 +218,19 @@ fn no_server_goes_on_alone_under_coordinators_from_a_backup() {
     }
 }
 
+/// Server 0 is cut off just as it has proposed server 1, and the backup is from before that.
+fn unaware_of_its_mirror() -> Verdict<Sim> {
+    let mut sim = alone()?;
+    sim.inject(&[BackUpMap, Isolate(N0), Detour(S0, 100), Start(S1)])?;
+    sim.run_to(|sim| sim.is_proposing(0))?;
+    sim.inject(&[Isolate(S0)])?;
+    Ok(sim)
+}
+
 #[test]
 fn nor_does_one_that_never_heard_that_its_partner_was_in_sync_again() {
     needs(Guard::DroppedPartnerKnewEpoch, Fresh, || {
-        let mut sim = alone()?;
-        sim.inject(&[BackUpMap, Isolate(N0), Detour(S0, 100), Start(S1)])?;
-        sim.run_to(|sim| sim.is_proposing(0))?;
-        sim.inject(&[Isolate(S0), Deafen(S0)])?;
-        expect_it_to_wait(&mut sim, S1, S0)
+        expect_it_to_wait(&mut unaware_of_its_mirror()?, S1, S0)
     });
 }
 
@@ -249,6 +255,21 @@ fn a_server_that_dies_as_the_coordinators_restart_is_awaited_until_it_is_back_or
 }
 
 #[test]
+fn so_is_a_newcomer_that_has_been_proposed() -> Verdict {
+    let mut sim = Sim::healthy(config_with_spare())?;
+    sim.inject(&[Detour(S0, 50), Drain(1)])?;
+    sim.run_to(|sim| sim.is_proposing(0))?;
+    sim.inject(&[PowerCut(Host::Coordinators), Crash(S2)])?;
+    sim.run_for(ms(1000))?;
+    sim.inject(&[Start(Host::Coordinators)])?;
+    sim.run_for(ms(5000))?;
+    assert_eq!(sim.duty(0), Duty::Starting);
+    sim.inject(&[DeclareLost(2)])?;
+    sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.finish()
+}
+
+#[test]
 fn one_that_dies_a_heartbeat_later_is_not() -> Verdict {
     for dead in [S0, S1] {
         let mut sim = Sim::healthy(config())?;
@@ -259,4 +280,13 @@ fn one_that_dies_a_heartbeat_later_is_not() -> Verdict {
         sim.finish()?;
     }
     Ok(())
+}
+
+// A known issue: all that knew of the partner's return is down, restarted or set back.
+#[test]
+#[should_panic(expected = "promise: Fresh")]
+fn a_restarted_server_that_a_backup_shows_alone_serves_nothing_old() {
+    let mut sim = unaware_of_its_mirror().unwrap();
+    sim.inject(&[PowerCut(S0), Start(S0)]).unwrap();
+    expect_it_to_wait(&mut sim, S1, S0).unwrap();
 }

@@ -6,7 +6,7 @@
 
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::ServerId;
-use onecopy_wire::map::{Change, Standing};
+use onecopy_wire::map::Change;
 
 use crate::lane::host::Cx;
 use crate::shard::Shard;
@@ -26,7 +26,7 @@ impl Shard {
     pub(crate) fn awaits_partner(&self, cx: &mut Cx<'_>, change: Change) -> bool {
         let (shard, epoch) = (self.entry.shard, Some(cx.host.epoch));
         let is_unheard = |&id: &ServerId| cx.host.partners.of(shard, id).epoch != epoch;
-        let unheard = self.may_have_led(cx).filter(|&id| change.leaves_out(id)).find(is_unheard);
+        let unheard = self.may_have_led().filter(|&id| change.leaves_out(id)).find(is_unheard);
         let Some(id) = unheard.filter(|_| Guard::DroppedPartnerKnewEpoch.holds()) else {
             return false;
         };
@@ -39,10 +39,9 @@ impl Shard {
         true
     }
 
-    /// The members, and those that this server has proposed as such and no operator has given up.
-    fn may_have_led(&self, cx: &Cx<'_>) -> impl Iterator<Item = ServerId> {
-        let is_lost = |id| cx.host.presence.servers.standing(id) == Standing::Lost;
+    /// The members, and those that this server has proposed as such.
+    fn may_have_led(&self) -> impl Iterator<Item = ServerId> {
         let proposed = self.primary().into_iter().flat_map(|it| it.proposed_followers());
-        self.entry.in_sync().map(|it| it.server).chain(proposed.filter(move |&id| !is_lost(id)))
+        self.entry.in_sync().map(|it| it.server).chain(proposed)
     }
 }
