@@ -83,6 +83,6 @@ The longest waits in one run of `tests/history/leases.rs`, on that busy machine,
 | the leader killed or frozen | 31 ms | about 1 s |
 | the leader restarted in good order | 28 ms | 34 ms |
 | a follower killed, frozen or restarted | 26 ms | 51 ms |
-| two coordinators added | 18 ms | 218 ms |
+| coordinators added, drained or replaced, in a second run | 16 ms | 236 ms |
 
 No lease lapsed when one failed. After an outage, every shard had written 253 ms after the missing coordinator's start.

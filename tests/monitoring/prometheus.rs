@@ -124,11 +124,12 @@ fn shards_that_are_down_raise_their_alert_with_no_leader() {
     let prometheus = Prometheus::start(&mut cluster);
     let is_raised = || prometheus.alerts().contains(&"OnecopyShardsNotServing".into());
     eventually("all shards serve", || {
-        prometheus.has_a_number_for("count(onecopy_shards{server!=\"\"}) == 2")
-            && prometheus.has_a_number_for("count(onecopy_shards) == 2")
-            && !is_raised()
+        prometheus.has_a_number_for("count(onecopy_shards{server!=\"\"}) == 2") && !is_raised()
     });
     [0, 1].into_iter().for_each(|id| cluster.kill(Role::Coordinator(id)));
+    eventually("the servers alone raise it", || {
+        prometheus.has_a_number_for("count(onecopy_shards) == 2") && is_raised()
+    });
     for id in [0, 1] {
         cluster.kill(server(id));
         let left = format!("(count(onecopy_shards) or vector(0)) == {}", 1 - id);
