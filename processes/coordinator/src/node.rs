@@ -194,16 +194,17 @@ impl Node {
 
     /// The same, but it waits longer for slow disks while a majority answers.
     pub async fn commit_patiently(&self, command: Command) -> Result<Applied, String> {
-        let loses_majority = async {
-            sleep(PEER_TIMEOUT).await;
-            while self.state().0 == CoordinatorState::Leader {
-                sleep(PEER_TIMEOUT / 20).await;
-            }
-        };
         tokio::select! {
             biased;
             result = self.commit_within(SLOWEST_COMMIT, command) => result,
-            () = loses_majority => Err(self.why_not_leading()),
+            () = self.lacks_majority_after(PEER_TIMEOUT) => Err(self.why_not_leading()),
+        }
+    }
+
+    async fn lacks_majority_after(&self, wait: Duration) {
+        sleep(wait).await;
+        while self.state().0 == CoordinatorState::Leader {
+            sleep(PEER_TIMEOUT / 20).await;
         }
     }
 
@@ -221,14 +222,17 @@ impl Node {
 
     /// Succeeds once the ledger holds everything that any leader committed before this call.
     pub async fn confirm(&self) -> Result<(), String> {
-        // Its heartbeat may wait for the one before.
-        let limit = CONFIRMATION + 2 * self.round_trip();
-        let option = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(limit);
-        let read = self.raft()?.ensure_linearizable(option);
-        match timeout(PEER_TIMEOUT, read).await {
-            Ok(Ok(_)) if self.machine.ledger.borrow().is_formed() => Ok(()),
-            _ => Err(self.why_not_leading()),
-        }
+        // Its heartbeat may wait for the one before, and the links may have slowed since they were timed.
+        let usual = CONFIRMATION + 2 * self.round_trip();
+        let option = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(PEER_TIMEOUT);
+        let read = timeout(PEER_TIMEOUT, self.raft()?.ensure_linearizable(option));
+        let is_confirmed = tokio::select! {
+            biased;
+            result = read => matches!(result, Ok(Ok(_))),
+            () = self.lacks_majority_after(usual) => false,
+        };
+        let has_map = is_confirmed && self.machine.ledger.borrow().is_formed();
+        has_map.then_some(()).ok_or_else(|| self.why_not_leading())
     }
 
     /// To a majority, as last measured. Zero if none answers soon enough to be led.
