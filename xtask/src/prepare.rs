@@ -27,7 +27,7 @@ pub fn all() -> Result<()> {
             side_by_side(&[
                 ("PostgreSQL", build_postgres),
                 ("Prometheus", unpack_prometheus),
-                ("Ruff", lint_python),
+                ("Ruff, mypy and the promise check's controls", check_python),
             ])
         }),
     ])
@@ -108,9 +108,12 @@ fn unpack_prometheus(sh: &Shell) -> Result<()> {
     Ok(cmd!(sh, "dpkg-deb -x {package...} {tools}").run()?)
 }
 
-fn lint_python(sh: &Shell) -> Result<()> {
+fn check_python(sh: &Shell) -> Result<()> {
     let venv = TARGET.join("ruff");
     cmd!(sh, "/usr/bin/python3 -m venv {venv}").run()?;
-    cmd!(sh, "{venv}/bin/pip install --quiet ruff==0.17.8").run()?;
+    cmd!(sh, "{venv}/bin/pip install --quiet ruff==0.17.8 mypy==2.5.0").run()?;
+    let rig = "rigs/promise-check";
+    cmd!(sh, "{venv}/bin/mypy --cache-dir {venv}/cache --disallow-untyped-defs {rig}").run()?;
+    cmd!(sh, "{venv}/bin/python -B {rig}/controls.py").run()?;
     Ok(cmd!(sh, "{venv}/bin/ruff check --no-cache . tests/known_issues/run").run()?)
 }

@@ -1,0 +1,113 @@
+"""The promises that get a verdict."""
+
+from typing import NamedTuple
+
+
+class Promise(NamedTuple):
+    text: str
+    # The counts that its verdict rests on. If the first is zero, it was not exercised. "episodes" are those for it.
+    evidence: list[str]
+
+
+PROMISES = {
+    "P1": Promise(
+        "An acknowledged write is on both disks",
+        ["acknowledged writes", "episodes", "reads in sweeps", "final sweeps after a kill of everything"],
+    ),
+    "P2": Promise("A survivor writes alone, and its partner catches up before it serves", ["episodes"]),
+    "P3": Promise("Each block is linearizable", ["answers", "reads from own cache"]),
+    "P4": Promise(
+        "A block has one cached copy at most",
+        ["spans in which one node had the copy", "audits", "copies audited", "answers of where"],
+    ),
+    "P5": Promise(
+        "A dropped eviction costs only a read of flash",
+        ["servers' declined", "servers' dropped_overload", "reads from flash"],
+    ),
+    "P6": Promise("A failover takes 5 s at most, and fails no call", ["episodes"]),
+    "F1": Promise(
+        "A late eviction brings nothing old back", ["evictions", "reads from storage RAM", "repeated notices"]
+    ),
+    "F2": Promise("A read that races an eviction leaves one copy", ["evictions", "audits"]),
+    "F3": Promise("A returning primary serves nothing from its old RAM", ["episode away_for_a_minute", "episodes"]),
+    "S1": Promise("Any number of failed processes costs only time", ["episodes"]),
+    "S2": Promise("A retried write applies once", ["acknowledged writes", "servers' failovers"]),
+    "S3": Promise("A write that failed changed nothing", ["writes that failed for certain"]),
+    "S4": Promise("An old or empty disk catches up by itself", ["episodes"]),
+    "S5": Promise("A last disk that was set back serves nothing old", ["episodes"]),
+    "S6": Promise("A full disk fails only writes", ["calls that failed as disk full, as their episode allows"]),
+    "S7": Promise("Discarded and unwritten blocks are zeros", ["reads of zeros", "discards"]),
+    "S8": Promise("The promises hold with flash in front of a disk", ["servers' disk_reads"]),
+    "R1": Promise("No answer is torn or misplaced", ["answers"]),
+    "R2": Promise("What was read ahead is fresh", ["reads from read-ahead"]),
+    "R3": Promise("What was compressed is whole and fresh", ["servers' expansions"]),
+    "R4": Promise("A held page does not change", ["held pages"]),
+    "R5": Promise("A deleted volume answers nothing", ["calls on a deleted volume"]),
+    "R6": Promise("`write_if` wins only at its version", ["write_ifs", "conflicts"]),
+    "C3": Promise("`audit` raises no false alarm", ["audits"]),
+    "L1": Promise(
+        "An unknown write lands on no later one",
+        [
+            "unknown writes next met by a write",
+            "unknown writes that timed out",
+            "unknown writes of killed nodes",
+            "unknown writes that landed",
+        ],
+    ),
+    "L2": Promise(
+        "What the told or a new node then reads is final",
+        ["unknown writes next met by a read of the told or a new node"],
+    ),
+    "L3": Promise(
+        "So is any node's read after `settle`", ["unknown writes next met by a read after settle", "settles"]
+    ),
+    "L4": Promise("A failed node holds writers up for one lease", ["episodes"]),
+    "O1": Promise("A node's writes of a block keep their order", ["writes started behind a write in flight"]),
+    "O2": Promise("Its reads keep their place among them", ["reads and writes started behind each other"]),
+    "O3": Promise("A queued request completes once", ["queued requests"]),
+    "O4": Promise("Closing waits for writes in flight", ["writes in flight at a close"]),
+    "U1": Promise("No update is lost or doubled", ["updates", "updates that ran again"]),
+    "U2": Promise("A declined update is a fresh read", ["declined updates"]),
+    "U3": Promise("No update starves", ["episodes"]),
+    "U4": Promise("A slow function writes nothing stale", ["updates with a slow function"]),
+    "D1": Promise("A call ends by its deadline", ["calls with short deadlines"]),
+    "D2": Promise("One that ran out unsent has no effect", ["writes that ran out unsent"]),
+    "D3": Promise("A hit needs no time, and haste harms no other call", ["hits with no time left"]),
+    "D4": Promise("With whole disks, no call fails early", ["calls"]),
+    "V1": Promise("P6 holds if the leading coordinator fails or is out of reach too", ["episodes"]),
+    "V2": Promise(
+        "Without a majority calls wait, and go on within 5 s of its return", ["calls that V2 bars", "episodes"]
+    ),
+    "V3": Promise("SIGTERM hands a server's shards over", ["episodes"]),
+    "V4": Promise("The cluster settles after each fault, and no process exits", ["episodes in all"]),
+    "V5": Promise("A hung disk or lane fails over", ["episodes"]),
+    "V6": Promise("Load alone causes no failover", ["episodes"]),
+    "V7": Promise("An absent server's shards are mirrored again", ["episodes"]),
+    "V8": Promise("The map outlasts one coordinator's disk", ["episodes"]),
+    "V9": Promise("P6 holds if a server's link is only bad", ["episodes"]),
+    "V10": Promise(
+        "The loss or restart of one coordinator interrupts no read",
+        ["hits beside a failed coordinator", "reads beside a failed coordinator", "episodes"],
+    ),
+    "V11": Promise(
+        "A pair that is cut off serves nobody, and is back within 5 s of the cut's end",
+        ["calls that V11 bars", "episodes"],
+    ),
+    "G1": Promise(
+        "A damaged copy is repaired, and never served",
+        ["episodes", "slots spoiled", "servers' repairs", "suspect disks cleared"],
+    ),
+    "G2": Promise("No move or resync loses the last good copy", ["episodes"]),
+    "M1": Promise("Servers come and go under load", ["episodes"]),
+    "M2": Promise("A drained server can be erased", ["drained servers erased"]),
+    "M3": Promise("`ok-to-stop` can be trusted", ["episodes"]),
+    "M4": Promise("So can `healthy`, and no sound disk is called suspect", ["episodes"]),
+    "M6": Promise("Coordinators come and go under load", ["episodes"]),
+    "M9": Promise("A change of their set holds calls for 2 s at most", ["episodes"]),
+    "E1": Promise("An attachment shuts everyone else out", ["attachments", "calls refused as attached"]),
+    "E2": Promise("An attached engine's buffers are fresh", ["uses of an attached engine's buffer"]),
+    "E3": Promise("So are those that a shared engine holds", ["uses of a shared engine's buffer"]),
+    "E4": Promise("Changed bytes and repeated notices do no harm", ["evictions of changed bytes", "repeated notices"]),
+    "E5": Promise("An attachment outlasts its engine's crash", ["calls refused as attached"]),
+    "E6": Promise("The library never ends its host", ["calls"]),
+}
