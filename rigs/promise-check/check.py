@@ -54,6 +54,7 @@ def verdicts(rounds: list[dict]) -> int:
     print(
         f"\n{len(broken)} of {len(PROMISES)} promises broken in {len(rounds)} rounds, {counts['episodes in all']:,} episodes and {counts['calls']:,} calls"
     )
+    print(counts[untimed := "episodes not timed, as the machine's disk was slow"], untimed)
     return len(broken)
 
 

@@ -285,6 +285,13 @@ def majority_cases() -> list[tuple[str, list[Call], list[Call], list[Call], dict
         ("V11", one, [call(WRITE, 11, 12, 2, block=1)], [call(WRITE, 11, 12, 2)], block),
         ("V10", [], [call(READ, 5, 400, volume=cold)], [call(READ, 5, 600, volume=cold)], during("V10")),
         ("V10", [call(READ, 7, 8, volume=cold, block=own, timeout=0, status=UNAVAILABLE)], [], [hit], during("V10")),
+        (
+            "V10",
+            [],
+            [call(READ, 99_900, 101_000, volume=cold)],
+            [call(READ, 99_400, 101_000, volume=cold)],
+            during("V10"),
+        ),
         ("M9", one, [call(WRITE, 5, 1900, 2)], [call(WRITE, 5, 2100, 2)], during("M9", 2)),
     ]
 

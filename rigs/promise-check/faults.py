@@ -460,6 +460,7 @@ def one_coordinator(stage: Stage) -> None:
     )
     with stage.fault(stage.one_of("kill", "kill", "term", "freeze", "cut", "deaf", "mute"), name):
         time.sleep(stage.one_of(0, 0.5, 3))
+    time.sleep(2)  # a lease that its return fails to renew must run out within the episode
 
 
 @episode(1, "V8 V10", "V8")

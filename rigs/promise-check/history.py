@@ -126,6 +126,9 @@ class Judge:
             promises = [*promises, *(episode.data if episode else ())]
         self.failures.append(Failure(list(dict.fromkeys(promises)), at.start, text))
 
+    def note_longest(self, key: str, time: int) -> None:
+        self.longest[key] = max(self.longest.get(key, 0), time / SECOND)
+
     def moment(self, c: Call) -> int:
         """When a write's caller had its answer, was told that there is none, or was dead."""
         return (
@@ -462,7 +465,7 @@ class Judge:
             end = c.end or self.deaths.get(c.client >> 8, 0)
             if (over := end - c.start - 1000 * c.timeout) > SECOND // 20:
                 late = over - self.stalled(c, end)
-                self.longest["past a deadline"] = max(self.longest.get("past a deadline", 0), late / SECOND)
+                self.note_longest("past a deadline", late)
                 if late > LATE:
                     self.fail(
                         ["D1", *["O3"] * (c.via == QUEUE and not c.end)],
@@ -501,8 +504,7 @@ class Judge:
                     episode = max(during, key=lambda e: (e.limit, min(e.end, end) - max(e.start, c.start)))
                     worst[episode] = max(worst.get(episode, entry), entry)
         for episode, (failed, wait, c) in worst.items():
-            key = f"wait in {episode.name}"
-            self.longest[key] = max(self.longest.get(key, 0), wait / SECOND)
+            self.note_longest(f"wait in {episode.name}", wait)
             if failed or wait > episode.limit * SECOND:
                 self.fail(
                     [episode.timing],
@@ -518,11 +520,10 @@ class Judge:
                 continue
             barred = c.start > (outage.start if WRITE <= c.kind <= DISCARD and c.status != CONFLICT else lapse)
             self.counts[f"calls that {promise} bars"] += barred
-            if (
-                c.status in (OK, CONFLICT)
-                and c.end < outage.end
-                and (barred or c.end - self.stalled(c, c.end) > lapse + LATE)
-            ):
+            if c.status not in (OK, CONFLICT) or c.end >= outage.end:
+                continue
+            self.note_longest("answer into an outage", c.end - outage.start)
+            if barred or c.end - self.stalled(c, c.end) > lapse + LATE:
                 self.fail(
                     [promise],
                     c._replace(start=c.end),
@@ -535,13 +536,12 @@ class Judge:
         for c in self.calls[bisect_left(self.calls, (episode.start,)) : bisect_left(self.calls, (episode.end,))]:
             if c.volume != COLD or c.kind > SCAN or c.via == SWEEP or not episode.timing:
                 continue
-            end = c.end or episode.end
+            end = min(c.end or NEVER, episode.end)  # the rest of its wait is the next episode's
             if c.timeout == PATIENT:
                 wait = end - c.start - self.stalled(c, end)
                 self.counts["reads beside a failed coordinator"] += 1
-                key = "read beside a failed coordinator"
-                self.longest[key] = max(self.longest.get(key, 0), wait / SECOND)
-                if c.status != OK or wait > UNINTERRUPTED:
+                self.note_longest("read beside a failed coordinator", wait)
+                if wait > UNINTERRUPTED or c.status != OK and c.end == end:
                     self.fail(["V10"], c, f"a read was held up for {wait / SECOND:.2f} s: {c}")
             elif c.block >= COLD_BLOCKS and c.status == OK:
                 self.counts["hits beside a failed coordinator"] += 1
