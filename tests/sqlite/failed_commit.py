@@ -1,22 +1,30 @@
-"""A transaction loses its lock, and its commit fails in a full-text table, which keeps SQLite from unlocking.
+"""A transaction loses its lock, and its commit fails in a full-text table. No later answer may be old.
 
-No later answer may be old. The case is one of the functions below.
+The case is one of the functions below. With `spilt_` before its name the transaction has written to the database,
+so the table fails with a handle open, which keeps SQLite from unlocking. Only then may later statements fail.
 """
+
+import sqlite3
 
 from volumes import CASE, answer, connect, freeze_during
 
 CHANGE = "PRAGMA user_version = 2; CREATE TABLE later (a); UPDATE notes SET body = 'new'"
-FRESH = {"PRAGMA user_version": [(2,)], "SELECT * FROM later": [], "SELECT * FROM notes": [("new",)]}
+FRESH = {"PRAGMA user_version": [(2,)], "SELECT * FROM notes": [("new",)], "SELECT * FROM later": []}
+HAS_SPILT = CASE.startswith("spilt_")
 
 
 def assert_nothing_is_old() -> None:
     for sql, fresh in FRESH.items():
         said = answer(db, sql)
-        assert said == fresh or isinstance(said, str), f"the answer is old: {sql}"
+        is_refused = said == "disk I/O error" or "BEGIN; ROLLBACK" in said
+        assert said == fresh or HAS_SPILT and is_refused, f"the answer is old: {sql}: {said}"
 
 
 def query() -> None:
     db.executescript("BEGIN; SELECT * FROM notes; INSERT INTO words VALUES ('b'); INSERT INTO words VALUES ('c')")
+    if HAS_SPILT:
+        db.execute("PRAGMA cache_size = 1")
+        db.execute("INSERT INTO notes VALUES (?)", [bytes(300_000)])
     freeze_during(CHANGE)
     assert answer(db, "COMMIT") == "disk I/O error"
     assert not db.in_transaction
@@ -33,10 +41,20 @@ def traced() -> None:
     query()
 
 
+def ignored() -> None:
+    db.set_authorizer(lambda action, *_: sqlite3.SQLITE_IGNORE if action == sqlite3.SQLITE_PRAGMA else 0)
+    query()
+    db.set_authorizer(None)
+
+
 def reset() -> None:
     cursor = db.execute("INSERT INTO words VALUES ('b'), ('c') RETURNING 1")
     freeze_during(CHANGE)
     cursor.close()
+
+
+def reset_and_ping() -> None:
+    reset()
     assert answer(db, "SELECT 1") == [(1,)]
 
 
@@ -45,13 +63,25 @@ def reset_and_begin() -> None:
     db.execute("BEGIN")
 
 
+def reset_and_new_table() -> None:
+    reset()
+    assert answer(db, "SELECT * FROM later") == [], "the schema is old"
+
+
+def new_table() -> None:
+    query()
+    assert answer(db, "SELECT * FROM later") == [], "the schema is old"
+
+
 def beside_a_cursor() -> None:
     cursor = db.execute("SELECT value FROM json_each('[1, 2, 3]')")
     query()
-    assert_nothing_is_old()
-    db.execute("BEGIN")
-    assert_nothing_is_old()
+    for sql in ["", "BEGIN"]:
+        db.execute(sql)
+        assert "BEGIN; ROLLBACK" in answer(db, "PRAGMA user_version")
+        assert answer(db, "SELECT * FROM notes") == "disk I/O error"
     cursor.close()
+    db.rollback()
 
 
 def advised() -> None:
@@ -62,13 +92,16 @@ def advised() -> None:
 
 
 db = connect()
+# Private pages could give old rows. But the table fails early only if it must read a page.
+if not HAS_SPILT:
+    db.executescript("PRAGMA mmap_size = 0")
 db.executescript("""
-    PRAGMA mmap_size = 0; PRAGMA user_version = 1; CREATE TABLE notes AS SELECT 'old' AS body;
+    PRAGMA user_version = 1; CREATE TABLE notes AS SELECT 'old' AS body;
     CREATE VIRTUAL TABLE words USING fts5 (word); INSERT INTO words VALUES ('a')
 """)
 # Python keeps it prepared.
 assert answer(db, "PRAGMA user_version") == [(1,)]
-globals()[CASE]()
+globals()[CASE.removeprefix("spilt_")]()
 assert_nothing_is_old()
 db.rollback()
 assert {sql: answer(db, sql) for sql in FRESH} == FRESH

@@ -1,13 +1,18 @@
-"""`sqlite3_serialize` gives the whole database or fails. The case is one of the functions below."""
+"""`sqlite3_serialize` gives the whole database, fails or waits. The case is one of the functions below."""
 
 import ctypes
+import json
 import os
+import select
+import signal
 import sqlite3
 import subprocess
 from ctypes import CFUNCTYPE, byref, c_char_p, c_int, c_int64, c_void_p
 
-from volumes import CASE, READ_ONLY, answer, connect
+from volumes import CASE, READ_ONLY, WRITABLE, answer, connect, freeze_during
 
+RAISE = "UPDATE accounts SET balance = balance + 1;"
+SPILL = "PRAGMA cache_size = 8; BEGIN; UPDATE accounts SET balance = 7"
 writer, db = connect(), connect(READ_ONLY)
 
 
@@ -84,21 +89,113 @@ def deleted():
     assert total(db) == 500_000 and "deleted" in calls, calls
 
 
+def single_calls(uri):
+    """Opens it, and gives a function that returns the size of an image, or None. Python's own method calls twice."""
+    sqlite, connection, size = ctypes.CDLL("libsqlite3.so.0"), c_void_p(), c_int64()
+    sqlite.sqlite3_serialize.restype = c_void_p
+    assert sqlite.sqlite3_open_v2(uri.encode(), byref(connection), 0x42, None) == 0
+    return lambda: sqlite.sqlite3_serialize(connection, b"main", byref(size), 0) and size.value
+
+
+def opened_early():
+    writer.executescript("PRAGMA page_size = 16384; VACUUM")
+    serialize = single_calls(f"{WRITABLE}&cluster=later.toml")
+    os.symlink(os.environ["ONECOPY_CLUSTER"], "later.toml")
+    assert [serialize(), serialize()] == [None, len(writer.serialize())]
+
+
+def resized():
+    for uri in ["file:stock.db", WRITABLE]:
+        other = connect(uri)
+        other.executescript("PRAGMA page_size = 8192; CREATE TABLE t (x)")
+        serialize = single_calls(uri)
+        other.executescript("PRAGMA page_size = 16384; VACUUM")
+        assert 2 * serialize() == serialize() == len(other.serialize())
+
+
 def late():
-    spill = "PRAGMA cache_size = 8; UPDATE accounts SET balance = 7"
-    for connection, start in [(db, "SELECT * FROM transfers"), (writer, "SELECT * FROM transfers"), (writer, spill)]:
+    db.set_trace_callback(lambda _: None)
+    db.set_progress_handler(lambda: 0, 1000)
+    db.executescript("BEGIN; SELECT * FROM transfers")
+    writer.execute(RAISE)
+    assert total(db) == 500_000 and db.in_transaction
+    db.execute("ROLLBACK")
+    rows = db.execute("SELECT id FROM accounts")
+    writer.execute(RAISE)
+    assert total(db) == 505_000 and len(rows.fetchall()) == 5000
+    assert total(db) == 510_000
+
+
+def uncommitted():
+    for balance, setting in enumerate(["cache_size = 2000", "cache_size = 8", "mmap_size = 0"]):
+        writer.executescript(f"PRAGMA {setting}; BEGIN; UPDATE accounts SET balance = 7")
+        assert total(writer) == 35_000
+        writer.execute("UPDATE accounts SET balance = ?", [balance])
+        assert total(writer) == 5000 * balance
+        writer.execute("COMMIT")
+        assert total(db) == 5000 * balance
+
+
+def counted():
+    counts = ["PRAGMA page_count", 'PRAGMA "main".page_count', "SELECT * FROM pragma_page_count"]
+    pages = len(db.serialize()) // 8192
+    for connection, start in [(db, "BEGIN"), (db, ""), (writer, "BEGIN"), (writer, ""), (writer, SPILL)]:
+        connection.executescript(start)
+        rows = connection.execute("SELECT id FROM accounts")
+        assert [answer(connection, sql) for sql in counts] == [[(pages,)]] * 3
+        rows.close()
+        connection.rollback()
+
+
+def lost():
+    """The reader falls a whole ring behind, and the writer loses its lock."""
+    db.executescript("BEGIN; SELECT * FROM transfers")
+    writer.executescript(SPILL)
+    freeze_during(RAISE * 60)
+    for connection in [db, writer]:
         connection.set_trace_callback(lambda _: None)
-        connection.set_progress_handler(lambda: 0, 1000)
-        connection.executescript(f"BEGIN; {start}")
-        assert total(connection) is None and connection.in_transaction
-        assert "pragma_page_count" in answer(connection, "PRAGMA page_count")
-        assert answer(connection, "SELECT page_count > 500 FROM pragma_page_count") == [(1,)]
-        connection.execute("ROLLBACK")
-        rows = connection.execute("SELECT id FROM pragma_page_count CROSS JOIN accounts")
         assert total(connection) is None
-        assert len(rows.fetchall()) == 5000
-        assert total(connection) == 500_000
-        assert answer(connection, "PRAGMA page_count")[0][0] > 500
+        answer(connection, "ROLLBACK")
+        assert total(connection) == 800_000
+
+
+def waits(start, fault, mend):
+    """Gives a child's total, if it has one within 15 s of `mend`. It meets `fault` once nothing can fail its call."""
+    source, sink = os.pipe()
+    if (child := os.fork()) == 0:
+        os.dup2(sink, 2)
+        connection, calls = connect(), []
+        connection.executescript(start)
+        connection.set_trace_callback(calls.append)
+        # Python's first call only asks for the size.
+        connection.set_progress_handler(lambda: len(calls) == 2 and calls.append(fault()), 1)
+        os.write(sink, f"{total(connection)}\n".encode())
+        os._exit(0)
+    os.close(sink)
+    with open(source, "rb", buffering=0) as said:
+        first = said.readline()
+        mend()
+        last = select.select([said], [], [], 15)[0] and said.readline()
+    os.kill(child, signal.SIGKILL)
+    assert b"and waits" in first, (first, last)
+    return last
+
+
+def spilling():
+    start = "BEGIN; UPDATE accounts SET balance = 7 WHERE id > 2500; PRAGMA cache_size = 8"
+    assert waits(start, lambda: freeze_during(RAISE), overtake) == []
+    assert total(db) == 505_000
+
+
+def outage():
+    status = json.loads(subprocess.check_output([os.environ["ONECOPY_BINARY"], "status", "--json"]))
+
+    def tell_servers(number):
+        for server in status["servers"]:
+            os.kill(server["pid"], number)
+
+    start = "BEGIN; SELECT * FROM transfers"
+    assert waits(start, lambda: tell_servers(signal.SIGSTOP), lambda: tell_servers(signal.SIGCONT)) == b"500000\n"
 
 
 globals()[CASE]()

@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 
 use onecopy_launch::Process;
 use rustix::process::Signal;
@@ -44,6 +44,12 @@ fn paused(mut job: Command, bytes: usize, meanwhile: impl FnOnce()) -> Vec<u8> {
     output.read_to_end(&mut printed).unwrap();
     assert!(job.0.wait().unwrap().success());
     printed
+}
+
+fn assert_incomplete(Output { status, stdout, stderr }: &Output) {
+    let said = String::from_utf8_lossy(stderr);
+    assert!(status.code() == Some(1) && said.contains("is incomplete"), "{status}: {said}");
+    assert!(!stdout.ends_with(b"COMMIT;\n"));
 }
 
 fn assert_restores(cluster: &TestCluster, dump: &[u8]) {
@@ -95,6 +101,52 @@ fn a_dump_with_no_room_for_its_copy_takes_a_lock() {
     let output = dump.env("TMPDIR", cluster.dir().join("missing")).output().unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("TMPDIR"));
     assert_restores(&cluster, &output.stdout);
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn such_a_dump_waits_for_a_writer() {
+    let (cluster, mut writer) = bank("CREATE TABLE ballast AS SELECT zeroblob(20000000);");
+    assert_eq!(writer.run("BEGIN EXCLUSIVE;"), "");
+    let mut dump = job(cluster.file_path(), URI, &[".dump accounts"]);
+    dump.env("TMPDIR", cluster.dir().join("missing")).stderr(Stdio::piped());
+    let (mut dump, mut printed) = (Process(dump.spawn().unwrap()), Vec::new());
+    let mut log = BufReader::new(dump.0.stderr.take().unwrap()).lines();
+    assert!(log.any(|line| line.unwrap().contains("waits for a writer")));
+    assert_eq!(writer.run("COMMIT;"), "");
+    dump.0.stdout.take().unwrap().read_to_end(&mut printed).unwrap();
+    assert!(dump.0.wait().unwrap().success());
+    assert_restores(&cluster, &printed);
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_dump_or_clone_in_a_transaction_that_can_read_no_more_fails() {
+    let (read, spill) =
+        ("SELECT * FROM transfers", "PRAGMA cache_size = 8; UPDATE accounts SET balance = 7");
+    for (start, copy) in [(read, ".dump"), (read, ".clone copy.db"), (spill, ".dump")] {
+        let (cluster, mut writer) = small_bank();
+        let lines = ["BEGIN", start, ".shell kill -STOP $PPID && echo", copy];
+        let mut job = job(cluster.file_path(), URI, &lines).stderr(Stdio::piped()).spawn().unwrap();
+        job.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        lap_the_ring(&mut writer);
+        signal(job.id() as i32, Signal::CONT);
+        assert_incomplete(&job.wait_with_output().unwrap());
+    }
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn so_does_a_dump_that_is_refused_and_a_later_one_is_not_blamed() {
+    let (cluster, _shell) = bank("");
+    let run = |uri, lines: &[&str]| job(cluster.file_path(), uri, lines).output().unwrap();
+    assert_incomplete(&run("file:misspelt?vfs=onecopy", &[".dump"]));
+    assert_incomplete(&run(URI, &["SELECT * FROM transfers; ATTACH ':memory:' AS other", ".dump"]));
+    let mut shell = Shell::open(cluster.file_path());
+    assert!(
+        shell.run("ATTACH ':memory:' AS other; SELECT * FROM transfers;").contains("only database")
+    );
+    assert!(shell.run("DETACH other;\n.dump transfers").ends_with("COMMIT;"));
 }
 
 #[test]
@@ -174,24 +226,80 @@ fn a_serialized_image_is_whole_though_the_volume_is_deleted_under_it() {
 
 #[test]
 #[ignore = "needs python3"]
-fn a_transaction_that_has_begun_to_read_is_not_serialized_and_goes_on() {
+fn no_image_is_made_with_the_page_size_that_a_failed_open_has_guessed() {
+    serialize("opened_early");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn the_first_image_after_another_has_changed_the_page_size_is_cut_as_a_files_is() {
+    serialize("resized");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn an_overtaken_transaction_serializes_its_snapshot() {
     serialize("late");
 }
 
 #[test]
 #[ignore = "needs python3"]
+fn a_serialized_image_has_the_transactions_own_changes() {
+    serialize("uncommitted");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn pages_are_counted_inside_a_transaction_and_beside_a_cursor() {
+    serialize("counted");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn a_transaction_that_can_read_no_more_is_not_serialized() {
+    serialize("lost");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn a_spill_that_fails_gives_no_image_and_keeps_no_writer_out() {
+    serialize("spilling");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn a_transaction_that_is_serialized_waits_out_an_outage() {
+    serialize("outage");
+}
+
+#[test]
+#[ignore = "needs python3"]
 fn a_failed_commit_leaves_no_old_answer() {
-    after_a_failed_commit(&["query", "begin", "advised"]);
+    after_a_failed_commit(&["query", "begin", "ignored"]);
 }
 
 #[test]
 #[ignore = "needs python3"]
 fn nor_does_a_commit_that_fails_as_its_statement_is_reset() {
-    after_a_failed_commit(&["reset", "reset_and_begin"]);
+    after_a_failed_commit(&["reset", "reset_and_begin", "reset_and_ping", "reset_and_new_table"]);
 }
 
 #[test]
 #[ignore = "needs python3"]
 fn nor_does_a_failed_commit_under_the_programs_own_trace_or_beside_a_cursor() {
     after_a_failed_commit(&["traced", "beside_a_cursor"]);
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn nor_does_one_that_had_spilt_pages() {
+    after_a_failed_commit(&["spilt_traced", "spilt_begin", "spilt_advised"]);
+}
+
+/// A known issue: SQLite makes no call as it fails to prepare a statement.
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "the schema is old\\n")]
+fn a_new_table_is_found_after_a_spilt_commit_has_failed() {
+    after_a_failed_commit(&["spilt_new_table"]);
 }

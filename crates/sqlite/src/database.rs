@@ -145,7 +145,11 @@ impl Database {
             self.sync()?;
         }
         let length = self.length(file);
-        self.lock.confirm()?;
+        // The length may be a later transaction's. Otherwise a lost lock can wait for the commit,
+        // which comes once virtual tables have closed the handles that would keep SQLite locked.
+        if self.unsent(file).is_none() {
+            self.lock.confirm()?;
+        }
         for (index, in_block, in_buffer) in pieces(offset, bytes.len()) {
             let is_new = self.unsent(file).is_none_or(|it| !it.blocks.contains_key(&index));
             let keeps_some = is_new && in_block.len() < BLOCK_SIZE && index * BLOCK < length;

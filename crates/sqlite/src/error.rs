@@ -23,8 +23,8 @@ pub enum Error {
     #[error("cannot keep this transaction's pages in a temporary file; set TMPDIR: {0}")]
     Copy(std::io::Error),
     #[error(
-        "this connection has lost its lock, and SQLite still has its old pages; \
-         close its cursors and run `BEGIN; ROLLBACK`, or reopen it"
+        "a transaction has failed, and SQLite still has its old pages; \
+         close the connection's cursors and run `BEGIN; ROLLBACK`, or reopen it"
     )]
     Stale,
     #[error(
@@ -61,10 +61,10 @@ pub enum Error {
     #[error("a write needs a journal on the volume; set journal_mode to DELETE or TRUNCATE")]
     NoJournal,
     #[error(
-        "sqlite3_serialize and its `PRAGMA page_count` cannot join a transaction or a cursor; \
-         call them first, or use a backup and `SELECT * FROM pragma_page_count`"
+        "the volume could not be read as this connection opened, so sqlite3_serialize has \
+         guessed its page size; call it again"
     )]
-    LateSerialize,
+    GuessedPageSize,
     #[error("cannot start a thread: {0}")]
     Thread(#[from] std::io::Error),
     #[error(transparent)]

@@ -42,13 +42,13 @@ impl<T: Default> Slots<T> {
         Self { first: OnceBox::new() }
     }
 
-    /// Takes the first free slot, and gives its number too.
-    pub fn take(&self, key: usize) -> (usize, &Slot<T>) {
-        let (mut number, mut slot) = (0, self.first.get_or_init(Box::default));
+    /// Takes the first free slot.
+    pub fn take(&self, key: usize) -> &Slot<T> {
+        let mut slot = self.first.get_or_init(Box::default);
         while slot.key.compare_exchange(FREE, key, SeqCst, SeqCst).is_err() {
-            (number, slot) = (number + 1, slot.next.get_or_init(Box::default));
+            slot = slot.next.get_or_init(Box::default);
         }
-        (number, slot)
+        slot
     }
 
     /// The first slot with this key.
@@ -59,14 +59,9 @@ impl<T: Default> Slots<T> {
     /// The same, taken if there is none. Threads that race get one slot, unless any is ever freed.
     pub fn find_or_take(&self, key: usize) -> &Slot<T> {
         self.find(key).unwrap_or_else(|| {
-            let (_, taken) = self.take(key);
+            let taken = self.take(key);
             self.find(key).unwrap_or(taken)
         })
-    }
-
-    /// The slot for which [`Self::take`] gave this number.
-    pub fn numbered(&self, number: usize) -> Option<&Slot<T>> {
-        self.all().nth(number)
     }
 
     /// Those that are not free.

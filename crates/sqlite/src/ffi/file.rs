@@ -1,7 +1,7 @@
 //! The methods of an open database or journal.
 
 use std::ffi::{c_int, c_void};
-use std::{ptr, slice};
+use std::{mem, ptr, slice};
 
 use libsqlite3_sys::*;
 use onecopy_client::{BLOCK_SIZE, Page};
@@ -10,10 +10,10 @@ use onecopy_os::thread::without_cancellation;
 use super::alone::Alone;
 use super::registry::Registration;
 use super::shared::SharedDatabase;
-use super::{closing_code, code, pragmas, swallowed};
+use super::{closing_code, code, dump, pragmas, running_statements, swallowed};
 use crate::control::{File, Level};
 use crate::database::Database;
-use crate::error::{Error, Result, say};
+use crate::error::{Error, Result};
 
 pub struct Handle {
     _registration: Option<Registration>,
@@ -24,30 +24,44 @@ pub struct Handle {
     /// It lasts as long as the lock.
     alone: Option<Alone>,
     is_dumping: bool,
+    /// The open could not read the header, and no statement has run since.
+    has_guessed_page_size: bool,
 }
 
 impl Handle {
     pub fn new(database: SharedDatabase, file: File, registration: Option<Registration>) -> Self {
-        let (pinned, alone, is_dumping) = Default::default();
-        Self { _registration: registration, database, file, pinned, alone, is_dumping }
+        let (pinned, alone, is_dumping, has_guessed_page_size) = Default::default();
+        Self {
+            _registration: registration,
+            database,
+            file,
+            pinned,
+            alone,
+            is_dumping,
+            has_guessed_page_size,
+        }
     }
 
     unsafe fn begin_transaction(&mut self) -> Result<()> {
         let db = self.database.connection();
         self.alone = None;
-        let alone = Alone::require(db)?;
+        let note_failure = |_: &Error| self.database.note_failure();
+        let alone = Alone::require(db).inspect_err(note_failure)?;
         // SQLite's private pages would be second copies, so each transaction starts without any.
         sqlite3_db_release_memory(db);
-        let copy = || self.database.with(|it| it.lock.begin_with_copy());
-        let lock = || self.database.with(|it| it.lock.acquire(Level::Shared));
         if swallowed::is_serializing(db) {
-            copy()?;
-        } else if !self.is_dumping {
-            lock()?;
-        } else if let Err(error) = swallowed::copy_for_dump(copy) {
-            say(&format!("a dump goes on without a copy of its own: {error}"));
-            lock()?;
+            // The call takes the size before it reads the schema.
+            if mem::take(&mut self.has_guessed_page_size) {
+                return Err(Error::GuessedPageSize);
+            }
+            self.database.with(|it| it.lock.begin_with_copy())?;
+        } else if self.is_dumping {
+            dump::lock(&self.database).inspect_err(note_failure)?;
+        } else {
+            self.database.with(|it| it.lock.acquire(Level::Shared))?;
         }
+        self.has_guessed_page_size =
+            self.has_guessed_page_size && running_statements(db).next().is_none();
         self.alone = Some(alone);
         Ok(())
     }
@@ -95,7 +109,7 @@ unsafe fn handle<'a>(file: *mut sqlite3_file) -> &'a mut Handle {
 /// Does something with the database that `file` belongs to, and tells it which file that is.
 unsafe fn with<T>(
     file: *mut sqlite3_file,
-    work: impl FnOnce(&mut Database, File) -> Result<T>,
+    mut work: impl FnMut(&mut Database, File) -> Result<T>,
 ) -> Result<T> {
     let Handle { database, file, .. } = handle(file);
     database.with(|it| work(it, *file))
@@ -104,7 +118,7 @@ unsafe fn with<T>(
 /// The same for a [`Database::change`].
 unsafe fn change(
     file: *mut sqlite3_file,
-    work: impl FnOnce(&mut Database, File) -> Result<()>,
+    mut work: impl FnMut(&mut Database, File) -> Result<()>,
 ) -> Result<()> {
     with(file, |it, file| it.change(|it| work(it, file)))
 }
@@ -133,7 +147,8 @@ unsafe extern "C" fn read(
     // SQLite looks at the header as it opens the file, which must not fail.
     if handle(file).database.connection().is_null() {
         into.fill(0);
-        code(with(file, |it, _| it.peek(into)), SQLITE_CANTOPEN);
+        let peeked = code(with(file, |it, _| it.peek(into)), SQLITE_CANTOPEN);
+        handle(file).has_guessed_page_size = peeked != SQLITE_OK;
         return SQLITE_OK;
     }
     match with(file, |it, file| it.read(file, offset as u64, into)) {
@@ -178,7 +193,8 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
         SQLITE_LOCK_RESERVED => Level::Reserved,
         _ => Level::Exclusive,
     };
-    handle(file).is_dumping = false;
+    // A dump begins no write, though it may spill an earlier one.
+    handle(file).is_dumping &= level != Level::Reserved;
     code(with(file, |it, _| it.lock.acquire(level)), SQLITE_IOERR_LOCK)
 }
 

@@ -6,6 +6,7 @@
 
 mod alone;
 mod copies;
+mod dump;
 mod file;
 mod pragmas;
 mod registry;

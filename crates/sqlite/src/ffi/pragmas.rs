@@ -1,11 +1,12 @@
 //! SQLite shows a VFS each pragma as it is prepared, and lets it refuse.
 
 use std::ffi::{CStr, CString, c_char, c_int};
+use std::mem;
 
 use libsqlite3_sys::*;
 
+use super::dump;
 use super::shared::SharedDatabase;
-use super::swallowed;
 use crate::error::{Error, Result};
 
 /// Sets `is_dumping` from `writable_schema`, which the shell has on during `.dump` and `.clone`.
@@ -29,31 +30,30 @@ pub unsafe fn hear(
     SQLITE_ERROR
 }
 
-unsafe fn vet(
+fn vet(
     database: &SharedDatabase,
     is_dumping: &mut bool,
     name: &[u8],
     value: Option<&[u8]>,
 ) -> Result<()> {
-    let may_fail_a_read = database.if_open(|it| it.lock.may_fail_a_read())? == Some(true);
+    // It fails in a forked child.
+    database.if_open(|_| ())?;
+    if let (b"writable_schema", Some(value)) = (name, value) {
+        let was_dumping = mem::replace(is_dumping, value == b"on");
+        if *is_dumping {
+            dump::begin(database)?;
+        } else if was_dumping {
+            dump::end(database);
+        }
+    }
     match (name, value) {
         _ if database.is_stale() => Err(Error::Stale),
         // Under the others another node could not recover, or private pages would live on.
         (b"journal_mode", Some(b"delete" | b"truncate" | b"persist")) => Ok(()),
         (b"journal_mode", Some(_)) => Err(Error::NoJournal),
         (b"locking_mode", Some(b"exclusive")) => Err(Error::LockingMode),
-        (b"page_count", _)
-            if may_fail_a_read && swallowed::may_be_serializing(database.connection()) =>
-        {
-            Err(Error::LateSerialize)
-        }
-        (b"writable_schema", Some(value)) => {
-            *is_dumping = value == b"on";
-            match *is_dumping && may_fail_a_read {
-                true => swallowed::copy_for_dump(|| database.with(|it| it.lock.copy_the_rest())),
-                false => Ok(()),
-            }
-        }
+        // This may be `sqlite3_serialize`, and then it is the last call that can fail it.
+        (b"page_count", _) => database.if_open(|it| it.lock.require_readable())?.unwrap_or(Ok(())),
         _ => Ok(()),
     }
 }

@@ -20,7 +20,7 @@ impl Registry {
     }
 
     pub fn add(&'static self, address: usize, database: &SharedDatabase) -> Registration {
-        let (_, slot) = self.0.take(address);
+        let slot = self.0.take(address);
         *slot.value.lock() = Some(database.clone());
         Registration(slot)
     }

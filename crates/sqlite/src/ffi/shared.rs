@@ -14,6 +14,7 @@ use onecopy_os::fork::Origin;
 use onecopy_os::sync::Mutex;
 use onecopy_os::thread::without_cancellation;
 
+use super::swallowed;
 use crate::connect::Uri;
 use crate::database::Database;
 use crate::error::{Error, Result};
@@ -24,8 +25,10 @@ struct Shared {
     database: Mutex<Option<Database>>,
     /// Null until SQLite has opened the file.
     connection: AtomicPtr<sqlite3>,
-    /// A call has failed for the loss of its lock, and SQLite has yet to let go of that.
+    /// A transaction has lost its lock or failed as it wrote, and SQLite has yet to unlock.
     is_stale: AtomicBool,
+    /// SQLite has been given an error since [`SharedDatabase::take_failure`].
+    has_failed: AtomicBool,
 }
 
 #[derive(Clone)]
@@ -33,8 +36,15 @@ pub struct SharedDatabase(Arc<Shared>);
 
 impl SharedDatabase {
     pub fn new(uri: Uri) -> Self {
-        let (database, connection, is_stale) = Default::default();
-        Self(Arc::new(Shared { uri, origin: Origin::here(), database, connection, is_stale }))
+        let (database, connection, is_stale, has_failed) = Default::default();
+        Self(Arc::new(Shared {
+            uri,
+            origin: Origin::here(),
+            database,
+            connection,
+            is_stale,
+            has_failed,
+        }))
     }
 
     pub fn connection(&self) -> *mut sqlite3 {
@@ -49,15 +59,41 @@ impl SharedDatabase {
         self.0.is_stale.load(Relaxed)
     }
 
-    pub unsafe fn with<T>(&self, work: impl FnOnce(&mut Database) -> Result<T>) -> Result<T> {
-        let result = self.enter(|database| match database {
-            Some(database) => work(database),
-            None => work(database.insert(self.0.uri.open()?)),
-        })?;
-        if matches!(result, Err(Error::LockLost)) && !self.0.is_stale.swap(true, Relaxed) {
+    pub fn note_failure(&self) {
+        self.0.has_failed.store(true, Relaxed);
+    }
+
+    /// A stale connection stays failed, as SQLite refuses its pages with no call here.
+    pub fn take_failure(&self) -> bool {
+        self.0.has_failed.swap(self.is_stale(), Relaxed)
+    }
+
+    /// For work whose error goes to SQLite.
+    pub unsafe fn with<T>(&self, mut work: impl FnMut(&mut Database) -> Result<T>) -> Result<T> {
+        let error = match self.attempt(&mut work) {
+            done @ (Ok(_) | Err(Error::Inherited)) => return done,
+            Err(error) => error,
+        };
+        self.note_failure();
+        if matches!(error, Error::Busy) {
+            return Err(error);
+        }
+        if swallowed::would_give_zeros(self.connection()) {
+            return swallowed::wait_for_serialize(self, &error, work);
+        }
+        let is_stale = matches!(error, Error::LockLost)
+            || self.if_open(|it| it.lock.is_writing())? == Some(true);
+        if is_stale && !self.0.is_stale.swap(true, Relaxed) {
             expire_statements(self.connection());
         }
-        result
+        Err(error)
+    }
+
+    pub fn attempt<T>(&self, work: impl FnOnce(&mut Database) -> Result<T>) -> Result<T> {
+        self.enter(|database| match database {
+            Some(database) => work(database),
+            None => work(database.insert(self.0.uri.open()?)),
+        })?
     }
 
     /// `None` if the volume has yet to be opened.

@@ -91,6 +91,10 @@ impl Lock {
         self.lock_entry().confirm()
     }
 
+    pub fn is_writing(&self) -> bool {
+        self.lock_entry().mine().is_some_and(|it| it.level > Level::Shared)
+    }
+
     /// A reader that cannot write its entry gets a snapshot.
     fn acquire_shared(&self) -> Result<()> {
         if self.state().resume()? {

@@ -80,11 +80,13 @@ impl Lock {
         state.snapshot().map_or(Ok(()), Snapshot::complete)
     }
 
-    /// Whether it is in a transaction whose reads need the volume.
-    pub fn may_fail_a_read(&self) -> bool {
-        let mut state = self.state();
-        matches!(state.usage, Use::Locked { .. })
-            && state.snapshot().is_none_or(|it| !it.is_complete())
+    /// Fails in a transaction that can read no more.
+    pub fn require_readable(&self) -> Result<()> {
+        if !matches!(self.state().usage, Use::Locked { .. }) {
+            return Ok(());
+        }
+        self.confirm_lengths()?;
+        self.state().snapshot().map_or(Ok(()), Snapshot::follow)
     }
 
     pub(super) fn begin(&self, snapshot: Snapshot, cause: Cause) {

@@ -1,0 +1,57 @@
+//! The shell's `.dump` and `.clone`, which take a failed lock or read for the end of a table.
+//!
+//! They are known by `PRAGMA writable_schema`, which is on while they run. They get a copy of the
+//! whole database in place of a lock, and wait until it is made.
+
+use std::{env, process, thread};
+
+use super::shared::SharedDatabase;
+use super::swallowed::RETRY;
+use crate::control::Level;
+use crate::error::{Error, Result, say};
+use crate::lock::Lock;
+
+/// It may join a transaction.
+pub fn begin(database: &SharedDatabase) -> Result<()> {
+    database.take_failure();
+    if database.if_open(|_| ())?.is_some() {
+        has_copied(database, Lock::copy_the_rest);
+    }
+    Ok(())
+}
+
+pub fn lock(database: &SharedDatabase) -> Result<()> {
+    if has_copied(database, Lock::begin_with_copy) {
+        return Ok(());
+    }
+    wait_for(database, |it| it.acquire(Level::Shared))
+}
+
+/// Ends SQLite's shell if it has passed over an error, since nothing else sets its exit status.
+pub fn end(database: &SharedDatabase) {
+    if database.take_failure() && is_shell() {
+        say("the dump or clone is incomplete; mend the error above, and run it again");
+        drop(database.unlock(false));
+        process::exit(1);
+    }
+}
+
+fn has_copied(database: &SharedDatabase, copy: fn(&Lock) -> Result<()>) -> bool {
+    let warn = |error: &Error| say(&format!("a dump goes on without a copy of its own: {error}"));
+    wait_for(database, copy).inspect_err(warn).is_ok()
+}
+
+fn wait_for(database: &SharedDatabase, step: fn(&Lock) -> Result<()>) -> Result<()> {
+    loop {
+        match database.attempt(|it| step(&it.lock)) {
+            Err(error) if error.is_outage() => say(&format!("a dump waits for storage: {error}")),
+            Err(Error::Busy) if is_shell() => say("a dump waits for a writer"),
+            result => return result,
+        }
+        thread::sleep(RETRY);
+    }
+}
+
+fn is_shell() -> bool {
+    env::current_exe().is_ok_and(|it| it.ends_with("sqlite3"))
+}
