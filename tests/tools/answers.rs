@@ -312,7 +312,8 @@ fn pair_and_lose_the_disk_again(cluster: &mut TestCluster) -> Process {
     };
     await_all("they pair", |it| it.mirror.is_some());
     cluster.terminate(server(1)).unwrap();
-    await_all("it goes on alone", |it| it.mirror.is_none());
+    // Server 1 would otherwise be whole, and nothing be merged.
+    fill(&cluster.client(0).volume("db").unwrap(), 1024..WRITTEN.end, 0, Placement::Uncached);
     cluster.kill(server(0));
     fs::remove_dir_all(cluster.data_dir(server(0))).unwrap();
     cluster.start_all().unwrap();
@@ -325,7 +326,7 @@ fn pair_and_lose_the_disk_again(cluster: &mut TestCluster) -> Process {
 }
 
 #[test]
-fn a_second_loss_brings_back_nothing_from_a_holder_that_was_given_up() {
+fn a_second_loss_takes_the_newer_blocks_of_a_holder_that_the_first_went_without() {
     let mut cluster = TestCluster::start(2);
     let (late, (newcomer, port)) = lose_the_disk_during_a_move(&mut cluster);
     drop(newcomer);
@@ -341,24 +342,50 @@ fn a_second_loss_brings_back_nothing_from_a_holder_that_was_given_up() {
     }
     let _newcomer = pair_and_lose_the_disk_again(&mut cluster);
     let volume = cluster.client(0).volume("db").unwrap();
-    let is_back = |block| volume.read(block).unwrap()[..] == pattern(block, 1);
-    assert!(!late.into_iter().any(is_back), "a write that was given up came back");
+    assert_holds(&volume, late.end..WRITTEN.end, 0);
+    assert_holds(&volume, late, 1);
 }
 
 #[test]
-fn a_second_loss_brings_back_nothing_that_a_newcomer_kept_from_the_first() {
+fn a_second_loss_puts_no_such_block_over_a_later_write() {
     let mut cluster = TestCluster::start(2);
     let (late, (newcomer, _port)) = lose_the_disk_during_a_move(&mut cluster);
     drop(newcomer);
     accept(&cluster, "accept-loss 0 --yes --force");
-    let (volume, since) = (cluster.client(0).volume("db").unwrap(), late.end..late.end + 64);
+    let (volume, since) = (cluster.client(0).volume("db").unwrap(), late.end - 64..late.end + 64);
     assert!(late.clone().all(|block| volume.read(block).unwrap()[..] == ZERO_BLOCK));
     fill(&volume, since.clone(), 2, Placement::Uncached);
     cluster.restart(server(1)).unwrap();
     let _newcomer = pair_and_lose_the_disk_again(&mut cluster);
     let volume = cluster.client(0).volume("db").unwrap();
+    assert_holds(&volume, late.start..since.start, 1);
     assert_holds(&volume, since, 2);
-    assert!(late.into_iter().all(|block| volume.read(block).unwrap()[..] == ZERO_BLOCK));
+}
+
+#[test]
+fn a_disk_that_went_on_alone_with_part_of_its_blocks_erases_none_of_its_partners_at_a_second_loss()
+{
+    const MIRRORED: Range<u64> = 0..1024;
+    let mut cluster = TestCluster::start(2);
+    cluster.allow_error("part of the store's bookkeeping is lost");
+    let volume = filled(&cluster);
+    fill(&volume, MIRRORED, 1, Placement::Uncached);
+    cluster.kill(server(1));
+    fill(&volume, 0..256, 1, Placement::Uncached);
+    let lose_journal_page = |cluster: &mut TestCluster, page| {
+        cluster.terminate(server(0)).unwrap();
+        let copies = onecopy_store::damage(cluster.data_dir(server(0)), Target::Page(page), 2);
+        assert_eq!(copies.unwrap(), 2);
+        cluster.restart(server(0)).unwrap();
+        await_state(cluster, 0, "behind");
+    };
+    lose_journal_page(&mut cluster, 1);
+    accept(&cluster, "accept-loss 0 --yes --force");
+    lose_journal_page(&mut cluster, 2);
+    cluster.restart(server(1)).unwrap();
+    eventually("it answers", || shards_on(&cluster, 1).len() == 16);
+    accept(&cluster, "accept-loss 0 --yes");
+    assert_holds(&cluster.client(0).volume("db").unwrap(), MIRRORED, 1);
 }
 
 #[test]

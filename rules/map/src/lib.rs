@@ -25,12 +25,12 @@ use std::collections::{BTreeSet, VecDeque};
 
 use onecopy_wire::Member;
 use onecopy_wire::former::Former;
-use onecopy_wire::map::{Change, ClusterMap, GivenUp, MapUpdate, Proposal, Standing};
+use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, Standing};
 use serde::{Deserialize, Serialize};
 
 pub use self::edits::MapEdit;
 pub use self::loss::{LossReport, NOBODY};
-use self::members::{admits, forget_given_up, raise_floor, set_members};
+use self::members::{admits, raise_floor, set_members};
 pub use self::orders::{Action, Order, Outcome};
 pub use self::placement::{PlacementError, SHARDS_LED, check_servers, initial_map};
 pub use self::refusal::Refusal;
@@ -45,7 +45,7 @@ pub const RECEIPTS: usize = 1024;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MapState {
     map: ClusterMap,
-    /// With [`NOBODY`] for its run, a member stands for a banished server.
+    /// The runs that an earlier release has barred from every in-sync set.
     lost: BTreeSet<Member>,
     receipts: VecDeque<(u64, Outcome)>,
 }
@@ -80,30 +80,18 @@ impl MapState {
         let Proposal { shard, revision, change } = *proposal;
         let entry = self.map.shards.get_mut(shard.0 as usize).filter(|it| it.revision == revision);
         match (change, entry) {
-            (Change::Standing(server, standing), _) => {
-                self.readmit(server, standing, revision, update)
-            }
+            (Change::Standing(server, standing), _) => self.set_standing(server, standing, update),
             (_, None) => {}
             (Change::Floor(floor), Some(entry)) => raise_floor(entry, floor),
             (Change::Checked, Some(entry)) => {
                 entry.former.is_checked = !entry.former.is_empty();
-                forget_given_up(entry);
                 entry.revision += 1;
                 update.shards.push(*entry);
             }
             (Change::Released, Some(entry)) => {
-                let servers = self.map.servers.by_id.keys().copied();
-                let released = Vec::from_iter(
-                    servers.filter(|&id| entry.may_be_on(id) && !entry.involves(id)),
-                );
                 entry.former = Former::default();
-                let may_hold_given_up = entry.given_up != GivenUp::default();
-                forget_given_up(entry);
                 entry.revision += 1;
                 update.shards.push(*entry);
-                if may_hold_given_up {
-                    self.banish(released.into_iter(), update);
-                }
             }
             (Change::Absent(server), Some(entry)) => {
                 if entry.involves(server) && !entry.has_in_sync(server) {
@@ -114,7 +102,6 @@ impl MapState {
                 let is_lost =
                     [Some(primary), mirror].iter().flatten().any(|it| self.lost.contains(it));
                 if !is_lost && admits(entry, primary, mirror, position) {
-                    loss::note_heir(entry, position);
                     entry.awaits_merge &= mirror.is_none();
                     set_members(entry, primary, mirror, position, unix_seconds);
                     update.shards.push(*entry);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use onecopy_wire::map::{ClusterMap, GivenUp, MapUpdate, Servers, ShardEntry};
+use onecopy_wire::map::{ClusterMap, MapUpdate, Servers, ShardEntry};
 use onecopy_wire::{Incarnation, Member, ServerId, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -75,7 +75,7 @@ impl MapState {
             set_members(entry, survivor, None, Version::ZERO, unix_seconds);
             update.shards.push(*entry);
         }
-        self.banish_given_up(successions, update);
+        self.mark_given_up_absent(successions, update);
         self.note_lost(server, update);
         Ok(report)
     }
@@ -88,7 +88,7 @@ impl MapState {
         update: &mut MapUpdate,
     ) -> Result<LossReport, Refusal> {
         let report = self.pass_on(server, successions, unix_seconds, update)?;
-        self.banish_given_up(successions, update);
+        self.mark_given_up_absent(successions, update);
         Ok(report)
     }
 
@@ -124,13 +124,13 @@ impl MapState {
         Ok(report.given(successions))
     }
 
-    /// A disk that a merge goes without must free its blocks before it holds the shard again.
-    fn banish_given_up(&mut self, successions: &[Succession], update: &mut MapUpdate) {
+    /// Otherwise a move would give such a server the shard again, and the merge would wait for it.
+    fn mark_given_up_absent(&mut self, successions: &[Succession], update: &mut MapUpdate) {
         let merges =
             successions.iter().filter(|it| self.map.shards[it.shard.0 as usize].awaits_merge);
         let given_up = Vec::from_iter(merges.flat_map(Succession::given_up).copied());
         if !given_up.is_empty() {
-            self.banish(given_up.into_iter(), update);
+            self.mark_absent(&given_up, update);
         }
     }
 }
@@ -191,16 +191,5 @@ fn drop_holders(entry: &mut ShardEntry, heir: ServerId, holders: &[ServerId], se
     {
         entry.former.remove(other);
         entry.home = [heir, other];
-    }
-}
-
-/// A server is about to lead with its disk at `position`. If it is the heir of an accepted loss and
-/// has not merged, later writes are given up, and no later merge may bring them back.
-pub(super) fn note_heir(entry: &mut ShardEntry, position: Version) {
-    let is_heir = entry.loss_accepted_below == entry.start
-        && entry.primary.is_some_and(|it| it.incarnation == NOBODY);
-    if is_heir && !entry.awaits_merge {
-        let lost = GivenUp { above: position, below: entry.loss_accepted_below };
-        entry.given_up = entry.given_up.and(lost);
     }
 }

@@ -1,6 +1,6 @@
 //! A shard's in-sync set: who may be in it, and what a new one changes.
 
-use onecopy_wire::map::{GivenUp, ShardEntry};
+use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{Member, Version};
 
 use onecopy_protocol::guard::Guard;
@@ -45,7 +45,6 @@ pub(super) fn set_members(
     entry.revision += 1;
     entry.primary = Some(primary);
     entry.mirror = mirror;
-    forget_given_up(entry);
     entry.unprotected_since = match mirror {
         Some(_) => None,
         None => entry.unprotected_since.or(Some(unix_seconds)),
@@ -57,13 +56,6 @@ pub(super) fn raise_floor(entry: &mut ShardEntry, floor: Version) {
     entry.floor = entry.floor.max(floor);
     // Only now can the heir's disk from before the merge no longer pass.
     entry.awaits_merge &= floor < entry.start;
-}
-
-/// Forgets which writes were given up, once no disk that a merge would ask can hold them.
-pub(super) fn forget_given_up(entry: &mut ShardEntry) {
-    if entry.mirror.is_some() && entry.newcomer.is_none() && entry.former.is_empty() {
-        entry.given_up = GivenUp::default();
-    }
 }
 
 /// Checks a change of an entry's servers. One that was stored wrong must not stop every coordinator.

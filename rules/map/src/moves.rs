@@ -12,6 +12,7 @@ use onecopy_wire::ServerId;
 use onecopy_wire::block::mix;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Servers, ShardEntry, Standing};
 
+use super::NOBODY;
 use super::members::assert_stays_valid;
 
 /// Starts the moves that are due and calls off those that are not. Adds the changes to `update`.
@@ -83,7 +84,9 @@ impl<'a> Plan<'a> {
     fn empty_servers(&mut self) {
         for shard in 0..self.shards.len() {
             let entry = self.shards[shard];
-            let Some(primary) = entry.primary.filter(|_| entry.newcomer.is_none()) else {
+            // An heir copies nothing until it leads, and its merge would wait for a newcomer.
+            let leader = entry.primary.filter(|it| it.incarnation != NOBODY);
+            let Some(primary) = leader.filter(|_| entry.newcomer.is_none()) else {
                 continue;
             };
             let pair = [entry.partner_of(primary.server), primary.server];

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use onecopy_wire::map::{MapUpdate, ServerInfo, Servers, Standing};
-use onecopy_wire::{Member, ServerId, ShardId};
+use onecopy_wire::{ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use super::{MapState, NOBODY, Refusal, moves};
+use super::{MapState, Refusal, moves};
 
 /// A server that joins the cluster, or is now elsewhere.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,7 +33,7 @@ impl MapState {
         if let Some(new) = add {
             self.check_new(new, &servers)?;
             let NewServer { id, address, domain } = new.clone();
-            let standing = Standing::absent_if(self.is_banished(id));
+            let standing = Standing::Expected;
             servers.by_id.insert(id, ServerInfo { address, domain, standing, is_draining: false });
         }
         let moving = self.replace_servers(servers, update)?;
@@ -43,9 +43,6 @@ impl MapState {
 
     /// Has the shards whose lists have left a former holder out ask this server too.
     fn list_as_former(&mut self, server: ServerId, update: &mut MapUpdate) {
-        if self.is_banished(server) {
-            return;
-        }
         for entry in self.map.shards.iter_mut().filter(|it| it.former.has_overflowed) {
             if !entry.involves(server) && !entry.former.contains(server) {
                 entry.former.push_front(server);
@@ -97,40 +94,11 @@ impl MapState {
         Ok(moving.map(|entry| entry.shard).collect())
     }
 
-    /// These may hold writes that a shard has gone on without, which a later merge would bring back.
-    /// So they stay absent, and are given no shard, until they have freed those that have left them.
-    pub(super) fn banish(
-        &mut self,
-        servers: impl Iterator<Item = ServerId>,
-        update: &mut MapUpdate,
-    ) {
-        for server in servers {
-            if let Some(info) = self.map.servers.by_id.get_mut(&server) {
-                info.standing = Standing::Absent;
-                self.lost.insert(banished(server));
-            }
+    pub(super) fn mark_absent(&mut self, servers: &[ServerId], update: &mut MapUpdate) {
+        for (_, info) in self.map.servers.by_id.iter_mut().filter(|it| servers.contains(it.0)) {
+            info.standing = Standing::Absent;
         }
         self.publish_servers(update);
-    }
-
-    /// `server` is there, and had nothing left to free when the servers were at revision `cleared_at`.
-    pub(super) fn readmit(
-        &mut self,
-        server: ServerId,
-        standing: Standing,
-        cleared_at: u64,
-        update: &mut MapUpdate,
-    ) {
-        if cleared_at == self.map.servers.revision {
-            self.lost.remove(&banished(server));
-        }
-        if !self.is_banished(server) {
-            self.set_standing(server, standing, update);
-        }
-    }
-
-    fn is_banished(&self, server: ServerId) -> bool {
-        self.lost.contains(&banished(server))
     }
 
     pub(super) fn set_standing(
@@ -179,8 +147,4 @@ impl MapState {
         update.servers = Some(self.map.servers.clone());
         moves::plan(&mut self.map, update);
     }
-}
-
-fn banished(server: ServerId) -> Member {
-    Member { server, incarnation: NOBODY }
 }

@@ -53,6 +53,7 @@ pub struct Member {
     pub incarnation: Incarnation,
 }
 
+/// The versions that a merge of 0.3.0 left out. It is now written as zeros, and ignored.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct GivenUp {
     pub above: Version,

@@ -3,7 +3,7 @@
 use onecopy_map_rules::{
     Action, MapState, NewServer, Order, Refusal, Source, Succession, initial_map,
 };
-use onecopy_wire::map::{Change, GivenUp, Proposal, ServerInfo, ShardEntry, Standing};
+use onecopy_wire::map::{Change, Proposal, ServerInfo, ShardEntry, Standing};
 use onecopy_wire::{Incarnation, Member, ServerId, ShardId, Version};
 
 /// A formed cluster whose servers do at once whatever the map asks.
@@ -152,39 +152,11 @@ fn an_absent_servers_shards_go_to_many_at_once_and_come_back_when_it_does() {
     cluster.assert_even(0..36);
 }
 
-#[test]
-fn a_released_holder_of_given_up_writes_gets_no_shard_until_it_has_freed_them() {
-    let (mut cluster, gone) = (Cluster::new(3, 3), ServerId(2));
-    let its_shards = |cluster: &Cluster| {
-        Vec::from_iter(cluster.shards().iter().copied().filter(|it| it.involves(gone)))
-    };
-    its_shards(&cluster).into_iter().for_each(|it| cluster.propose(it, members(gone, None)));
-    let successions = Succession::all_without(cluster.state.map(), gone);
-    let action = Action::DeclareLost { server: gone, successions };
-    let basis = cluster.state.basis(&action);
-    cluster.state.execute(&Order { id: u64::MAX, basis, action }, 0).unwrap();
-    for entry in its_shards(&cluster) {
-        cluster.propose(entry, members(entry.partner_of(gone), None));
-    }
-    cluster.order(None, &[gone.0]).unwrap();
-    cluster.settle();
-    cluster.add(gone.0, &[]);
-    let current = cluster.state.map().servers.revision;
-    for revision in [0, current - 1, current] {
-        assert_eq!(its_shards(&cluster), []);
-        cluster.propose(
-            ShardEntry { revision, ..cluster.shards()[0] },
-            Change::Standing(gone, Standing::Expected),
-        );
-    }
-    assert_ne!(its_shards(&cluster), []);
-}
-
 /// Seven servers, and a shard that server 0 leads alone. Its list has left server 5 out.
-fn with_an_overflowed_list(given_up: GivenUp) -> Cluster {
+fn with_an_overflowed_list() -> Cluster {
     let mut map = Cluster::new(7, 99).state.map().clone();
     let unformed = ShardEntry::unformed(ShardId(0), [ServerId(0), ServerId(1)]);
-    let mut entry = ShardEntry { primary: Some(member(ServerId(0))), given_up, ..unformed };
+    let mut entry = ShardEntry { primary: Some(member(ServerId(0))), ..unformed };
     (2..7).for_each(|id| entry.former.push_front(ServerId(id)));
     assert!(entry.may_have_left_out(ServerId(5)));
     map.shards = vec![entry];
@@ -192,19 +164,8 @@ fn with_an_overflowed_list(given_up: GivenUp) -> Cluster {
 }
 
 #[test]
-fn a_released_holder_of_given_up_writes_is_banished_though_the_list_left_it_out() {
-    let mut cluster = with_an_overflowed_list(GivenUp { above: Version(1), below: Version(9) });
-    cluster.propose(cluster.shards()[0], Change::Released);
-    cluster.propose(
-        ShardEntry { revision: 0, ..cluster.shards()[0] },
-        Change::Standing(ServerId(5), Standing::Expected),
-    );
-    assert!(cluster.state.map().servers.by_id[&ServerId(5)].is_absent());
-}
-
-#[test]
 fn a_holder_that_the_list_left_out_takes_the_place_of_a_partner_that_is_given_up() {
-    let mut cluster = with_an_overflowed_list(GivenUp::default());
+    let mut cluster = with_an_overflowed_list();
     let (server, without) = (ServerId(0), [1, 2, 3, 4, 6].map(ServerId).into());
     let succession =
         Succession { shard: ShardId(0), heir: server, source: Source::Merge { without } };

@@ -290,10 +290,6 @@ pub enum Guard {
     HeirMergesPartner,
     /// 53: a whole disk that reaches the floor leads with no merge.
     WholeDiskLeads,
-    /// 53: it takes no write that an earlier loss gave up.
-    GivenUpStaysLost,
-    /// 53: an heir that goes on alone with an incomplete disk gives up every earlier version.
-    IncompleteHeirGivesUpAll,
     /// 54: a version that an uncommitted write has replaced still repairs other copies.
     ReplacedIsSupplied,
     /// 54: a newcomer keeps what its writes of earlier terms replaced until its resync has ended.

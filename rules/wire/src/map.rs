@@ -41,35 +41,11 @@ pub struct ShardEntry {
     /// A loss has just been accepted, and the primary's server must take what only its partner's
     /// disk has before it leads. It ends with the heir's first floor.
     pub awaits_merge: bool,
-    /// The writes that the shard has gone on without, and that a disk out of sync may still hold.
-    pub given_up: GivenUp,
     /// The cluster's newest attachment when the entry was made. A new primary answers nothing until
     /// it knows that revision of the volumes.
     pub generation: u64,
     /// Since when it has had no in-sync mirror, in Unix seconds. For display only.
     pub unprotected_since: Option<u64>,
-}
-
-/// The versions between two others. The default has none.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GivenUp {
-    /// The position of the disk that went on.
-    pub above: Version,
-    /// The start of the term in which it did.
-    pub below: Version,
-}
-
-impl GivenUp {
-    /// Whether `version` is one of them.
-    pub fn contains(self, version: Version) -> bool {
-        self.above < version && version < self.below
-    }
-
-    /// These, a later loss's, and all between.
-    pub fn and(self, later: Self) -> Self {
-        let above = if self == Self::default() { later.above } else { self.above.min(later.above) };
-        Self { above, ..later }
-    }
 }
 
 impl ShardEntry {
@@ -89,7 +65,6 @@ impl ShardEntry {
             floor: Version::ZERO,
             loss_accepted_below: Version::ZERO,
             awaits_merge: false,
-            given_up: GivenUp::default(),
             unprotected_since: None,
         }
     }
@@ -429,8 +404,7 @@ pub enum Change {
     /// The holders have read all their blocks and their disks are sound, so the former holders may
     /// free theirs.
     Released,
-    /// The proposer is there, with this standing. The shard plays no part. The revision is that of
-    /// the servers if it has freed every shard that has left it, and otherwise zero.
+    /// The proposer is there, with this standing. The shard and the revision play no part.
     Standing(ServerId, Standing),
 }
 

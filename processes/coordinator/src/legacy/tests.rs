@@ -1,11 +1,13 @@
 //! Each release wrote its samples, from 400 random entries. The first 100 of format 3 are taken over
 //! from format 2. `checksums` has [`checksum`] as the release worked it out after each entry.
+//! `given-up` has what they cover and the map no longer keeps: the ranges, by entry and shard.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
 use onecopy_map_rules::{MapEdit, stored};
-use onecopy_wire::{crc32c, frame};
+use onecopy_wire::{ShardId, crc32c, frame};
 
 use crate::Error;
 use crate::consensus::Entry;
@@ -24,21 +26,26 @@ fn image(file: &[u8]) -> Image {
     *image
 }
 
-fn checksum(ledger: &Ledger) -> [u8; 4] {
+fn checksum(ledger: &Ledger, given_up: impl Fn(ShardId) -> stored::GivenUp) -> [u8; 4] {
     let lost = ledger.state.edits_beyond_map().find_map(|edit| match edit {
         MapEdit::Lost(lost) => Some(Vec::from_iter(lost.iter().map(stored::Member::from))),
         _ => None,
     });
-    let (map, lost) = (stored::ClusterMap::from(ledger.state.map()), lost.unwrap_or_default());
+    let (mut map, lost) = (stored::ClusterMap::from(ledger.state.map()), lost.unwrap_or_default());
+    map.shards.iter_mut().for_each(|entry| entry.given_up = given_up(entry.shard));
     let all = (map, lost, ledger.mark(), ledger.epoch_began, ledger.unserved_after);
     crc32c(&frame::framed(&all)).to_le_bytes()
 }
 
-fn checksums(file: &[u8]) -> Vec<u8> {
+fn checksums(format: u32, file: &[u8]) -> Vec<u8> {
+    let ranges: BTreeMap<(u64, ShardId), stored::GivenUp> =
+        postcard::from_bytes(&sample(format, "given-up")).unwrap();
     let Image { snapshot: mut ledger, entries, .. } = image(file);
     let after = |entry: Entry| {
         assert_eq!(ledger.apply(entry.log_id, stamped(&entry).cloned()), Applied::InEffect);
-        checksum(&ledger)
+        checksum(&ledger, |shard| {
+            ranges.get(&(entry.log_id.index, shard)).copied().unwrap_or_default()
+        })
     };
     entries.into_values().flat_map(after).collect()
 }
@@ -49,8 +56,11 @@ fn every_entry_gives_the_map_that_it_gave_then_wherever_the_snapshot_ends() {
         let all = sample(format, "checksums");
         for (name, wanted) in [("log-from-0", &all[..]), ("log-from-200", &all[4 * 200..])] {
             let file = sample(format, name);
-            assert!(checksums(&file) == wanted, "{format}/{name}");
-            assert!(checksums(&encode(&image(&file))) == wanted, "{format}/{name}, rewritten");
+            assert!(checksums(format, &file) == wanted, "{format}/{name}");
+            assert!(
+                checksums(format, &encode(&image(&file))) == wanted,
+                "{format}/{name}, rewritten"
+            );
         }
     }
 }
@@ -60,7 +70,7 @@ fn a_log_that_is_cut_anywhere_converts_to_the_start_of_the_whole_one() {
     for format in [2, 3] {
         let (file, all) = (sample(format, "log-from-0"), sample(format, "checksums"));
         let lengths = (1000..file.len()).step_by(97).map(|end| {
-            let got = checksums(&file[..end]);
+            let got = checksums(format, &file[..end]);
             assert!(all.starts_with(&got), "{format}, cut at {end}");
             got.len()
         });

@@ -8,7 +8,7 @@ use onecopy_map_rules::{LossReport, MapEdit, Outcome};
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::former::Former;
 use onecopy_wire::history::HistoryId;
-use onecopy_wire::map::{ClusterMap, GivenUp, ServerInfo, ShardEntry, Share, Standing, Volume};
+use onecopy_wire::map::{ClusterMap, ServerInfo, ShardEntry, Share, Standing, Volume};
 use onecopy_wire::{
     Incarnation, Member, NodeId, Serial, ServerId, ShardId, Term, Version, VolumeId,
 };
@@ -35,7 +35,6 @@ fn shard() -> ShardEntry {
         floor: Version(16),
         loss_accepted_below: Version(17),
         awaits_merge: true,
-        given_up: GivenUp { above: Version(18), below: Version(19) },
         generation: 20,
         unprotected_since: Some(21),
         ..ShardEntry::unformed(ShardId(0), [1, 2].map(ServerId))

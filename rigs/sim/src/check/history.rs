@@ -25,6 +25,8 @@ struct Write {
     read: Option<(Stamp, Option<Version>)>,
     /// The version of an update that has read its bytes, and been seen before it.
     successor: Option<Version>,
+    /// Its retry was refused, so it may appear only as this first try, which has survived a loss.
+    first_try: Option<Version>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,7 +80,7 @@ impl History {
             self.blocks.entry(addr).or_default().open_discards += 1;
         } else {
             let (floor, fate, read, successor) = (self.latest(addr), Fate::Open, None, None);
-            let write = Write { addr, floor, if_version, fate, read, successor };
+            let write = Write { addr, floor, if_version, fate, read, successor, first_try: None };
             self.writes.insert(stamp, write);
         }
     }
@@ -164,6 +166,7 @@ impl History {
 
     /// A disk that goes on has `stamp` at `version`, which may be a write's unanswered first try.
     /// That must stand in for an acknowledged retry that is lost, and may outlive a refused one.
+    /// An acknowledged write that an earlier loss went without must come back too.
     pub fn keep_first_try(&mut self, addr: BlockAddr, version: Version, stamp: Stamp) {
         if version <= self.latest(addr) {
             return;
@@ -172,13 +175,14 @@ impl History {
             return self.write_called(addr, Stamp::ZEROS, None);
         };
         match write.fate {
-            Fate::Applied(retry) if retry > version => {
+            Fate::Applied(retry) if retry >= version => {
                 write.fate = Fate::Applied(version);
                 let known = Known { stamp: Some(stamp), follows: None };
                 self.blocks.entry(addr).or_default().versions.insert(version, known);
             }
-            Fate::Refused => write.fate = Fate::Open,
-            Fate::Applied(_) | Fate::Open => {}
+            Fate::Refused => (write.fate, write.first_try) = (Fate::Open, Some(version)),
+            Fate::Open => write.first_try = write.first_try.map(|it| it.max(version)),
+            Fate::Applied(_) => {}
         }
     }
 
@@ -191,11 +195,13 @@ impl History {
         let write = write.ok_or_else(|| {
             Promise::Fresh.broken(format!("{addr:?} holds {stamp:?}, which nobody wrote to it"))
         })?;
-        let Write { floor, if_version, fate, read, successor, .. } = *write;
+        let Write { floor, if_version, fate, read, successor, first_try, .. } = *write;
         write.fate = Fate::Applied(version);
-        ensure(fate == Fate::Open, Promise::Once, || {
-            format!("{addr:?} holds {stamp:?} at {version:?}, but that write was {fate:?}")
-        })?;
+        ensure(
+            fate == Fate::Open && first_try.is_none_or(|it| it == version),
+            Promise::Once,
+            || format!("{addr:?} holds {stamp:?} at {version:?}, but that write was {fate:?}"),
+        )?;
         ensure(version > floor, Promise::Fresh, || {
             format!("{addr:?} was at {floor:?} before the write that made {version:?}")
         })?;

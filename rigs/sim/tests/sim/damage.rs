@@ -371,7 +371,7 @@ fn a_failing_disk_that_has_nothing_left_to_read_leads_again() -> Verdict {
 }
 
 #[test]
-fn random_moves_lose_a_last_copy_if_nobody_keeps_it() {
+fn a_move_loses_a_last_copy_if_nobody_keeps_it() {
     let scenario = |config: Config| {
         let (leaver, steps) = (config.seed as usize % 2, config.seed / 2 * 3);
         let mut sim = filled(Config { servers: 3, ..config })?;

@@ -7,6 +7,7 @@ use onecopy_sim::Promise::*;
 use onecopy_sim::Wear::{LoseIndex, Tear};
 use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Sim, Verdict, ensure, ms};
 use onecopy_wire::Version;
+use onecopy_wire::block::mix;
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::session::{Failure, Placement};
 
@@ -116,52 +117,86 @@ fn an_heir_waits_for_its_partner_until_that_disk_is_given_up_too() -> Verdict {
 }
 
 #[test]
-fn a_merge_brings_back_no_write_that_an_earlier_loss_gave_up() {
-    needs(Guard::GivenUpStaysLost, Once, || {
-        let mut sim = Sim::healthy(config())?;
-        sim.excuse(&[Failure::DiskBehind]);
-        let kept = sim.write(0, block(1), Placement::Uncached)?;
-        sim.inject(&[Crash(S1)])?;
-        sim.write(0, BLOCK, Placement::Uncached)?;
-        sim.inject(&[Crash(S0)])?;
-        sim.run_for(LEASE)?;
-        sim.inject(&[WriteOff(0), Start(S1)])?;
-        sim.run_to(|sim| sim.duty(1) == Duty::Serving)?;
-        assert_eq!(sim.read(1, BLOCK)?.0, Version::ZERO);
-        sim.inject(&[Wear(1, LoseIndex(100))])?;
-        sim.repair()?;
-        sim.run_to(|sim| sim.duty(1) == Duty::Behind)?;
-        sim.run_for(LEASE)?;
-        sim.inject(&[AcceptDiskLoss(1)])?;
-        sim.await_health()?;
-        assert_eq!(sim.read(2, BLOCK)?.0, Version::ZERO);
-        assert_eq!(sim.read(2, block(1))?.0, kept);
-        sim.finish()
-    });
+fn a_second_loss_takes_a_write_that_the_first_went_without() -> Verdict {
+    let mut sim = Sim::healthy(config())?;
+    sim.excuse(&[Failure::DiskBehind]);
+    let kept = sim.write(0, block(1), Placement::Uncached)?;
+    sim.inject(&[Crash(S1)])?;
+    let stranded = sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.inject(&[Crash(S0)])?;
+    sim.run_for(LEASE)?;
+    sim.inject(&[WriteOff(0), Start(S1)])?;
+    sim.run_to(|sim| sim.duty(1) == Duty::Serving)?;
+    assert_eq!(sim.read(1, BLOCK)?.0, Version::ZERO);
+    accept_loss_of(&mut sim, 1, Wear(1, LoseIndex(100)))?;
+    assert_eq!(read_both(&mut sim)?, [stranded, kept]);
+    sim.finish()
 }
 
+/// Server 0 goes on alone with part of its blocks, and loses more at any step of server 1's resync.
 #[test]
-fn a_second_loss_brings_back_nothing_that_an_incomplete_heir_went_on_without() {
-    needs(Guard::IncompleteHeirGivesUpAll, Once, || {
-        for_each_timing(5, |config| {
-            let mut sim = Sim::healthy(config)?;
-            sim.excuse(&[Failure::DiskBehind]);
-            sim.write(0, BLOCK, Placement::Uncached)?;
-            sim.inject(&[Crash(S1)])?;
-            for partner in [None, Some(Start(S1))] {
-                sim.write(0, block(1), Placement::Uncached)?;
-                sim.inject(&[Wear(0, LoseIndex(100)), Start(S0)])?;
-                sim.inject(partner.as_slice())?;
-                sim.run_to(|sim| sim.duty(0) == Duty::Behind)?;
-                sim.run_for(LEASE * 2)?;
-                sim.inject(&[AcceptDiskLoss(0)])?;
-                sim.run_to(|sim| sim.duty(0) == Duty::Serving)?;
-                let (version, _) = sim.read(2, BLOCK)?;
-                ensure(version == Version::ZERO, Fresh, || format!("zeros became {version:?}"))?;
+fn a_second_loss_keeps_every_block_that_a_half_filled_disk_has() -> Verdict {
+    for_each_timing(90, |config| {
+        let (is_blank, steps) = (config.seed % 2 == 0, config.seed / 2 * 6);
+        let mut sim = Sim::healthy(config)?;
+        sim.excuse(&[Failure::DiskBehind]);
+        (0..BLOCKS).try_for_each(|at| sim.write(0, block(at), Placement::Uncached).map(drop))?;
+        sim.inject(&[if is_blank { EmptyDisk(1) } else { Crash(S1) }])?;
+        sim.write(0, block(BLOCKS), Placement::Uncached)?;
+        sim.inject(&[Wear(0, LoseIndex(33)), Start(S0)])?;
+        sim.run_to(|sim| sim.duty(0) == Duty::Behind)?;
+        sim.run_for(LEASE * 2)?;
+        sim.inject(&[AcceptDiskLoss(0)])?;
+        sim.run_to(|sim| sim.duty(0) == Duty::Serving)?;
+
+        sim.inject(&[Start(S1)])?;
+        sim.run_to(|sim| sim.counters(0).resync_copies > 0)?;
+        sim.run_steps(steps)?;
+        sim.inject(&[PowerCut(S0)])?;
+        // A proposal on its way may yet make server 1 the mirror.
+        sim.run_for(ms(100))?;
+        sim.inject(&[Wear(0, LoseIndex(50))])?;
+        sim.repair()?;
+        sim.run_for(LEASE * 2)?;
+        sim.inject(&[AcceptDiskLoss(0)])?;
+        read_all_and_finish(sim)
+    })
+}
+
+/// Whoever leads loses its disk three times, with the others away, returning or being given the shard.
+#[test]
+fn loss_upon_loss_keeps_all_that_any_running_disk_has() -> Verdict {
+    for_each_timing(100, |config| {
+        let mut state = config.seed;
+        let mut draw = |below: u64| {
+            state = mix(state + 1);
+            (state % below) as usize
+        };
+        let mut sim = Sim::healthy(Config { servers: 4, ..config })?;
+        sim.excuse(&[Failure::DiskBehind]);
+        let leader = |sim: &Sim| sim.map().shards[0].primary.unwrap().server.0 as usize;
+        (0..BLOCKS).try_for_each(|at| sim.write(0, block(at), Placement::Uncached).map(drop))?;
+        sim.inject(&[BackUp(0), BackUp(1), Crash(S1), Drain(draw(2))])?;
+        for _ in 0..3 {
+            for _ in 0..=draw(8) {
+                sim.write(0, block(draw(BLOCKS) as u64), Placement::Uncached)?;
             }
-            Ok(())
-        })
-    });
+            sim.inject(&[Start(Host::Server(draw(4)))])?;
+            sim.run_steps(draw(400) as u64)?;
+            sim.inject(&[0, 1, 2, 3].map(|at| PowerCut(Host::Server(at))))?;
+            sim.run_for(LEASE)?;
+            let mirror = sim.map().shards[0].mirror;
+            sim.inject(mirror.map(|it| DeclareLost(it.server.0 as usize)).as_slice())?;
+            let lost = leader(&sim);
+            sim.inject(&[[OldDisk(lost), EmptyDisk(lost), Wear(lost, LoseIndex(40))][draw(3)]])?;
+            let back = (0..4).filter(|&at| at == lost || draw(3) > 0);
+            sim.inject(&Vec::from_iter(back.map(|at| Start(Host::Server(at)))))?;
+            sim.run_for(LEASE * 2)?;
+            sim.inject(&[AcceptDiskLoss(lost)])?;
+            sim.run_to(|sim| sim.duty(leader(sim)) == Duty::Serving)?;
+        }
+        read_all_and_finish(sim)
+    })
 }
 
 #[test]

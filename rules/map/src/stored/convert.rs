@@ -54,7 +54,7 @@ impl From<&map::ShardEntry> for ShardEntry {
             floor: it.floor,
             loss_accepted_below: it.loss_accepted_below,
             awaits_merge: it.awaits_merge,
-            given_up: (&it.given_up).into(),
+            given_up: GivenUp::default(),
             generation: it.generation,
             unprotected_since: it.unprotected_since,
         }
@@ -76,7 +76,6 @@ impl From<ShardEntry> for map::ShardEntry {
             floor: it.floor,
             loss_accepted_below: it.loss_accepted_below,
             awaits_merge: it.awaits_merge,
-            given_up: it.given_up.into(),
             generation: it.generation,
             unprotected_since: it.unprotected_since,
         }
@@ -104,18 +103,6 @@ impl From<&ids::Member> for Member {
 impl From<Member> for ids::Member {
     fn from(it: Member) -> Self {
         Self { server: it.server, incarnation: it.incarnation }
-    }
-}
-
-impl From<&map::GivenUp> for GivenUp {
-    fn from(it: &map::GivenUp) -> Self {
-        Self { above: it.above, below: it.below }
-    }
-}
-
-impl From<GivenUp> for map::GivenUp {
-    fn from(it: GivenUp) -> Self {
-        Self { above: it.above, below: it.below }
     }
 }
 

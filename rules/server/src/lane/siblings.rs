@@ -34,8 +34,6 @@ pub struct LaneReport {
     pub(crate) disk: DiskHealth,
     pub(crate) rereading: RereadingProgress,
     pub(crate) is_catching_up: bool,
-    /// See [`Presence::cleared_at`](crate::replication::presence::Presence::cleared_at).
-    pub(crate) cleared_at: u64,
     /// It draws on the budget for resyncs.
     pub(crate) is_copying: bool,
     /// Those of its shards, for the lane that asks for the lease.

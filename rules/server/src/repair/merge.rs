@@ -6,7 +6,6 @@
 
 use std::time::Duration;
 
-use onecopy_protocol::guard::Guard;
 use onecopy_protocol::known_map::is_deleted;
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::inspect::PAGE;
@@ -138,15 +137,11 @@ pub(crate) fn list(cx: &mut Cx<'_>, entry: &ShardEntry, heir: ServerId, at: Curs
         true => cx.disk.torn_in_doubt(shard),
         false => cx.disk.torn(shard),
     };
-    // A disk that was made equal to the heir of that loss has only what the shard went on with.
-    let may_hold_given_up = cx.disk.state(shard).complete_position() < Some(entry.given_up.below)
-        && Guard::GivenUpStaysLost.holds();
-    let is_given_up = |version| may_hold_given_up && entry.given_up.contains(version);
     let landed = page.into_iter().filter_map(|it| last_landed(cx, entry, &torn, it));
     let listing = MergeListing {
         region: at.region as u16,
         from: at.from,
-        blocks: landed.filter(|it| !is_given_up(it.1)).collect(),
+        blocks: landed.collect(),
         next: (has_news && after.region == at.region).then_some(after.from),
     };
     cx.tell_partner(

@@ -121,9 +121,6 @@ impl Candidate {
             cx.doubt_disk();
         }
         if !complete {
-            // The map gives up the versions past the position, and this disk may lack any.
-            let gives_up_all = !entry.awaits_merge && Guard::IncompleteHeirGivesUpAll.holds();
-            let position = if gives_up_all { Version::ZERO } else { position };
             let mark = Record::Mark { position, term, complete: true, receipts: None };
             self.mark = cx.stage(entry.shard, &mark);
         }

@@ -1,7 +1,7 @@
 //! Frees the space of the shards that have moved away, a little at each tick, once their holders
 //! have no more use for these copies.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::block::REGIONS;
@@ -20,8 +20,6 @@ const STEP: usize = 1024;
 pub(crate) struct Leftovers {
     /// For each shard, the first region that may still have blocks.
     regions: BTreeMap<ShardId, usize>,
-    /// Those that it keeps though the entry does not list it, as the list may have left it out.
-    unlisted: BTreeSet<ShardId>,
     /// The last step waits for this, so that a slow disk is not buried.
     staged: Ticket,
 }
@@ -42,27 +40,19 @@ impl Leftovers {
                 &Record::Mark { position, term, complete: false, receipts: None },
             );
         }
-        let me = cx.host.me.server;
-        self.unlisted.remove(&entry.shard);
-        if !entry.may_be_on(me) || !Guard::FormerHolderKeepsBlocks.holds() {
+        if !entry.may_be_on(cx.host.me.server) || !Guard::FormerHolderKeepsBlocks.holds() {
             self.regions.entry(entry.shard).or_default();
-        } else if !entry.former.contains(me) {
-            self.unlisted.insert(entry.shard);
         }
-        cx.host.presence.has_leftovers |= !entry.former.contains(me);
     }
 
     /// The shard is coming back, and its resync can use what is left.
     pub fn spare(&mut self, shard: ShardId) {
-        self.unlisted.remove(&shard);
         if Guard::ReturningShardSpared.holds() {
             self.regions.remove(&shard);
         }
     }
 
     pub fn tick(&mut self, cx: &mut Cx<'_>) {
-        cx.host.presence.has_leftovers &=
-            !(self.regions.is_empty() && self.unlisted.is_empty() && cx.is_durable(self.staged));
         let Some(mut first) = self.regions.first_entry().filter(|_| cx.is_durable(self.staged))
         else {
             return;

@@ -15,8 +15,6 @@ pub(crate) struct Presence {
     /// As the lane last heard of them.
     pub servers: Servers,
     next_report: Time,
-    /// The lane may still have blocks of a shard whose entry does not name this server.
-    pub has_leftovers: bool,
 }
 
 impl Presence {
@@ -24,11 +22,6 @@ impl Presence {
         let mut presence = Self::default();
         presence.adopt(servers);
         presence
-    }
-
-    /// The revision of the servers, if the lane has freed all that had left it by then. Otherwise zero.
-    pub fn cleared_at(&self) -> u64 {
-        if self.has_leftovers { 0 } else { self.servers.revision }
     }
 
     /// Whether the server was declared lost or has stayed away too long, and has not returned.
@@ -71,10 +64,9 @@ impl Cx<'_> {
         };
         if standing != mapped && (!mapped.is_given_up() || may_return()) {
             let change = Change::Standing(me, standing);
-            let others = self.host.siblings.fresh().map(|report| report.cleared_at);
-            let revision = others.fold(presence.cleared_at(), u64::min);
             self.host.presence.next_report = self.now + GAP;
-            self.net.propose(self.host.epoch, &[Proposal { shard: ShardId(0), revision, change }]);
+            self.net
+                .propose(self.host.epoch, &[Proposal { shard: ShardId(0), revision: 0, change }]);
         }
     }
 

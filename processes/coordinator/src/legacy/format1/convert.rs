@@ -3,8 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use onecopy_map_rules::stored::{
-    Attachment, ClusterMap, GivenUp, Member, ServerInfo, Servers, ShardEntry, Standing, Volume,
-    Volumes,
+    Attachment, ClusterMap, Member, ServerInfo, Servers, ShardEntry, Standing, Volume, Volumes,
 };
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::{Incarnation, NodeId, Serial, ServerId, ShardId, Term, Version, VolumeId};
@@ -60,11 +59,7 @@ fn shard(old: &old::ShardEntry) -> ShardEntry {
         floor: Version(old.floor),
         loss_accepted_below: start_of(old.loss_accepted_below),
         awaits_merge: false,
-        // Format 1 does not say how much its last accepted loss kept.
-        given_up: match (old.mirror, old.loss_accepted_below) {
-            (Some(_), _) | (_, 0) => GivenUp::default(),
-            (None, term) => GivenUp { above: Version::ZERO, below: start_of(term) },
-        },
+        given_up: Default::default(),
         generation: old.generation,
         unprotected_since: old.unprotected_since,
     }
