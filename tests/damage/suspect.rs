@@ -61,6 +61,24 @@ fn declare_lost_calls_no_shard_whole_that_would_rest_on_a_suspect_disk() {
 }
 
 #[test]
+fn nor_one_whose_suspect_mirror_was_dropped_and_missed_no_write() {
+    let mut cluster = with_suspect(2);
+    let control = Control::new(cluster.file());
+    cluster.kill(server(0));
+    eventually("it is dropped", || {
+        control.map().unwrap().shards.iter().all(|it| it.mirror.is_none())
+    });
+    cluster.kill(server(1));
+    cluster.restart(server(0)).unwrap();
+    eventually("it answers", || status(cluster.file()).damage.suspect_disks == [ServerId(0)]);
+    let report = cluster.onecopy("declare-lost 1 --dry-run").json();
+    assert!(
+        !report["survived"][0].is_null() && report["unproven"] == report["survived"],
+        "{report}"
+    );
+}
+
+#[test]
 fn failed_reads_add_up_across_restarts() {
     let mut cluster = filled(2);
     rot(&cluster, 0, 0..7);

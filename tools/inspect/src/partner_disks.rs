@@ -15,7 +15,7 @@ use crate::status::ANSWER_TIMEOUT;
 pub struct PartnerDisks {
     /// Shards that count as mirrored, on a disk that has come back old, empty or incomplete.
     pub behind: Vec<ShardId>,
-    /// The mirrored shards whose mirror does not answer, or has a suspect disk.
+    /// The shards whose mirror does not answer, or that would go on from a suspect disk alone.
     pub unproven: Vec<ShardId>,
     /// How each shard would go on that only the server held, unless it still leads that.
     pub successions: Vec<Succession>,
@@ -53,6 +53,9 @@ pub fn partner_disks(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> 
             false => census.present().any(|it| it.member.server == id).then(Holding::default),
         };
         let succession = Succession::choose((entry, &map.servers), server, floor, holding);
+        if succession.is_whole() && is_suspect(succession.heir) {
+            found.unproven.push(shard);
+        }
         let mut holdings = entry.home.into_iter().chain(entry.newcomer).filter_map(holding);
         if holdings.all(|it| it.is_blank || it.position.is_none()) {
             found.incomplete.insert(succession.heir);
