@@ -89,6 +89,9 @@ But the same queue forms at a sound link when a burst meets one server, and load
 
 **Where every link is narrow**, both copies of each write must cross them, and the only way to send less is to drop a mirror that is as good as its partner.
 `calls_do_not_queue_when_every_servers_link_is_narrow` is expected to fail.
+A queue there can also hold heartbeats up for 2.75 s, and a server is then thrown out for silence: 7 of 720 timings at 2 Mbit/s, none of them among the 24 that were tested.
+A map entry that lost one field made it 2 of 240, and one of the 24. `nor_is_either_thrown_out_for_silence` has the old test's assertion, and is expected to fail.
+The test of lateness now has 96 timings, and passes up to four failovers if each comes at the same moment with lateness switched off.
 
 **With two servers and nodes on the sick one's host**, each server has nodes that are quick for it and slow for the other, and no third is there to ask. This was reasoned, not run.
 

@@ -408,16 +408,39 @@ fn a_server_with_a_narrow_link_leaves_although_the_nodes_are_30_ms_away() -> Ver
     })
 }
 
+/// Returns the run as it is after 15 s, or when a server was thrown out.
+fn on_equally_narrow_links(config: Config) -> Verdict<(Sim, Verdict)> {
+    let callers = [32, 128][config.seed as usize % 2];
+    let mut sim = busy(pair(config).0, Load { callers, ..heavy() })?;
+    allow_waits_but_no_failure(&mut sim);
+    sim.inject(&[S0, S1].map(|server| Narrow(server, Some(250_000))))?;
+    let verdict = sim.run_without_failover(ms(15_000));
+    Ok((sim, verdict))
+}
+
 #[test]
 fn two_servers_whose_links_are_equally_narrow_blame_nobody_for_lateness() -> Verdict {
-    for_each_timing(3 * TIMINGS, |config| {
-        let callers = [32, 128][config.seed as usize % 2];
-        let mut sim = busy(pair(config).0, Load { callers, ..heavy() })?;
-        allow_waits_but_no_failure(&mut sim);
-        sim.inject(&[S0, S1].map(|server| Narrow(server, Some(250_000))))?;
-        sim.run_without_failover(ms(15_000))?;
+    let silences = std::cell::Cell::new(0);
+    for_each_timing(12 * TIMINGS, |config| {
+        let (mut sim, verdict) = on_equally_narrow_links(config.clone())?;
+        if let Err(broken) = verdict {
+            let (unblamed, _) =
+                Guard::LatePartnerFails.without(|| on_equally_narrow_links(config))?;
+            if !broken.detail.contains("thrown out") || unblamed.now() != sim.now() {
+                return Err(broken);
+            }
+            silences.set(silences.get() + 1);
+        }
         sim.finish()
-    })
+    })?;
+    ensure(silences.get() <= 4, Progress, || format!("{silences:?} were thrown out for silence"))
+}
+
+/// A known issue: in one timing of a hundred, a queue holds the heartbeats up as long as a cut would.
+#[test]
+#[should_panic(expected = "a healthy server was thrown out")]
+fn nor_is_either_thrown_out_for_silence() {
+    for_each_timing(1000, |config| on_equally_narrow_links(config)?.1).unwrap();
 }
 
 /// A known issue: both copies of each write, and the echoes, go over links that are full already.
