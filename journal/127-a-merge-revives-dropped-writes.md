@@ -41,8 +41,7 @@ One order carries its results. `accept-loss` used to send three (`GiveUpHolders`
 A whole disk of an earlier term leaves one window: its successor answered reads behind its fence, and lost its disk before its mark was witnessed. The commands name those shards, and `declare-lost` needs its flag for them.
 An accepted loss clears the floor, so a repeated command would have taken any complete disk for whole. The rule also asks for `loss_accepted_below`.
 
-**What stayed.** The given-up range and banishment ([132](132-merging-every-holder.md), [134](134-second-loss.md)) keep a second loss from undoing the first. Deleting them would shorten the rule,
-but would bring back acknowledged writes that an operator has already written off, and that promise is not withdrawn. Its price stands: until a pair is in sync again, a second merge takes nothing in that range from a half-filled disk.
+The given-up range and banishment stayed at first, to keep a second loss from undoing the first. They erased surviving writes too, and [went](134-second-loss.md).
 
 ## A new primary stores its term first
 
@@ -66,4 +65,4 @@ Its checks excuse nothing beside a whole disk, and now require a lost retry's su
 - I had expected only writes with no answer at all to appear. The twelfth run brought back a write whose retry had been refused. The command says that too.
 - The further record shifts every seed. Seed 4000000983 then deleted a newcomer's files while the proposal that made it the mirror was on its way, and the primary's too. The shard rightly refused,
   but the simulated operator wrote off only one of the two. It now writes off both.
-- `random_moves_lose_a_last_copy_if_nobody_keeps_it` [had passed by one seed](465-a-half-open-connection-stalled-a-drain.md) in 3,000, and now found none. It stages its fault at 60 points of a move instead.
+- `random_moves_lose_a_last_copy_if_nobody_keeps_it` [had passed by one seed](465-a-half-open-connection-stalled-a-drain.md) in 3,000, and now found none. It stages its fault at 60 points of a move instead, as `a_move_loses_a_last_copy_if_nobody_keeps_it`.

@@ -32,6 +32,8 @@ start the lost server on an empty directory and use `accept-loss`.
 
 ## A holder that was given up
 
+Banishment and the given-up range have [since been deleted](134-second-loss.md), with their tests.
+
 It left no trace in the entry. If it was given the shard again before it had freed its old blocks, and a second loss was accepted before its resync ended, its writes came back.
 No range can tell its versions from those that were merged, so it must free them first.
 
