@@ -106,6 +106,11 @@ impl Callers {
         self.ends.len() as u64
     }
 
+    /// A call that is open while a loss is accepted need not find what was given up.
+    pub fn lower_floors(&mut self, latest: impl Fn(BlockAddr) -> Version) {
+        self.open.values_mut().for_each(|call| call.floor = call.floor.min(latest(call.addr)));
+    }
+
     pub fn blocks_called(&self) -> impl Iterator<Item = BlockAddr> {
         self.open.values().map(|call| call.addr)
     }

@@ -114,6 +114,7 @@ impl Sim {
         let is_at_risk = |addr| shards.contains(&map.locate(addr).shard);
         let keep = |addr| is_at_risk(addr).then(|| kept.get(&addr).copied().unwrap_or_default());
         self.world.history.roll_back(keep);
+        self.callers.lower_floors(|addr| self.world.history.latest(addr));
         for (addr, Cell { version, stamp, .. }) in good {
             self.world.history.keep_first_try(addr, version, stamp.unwrap_or(Stamp::ZEROS));
         }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use onecopy_node_rules::OpId;
 use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::LEASE;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::{self, *};
 use onecopy_sim::{Config, Done, Ending, Function, Host, Op, Sim, Verdict, ms, run_seed};
@@ -384,9 +385,11 @@ fn writes_from_further_away_than_a_turn_lasts_get_past_updates() -> Verdict {
 #[test]
 #[should_panic(expected = "a loop starved")]
 fn distant_loops_of_conditional_writes_all_win() {
-    let mut sim = distant(Config { nodes: 5, ..config() }, 200).unwrap();
-    let wins = repeat_calls(&mut sim, &[&[Op::Read][..]; 5]).unwrap();
-    assert!(wins.iter().all(|&wins| wins > 0), "a loop starved: {wins:?}");
+    for seed in 0..10 {
+        let mut sim = distant(Config { seed, nodes: 5, ..config() }, 200).unwrap();
+        let wins = repeat_calls(&mut sim, &[&[Op::Read][..]; 5]).unwrap();
+        assert!(wins.iter().all(|&wins| wins > 0), "a loop starved: {wins:?}");
+    }
 }
 
 #[test]
@@ -420,8 +423,9 @@ fn many_slow_updates_of_one_block_all_end_in_time() {
 
 #[test]
 fn a_distant_writer_that_freezes_in_its_longer_turn_costs_a_second_at_most() -> Verdict {
-    for frozen_after in (0..2000).step_by(200) {
-        let mut sim = calm(config())?;
+    let mut longest_turn = Duration::ZERO;
+    for (seed, frozen_after) in (0..300).map(|it| (it / 10, it % 10 * 200)) {
+        let mut sim = calm(Config { seed, ..config() })?;
         sim.inject(&[Delay(Host::Node(0), 200)])?;
         sim.call(0, BLOCK, Op::Write(Placement::Uncached))?;
         let began = sim.now();
@@ -431,8 +435,15 @@ fn a_distant_writer_that_freezes_in_its_longer_turn_costs_a_second_at_most() -> 
         }
         sim.inject(&[Freeze(Host::Node(0))])?;
         for _ in 0..4 {
-            assert!(time_writes(&mut sim, [(1, QUICK), (2, QUICK)])? < LONGEST_TURN + ms(100));
+            let dropped = sim.counters(0).dropped_writes;
+            let wait = time_writes(&mut sim, [(1, QUICK), (2, QUICK)])?;
+            // A write that was on its way is challenged, and holds its place for a lease.
+            match sim.counters(0).dropped_writes > dropped {
+                true => assert!(wait < LEASE + ms(100), "{wait:?}"),
+                false => longest_turn = longest_turn.max(wait),
+            }
         }
     }
+    assert!((2 * LOST_TURN..LONGEST_TURN + ms(100)).contains(&longest_turn), "{longest_turn:?}");
     Ok(())
 }
