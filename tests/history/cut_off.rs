@@ -1,5 +1,7 @@
 //! A server that reaches everything but the coordinators.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -17,9 +19,18 @@ fn routed_pair() -> (TestCluster, Route) {
 
 /// So many servers, and the route by which the last one reaches the coordinators.
 fn with_last_routed(servers: u32) -> (TestCluster, Route) {
+    with_last_routed_if(servers, || true)
+}
+
+fn with_last_routed_if(
+    servers: u32,
+    admits: impl Fn() -> bool + Clone + Send + 'static,
+) -> (TestCluster, Route) {
     let (mut cluster, last) = (TestCluster::start(servers), server(servers - 1));
     let (route, mut file) = (Route::new(), cluster.file().clone());
-    file.coordinators.iter_mut().for_each(|it| it.address = route.to(it.address.clone()));
+    file.coordinators
+        .iter_mut()
+        .for_each(|it| it.address = route.to_if(it.address.clone(), admits.clone()));
     let path = cluster.dir().join("routed.toml");
     file.save(&path).unwrap();
     cluster.set_cluster_file(last, path);
@@ -85,22 +96,23 @@ fn nor_does_it_count_on_the_copies_of_a_third_server_that_is_cut_from_the_coordi
 
 #[test]
 fn a_pair_goes_on_after_a_short_return_of_the_coordinators_that_one_server_missed() {
-    let (mut cluster, route) = routed_pair();
+    let is_cut = Arc::new(AtomicBool::new(false));
+    let refuses = Arc::clone(&is_cut);
+    let (mut cluster, route) = with_last_routed_if(2, move || !refuses.load(SeqCst));
     let options = Options { cache: 0, timeout: Duration::from_secs(3), ..Options::default() };
     let volume = Client::connect(cluster.file(), options).unwrap().volume("v").unwrap();
     let identity = cluster.data_dir(server(0)).join("identity.toml");
     let in_old_epoch = fs::read(&identity).unwrap();
     COORDINATORS.into_iter().for_each(|role| cluster.kill(role));
-    route.cut();
+    is_cut.store(true, SeqCst);
+    route.reset();
     COORDINATORS.into_iter().for_each(|role| cluster.restart(role).unwrap());
     eventually("server 0 is in the new epoch", || fs::read(&identity).unwrap() != in_old_epoch);
     cluster.freeze_together(COORDINATORS).unwrap();
 
     eventually("no shard answers", || BLOCKS.step_by(64).all(|it| volume.read(it).is_err()));
     COORDINATORS.into_iter().for_each(|role| cluster.thaw(role).unwrap());
-    let usual = cluster.file_path().to_owned();
-    cluster.set_cluster_file(server(1), usual);
-    cluster.restart(server(1)).unwrap();
+    is_cut.store(false, SeqCst);
     crate::common::assert_holds(&volume.with_timeout(PATIENCE), BLOCKS, 1);
 }
 

@@ -86,7 +86,9 @@ fn one_that_loses_the_cluster_stays_closed_through_a_restart() {
     (0..3).for_each(|id| cluster.kill(Role::Coordinator(id)));
     drop(pipe);
     // Its last writes fail, or else the step that ends it.
-    assert_fails(&import.wait_with_output().unwrap(), "import");
+    let output = import.wait_with_output().unwrap();
+    let has_written = !String::from_utf8_lossy(&output.stderr).contains("was not imported");
+    assert_fails(&output, if has_written { "has not finished" } else { "was not imported" });
     (0..2).for_each(|id| cluster.kill(server(id)));
     cluster.start_all().unwrap();
     cluster.settle();
