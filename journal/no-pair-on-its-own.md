@@ -59,7 +59,7 @@ But `declare-lost` refused a newcomer with no shard yet, and left an absent serv
 
 **Left open.** The backup shows a server alone, and it has heard of no later change. For example, it was cut off just as it proposed its partner, and has restarted since.
 It serves old blocks. Its disk and the coordinators' are then the same as after a power cut with the partner dead all along, where P2 says that it must serve.
-A note on its disk before each such proposal would narrow that, and was not tried. `a_restarted_server_that_a_backup_shows_alone_serves_nothing_old` is expected to fail.
+[A note on its disk](166-a-disk-names-its-nominees.md) before each such proposal has since closed that.
 
 ## What went, and what had to stay
 

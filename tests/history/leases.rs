@@ -99,6 +99,33 @@ fn a_pair_that_is_cut_off_with_its_node_answers_nothing_once_both_are_declared_l
     }
 }
 
+/// A known issue: a node takes its server's word for the coordinators' lease.
+#[cfg(debug_assertions)]
+#[test]
+#[should_panic(expected = "it believes a revoked key")]
+fn a_node_that_hears_only_a_revoked_server_refuses_it() {
+    let mut cluster = filled(TestCluster::start(2));
+    let (route, mut rack) = (Route::new(), cluster.file().clone());
+    rack.coordinators.iter_mut().for_each(|it| it.address = route.to(it.address.clone()));
+    cluster.kill(server(1));
+    // As whoever has its key can, it serves with no lease.
+    let guard = onecopy_protocol::guard::Guard::PrimaryNeedsMajority;
+    let (stop, thief) = crate::restored::run_mirror(&cluster, rack.clone(), Some(guard));
+    cluster.settle();
+    cluster.kill(server(0));
+    write(&cluster, "v", 2);
+    let (_node, inside) = reader(&rack, 2);
+
+    route.cut();
+    let serial = cluster.file().credential_of(server(1)).unwrap().serial();
+    Control::new(cluster.file()).revoke(serial).unwrap();
+    thread::sleep(LEASE * 4);
+    let is_believed = inside.read(1).is_ok();
+    drop(stop);
+    thief.join().unwrap().unwrap();
+    assert!(!is_believed, "it believes a revoked key");
+}
+
 /// The longest waits of a node that reads and writes throughout some work.
 #[derive(Debug)]
 struct Waits {

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use onecopy_client::{Client, Options};
 use onecopy_cluster::Address;
+use onecopy_inspect::status;
 use onecopy_launch::{Spec, Threads};
 
 use crate::common::{TestCluster, eventually, server};
 use crate::restored::Route;
-use crate::{BLOCKS, COORDINATORS, copy, expect, filled, swap_disk, write};
+use crate::{BLOCKS, COORDINATORS, copy, expect, filled, kill_all, swap_disk, write};
 
 /// Lets server 1 come back, and sees that it asks for its partner and answers no read.
 fn expect_it_to_wait(cluster: &mut TestCluster, come_back: impl FnOnce(&TestCluster)) {
@@ -154,4 +155,34 @@ fn or_is_declared_lost() {
     let cluster = waiting_after_a_plain_restart();
     cluster.onecopy("declare-lost 0 --yes").ok();
     expect(&cluster, "v", 1);
+}
+
+/// What server 1 and the coordinators hold is the same as if server 0 had joined, led and been forgotten.
+#[test]
+fn a_restarted_server_waits_for_the_partner_that_it_had_proposed() {
+    let mut cluster = filled(TestCluster::start(2));
+    let mut file = cluster.file().clone();
+    file.resync_rate = 256 << 10;
+    kill_all(&mut cluster);
+    cluster.set_file(file).unwrap();
+    cluster.start_all().unwrap();
+    cluster.settle();
+    cluster.kill(server(0));
+    write(&cluster, "v", 2);
+    cluster.restart(server(0)).unwrap();
+    eventually("a resync runs", || !status(cluster.file()).resyncs.is_empty());
+    COORDINATORS.into_iter().for_each(|role| cluster.kill(role));
+    eventually("it has ended", || status(cluster.file()).resyncs.is_empty());
+    cluster.terminate(server(1)).unwrap();
+    cluster.kill(server(0));
+
+    cluster.restart(server(1)).unwrap();
+    COORDINATORS.into_iter().for_each(|role| cluster.restart(role).unwrap());
+    let volume = cluster.client(0).volume("v").unwrap().with_timeout(Duration::from_secs(5));
+    assert!(volume.read_many(BLOCKS).is_err(), "it went on alone");
+    eventually("server 1 says why it waits", || {
+        fs::read_to_string(cluster.log_path(server(1))).unwrap().contains("declare-lost 0`")
+    });
+    cluster.onecopy("declare-lost 0 --yes").ok();
+    expect(&cluster, "v", 2);
 }

@@ -95,7 +95,15 @@ impl Catalog {
             Entry::Mark { shard, state, gaps, gone } => {
                 let known = self.states.entry(shard.id()).or_default();
                 *known = state.on_top_of(std::mem::take(&mut known.receipts), &gone);
-                known.receipts.gaps = gaps.into();
+                (known.receipts.gaps, known.receipts.nominees) = (gaps.into(), Default::default());
+            }
+            Entry::WithNominees { shard, state, gaps, gone, nominees } => {
+                let known = self.states.entry(shard.id()).or_default();
+                *known = match gone {
+                    Some(gone) => state.on_top_of(std::mem::take(&mut known.receipts), &gone),
+                    None => (*state).into(),
+                };
+                (known.receipts.gaps, known.receipts.nominees) = (gaps.into(), (*nominees).into());
             }
             Entry::Stripe { shard, first, mut places } => {
                 self.index.swap(shard.id(), BlockAddr(first), &mut places);

@@ -92,6 +92,8 @@ pub enum Guard {
     DropMirrorInMap,
     /// 14: a server drops no partner that has not answered it in the coordinators' epoch.
     DroppedPartnerKnewEpoch,
+    /// 14: a primary proposes a new mirror only once its own disk says so.
+    NomineeIsDurable,
     /// 14: a server that hears nobody gives no silent partner up.
     DeafServerProposesNothing,
     /// 14: one whose nodes echo no block waits for its partner to go first.

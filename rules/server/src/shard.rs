@@ -9,6 +9,7 @@ use onecopy_wire::peer::{ReportedRole, ShardBeat, ToMirror};
 use onecopy_wire::session::{Failure, Reply, Request};
 use onecopy_wire::{Member, NodeId, ServerId, Term, Time, Version};
 
+use crate::disk::Ticket;
 use crate::lane::host::Cx;
 use crate::mirror::{Inherited, Mirror};
 use crate::primary::Primary;
@@ -45,6 +46,8 @@ pub(crate) struct Shard {
     pub was_paired: bool,
     /// When the members were last proposed, at the present revision.
     proposed: Option<Time>,
+    /// The record of a nominee, until it is durable.
+    pub nomination: Option<Ticket>,
 }
 
 impl Shard {
@@ -61,6 +64,7 @@ impl Shard {
             node_reports: NodeReports::default(),
             was_paired: false,
             proposed: None,
+            nomination: None,
         }
     }
 
@@ -214,7 +218,10 @@ impl Shard {
             }
         };
         let change = change.filter(|&it| cx.may_propose(&self.entry, it))?;
-        if self.defers(cx) != Some(false) || self.awaits_partner(cx, change) {
+        if self.defers(cx) != Some(false)
+            || self.awaits_partner(cx, change)
+            || self.awaits_nomination(cx, change)
+        {
             return None;
         }
         let change = self.floor_before(cx, change).map_or(change, Change::Floor);
@@ -342,6 +349,9 @@ impl Shard {
     }
 
     pub fn on_durable(&mut self, cx: &mut Cx<'_>) {
+        if self.nomination.take_if(|it| cx.is_durable(*it)).is_some() {
+            cx.host.review_due = true;
+        }
         match &mut self.role {
             Role::Primary(primary) => primary.on_durable(cx),
             Role::Mirror(mirror) => mirror.on_durable(cx),

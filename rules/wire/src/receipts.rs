@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::gaps::Gaps;
+use crate::nominees::Nominees;
 use crate::{BlockAddr, Checksum, NodeId, Version, checksum};
 
 /// Names a write across its retries.
@@ -74,21 +75,25 @@ pub struct Writer {
 
 /// One shard's receipts. Bounded: the writer that has been silent longest is forgotten first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "(BTreeMap<NodeId, Writer>, Version, Gaps)")]
+#[serde(from = "(BTreeMap<NodeId, Writer>, Version, Gaps, Nominees)")]
 pub struct Receipts {
     writers: BTreeMap<NodeId, Writer>,
     /// The highest version among forgotten receipts.
     forgotten: Version,
     /// The versions that no write was given. They belong to the history, so a resync takes them along.
     pub gaps: Gaps,
+    /// The last that a primary of this history proposed.
+    pub nominees: Nominees,
     /// How many all the writers have.
     #[serde(skip_serializing)]
     total: usize,
 }
 
-impl From<(BTreeMap<NodeId, Writer>, Version, Gaps)> for Receipts {
-    fn from((writers, forgotten, gaps): (BTreeMap<NodeId, Writer>, Version, Gaps)) -> Self {
-        Self { gaps, ..Self::from_parts(writers, forgotten) }
+impl From<(BTreeMap<NodeId, Writer>, Version, Gaps, Nominees)> for Receipts {
+    fn from(
+        (writers, forgotten, gaps, nominees): (BTreeMap<NodeId, Writer>, Version, Gaps, Nominees),
+    ) -> Self {
+        Self { gaps, nominees, ..Self::from_parts(writers, forgotten) }
     }
 }
 
@@ -116,7 +121,7 @@ impl Receipts {
     /// The reverse of [`Self::parts`].
     pub fn from_parts(writers: BTreeMap<NodeId, Writer>, forgotten: Version) -> Self {
         let total = writers.values().map(|writer| writer.unconfirmed.len()).sum();
-        Self { writers, forgotten, gaps: Gaps::default(), total }
+        Self { writers, forgotten, total, ..Self::default() }
     }
 
     /// Records that `id` was ordered at `version`.

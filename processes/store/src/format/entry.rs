@@ -5,7 +5,7 @@ use onecopy_wire::ShardId;
 use onecopy_wire::receipts::Receipts;
 use serde::{Deserialize, Serialize};
 
-use super::{Place, StoredGaps, StoredState, StoredWrite};
+use super::{Place, StoredGaps, StoredNominees, StoredState, StoredWrite};
 use crate::error::Unusable;
 
 /// A shard's index among the cluster's first count of shards, doubled `splits` times.
@@ -117,15 +117,19 @@ pub enum Entry {
         gaps: StoredGaps,
         gone: Vec<u64>,
     },
+    /// The same for a shard that has nominees. Without `gone` it is the whole state.
+    WithNominees {
+        shard: ShardKey,
+        state: Box<StoredState>,
+        gaps: StoredGaps,
+        gone: Option<Vec<u64>>,
+        nominees: Box<StoredNominees>,
+    },
 }
 
 impl Entry {
     pub fn state(shard: ShardId, state: &ShardState) -> Self {
-        let (shard, gaps, state) = (shard.into(), &state.receipts.gaps, Box::new(state.into()));
-        match *gaps == Default::default() {
-            true => Self::State { shard, state },
-            false => Self::StateWithGaps { shard, state, gaps: gaps.into() },
-        }
+        Self::shortest(shard, state.into(), &state.receipts, None)
     }
 
     /// Leads to `state` from the one before, which had the `earlier` receipts, or else the same.
@@ -136,11 +140,26 @@ impl Entry {
             return Self::state(shard, state);
         }
         let gone = before.into_iter().flatten().filter(|(node, _)| !writers.contains_key(node));
-        Self::Mark {
-            shard: shard.into(),
-            state: Box::new(StoredState::with_writers(state, is_new)),
-            gaps: (&state.receipts.gaps).into(),
-            gone: gone.map(|(node, _)| node.0).collect(),
+        let gone = Some(gone.map(|(node, _)| node.0).collect());
+        Self::shortest(shard, StoredState::with_writers(state, is_new), &state.receipts, gone)
+    }
+
+    /// The kind that has just the fields that these need.
+    fn shortest(
+        shard: ShardId,
+        state: StoredState,
+        receipts: &Receipts,
+        gone: Option<Vec<u64>>,
+    ) -> Self {
+        let (shard, state, gaps) = (shard.into(), Box::new(state), (&receipts.gaps).into());
+        if receipts.nominees != Default::default() {
+            let nominees = Box::new((&receipts.nominees).into());
+            return Self::WithNominees { shard, state, gaps, gone, nominees };
+        }
+        match gone {
+            Some(gone) => Self::Mark { shard, state, gaps, gone },
+            None if receipts.gaps == Default::default() => Self::State { shard, state },
+            None => Self::StateWithGaps { shard, state, gaps },
         }
     }
 
@@ -150,6 +169,7 @@ impl Entry {
             | Self::State { shard, .. }
             | Self::StateWithGaps { shard, .. }
             | Self::Mark { shard, .. }
+            | Self::WithNominees { shard, .. }
             | Self::Stripe { shard, .. }
             | Self::Committed { shard, .. }
             | Self::Replaced { shard, .. }
@@ -165,7 +185,7 @@ impl Entry {
     /// Whether it uses a field that this build always leaves at zero, and so would misread.
     fn is_from_later_build(&self) -> bool {
         self.shard().is_some_and(|shard| shard.splits != 0)
-            || matches!(self, Self::State { state, .. } | Self::StateWithGaps { state, .. } | Self::Mark { state, .. } if state.forgotten_blocks != 0)
+            || matches!(self, Self::State { state, .. } | Self::StateWithGaps { state, .. } | Self::Mark { state, .. } | Self::WithNominees { state, .. } if state.forgotten_blocks != 0)
     }
 }
 

@@ -15,12 +15,12 @@ pub use page::{EARLIER, Lead, PAGE_MAGIC, PAGES_AHEAD, Page, PageRef, Position};
 pub use place::{Body, Location, Place, Sum};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-pub use state::{StoredGaps, StoredState, StoredWrite};
+pub use state::{StoredGaps, StoredNominees, StoredState, StoredWrite};
 
 use crate::device::{Buffer, Slot};
 
-/// Format 2 has the same layout, with fewer kinds of entry. Its heads and pages are read as they are.
-pub const FORMAT_VERSION: u32 = 3;
+/// Formats 2 and 3 have the same layout, with fewer kinds of entry. Their heads and pages are read as they are.
+pub const FORMAT_VERSION: u32 = 4;
 /// How many bytes of the journal a page holds. A head holds fewer.
 pub const PAGE_BYTES: usize = TRAILER - PAYLOAD;
 pub const STRIPE: usize = STRIPE_BLOCKS as usize;

@@ -2,8 +2,9 @@
 
 use onecopy_server_rules::disk::ShardState;
 use onecopy_wire::gaps::Gaps;
+use onecopy_wire::nominees::Nominees;
 use onecopy_wire::receipts::{Fingerprint, Receipt, Receipts, WriteId, Writer};
-use onecopy_wire::{NodeId, Term, Version};
+use onecopy_wire::{NodeId, ServerId, Term, Version};
 use serde::{Deserialize, Serialize};
 
 /// What a write adds to its shard's receipts.
@@ -59,6 +60,25 @@ impl From<StoredGaps> for Gaps {
     fn from(StoredGaps { between, lost }: StoredGaps) -> Self {
         let between = between.into_iter().map(|(from, to)| (Version(from), Version(to))).collect();
         Self { between, lost: Version(lost) }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StoredNominees {
+    revision: u64,
+    epoch: u64,
+    servers: Vec<u32>,
+}
+
+impl From<&Nominees> for StoredNominees {
+    fn from(&Nominees { revision, epoch, ref servers }: &Nominees) -> Self {
+        Self { revision, epoch, servers: servers.iter().map(|it| it.0).collect() }
+    }
+}
+
+impl From<StoredNominees> for Nominees {
+    fn from(StoredNominees { revision, epoch, servers }: StoredNominees) -> Self {
+        Self { revision, epoch, servers: servers.into_iter().map(ServerId).collect() }
     }
 }
 

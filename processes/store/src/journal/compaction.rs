@@ -183,7 +183,9 @@ impl Compaction {
     pub fn add_preamble(&mut self, entry: &Entry, journal: &mut Journal, space: &mut Space) {
         let bytes = journal.add_entry(entry, space) as u64;
         match entry {
-            Entry::State { .. } | Entry::StateWithGaps { .. } => self.has_states = true,
+            Entry::State { .. } | Entry::StateWithGaps { .. } | Entry::WithNominees { .. } => {
+                self.has_states = true
+            }
             _ => self.preamble_bytes += bytes,
         }
     }

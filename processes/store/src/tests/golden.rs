@@ -2,9 +2,10 @@
 //! format 1 are in `sample.rs`.
 
 use onecopy_server_rules::disk::{Cause, Disk, Flaw, ShardState};
+use onecopy_wire::nominees::Nominees;
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::WriteId;
-use onecopy_wire::{NodeId, ShardId, Term, Version, VolumeId, checksum};
+use onecopy_wire::{NodeId, ServerId, ShardId, Term, Version, VolumeId, checksum};
 
 use super::driver::{Driver, block};
 use super::medium::{Image, Medium};
@@ -37,7 +38,7 @@ fn a_known_history_gives_known_bytes() {
     store.close().unwrap();
     let image: Vec<u8> = medium.image().durable.values().flat_map(|buffer| buffer.0).collect();
     let hint = "if older files no longer open, raise FORMAT_VERSION and update docs/disk-format.md";
-    assert_eq!(checksum(&image).0, 0x594b4c7e2ac547c9, "{hint}");
+    assert_eq!(checksum(&image).0, 0x6e12eb9cc954f66e, "{hint}");
     assert_eq!(postcard::to_stdvec(&Entry::Salvaged(true)).unwrap(), [5, 1]);
     assert_eq!(postcard::to_stdvec(&Entry::Rereading(true)).unwrap(), [7, 1]);
     assert_eq!(postcard::to_stdvec(&Entry::Barriers).unwrap(), [10]);
@@ -69,6 +70,9 @@ fn a_known_history_gives_known_bytes() {
     earlier.record(id(7), Version(2));
     let mark = postcard::to_stdvec(&Entry::mark(ShardId(2), &state, Some(&earlier))).unwrap();
     assert_eq!(mark, [12, 2, 0, 1, 9, 1, 0, 0, 0, 1, 0, 9, 4, 1, 7]);
+    state.receipts.nominees = Nominees { revision: 5, epoch: 8, servers: vec![ServerId(3)] };
+    let mark = postcard::to_stdvec(&Entry::mark(ShardId(2), &state, Some(&earlier))).unwrap();
+    assert_eq!(mark, [13, 2, 0, 1, 9, 1, 0, 0, 0, 1, 0, 9, 4, 1, 1, 7, 5, 8, 1, 3]);
     let write =
         Entry::Block { shard, addr: 3, place: Place::ERASED, write: None, replaced: Some(place) };
     assert_eq!(postcard::to_stdvec(&write).unwrap(), [0, 2, 0, 3, 1, 0, 1, 2, 5]);

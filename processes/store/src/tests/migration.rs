@@ -14,7 +14,7 @@ use super::model::{Model, SHARDS, bytes, shards};
 use super::sample::{self, KILLED_CHANGES, TIERS_CHANGES};
 use super::tier_rig::Rig;
 use crate::device::{FILE_NAME, Slot};
-use crate::format::{HEAD_MAGIC, PAGE_MAGIC, claimed_format, is_head_slot};
+use crate::format::{FORMAT_VERSION, HEAD_MAGIC, PAGE_MAGIC, claimed_format, is_head_slot};
 use crate::{DISK_DIR, StoreError, Target, TierOptions, Tiers};
 
 fn unconfirmed(disk: &dyn Disk) -> u64 {
@@ -34,7 +34,9 @@ fn written_last(image: &Image) -> Slot {
 
 /// As release 0.2.0 decides it, and the builds that read no format after 2.
 fn is_refused_as_newer(image: &Image) -> bool {
-    [0, 1].iter().any(|slot| claimed_format(&image.durable[slot], HEAD_MAGIC) == Some(3))
+    [0, 1]
+        .iter()
+        .any(|slot| claimed_format(&image.durable[slot], HEAD_MAGIC) == Some(FORMAT_VERSION))
 }
 
 #[test]

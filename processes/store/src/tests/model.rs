@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 
 use onecopy_server_rules::disk::{Disk, ShardState, Stored};
 use onecopy_wire::block::{REGIONS, mix};
+use onecopy_wire::nominees::Nominees;
 use onecopy_wire::peer::Record;
-use onecopy_wire::receipts::{Fingerprint, WriteId};
+use onecopy_wire::receipts::{Fingerprint, Receipts, WriteId};
 use onecopy_wire::{
-    BLOCK_SIZE, Block, BlockAddr, Content, NodeId, ShardId, Term, Version, VolumeId, crc32c,
+    BLOCK_SIZE, Block, BlockAddr, Content, NodeId, ServerId, ShardId, Term, Version, VolumeId,
+    crc32c,
 };
 
 use super::keeping::Keeping;
@@ -68,7 +70,14 @@ impl Change {
                 Some(then(addr.shard(SHARDS), &record))
             }
             Self::Mark(shard, position, complete) => {
-                let receipts = position.0.is_multiple_of(4).then(Default::default);
+                let receipts = position.0.is_multiple_of(4).then(|| {
+                    let mut receipts = Receipts::default();
+                    if position.0.is_multiple_of(8) {
+                        receipts.nominees =
+                            Nominees { revision: position.0, epoch: 1, servers: vec![ServerId(2)] };
+                    }
+                    receipts
+                });
                 Some(then(
                     shard,
                     &Record::Mark { position, term: Term(position.0 / 3), complete, receipts },

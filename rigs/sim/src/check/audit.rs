@@ -179,7 +179,10 @@ impl Sim {
             let live = live.map(|(&addr, cell)| {
                 (addr, cell.version, cell.stamp.filter(|_| !lost.contains(&addr)))
             });
-            (&image.state, live.collect::<Vec<_>>())
+            // Only the primary notes them.
+            let mut state = image.state.clone();
+            state.receipts.nominees = Default::default();
+            (state, live.collect::<Vec<_>>())
         });
         ensure(first == second, Promise::Saved, || {
             format!("the mirrors of shard {shard} differ: {first:?} against {second:?}")

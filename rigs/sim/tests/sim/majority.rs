@@ -282,11 +282,70 @@ fn one_that_dies_a_heartbeat_later_is_not() -> Verdict {
     Ok(())
 }
 
-// A known issue: all that knew of the partner's return is down, restarted or set back.
+#[test]
+fn a_restarted_server_that_a_backup_shows_alone_serves_nothing_old() {
+    needs(Guard::DroppedPartnerKnewEpoch, Fresh, || {
+        let mut sim = unaware_of_its_mirror()?;
+        sim.inject(&[PowerCut(S0), Start(S0)])?;
+        expect_it_to_wait(&mut sim, S1, S0)
+    });
+}
+
+#[test]
+fn nor_does_one_whose_disk_was_slow_to_note_its_nominee() {
+    needs(Guard::NomineeIsDurable, Fresh, || {
+        let mut sim = alone()?;
+        sim.inject(&[BackUpMap, Isolate(N0), Detour(S0, 100), StallSyncs(0), Start(S1)])?;
+        if !sim.run_until(ms(1500), |sim| sim.is_proposing(0))? {
+            sim.inject(&[ResumeDisk(0)])?;
+            sim.run_to(|sim| sim.is_proposing(0))?;
+        }
+        sim.inject(&[Isolate(S0), BackUp(0), OldDisk(0), ResumeDisk(0), Start(S0)])?;
+        expect_it_to_wait(&mut sim, S1, S0)
+    });
+}
+
+/// Both servers lose their power as server 0 proposes server 1, and the coordinators never get that.
+fn with_a_lost_nomination(outage: Fault) -> Verdict<Sim> {
+    let mut sim = alone()?;
+    sim.inject(&[Detour(S0, 100), Start(S1)])?;
+    sim.run_to(|sim| sim.is_proposing(0))?;
+    sim.inject(&[outage, PowerCut(S0), PowerCut(S1), Detour(S0, 0)])?;
+    sim.run_for(ms(1000))?;
+    sim.inject(&[Start(Host::Coordinators), Start(S0)])?;
+    sim.run_for(ms(5000))?;
+    assert_eq!(sim.in_sync(), [S0]);
+    Ok(sim)
+}
+
+#[test]
+fn a_nominee_is_awaited_after_a_power_cut_until_it_is_back_or_lost() -> Verdict {
+    for end in [Start(S1), DeclareLost(1)] {
+        let mut sim = with_a_lost_nomination(PowerCut(Host::Coordinators))?;
+        assert_ne!(sim.duty(0), Duty::Serving);
+        let began = sim.now();
+        sim.inject(&[end])?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        assert!(sim.now() - began < ms(5000));
+        sim.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn it_is_not_awaited_if_the_coordinators_have_run_on() -> Verdict {
+    let mut sim = with_a_lost_nomination(Crash(Host::Coordinators))?;
+    sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.finish()
+}
+
+// A known issue: all that knew of the operator's order is down or set back.
 #[test]
 #[should_panic(expected = "promise: Fresh")]
-fn a_restarted_server_that_a_backup_shows_alone_serves_nothing_old() {
-    let mut sim = unaware_of_its_mirror().unwrap();
-    sim.inject(&[PowerCut(S0), Start(S0)]).unwrap();
+fn a_server_that_was_given_up_serves_nothing_under_a_backup_from_before_that() {
+    let mut sim = alone().unwrap();
+    sim.inject(&[BackUpMap, Isolate(N0), Isolate(S0), Start(S1)]).unwrap();
+    sim.run_for(ms(1000)).unwrap();
+    sim.inject(&[WriteOffUnseen(0)]).unwrap();
     expect_it_to_wait(&mut sim, S1, S0).unwrap();
 }

@@ -7,6 +7,7 @@
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::ServerId;
 use onecopy_wire::map::Change;
+use onecopy_wire::nominees::Nominees;
 
 use crate::lane::host::Cx;
 use crate::shard::Shard;
@@ -26,7 +27,7 @@ impl Shard {
     pub(crate) fn awaits_partner(&self, cx: &mut Cx<'_>, change: Change) -> bool {
         let (shard, epoch) = (self.entry.shard, Some(cx.host.epoch));
         let is_unheard = |&id: &ServerId| cx.host.partners.of(shard, id).epoch != epoch;
-        let unheard = self.may_have_led().filter(|&id| change.leaves_out(id)).find(is_unheard);
+        let unheard = self.may_have_led(cx).filter(|&id| change.leaves_out(id)).find(is_unheard);
         let Some(id) = unheard.filter(|_| Guard::DroppedPartnerKnewEpoch.holds()) else {
             return false;
         };
@@ -39,9 +40,37 @@ impl Shard {
         true
     }
 
-    /// The members, and those that this server has proposed as such.
-    fn may_have_led(&self) -> impl Iterator<Item = ServerId> {
-        let proposed = self.primary().into_iter().flat_map(|it| it.proposed_followers());
-        self.entry.in_sync().map(|it| it.server).chain(proposed)
+    /// The members, and those that this server proposed as such to coordinators of another epoch.
+    fn may_have_led(&self, cx: &Cx<'_>) -> impl Iterator<Item = ServerId> {
+        let in_doubt = self.nominees(cx).filter(|it| it.epoch != cx.host.epoch.id);
+        let proposed = in_doubt.into_iter().flat_map(|it| it.servers.iter().copied());
+        self.entry
+            .in_sync()
+            .map(|it| it.server)
+            .chain(proposed.filter(|&id| self.entry.involves(id)))
+    }
+
+    /// Whether `change` must wait, as it names a new mirror that a restart would not yet remember.
+    pub(crate) fn awaits_nomination(&mut self, cx: &mut Cx<'_>, change: Change) -> bool {
+        let Change::Members { mirror: Some(mirror), .. } = change else { return false };
+        if self.entry.has_in_sync(mirror.server) {
+            return false;
+        }
+        let (shard, revision, epoch) = (self.entry.shard, self.entry.revision, cx.host.epoch.id);
+        let none = Nominees { revision, epoch, servers: Vec::new() };
+        let mut nominees = self.nominees(cx).cloned().unwrap_or(none);
+        if !nominees.servers.contains(&mirror.server) {
+            nominees.servers.push(mirror.server);
+            let state = cx.disk.state(shard);
+            let mut receipts = state.receipts.clone();
+            receipts.nominees = nominees;
+            self.nomination = Some(cx.stage(shard, &state.mark_with(receipts)));
+        }
+        self.nomination.is_some() && Guard::NomineeIsDurable.holds()
+    }
+
+    fn nominees<'a>(&self, cx: &'a Cx<'_>) -> Option<&'a Nominees> {
+        let nominees = &cx.disk.state(self.entry.shard).receipts.nominees;
+        Some(nominees).filter(|it| it.revision == self.entry.revision)
     }
 }

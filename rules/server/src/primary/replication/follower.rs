@@ -74,12 +74,6 @@ impl Primary {
         self.followers.iter().any(|follower| follower.member == member)
     }
 
-    /// Those that the map may have in sync, though this server has not heard so.
-    pub fn proposed_followers(&self) -> impl Iterator<Item = ServerId> {
-        let proposed = self.followers.iter().filter(|it| it.may_be_in_map() && !it.is_in_sync());
-        proposed.map(|it| it.member.server)
-    }
-
     pub(in crate::primary) fn follower(&mut self, server: ServerId) -> Option<&mut Follower> {
         self.followers.iter_mut().find(|follower| follower.member.server == server)
     }

@@ -1,0 +1,49 @@
+# 166: a primary's disk names the mirror that it proposes
+
+**The problem.** [Epochs](no-pair-on-its-own.md#epochs) left a case open. A lone primary proposes its partner, and is cut off. The proposal commits, and the partner leads and writes.
+Then the coordinators go back to a backup, the partner is down, and the old primary restarts. It had kept the proposal only in memory, so it served old blocks.
+It need not even miss the answer: `map.seen` is not synced for a change of members, so a power cut can take that away.
+
+**The rule.** Before a primary proposes a new mirror, its disk has that **nominee**, with the entry's revision and the epoch. At that revision and in any other epoch, the nominee counts as a member:
+it is not dropped until it has answered, or is declared lost. That replaces the list in memory. In the same epoch the coordinators cannot have gone back, so nothing waits.
+
+| option | why it lost |
+|---|---|
+| A new mirror takes nothing over until its primary has stored that it is in sync | A primary that dies just then is not failed over, with the coordinators well. That breaks P6. |
+| A lone server waits for its partner in every new epoch | Every power cut of a degraded cluster would need an operator. That breaks P2. |
+| Sync `map.seen` before proposing | A backup from between that sync and the commit still passes. |
+| The hosts' notes | They are not synced, and go back with a host. |
+| The revision alone, with no names | A server whose dead partner is being replaced would wait for the dead one. |
+| A file beside the store | It needs its own thread, tickets and simulator model. A mark has them all. |
+
+None of those was built.
+
+**Cost.** One more commit of the store at the end of each resync, and a new kind of entry, which makes the store's format 4. If all the coordinators restart between that commit and
+the proposal's, and the nominee stays down, its shard waits for it or for `declare-lost`.
+
+**Tests.** `NomineeIsDurable` and the scenarios beside it in the simulator's `majority.rs`, and `a_restarted_server_waits_for_the_partner_that_it_had_proposed` on real processes.
+
+## What no rule can close
+
+A shard now leaves a lone primary without its disk's knowledge only by an operator's order. Take two runs in which server 0 is alone, and is cut off.
+
+1. The coordinators lose their power, and restart. Server 1 is dead throughout.
+2. An operator gives server 0 up, and server 1 leads and writes. Server 1 and its nodes die. The coordinators, with their hosts' notes, go back to before the order.
+
+When the cut ends, every process that runs and every disk that it can read is the same in both. P2 and S1 say that the first must serve, so the second does.
+`a_server_that_was_given_up_serves_nothing_under_a_backup_from_before_that` is expected to fail. The same argument holds if server 0's disk goes back with the coordinators.
+
+**Not proved, and not tested.** The wait ends at the entry's next revision, which is how `declare-lost` ends it. A move that the set-back coordinators plan also raises that, after `drain`,
+`add-server` or `remirror_after`. Telling them apart needs a field in the entry, and a way to hear a server that is no longer a peer.
+
+## What the changed timing exposed
+
+The extra commit shifts the simulator's dice, and four tests failed. Three were run on 40 seeds, with and without it.
+
+| test | seeds that fail, without and with | cause |
+|---|--:|---|
+| a frozen writer costs a second at most | 12, 11 | Its write was on its way, and was challenged. That holds the block for a lease, by design, and the manual had left it out. |
+| distant loops starve, an expected failure | 12, 8 | They do not starve in every timing. |
+| a hot row starves nobody | 1, 1 | Two slow commits in a row took 22 ms, for a limit of 20. |
+
+Each now runs many seeds. The fourth reported an old read after an accepted loss. That read had begun 0.2 ms before the order, and the checker still demanded the write that was given up.
