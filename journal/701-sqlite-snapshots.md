@@ -55,3 +55,4 @@ Each overwritten block is written once more, and the ring takes up to 256 MiB of
 The wait now applies only where SQLite may be committing, and those tests' workloads are unchanged.
 
 **Left.** `.dump` exits 0 when it cannot read at all, as it does on a file: a wrong name, a revoked credential, a damaged block, or an earlier transaction that has lost its snapshot.
+[A later change](701-callers-that-pass-over-errors.md) closes that.

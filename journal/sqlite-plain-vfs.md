@@ -31,7 +31,7 @@ These were judged from SQLite's source, and not built, except where a trial is n
 ## What it costs
 
 - Programs that attach `:memory:`, a writable file or a second volume need a second connection or a temporary table.
-- `PRAGMA page_count` is refused inside a transaction, which will stop some innocent programs. `SELECT * FROM pragma_page_count` works.
+- `PRAGMA page_count` is refused inside a transaction, which will stop some innocent programs. [A later change](701-callers-that-pass-over-errors.md) lifts that.
 - A wrong URI shows at the first statement. With the cluster down, the open and that statement each wait 10 s.
 - Three things still reach past the VFS, none of which displaces a hook: that limit, the expiry after a lost lock, and the interrupt of a [check](168-a-check-reported-failed-reads.md).
 - After a commit fails in a full-text table, statements can fail until the transaction that SQLite has kept is ended. A table made meanwhile is "no such table" until then.
