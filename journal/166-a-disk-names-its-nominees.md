@@ -4,7 +4,7 @@
 Then the coordinators go back to a backup, the partner is down, and the old primary restarts. It had kept the proposal only in memory, so it served old blocks.
 It need not even miss the answer: `map.seen` is not synced for a change of members, so a power cut can take that away.
 
-**The rule.** Before a primary proposes a new mirror, its disk has that **nominee**, with the entry's revision and the epoch. At that revision and in any other epoch, the nominee counts as a member:
+**The rule** (cb04a597). Before a primary proposes a new mirror, its disk has that **nominee**, with the entry's revision and the epoch. At that revision and in any other epoch, the nominee counts as a member:
 it is not dropped until it has answered, or is declared lost. That replaces the list in memory. In the same epoch the coordinators cannot have gone back, so nothing waits.
 
 | option | why it lost |
