@@ -43,10 +43,10 @@ pub enum StoreError {
     )]
     DiskBehindFlash { path: PathBuf },
     #[error(
-        "the last commit that release 0.2.0 made in {path} does not read back, so the file was not \
-         converted or changed. If the power failed, that commit was never acknowledged: run \
-         0.2.0's `onecopy server` on this directory for a moment, which drops it, and start again. \
-         Otherwise, or if this message returns, the disk has failed: {SET_ASIDE}"
+        "the last commit that an earlier release made in {path} does not read back, so the file \
+         was not converted or changed. If the power failed, that commit was never acknowledged: run \
+         that release's `onecopy server` on this directory for a moment, which drops it, and start \
+         again. Otherwise, or if this message returns, the disk has failed: {SET_ASIDE}"
     )]
     BadLastCommit { path: PathBuf },
     #[error("cannot write or sync {path}: {cause}; check the disk before starting again")]
@@ -62,7 +62,7 @@ pub enum Unusable {
     Damaged(&'static str),
     /// So many reads fail that a failure says nothing of its slot.
     Unsteady,
-    /// Of format 1, which keeps nothing to show whether that commit was acknowledged.
+    /// Of format 1 or 2, which keep nothing to show whether that commit was acknowledged.
     BadLastCommit,
     NoRoom {
         mebibytes: u64,

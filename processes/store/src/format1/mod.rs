@@ -37,18 +37,26 @@ impl Heads {
         self.0[0].slot
     }
 
+    /// The head that is gone may have been the newer.
+    pub fn lacks_one(&self) -> bool {
+        self.0.len() < HEADS.len()
+    }
+
+    /// Returns the slots of its blocks.
+    ///
     /// A commit began only when the one before was durable, so only the newer can be torn. But a
     /// tear looks like the rot of acknowledged writes, so neither is taken for the other.
-    pub fn check_last_commit(&self, device: &dyn Device) -> Result<(), Unusable> {
+    pub fn check_last_commit(&self, device: &dyn Device) -> Result<Vec<Slot>, Unusable> {
         let (older, newer) = match &self.0[..] {
             [older, newer] if older.commit + 1 == newer.commit => (older, newer),
-            _ => return Ok(()),
+            _ => return Ok(Vec::new()),
         };
         let mut blocks = InDoubt::default();
         let mut note = |bytes: &[u8]| entry::decode(bytes, &mut |entry| blocks.note(&entry));
         let read = newer.read_journal(device, older.end, &mut note);
+        let slots = blocks.slots().collect();
         let is_whole = read.is_ok() && blocks.check(device).is_some_and(|bad| bad.is_empty());
-        if is_whole { Ok(()) } else { Err(Unusable::BadLastCommit) }
+        if is_whole { Ok(slots) } else { Err(Unusable::BadLastCommit) }
     }
 
     pub fn contents(mut self, device: &dyn Device) -> Result<Contents, Unusable> {

@@ -23,6 +23,8 @@ pub struct Heads {
     pub all: Vec<Head>,
     /// How many of the ring's slots hold none.
     pub damaged: u64,
+    /// Whether the newest is.
+    pub is_format_2: bool,
 }
 
 impl Heads {
@@ -42,11 +44,16 @@ impl Heads {
         self.all.iter().any(|it| it.in_flight > 1 && reaches_newest(it))
     }
 
+    /// Whether a head after the newest may have been durable, and is gone.
+    pub fn lacks_next(&self) -> bool {
+        self.is_gone(self.newest().commit + 1) && !self.may_be_unsettled()
+    }
+
     /// The number of the first head that a start may write. If that tears, it must not be the last
     /// one that showed the newest to be the newest.
     pub fn next_commit(&self) -> u64 {
         let next = self.newest().commit + 1;
-        next + u64::from(!self.is_gone(next) && self.is_gone(next + 1))
+        next + u64::from(!self.is_gone(next) && (self.is_format_2 || self.is_gone(next + 1)))
     }
 
     /// Whether that commit's slots hold no head at all.
@@ -93,7 +100,11 @@ pub fn read(device: &dyn Device) -> Result<Found, Unusable> {
     let mut all = Vec::from_iter(heads.into_iter().map(|(_, head)| head));
     all.sort_by_key(|head| Reverse(head.commit));
     all.dedup_by_key(|head| head.commit);
-    Ok(Found::Current(Heads { all, damaged }))
+    let is_format_2 = slots.iter().any(|(_, bytes)| {
+        claimed_format(bytes, HEAD_MAGIC) == Some(2)
+            && Head::decode(bytes).is_some_and(|it| (it.store, it.commit) == (store, all[0].commit))
+    });
+    Ok(Found::Current(Heads { all, damaged, is_format_2 }))
 }
 
 /// Both copies of a head, as far as they can be read. They may differ, so one does not stand for both.

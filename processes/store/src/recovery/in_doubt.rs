@@ -3,7 +3,7 @@
 use onecopy_wire::{BlockAddr, Version};
 
 use super::heads::Heads;
-use crate::device::{Device, read_any};
+use crate::device::{Device, Slot, read_any};
 use crate::error::Unusable;
 use crate::format::{Entry, Head, Location, decode};
 use crate::journal::Reader;
@@ -19,6 +19,10 @@ impl InDoubt {
         {
             self.0.push((BlockAddr(addr), place.version, location));
         }
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.0.iter().map(|(.., location)| location.slot)
     }
 
     /// `None` if one is missing from its slot. Otherwise those that cannot be read, which is no sign
@@ -44,6 +48,15 @@ pub struct Verdict {
     pub unreadable: Vec<(BlockAddr, Version)>,
     /// It is known to include all that was durable.
     pub is_sure: bool,
+}
+
+/// Format 2 acknowledged a commit before its seal, so what looks torn there may have rotted since.
+/// A kill tears none, as one commit was written at a time, with its head last.
+pub fn check_last_commit(device: &dyn Device, heads: &Heads) -> Result<(), Unusable> {
+    let is_bad = heads.is_format_2
+        && (heads.lacks_next()
+            || last_whole_commit(device, heads)?.head.commit != heads.newest().commit);
+    if is_bad { Err(Unusable::BadLastCommit) } else { Ok(()) }
 }
 
 /// The newest head says how far the journal was durable. Any commit after that may be torn, and

@@ -2,21 +2,65 @@
 //!
 //! Only the journal is written anew. Blocks keep their slots and their CRCs, so none is read, and no
 //! rot gets a fresh checksum. The file is format 1 until the first new head is durable.
+//!
+//! A power cut may tear an old head as it is replaced, and that must not look like the rot of a
+//! later commit's. So a copy of the newest goes to a free slot first, and vouches for it.
+
+use std::{io, iter, mem};
 
 use onecopy_os::random;
 
 use super::Recovered;
 use super::rewrite::Rewrite;
 use crate::catalog::Catalog;
-use crate::device::{Buffer, Device, read_any};
+use crate::device::{Buffer, Device, Slot, read_any};
 use crate::error::Unusable;
 use crate::format::{Body, Location, Place, RING, is_head_slot};
 use crate::format1::{Contents, HEADS, Heads};
 use crate::slot_set::Used;
 
-pub fn migrate(device: &dyn Device, heads: Heads) -> Result<Recovered, Unusable> {
-    heads.check_last_commit(device)?;
-    let Contents { head: (slot, old_head), pages, mut catalog } = heads.contents(device)?;
+/// A store of format 1 that has its last commit.
+struct Old {
+    contents: Contents,
+    /// All that another attempt would read.
+    used: Used,
+    has_head_copy: bool,
+}
+
+/// Fails if the last commit does not read back. Only reads.
+pub fn check(device: &dyn Device, heads: Heads) -> Result<(), Unusable> {
+    match heads.lacks_one() {
+        true => read_old(device, heads).map(drop),
+        false => heads.check_last_commit(device).map(drop),
+    }
+}
+
+fn read_old(device: &dyn Device, heads: Heads) -> Result<Old, Unusable> {
+    let (needs_head_copy, written_last) = (heads.lacks_one(), heads.check_last_commit(device)?);
+    let contents = heads.contents(device)?;
+    let mut used = used_slots(device, &contents)?;
+    written_last.into_iter().for_each(|slot| _ = used.insert(slot));
+    if needs_head_copy {
+        let copy = find_in_free_slots(device, &used, &contents.head.1)?;
+        used.insert(copy.ok_or(Unusable::BadLastCommit)?);
+    }
+    Ok(Old { contents, used, has_head_copy: needs_head_copy })
+}
+
+fn find_in_free_slots(
+    device: &dyn Device,
+    used: &Used,
+    bytes: &Buffer,
+) -> io::Result<Option<Slot>> {
+    let (size, mut next) = (device.slots()?, 0);
+    let holes = device.holes()?.into_iter().chain(iter::once(size..size));
+    let written = holes.flat_map(|hole| mem::replace(&mut next, hole.end)..hole.start);
+    let has_them = |&slot: &Slot| read_any(device, &[slot], Some).is_some_and(|it| it.0 == bytes.0);
+    Ok(written.filter(|&slot| !used.contains(slot)).find(has_them))
+}
+
+fn used_slots(device: &dyn Device, contents: &Contents) -> Result<Used, Unusable> {
+    let (catalog, pages) = (&contents.catalog, contents.pages.iter().copied());
     let (size, mut used) = (device.slots()?, Used::heads());
     for slot in catalog.index.slots().chain(pages).filter(|&slot| !is_head_slot(slot)) {
         if slot >= size {
@@ -26,13 +70,22 @@ pub fn migrate(device: &dyn Device, heads: Heads) -> Result<Recovered, Unusable>
             return Err(Unusable::Damaged("its journal gives one slot two uses"));
         }
     }
+    Ok(used)
+}
+
+pub fn migrate(device: &dyn Device, heads: Heads) -> Result<Recovered, Unusable> {
+    let Old { contents, used, has_head_copy } = read_old(device, heads)?;
+    let Contents { head: (slot, old_head), mut catalog, .. } = contents;
     tracing::info!("migrating the store to format 2");
-    // The other head may refer to slots that are about to be written, so it goes first.
     device.sync()?;
+    let mut rewrite = Rewrite::begin(device, &catalog, used)?;
+    if !has_head_copy {
+        rewrite.put_aside(&old_head)?;
+    }
+    // The other head must not be the only one left, so it goes first.
     device.write(&[(slot ^ 1, old_head.into())])?;
     device.sync()?;
 
-    let mut rewrite = Rewrite::begin(device, &catalog, used)?;
     make_way_for_heads(device, &mut catalog, &mut rewrite);
     let (mut head, pages) = rewrite.finish(&catalog, random::number(), 0)?;
     // The ring's other slots hold blocks and pages of format 1, until no old head is left.

@@ -12,7 +12,7 @@ use std::io;
 
 pub use heads::{Found, Heads, read as read_heads};
 pub use in_doubt::InDoubt;
-use in_doubt::{Verdict, last_whole_commit};
+use in_doubt::{Verdict, check_last_commit, last_whole_commit};
 pub use replay::replay;
 
 use crate::catalog::Catalog;
@@ -48,10 +48,21 @@ pub struct Opened {
     pub mended: u64,
 }
 
+/// Fails if [`open`] would refuse an earlier release's last commit. Only reads.
+pub fn check_convertible(device: &dyn Device, heads: Found) -> Result<(), Unusable> {
+    match heads {
+        Found::Current(heads) => check_last_commit(device, &heads),
+        Found::Format1(heads) => migration::check(device, heads),
+    }
+}
+
 /// The store keeps its label, unless it is given one.
 pub fn open(device: &dyn Device, label: Option<Label>) -> Result<Opened, Unusable> {
     let mut found = match read_heads(device)? {
-        Found::Current(heads) => Recovered::read(device, &heads)?,
+        Found::Current(heads) => {
+            check_last_commit(device, &heads)?;
+            Recovered::read(device, &heads)?
+        }
         Found::Format1(heads) => migration::migrate(device, heads)?,
     };
     let label = label.unwrap_or(found.head.label);

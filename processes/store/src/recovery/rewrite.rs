@@ -6,7 +6,7 @@ use std::io;
 use onecopy_wire::BLOCK_SIZE;
 
 use crate::catalog::Catalog;
-use crate::device::Device;
+use crate::device::{Buffer, Device};
 use crate::error::Unusable;
 use crate::format::{Head, PageRef, RING, head_slots};
 use crate::index::Cursor;
@@ -37,6 +37,13 @@ impl<'a> Rewrite<'a> {
         let mut space = Space::of(device, used)?;
         space.grow_now(device)?;
         Ok(Self { device, space, group: Group::default(), mebibytes })
+    }
+
+    /// Makes `bytes` durable in a free slot, which the journal then leaves alone.
+    pub fn put_aside(&mut self, bytes: &Buffer) -> Result<(), Unusable> {
+        self.group.add(self.space.take(), Buffer(bytes.0).into());
+        self.write()?;
+        Ok(self.device.sync()?)
     }
 
     /// Makes the journal durable, beginning with page `number`.

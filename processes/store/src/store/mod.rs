@@ -125,13 +125,9 @@ impl Store {
         })
     }
 
-    /// Fails if `dir` has a store of format 1 that would be refused. It blocks, and changes nothing.
+    /// Fails if an earlier release's store in `dir` would be refused. It blocks, and changes nothing.
     pub(crate) fn check_convertible(dir: &Path) -> Result<(), StoreError> {
-        let checked = Self::inspect(dir, |device, heads| match heads {
-            Found::Current(_) => Ok(()),
-            Found::Format1(heads) => heads.check_last_commit(device),
-        });
-        checked.map(drop)
+        Self::inspect(dir, recovery::check_convertible).map(drop)
     }
 
     fn inspect<T>(

@@ -8,13 +8,15 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::crash::{Allowed, cuts};
-use super::driver::Driver;
+use super::driver::{Driver, block};
 use super::medium::{Image, Medium};
 use super::model::{Model, SHARDS, bytes, shards};
 use super::sample::{self, KILLED_CHANGES, TIERS_CHANGES};
 use super::tier_rig::Rig;
 use crate::device::{FILE_NAME, Slot};
-use crate::format::{FORMAT_VERSION, HEAD_MAGIC, PAGE_MAGIC, claimed_format, is_head_slot};
+use crate::format::{
+    FORMAT_VERSION, HEAD_MAGIC, Head, PAGE_MAGIC, RING, claimed_format, is_head_slot,
+};
 use crate::{DISK_DIR, StoreError, Target, TierOptions, Tiers};
 
 fn unconfirmed(disk: &dyn Disk) -> u64 {
@@ -60,13 +62,14 @@ fn a_power_cut_at_any_step_loses_nothing_nor_does_another_during_the_next_attemp
 }
 
 #[test]
-fn the_older_head_is_gone_before_any_free_slot_is_written() {
+fn only_a_copy_of_the_newer_head_is_written_before_the_older_is_gone() {
     let medium = Medium::of(sample::killed());
     medium.take_steps();
     medium.open().unwrap();
     let steps = medium.take_steps();
-    let first = steps.iter().find(|it| it.unsynced.iter().any(|write| write.0 > 1)).unwrap();
-    assert!(first.durable[&0].0 == first.durable[&1].0);
+    let gone = steps.iter().position(|it| it.durable[&0].0 == it.durable[&1].0).unwrap();
+    let mut writes = steps[..=gone].iter().flat_map(|it| &it.unsynced);
+    assert!(writes.all(|(_, bytes)| bytes.0 == steps[gone].durable[&0].0));
 }
 
 #[test]
@@ -123,9 +126,80 @@ fn a_last_commit_that_does_not_read_back_leaves_the_file_as_it_is() {
     let slot = written_last(&rotten);
     rotten.bytes(slot).0[0] ^= 1;
     unreadable.unreadable.insert(slot);
-    for medium in [rotten, unreadable].map(Medium::of) {
-        assert!(matches!(medium.open(), Err(StoreError::BadLastCommit { .. })));
-        assert_eq!(medium.state.lock().calls, 0);
+    [rotten, unreadable].into_iter().for_each(assert_refused_unchanged);
+}
+
+fn assert_refused_unchanged(image: Image) {
+    let medium = Medium::of(image);
+    assert!(matches!(medium.open(), Err(StoreError::BadLastCommit { .. })), "it was not refused");
+    assert_eq!(medium.state.lock().calls, 0);
+}
+
+#[test]
+fn so_does_an_old_head_that_is_gone() {
+    for slot in [0, 1] {
+        let [mut zeroed, mut unreadable] = [sample::killed(), sample::killed()];
+        zeroed.bytes(slot).0.fill(0);
+        unreadable.unreadable.insert(slot);
+        [zeroed, unreadable].into_iter().for_each(assert_refused_unchanged);
+    }
+}
+
+/// Puts the head of a lap before in the newest one's slots.
+fn without_newest_head(mut image: Image) -> Image {
+    let Head { store, commit, start, .. } = image.newest_head();
+    let lapped = Head { commit: commit - RING as u64, ..Head::empty(store, start) };
+    for slot in lapped.slots() {
+        image.bytes(slot).0.fill(0);
+        lapped.encode(image.bytes(slot));
+    }
+    image
+}
+
+/// Killed before the seal of a commit that wrote block 0.
+fn killed_in_format_2() -> (Image, Model) {
+    let medium = Medium::of(Image::default());
+    let mut driver = Driver::on(&medium);
+    for blocks in [0..4, 0..1] {
+        driver.write(blocks);
+        driver.wait();
+    }
+    let mut image = without_newest_head(medium.image());
+    for slot in (0..image.slots).filter(|&slot| is_head_slot(slot)) {
+        let (body, trailer) = image.bytes(slot).0.split_last_chunk_mut().unwrap();
+        body[12] = 2;
+        *trailer = checksum(body).0.to_le_bytes();
+    }
+    (image, driver.model)
+}
+
+// A known issue: a kill just before that write leaves the same file.
+#[test]
+#[should_panic(expected = "it was not refused")]
+fn so_does_a_last_commit_whose_head_the_disk_never_wrote() {
+    assert_refused_unchanged(without_newest_head(killed_in_format_2().0));
+}
+
+#[test]
+fn so_does_a_last_commit_of_format_2_whose_block_or_head_has_rotted() {
+    let (image, _) = killed_in_format_2();
+    for slots in [image.slots_of(Target::Block(block(0))), image.newest_head().slots().into()] {
+        let mut image = image.clone();
+        slots.into_iter().for_each(|slot| image.bytes(slot).0[100] ^= 1);
+        assert_refused_unchanged(image);
+    }
+}
+
+#[test]
+fn a_power_cut_in_the_first_start_on_format_2_is_not_taken_for_that() {
+    let ((image, durable), mut rng) = (killed_in_format_2(), SmallRng::seed_from_u64(1));
+    let (medium, allowed) = (Medium::of(image), Allowed { durable, in_doubt: Vec::new() });
+    medium.take_steps();
+    medium.open().unwrap();
+    for mut step in medium.take_steps() {
+        allowed.check(&step, &mut rng);
+        std::mem::take(&mut step.unsynced).iter().for_each(|it| step.bytes(it.0).0.fill(1));
+        allowed.check(&step, &mut rng);
     }
 }
 

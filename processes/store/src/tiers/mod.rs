@@ -58,7 +58,7 @@ impl Tiers {
     /// Opens or creates the tiers in the existing directory `dir`. Blocks.
     pub fn open(dir: &Path, options: TierOptions) -> Result<Self, StoreError> {
         let path = dir.join(DISK_DIR);
-        // Release 0.2.0 could not run again with only one of its tiers converted.
+        // An earlier release could not run again with only one of its tiers converted.
         Store::check_convertible(&path)?;
         let mut flash = Store::open(dir, options.flash)?;
         flash.note_barriers();
