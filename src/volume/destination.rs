@@ -2,14 +2,14 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, IsTerminal, Seek, SeekFrom, Write};
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::FileTypeExt;
 use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use onecopy_launch::Stop;
 use onecopy_os::durable::sync_parent;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, linkat};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, fstat, linkat};
 use tempfile::{NamedTempFile, TempPath};
 
 use super::stream::Stream;
@@ -30,9 +30,7 @@ impl Destination {
                 !io::stdout().is_terminal(),
                 "an image is not text; name a file, or use a pipe"
             );
-            return Ok(Self::Stream(Stream::new(
-                io::stdout().as_fd().try_clone_to_owned()?.into(),
-            )?));
+            return Self::stream(io::stdout().as_fd().try_clone_to_owned()?.into());
         }
         if path.symlink_metadata().is_err() {
             let draft = Draft::new(path).with_context(|| format!("cannot make {path:?}"))?;
@@ -43,7 +41,17 @@ impl Destination {
             confirm(&format!("Overwrite the device {}?", path.display()))?;
         }
         let out = File::options().write(true).open(path);
-        Ok(Self::Stream(Stream::new(out.with_context(|| format!("cannot open {path:?}"))?)?))
+        Self::stream(out.with_context(|| format!("cannot open {path:?}"))?)
+    }
+
+    fn stream(out: File) -> Result<Self> {
+        let identity = |file: BorrowedFd<'_>| fstat(file).map(|it| (it.st_dev, it.st_ino));
+        ensure!(
+            identity(out.as_fd())? != identity(io::stderr().as_fd())?
+                || fs::read_link(link_to(&out)).is_ok_and(|it| it == Path::new("/dev/null")),
+            "standard error goes where the image would, and would spoil it; send it elsewhere"
+        );
+        Ok(Self::Stream(Stream::new(out)?))
     }
 
     /// Leaves zeros up to this offset.

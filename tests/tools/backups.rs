@@ -96,6 +96,31 @@ fn one_that_has_lost_its_header_does_not_pass_for_a_raw_image() {
 }
 
 #[test]
+fn nor_does_one_that_a_shell_has_printed_a_line_before() {
+    let cluster = TestCluster::start(2);
+    cluster.onecopy("volume create db --size 1MiB").ok();
+    let bytes = [&b"\n"[..], &cluster.onecopy("volume export db -").bytes()].concat();
+    assert!(bytes.len().is_multiple_of(2 * PAGE));
+    let path = cluster.dir().join("backup");
+    fs::write(&path, bytes).unwrap();
+    cluster.onecopy("volume import copy").arg(&path).fails("record at byte 1 ");
+}
+
+#[test]
+fn an_export_does_not_share_a_file_with_its_messages() {
+    let cluster = TestCluster::start(2);
+    cluster.onecopy("volume create db --size 1MiB").ok();
+    let succeeds_into = |path: &Path| {
+        let both = File::create(path).unwrap();
+        let mut export = cluster.onecopy("volume export db -").command;
+        export.stdout(both.try_clone().unwrap()).stderr(both).status().unwrap().success()
+    };
+    let path = cluster.dir().join("both");
+    assert!(!succeeds_into(&path) && succeeds_into(Path::new("/dev/null")));
+    assert!(fs::read_to_string(path).unwrap().contains("standard error"));
+}
+
+#[test]
 fn an_export_that_is_killed_or_overtaken_by_a_write_leaves_no_end_mark() {
     let cluster = TestCluster::start(2);
     let volume = filled(&cluster);

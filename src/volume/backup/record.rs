@@ -93,8 +93,13 @@ pub fn malformed(offset: u64) -> String {
 }
 
 /// The offset of a record among `bytes`, which begin at `start` in an image. A backup that is a
-/// file inside the image does not count, since its records name other offsets.
+/// file inside the image does not count, since its records name other offsets. One that begins
+/// inside the first page does, as a shell may have printed a line before it.
 pub fn find_record(bytes: &[u8], start: u64) -> Option<u64> {
+    let mut first_page = bytes.windows(OFFSET_AT.end).take(if start == 0 { PAGE } else { 0 });
+    if let Some(header) = first_page.position(|bytes| is_placed_at(bytes, 0)) {
+        return Some(header as u64);
+    }
     let mut pages = (start..).step_by(PAGE).zip(bytes.chunks_exact(PAGE));
     pages.find_map(|(offset, page)| is_placed_at(page, offset).then_some(offset))
 }
