@@ -207,10 +207,7 @@ impl Sim {
 
     fn migrate(&mut self, at: usize) {
         self.servers[at].disk.keep_only_crcs();
-        // A copy that ends up alone is barred from now on, though it is good.
-        for (_, addr, cell) in self.stored(at) {
-            self.note_harm(addr, cell.version);
-        }
         self.stop(Host::Server(at), true);
+        self.note_lone_copies();
     }
 }

@@ -39,6 +39,15 @@ impl Sim {
         for (addr, version) in Vec::from_iter(self.harmed.touched.iter().copied()) {
             self.note_harm(addr, version);
         }
+        self.note_lone_copies();
+    }
+
+    /// A copy of format 1 that a fault has left alone may be barred, though it is good.
+    pub(crate) fn note_lone_copies(&mut self) {
+        let cells = self.servers.iter().flat_map(|it| it.disk.durable.cells());
+        let old = cells.filter(|it| it.2.condition.is_unconfirmed).map(|it| (it.1, it.2.version));
+        let lone = Vec::from_iter(old.filter(|&(addr, version)| self.is_unvouched(addr, version)));
+        self.harmed.touched.extend(lone);
     }
 
     /// Whether a fault can explain a bad copy of this version.
@@ -57,6 +66,13 @@ impl Sim {
         let version = self.cell_on(self.map().locate(addr).home[0], addr).version;
         self.harmed.doomed.contains(&(addr, version))
             || self.is_unvouched(addr, version) && self.is_harmed(addr, version)
+    }
+
+    /// Whether all its good copies are of format 1. A resync sends none while the other is away.
+    pub(crate) fn is_uncompared(&self, addr: BlockAddr, version: Version) -> bool {
+        let mut holders = self.good_copies(addr, version).peekable();
+        holders.peek().is_some()
+            && holders.all(|id| self.cell_on(id, addr).condition.is_unconfirmed)
     }
 
     /// Whether its holders have it only from format 1, and no two of them agree undisputed.
