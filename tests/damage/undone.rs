@@ -410,6 +410,17 @@ fn spoiled_with_nothing_kept() -> TestCluster {
 fn spoiled_writes_of_format_1_are_not_undone_and_recover_brings_back_the_versions_before() {
     let mut cluster = spoiled_with_nothing_kept();
     [KEEPER, HEIR].into_iter().for_each(|id| restart_in_lanes(&mut cluster, id, 2));
+    assert_lost_until_recovered(cluster);
+}
+
+#[test]
+fn nor_are_they_undone_by_a_restore() {
+    let mut cluster = spoiled_with_nothing_kept();
+    restore_after(&mut cluster, drop);
+    assert_lost_until_recovered(cluster);
+}
+
+fn assert_lost_until_recovered(mut cluster: TestCluster) {
     eventually("they are known to be lost", || {
         let lost = onecopy_inspect::lost_blocks(cluster.file()).by_volume;
         lost.into_values().flatten().eq(written())

@@ -14,13 +14,19 @@ use crate::common::{
     BINARY, Onecopy, PATIENCE, assert_holds, eventually, files, in_lanes, pattern, scratch,
 };
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/0.2.0.tar.gz");
+const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
+/// Only server 0 has round 1 of blocks 0 to 7. The last four pages end in their own CRC.
+const DEGRADED: &str = "5184592-degraded";
 /// The CRC-32C's own polynomial, which can be added to any page without changing its CRC.
 const POLYNOMIAL: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
 
 /// Replaces a block in every tier by other bytes with the same CRC.
 pub fn forge(data: &Path, block: u64) {
-    let (page, mut other) = (pattern(block, 0), pattern(block, 0));
+    forge_round(data, block, 0);
+}
+
+fn forge_round(data: &Path, block: u64, round: u32) {
+    let (page, mut other) = (pattern(block, round), pattern(block, round));
     other.iter_mut().zip(POLYNOMIAL).for_each(|(byte, term)| *byte ^= term);
     assert_eq!(crc32c(&other), crc32c(&page));
     replace(data, &page, &other);
@@ -38,9 +44,13 @@ fn replace(data: &Path, page: &[u8], other: &[u8]) {
 
 /// The directory of a stopped 0.2.0 cluster, whose volume `db` has blocks 100 to 399 in round 0.
 pub fn old_directory() -> TempDir {
-    let dir = scratch();
+    unpack("0.2.0")
+}
+
+fn unpack(name: &str) -> TempDir {
+    let (dir, archive) = (scratch(), format!("{ARCHIVES}/{name}.tar.gz"));
     let mut tar = Command::new("tar");
-    tar.current_dir(dir.path()).args(["--extract", "--no-same-owner", "--file", ARCHIVE]);
+    tar.current_dir(dir.path()).args(["--extract", "--no-same-owner", "--file", &archive]);
     assert!(tar.status().unwrap().success());
     dir
 }
@@ -97,4 +107,43 @@ fn so_is_every_copy_beside_an_empty_disk() {
     let dir = old_directory();
     fs::remove_dir_all(dir.path().join("server-1")).unwrap();
     assert_barred_until_recovered(dir.path(), 470);
+}
+
+fn ending_in_crc(block: u64) -> Vec<u8> {
+    let body = &pattern(block, 1)[..BLOCK_SIZE - 4];
+    [body, &crc32c(body).to_le_bytes()].concat()
+}
+
+#[test]
+fn of_the_writes_that_the_mirror_missed_only_pages_that_end_in_their_crc_await_recover() {
+    let dir = unpack(DEGRADED);
+    replace(&dir.path().join("server-0"), &ending_in_crc(4), &ending_in_crc(99));
+    let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
+    cluster.start_in_order().unwrap();
+    let path = cluster.file_path().to_owned();
+    let onecopy = |line| Onecopy::new(line).cluster(&path);
+    eventually("they are listed", || {
+        onecopy_inspect::lost_blocks(cluster.file()).by_volume.into_values().flatten().eq(4..8)
+    });
+    let volume = Client::connect(cluster.file(), Options::default()).unwrap().volume("db").unwrap();
+    assert_holds(&volume, 0..4, 1);
+    onecopy("read db 4").fails("onecopy recover");
+    for line in ["recover db 4 --restore-from 1 --yes", "recover db --restore-from 0 --yes"] {
+        eventually("they are released", || onecopy(line).output().status.success());
+    }
+    assert_holds(&volume, 4..5, 0);
+    assert!((5..8).all(|block| volume.read(block).unwrap()[..] == ending_in_crc(block)));
+    cluster.wait_until_settled(PATIENCE).unwrap();
+}
+
+// A known issue: a client that wrote those very bytes leaves the same disks.
+#[test]
+#[should_panic(expected = "a wrong page was served")]
+fn nor_is_any_other_wrong_page_served_that_the_mirror_missed() {
+    let dir = unpack(DEGRADED);
+    forge_round(&dir.path().join("server-0"), 0, 1);
+    let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
+    cluster.start_in_order().unwrap();
+    let volume = Client::connect(cluster.file(), Options::default()).unwrap().volume("db").unwrap();
+    assert!(!volume.read(0).is_ok_and(|page| page[..] != pattern(0, 1)), "a wrong page was served");
 }

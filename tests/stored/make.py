@@ -30,6 +30,15 @@ def pattern(block: int, turn: int) -> bytes:
     return (f"<block {block} round {turn}>".encode() * BLOCK)[:BLOCK]
 
 
+def ending_in_crc(page: bytes) -> bytes:
+    crc = 0xFFFFFFFF
+    for byte in page[:-4]:
+        crc ^= byte
+        for _ in range(8):
+            crc = (crc >> 1) ^ (0x82F63B78 * (crc & 1))
+    return page[:-4] + (crc ^ 0xFFFFFFFF).to_bytes(4, "little")
+
+
 def until(condition: Callable[[], bool]) -> None:
     deadline = time.monotonic() + 90
     while not condition():
@@ -161,6 +170,20 @@ def outage(cluster: Cluster, name: str) -> None:
     cluster.store(f"{name}-outage")
 
 
+def degraded(cluster: Cluster, name: str) -> None:
+    """Killed with round 1 on server 0 alone. The pages of blocks 4 to 7 end in their own CRC-32C."""
+    cluster.run("volume create db --size 1MiB")
+    cluster.fill("db", range(8), 0)
+    cluster.kill("server-1")
+    cluster.fill("db", range(4), 1)
+    with cluster.volume("db") as volume:
+        for block in range(4, 8):
+            page = ending_in_crc(pattern(block, 1))
+            assert cluster.library.onecopy_write(volume, c_uint64(block), page, UNCACHED, None) == 0
+    cluster.kill(*cluster.processes)
+    cluster.store(f"{name}-degraded")
+
+
 def deposed(cluster: Cluster, name: str) -> None:
     """Killed with an order to delete `db` in the log of coordinator 0 alone, as a cut-off leader leaves it."""
     fill_db(cluster)
@@ -241,7 +264,7 @@ def exports(cluster: Cluster, name: str) -> None:
     cluster.archive(f"{name}-exports", ["file", "stream"])
 
 
-KINDS = {it.__name__: it for it in [stopped, killed, outage, deposed, exports]}
+KINDS = {it.__name__: it for it in [stopped, killed, outage, degraded, deposed, exports]}
 KINDS |= {f"eventful-{it.__name__}": eventful(it) for it in [stopped, killed]}
 
 

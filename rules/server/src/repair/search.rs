@@ -15,7 +15,7 @@ use onecopy_wire::peer::{PeerMessage, Supply};
 use onecopy_wire::{BlockAddr, Checksum, Content, ServerId, Time, Version};
 use smallvec::SmallVec;
 
-use self::offers::Offers;
+use self::offers::{Offers, is_told_by_crc};
 use crate::disk::{Condition, Flaw, Loaded};
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
@@ -178,7 +178,7 @@ impl Repairs {
             let is_seconded = content.is_intact() && search.offers.note(sender, content.checksum);
             let is_taken_alone = search.rounds == ROUNDS
                 && !search.offers.contradict(content.checksum)
-                && (has_missed || !Guard::LoneCrcIsBarred.holds());
+                && (has_missed && is_told_by_crc(content) || !Guard::LoneCrcIsBarred.holds());
             if !(is_seconded && sender != cx.host.me.server || is_taken_alone) {
                 search.note_answer(cx, entry, wanted, sender);
                 return None;
@@ -253,7 +253,7 @@ impl Repairs {
                 }
                 Err(LoadFailure::NoAnswer)
             }
-            Some(Some(_)) if condition.is_unconfirmed && !search.offers.clear_own(cx) => {
+            Some(Some(own)) if condition.is_unconfirmed && !search.offers.clear_own(cx, own) => {
                 Err(LoadFailure::NoAnswer)
             }
             Some(content) => Ok(content),

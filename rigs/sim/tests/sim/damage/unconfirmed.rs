@@ -138,31 +138,52 @@ fn a_wrong_page_does_not_repair_a_rotten_copy() {
     }
 }
 
-// A known issue: every kill and every resync leaves right pages that look the same.
 #[test]
-#[should_panic(expected = "promise: Saved")]
 fn nor_is_one_copied_that_the_mirror_never_had() {
-    let scenario = || {
-        let mut sim = filled(Config { inspections: 0.01, ..config() })?;
+    needs(Guard::LoneCrcIsBarred, Promise::Saved, || {
+        let mut sim = filled(config())?;
         sim.excuse(&[Failure::Corrupt]);
         sim.inject(&[Crash(S1), Wear(0, LoseWrites(100))])?;
-        fill(&mut sim).map(|()| sim)
-    };
-    let Ok(mut sim) = scenario() else { panic!("the set-up failed") };
-    migrate(&mut sim, &[0, 1]).and_then(|()| sim.run_for(ms(20_000))).unwrap();
+        fill(&mut sim)?;
+        migrate(&mut sim, &[0, 1])?;
+        sim.run_for(ms(20_000))?;
+        for addr in blocks() {
+            assert_eq!(scan(&mut sim, addr)?, Done::Failed(Failure::Corrupt));
+        }
+        Ok(())
+    });
+}
+
+/// Writes every other one of `addrs` with a page that ends in its own CRC, and returns those.
+fn write_both_kinds(sim: &mut Sim, addrs: &[BlockAddr]) -> Verdict<Vec<BlockAddr>> {
+    let mut ending_in_crc = Vec::new();
+    for &addr in addrs {
+        let write = sim.call(0, addr, Op::Write(Placement::Uncached))?;
+        assert!(matches!(sim.wait(write)?, Done::Written(_)));
+        ending_in_crc.extend(write.0.is_multiple_of(2).then_some(addr));
+    }
+    assert_eq!(ending_in_crc.len(), addrs.len() / 2);
+    Ok(ending_in_crc)
+}
+
+fn assert_all_good_but(sim: &mut Sim, barred: &[BlockAddr]) {
+    let count = barred.len() as u64;
+    let expected = Counts { damaged: count, lost: count, unconfirmed: 0 };
+    assert_eq!([0, 1].map(|at| damage(sim, at)), [expected; 2]);
+    assert_eq!(sim.lost_blocks(), barred);
+    for addr in blocks().filter(|it| !barred.contains(it)) {
+        assert_eq!(sim.good_holders(addr), [0, 1], "{addr:?}");
+    }
 }
 
 #[test]
-fn writes_that_the_mirror_had_missed_before_the_upgrade_reach_it() -> Verdict {
+fn writes_that_the_mirror_had_missed_reach_it_unless_they_end_in_their_own_crc() -> Verdict {
     let mut sim = filled(config())?;
     sim.inject(&[Crash(S1)])?;
-    for addr in [BLOCK, block(BLOCKS)] {
-        sim.write(0, addr, Placement::Uncached)?;
-    }
+    let barred = write_both_kinds(&mut sim, &[0, 1, BLOCKS, BLOCKS + 1].map(block))?;
     migrate(&mut sim, &[0, 1])?;
     sim.run_for(ms(10_000))?;
-    assert_eq!([0, 1].map(|at| damage(&mut sim, at)), [Counts::default(); 2]);
-    assert_all_good_on(&sim, [0, 1]);
+    assert_all_good_but(&mut sim, &barred);
     sim.finish()
 }
 
@@ -170,14 +191,14 @@ fn writes_that_the_mirror_had_missed_before_the_upgrade_reach_it() -> Verdict {
 fn so_they_do_if_the_resync_could_not_read_them() -> Verdict {
     let mut sim = filled(config())?;
     sim.inject(&[Crash(S1)])?;
-    sim.write(0, BLOCK, Placement::Uncached)?;
+    let barred = write_both_kinds(&mut sim, &[0, 1].map(block))?;
     sim.inject(&[Wear(0, Migrate), Wear(1, Migrate)])?;
     sim.inject(&[Wear(0, FailReads(100)), Start(S0), Start(S1)])?;
     sim.run_for(ms(15_000))?;
-    assert_eq!(damage(&mut sim, 1).damaged, 1);
+    assert_eq!(damage(&mut sim, 1).damaged, 2);
     sim.inject(&[Wear(0, FailReads(0))])?;
     sim.run_for(ms(30_000))?;
-    assert_all_good_on(&sim, [0, 1]);
+    assert_all_good_but(&mut sim, &barred);
     Ok(())
 }
 

@@ -6,11 +6,23 @@
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::{PeerMessage, Supply};
-use onecopy_wire::{Checksum, ServerId};
+use onecopy_wire::{BLOCK_SIZE, Checksum, Content, ServerId, crc32c};
 use smallvec::SmallVec;
 
 use super::Wanted;
 use crate::lane::host::Cx;
+
+/// The CRC-32C of any bytes that end in their own, plain or inverted.
+const RESIDUES: [u32; 2] = [0x4867_4bc7, u32::MAX];
+const SECTOR: usize = 512;
+
+/// Whether the block's CRC depends on what it holds. That of pages which each end in their own does not.
+pub(super) fn is_told_by_crc(content: Content<'_>) -> bool {
+    let has_residue = |page| RESIDUES.contains(&crc32c(page));
+    let mut page_sizes = (SECTOR.ilog2()..=BLOCK_SIZE.ilog2()).map(|bits| 1 << bits);
+    !(page_sizes.any(|size| content.bytes.0.chunks(size).all(has_residue))
+        && Guard::LoneCrcIsBarred.holds())
+}
 
 #[derive(Default)]
 pub(super) struct Offers {
@@ -45,9 +57,9 @@ impl Offers {
     }
 
     /// Whether this disk's unconfirmed bytes may be used, given that no offer contradicts them.
-    pub fn clear_own(&self, cx: &Cx<'_>) -> bool {
+    pub fn clear_own(&self, cx: &Cx<'_>, own: Content<'_>) -> bool {
         self.others(cx.host.me.server).next().is_some()
-            || self.is_never_mirrored
+            || self.is_never_mirrored && is_told_by_crc(own)
             || !Guard::LoneCrcIsBarred.holds()
             || !Guard::UnconfirmedIsCompared.holds()
     }
@@ -65,5 +77,23 @@ impl Offers {
 
     fn others(&self, me: ServerId) -> impl Iterator<Item = ServerId> {
         self.copies.iter().map(|&(server, _)| server).filter(move |&server| server != me)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_crc_tells_pages_of_any_size_that_end_in_their_own() {
+        for (size, inversion) in [(512, 0), (4096, u32::MAX), (8192, 0), (8192, u32::MAX)] {
+            let mut block = std::array::from_fn(|at| (at % 251) as u8);
+            assert!(is_told_by_crc(Content::of(&block)));
+            for page in block.chunks_mut(size) {
+                let (body, end) = page.split_last_chunk_mut().unwrap();
+                *end = (crc32c(body) ^ inversion).to_le_bytes();
+            }
+            assert!(!is_told_by_crc(Content::of(&block)), "{size}");
+        }
     }
 }
