@@ -230,6 +230,7 @@ impl Sim {
 
     /// Tells the watchers of a change to the map, which must not have put any write at risk.
     pub(crate) fn publish(&mut self, update: MapUpdate) -> Verdict {
+        self.note_new_map();
         if update == MapUpdate::default() {
             return Ok(());
         }

@@ -28,7 +28,7 @@ impl Sim {
                     let mut kept = disk.durable.shard(entry.shard).replaced(addr, cell.version);
                     self.is_harmed(addr, cell.version)
                         || cell.is_missing() && kept.any(|it| it.is_good() && is_seen(it))
-                        || cell.is_missing() && self.is_uncompared(addr, cell.version)
+                        || cell.is_missing() && self.may_be_withheld(addr, cell.version)
                 }
                 true => is_seen(cell),
             };

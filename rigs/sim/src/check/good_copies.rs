@@ -23,6 +23,8 @@ pub struct Harmed {
     /// A fault took the last good copy of the shard's servers. One that has left the shard may
     /// already have been told that its own is not needed.
     doomed: FxHashSet<(BlockAddr, Version)>,
+    /// Some copy has had only the CRC of format 1.
+    converted: FxHashSet<(BlockAddr, Version)>,
 }
 
 impl Sim {
@@ -42,12 +44,25 @@ impl Sim {
         self.note_lone_copies();
     }
 
-    /// A copy of format 1 that a fault has left alone may be barred, though it is good.
+    /// A good copy of format 1 may be barred once the other is gone, or its server is given up.
     pub(crate) fn note_lone_copies(&mut self) {
-        let cells = self.servers.iter().flat_map(|it| it.disk.durable.cells());
-        let old = cells.filter(|it| it.2.condition.is_unconfirmed).map(|it| (it.1, it.2.version));
-        let lone = Vec::from_iter(old.filter(|&(addr, version)| self.is_unvouched(addr, version)));
-        self.harmed.touched.extend(lone);
+        for at in 0..self.servers.len() {
+            let is_given_up = self.map().servers.standing(ServerId(at as u32)).is_given_up();
+            let cells = self.servers[at].disk.durable.cells();
+            for (_, addr, cell) in cells.into_iter().filter(|it| it.2.condition.is_unconfirmed) {
+                self.harmed.converted.insert((addr, cell.version));
+                if is_given_up || self.is_unvouched(addr, cell.version) {
+                    self.harmed.touched.insert((addr, cell.version));
+                }
+            }
+        }
+    }
+
+    /// The map may have given a server up.
+    pub(crate) fn note_new_map(&mut self) {
+        if !self.harmed.converted.is_empty() {
+            self.note_lone_copies();
+        }
     }
 
     /// Whether a fault can explain a bad copy of this version.
@@ -68,11 +83,10 @@ impl Sim {
             || self.is_unvouched(addr, version) && self.is_harmed(addr, version)
     }
 
-    /// Whether all its good copies are of format 1. A resync sends none while the other is away.
-    pub(crate) fn is_uncompared(&self, addr: BlockAddr, version: Version) -> bool {
-        let mut holders = self.good_copies(addr, version).peekable();
-        holders.peek().is_some()
-            && holders.all(|id| self.cell_on(id, addr).condition.is_unconfirmed)
+    /// Whether it came from format 1 and has a good copy. A resync sends none that it cannot compare.
+    pub(crate) fn may_be_withheld(&self, addr: BlockAddr, version: Version) -> bool {
+        self.harmed.converted.contains(&(addr, version))
+            && self.good_copies(addr, version).next().is_some()
     }
 
     /// Whether its holders have it only from format 1, and no two of them agree undisputed.

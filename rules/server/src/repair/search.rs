@@ -351,7 +351,10 @@ impl Search {
         let is_lost = silent().all(|id| host.has_stayed_away(entry.shard, id, cx.now));
         let may_answer = silent()
             .any(|id| entry.has_in_sync(id) || host.is_within_reach(entry.shard, id, cx.now));
+        // A newcomer cannot ask those who have left, and one of them may have the second copy.
+        let asks_all = entry.home.contains(&host.me.server) || !Guard::NewcomerBarsNothing.holds();
         if is_current
+            && asks_all
             && (is_lost || silent().all(|id| host.presence.is_given_up(id)) && !may_answer)
         {
             self.offers.bar(cx, entry, wanted);

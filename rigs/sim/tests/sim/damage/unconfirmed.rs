@@ -123,6 +123,23 @@ fn a_wrong_page_is_neither_served_nor_copied_once_the_mirror_is_declared_lost() 
 }
 
 #[test]
+fn a_move_off_a_mirror_that_is_away_bars_no_block_that_it_can_vouch_for() {
+    needs(Guard::NewcomerBarsNothing, Promise::Saved, || {
+        for_each_timing(5, |timing| {
+            let mut sim = filled(Config { seed: timing.seed, ..config_with_spare() })?;
+            sim.inject(&[Crash(S1)])?;
+            sim.run_to(|sim| sim.in_sync() == [S0])?;
+            sim.inject(&[Wear(0, Migrate), Wear(1, Migrate), Start(S0), Drain(1)])?;
+            sim.run_for(ms(10_000))?;
+            sim.inject(&[Start(S1)])?;
+            sim.run_to(|sim| blocks().all(|addr| sim.good_holders(addr).contains(&2)))?;
+            assert_eq!(sim.lost_blocks(), []);
+            sim.finish()
+        })
+    });
+}
+
+#[test]
 fn a_wrong_page_does_not_repair_a_rotten_copy() {
     for (liar, rotten) in [(0, 1), (1, 0)] {
         needs(Guard::LoneCrcIsBarred, Promise::Saved, || {
