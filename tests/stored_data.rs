@@ -23,6 +23,8 @@ const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
 const UNRELEASED: &str = "01ee0fc-killed";
 /// Coordinator 0 alone has logged an order to delete `db`.
 const DEPOSED: &str = "5184592-deposed";
+/// Its tests are in `damage/upgrade.rs`.
+const DEGRADED: &str = "5184592-degraded";
 /// Where an archive has its hosts' notes, which belong among the credentials.
 const NOTES: &str = "host-notes";
 /// More than flash holds, so that both tiers have some.
@@ -36,7 +38,7 @@ macro_rules! archives {
         clusters { $($cluster:ident: $cluster_file:literal, $check:ident;)* }
         exports { $($exports:ident: $exports_file:literal;)* }
     ) => {
-        const TESTED: &[&str] = &[$($cluster_file,)* $($exports_file,)* UNRELEASED, DEPOSED];
+        const TESTED: &[&str] = &[$($cluster_file,)* $($exports_file,)* UNRELEASED, DEPOSED, DEGRADED];
 
         $(mod $cluster {
             #[test]

@@ -230,12 +230,12 @@ impl Sim {
 
     /// Tells the watchers of a change to the map, which must not have put any write at risk.
     pub(crate) fn publish(&mut self, update: MapUpdate) -> Verdict {
-        self.note_new_map();
         if update == MapUpdate::default() {
             return Ok(());
         }
         let shards: Vec<_> = update.shards.iter().map(|entry| entry.shard).collect();
         self.world.broadcast(update);
+        self.note_servers_given_up();
         let moved = |addr: &BlockAddr| shards.contains(&self.map().locate(*addr).shard);
         self.world.history.blocks().filter(moved).try_for_each(|addr| self.check_saved(addr))
     }

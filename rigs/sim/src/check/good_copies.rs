@@ -44,25 +44,30 @@ impl Sim {
         self.note_lone_copies();
     }
 
-    /// A good copy of format 1 may be barred once the other is gone, or its server is given up.
+    /// A good copy of format 1 may be barred once a fault has left it alone.
     pub(crate) fn note_lone_copies(&mut self) {
-        for at in 0..self.servers.len() {
-            let is_given_up = self.map().servers.standing(ServerId(at as u32)).is_given_up();
-            let cells = self.servers[at].disk.durable.cells();
-            for (_, addr, cell) in cells.into_iter().filter(|it| it.2.condition.is_unconfirmed) {
-                self.harmed.converted.insert((addr, cell.version));
-                if is_given_up || self.is_unvouched(addr, cell.version) {
-                    self.harmed.touched.insert((addr, cell.version));
-                }
+        for copy in Vec::from_iter((0..self.servers.len()).flat_map(|at| self.unconfirmed_on(at))) {
+            self.harmed.converted.insert(copy);
+            if self.is_unvouched(copy.0, copy.1) {
+                self.harmed.touched.insert(copy);
             }
         }
     }
 
-    /// The map may have given a server up.
-    pub(crate) fn note_new_map(&mut self) {
-        if !self.harmed.converted.is_empty() {
-            self.note_lone_copies();
+    /// So it may once the map has given up the server that has the other.
+    pub(crate) fn note_servers_given_up(&mut self) {
+        for at in 0..self.servers.len() {
+            if self.map().servers.standing(ServerId(at as u32)).is_given_up() {
+                let copies = self.unconfirmed_on(at);
+                self.harmed.touched.extend(copies);
+            }
         }
+    }
+
+    fn unconfirmed_on(&self, at: usize) -> Vec<(BlockAddr, Version)> {
+        let cells = self.servers[at].disk.durable.cells().into_iter();
+        let old = cells.filter(|(.., cell)| cell.condition.is_unconfirmed);
+        old.map(|(_, addr, cell)| (addr, cell.version)).collect()
     }
 
     /// Whether a fault can explain a bad copy of this version.
