@@ -34,18 +34,49 @@ A stored mark of the conversion would be surer, but 0.3.0 has converted stores w
 The simulator's checker took one good copy for a readable block, and 8 of 9,000 seeds failed on that. It now counts a block of format 1 as lost unless two
 copies agree or one is confirmed, and those 9,000 pass.
 
+**That checker was too loose.** It excused damage to every converted block for good. With the excuse kept only for a block that a fault has left alone, 6 of 9,000 seeds barred good copies.
+Four had a `remirror_after` of 2 s, and in the three that were traced the other holder had been given up. That is a cost in the next section, and is now excused. Two showed a bug:
+a move's newcomer cannot ask the server that it replaces, took the primary's copy for the only one, and barred it. A drain of a server that was down barred 94 of 100 blocks that had two good copies.
+Since 957426de only a shard's home bars. The tighter checker first let a dispute excuse itself at the next map, which that guard's test showed.
+
 ## What it costs
 
 One rotten block on one disk of 0.2.0 now needs `recover`, where it used to be repaired. A disk that is replaced before the comparison ends makes all of
 its partners' old blocks need it, and so does a server that stays away for `remirror_after` beside a third. `declare-lost` alone no longer ends the wait of reads.
 Nothing changes once the comparison has ended.
 
+## Two more last commits
+
+A store still dropped a commit of 317d1f6 whose block had rotted, and one of 0.2.0 whose head was gone. Real servers of each release were killed after an acknowledged write, that damage was done, and the partner was set back.
+Both times the upgrade served the older block. Since b148c9f1 both stores are refused, and running the old server for a moment is the way on for both.
+
+We had thought that neither could be refused, for two reasons that did not hold.
+
+- **"A kill can tear a commit of 317d1f6."** Its format allows several commits in flight, but its code writes one at a time, with the head last. The format's number in the newest head tells such a store.
+  Our own first head now skips a turn of the ring, so that a power cut there does not look like the loss of the next commit's.
+- **"A power cut in the conversion leaves one head of 0.2.0."** It does, so the conversion first puts a copy of the newest head in a free slot, and a lone head counts only beside its copy.
+  A file as the mark would need space on a full disk, and any fixed slot may hold a block. The search reads the free slots that have space, and only if a head is gone.
+
+It costs a write and a sync in the conversion. A ruined older head, or a power cut in an earlier release's conversion, now needs the old binary too.
+
+## A write that only one disk had
+
+On real servers, a read of such a block gave another block's page. Since 48281aa8 it is barred if its CRC is the constant of pages that end in their own.
+
+| option | verdict |
+|---|---|
+| Copy them all | By the code, a power cut in 0.2.0 is enough for a wrong page, if a database's pages all have one CRC. |
+| Bar them all | No killed or degraded cluster opens whole. |
+| Bar those with a constant CRC | Chosen. Such a database needs `recover` for the writes that its mirror had missed, right or wrong. Others lose nothing. |
+| Also trust every other CRC beside a rotten or replaced disk | Would spare most users a `recover`, but serve wrong pages with a private seed, which are barred today. |
+
 ## What is left
 
-- **A write that only one disk of 0.2.0 ever had** is copied on its CRC. If that disk lost it, and the slot's last page has the same CRC, the wrong page is served, as 0.2.0 served it.
-  `nor_is_one_copied_that_the_mirror_never_had` is expected to fail.
-- **A store still drops a last commit in two cases**, both found by reading: one of 317d1f6 whose blocks have wrong bytes, and one of 0.2.0 whose head is gone. If it was
-  acknowledged, and the partner's disk is also lost or set back, older blocks are served. Neither can be refused. 317d1f6 has several commits in flight, so a plain kill can leave the first,
-  and a power cut in the conversion leaves the second.
+Each is a pair of histories that leave the same bytes, of which one has no fault and must open whole.
+
+- **A write that one disk of 0.2.0 had alone and lost, where the slot's last page has the same CRC for another reason**, such as a private seed. A client that wrote that last page again leaves the same disks,
+  and every page ends in its own CRC for some seed. `nor_is_any_other_wrong_page_served_that_the_mirror_missed` is expected to fail.
+- **A disk that never wrote the last head of a killed 0.2.0 or 317d1f6, while its partner's is lost or set back.** Its slots keep an older, intact head, as after a kill just before that write.
+  Those releases needed no witness to acknowledge, so nothing need show the write. `so_does_a_last_commit_whose_head_the_disk_never_wrote` is expected to fail.
 
 Stopping the old release with `SIGTERM` while it is healthy avoids the first, and leaves every last commit on two disks.

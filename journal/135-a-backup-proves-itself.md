@@ -38,6 +38,9 @@ A backup's length is 4,095 modulo 4,096, and a raw file with no `--size` must be
 refuses that length too. One that was also cut or padded shows itself by any record at its own offset. A device's length shows nothing, so there a raw image needs `--raw`.
 What still passes is a file of whole blocks with no record left, and a raw image that was cut at a block's end. Each is exactly some valid raw image.
 
+Random damage to a real backup found one more: a byte before it, such as a login script's newline, can give it a raw image's length and moves every record off its offset. It imported with exit 0.
+And `export - >file 2>&1` exited 0 with its own message after the end mark. Since c4e86bfd a header anywhere in the first page counts, and an export refuses to share its file with standard error.
+
 ## What it costs
 
 Seconds, in three alternating runs of each build. The debug build, two servers and the command shared three cores of a machine whose load was 50 to 110,
