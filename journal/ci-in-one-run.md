@@ -20,7 +20,8 @@ took 178 s and 81 core-minutes from a clean checkout on 32 idle cores, in one ru
 It replaces a second build of the binary, for SQLite and the scripts, by `cargo check`. They now run the binary that the other tests run.
 
 Nextest counts cores but pins nothing. So a runner gives a test its own cores, by a lock on a file for each, and pins the others to the rest.
-Owners start first, so a core is never taken from under a running test. They are also the longest.
+Owners start first, so a core is never taken from under a running test. They are also the longest. On four cores of their own, `promises_hold_*` take
+71 to 202 s and use 3.4 cores, and the regression suite takes 104 s.
 
 | option | why it lost |
 |---|---|
