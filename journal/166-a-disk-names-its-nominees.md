@@ -33,8 +33,21 @@ A shard now leaves a lone primary without its disk's knowledge only by an operat
 When the cut ends, every process that runs and every disk that it can read is the same in both. P2 and S1 say that the first must serve, so the second does.
 `a_server_that_was_given_up_serves_nothing_under_a_backup_from_before_that` is expected to fail. The same argument holds if server 0's disk goes back with the coordinators.
 
-**Not proved, and not tested.** The wait ends at the entry's next revision, which is how `declare-lost` ends it. A move that the set-back coordinators plan also raises that, after `drain`,
-`add-server` or `remirror_after`. Telling them apart needs a field in the entry, and a way to hear a server that is no longer a peer.
+## Still open: a move ends the wait
+
+The wait ends at the entry's next revision, which is how `declare-lost` ends it. A move that the set-back coordinators plan raises that too. The simulator then serves an old block,
+on 5 seeds of 5, in two ways. Both are expected failures, named `a_nominee_is_still_awaited_after_*`.
+
+- An operator drains the nominee. A primary that has restarted is caught at any time. One that ran on is caught if the drain comes before its cut ends. Otherwise it repeats its proposal, and the nominee is a member again.
+- No operator is needed. A third server, which was down since the backup, leads another shard alone and reports the nominee absent after `remirror_after`. The waiting server itself reports nothing.
+
+Unlike the case above, a rule could close this. None was built, as none is small.
+
+| option | what it needs |
+|---|---|
+| Keep the nominees across revisions | A commit that clears them when the members change, and a way to hear a newcomer whose move was called off, which is no longer a peer |
+| End the wait by the standing `Lost` | The same, and `Absent` must no longer replace `Lost` |
+| Count changes of members apart from moves | A field in the entry, and so in the coordinators' log, and the same way to hear a former peer |
 
 ## What the changed timing exposed
 

@@ -4,6 +4,7 @@ use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::{Fresh, Progress};
 use onecopy_sim::{Config, Done, Fault, Host, Op, Sim, Verdict, ensure, ms};
+use onecopy_wire::ServerId;
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::session::{Placement, Source};
 
@@ -20,7 +21,11 @@ fn apart(near: &[Host], far: &[Host]) -> Vec<Fault> {
 
 /// Server 0 leads alone, and nothing that it holds is missing on server 1.
 fn alone() -> Verdict<Sim> {
-    let mut sim = Sim::healthy(config())?;
+    alone_in(config())
+}
+
+fn alone_in(config: Config) -> Verdict<Sim> {
+    let mut sim = Sim::healthy(config)?;
     sim.excuse(&OUTAGE);
     sim.write(0, BLOCK, Placement::Uncached)?;
     sim.inject(&[Crash(S1)])?;
@@ -192,9 +197,20 @@ fn the_caches_are_warm_and_right_after_an_outage() -> Verdict {
 
 /// `writer` has led alone, unknown to `stale`, and stops with its nodes as the coordinators go back.
 fn expect_it_to_wait(sim: &mut Sim, writer: Host, stale: Host) -> Verdict {
+    expect_it_to_wait_despite(sim, writer, stale, &[])
+}
+
+/// The same, with `faults` before the cut ends.
+fn expect_it_to_wait_despite(
+    sim: &mut Sim,
+    writer: Host,
+    stale: Host,
+    faults: &[Fault],
+) -> Verdict {
     let version = sim.write(1, BLOCK, Placement::Uncached)?;
     sim.inject(&[writer, Host::Node(1), Host::Node(2)].map(PowerCut))?;
     sim.inject(&[OldMap, Start(Host::Coordinators)])?;
+    sim.inject(faults)?;
     // The heartbeats that the cut has held back would tell it.
     sim.inject(&[Deafen(stale), Thaw(stale), Rejoin(stale), Rejoin(N0)])?;
     sim.run_for(ms(5000))?;
@@ -219,8 +235,8 @@ fn no_server_goes_on_alone_under_coordinators_from_a_backup() {
 }
 
 /// Server 0 is cut off just as it has proposed server 1, and the backup is from before that.
-fn unaware_of_its_mirror() -> Verdict<Sim> {
-    let mut sim = alone()?;
+fn unaware_of_its_mirror(config: Config) -> Verdict<Sim> {
+    let mut sim = alone_in(config)?;
     sim.inject(&[BackUpMap, Isolate(N0), Detour(S0, 100), Start(S1)])?;
     sim.run_to(|sim| sim.is_proposing(0))?;
     sim.inject(&[Isolate(S0)])?;
@@ -230,7 +246,7 @@ fn unaware_of_its_mirror() -> Verdict<Sim> {
 #[test]
 fn nor_does_one_that_never_heard_that_its_partner_was_in_sync_again() {
     needs(Guard::DroppedPartnerKnewEpoch, Fresh, || {
-        expect_it_to_wait(&mut unaware_of_its_mirror()?, S1, S0)
+        expect_it_to_wait(&mut unaware_of_its_mirror(config())?, S1, S0)
     });
 }
 
@@ -285,7 +301,7 @@ fn one_that_dies_a_heartbeat_later_is_not() -> Verdict {
 #[test]
 fn a_restarted_server_that_a_backup_shows_alone_serves_nothing_old() {
     needs(Guard::DroppedPartnerKnewEpoch, Fresh, || {
-        let mut sim = unaware_of_its_mirror()?;
+        let mut sim = unaware_of_its_mirror(config())?;
         sim.inject(&[PowerCut(S0), Start(S0)])?;
         expect_it_to_wait(&mut sim, S1, S0)
     });
@@ -348,4 +364,34 @@ fn a_server_that_was_given_up_serves_nothing_under_a_backup_from_before_that() {
     sim.run_for(ms(1000)).unwrap();
     sim.inject(&[WriteOffUnseen(0)]).unwrap();
     expect_it_to_wait(&mut sim, S1, S0).unwrap();
+}
+
+// A known issue: a move raises the entry's revision, which ends the wait for a nominee.
+#[test]
+#[should_panic(expected = "promise: Fresh")]
+fn a_nominee_is_still_awaited_after_a_drain_under_a_backup() {
+    let Ok(mut sim) = unaware_of_its_mirror(config_with_spare()) else {
+        panic!("the set-up failed")
+    };
+    expect_it_to_wait_despite(&mut sim, S1, S0, &[Drain(1)]).unwrap();
+}
+
+// The same with no operator: server 2 leads another shard alone, and reports the nominee absent.
+#[test]
+#[should_panic(expected = "promise: Fresh")]
+fn a_nominee_is_still_awaited_after_a_long_absence_under_a_backup() {
+    let mut config = config_with_spare();
+    config.homes.push([2, 1].map(ServerId));
+    config.server.remirror_after = ms(60_000);
+    let waiting = || -> Verdict<Sim> {
+        let mut sim = alone_in(config)?;
+        sim.inject(&[PowerCut(S2), BackUpMap, Isolate(N0), Detour(S0, 100), Start(S1)])?;
+        sim.run_to(|sim| sim.is_proposing(0))?;
+        sim.inject(&[Isolate(S0), PowerCut(S0), Start(S0)])?;
+        expect_it_to_wait(&mut sim, S1, S0).map(|()| sim)
+    };
+    let Ok(mut sim) = waiting() else { panic!("the set-up failed") };
+    sim.inject(&[Start(S2)]).unwrap();
+    sim.run_for(ms(80_000)).unwrap();
+    sim.perform(0, BLOCK, Op::Scan).unwrap();
 }
