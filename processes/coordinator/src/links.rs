@@ -11,10 +11,10 @@ use onecopy_cluster::Interest;
 use onecopy_cluster::messages::{
     Answer, FromLink, KEEPALIVE, MAX_PROPOSALS, MAX_REQUEST, MapMark, ToLink,
 };
-use onecopy_map_rules::majority_lease::{LeaseRequest, MAX_TERMS};
 use onecopy_map_rules::runs::Run;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{Change, MapUpdate, Proposal, ShardEntry};
+use onecopy_wire::notes::{MAX_NOTED, Note};
 use onecopy_wire::{ServerId, ShardId, Version};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -165,7 +165,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                         let answer = calls::answer_on_link(node, holder, call);
                         calls.push(answer.map(move |it| ToLink::Answer(number, it)));
                     }
-                    FromLink::AskLease(seen, request) => link.give_lease(seen, request).await?,
+                    FromLink::Note(seen, request) => link.give_lease(seen, request).await?,
                     FromLink::Stranded => {
                         let is_server = matches!(link.framed.peer().holder, Holder::Server(_));
                         if is_server && pleas.is_empty() {
@@ -271,13 +271,13 @@ impl Link<'_> {
         self.framed.reply(ToLink::Silent(servers)).await
     }
 
-    async fn give_lease(&mut self, seen: MapMark, request: LeaseRequest) -> Result<(), Ended> {
+    async fn give_lease(&mut self, seen: MapMark, request: Note) -> Result<(), Ended> {
         let holder = &self.framed.peer().holder;
         let Holder::Server(server) = *holder else {
             return Err(holder.may_not("asking for a server's lease").into());
         };
-        if request.terms.len() > MAX_TERMS {
-            return Err(Ended::Rejected(format!("a lease may cover {MAX_TERMS} terms at most")));
+        if request.shards.len() > MAX_NOTED {
+            return Err(Ended::Rejected(format!("a lease may cover {MAX_NOTED} terms at most")));
         }
         match leases::promise(self.node, server, seen, request) {
             // It does not count as a keepalive, which also tells a link why nobody leads.

@@ -122,6 +122,26 @@ pub enum Guard {
     SkippedVersionRefuses,
     /// 18: a primary commits only what its witness knows to be on its disks.
     CommitIsWitnessed,
+    /// 18: a coordinator takes no note of a term that its map or its log may have ended.
+    EndedTermIsRefused,
+    /// 18: it takes a position only from the primary that its map names, in that term.
+    GiverKnowsPrimary,
+    /// 18: it answers only once it has flushed that position.
+    AnswerFollowsFlush,
+    /// 18: a witness is a majority of the coordinators.
+    WitnessIsMajority,
+    /// 18: all of them have answered the same note.
+    MajorityOfOneNote,
+    /// 18: and within a lease of its sending.
+    WitnessWithinLease,
+    /// 18: the highest of their answers is the one that counts.
+    HighestAnswerCounts,
+    /// 18: a new primary takes a majority's answer as its floor, before it lends, marks or undoes.
+    NewPrimaryAsksMajority,
+    /// 18: a restarted server asks a majority before it proposes to lead.
+    CandidateAsksMajority,
+    /// 18: a position from before an accepted loss counts for nothing.
+    LossVoidsPositions,
     /// 18: a primary that cannot reach the witness tells it by way of its partner.
     PartnerRelaysFloor,
     /// 18: a primary that keeps raising the floor does not keep its mirror from taking over.

@@ -17,6 +17,7 @@ pub mod ids;
 pub mod inspect;
 pub mod lanes;
 pub mod map;
+pub mod notes;
 pub mod peer;
 pub mod proof;
 pub mod receipts;

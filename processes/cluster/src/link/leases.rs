@@ -1,6 +1,6 @@
 //! Carries a server's requests for a lease to every coordinator, and their promises back.
 
-use onecopy_map_rules::majority_lease::{LeaseRequest, Promise};
+use onecopy_wire::notes::{Note, Promise};
 
 use super::{MapLink, Shared};
 use crate::messages::FromLink;
@@ -14,10 +14,10 @@ impl MapLink {
     }
 
     /// Asks every coordinator that it is connected to, and never blocks.
-    pub fn ask_lease(&self, request: LeaseRequest) {
+    pub fn send_note(&self, note: Note) {
         let state = self.0.state.lock();
         let Some(seen) = state.mark else { return };
-        let message = FromLink::AskLease(seen, request);
+        let message = FromLink::Note(seen, note);
         state.lines.values().for_each(|(line, _)| line.send_or_hang_up(&message));
     }
 }
