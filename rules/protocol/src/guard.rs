@@ -143,7 +143,7 @@ pub enum Guard {
     /// 18: a position from before an accepted loss counts for nothing.
     LossVoidsPositions,
     /// 18: a primary that cannot reach the witness tells it by way of its partner.
-    PartnerRelaysFloor,
+    PartnerRelaysNote,
     /// 18: a primary that keeps raising the floor does not keep its mirror from taking over.
     TakeoverOutrunsFloor,
     /// 19: a restarted coordinator catches up before it votes or acknowledges.

@@ -3,6 +3,7 @@
 //! A shard's position only rises, so it needs no order. Each coordinator keeps the highest that it
 //! has been told, and any majority has one that knows of every acknowledged write.
 
+mod outbox;
 mod positions;
 mod tally;
 
@@ -10,6 +11,7 @@ use onecopy_protocol::guard::Guard;
 use onecopy_wire::Version;
 use onecopy_wire::map::ShardEntry;
 
+pub use self::outbox::Outbox;
 pub use self::positions::Positions;
 pub use self::tally::Tally;
 

@@ -36,7 +36,7 @@ impl Shards {
             is_catching_up: self.by_id.values().any(|shard| shard.is_catching_up(cx)),
             cleared_at: host.presence.cleared_at(),
             is_copying: host.resync_budget.is_in_use(cx.now),
-            terms: self.known_terms().collect(),
+            notes: self.routine_notes().collect(),
         };
         cx.net.report(Arc::new(report));
     }
