@@ -88,6 +88,7 @@ pub enum Call {
     LastHeard(ServerId),
     Refuse(Serial),
     HighestId,
+    WitnessedMap,
 }
 
 /// The answer to a [`Call`].

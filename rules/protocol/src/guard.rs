@@ -166,6 +166,30 @@ pub enum Guard {
     DecisionNamesRevision,
     /// 19: it is also void if it replaces a shard's entry whose floor has risen since.
     DecisionNamesFloors,
+    /// 19: a restarted coordinator takes over the positions of a voting majority, or of all the others.
+    RecoveryMergesPositions,
+    /// 19: it flushes them before it votes or takes a note.
+    RecoveryFlushesPositions,
+    /// 19: the image that one leaves as it stops has its positions.
+    ShutdownImageHasPositions,
+    /// 19: a coordinator that holds the entry which closes its set takes no note.
+    ClosedSetTakesNoNote,
+    /// 19: the positions of a majority go into the map before the next set takes that over.
+    NextSetInheritsPositions,
+    /// 19: each of that majority knows that the set is closed.
+    ClosedVotersAreRead,
+    /// 19: the leader copies its positions into the map every second.
+    LeaderCopiesPositions,
+    /// 19: it copies a shard's just before it judges a new primary.
+    LeaderJudgesByPositions,
+    /// 19: a command that judges a disk goes by the positions of a majority.
+    CommandAsksMajority,
+    /// 33: a coordinator drops the positions of another history.
+    PositionsOfOwnHistory,
+    /// 34: a coordinator's host keeps its positions, for when its directory is empty.
+    HostRemembersPositions,
+    /// 34: a directory that has lost only its positions counts as empty.
+    LostPositionsCountAsEmpty,
     /// 33: a coordinator takes no image, and no peer, that rules out what it has committed.
     HistoriesStayApart,
     /// 34: coordinators found no cluster while any of them can tell that there was one.
