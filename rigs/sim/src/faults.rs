@@ -154,7 +154,7 @@ pub enum Fault {
     HoldMap(usize),
     /// The next proposals and map updates are lost, late or repeated this many times in a hundred.
     MapMishaps(u8),
-    /// A host's proposals take this many milliseconds longer from now on.
+    /// A host's proposals and new positions take this many milliseconds longer from now on.
     Detour(Host, u64),
 }
 

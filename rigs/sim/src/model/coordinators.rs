@@ -61,7 +61,7 @@ pub struct Coordinators {
     /// Since when each server has heard nothing from them.
     deaf_since: BTreeMap<Host, Time>,
     in_flight: BTreeMap<Host, usize>,
-    /// How much longer than the rest a host's proposals take.
+    /// How much longer than the rest a host's proposals and new positions take.
     pub detours: BTreeMap<Host, Duration>,
     /// The outdated maps that stopped servers will start on.
     held: BTreeMap<Host, ClusterMap>,

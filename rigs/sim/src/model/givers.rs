@@ -139,14 +139,14 @@ impl Givers {
 }
 
 impl World {
-    pub fn send_note(&mut self, (host, sender): (Host, ServerId), note: Note) {
+    pub fn send_note(&mut self, (host, sender): (Host, ServerId), note: Note, detour: Duration) {
         self.machine_mut(host).sent += 1;
         let is_cut = self.network.is_cut(host, Host::Coordinators);
         let Some(process) = self.process(host).filter(|_| !is_cut) else { return };
         let note = std::rc::Rc::new(note);
         for at in 0..GIVERS {
             if !self.mishap() {
-                let delay = self.note_delay();
+                let delay = self.note_delay() + detour;
                 self.timeline.after(delay, Event::Note((process, sender), at, note.clone()));
             }
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
+use std::time::Duration;
 
 use onecopy_map_rules::link::Proposals;
 use onecopy_protocol::copies::CopyEvent;
@@ -237,11 +238,13 @@ impl ServerNet for ServerWires<'_> {
     }
 
     fn gather_note(&mut self, note: Note) {
-        self.send_note(note);
+        let host = self.shared.host;
+        let detour = self.world.coordinators.detours.get(&host).copied().unwrap_or_default();
+        self.world.send_note((host, self.shared.me.server), note, detour);
     }
 
     fn send_note(&mut self, note: Note) {
-        self.world.send_note((self.shared.host, self.shared.me.server), note);
+        self.world.send_note((self.shared.host, self.shared.me.server), note, Duration::ZERO);
     }
 }
 

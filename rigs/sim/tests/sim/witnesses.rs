@@ -12,7 +12,8 @@ use onecopy_wire::{BlockAddr, ServerId};
 use crate::guards::needs;
 use crate::script::*;
 
-const NODES_DIE: [Fault; 3] = [Crash(Host::Node(0)), Crash(Host::Node(1)), Crash(Host::Node(2))];
+pub const NODES_DIE: [Fault; 3] =
+    [Crash(Host::Node(0)), Crash(Host::Node(1)), Crash(Host::Node(2))];
 
 /// Server 2 is server 0's partner in another shard.
 fn three_servers() -> Config {

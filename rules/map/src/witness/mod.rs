@@ -6,6 +6,8 @@
 mod outbox;
 mod positions;
 mod tally;
+#[cfg(all(test, debug_assertions))]
+mod tests;
 
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::Version;
