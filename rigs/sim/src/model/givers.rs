@@ -2,6 +2,7 @@
 //!
 //! At most one is down or lags, so that the others can go on as the service that changes the map.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use onecopy_map_rules::witness::{Positions, floor_of};
@@ -139,11 +140,13 @@ impl Givers {
 }
 
 impl World {
-    pub fn send_note(&mut self, (host, sender): (Host, ServerId), note: Note, detour: Duration) {
+    pub fn send_note(&mut self, (host, sender): (Host, ServerId), note: Note, is_routine: bool) {
+        let detour = self.coordinators.detours.get(&host).filter(|_| !is_routine);
+        let detour = detour.copied().unwrap_or_default();
         self.machine_mut(host).sent += 1;
         let is_cut = self.network.is_cut(host, Host::Coordinators);
         let Some(process) = self.process(host).filter(|_| !is_cut) else { return };
-        let note = std::rc::Rc::new(note);
+        let note = Rc::new(note);
         for at in 0..GIVERS {
             if !self.mishap() {
                 let delay = self.note_delay() + detour;

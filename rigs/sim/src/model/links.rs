@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use std::time::Duration;
 
 use onecopy_map_rules::link::Proposals;
 use onecopy_protocol::copies::CopyEvent;
@@ -237,14 +236,13 @@ impl ServerNet for ServerWires<'_> {
         self.world.reaches_map(self.shared.host) && self.world.is_silent(server.into())
     }
 
-    fn gather_note(&mut self, note: Note) {
-        let host = self.shared.host;
-        let detour = self.world.coordinators.detours.get(&host).copied().unwrap_or_default();
-        self.world.send_note((host, self.shared.me.server), note, detour);
+    fn send_note(&mut self, note: Note) {
+        let is_routine = note.author == self.shared.me;
+        self.world.send_note((self.shared.host, self.shared.me.server), note, is_routine);
     }
 
-    fn send_note(&mut self, note: Note) {
-        self.world.send_note((self.shared.host, self.shared.me.server), note, Duration::ZERO);
+    fn gather_note(&mut self, note: Note) {
+        self.world.send_note((self.shared.host, self.shared.me.server), note, false);
     }
 }
 
