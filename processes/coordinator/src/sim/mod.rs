@@ -15,6 +15,7 @@ mod operators;
 mod restarts;
 mod scheduler;
 mod straggler;
+mod witness;
 mod world;
 
 use std::cell::Cell;

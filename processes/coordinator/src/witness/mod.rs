@@ -82,8 +82,8 @@ impl Memory {
 impl Witness {
     /// From its `file`, and from its host's copy of that and `mark` of the last commit.
     pub fn new(file: Contents, hosts: Contents, mark: Option<MapMark>) -> Self {
-        let had_file = hosts.positions != Positions::default();
-        let lost = (had_file && !file.is_whole).then_some(hosts.history);
+        // After a reboot the copy may show no more than that there was a file.
+        let lost = mark.filter(|_| hosts.is_whole && !file.is_whole).map(|it| it.history);
         let Contents { history, positions, .. } = file;
         Self {
             memory: Mutex::new(Memory { history, positions, lost, ..Memory::default() }),
