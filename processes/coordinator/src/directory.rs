@@ -178,6 +178,8 @@ impl Directory {
 
     /// Saves `image`, and returns the error to exit with.
     pub fn rescue(&self, gone: Gone, image: &Image) -> Error {
+        // The host's copy of the positions may be the last one.
+        self.note_stopped(None);
         let earlier = self.notes.read(RESCUED).and_then(|it| better_than(&Found::Nothing, it));
         let earlier = earlier.and_then(|(_, it)| it.mark());
         let fate = if image.mark().is_none() {
