@@ -92,6 +92,8 @@ pub enum Guard {
     DropMirrorInMap,
     /// 14: a server drops no partner that has not answered it in the coordinators' epoch.
     DroppedPartnerKnewEpoch,
+    /// 14: a primary proposes a new mirror only once its own disk says so.
+    NomineeIsDurable,
     /// 14: a server that hears nobody gives no silent partner up.
     DeafServerProposesNothing,
     /// 14: one whose nodes echo no block waits for its partner to go first.
@@ -334,10 +336,6 @@ pub enum Guard {
     HeirMergesPartner,
     /// 53: a whole disk that reaches the floor leads with no merge.
     WholeDiskLeads,
-    /// 53: it takes no write that an earlier loss gave up.
-    GivenUpStaysLost,
-    /// 53: an heir that goes on alone with an incomplete disk gives up every earlier version.
-    IncompleteHeirGivesUpAll,
     /// 54: a version that an uncommitted write has replaced still repairs other copies.
     ReplacedIsSupplied,
     /// 54: a newcomer keeps what its writes of earlier terms replaced until its resync has ended.
