@@ -39,7 +39,8 @@ async fn send(entry: ShardEntry, asked: Time, position: Version, to: u32) -> Opt
         let note = Note { author, epoch: seen.epoch, asked, shards: vec![part] };
         Some(notes::take(&node, author.server, seen, &note)?.await)
     });
-    timeout(LEASE, answer).await.ok()?.ok()?
+    // One that has yet to apply the term gives a lease, and is no witness.
+    timeout(LEASE, answer).await.ok()?.ok()?.filter(|it| it.shards[0].taken.position.is_some())
 }
 
 /// The highest answer of the first majority among `ids`.
