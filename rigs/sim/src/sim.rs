@@ -245,6 +245,7 @@ impl Sim {
         }
         let shards: Vec<_> = update.shards.iter().map(|entry| entry.shard).collect();
         self.world.broadcast(update);
+        self.note_servers_given_up();
         let moved = |addr: &BlockAddr| shards.contains(&self.map().locate(*addr).shard);
         self.world.history.blocks().filter(moved).try_for_each(|addr| self.check_saved(addr))
     }

@@ -23,6 +23,8 @@ pub struct Harmed {
     /// A fault took the last good copy of the shard's servers. One that has left the shard may
     /// already have been told that its own is not needed.
     doomed: FxHashSet<(BlockAddr, Version)>,
+    /// Some copy has had only the CRC of format 1.
+    converted: FxHashSet<(BlockAddr, Version)>,
 }
 
 impl Sim {
@@ -39,6 +41,33 @@ impl Sim {
         for (addr, version) in Vec::from_iter(self.harmed.touched.iter().copied()) {
             self.note_harm(addr, version);
         }
+        self.note_lone_copies();
+    }
+
+    /// A good copy of format 1 may be barred once a fault has left it alone.
+    pub(crate) fn note_lone_copies(&mut self) {
+        for copy in Vec::from_iter((0..self.servers.len()).flat_map(|at| self.unconfirmed_on(at))) {
+            self.harmed.converted.insert(copy);
+            if self.is_unvouched(copy.0, copy.1) {
+                self.harmed.touched.insert(copy);
+            }
+        }
+    }
+
+    /// So it may once the map has given up the server that has the other.
+    pub(crate) fn note_servers_given_up(&mut self) {
+        for at in 0..self.servers.len() {
+            if self.map().servers.standing(ServerId(at as u32)).is_given_up() {
+                let copies = self.unconfirmed_on(at);
+                self.harmed.touched.extend(copies);
+            }
+        }
+    }
+
+    fn unconfirmed_on(&self, at: usize) -> Vec<(BlockAddr, Version)> {
+        let cells = self.servers[at].disk.durable.cells().into_iter();
+        let old = cells.filter(|(.., cell)| cell.condition.is_unconfirmed);
+        old.map(|(_, addr, cell)| (addr, cell.version)).collect()
     }
 
     /// Whether a fault can explain a bad copy of this version.
@@ -57,6 +86,12 @@ impl Sim {
         let version = self.cell_on(self.map().locate(addr).home[0], addr).version;
         self.harmed.doomed.contains(&(addr, version))
             || self.is_unvouched(addr, version) && self.is_harmed(addr, version)
+    }
+
+    /// Whether it came from format 1 and has a good copy. A resync sends none that it cannot compare.
+    pub(crate) fn may_be_withheld(&self, addr: BlockAddr, version: Version) -> bool {
+        self.harmed.converted.contains(&(addr, version))
+            && self.good_copies(addr, version).next().is_some()
     }
 
     /// Whether its holders have it only from format 1, and no two of them agree undisputed.
