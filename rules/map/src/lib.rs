@@ -20,7 +20,6 @@ mod servers;
 pub mod stored;
 mod succession;
 mod volumes;
-pub mod witness;
 
 use std::collections::{BTreeSet, VecDeque};
 

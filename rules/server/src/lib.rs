@@ -176,7 +176,7 @@ impl Server {
                 cx.net.propose(cx.host.epoch, &proposals);
             }
         }
-        shards.send_due_notes(cx);
+        shards.report_floors(cx);
         result
     }
 }

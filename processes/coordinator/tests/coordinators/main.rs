@@ -9,4 +9,3 @@ mod links;
 mod recovery;
 mod rights;
 mod timings;
-mod witness;

@@ -23,6 +23,7 @@ use crate::replication::copy_window::Budget;
 use crate::replication::partner::Partner;
 use crate::replication::partners::Partners;
 use crate::replication::presence::Presence;
+use crate::replication::witness::FloorReports;
 use crate::sessions::Nodes;
 use crate::{Arena, ServerNet};
 
@@ -55,8 +56,7 @@ pub(crate) struct Host {
     pub rereading: Rereading,
     pub nodes: Nodes,
     pub partners: Partners,
-    /// A shard may have a position for the coordinators.
-    pub notes_due: bool,
+    pub floor_reports: FloorReports,
     pub counters: Counters,
     pub activity: Activity,
     /// How many RAM hits have had their wait noted.
@@ -102,7 +102,7 @@ impl Host {
             rereading: Rereading::default(),
             nodes: Nodes::default(),
             partners: Partners::default(),
-            notes_due: false,
+            floor_reports: FloorReports::default(),
             counters: Counters::default(),
             activity: Activity::default(),
             timed_hits: 0,
@@ -118,7 +118,7 @@ impl Host {
         self.siblings.tick(now);
         self.nodes.tick(now);
         self.review_health(now);
-        self.notes_due = true;
+        self.floor_reports.is_due = true;
         self.review_due = true;
     }
 

@@ -96,6 +96,7 @@ impl Primary {
     /// The entry has a new revision in the same term, which ends every resync.
     pub fn on_entry(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
         self.may_relieve = true;
+        self.report_floor_again(cx);
         self.partner = entry.partner_of(cx.host.me.server);
         self.call_off_hand_over(cx);
         self.check.on_entry(entry);
@@ -105,7 +106,7 @@ impl Primary {
             entry.mirror == Some(follower.member)
         });
         self.extend_lease(cx);
-        self.on_floor(cx, entry);
+        self.on_floor(cx, entry.floor);
         self.commit_durable(cx);
     }
 
