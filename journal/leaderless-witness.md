@@ -1,0 +1,95 @@
+# A witness with no leader
+
+**This is not in the tree.** Commit 0a72b246 has all of it, and abbf1f68 takes it out until others have tried to break it. `git revert abbf1f68` brings it back.
+
+## The problem
+
+Every write waited for a Raft commit of its floor. That was most of a write's time, and writes stopped for a second with the leader.
+But a floor only rises, so it needs a majority and no order.
+
+## The design
+
+The request for a lease became a **note**, and its answer is both lease and witness ([rule 18](../docs/protocol.md#mirrors)). Servers, coordinators and the simulator
+share `rules/map/src/witness`. Floor reports, their relay as proposals and their way round the map's file went.
+
+| option | verdict |
+|---|---|
+| A third storage server as the witness, or one that answers from memory | In an earlier model, both served old blocks in cases that are refused today. |
+| A witness's flush beside the data's | It would have to store the blocks too. |
+| **Each coordinator flushes positions to its own file** | Chosen. |
+
+The choices below were made by reasoning, and none was measured by itself.
+
+- **No stored fence.** The plan had a coordinator remember the latest term of any note. A wrong term could then bar the true one, and a restart would have to recover it.
+  Instead it takes a position only from the primary that its applied map names. So a new primary waits until a majority has applied its term, which is an election if the leader dies just then.
+- **Heartbeats repeat only witnessed positions,** and travel apart. With new ones, reads would stop whenever the coordinators' disks were slow.
+- **The partner relays without state.** It passes on the note and each answer, and the primary counts them on its own clock.
+- **Notes gather by process.** A lane sends on its own thread at the end of its round. While one is unanswered, later ones join.
+  Gathering for each coordinator apart would leave no single note for a majority to answer. An answer takes one hop, from the link's thread to the lane.
+- **Torn writes are undone by the primary,** after its term's first answer. A candidate's answer fences nobody, so its copy could still acknowledge the write.
+- **Three floors still go through Raft:** the one that ends a merge, a refusal's, and a restarted pair's. An heir opens only once the map has the first.
+
+Two things had ridden on the floor reports unnoticed. The host's note of floors now takes the answers. And no write was acknowledged before the coordinators' epoch was on the
+server's disk, so a note gives no position until it is.
+
+## Measured
+
+Two servers of one lane, three coordinators and the bench shared three cores, on a machine with a load of 120. 317d1f6 is its release's build, and the others are debug builds.
+So only "before" and "after" compare fairly. These are ranges of three runs in turn, of `bench --trace` with random writes. No answer was wrong.
+
+| | 317d1f6 | before | after |
+|---|--:|--:|--:|
+| one write at a time, p50 in µs, on tmpfs | 64 to 72 | 1,524 to 1,620 | 421 to 518 |
+| the same on one busy disk | 466 to 673 | 7,373 to 8,511 | 4,714 to 5,186 |
+| thousands a second, 4 nodes at depth 64, on tmpfs | 26 to 33 | 12 to 17 | 16 to 19 |
+| the same on that disk | 19 to 20 | 9 to 12 | 12 to 13 |
+
+**The goal of twice 317d1f6's p50 is missed,** at about 7 times on tmpfs and 10 on the disk. No profile was taken. A write still waits for three flushes in a row: its commit, the seal and the witness.
+
+At 500 writes a second, in one run each, the longest took 13 to 15 ms with the leader or a follower killed or frozen. Before, it took 1,026 ms with the leader killed.
+A slow coordinator was tried only in the simulator.
+
+## Tests
+
+The simulator has three coordinators with their own memory and disk. Storms cut one's power, put its disk back or empty it, and make it lag, deaf or slow.
+Its recovery is a model, which takes one step. The real one runs in the coordinators' own simulator.
+
+| guards | shown by |
+|---|---|
+| `WitnessIsMajority`, `AnswerFollowsFlush`, `NewPrimaryAsksMajority`, `CandidateAsksMajority`, `LossVoidsPositions` | the simulator's `notes`, and one test of `damage::unacknowledged` |
+| `EndedTermIsRefused`, `GiverKnowsPrimary`, `MajorityOfOneNote`, `WitnessWithinLease`, `HighestAnswerCounts` | unit tests of the shared rules. The third and fourth check the clause, and show no lost write |
+
+Existing tests of the simulator that failed:
+
+| test | cause, and change |
+|---|---|
+| `a_mirror_that_is_set_back_with_its_claim…` | A mirror had learned of the rising floor from its primary's entry. It now goes by the committed position. The test is unchanged. |
+| `one_of_a_pair_that_parts…` | `Detour` had delayed the witness with the proposals. It now delays new positions too. The test is unchanged. |
+| `the_old_primary_supplies…` | Its set-up mended a cut before the mirror knew that it led. It now waits, as its neighbours do. |
+| `many_distant_writers…`, an expected failure | It showed in 32 of 40 seeds, and now in 7. It tries all 40. |
+| `two_servers_whose_links_are_equally_narrow…` | 6 of 600 timings failed before, and 5 after. That is [420](420-a-slow-link.md), and a separate change split the test. |
+| `a_newcomer_that_had_no_room…` | It passes in 30 of 30 timings, but needs its guard in only 14, and no longer in the first. It now runs all 30. |
+
+Two tests of `witnesses` read a majority's floor, where they read the map's.
+
+What was run for the servers' side:
+
+| code | tests | result |
+|---|---|---|
+| merged with 3b42376d | the simulator's 438 scenarios, and 3,000 seeds of every plan | pass |
+| merged with cb04a597 | `promises_hold_through_faults`: 24 faults and 237,171 acknowledged writes. The map's unit tests | pass |
+| earlier | the simulator's 10 `seeds` tests, `cli_faults`, `identity`, `server`, and the first 25 of 43 in `promises` | pass |
+| earlier | the 44 of `damage` | see below |
+
+`damage` first shared three cores with three long `promises` tests, and both runs were stopped. By then 37 had passed, and `a_server_that_was_replaced_meanwhile_still_supplies_them` had failed.
+Its message was lost with the run. It and the other six then passed by themselves. Starvation is likely but not shown, and that test does use the undoing that moved.
+
+Not run: the rest of `promises`, and `chaos`, `client`, `threads`, `overload`, `engine`, `late_writes`, SQLite, PostgreSQL and the other suites of real processes.
+
+## Left
+
+- Nobody else has tried to break it.
+- **A pair still waits for the seal,** as the store has one kind of ticket. That is the stricter rule, and the next thing to try for the p50. It needs a second kind, a seal before a server proposes to be alone,
+  and unsealed commits that count as durable in the simulator.
+- A release build on idle cores, a write with its mirror down, and the notes of 750 servers are not measured here. Every answer now wakes its lanes, at an idle cost that is not measured either.
+- The simulator does not run the gathering of notes, which has one unit test. The wait for the stored epoch has no guard and no test.
