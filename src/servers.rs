@@ -174,7 +174,8 @@ pub fn drain(DrainOptions { servers, wait }: DrainOptions, global: &Global) -> R
 
 /// Waits until no shard needs these servers, or says why some still do.
 ///
-/// They keep a shard while a holder has a damaged block, or a disk that is suspect or being reread.
+/// They keep a shard while a holder has a damaged or unconfirmed block, or a disk that is suspect or
+/// being reread.
 fn await_release(
     file: &ClusterFile,
     control: &Control,

@@ -108,6 +108,8 @@ pub enum Guard {
     DeposedEmptiesRam,
     /// 16: a resync copy never overwrites a live write.
     CopyYieldsToWrite,
+    /// 16: a resync ends only once each write that took a copy's place has committed.
+    OvertakingWriteCommitsFirst,
     /// 16: a newcomer that has passed over a write for want of room is not complete.
     CompleteHasNoGap,
     /// 16: resync also undoes writes that only the newcomer holds.
@@ -206,6 +208,8 @@ pub enum Guard {
     FormerHolderKeepsBlocks,
     /// 47: the holders read all their blocks before they let the former ones go.
     HoldersReadFirst,
+    /// 47: no former holder frees a shard while a holder has an unconfirmed block of it.
+    UnconfirmedFreesNoCopy,
     /// 49: a block from the store's format 1 is confirmed only if both copies are equal.
     UnconfirmedIsCompared,
     /// 49: nor is it served or copied while no second copy agrees.

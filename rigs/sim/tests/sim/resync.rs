@@ -64,7 +64,7 @@ fn a_newcomer_that_had_no_room_for_a_write_does_not_join_without_its_block() {
     use onecopy_protocol::guard::Guard;
     use onecopy_sim::Promise;
 
-    crate::guards::needs(Guard::CompleteHasNoGap, Promise::Saved, || {
+    let scenario = || {
         let mut sim = returning(Config { sync_delay: ms(20), ..config() }, Crash(S1), 1)?;
         sim.inject(&[StallReads(0), SmallReserve(1), StallSyncs(1)])?;
         sim.run_to(|sim| sim.duty(1) == Duty::CatchingUp)?;
@@ -75,7 +75,11 @@ fn a_newcomer_that_had_no_room_for_a_write_does_not_join_without_its_block() {
         }
         sim.run_for(ms(1000))?;
         sim.finish()
-    });
+    };
+    scenario().unwrap();
+    // Otherwise the resync waits for that write's commit, and so for the newcomer to store it.
+    Guard::OvertakingWriteCommitsFirst
+        .without(|| crate::guards::needs(Guard::CompleteHasNoGap, Promise::Saved, scenario));
 }
 
 #[test]

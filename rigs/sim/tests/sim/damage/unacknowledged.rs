@@ -49,6 +49,36 @@ fn a_mirror_that_takes_over_repairs_such_a_write_before_anybody_asks() -> Verdic
     })
 }
 
+/// The newcomer stores the write over nothing, or over an old version, and would undo it to that.
+#[test]
+fn a_write_that_took_the_place_of_a_resyncs_copy_is_not_undone_past_a_saved_one() {
+    for loss in [EmptyDisk(1), Crash(S1)] {
+        needs(Guard::OvertakingWriteCommitsFirst, Promise::Saved, || {
+            for_each_timing(20, |config| {
+                let mut sim = Sim::healthy(Config { read_delay: ms(20), ..config })?;
+                sim.write(0, BLOCK, Placement::Uncached)?;
+                sim.inject(&[loss])?;
+                sim.write(0, BLOCK, Placement::Uncached)?;
+                sim.inject(&[Start(S1)])?;
+                sim.run_to(|sim| sim.duty(1) == Duty::CatchingUp)?;
+                sim.inject(&[StallSyncs(0)])?;
+                sim.call(0, BLOCK, WRITE)?;
+                sim.run_for(ms(500))?;
+                // The map may get the new mirror, and miss the write's floor.
+                sim.inject(&[MapMishaps(50), ResumeDisk(0)])?;
+                sim.run_to(|sim| sim.in_sync() == [S0, S1])?;
+                sim.inject(&[Crash(WRITER), PowerCut(S0), MapMishaps(0)])?;
+                sim.run_to(|sim| sim.in_sync() == [S1])?;
+                sim.inject(&[PowerCut(S1), Damage(1, BLOCK)])?;
+                sim.repair()?;
+                sim.run_for(ms(20_000))?;
+                is_readable(&mut sim)?;
+                sim.finish()
+            })
+        });
+    }
+}
+
 fn rot_an_unmirrored_write(config: Config, after: &[Fault]) -> Verdict {
     let mut sim = Sim::healthy(config)?;
     sim.excuse(&[Failure::Corrupt]);

@@ -52,6 +52,31 @@ fn two_unconfirmed_copies_that_differ_are_both_damaged_even_in_a_move() -> Verdi
 }
 
 #[test]
+fn a_former_holder_keeps_the_copies_that_alone_can_second_the_primarys() {
+    needs(Guard::UnconfirmedFreesNoCopy, Promise::Saved, || {
+        for_each_timing(5, |mut config| {
+            (config.servers, config.server.resync_blocks_per_s) = (3, 100);
+            let mut sim = filled(config)?;
+            sim.inject(&[Drain(1)])?;
+            sim.run_to(|sim| sim.in_sync() == [S0, S2])?;
+            sim.inject(&[Crash(S1), Crash(S2)])?;
+            sim.run_to(|sim| sim.in_sync() == [S0])?;
+            assert!(sim.map().shards[0].former.contains(ServerId(1)), "it is released already");
+            sim.inject(&[Wear(0, Migrate), Wear(1, Migrate), EmptyDisk(2)])?;
+            for server in [S0, S1, S2] {
+                sim.inject(&[Start(server)])?;
+                sim.run_for(ms(15_000))?;
+            }
+            let lost = damage(&mut sim, 0).lost;
+            ensure(lost == 0, Promise::Saved, || format!("{lost} blocks are lost"))?;
+            sim.finish()?;
+            assert_all_good_on(&sim, [0, 2]);
+            Ok(())
+        })
+    });
+}
+
+#[test]
 fn a_read_that_comes_before_the_pass_gets_no_wrong_page() {
     for liar in [0, 1] {
         needs(Guard::UnconfirmedIsCompared, Promise::Fresh, || {

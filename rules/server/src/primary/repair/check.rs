@@ -155,7 +155,10 @@ impl Primary {
         let may_hide_damage = cx.may_hide_damage()
             || !self.followers.is_empty()
                 && cx.host.partners.of(self.shard, self.partner).may_hide_damage;
+        // A former holder's copy may be the only one that can second an unconfirmed block.
+        let is_confirmed = own.unconfirmed + mirrored.unconfirmed == 0;
         let is_whole = own.damaged + mirrored.damaged == 0
+            && (is_confirmed || !Guard::UnconfirmedFreesNoCopy.holds())
             && !(may_hide_damage && Guard::SuspectDiskFreesNoCopy.holds());
         let has_asked = finished.is_some_and(|at| cx.now - at >= LAST_CHANCE)
             && (own.damaged == own.lost || mirrored.damaged == 0);

@@ -49,6 +49,9 @@ pub(in crate::primary) struct Resync {
     pub is_relief: bool,
     /// The position at the start.
     began_at: Version,
+    /// The last write that the newcomer may have stored over another version than the primary did.
+    /// Undoing it there would bring that version back, so it must commit before the resync ends.
+    last_overtaking: Version,
     /// The regions that differ and are not done, the current one last.
     regions: Vec<Region>,
     awaited: Option<Awaited>,
@@ -102,6 +105,7 @@ impl Primary {
             attempt,
             is_relief,
             began_at: position,
+            last_overtaking: position,
             awaited: Some(Awaited::Digests),
             in_flight,
             progress: ResyncProgress { server: to, ..ResyncProgress::default() },
@@ -157,8 +161,7 @@ impl Primary {
                 assert_eq!(regions_done, regions, "every region that differed is done");
                 if resync.in_flight == 0 && resync.is_relief {
                     self.dismiss_follower(cx, to);
-                } else if resync.in_flight == 0 && resync.began_at <= committed {
-                    // Until then the newcomer could take a copy for a write that it may undo.
+                } else if resync.in_flight == 0 && resync.last_overtaking <= committed {
                     resync.awaited = Some(Awaited::Completion);
                     self.tell(cx, to, ToMirror::SyncEnd(cx.host.volumes.clone()));
                 }
@@ -185,6 +188,7 @@ impl Primary {
     pub fn on_copy_loaded(&mut self, cx: &mut Cx<'_>, attempt: u64, load: Load, bytes: Bytes<'_>) {
         let Load { addr, version, .. } = load;
         let is_current = self.is_current(cx, addr, version) || !Guard::CopyYieldsToWrite.holds();
+        let position = cx.disk.state(self.shard).position;
         let Some(resync) = self.resync(attempt) else { return };
         let to = resync.progress.server;
         if is_current {
@@ -196,6 +200,9 @@ impl Primary {
             }
         } else {
             resync.in_flight = resync.in_flight.saturating_sub(1);
+            if Guard::OvertakingWriteCommitsFirst.holds() {
+                resync.last_overtaking = position;
+            }
         }
         self.pump_resync(cx, attempt);
     }
