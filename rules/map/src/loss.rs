@@ -25,7 +25,8 @@ pub struct LossReport {
 impl LossReport {
     /// What losing `server` would mean, as far as the map shows. Changes nothing.
     pub fn of(map: &ClusterMap, server: ServerId) -> Result<Self, Refusal> {
-        if !map.shards.iter().any(|entry| entry.involves(server)) {
+        let is_known = map.servers.by_id.contains_key(&server);
+        if !map.shards.iter().any(|it| it.involves(server) || is_known && it.may_be_on(server)) {
             return Err(Refusal::NoSuchServer(server));
         }
         let mut report = Self::default();

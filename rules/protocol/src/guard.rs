@@ -215,7 +215,9 @@ pub enum Guard {
     /// 49: nor is it served or copied while no second copy agrees.
     LoneCrcIsBarred,
     /// 49: only a server that can ask every holder takes a copy for the only one.
-    NewcomerBarsNothing,
+    BarringAsksEveryHolder,
+    /// 49: and only once the map has given up each of them that is silent.
+    SilenceBarsNothing,
     /// 51: a disk on which several blocks have turned out damaged is read in full.
     DamagedDiskIsReread,
     /// 51: so is one that may be a copy of a running server's.

@@ -351,12 +351,11 @@ impl Search {
         let is_lost = silent().all(|id| host.has_stayed_away(entry.shard, id, cx.now));
         let may_answer = silent()
             .any(|id| entry.has_in_sync(id) || host.is_within_reach(entry.shard, id, cx.now));
-        // A newcomer cannot ask those who have left, and one of them may have the second copy.
-        let asks_all = entry.home.contains(&host.me.server) || !Guard::NewcomerBarsNothing.holds();
-        if is_current
-            && asks_all
-            && (is_lost || silent().all(|id| host.presence.is_given_up(id)) && !may_answer)
-        {
+        let asks_all = host.asks_every_holder(entry) || !Guard::BarringAsksEveryHolder.holds();
+        // A dispute is for good, so it takes the map's word that the silent ones are gone.
+        let are_gone = silent().all(|id| host.presence.is_given_up(id)) && !may_answer
+            || is_lost && !Guard::SilenceBarsNothing.holds();
+        if is_current && asks_all && are_gone {
             self.offers.bar(cx, entry, wanted);
         }
         // Only its bytes take a block off the list. A holder that falls silent has brought none.

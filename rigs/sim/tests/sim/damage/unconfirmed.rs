@@ -51,6 +51,12 @@ fn two_unconfirmed_copies_that_differ_are_both_damaged_even_in_a_move() -> Verdi
     drain_beside(1)
 }
 
+fn finish_with_none_lost(sim: &mut Sim) -> Verdict {
+    let lost = damage(sim, 0).lost;
+    ensure(lost == 0, Promise::Saved, || format!("{lost} blocks are lost"))?;
+    sim.finish()
+}
+
 #[test]
 fn a_former_holder_keeps_the_copies_that_alone_can_second_the_primarys() {
     needs(Guard::UnconfirmedFreesNoCopy, Promise::Saved, || {
@@ -67,13 +73,58 @@ fn a_former_holder_keeps_the_copies_that_alone_can_second_the_primarys() {
                 sim.inject(&[Start(server)])?;
                 sim.run_for(ms(15_000))?;
             }
-            let lost = damage(&mut sim, 0).lost;
-            ensure(lost == 0, Promise::Saved, || format!("{lost} blocks are lost"))?;
-            sim.finish()?;
+            finish_with_none_lost(&mut sim)?;
             assert_all_good_on(&sim, [0, 2]);
             Ok(())
         })
     });
+}
+
+/// The second copies are on a drained server that has been down for longer than `remirror_after`.
+fn with_a_silent_former_holder() -> Verdict<Sim> {
+    let mut config = config_with_spare();
+    config.server.remirror_after = ms(5000);
+    let mut sim = filled(config)?;
+    sim.inject(&[Crash(S1)])?;
+    sim.run_to(|sim| sim.in_sync() == [S0])?;
+    sim.inject(&[Wear(0, Migrate), Wear(1, Migrate), Start(S0), Drain(1)])?;
+    sim.run_to(|sim| sim.in_sync() == [S0, S2])?;
+    sim.run_for(ms(20_000)).map(|()| sim)
+}
+
+#[test]
+fn a_silent_former_holder_can_still_second_its_blocks_when_it_returns() {
+    needs(Guard::SilenceBarsNothing, Promise::Saved, || {
+        let mut sim = with_a_silent_former_holder()?;
+        sim.inject(&[Start(S1)])?;
+        sim.run_for(ms(20_000))?;
+        finish_with_none_lost(&mut sim)?;
+        assert_all_good_on(&sim, [0, 2]);
+        Ok(())
+    });
+}
+
+#[test]
+fn so_can_one_that_is_given_the_shard_back_and_that_the_leaver_cannot_ask() {
+    needs(Guard::BarringAsksEveryHolder, Promise::Saved, || {
+        let mut sim = with_a_silent_former_holder()?;
+        sim.inject(&[Replace(2, 1)])?;
+        sim.run_for(ms(4500))?;
+        sim.inject(&[Start(S1)])?;
+        sim.run_for(ms(20_000))?;
+        finish_with_none_lost(&mut sim)?;
+        assert_all_good_on(&sim, [0, 1]);
+        Ok(())
+    });
+}
+
+#[test]
+fn once_it_is_declared_lost_they_are_barred_for_recover() -> Verdict {
+    let mut sim = with_a_silent_former_holder()?;
+    sim.inject(&[DeclareLost(1)])?;
+    sim.run_for(ms(20_000))?;
+    assert_eq!(damage(&mut sim, 0).lost, BLOCKS);
+    Ok(())
 }
 
 #[test]
@@ -149,7 +200,7 @@ fn a_wrong_page_is_neither_served_nor_copied_once_the_mirror_is_declared_lost() 
 
 #[test]
 fn a_move_off_a_mirror_that_is_away_bars_no_block_that_it_can_vouch_for() {
-    needs(Guard::NewcomerBarsNothing, Promise::Saved, || {
+    needs(Guard::BarringAsksEveryHolder, Promise::Saved, || {
         for_each_timing(5, |timing| {
             let mut sim = filled(Config { seed: timing.seed, ..config_with_spare() })?;
             sim.inject(&[Crash(S1)])?;
