@@ -471,6 +471,7 @@ def coordinator_disk(stage: Stage) -> None:
         else:
             stage.cluster.copy_disk(name, f"{name}.old")
             stage.cluster.erase(name)
+    time.sleep(2)  # as in one_coordinator
 
 
 # ---- Nodes
