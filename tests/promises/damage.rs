@@ -59,6 +59,7 @@ impl Damage {
 
     /// Does the damage, reads what nobody else does, and leaves no damage behind.
     pub fn inflict(self, rig: &mut Rig, id: usize) -> Outage {
+        rig.has_bad_disks = true;
         let before = fs::read(files_of(rig, id).next().unwrap()).unwrap();
         rewrite(rig, COLD);
         if let SplitInDrain | SplitInAbsence | SplitInFault = self {
@@ -74,10 +75,9 @@ impl Damage {
             Outage { name, start, end: now(), excused: Excused::Nobody }
         };
         // If it stays unhealthy, the reads say what is lost.
-        within_a_minute(|| clear_suspects(rig) && rig.cli.run("status --wait 0").is_ok());
+        within_a_minute(|| rig.clear_suspects() && rig.cli.run("status --wait 0").is_ok());
         read_cold(rig);
         rewrite(rig, WHOLE);
-        within_a_minute(|| clear_suspects(rig));
         outage
     }
 
@@ -216,7 +216,7 @@ fn drain_and_erase(rig: &mut Rig, id: usize) {
         Ok(_) => true,
         Err(refusal) => {
             assert!(refusal.contains("is suspect"), "{refusal}");
-            clear_suspects(rig);
+            rig.clear_suspects();
             false
         }
     };
@@ -225,14 +225,4 @@ fn drain_and_erase(rig: &mut Rig, id: usize) {
     rig.empty_disk(Server(id));
     rig.cli.ok(&format!("add-server {}", rig.address(Server(id))));
     rig.spawn(Server(id));
-}
-
-/// Clears the suspect disks once they have been read and nothing moves. Says whether there are none.
-fn clear_suspects(rig: &Rig) -> bool {
-    let status = rig.cli.json("status");
-    let suspects = status["damage"]["suspect_disks"].as_array().cloned().unwrap_or_default();
-    if status["damage"]["rereading"][0].is_null() && status["shards"]["moving"] == 0 {
-        suspects.iter().for_each(|id| drop(rig.cli.run(&format!("clear-suspect {id}"))));
-    }
-    suspects.is_empty()
 }

@@ -81,7 +81,7 @@ impl Fault {
             EmptyDisk | EmptyLeaderDisk => kill(rig, &victims, HOLD, Rig::empty_disk),
             OldDisk | OldLeaderDisk => {
                 kill(rig, &victims, Duration::ZERO, Rig::save_disk);
-                rig.cli.settle().unwrap();
+                rig.settle().unwrap();
                 sleep(Duration::from_secs(1));
                 kill(rig, &victims, Duration::ZERO, Rig::set_disk_back);
             }

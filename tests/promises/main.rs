@@ -159,7 +159,7 @@ fn check<F>(mut rig: Rig, faults: Vec<F>, inject: fn(F, &mut Rig, usize) -> Outa
         let id = dice.random_range(0..SERVERS);
         crowd.move_to(&rig.cli, id);
         outages.push(inject(fault, &mut rig, id));
-        broken.extend(rig.cli.settle().and_then(|()| rig.cli.audit()).err());
+        broken.extend(rig.settle().and_then(|()| rig.cli.audit()).err());
         if !broken.is_empty() {
             break;
         }

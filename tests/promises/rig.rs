@@ -66,7 +66,11 @@ impl Cli {
     }
 
     pub fn settle(&self) -> Result<(), String> {
-        let settled = within_a_minute(|| self.json("status")["settled"] == true);
+        self.settle_with(|| true)
+    }
+
+    fn settle_with(&self, is_tended: impl Fn() -> bool) -> Result<(), String> {
+        let settled = within_a_minute(|| is_tended() && self.json("status")["settled"] == true);
         settled.then_some(()).ok_or_else(|| format!("unsettled: {}", self.json("status")))
     }
 
@@ -99,6 +103,7 @@ pub fn within_a_minute(mut condition: impl FnMut() -> bool) -> bool {
 
 pub struct Rig {
     pub cli: Cli,
+    pub has_bad_disks: bool,
     pub switch: Switch,
     /// The calls that faults make.
     pub caller: Caller,
@@ -110,11 +115,27 @@ pub struct Rig {
 }
 
 impl Rig {
+    /// Waits for the cluster to settle, which takes an operator if the run has damaged its disks.
+    pub fn settle(&self) -> Result<(), String> {
+        self.cli.settle_with(|| !self.has_bad_disks || self.clear_suspects())
+    }
+
+    /// Clears the suspect disks once they have been read and nothing moves. Says whether there are none.
+    pub fn clear_suspects(&self) -> bool {
+        let status = self.cli.json("status");
+        let suspects = status["damage"]["suspect_disks"].as_array().cloned().unwrap_or_default();
+        if status["damage"]["rereading"][0].is_null() && status["shards"]["moving"] == 0 {
+            suspects.iter().for_each(|id| drop(self.cli.run(&format!("clear-suspect {id}"))));
+        }
+        suspects.is_empty()
+    }
+
     /// A rig for gateways alone.
     pub fn beside(cli: Cli) -> Self {
         let (dir, switch) = (TempDir::new().unwrap(), Switch::default());
         let (caller, members, running) = (Caller::new(Heir), Vec::new(), HashMap::new());
-        Self { cli, switch, caller, dir, settings: "", threads: [3, 2, 1, 4], members, running }
+        let (settings, threads) = ("", [3, 2, 1, 4]);
+        Self { cli, has_bad_disks: false, switch, caller, dir, settings, threads, members, running }
     }
 
     pub fn start(servers: usize) -> Self {
@@ -276,7 +297,7 @@ impl Rig {
         let members: Vec<_> = self.members.iter().map(|member| member.0).collect();
         self.kill(&members);
         members.into_iter().for_each(|member| self.spawn(member));
-        self.cli.settle().unwrap_or_else(|why| panic!("{why}\nlogs are in {:?}", self.keep()));
+        self.settle().unwrap_or_else(|why| panic!("{why}\nlogs are in {:?}", self.keep()));
     }
 
     /// Copies a dead process's disk, for `set_disk_back`.
