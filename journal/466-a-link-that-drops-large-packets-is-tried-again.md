@@ -12,3 +12,8 @@ Seed 8804241 has the same fault. That server handed the shard over after 4.6 s a
 **Test.** `a_server_that_is_taken_back_with_nothing_to_copy_holds_no_write_up` is an expected failure.
 
 Found by: a search of 100,000 seeds.
+
+## The first failover can be slow too
+
+At c2e73ce9, seed 15751 of a search of 100,000 had a write wait 5.46 s, with no wrong answer. The primary's link began to drop large packets. Its mirror
+took the lead 4.3 s later and kept it as a mirror, and needed 1.1 s more to drop it. No other of the 8,000 single failures took over 5 s. No fix was tried.
