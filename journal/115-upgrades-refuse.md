@@ -39,6 +39,14 @@ Four had a `remirror_after` of 2 s, and in the three that were traced the other 
 a move's newcomer cannot ask the server that it replaces, took the primary's copy for the only one, and barred it. A drain of a server that was down barred 94 of 100 blocks that had two good copies.
 Since 957426de only a shard's home bars. The tighter checker first let a dispute excuse itself at the next map, which that guard's test showed.
 
+A wider search found three reads that ended as corrupt. None lost a write or gave a wrong page, and each seed is now a regression test.
+
+| seed | cause | change |
+|---|---|---|
+| 4406 | The former holder that could second a copy was down, and not given up. Nothing was barred, but the read did not wait. | It waits, as it does for a mirror. |
+| 35185 | One disk was replaced, and the other undid a rotten write. The lone copy was the version that it had kept, which the checker did not count as one of format 1. | The checker counts kept versions, as lone copies and as second ones. |
+| 37617 | An older clone took the mirror's place, which the checker did not see as a replaced disk. | It excuses the unconfirmed blocks that an admitted clone lacks. |
+
 ## What it costs
 
 One rotten block on one disk of 0.2.0 now needs `recover`, where it used to be repaired. A disk that is replaced before the comparison ends makes all of

@@ -115,6 +115,12 @@ impl Sim {
         self.map().shards.iter().any(rests)
     }
 
+    pub(crate) fn admitted_clone(&self) -> Option<&ServerHost> {
+        let clone = &self.cloned.as_ref()?.server;
+        (self.is_running(Host::Clone) && !self.world.coordinators.is_barred(Host::Clone))
+            .then_some(clone)
+    }
+
     fn is_clone(&self, server: ServerId) -> bool {
         self.cloned.as_ref().is_some_and(|it| it.server.id() == server)
     }
@@ -168,6 +174,7 @@ impl Sim {
             }
         }
         self.world.coordinators.unbar(host);
+        self.note_copies_that_a_clone_lacks();
         self.world.catch_watchers_up();
         Ok(true)
     }

@@ -52,6 +52,17 @@ impl Sim {
                 self.harmed.touched.insert(copy);
             }
         }
+        self.note_copies_that_a_clone_lacks();
+    }
+
+    /// A clone that the coordinators have admitted replaces its original's disk with an older one.
+    pub(crate) fn note_copies_that_a_clone_lacks(&mut self) {
+        let Some(clone) = self.admitted_clone() else { return };
+        let mut copies = self.unconfirmed_on(clone.id().0 as usize);
+        copies.retain(|&(addr, version)| {
+            clone.disk.durable.shard(self.map().locate(addr).shard).cell(addr).version < version
+        });
+        self.harmed.touched.extend(copies);
     }
 
     /// So it may once the map has given up the server that has the other.
@@ -98,7 +109,13 @@ impl Sim {
     fn is_unvouched(&self, addr: BlockAddr, version: Version) -> bool {
         let entry = self.map().locate(addr);
         let holders = entry.sources_of(entry.home[0], &self.map().servers).chain([entry.home[0]]);
-        let cells = FxHashSet::from_iter(holders).into_iter().map(|id| self.cell_on(id, addr));
+        let cells = FxHashSet::from_iter(holders).into_iter().map(|id| {
+            let image = self.servers[id.0 as usize].disk.durable.shard(entry.shard);
+            let cell = image.cell(addr);
+            // An undone write leaves the block missing, and its bytes in the version that was kept.
+            let mut kept = image.replaced(addr, version);
+            kept.find(|it| cell.is_missing() && it.is_good()).unwrap_or(cell)
+        });
         let copies = Vec::from_iter(cells.filter(|it| it.version == version));
         let good = || copies.iter().filter(|it| it.is_good());
         copies.iter().any(|it| it.condition.is_unconfirmed || it.condition.is_disputed())

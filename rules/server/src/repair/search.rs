@@ -367,6 +367,8 @@ impl Search {
             tracing::warn!(block = ?addr, "no server can read a block");
             cx.disk.set_flaw(entry.shard, addr, Some(Flaw { is_lost, ..flaw }));
         }
-        if may_answer { LoadFailure::NoAnswer } else { LoadFailure::NoCopy }
+        // A holder that is down may yet second an offer.
+        let may_be_seconded = !(self.offers.is_empty() || are_gone || is_lost);
+        if may_answer || may_be_seconded { LoadFailure::NoAnswer } else { LoadFailure::NoCopy }
     }
 }
