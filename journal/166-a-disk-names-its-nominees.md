@@ -33,21 +33,42 @@ A shard now leaves a lone primary without its disk's knowledge only by an operat
 When the cut ends, every process that runs and every disk that it can read is the same in both. P2 and S1 say that the first must serve, so the second does.
 `a_server_that_was_given_up_serves_nothing_under_a_backup_from_before_that` is expected to fail. The same argument holds if server 0's disk goes back with the coordinators.
 
-## Still open: a move ends the wait
+## A move ended the wait
 
-The wait ends at the entry's next revision, which is how `declare-lost` ends it. A move that the set-back coordinators plan raises that too. The simulator then serves an old block,
-on 5 seeds of 5, in two ways. Both are expected failures, named `a_nominee_is_still_awaited_after_*`.
+The wait ended at the entry's next revision, which was how `declare-lost` ended it. A move that the set-back coordinators plan raises that too. The simulator then served an old block,
+on 5 seeds of 5, in two ways. The tests are named `a_nominee_is_still_awaited_after_*`.
 
 - An operator drains the nominee. A primary that has restarted is caught at any time. One that ran on is caught if the drain comes before its cut ends. Otherwise it repeats its proposal, and the nominee is a member again.
 - No operator is needed. A third server, which was down since the backup, leads another shard alone and reports the nominee absent after `remirror_after`. The waiting server itself reports nothing.
 
-Unlike the case above, a rule could close this. None was built, as none is small.
+**The rule.** A revision's upper 32 bits are its **membership**. New members, `declare-lost` and a restore raise that. All else raises the lower half.
+Nominees last for a membership. No stored format changes, and no ordinary path gains a commit or a message.
+
+- A primary that runs on keeps a proposed follower across a move, and drops it by a proposal, which waits like any other. That costs one proposal when a move meets a nomination.
+- A newcomer whose move is called off becomes a former holder. Those have links, so it can be heard, and `declare-lost` begins a membership for them too.
+
+I first rounded revisions up, thinking that they were only compared. Two history tests then failed: an order measures how far its basis has moved, and `declare-lost` gave up with an unknown outcome.
+The halves now add up to the count of changes, which the basis uses.
+
+The extra proposal made seed 6000000294 meet a disputed 0.2.0 block, as two others did before aa6784dc. Tests that counted revisions now count memberships.
+
+These were not built:
 
 | option | what it needs |
 |---|---|
 | Keep the nominees across revisions | A commit that clears them when the members change, and a way to hear a newcomer whose move was called off, which is no longer a peer |
 | End the wait by the standing `Lost` | The same, and `Absent` must no longer replace `Lost` |
 | Count changes of members apart from moves | A field in the entry, and so in the coordinators' log, and the same way to hear a former peer |
+
+## Still open
+
+The first two serve an old block in the simulator, and are expected failures. Both need all the coordinators put back, and the nominee down.
+
+- An operator declares another of the shard's servers lost, a former holder included. The entry does not say which it was.
+  The standing `Lost` cannot say it, as a backup may hold one from before the nominee's return. Test: `a_nominee_is_still_awaited_after_another_server_is_declared_lost`.
+- A newcomer replaces the mirror, unknown to both of the pair, and the primary restarts. The mirror knows of no nominee, and takes over. It did so before this rule too.
+  The primary would have to tell it. Test: `a_mirror_that_was_replaced_unawares_serves_nothing_under_a_backup`.
+- By reading only: an entry lists four former holders, so four more moves that are called off push a nominee out, and end the wait.
 
 ## What the changed timing exposed
 

@@ -118,7 +118,7 @@ impl MapState {
             | Action::Volume { .. } => self.map.volumes.revision,
             Action::DeclareLost { server, .. } | Action::AcceptLoss { server, .. } => {
                 let homed = self.map.shards.iter().filter(|entry| entry.home.contains(server));
-                homed.map(|entry| entry.revision).sum()
+                homed.map(|entry| entry.changes()).sum()
             }
             Action::Servers { .. } | Action::Relocate(_) => self.map.servers.revision,
             Action::Revoke(_) => self.map.revoked.len() as u64,

@@ -59,15 +59,14 @@ impl MapState {
         update: &mut MapUpdate,
     ) -> Result<LossReport, Refusal> {
         let mirrored = LossReport::of(&self.map, server)?.survived;
-        let is_joining = |it: &&ShardEntry| {
-            it.involves(server) && it.primary.is_some() && !it.has_in_sync(server)
-        };
-        let joining = Vec::from_iter(self.map.shards.iter().filter(is_joining).map(|it| it.shard));
+        let is_outside =
+            |it: &&ShardEntry| it.names(server) && it.primary.is_some() && !it.has_in_sync(server);
+        let outside = Vec::from_iter(self.map.shards.iter().filter(is_outside).map(|it| it.shard));
         let report = self.pass_on(server, successions, unix_seconds, update)?;
-        // A primary that has proposed it as the mirror waits for it until the next revision.
-        for shard in joining {
+        // A primary that has proposed it as the mirror waits for it until the next membership.
+        for shard in outside {
             let entry = &mut self.map.shards[shard.0 as usize];
-            entry.revision += 1;
+            entry.begin_membership();
             update.shards.push(*entry);
         }
         for shard in mirrored {

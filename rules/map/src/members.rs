@@ -42,7 +42,7 @@ pub(super) fn set_members(
             entry.newcomer = Some(std::mem::replace(&mut entry.home[0], arrived));
         }
     }
-    entry.revision += 1;
+    entry.begin_membership();
     entry.primary = Some(primary);
     entry.mirror = mirror;
     entry.unprotected_since = match mirror {

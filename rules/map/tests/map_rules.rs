@@ -133,9 +133,9 @@ fn the_term_rises_only_when_another_process_leads() {
     let (mut state, a, b) = cluster();
     let steps =
         [(a, Some(b), 1), (a, None, 1), (a, None, 1), (restarted(a), None, 2), (b, None, 3)];
-    for ((primary, mirror, term), revision) in steps.into_iter().zip(1..) {
+    for ((primary, mirror, term), membership) in steps.into_iter().zip(1..) {
         let entry = swap(&mut state, primary, mirror).unwrap();
-        assert_eq!((entry.term, entry.revision), (Term(term), revision));
+        assert_eq!((entry.term, entry.membership()), (Term(term), membership));
     }
 }
 
@@ -157,7 +157,10 @@ fn a_disk_behind_the_floor_cannot_lead() {
     raise_floor(&mut state, 10);
     raise_floor(&mut state, 5);
     assert_eq!(state.attempt(&proposal(&state, restarted(a), None, 9), 0), None);
-    assert_eq!(state.attempt(&proposal(&state, restarted(a), None, 10), 0).unwrap().revision, 2);
+    assert_eq!(
+        state.attempt(&proposal(&state, restarted(a), None, 10), 0).unwrap().membership(),
+        2
+    );
 }
 
 fn order(state: &MapState, action: Action) -> Order {

@@ -161,7 +161,7 @@ impl Shard {
         let [primary, mirror] = [entry.primary, entry.mirror].map(|it| Some(it?.server.0));
         tracing::info!(shard = entry.shard.0, term = entry.term.0, primary, mirror, "new members");
         match &mut self.role {
-            Role::Primary(primary) if entry.term == old.term => primary.on_entry(cx, &entry),
+            Role::Primary(primary) if entry.term == old.term => primary.on_entry(cx, &old, &entry),
             Role::Mirror(mirror) if entry.term == old.term && entry.mirror == me => {
                 mirror.join(cx.now);
             }

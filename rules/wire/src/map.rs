@@ -9,13 +9,22 @@ use crate::attachment::Attachment;
 use crate::former::Former;
 use crate::{BlockAddr, Member, Serial, ServerId, ShardId, Term, Version, VolumeId};
 
+/// A revision's upper half is its [`membership`], and its lower half counts the other changes.
+const MEMBERSHIP_SPAN: u64 = 1 << 32;
+
+/// How often a shard's members had been settled by that revision of its entry. Planning a move does
+/// not count, as it says nothing of who has led.
+pub fn membership(revision: u64) -> u64 {
+    revision / MEMBERSHIP_SPAN
+}
+
 /// One shard's line in the map. Only committed entries ever leave a coordinator, so anyone may pass
 /// one on, and the higher revision is the newer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardEntry {
     /// The shard.
     pub shard: ShardId,
-    /// Rises with every change, except to `floor` and the end of `awaits_merge`.
+    /// Rises with every change, except to `floor` and the end of `awaits_merge`. See [`membership`].
     pub revision: u64,
     /// Rises when another process becomes primary.
     pub term: Term,
@@ -74,9 +83,29 @@ impl ShardEntry {
         self.home.contains(&server) || self.newcomer == Some(server)
     }
 
+    /// Whether `server` is involved, or listed as a former holder.
+    pub fn names(&self, server: ServerId) -> bool {
+        self.involves(server) || self.former.contains(server)
+    }
+
+    /// The [`membership`] of its revision.
+    pub fn membership(&self) -> u64 {
+        membership(self.revision)
+    }
+
+    /// Raises its revision to the next membership.
+    pub fn begin_membership(&mut self) {
+        self.revision += MEMBERSHIP_SPAN;
+    }
+
+    /// How often its revision has risen.
+    pub fn changes(&self) -> u64 {
+        self.membership() + self.revision % MEMBERSHIP_SPAN
+    }
+
     /// Whether `server` may have any of its blocks.
     pub fn may_be_on(&self, server: ServerId) -> bool {
-        self.involves(server) || self.former.contains(server) || self.former.has_overflowed
+        self.names(server) || self.former.has_overflowed
     }
 
     /// The servers that an involved `server` keeps a link with for it.
@@ -95,7 +124,7 @@ impl ShardEntry {
 
     /// Whether `server` may have its blocks though it is not named, as the list had no room.
     pub fn may_have_left_out(&self, server: ServerId) -> bool {
-        self.former.has_overflowed && !self.involves(server) && !self.former.contains(server)
+        self.former.has_overflowed && !self.names(server)
     }
 
     /// Those that its list may have left out, and that are not absent.
@@ -385,7 +414,7 @@ pub struct Proposal {
 /// The changes that a server can propose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    /// Replaces the in-sync set and raises the revision, even if the set is the same. If the
+    /// Replaces the in-sync set and begins a membership, even if the set is the same. If the
     /// primary changes, it also raises the term, and is refused when `position` is below the floor.
     Members {
         /// The proposer.

@@ -7,13 +7,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::ServerId;
 
-/// Those of one revision of a shard's entry.
+/// Those of one membership of a shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Nominees {
-    /// The revision that the proposals named.
+    /// The revision that the first proposal named.
     pub revision: u64,
     /// The id of the epoch in which the first was made.
     pub epoch: u64,
-    /// At most a partner and a newcomer.
+    /// A partner, and the newcomers of any moves.
     pub servers: Vec<ServerId>,
 }

@@ -129,7 +129,7 @@ fn a_crowd_is_turned_away_and_the_coordinators_still_reach_each_other() {
 
     // An election takes new connections.
     cluster.kill(leader);
-    assert_eq!(server.swap(takeover(&server.first_entry(ShardId(0)), 1)).revision, 1);
+    assert_eq!(server.swap(takeover(&server.first_entry(ShardId(0)), 1)).membership(), 1);
     drop(crowd);
     eventually("room for a call", || one_more.volumes().ok());
 }

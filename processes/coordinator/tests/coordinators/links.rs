@@ -69,7 +69,7 @@ fn a_link_outlives_a_frozen_leader_and_a_restart_of_all() {
     let entry = server.swap(takeover(&server.first_entry(ShardId(0)), 1));
     cluster.ids().for_each(|id| cluster.kill(id));
     cluster.ids().for_each(|id| cluster.start(id));
-    assert_eq!(server.swap(takeover(&entry, 2)).revision, 2);
+    assert_eq!(server.swap(takeover(&entry, 2)).membership(), 2);
 
     let map = cluster.control.map().unwrap();
     eventually("the bystander to catch up", || (bystander.map() == map).then_some(()));
@@ -90,7 +90,7 @@ fn nothing_leaves_a_leader_without_a_majority() {
     assert_eq!(server.updates(), []);
 
     followers.iter().for_each(|&id| cluster.thaw(id));
-    assert_eq!(server.swap(proposal).revision, 1);
+    assert_eq!(server.swap(proposal).membership(), 1);
     assert_eq!(late.first_map(EVENTUALLY).unwrap().shards.len(), 16);
 }
 

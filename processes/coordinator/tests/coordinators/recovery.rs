@@ -188,7 +188,7 @@ fn the_log_stays_bounded_and_a_laggard_gets_a_snapshot() {
     let (mut before, mut shrunk) = (size(), 0);
     while shrunk < 2 {
         entry = watcher.swap(takeover(&entry, 1));
-        assert!(entry.revision < 4000, "the log only grows");
+        assert!(entry.membership() < 4000, "the log only grows");
         shrunk += u32::from(size() < before);
         before = size();
     }

@@ -85,8 +85,11 @@ fn floors_and_failovers() {
             commit(&[Proposal { shard, revision: 0, change }], &|it| it.floor.0 == floor)
         });
         report(&format!("{servers} servers, a floor"), floors);
-        let failovers = (0..1000).map(|revision| {
-            let takeovers = entries[1..].iter().map(|it| takeover(it, revision));
+        let mut next = entries[1];
+        let failovers = (0..1000).map(|round| {
+            let revision = next.revision;
+            next.begin_membership();
+            let takeovers = entries[1..].iter().map(|it| takeover(it, round));
             let takeovers = Vec::from_iter(takeovers.map(|it| Proposal { revision, ..it }));
             commit(&takeovers, &|it| it.revision > revision)
         });

@@ -366,32 +366,105 @@ fn a_server_that_was_given_up_serves_nothing_under_a_backup_from_before_that() {
     expect_it_to_wait(&mut sim, S1, S0).unwrap();
 }
 
-// A known issue: a move raises the entry's revision, which ends the wait for a nominee.
 #[test]
-#[should_panic(expected = "promise: Fresh")]
-fn a_nominee_is_still_awaited_after_a_drain_under_a_backup() {
-    let Ok(mut sim) = unaware_of_its_mirror(config_with_spare()) else {
-        panic!("the set-up failed")
-    };
-    expect_it_to_wait_despite(&mut sim, S1, S0, &[Drain(1)]).unwrap();
+fn a_nominee_is_still_awaited_after_a_drain_under_a_backup() -> Verdict {
+    for seed in 0..8 {
+        let mut sim = unaware_of_its_mirror(Config { seed, ..config_with_spare() })?;
+        if seed % 2 == 1 {
+            sim.inject(&[PowerCut(S0), Start(S0)])?;
+        }
+        expect_it_to_wait_despite(&mut sim, S1, S0, &[Drain(1)])?;
+    }
+    Ok(())
 }
 
-// The same with no operator: server 2 leads another shard alone, and reports the nominee absent.
+// With no operator: server 2 leads another shard alone, and reports the nominee absent.
 #[test]
-#[should_panic(expected = "promise: Fresh")]
-fn a_nominee_is_still_awaited_after_a_long_absence_under_a_backup() {
+fn a_nominee_is_still_awaited_after_a_long_absence_under_a_backup() -> Verdict {
     let mut config = config_with_spare();
     config.homes.push([2, 1].map(ServerId));
     config.server.remirror_after = ms(60_000);
+    let mut sim = alone_in(config)?;
+    sim.inject(&[PowerCut(S2), BackUpMap, Isolate(N0), Detour(S0, 100), Start(S1)])?;
+    sim.run_to(|sim| sim.is_proposing(0))?;
+    sim.inject(&[Isolate(S0), PowerCut(S0), Start(S0)])?;
+    expect_it_to_wait(&mut sim, S1, S0)?;
+    sim.inject(&[Start(S2)])?;
+    sim.run_for(ms(80_000))?;
+    assert_eq!(sim.map().shards[0].newcomer, Some(ServerId(2)));
+    assert!(matches!(sim.perform(0, BLOCK, Op::Scan)?, Done::Failed(_)));
+    Ok(())
+}
+
+#[test]
+fn a_drained_nominee_is_awaited_until_it_is_back_or_lost() -> Verdict {
+    for end in [Start(S1), DeclareLost(1)] {
+        let mut sim = alone_in(config_with_spare())?;
+        sim.inject(&[Detour(S0, 100), Start(S1)])?;
+        expect_a_wait_that_ends(sim, S1, &[Drain(1)], end)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn so_is_a_newcomer_whose_move_is_called_off() -> Verdict {
+    let newcomer = Host::Server(3);
+    for end in [Start(newcomer), DeclareLost(3)] {
+        for faults in
+            [&[Drain(3)][..], &[PowerCut(S0), PowerCut(S1), Drain(3), Start(S0), Start(S1)]]
+        {
+            let mut sim = Sim::healthy(Config { servers: 4, ..config_with_spare() })?;
+            sim.inject(&[Detour(S0, 50), Drain(1)])?;
+            assert_eq!(sim.map().shards[0].newcomer, Some(ServerId(3)));
+            expect_a_wait_that_ends(sim, newcomer, faults, end)?;
+        }
+    }
+    Ok(())
+}
+
+/// The coordinators and `nominee` lose their power as server 0 proposes it. `faults` come after that.
+fn expect_a_wait_that_ends(mut sim: Sim, nominee: Host, faults: &[Fault], end: Fault) -> Verdict {
+    sim.run_to(|sim| sim.is_proposing(0))?;
+    sim.inject(&[Host::Coordinators, nominee].map(PowerCut))?;
+    sim.run_for(ms(1000))?;
+    let revision = sim.map().shards[0].revision;
+    sim.inject(&[&[Detour(S0, 0), Start(Host::Coordinators)], faults].concat())?;
+    sim.run_for(ms(5000))?;
+    assert!(sim.map().shards[0].revision > revision);
+    assert_ne!(sim.duty(0), Duty::Serving);
+    let began = sim.now();
+    sim.inject(&[end])?;
+    sim.write(0, BLOCK, Placement::Uncached)?;
+    assert!(sim.now() - began < ms(5000));
+    sim.finish()
+}
+
+// A known issue: the entry does not say which of its servers was declared lost.
+#[test]
+#[should_panic(expected = "promise: Fresh")]
+fn a_nominee_is_still_awaited_after_another_server_is_declared_lost() {
     let waiting = || -> Verdict<Sim> {
-        let mut sim = alone_in(config)?;
-        sim.inject(&[PowerCut(S2), BackUpMap, Isolate(N0), Detour(S0, 100), Start(S1)])?;
-        sim.run_to(|sim| sim.is_proposing(0))?;
-        sim.inject(&[Isolate(S0), PowerCut(S0), Start(S0)])?;
-        expect_it_to_wait(&mut sim, S1, S0).map(|()| sim)
+        let mut sim = unaware_of_its_mirror(config_with_spare())?;
+        expect_it_to_wait_despite(&mut sim, S1, S0, &[Drain(1)]).map(|()| sim)
     };
     let Ok(mut sim) = waiting() else { panic!("the set-up failed") };
-    sim.inject(&[Start(S2)]).unwrap();
-    sim.run_for(ms(80_000)).unwrap();
+    sim.inject(&[PowerCut(S2), DeclareLost(2)]).unwrap();
+    sim.run_for(ms(5000)).unwrap();
     sim.perform(0, BLOCK, Op::Scan).unwrap();
+}
+
+// A known issue: only the primary knows that it has proposed a newcomer.
+#[test]
+#[should_panic(expected = "promise: Fresh")]
+fn a_mirror_that_was_replaced_unawares_serves_nothing_under_a_backup() {
+    let replaced = || -> Verdict<Sim> {
+        let mut sim = Sim::healthy(config_with_spare())?;
+        sim.excuse(&OUTAGE);
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.inject(&[Isolate(N0), Detour(S0, 50), Drain(1), BackUpMap])?;
+        sim.run_to(|sim| sim.is_proposing(0))?;
+        sim.inject(&[Isolate(S0), Isolate(S1), PowerCut(S0)]).map(|()| sim)
+    };
+    let Ok(mut sim) = replaced() else { panic!("the set-up failed") };
+    expect_it_to_wait_despite(&mut sim, S2, S1, &[Rejoin(S0), Start(S0)]).unwrap();
 }

@@ -123,12 +123,13 @@ fn a_kill_with_unsynced_data_then_a_resync_then_a_power_cut_loses_nothing() -> V
 #[test]
 fn a_resync_over_a_narrow_link_throws_nobody_out() -> Verdict {
     let mut sim = returning(config(), EmptyDisk(1), 1)?;
-    let before = sim.map().shards[0].revision;
+    let mut admitted = sim.map().shards[0];
+    admitted.begin_membership();
     sim.inject(&[Narrow(S1, Some(500_000))])?;
     sim.set_load(Some(Load::default()));
     sim.await_health()?;
     sim.run_without_failover(ms(5000))?;
-    assert_eq!(sim.map().shards[0].revision, before + 1);
+    assert_eq!(sim.map().shards[0].revision, admitted.revision);
     sim.finish()
 }
 

@@ -100,7 +100,7 @@ impl<'a> Copies<'a> {
         let positions = self.holders.iter().map(|(_, it)| it.position);
         let reached = positions.fold(entry.start.max(entry.floor), Version::max);
         entry.start = versions::past_loss(reached);
-        entry.revision += 1;
+        entry.begin_membership();
         let server = self.holders.first().map_or(entry.home[0], |&(id, _)| id);
         (entry.primary, entry.mirror) = (Some(Member { server, incarnation: NOBODY }), None);
         entry.awaits_merge = self.merges;

@@ -6,7 +6,7 @@
 
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::ServerId;
-use onecopy_wire::map::Change;
+use onecopy_wire::map::{Change, membership};
 use onecopy_wire::nominees::Nominees;
 
 use crate::lane::host::Cx;
@@ -44,10 +44,7 @@ impl Shard {
     fn may_have_led(&self, cx: &Cx<'_>) -> impl Iterator<Item = ServerId> {
         let in_doubt = self.nominees(cx).filter(|it| it.epoch != cx.host.epoch.id);
         let proposed = in_doubt.into_iter().flat_map(|it| it.servers.iter().copied());
-        self.entry
-            .in_sync()
-            .map(|it| it.server)
-            .chain(proposed.filter(|&id| self.entry.involves(id)))
+        self.entry.in_sync().map(|it| it.server).chain(proposed.filter(|&id| self.entry.names(id)))
     }
 
     /// Whether `change` must wait, as it names a new mirror that a restart would not yet remember.
@@ -71,6 +68,6 @@ impl Shard {
 
     fn nominees<'a>(&self, cx: &'a Cx<'_>) -> Option<&'a Nominees> {
         let nominees = &cx.disk.state(self.entry.shard).receipts.nominees;
-        Some(nominees).filter(|it| it.revision == self.entry.revision)
+        Some(nominees).filter(|it| membership(it.revision) == self.entry.membership())
     }
 }

@@ -19,7 +19,7 @@ const RESYNC_BACK_OFF: Duration = Duration::from_millis(500);
 
 pub(in crate::primary) enum SyncState {
     Copying(Resync),
-    /// It may be in the map, or never get there. Only a new revision tells.
+    /// It may be in the map, or never get there. Only a new membership tells.
     Proposed,
     InSync,
 }
@@ -32,7 +32,7 @@ pub(in crate::primary) struct Follower {
     pub durable: Version,
     /// The end of its last lease, and the roster revision that it had then.
     pub lease: (Time, u64),
-    /// It has refused a record, and needs a resync.
+    /// It has refused a record or ceased to follow, and needs a resync.
     has_diverged: bool,
     /// Records may have been lost with a link, or passed over for want of room.
     needs_resend: bool,
@@ -94,7 +94,7 @@ impl Primary {
     }
 
     /// The entry has a new revision in the same term, which ends every resync.
-    pub fn on_entry(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
+    pub fn on_entry(&mut self, cx: &mut Cx<'_>, old: &ShardEntry, entry: &ShardEntry) {
         self.may_relieve = true;
         self.report_floor_again(cx);
         self.partner = entry.partner_of(cx.host.me.server);
@@ -102,6 +102,13 @@ impl Primary {
         self.check.on_entry(entry);
         self.check_after = Version(self.log.next_version().0 - 1);
         self.followers.retain_mut(|follower| {
+            let is_proposed = matches!(follower.sync_state, SyncState::Proposed)
+                && entry.names(follower.member.server);
+            if is_proposed && entry.membership() == old.membership() {
+                // This may be a backup that has forgotten admitting it, so only a proposal drops it.
+                follower.has_diverged = true;
+                return true;
+            }
             follower.sync_state = SyncState::InSync;
             entry.mirror == Some(follower.member)
         });
