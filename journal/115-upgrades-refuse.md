@@ -39,13 +39,16 @@ Four had a `remirror_after` of 2 s, and in the three that were traced the other 
 a move's newcomer cannot ask the server that it replaces, took the primary's copy for the only one, and barred it. A drain of a server that was down barred 94 of 100 blocks that had two good copies.
 Since 957426de only a shard's home bars. The tighter checker first let a dispute excuse itself at the next map, which that guard's test showed.
 
-A wider search found three reads that ended as corrupt. None lost a write or gave a wrong page, and each seed is now a regression test.
+A wider search found five seeds that failed. None gave a wrong page, and each is now a regression test.
 
 | seed | cause | change |
 |---|---|---|
 | 4406 | The former holder that could second a copy was down, and not given up. Nothing was barred, but the read did not wait. | It waits, as it does for a mirror. |
-| 35185 | One disk was replaced, and the other undid a rotten write. The lone copy was the version that it had kept, which the checker did not count as one of format 1. | The checker counts kept versions, as lone copies and as second ones. |
-| 37617 | An older clone took the mirror's place, which the checker did not see as a replaced disk. | It excuses the unconfirmed blocks that an admitted clone lacks. |
+| 35185, 1000009010 | One disk was replaced, and the other undid a rotten write. The lone copy was the version that it had kept, which the checker did not count as one of format 1. | The checker counts kept versions, as lone copies and as second ones. |
+| 32257, 37617 | An older clone took the mirror's place, which the checker did not see as a replaced disk. | It excuses the unconfirmed blocks that an admitted clone lacks. |
+
+The second row leaves issue 382. `recover` reads the bytes under a missing version, which are the undone write's, and never the version that was kept.
+Reading that one instead would hide the other if it were rotten, so a server must come to offer both. A test of the store shows it; it was not run on real servers.
 
 ## What it costs
 

@@ -9,7 +9,7 @@ use onecopy_wire::{Time, Version};
 
 use super::directories;
 use super::driver::block;
-use super::model::{Change, SHARDS, bytes, shards};
+use super::model::{Change, Model, SHARDS, bytes, shards};
 use super::tier_rig::{Rig, options};
 use crate::format::PAGE_BYTES;
 use crate::{
@@ -69,6 +69,28 @@ fn an_operator_gets_the_bytes_under_a_missing_version_from_either_tier_and_none_
     assert!(kept(on_flash) == Some((None, under_flash.1)));
     assert!(kept(rotten) == Some((Some(behind_rot.0), behind_rot.1)));
     assert!(kept(discarded).is_none());
+}
+
+/// The simulator's seeds 35185 and 1000009010 leave a block of format 1 with no other good copy.
+#[test]
+#[should_panic(expected = "the replaced version is not offered")]
+fn an_operator_gets_the_version_that_an_undone_write_replaced() {
+    let [_, dir] = directories();
+    let keeping = Model::kinds().into_iter().find(|it| it.keeping.is_some()).unwrap();
+    let mut rig = Rig::open(dir.path(), keeping, 0);
+    rig.fill(1);
+    let (addr, shard) = (block(0), block(0).shard(SHARDS));
+    let (version, seed) = rig.model.blocks[&addr];
+    rig.stage(Change::Write(addr, (Version(1000), Some(1000))));
+    rig.publish_oldest();
+    let ticket = rig.tiers.stage_missing(shard, addr, version);
+    rig.tiers.publish(ticket);
+    rig.settle();
+    assert!(rig.tiers.replaced(shard, addr, version).is_some());
+
+    rig.tiers.read_kept(shard, addr, 0);
+    let offered = next_read(&mut rig.tiers).kept().map(|it| it.bytes);
+    assert!(offered == Some(bytes(seed.unwrap()).to_vec()), "the replaced version is not offered");
 }
 
 #[test]

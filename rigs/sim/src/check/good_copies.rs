@@ -58,9 +58,11 @@ impl Sim {
     /// A clone that the coordinators have admitted replaces its original's disk with an older one.
     pub(crate) fn note_copies_that_a_clone_lacks(&mut self) {
         let Some(clone) = self.admitted_clone() else { return };
-        let mut copies = self.unconfirmed_on(clone.id().0 as usize);
+        let mut copies =
+            Vec::from_iter((0..self.servers.len()).flat_map(|at| self.unconfirmed_on(at)));
         copies.retain(|&(addr, version)| {
-            clone.disk.durable.shard(self.map().locate(addr).shard).cell(addr).version < version
+            let cloned = clone.disk.durable.shard(self.map().locate(addr).shard).cell(addr);
+            self.cell_on(clone.id(), addr).version == version && cloned.version < version
         });
         self.harmed.touched.extend(copies);
     }
