@@ -91,3 +91,11 @@ Each is a pair of histories that leave the same bytes, of which one has no fault
   Those releases needed no witness to acknowledge, so nothing need show the write. `so_does_a_last_commit_whose_head_the_disk_never_wrote` is expected to fail.
 
 Stopping the old release with `SIGTERM` while it is healthy avoids the first, and leaves every last commit on two disks.
+
+## A seed that still fails
+
+Seed 3000006541 fails at 53013cbb with "gave up the last good copy". A former holder was released while both holders had good copies, but was cut off and did not hear of it.
+Then the stores were converted, and one holder's disk rotted wholly. The other's copy was barred as a lone one, and the former holder returned and freed its own.
+
+The barred bytes are intact and nothing wrong was served, so this is the cost above: the block needs `recover`. The freed copy could have spared that, but nobody asks a
+server that has been released. Neither the rule nor the checker was changed.

@@ -86,3 +86,13 @@ The longest waits in one run of `tests/history/leases.rs`, on that busy machine,
 | coordinators added, drained or replaced, in a second run | 16 ms | 236 ms |
 
 No lease lapsed when one failed. After an outage, every shard had written 253 ms after the missing coordinator's start.
+
+## The main job
+
+`onecopy-compare goal peak` on 32 cores of a Zen 3, with thin LTO on both sides: medians and ranges of four runs in turn. It covers every change since 0.3.0, and shows none beyond the noise.
+
+| | 7c9d4db | 53013cbb |
+|---|--:|--:|
+| thousands of reads a second | 407 (404 to 420) | 409 (402 to 411) |
+| a miss's mean, µs | 1,679 (1,385 to 1,929) | 1,716 (1,502 to 2,068) |
+| a RAM hit's p99, µs | 8,538 (7,393 to 11,919) | 8,815 (8,315 to 9,904) |

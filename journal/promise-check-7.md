@@ -127,3 +127,9 @@ No record judges C1, C2, C4, G3 to G7, M5, M7, M8, or those of identity, backups
 | E4 | Changed bytes and repeated notices do no harm | held | 16,310 evictions of changed bytes, 15,868 repeated notices |
 | E5 | An attachment outlasts its engine's crash | held | 24,893 calls refused as attached |
 | E6 | The library never ends its host | held | 11,858,887 calls |
+
+## A repeat at e58c9de6
+
+Seed 204 ran 337 episodes and 10.0 million calls, with no lost write, wrong answer or second copy. The machine had a load of about 100, from a search of seeds.
+It flagged five waits, all of updates of the hot block. Two took 6.7 and 6.8 s beside a slow server (V9). Three took 5.7 to 9.4 s in one round, 204037, the first with no fault (U3, V8, P6).
+That looks like [469](469-slow-updates-get-a-turn-each.md), but the cause was not traced.
