@@ -1,7 +1,5 @@
 # The coordinators' positions
 
-**This is not in the tree.** Commit 0a72b246 has all of it, and abbf1f68 takes it out until others have tried to break it. `git revert abbf1f68` brings it back.
-
 ## The problem
 
 Every write waited for a Raft commit of its floor (bug 710). That costs software time, passes through one leader, and stops with it.
@@ -84,8 +82,3 @@ Twelve new guards each have a case in `sim/witness.rs` that holds on 100 seeds, 
 | `history`, `cli_coordinators`, `security` and `stored_data`, 218 tests | b3e78e28 |
 
 Their ignored tests were not run, but for the measurements above. Nobody but its authors has yet tried to break it.
-
-## For the changelog, when it returns
-
-Back up a coordinator's whole directory, and not only `map.log`. The first start needs 256 KiB there, and as much among the host's notes.
-New on disk are the file `positions`, the host's note `.witnessed`, and `Command::Close` and `Part::NextSet` in `map.log`.

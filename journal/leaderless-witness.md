@@ -1,7 +1,5 @@
 # A witness with no leader
 
-**This is not in the tree.** Commit 0a72b246 has all of it, and abbf1f68 takes it out until others have tried to break it. `git revert abbf1f68` brings it back.
-
 ## The problem
 
 Every write waited for a Raft commit of its floor. That was most of a write's time, and writes stopped for a second with the leader.

@@ -58,7 +58,7 @@ struct Stakes {
 
 impl Stakes {
     fn look(file: &ClusterFile, control: &Control, server: ServerId) -> Result<Self> {
-        let map = control.map()?;
+        let map = control.witnessed_map()?;
         let report = LossReport::of(&map, server)?;
         let disks = partner_disks(file, &map, server);
         Ok(Self { report: report.given(&disks.successions), map, disks })

@@ -95,7 +95,16 @@ impl Control {
 
     /// The whole map.
     pub fn map(&self) -> Result<ClusterMap, ControlError> {
-        match self.racers.call(Call::Map, self.deadline())? {
+        self.map_by(Call::Map)
+    }
+
+    /// The same, with floors that cover every write that was acknowledged before this call.
+    pub fn witnessed_map(&self) -> Result<ClusterMap, ControlError> {
+        self.map_by(Call::WitnessedMap)
+    }
+
+    fn map_by(&self, call: Call) -> Result<ClusterMap, ControlError> {
+        match self.racers.call(call, self.deadline())? {
             Answer::Map(map) => Ok(map),
             _ => Err(wrong_answer()),
         }

@@ -7,12 +7,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 pub use onecopy_map_rules::link::KEEPALIVE;
-use onecopy_map_rules::majority_lease::{LeaseRequest, Promise};
 use onecopy_map_rules::runs::Run;
 use onecopy_map_rules::{Action, Order, Outcome, Refusal};
 use onecopy_wire::history::Epoch;
 pub use onecopy_wire::history::MapMark;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, Volumes};
+use onecopy_wire::notes::{Note, Promise};
 use onecopy_wire::proof::Attestation;
 use onecopy_wire::{Serial, ServerId};
 use serde::{Deserialize, Serialize};
@@ -88,6 +88,7 @@ pub enum Call {
     LastHeard(ServerId),
     Refuse(Serial),
     HighestId,
+    WitnessedMap,
 }
 
 /// The answer to a [`Call`].
@@ -159,7 +160,7 @@ pub enum FromLink {
     /// A call, with a number for its answer.
     Call(u64, Call),
     /// A server that has seen the map this far asks any coordinator for the lease of its shards.
-    AskLease(MapMark, LeaseRequest),
+    Note(MapMark, Note),
     /// A server has proposals and hears no leader, so it asks this coordinator to lead.
     Stranded,
 }
@@ -189,7 +190,7 @@ pub enum ToLink {
     Displaced(String),
     /// Answers the [`FromLink::Call`] with this number.
     Answer(u64, Answer),
-    /// Answers a [`FromLink::AskLease`]. One that is refused gets no answer.
+    /// Answers a [`FromLink::Note`]. One that is refused gets no answer.
     Promise(Promise),
     /// A voter's answer to a [`FromLink::Heartbeat`]: the servers whose own have ceased.
     Silent(Vec<ServerId>),

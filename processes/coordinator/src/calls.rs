@@ -4,13 +4,14 @@ use futures_util::FutureExt;
 use onecopy_auth::{AuthError, Holder};
 use onecopy_cluster::messages::{Answer, Call, MAX_REQUEST};
 use onecopy_map_rules::Order;
+use onecopy_protocol::guard::Guard;
 use tokio::time::timeout;
 
 use crate::consensus::PEER_TIMEOUT;
 use crate::framed::{Ended, Framed};
 use crate::ledger::Ledger;
 use crate::node::Node;
-use crate::{rights, succession};
+use crate::{deciding, floors, rights, succession};
 
 /// Answers calls until the caller has none.
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
@@ -63,6 +64,11 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
             Ok(Answer::Refusing { is_logged })
         }
         Call::Map => read(node, |ledger| Answer::Map(ledger.state.map().clone())).await,
+        Call::WitnessedMap => {
+            node.confirm().await?;
+            ask_witnesses(node).await?;
+            Ok(Answer::Map(floors::raised_map(node, &node.machine.ledger.borrow())))
+        }
         Call::Volumes => {
             read(node, |ledger| Answer::Volumes(ledger.state.map().volumes.clone())).await
         }
@@ -74,10 +80,18 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
         // Without a reign the map may not be formed yet.
         Call::Execute(_) if node.reign.borrow().is_none() => Err(node.why_not_leading()),
         Call::Execute(order) => {
+            if deciding::judges_disks(&order) {
+                ask_witnesses(node).await?;
+            }
             let verdict = node.proposals.execute(order).await;
             verdict.map(Answer::Executed).ok_or_else(|| node.why_not_leading())
         }
     }
+}
+
+/// The leader need not be among the witnesses of a write.
+async fn ask_witnesses(node: &Node) -> Result<(), String> {
+    if Guard::CommandAsksMajority.holds() { floors::ask_majority(node).await } else { Ok(()) }
 }
 
 async fn read(node: &Node, look: impl FnOnce(&Ledger) -> Answer) -> Result<Answer, String> {

@@ -8,6 +8,7 @@ use std::fmt;
 
 use onecopy_cluster::VoterSet;
 use onecopy_map_rules::MapEdit;
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{ShardId, Term};
@@ -32,6 +33,8 @@ pub enum Command {
     BeginEpoch,
     /// Ends this generation of coordinators. It names the next, and the runs that are to found it.
     HandOver(VoterSet, BTreeSet<u64>),
+    /// Stops all notes in this generation, and says what its [`Self::HandOver`] will. Only the first counts.
+    Close(VoterSet, BTreeSet<u64>),
 }
 
 /// What the leader's rules made of some proposals and orders. It takes effect whole, or not at all if
@@ -61,7 +64,9 @@ impl Command {
             _ => false,
         };
         // This set will not hear of what the next one commits.
-        self.ends_set() || self.edits().iter().any(ends)
+        self.ends_set()
+            || matches!(self, Self::Close(..)) && Guard::ClosedSetTakesNoNote.holds()
+            || self.edits().iter().any(ends)
     }
 }
 

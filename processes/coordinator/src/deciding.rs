@@ -6,19 +6,21 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use onecopy_cluster::messages::MAX_PROPOSALS;
-use onecopy_map_rules::{Order, Outcome, Refusal};
-use onecopy_wire::map::Proposal;
+use onecopy_map_rules::{Action, Order, Outcome, Refusal};
+use onecopy_protocol::guard::Guard;
+use onecopy_wire::map::{Change, ClusterMap, Proposal, ShardEntry};
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::command::{Command, Decision};
 use crate::consensus::PEER_TIMEOUT;
-use crate::host;
 use crate::ledger::Applied;
 use crate::node::Node;
+use crate::{floors, host};
 
 /// How many frames of proposals, and orders, may wait. When it is full, the links are not read.
 const QUEUE: usize = 1024;
@@ -32,6 +34,7 @@ type Verdict = Result<Outcome, Refusal>;
 enum Submission {
     Proposals(Vec<Proposal>, oneshot::Sender<()>),
     Order(Order, oneshot::Sender<Verdict>),
+    Positions(oneshot::Sender<()>),
 }
 
 /// Proposals and orders on their way into the log. Those that arrive during one commit share the next.
@@ -56,6 +59,11 @@ impl Proposals {
     /// What became of `order`, if that is known in time. If not, it may still take effect.
     pub async fn execute(&self, order: Order) -> Option<Verdict> {
         timeout(PEER_TIMEOUT, self.ask(|done| Submission::Order(order, done))).await.ok()?
+    }
+
+    /// Whether the map's floors are known to have reached all the positions that it has now.
+    pub async fn copy_positions(&self) -> bool {
+        self.ask(Submission::Positions).await.is_some()
     }
 
     async fn ask<T>(&self, submission: impl FnOnce(oneshot::Sender<T>) -> Submission) -> Option<T> {
@@ -99,6 +107,8 @@ struct Batch {
     orders: Vec<Order>,
     /// One for each order.
     callers: Vec<oneshot::Sender<Verdict>>,
+    /// Those that want all the positions copied.
+    copiers: Vec<oneshot::Sender<()>>,
 }
 
 impl Batch {
@@ -108,6 +118,7 @@ impl Batch {
                 self.proposals.extend(proposals);
                 self.servers.push(done);
             }
+            Submission::Positions(done) => self.copiers.push(done),
             Submission::Order(_, done) if done.is_closed() => {}
             Submission::Order(order, done) => {
                 self.orders.push(order);
@@ -128,9 +139,25 @@ impl Batch {
 
     fn decide(&self, node: &Node) -> (Decision, Vec<Verdict>) {
         let (ledger, now) = (node.machine.ledger.borrow(), host::unix_seconds());
-        let (edits, verdicts) = ledger.state.decide(&self.proposals, &self.orders, now);
-        let has_proposals = !self.servers.is_empty();
+        let mut proposals =
+            floors::raises(node, &ledger, self.to_raise(ledger.state.map()).into_iter());
+        proposals.extend(&self.proposals);
+        let (edits, verdicts) = ledger.state.decide(&proposals, &self.orders, now);
+        let has_proposals = !self.servers.is_empty() || node.has_witnessed.load(Relaxed);
         (Decision { read_at: ledger.position(), has_proposals, edits }, verdicts)
+    }
+
+    /// The shards whose floors must first rise to the leader's positions.
+    fn to_raise<'a>(&self, map: &'a ClusterMap) -> Vec<&'a ShardEntry> {
+        if !self.copiers.is_empty() || self.orders.iter().any(judges_disks) {
+            return map.shards.iter().collect();
+        }
+        let judged = |proposal: &Proposal| {
+            let Change::Members { primary, .. } = proposal.change else { return None };
+            map.shards.get(proposal.shard.0 as usize).filter(|it| it.primary != Some(primary))
+        };
+        let judged = self.proposals.iter().filter_map(judged);
+        judged.filter(|_| Guard::LeaderJudgesByPositions.holds()).collect()
     }
 
     /// Servers repeat what has no answer yet. On slow disks, committing that again would hold their
@@ -151,13 +178,18 @@ impl Batch {
 
     fn answer(self, verdicts: Vec<Verdict>) {
         assert_eq!(verdicts.len(), self.callers.len(), "each order has a verdict");
-        for done in self.servers {
+        for done in self.servers.into_iter().chain(self.copiers) {
             let _ = done.send(());
         }
         for (done, verdict) in self.callers.into_iter().zip(verdicts) {
             let _ = done.send(verdict);
         }
     }
+}
+
+/// Whether it chooses a disk to lead by the floors.
+pub fn judges_disks(order: &Order) -> bool {
+    matches!(order.action, Action::DeclareLost { .. } | Action::AcceptLoss { .. })
 }
 
 fn is_among(proposal: &Proposal, by_shard: &[Proposal]) -> bool {

@@ -17,6 +17,7 @@ use onecopy_wire::history::{HistoryId, MapMark};
 use crate::Error;
 use crate::image::Image;
 use crate::log_file::{self, Found};
+use crate::witness::{self, HOST_NOTE, Witness};
 
 const RESCUED: &str = "map";
 /// The note of a map that no start takes up.
@@ -64,6 +65,20 @@ impl Directory {
         Ok((Self { data, notes, rescued, has_parted: Arc::default() }, found))
     }
 
+    /// Reads the positions, and starts their writer. That changes nothing until recovery ends.
+    pub fn start_witness(&self) -> Result<Arc<Witness>, Error> {
+        let own = witness::file::read(&self.data.path().join(witness::file::NAME))?;
+        let cursor = own.cursor;
+        let witness = Arc::new(Witness::new(own, self.hosts_positions(), self.remembered()));
+        witness::start_writer(witness.clone(), cursor, self.data.clone(), self.notes.clone())?;
+        Ok(witness)
+    }
+
+    fn hosts_positions(&self) -> witness::file::Contents {
+        let note = self.notes.read(HOST_NOTE);
+        note.and_then(|(_, bytes)| witness::file::parse(&bytes).ok()).unwrap_or_default()
+    }
+
     /// Call it when the others turn out to hold another history. One of the two will be moved aside,
     /// so from now on the directory alone holds this one.
     pub fn note_parted(&self) {
@@ -91,10 +106,11 @@ impl Directory {
     }
 
     /// How far this coordinator had committed when it last ran on this host, on whatever disk.
-    /// If the host went down under it, that may be any point.
+    /// If the host went down under it, or lacks what it had witnessed, that may be any point.
     pub fn remembered(&self) -> Option<MapMark> {
         let mark = self.read_mark(COMMITTED)?;
-        Some(if self.went_down() { MapMark { position: u64::MAX, ..mark } } else { mark })
+        let is_unknown = self.went_down() || !self.hosts_positions().is_whole;
+        Some(if is_unknown { MapMark { position: u64::MAX, ..mark } } else { mark })
     }
 
     /// Where the set of coordinators last changed, if this one has seen that on this host.
@@ -124,9 +140,13 @@ impl Directory {
         }
     }
 
-    /// Makes the note of the last commit durable, so that it holds after a reboot too.
+    /// Makes the notes of the last commit and of the positions durable, so that they hold after a reboot too.
     pub fn note_stopped(&self, committed: Option<MapMark>) {
         let Some((running, _)) = self.notes.read(RUNNING) else { return };
+        let sync = |(path, _)| File::open(path).and_then(|file| file.sync_data());
+        if self.notes.read(HOST_NOTE).map(sync).is_some_and(|synced| synced.is_err()) {
+            return;
+        }
         let mark = committed.or_else(|| self.remembered());
         if mark.is_none_or(|mark| self.notes.write(COMMITTED, &log_file::record(&mark)).is_ok()) {
             let _ = fs::remove_file(running);
@@ -158,6 +178,8 @@ impl Directory {
 
     /// Saves `image`, and returns the error to exit with.
     pub fn rescue(&self, gone: Gone, image: &Image) -> Error {
+        // The host's copy of the positions may be the last one.
+        self.note_stopped(None);
         let earlier = self.notes.read(RESCUED).and_then(|it| better_than(&Found::Nothing, it));
         let earlier = earlier.and_then(|(_, it)| it.mark());
         let fate = if image.mark().is_none() {

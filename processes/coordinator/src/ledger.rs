@@ -32,6 +32,8 @@ pub struct Ledger {
     /// The coordinators' ids, which change only with the generation.
     pub voters: BTreeSet<u32>,
     pub voter_set: VoterSet,
+    /// Once this set is closed to notes: the next, and the runs that are to found it.
+    pub next_set: Option<(VoterSet, BTreeSet<u64>)>,
     /// Of any coordinator there has been.
     pub highest_id: u32,
     pub state: MapState,
@@ -57,6 +59,7 @@ impl Ledger {
             highest_id: voters.last().copied().unwrap_or_default(),
             voters,
             voter_set: VoterSet::default(),
+            next_set: None,
             state: MapState::default(),
             history: None,
             epoch: Epoch::default(),
@@ -122,8 +125,9 @@ impl Ledger {
             Command::HandOver(voter_set, _) => {
                 self.voters = voter_set.ids();
                 self.highest_id = self.voters.iter().copied().fold(self.highest_id, u32::max);
-                self.voter_set = voter_set;
+                (self.voter_set, self.next_set) = (voter_set, None);
             }
+            Command::Close(next, runs) => _ = self.next_set.get_or_insert((next, runs)),
             Command::Form(..) if self.is_formed() => return Applied::Void,
             Command::Form(history, map) => {
                 (self.history, self.revised) = (Some(history), id.index);

@@ -5,6 +5,7 @@
 //! it neither votes nor acknowledges until it has caught up with the others (see `recovery`).
 //! Only the leader runs the map's rules, and the log holds their results (see `deciding`).
 //! When the set of coordinators changes, the old and the new never both commit (see `succession`).
+//! Writes are witnessed outside Raft, by each coordinator for itself (see `notes` and `witness`).
 
 mod calls;
 mod changes;
@@ -13,13 +14,13 @@ mod consensus;
 mod deciding;
 mod directory;
 mod error;
+mod floors;
 mod founders;
 mod framed;
 #[cfg(not(test))]
 mod host;
 mod image;
 mod leading;
-mod leases;
 mod ledger;
 mod legacy;
 mod lineage;
@@ -28,6 +29,7 @@ mod listener;
 mod log_file;
 mod machine;
 mod node;
+mod notes;
 mod obstacle;
 mod peers;
 mod permits;
@@ -44,6 +46,7 @@ mod store;
 mod succession;
 mod threads;
 mod vetting;
+mod witness;
 
 use std::path::Path;
 
@@ -73,6 +76,7 @@ pub fn run(file: &ClusterFile, id: u32, data: &Path) -> Result<(), Error> {
     let writer = log_file::start_writer(directory.data.clone())?;
     let mut store = Store::new(found, &consensus::voters(file), writer)?;
     (store.remembered, store.set_began) = (directory.remembered(), directory.set_began());
+    store.witness = directory.start_witness()?;
     directory.note_running();
     directory.earlier_run().map(|why| store.earlier_run.set(why));
 

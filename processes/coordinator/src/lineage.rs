@@ -49,6 +49,11 @@ impl Relatives {
         self.met.lock().insert(run, id);
     }
 
+    /// Any other process of `id` must be met again before it counts.
+    pub fn turn_to(&self, id: u32, run: u64) {
+        self.met.lock().retain(|&met, &mut of| of != id || met == run);
+    }
+
     /// Their ids by their runs, less those that have been replaced.
     pub fn standing(&self, is_replaced: impl Fn(u64) -> bool) -> BTreeMap<u64, u32> {
         let mut met = self.met.lock();

@@ -1,5 +1,5 @@
-//! Serves one process's map link: says when we lead, pushes changes, and takes proposals
-//! and calls.
+//! Serves one process's map link: says when we lead, pushes changes, and takes notes,
+//! proposals and calls.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -11,18 +11,19 @@ use onecopy_cluster::Interest;
 use onecopy_cluster::messages::{
     Answer, FromLink, KEEPALIVE, MAX_PROPOSALS, MAX_REQUEST, MapMark, ToLink,
 };
-use onecopy_map_rules::majority_lease::{LeaseRequest, MAX_TERMS};
 use onecopy_map_rules::runs::Run;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{Change, MapUpdate, Proposal, ShardEntry};
+use onecopy_wire::notes::{MAX_NOTED, Note};
 use onecopy_wire::{ServerId, ShardId, Version};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::framed::{Ended, Framed};
 use crate::node::Node;
+use crate::notes::{self, Answers};
 use crate::runs::ServerLock;
-use crate::{calls, leading, leases, rights};
+use crate::{calls, leading, rights};
 
 /// How many frames of one link's proposals may be uncommitted. Later ones are gathered into one, and
 /// only when that is full is the link no longer read. A server repeats its proposals during a slow
@@ -110,6 +111,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
         floors: BTreeMap::new(),
         floors_told: Instant::now(),
         beats: VecDeque::new(),
+        answers: Answers::default(),
     };
     let mut reign = node.reign.subscribe();
     let mut ledger = node.machine.ledger.subscribe();
@@ -130,18 +132,21 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
             let server = rights::check_proposals(&link.framed.peer().holder, &frame)?;
             in_flight.push(propose(node, server, frame));
         }
+        let has_room = gathered.len() < MAX_PROPOSALS && !link.answers.are_ready();
         tokio::select! {
             _ = reign.changed() => link.announce().await?,
             _ = epoch.changed() => link.tell_epoch().await?,
             _ = ledger.changed(), if link.watch.is_some() => link.push(BTreeSet::new()).await?,
             Some(shards) = in_flight.next() => link.push(shards).await?,
             Some(answer) = calls.next() => link.send(answer).await?,
+            // It does not count as a keepalive, which also tells a link why nobody leads.
+            Some(promise) = link.answers.next() => link.framed.reply(ToLink::Promise(promise)).await?,
             Some(_) = pleas.next() => {}
             challenged = link.server_lock.challenged() => {
                 challenged?;
                 link.send(ToLink::Challenge).await?;
             }
-            message = link.framed.receive(MAX_REQUEST), if gathered.len() < MAX_PROPOSALS => {
+            message = link.framed.receive(MAX_REQUEST), if has_room => {
                 match message? {
                     FromLink::Watch { interest, seen, told, has_map } => {
                         link.start(interest, seen, told, has_map).await?;
@@ -165,7 +170,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                         let answer = calls::answer_on_link(node, holder, call);
                         calls.push(answer.map(move |it| ToLink::Answer(number, it)));
                     }
-                    FromLink::AskLease(seen, request) => link.give_lease(seen, request).await?,
+                    FromLink::Note(seen, note) => link.take_note(seen, note)?,
                     FromLink::Stranded => {
                         let is_server = matches!(link.framed.peer().holder, Holder::Server(_));
                         if is_server && pleas.is_empty() {
@@ -227,6 +232,7 @@ struct Link<'a> {
     floors_told: Instant,
     /// When its last heartbeats came.
     beats: VecDeque<Instant>,
+    answers: Answers<'a>,
 }
 
 impl Link<'_> {
@@ -271,19 +277,23 @@ impl Link<'_> {
         self.framed.reply(ToLink::Silent(servers)).await
     }
 
-    async fn give_lease(&mut self, seen: MapMark, request: LeaseRequest) -> Result<(), Ended> {
-        let holder = &self.framed.peer().holder;
+    fn take_note(&mut self, seen: MapMark, note: Note) -> Result<(), Ended> {
+        let (node, holder) = (self.node, &self.framed.peer().holder);
         let Holder::Server(server) = *holder else {
             return Err(holder.may_not("asking for a server's lease").into());
         };
-        if request.terms.len() > MAX_TERMS {
-            return Err(Ended::Rejected(format!("a lease may cover {MAX_TERMS} terms at most")));
+        if note.shards.len() > MAX_NOTED {
+            return Err(Ended::Rejected(format!("a note may cover {MAX_NOTED} shards at most")));
         }
-        match leases::promise(self.node, server, seen, request) {
-            // It does not count as a keepalive, which also tells a link why nobody leads.
-            Some(promise) => self.framed.reply(ToLink::Promise(promise)).await,
-            None => Ok(()),
+        let size = note.shards.len();
+        if let Some(answer) = notes::take(node, server, seen, &note) {
+            self.answers.push(size, answer.map(Some));
         }
+        let is_early = notes::is_early(&note, &node.machine.ledger.borrow());
+        if is_early {
+            self.answers.push(size, notes::take_again(node, server, seen, note));
+        }
+        Ok(())
     }
 
     async fn start(

@@ -27,7 +27,7 @@ use serde::de::DeserializeOwned;
 
 #[cfg(test)]
 pub use self::writer::QUEUE;
-pub use self::writer::{Change, Done, start_writer};
+pub use self::writer::{Change, Done, as_io_error, start_writer, until_there_is_room};
 use crate::Error;
 use crate::image::{Edit, Image};
 use crate::legacy::{self, Format};
@@ -151,7 +151,7 @@ pub fn take_record<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
 }
 
 /// That of a record which passes its checksum.
-fn take_body<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+pub fn take_body<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     let body = frame::body(bytes, usize::MAX).ok()??;
     let (framed, rest) = bytes.split_at(PREFIX + body.len());
     let (stored, rest) = rest.split_first_chunk()?;

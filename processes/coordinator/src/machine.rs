@@ -98,7 +98,7 @@ impl RaftStateMachine<Types> for Machine {
                 if ledger.state.map().revoked.len() > known {
                     self.credential.note_revoked(&ledger.state.map().revoked);
                 }
-                ledger.changes.last() == ledger.position()
+                ledger.changes.last() == ledger.position() || ledger.next_set.is_some()
             });
             self.announce_epoch();
             self.applied.notify_one();

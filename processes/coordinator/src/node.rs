@@ -32,7 +32,7 @@ use crate::runs::Runs;
 use crate::shutdown_images::ShutdownImages;
 use crate::store::Store;
 use crate::vetting::Vetted;
-use crate::{Error, host, leading, recovery, succession};
+use crate::{Error, floors, host, leading, recovery, succession};
 
 /// How long a caller waits for near coordinators to confirm their leader.
 const CONFIRMATION: Duration = Duration::from_millis(600);
@@ -69,6 +69,8 @@ pub struct Node {
     pub cold_start: OnceLock<u64>,
     /// Whether a request has come from a later set.
     pub is_outdated: AtomicBool,
+    /// Whether a server has noted a position in this epoch.
+    pub has_witnessed: AtomicBool,
     raft: OnceLock<Raft>,
 }
 
@@ -111,6 +113,7 @@ impl Node {
             round_trips: RoundTrips::default(),
             cold_start: OnceLock::new(),
             is_outdated: AtomicBool::new(false),
+            has_witnessed: AtomicBool::new(false),
             raft: OnceLock::new(),
         }
     }
@@ -125,6 +128,7 @@ impl Node {
             }
             () = self.vetted.until_replaced(self.run) => Err(Error::Replaced),
             Err(error) = self.take_part() => Err(error),
+            Err(error) = self.machine.store.witness.watch_disk() => Err(error),
             never = succession::look_out(self) => match never {},
         }
     }
@@ -160,6 +164,8 @@ impl Node {
             result = consensus::campaign_on_silence(raft) => result,
             never = probes::watch_links(self, raft, links) => match never {},
             never = self.proposals.commit_in_batches(self) => match never {},
+            never = floors::copy_while_leading(self) => match never {},
+            never = succession::hand_over_once_closed(self) => match never {},
         }
     }
 
@@ -180,6 +186,11 @@ impl Node {
 
     pub fn sender(&self) -> Sender {
         Sender { id: self.id, run: self.run, generation: self.voter_set.generation }
+    }
+
+    /// Whether recovery has ended.
+    pub fn votes(&self) -> bool {
+        self.raft.get().is_some()
     }
 
     /// Raft, once recovery has ended.

@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use crate::consensus::{LogId, PEER_TIMEOUT, Types, Vote};
+use crate::floors::Report;
 use crate::framed::{Ended, Framed};
 use crate::host::Line;
 use crate::image::Image;
@@ -63,7 +64,7 @@ pub enum Request {
     Snapshot(Vote, Box<Ledger>),
     /// [`Progress`]. The asker says how far it has committed.
     Progress(Option<MapMark>),
-    /// Nothing, if the receiver would take the asker's other requests.
+    /// A [`Report`], if the receiver would take the asker's other requests.
     Vet,
     /// The receiver's image as it is.
     Image,
@@ -87,14 +88,23 @@ pub enum Request {
     RunIn(u64),
     /// [`Fitness`].
     Probe,
+    /// A [`Report`]. If the set `is_closed`, only once the receiver knows that.
+    Positions { is_closed: bool },
 }
 
 impl Request {
     fn is_between_voters(&self) -> bool {
         use Request::*;
         match self {
-            Append(_) | Vote(_) | PreVote(_) | Snapshot(..) | TakeOver(_) | ShutdownPermit
-            | ShutdownImage(..) | PassLead => true,
+            Append(_)
+            | Vote(_)
+            | PreVote(_)
+            | Snapshot(..)
+            | TakeOver(_)
+            | ShutdownPermit
+            | ShutdownImage(..)
+            | PassLead
+            | Positions { .. } => true,
             Progress(_) | Vet | Image | ConfirmedImage | Withdraw | Dismiss(_) | Introduce(_)
             | RunIn(_) | Probe => false,
         }
@@ -126,6 +136,7 @@ pub enum Response {
     Considered(()),
     Withdrawn(Option<Box<ShutdownImage>>),
     Probed(Fitness),
+    Report(Box<Report>),
 }
 
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
@@ -212,7 +223,14 @@ pub async fn answer(node: &Node, sender: Sender, request: Request) -> Result<Res
             Response::Vetted(())
         }
         Request::RunIn(_) => unreachable!("it has been answered"),
-        Request::Vet => Response::Vetted(()),
+        Request::Vet => {
+            node.vetted.relatives.turn_to(sender.id, sender.run);
+            Response::Report(Report::of(node).into())
+        }
+        Request::Positions { is_closed: false } => Response::Report(Report::of(node).into()),
+        Request::Positions { is_closed: true } => {
+            Response::Report(Report::last_of(node).await.map_err(rejected)?.into())
+        }
         Request::Probe => Response::Probed(Fitness::of(node)),
         Request::Image => Response::Image(node.machine.store.image().clone().into()),
         Request::ConfirmedImage => {

@@ -15,6 +15,9 @@
 //!
 //! Each must descend from all that its disk shows to be committed. Otherwise the disk is of another
 //! history, or the others' were all set back. Only an operator knows which to keep, so it waits.
+//!
+//! It may have forgotten positions too. So it first flushes those of the same source: of a majority
+//! that votes, of its last process, or of all the others. A new set finds its own in the map.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -29,6 +32,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::command::Command;
 use crate::consensus::{LogId, Vote};
+use crate::floors::{self, Report};
 use crate::framed::Ended;
 use crate::image::Image;
 use crate::ledger::Ledger;
@@ -37,6 +41,7 @@ use crate::node::Node;
 use crate::obstacle::Obstacle;
 use crate::peers::{Peer, REPLACED, Request, rejected};
 use crate::vetting::Sightings;
+use crate::witness::Testimony;
 use crate::{shutdown_images, succession};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
@@ -60,6 +65,8 @@ pub struct Progress {
     cold_start: Option<u64>,
     committed: Option<MapMark>,
     remembered: Option<MapMark>,
+    /// It has a map, and not the positions that went with that.
+    has_lost_positions: bool,
     set_began: Option<MapMark>,
     /// What it has committed rules out what the asker has.
     contradicts: bool,
@@ -85,7 +92,7 @@ impl Progress {
 
     pub fn towards(node: &Node, asker: Option<MapMark>) -> Self {
         let raft = node.raft().ok();
-        let image = node.machine.store.image();
+        let (image, witness) = (node.machine.store.image(), &node.machine.store.witness);
         Self {
             run: node.run,
             generation: node.voter_set.generation,
@@ -96,6 +103,7 @@ impl Progress {
             cold_start: node.cold_start.get().copied(),
             committed: image.mark(),
             remembered: node.machine.store.remembered,
+            has_lost_positions: image.mark().is_some_and(|it| witness.has_lost(it.history)),
             set_began: node.machine.store.set_began,
             contradicts: asker.is_some_and(|mark| image.contradicts(mark)),
             vote: image.vote,
@@ -138,6 +146,7 @@ pub async fn recover(node: &Node) -> Image {
         runs: Vec::new(),
         vetted_by: Vec::new(),
         lineage: Lineage::default(),
+        testimonies: Vec::new(),
         started,
     };
     let mut pause = FIRST_PAUSE;
@@ -145,6 +154,7 @@ pub async fn recover(node: &Node) -> Image {
     loop {
         let obstacle = match recovery.attempt().await {
             Ok(image) => {
+                recovery.take_positions_over(&image).await;
                 node.vetted.relatives.lineage.get_or_init(|| recovery.lineage);
                 return image;
             }
@@ -176,11 +186,14 @@ struct Recovery<'a> {
     vetted_by: Vec<u64>,
     /// What the last answers would give it.
     lineage: Lineage,
+    /// What this attempt has been told of the positions.
+    testimonies: Vec<Testimony>,
     started: Instant,
 }
 
 impl Recovery<'_> {
     async fn attempt(&mut self) -> Result<Image, Obstacle> {
+        self.testimonies.clear();
         let own = Progress::of(self.node);
         let everyone = self.peers.iter_mut().chain(&mut self.outsiders);
         let mut answers = join_all(everyone.map(|peer| progress(self.node, peer, &own))).await;
@@ -189,7 +202,7 @@ impl Recovery<'_> {
         self.choose_lineage(&mut answers);
         let mut without_leader = None;
         if answers.iter().flatten().filter(|it| it.voting).count() > own.voters.len() / 2 {
-            match self.leaders_image(&answers, own.voters.len()).await {
+            match self.leaders_image(&answers).await {
                 Ok(image) => return check_descent(self.node, &image).map(|()| image),
                 // One of the voters may have a disk that takes nothing.
                 Err(obstacle) => without_leader = Some(obstacle),
@@ -201,6 +214,9 @@ impl Recovery<'_> {
         {
             check_descent(self.node, &shutdown_image.image)?;
             shutdown_image.cold_start.map(|index| self.node.cold_start.set(index));
+            if Guard::ShutdownImageHasPositions.holds() {
+                self.testimonies.push(shutdown_image.testimony);
+            }
             return Ok(shutdown_image.image);
         }
         if let Some(obstacle) = without_leader
@@ -269,14 +285,29 @@ impl Recovery<'_> {
     }
 
     async fn have_all_vet(&mut self) -> Result<(), String> {
-        let vetted = join_all(self.peers.iter_mut().map(|peer| fetch::<()>(peer, Request::Vet)));
-        vetted.await.into_iter().collect()
+        let vetted = join_all(self.peers.iter_mut().map(|peer| fetch(peer, Request::Vet)));
+        let reports = vetted.await.into_iter().collect::<Result<_, _>>()?;
+        self.keep(reports);
+        Ok(())
+    }
+
+    fn keep(&mut self, reports: Vec<Report>) {
+        if Guard::RecoveryMergesPositions.holds() {
+            self.testimonies.extend(reports.into_iter().map(|it| it.testimony));
+        }
+    }
+
+    async fn take_positions_over(&self, image: &Image) {
+        let witness = &self.node.machine.store.witness;
+        self.testimonies.iter().chain([&witness.testify()]).for_each(|it| witness.merge(image, it));
+        if Guard::RecoveryFlushesPositions.holds() {
+            witness.flush_all().await;
+        }
     }
 
     async fn leaders_image(
         &mut self,
         answers: &[Result<Progress, Obstacle>],
-        voters: usize,
     ) -> Result<Image, String> {
         let heard = answers.iter().enumerate().filter_map(|(i, it)| Some((i, it.as_ref().ok()?)));
         let leaders = heard.filter(|(_, progress)| progress.leading);
@@ -284,10 +315,13 @@ impl Recovery<'_> {
         let (leader, _) = newest.ok_or("it waits for the others to elect a leader")?;
         // The process before this one may only be frozen, so a majority must turn from it.
         let reached = self.peers.iter_mut().zip(answers).filter(|(_, answer)| answer.is_ok());
-        let vetted = join_all(reached.map(|(peer, _)| fetch::<()>(peer, Request::Vet))).await;
-        if vetted.iter().flatten().count() <= voters / 2 && Guard::MajorityVetsSuccessor.holds() {
-            vetted.into_iter().collect::<Result<(), _>>()?;
+        let vetted = join_all(reached.map(|(peer, _)| fetch(peer, Request::Vet))).await;
+        let failure = vetted.iter().find_map(|it| it.as_ref().err().cloned());
+        let reports = Vec::from_iter(vetted.into_iter().flatten());
+        if !floors::are_majority(&reports) && Guard::MajorityVetsSuccessor.holds() {
+            return Err(failure.unwrap_or("it waits for the others to meet each other".into()));
         }
+        self.keep(reports);
         fetch(&mut self.peers[leader], Request::ConfirmedImage).await
     }
 
@@ -392,8 +426,10 @@ fn are_founders<'a>(own: &Progress, others: impl Iterator<Item = &'a Progress>) 
 
 /// A majority of empty directories may hide disks that are yet to be mounted, and that alone hold
 /// the last changes. Going on without those would start a history that shuts them out.
+/// A host that can tell how far its coordinator had committed also has that one's positions.
 fn check_memories(image: &Image, all: Vec<&Progress>) -> Result<(), String> {
-    let empty = Vec::from_iter(all.iter().filter(|progress| progress.committed.is_none()));
+    let empty =
+        Vec::from_iter(all.iter().filter(|it| it.committed.is_none() || it.has_lost_positions));
     let mut marks = empty.iter().filter_map(|progress| progress.remembered);
     if empty.len() <= all.len() / 2 || marks.all(|mark| image.holds(mark)) {
         return Ok(());

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use onecopy_cluster::{ClusterFile, DataDir, DataDirError, FileError, Role};
 pub use onecopy_map_rules::restore::{Findings, Survey};
 use onecopy_map_rules::restore::{learn, rebuild};
+use onecopy_map_rules::witness::{Positions, floor_of};
 use onecopy_map_rules::{MapEdit, MapState};
 use onecopy_os::random;
 use onecopy_wire::history::{Epoch, HistoryId, MapMark};
@@ -23,6 +24,7 @@ use crate::consensus::{self, LogId, Vote};
 use crate::image::{Image, stamped};
 use crate::ledger::Ledger;
 use crate::log_file::{self, Found};
+use crate::witness;
 
 /// The first map of a new history, and the disks that may join it.
 #[derive(Debug, Serialize, Deserialize)]
@@ -78,11 +80,11 @@ pub fn plan(
     surveys: Vec<Survey>,
     is_vouched: bool,
 ) -> Result<Plan, RestoreError> {
-    let (Replayed { ledger, mut doubted }, revoked) = read_backup(backup, &surveys)?;
+    let (Replayed { ledger, mut doubted }, positions, revoked) = read_backup(backup, &surveys)?;
     DataDir::check_unused(backup, file.id, Role::Coordinator(id))?;
     let disks = Vec::from_iter(surveys.iter().map(|it| it.seen_from(ledger.history)));
     let same_cluster = SameCluster::check(&ledger, &disks, is_vouched)?;
-    let (mut map, last_proven) = last_known_map(&ledger, &same_cluster);
+    let (mut map, last_proven) = last_known_map(&ledger, positions, &same_cluster);
     map.revoked = revoked;
     if same_cluster.kin().any(|it| it.known.volumes.as_ref() == Some(&map.volumes)) {
         doubted.clear();
@@ -123,10 +125,13 @@ pub fn apply(file: &ClusterFile, id: u32, data: &Path, plan: &Plan) -> Result<()
     let (path, history) = (dir.path().join(log_file::NAME), plan.mark.history);
     // A plan that is applied again must not set back what has happened since.
     if !matches!(log_file::read(&path)?, Found::Image(image) if image.holds(plan.mark)) {
-        match fs::read(&path) {
-            Ok(old) => dir.replace(&set_aside_for(history), &old)?,
-            Err(cause) if cause.kind() == ErrorKind::NotFound => {}
-            Err(cause) => return Err(crate::Error::Disk { path, cause }.into()),
+        for name in [log_file::NAME, witness::file::NAME] {
+            let path = dir.path().join(name);
+            match fs::read(&path) {
+                Ok(old) => dir.replace(&(name.to_owned() + &set_aside_for(history)), &old)?,
+                Err(cause) if cause.kind() == ErrorKind::NotFound => {}
+                Err(cause) => return Err(crate::Error::Disk { path, cause }.into()),
+            }
         }
         dir.replace(log_file::NAME, &log_file::encode(&plan.image()))?;
     }
@@ -146,38 +151,46 @@ impl Plan {
     }
 }
 
-/// The backup's ledger in the surveys' history, and all that it knows to be revoked. If earlier
-/// plans were applied to it, that is the map which they set aside.
+/// The backup's ledger in the surveys' history, its positions, and all that it knows to be revoked.
+/// If earlier plans were applied to it, that is the map which they set aside.
 fn read_backup(
     dir: &Path,
     surveys: &[Survey],
-) -> Result<(Replayed, BTreeSet<Serial>), RestoreError> {
+) -> Result<(Replayed, Positions, BTreeSet<Serial>), RestoreError> {
     let mut revoked = BTreeSet::new();
-    let mut read = |name: &str| match log_file::read(&dir.join(name))? {
-        Found::Image(image) => {
-            revoked.extend(image.revoked());
-            Ok(Some(replay(*image, surveys)).filter(|it| it.ledger.is_formed()))
-        }
-        Found::Nothing | Found::Damaged => Ok::<_, RestoreError>(None),
-    };
-    let mut backup = read(log_file::NAME)?.ok_or_else(|| RestoreError::NoMap(dir.into()))?;
-    let mut passed = BTreeSet::new();
+    let mut read =
+        |suffix: &str| match log_file::read(&dir.join(log_file::NAME.to_owned() + suffix))? {
+            Found::Image(image) => {
+                revoked.extend(image.revoked());
+                Ok(Some(replay(*image, surveys)).filter(|it| it.ledger.is_formed()))
+            }
+            Found::Nothing | Found::Damaged => Ok::<_, RestoreError>(None),
+        };
+    let mut backup = read("")?.ok_or_else(|| RestoreError::NoMap(dir.into()))?;
+    let (mut passed, mut suffix) = (BTreeSet::new(), String::new());
     while let Some(history) = backup.ledger.history.filter(|&it| passed.insert(it))
         && surveys.iter().all(|it| it.shards.is_empty() || it.history != Some(history))
         && surveys.iter().any(|it| it.history.is_some())
         && let Some(earlier) = read(&set_aside_for(history))?
     {
-        backup = earlier;
+        (backup, suffix) = (earlier, set_aside_for(history));
     }
-    Ok((backup, revoked))
+    let file = witness::file::read(&dir.join(witness::file::NAME.to_owned() + &suffix))?;
+    let positions = (backup.ledger.history == Some(file.history)).then_some(file.positions);
+    Ok((backup, positions.unwrap_or_default(), revoked))
 }
 
+/// What is added to the names of the files that a restore to `history` replaces.
 fn set_aside_for(history: HistoryId) -> String {
-    format!("{}.before-{history}", log_file::NAME)
+    format!(".before-{history}")
 }
 
 /// The newest of each part of the map, and the last id that surely names the volume on the disks.
-fn last_known_map(backup: &Ledger, same_cluster: &SameCluster<'_>) -> (ClusterMap, VolumeId) {
+fn last_known_map(
+    backup: &Ledger,
+    mut positions: Positions,
+    same_cluster: &SameCluster<'_>,
+) -> (ClusterMap, VolumeId) {
     let mut map = backup.state.map().clone();
     let mut unserved_after = None;
     if same_cluster.has_parted() {
@@ -188,12 +201,13 @@ fn last_known_map(backup: &Ledger, same_cluster: &SameCluster<'_>) -> (ClusterMa
                     shards: survey.known.shards.values().copied().collect(),
                     ..ClusterMap::default()
                 };
-                map.servers = survey.known.servers.clone();
+                (map.servers, positions) = (survey.known.servers.clone(), Positions::default());
             }
             _ => unserved_after = backup.unserved_after,
         }
     }
     same_cluster.kin().for_each(|it| learn(&mut map, &it.known));
+    map.shards.iter_mut().for_each(|it| it.floor = floor_of(it, positions.of(it.shard)));
     let last_proven = unserved_after.unwrap_or(map.volumes.last_id);
     (map, last_proven)
 }

@@ -19,6 +19,7 @@ use crate::consensus::{PEER_TIMEOUT, Vote};
 use crate::image::Image;
 use crate::node::Node;
 use crate::peers::{Peer, Request, Sender};
+use crate::witness::Testimony;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ShutdownImage {
@@ -27,6 +28,7 @@ pub struct ShutdownImage {
     keepers: BTreeSet<u32>,
     pub image: Image,
     pub cold_start: Option<u64>,
+    pub testimony: Testimony,
 }
 
 /// A keeper's process, and how often it has seen the owner's change. A shutdown image names it, so
@@ -112,7 +114,8 @@ async fn shutdown_image(node: &Node, image: Image) {
     }
     let keepers = chosen.iter().map(|(peer, _)| peer.entry.id).collect();
     let cold_start = node.cold_start.get().copied();
-    let shutdown_image = Box::new(ShutdownImage { run: node.run, keepers, image, cold_start });
+    let (run, testimony) = (node.run, node.machine.store.witness.stop());
+    let shutdown_image = Box::new(ShutdownImage { run, keepers, image, cold_start, testimony });
     let sent = chosen.into_iter().map(|(mut peer, ticket)| {
         let request = Request::ShutdownImage(ticket, shutdown_image.clone());
         async move { peer.ask::<()>(request).await }

@@ -23,6 +23,7 @@ use crate::founders::Founders;
 use crate::image::{Edit, Image, stamped};
 use crate::ledger::Ledger;
 use crate::log_file::{Change, Done, Found, encode_edit};
+use crate::witness::Witness;
 
 #[derive(Clone)]
 pub struct Store {
@@ -37,6 +38,7 @@ pub struct Store {
     /// Where its host remembers the last change of the set of coordinators.
     pub set_began: Option<MapMark>,
     pub founders: Arc<Founders>,
+    pub witness: Arc<Witness>,
     /// The id that Raft votes under.
     pub voter: Option<u32>,
     /// When each change that the writer has yet to finish was made.
@@ -79,6 +81,7 @@ impl Store {
             remembered: None,
             set_began: None,
             founders,
+            witness: Arc::default(),
             voter,
             campaign,
             electing_until,

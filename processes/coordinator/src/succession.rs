@@ -4,6 +4,9 @@
 //! nothing after that entry is ever applied. The next generation starts from the ledger at that
 //! entry, as if all its members had restarted with it on their disks. So `recovery` does the rest,
 //! with the help of `founders`.
+//!
+//! The positions are not in the log, so an earlier entry closes the set to notes. Whoever leads then
+//! reads a majority that has applied it, and copies their positions into the map before the last entry.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -13,10 +16,12 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use onecopy_cluster::messages::Answer;
 use onecopy_cluster::{CoordinatorEntry, CoordinatorState, VoterSet};
+use onecopy_protocol::guard::Guard;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
 use crate::command::Command;
+use crate::floors;
 use crate::ledger::Ledger;
 use crate::node::Node;
 use crate::peers::{Peer, Request, Sender};
@@ -25,6 +30,7 @@ use crate::recovery::{self, Progress};
 const PAUSE: Duration = Duration::from_millis(100);
 /// A coordinator hangs up on everyone when it learns of another set, which a new one soon does.
 const GRACE: Duration = Duration::from_millis(600);
+const HANDING_OVER: &str = "it is handing over to the new coordinators";
 
 /// The leader's side. Only the next generation confirms a change, when the caller asks again.
 pub async fn change(node: &Node, next: VoterSet) -> Result<Answer, String> {
@@ -36,6 +42,9 @@ pub async fn change(node: &Node, next: VoterSet) -> Result<Answer, String> {
         let done = all_vote.then_some(Answer::VotersChanged(Ok(())));
         return done.ok_or_else(|| "not all of the new coordinators vote yet".into());
     }
+    if node.machine.ledger.borrow().next_set.is_some() {
+        return Err(HANDING_OVER.into());
+    }
     let allowed = check(&node.machine.ledger.borrow(), &next);
     let runs = ask_others(node, &next, || Request::RunIn(next.generation)).await;
     let mut founders = match allowed.and(runs) {
@@ -43,8 +52,24 @@ pub async fn change(node: &Node, next: VoterSet) -> Result<Answer, String> {
         Err(refusal) => return Ok(Answer::VotersChanged(Err(refusal))),
     };
     founders.insert(node.machine.store.founders.own_run(next.generation));
-    node.commit(Command::HandOver(next, founders)).await?;
-    Err("it is handing over to the new coordinators".into())
+    node.commit(Command::Close(next, founders)).await?;
+    Err(HANDING_OVER.into())
+}
+
+/// Finishes a change whenever it leads a closed set, whoever has closed that.
+pub async fn hand_over_once_closed(node: &Node) -> Infallible {
+    let (mut ledger, mut reign) = (node.machine.ledger.subscribe(), node.reign.subscribe());
+    let closed = ledger.wait_for(|it| it.next_set.is_some()).await.map(|it| it.next_set.clone());
+    let (next, founders) = closed.ok().flatten().expect("the node has the sender");
+    loop {
+        drop(reign.wait_for(Option::is_some).await);
+        let has_copied = !Guard::NextSetInheritsPositions.holds()
+            || floors::ask_majority(node).await.is_ok() && node.proposals.copy_positions().await;
+        if has_copied {
+            let _ = node.commit(Command::HandOver(next.clone(), founders.clone())).await;
+        }
+        sleep(PAUSE).await;
+    }
 }
 
 fn check(ledger: &Ledger, next: &VoterSet) -> Result<(), String> {

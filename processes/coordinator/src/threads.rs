@@ -18,6 +18,9 @@ use crate::image::Image;
 use crate::node::Node;
 use crate::{Error, leading, listener, recovery, shutdown_images};
 
+/// How many servers' notes one thread serves.
+const SERVERS_PER_LANE: usize = 48;
+
 /// What lasts from one generation to the next.
 pub struct Threads {
     /// None once the process stops.
@@ -55,7 +58,7 @@ impl Threads {
         let socket = self.socket.as_ref().expect("no generation follows a stop").try_clone()?;
         let node = Arc::new(node);
         let raft = Builder::new_current_thread().enable_all().build()?;
-        let callers = thread("callers")?;
+        let callers = threads("callers", lanes(&node)?)?;
         let runtimes = [&self.handshakes, &raft, &callers];
         let [handshakes, peers, others] = runtimes.map(|it| it.handle().clone());
         let accept =
@@ -134,6 +137,15 @@ fn voted_to(node: &Node) -> Option<MapMark> {
     (ledger.is_formed() && node.raft().is_ok()).then(|| ledger.mark())
 }
 
+fn lanes(node: &Node) -> io::Result<usize> {
+    let wanted = node.file.servers.len().div_ceil(SERVERS_PER_LANE);
+    Ok(wanted.clamp(1, std::thread::available_parallelism()?.get()))
+}
+
 fn thread(name: &str) -> io::Result<Runtime> {
-    Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build()
+    threads(name, 1)
+}
+
+fn threads(name: &str, count: usize) -> io::Result<Runtime> {
+    Builder::new_multi_thread().worker_threads(count).thread_name(name).enable_all().build()
 }

@@ -7,7 +7,6 @@ use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 
 use arc_swap::ArcSwapOption;
 use onecopy_auth::Access;
-use onecopy_map_rules::majority_lease::Promise;
 use onecopy_net::{Released, Waker};
 use onecopy_os::clock;
 use onecopy_server_rules::LaneReport;
@@ -15,6 +14,7 @@ use onecopy_wire::Time;
 use onecopy_wire::frame::Caller;
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::map::MapUpdate;
+use onecopy_wire::notes::Promise;
 
 use crate::ServerError;
 use crate::network::Remote;
@@ -70,11 +70,6 @@ impl Mailbox {
     /// Says whether there was room for the letter. Otherwise it is dropped.
     pub fn post(&self, letter: Letter) -> bool {
         self.letters.try_send(letter).inspect(|()| self.wake()).is_ok()
-    }
-
-    /// Leaves a letter for the lane's next round, if there is room. That is a tick away at most.
-    pub fn leave(&self, letter: Letter) {
-        let _ = self.letters.try_send(letter);
     }
 
     pub fn wake(&self) {

@@ -37,6 +37,8 @@ pub struct MapAncestry {
     told: Mutex<MapMark>,
     /// The position of the bookmark's last durable mark.
     durable: AtomicU64,
+    /// The epoch that is on the disk.
+    epoch: Mutex<Option<Epoch>>,
     /// Wakes the thread that writes it.
     bell: OnceLock<SyncSender<()>>,
     failure: OnceLock<String>,
@@ -65,6 +67,7 @@ impl MapAncestry {
             durable,
             failure,
             writes: Mutex::default(),
+            epoch: Mutex::default(),
         }))
     }
 
@@ -98,6 +101,7 @@ impl MapAncestry {
         file.insert(KnownFile::open(data)?).write(data, known, true)?;
         self.directories.bind(mark)?;
         self.directories.notes.note_run(mark.history);
+        *self.epoch.lock() = Some(mark.epoch);
         self.durable.store(mark.position, Ordering::Release);
 
         let ((bell, rung), map_ancestry) = (mpsc::sync_channel(1), Arc::downgrade(self));
@@ -118,7 +122,14 @@ impl MapAncestry {
         let durably = needs_sync(update);
         self.write(mark, durably);
         self.remember(Some(mark), update, durably);
-        self.failure.get().is_none()
+        let is_stored = self.failure.get().is_none();
+        *self.epoch.lock() = is_stored.then_some(mark.epoch);
+        is_stored
+    }
+
+    /// Whether a restart would find this epoch. It never waits for the disk.
+    pub fn has_stored(&self, epoch: Epoch) -> bool {
+        *self.epoch.lock() == Some(epoch)
     }
 
     /// Whether a restart would find this revocation. It never waits for the disk.

@@ -4,13 +4,13 @@ use std::fmt;
 use std::sync::Arc;
 
 use onecopy_copy_log::CopyLog;
-use onecopy_map_rules::majority_lease::LeaseRequest;
 use onecopy_net::{LinkId, Links};
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_server_rules::{ConnId, CopyObserver, LaneReport, ServerNet};
 use onecopy_wire::history::Epoch;
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
+use onecopy_wire::notes::Note;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::proof::Proof;
 use onecopy_wire::session::ToNode;
@@ -44,6 +44,7 @@ impl fmt::Display for Remote {
 
 /// Everyone whom a lane talks to.
 pub struct Network {
+    pub has_gathered_notes: bool,
     pub lane: LaneId,
     pub links: Links<Remote>,
     pub partners: Partners,
@@ -115,8 +116,30 @@ impl ServerNet for Network {
         self.process.map_link.is_silent(server)
     }
 
-    fn ask_lease(&mut self, request: LeaseRequest) {
-        self.process.map_link.ask_lease(request);
+    fn send_note(&mut self, note: Note) {
+        self.process.map_link.send_note(self.for_stored_epoch(note));
+    }
+
+    fn gather_note(&mut self, note: Note) {
+        self.process.map_link.gather_note(self.for_stored_epoch(note));
+        self.has_gathered_notes = true;
+    }
+}
+
+impl Network {
+    /// A restore goes by the epoch on the disk, so no write is acknowledged in a later one.
+    fn for_stored_epoch(&self, mut note: Note) -> Note {
+        if !self.process.map_ancestry.has_stored(note.epoch) {
+            note.shards.iter_mut().for_each(|it| it.position = None);
+        }
+        note
+    }
+
+    /// Sends the notes of this round as one.
+    pub fn release_notes(&mut self) {
+        if std::mem::take(&mut self.has_gathered_notes) {
+            self.process.map_link.release_notes();
+        }
     }
 }
 

@@ -13,8 +13,10 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::Duration;
 use std::{io, mem, thread};
 
+use onecopy_map_rules::witness::floor_of;
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::map::ShardEntry;
+use onecopy_wire::notes::{Promise, ShardNote};
 use onecopy_wire::{ShardId, Version, crc32c};
 use parking_lot::Mutex;
 
@@ -70,10 +72,18 @@ impl NoteFiles {
     }
 }
 
-/// Hands positions to a [`NoteWriter`].
-pub struct NoteSender(Arc<Mutex<Positions>>, SyncSender<()>);
+/// Hands positions to a [`NoteWriter`]. It never waits.
+#[derive(Clone)]
+pub struct NoteSender(Arc<Mutex<Floors>>, SyncSender<()>);
 /// Notes them on a thread of its own, as the root file system may hang.
-pub struct NoteWriter(Arc<Mutex<Positions>>, Receiver<()>);
+pub struct NoteWriter(Arc<Mutex<Floors>>, Receiver<()>);
+
+#[derive(Default)]
+struct Floors {
+    /// The highest of this server's positions that a coordinator has taken. The map's floors trail them.
+    taken: Positions,
+    due: Positions,
+}
 
 pub fn floor_channel() -> (NoteSender, NoteWriter) {
     let (backlog, (bell, rung)) = (Arc::default(), mpsc::sync_channel(1));
@@ -81,10 +91,24 @@ pub fn floor_channel() -> (NoteSender, NoteWriter) {
 }
 
 impl NoteSender {
-    /// It never waits.
-    pub fn send_floors(&self, entries: &[ShardEntry]) {
-        self.0.lock().extend(entries.iter().map(|it| (it.shard, it.floor)));
+    pub fn send_entries(&self, entries: &[ShardEntry]) {
+        let Floors { taken, due } = &mut *self.0.lock();
+        let floor =
+            |it: &ShardEntry| floor_of(it, taken.get(&it.shard).copied().unwrap_or_default());
+        due.extend(entries.iter().map(|it| (it.shard, floor(it))));
         let _ = self.1.try_send(());
+    }
+
+    pub fn send_taken(&self, promise: &Promise) {
+        let Floors { taken, due } = &mut *self.0.lock();
+        for ShardNote { shard, position, .. } in promise.shards.iter().map(|it| it.taken) {
+            let highest = taken.entry(shard).or_default();
+            if let Some(position) = position.filter(|it| it > highest) {
+                *highest = position;
+                due.insert(shard, position);
+                let _ = self.1.try_send(());
+            }
+        }
     }
 }
 
@@ -101,7 +125,7 @@ impl NoteWriter {
         let Self(backlog, rung) = self;
         thread::Builder::new().name(FLOORS.into()).spawn(move || {
             for () in rung {
-                let due = mem::take(&mut *backlog.lock());
+                let due = mem::take(&mut backlog.lock().due);
                 due.into_iter().for_each(|(shard, floor)| files.write(shard, floor));
                 thread::sleep(FLOOR_GAP);
             }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use onecopy_cluster::{MapLink, OwnRun};
-use onecopy_map_rules::majority_lease::Promise;
 use onecopy_server_rules::RamPool;
 use onecopy_wire::Member;
 use onecopy_wire::lanes::LaneTable;
+use onecopy_wire::notes::Promise;
 use parking_lot::Mutex;
 
 use crate::complaints::Complaints;
@@ -16,6 +16,7 @@ use crate::health_files::HealthFiles;
 use crate::mail::{Letter, Mailbox};
 use crate::map_ancestry::MapAncestry;
 use crate::places::Places;
+use crate::positions::NoteSender;
 
 pub struct Process {
     pub me: Member,
@@ -24,6 +25,7 @@ pub struct Process {
     pub own_run: OwnRun,
     pub map_ancestry: Arc<MapAncestry>,
     pub map_link: MapLink,
+    pub floors: NoteSender,
     pub places: Places,
     pub complaints: Complaints,
     /// A lane that finds it taken tries again at its next tick.
@@ -51,11 +53,12 @@ impl Process {
         self.map_link.on_promise(move |promise: Promise| {
             let Some(process) = process.upgrade() else { return };
             let promise = Arc::new(promise);
-            for lane in
-                BTreeSet::from_iter(promise.terms.iter().map(|it| process.table.lane_of(it.shard)))
-            {
-                process.mailboxes[usize::from(lane.0)].leave(Letter::Promise(Arc::clone(&promise)));
+            for lane in BTreeSet::from_iter(
+                promise.shards.iter().map(|it| process.table.lane_of(it.taken.shard)),
+            ) {
+                process.mailboxes[usize::from(lane.0)].post(Letter::Promise(Arc::clone(&promise)));
             }
+            process.floors.send_taken(&promise);
         });
     }
 

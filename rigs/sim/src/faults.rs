@@ -14,6 +14,7 @@ use crate::damage::{Unreliability, Wear};
 use crate::dice::ms;
 use crate::model::card::Card;
 use crate::model::coordinators::volume_action;
+use crate::model::givers::{Ailment, GIVERS};
 use crate::model::image::{Harm, Image};
 use crate::timeline::{Event, Host, Input};
 
@@ -26,8 +27,12 @@ pub enum Fault {
     /// Stops the machine without a word. Any tail of its unsynced writes is lost. The coordinators all
     /// stop, and so begin a new epoch when they start.
     PowerCut(Host),
-    /// The coordinators have no leader until they are started. A majority still gives leases.
+    /// The coordinators have no leader until they are started. A majority still answers notes.
     LoseLeader,
+    /// Something goes wrong with one of the three coordinators. The first that votes is the leader.
+    Afflict(usize, Ailment),
+    /// Ends that.
+    Cure(usize),
     /// Shuts a node down cleanly.
     Close(usize),
     /// Asks a server to stop. It does once it has handed its shards over.
@@ -149,7 +154,7 @@ pub enum Fault {
     HoldMap(usize),
     /// The next proposals and map updates are lost, late or repeated this many times in a hundred.
     MapMishaps(u8),
-    /// A host's proposals take this many milliseconds longer from now on.
+    /// A host's proposals and new positions take this many milliseconds longer from now on.
     Detour(Host, u64),
 }
 
@@ -170,6 +175,7 @@ impl Sim {
         self.world.timeline.cancel_faults();
         self.world.network.mend(|_, _| true);
         self.apply(Fault::MapMishaps(0))?;
+        (0..GIVERS).for_each(|at| self.world.givers.mend(at));
         self.undo_shrink()?;
         for host in [Host::Coordinators].into_iter().chain(self.hosts()) {
             if let Host::Server(server) = host {
@@ -218,12 +224,22 @@ impl Sim {
         self.world.trace(Host::Coordinators, format_args!("FAULT {fault:?}"));
         let world = &mut self.world;
         match fault {
+            Fault::Crash(host @ Host::Coordinators)
+            | Fault::PowerCut(host @ Host::Coordinators) => {
+                let one_runs_on = fault == Fault::Crash(host);
+                world.givers.restart(one_runs_on.into());
+                self.stop(host, one_runs_on);
+            }
             Fault::Crash(host) => self.stop(host, true),
             Fault::PowerCut(host) => self.stop(host, false),
             Fault::LoseLeader => {
                 self.stop(Host::Coordinators, true);
                 self.world.coordinators.is_electing = true;
             }
+            Fault::Afflict(at, ailment) => {
+                world.givers.afflict(at, ailment, world.coordinators.map())
+            }
+            Fault::Cure(at) => world.givers.mend(at),
             Fault::Close(node) => self.close(node),
             Fault::Leave(at) if world.is_awake(Host::Server(at)) => self.servers[at].leave(world),
             Fault::Unlink(at) if world.is_awake(Host::Server(at)) => {
@@ -285,8 +301,12 @@ impl Sim {
             Fault::Wear(at, wear) => self.wear(at, wear),
             Fault::BackUp(at) => self.servers[at].backup = self.servers[at].disk.durable.clone(),
             Fault::OldDisk(at) => self.swap_disk(at, self.servers[at].backup.clone()),
-            Fault::BackUpMap => world.coordinators.back_up(),
+            Fault::BackUpMap => {
+                world.coordinators.back_up();
+                world.givers.back_up();
+            }
             Fault::OldMap => {
+                world.givers.set_back();
                 self.ruined.extend(world.coordinators.set_back());
                 self.stop(Host::Coordinators, false);
             }

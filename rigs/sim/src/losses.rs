@@ -48,15 +48,20 @@ impl Sim {
         let at_risk = LossReport::of(map, server).unwrap_or_default().at_risk;
         Vec::from_iter(at_risk.into_iter().map(|shard| {
             let entry = &map.shards[shard.0 as usize];
-            Succession::choose((entry, &map.servers), server, entry.floor, |id| {
-                let mut shards = statuses.get(&id)?.iter().flat_map(|it| &it.shards);
-                Some(
-                    shards
-                        .find(|it| it.entry.shard == shard)
-                        .map(Holding::from)
-                        .unwrap_or_default(),
-                )
-            })
+            Succession::choose(
+                (entry, &map.servers),
+                server,
+                self.world.givers.floor(entry),
+                |id| {
+                    let mut shards = statuses.get(&id)?.iter().flat_map(|it| &it.shards);
+                    Some(
+                        shards
+                            .find(|it| it.entry.shard == shard)
+                            .map(Holding::from)
+                            .unwrap_or_default(),
+                    )
+                },
+            )
         }))
     }
 

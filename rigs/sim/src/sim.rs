@@ -5,7 +5,7 @@ use std::time::Duration;
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::inspect::{Answer, Query, ServerStatus};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
-use onecopy_wire::{BlockAddr, ShardId, Time};
+use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 
 use crate::callers::Callers;
 use crate::check::good_copies::Harmed;
@@ -78,6 +78,11 @@ impl Sim {
         self.world.coordinators.map()
     }
 
+    /// The floor of a block's shard, by a majority of the coordinators.
+    pub fn floor(&self, addr: BlockAddr) -> Version {
+        self.world.givers.floor(self.map().locate(addr))
+    }
+
     /// The servers and the nodes.
     pub fn hosts(&self) -> impl Iterator<Item = Host> + use<> {
         self.world.config.hosts()
@@ -146,8 +151,13 @@ impl Sim {
                 let update = self.world.decide(from, &proposals);
                 self.publish(update)
             }
-            Event::AskLease(from, epoch, request) => {
-                self.world.promise(from, epoch, request);
+            Event::Note(from, giver, note) => {
+                self.world.take_note(from, giver, &note);
+                self.world.copy_positions();
+                Ok(())
+            }
+            Event::NoteFlushed(from, promise) => {
+                self.world.flush_note(from, promise);
                 Ok(())
             }
             Event::Burst(load_number) => {

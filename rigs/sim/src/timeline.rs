@@ -6,13 +6,13 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
-use onecopy_map_rules::majority_lease::{LeaseRequest, Promise};
 use onecopy_node_rules::OpId;
 use onecopy_server_rules::disk::Ticket;
 use onecopy_wire::BlockAddr;
 use onecopy_wire::frame::Caller;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{MapUpdate, Proposal};
+use onecopy_wire::notes::{Note, Promise};
 use onecopy_wire::{LaneId, ServerId, Time};
 use slab::Slab;
 
@@ -93,8 +93,10 @@ pub enum Event {
     Arrive(End),
     /// Proposals reach the coordinators.
     Propose(Process, Vec<Proposal>),
-    /// So does a server's request for a lease.
-    AskLease(Process, Epoch, LeaseRequest),
+    /// A server's note reaches one of them.
+    Note((Process, ServerId), usize, Rc<Note>),
+    /// That one has flushed what its answer waits for.
+    NoteFlushed(Process, Box<Promise>),
     /// A burst of calls begins, if the load with this number still runs.
     Burst(u32),
     Inject(Fault),

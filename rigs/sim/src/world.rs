@@ -17,6 +17,7 @@ use crate::dice::{Dice, us};
 use crate::model::card::Card;
 use crate::model::clock::Clock;
 use crate::model::coordinators::Coordinators;
+use crate::model::givers::Givers;
 use crate::model::network::Network;
 use crate::timeline::{Event, Host, Input, Process, Timeline};
 
@@ -48,6 +49,7 @@ pub struct World {
     pub timeline: Timeline,
     pub network: Network,
     pub coordinators: Coordinators,
+    pub givers: Givers,
     pub history: History,
     pub ledger: Ledger,
     pub coverage: Coverage,
@@ -63,6 +65,7 @@ impl World {
             timeline: Timeline::default(),
             network: Network::default(),
             coordinators: Coordinators::new(&config),
+            givers: Givers::default(),
             history: History::default(),
             ledger: Ledger::new(config.server.fence),
             coverage: Coverage::default(),

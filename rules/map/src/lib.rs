@@ -20,6 +20,7 @@ mod servers;
 pub mod stored;
 mod succession;
 mod volumes;
+pub mod witness;
 
 use std::collections::{BTreeSet, VecDeque};
 

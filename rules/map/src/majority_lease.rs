@@ -11,76 +11,13 @@
 
 use std::collections::BTreeMap;
 
-use onecopy_wire::map::ClusterMap;
-use onecopy_wire::{ServerId, ShardId, Term, Time};
-use serde::{Deserialize, Serialize};
-
 use onecopy_protocol::guard::Guard;
+use onecopy_wire::Time;
+use onecopy_wire::notes::Giver;
 
-/// The most terms in one request.
-pub const MAX_TERMS: usize = 512;
-
-/// The newest term that a server knows of one of its shards, whether it leads that or not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KnownTerm {
-    /// The shard.
-    pub shard: ShardId,
-    /// The term.
-    pub term: Term,
-}
-
-/// What a server asks of every coordinator at each heartbeat, for all its lanes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LeaseRequest {
-    /// When, by the server's clock.
-    pub asked: Time,
-    /// For which terms.
-    pub terms: Vec<KnownTerm>,
-}
-
-/// One coordinator of a set.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Giver {
-    /// Its id.
-    pub id: u32,
-    /// Its process.
-    pub run: u64,
-    /// The set's generation.
-    pub generation: u64,
-    /// How many the set has.
-    pub voters: usize,
-    /// The processes that it takes for the others.
-    pub fellows: Vec<u64>,
-}
-
-impl Giver {
-    fn agrees_with(&self, other: &Self) -> bool {
-        self.fellows.contains(&other.run) && other.fellows.contains(&self.run)
-            || !Guard::GiversKnowEachOther.holds()
-    }
-}
-
-/// One coordinator's answer to a [`LeaseRequest`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Promise {
-    /// Who answers.
-    pub giver: Giver,
-    /// The request's.
-    pub asked: Time,
-    /// The request's terms, less those that may have ended.
-    pub terms: Vec<KnownTerm>,
-}
-
-impl KnownTerm {
-    /// Whether `map` shows no later term. It may have yet to show this one.
-    pub fn stands_in(self, map: &ClusterMap) -> bool {
-        map.shards.get(self.shard.0 as usize).is_some_and(|entry| entry.term <= self.term)
-    }
-
-    /// Whether `map` has the shard on `server`.
-    pub fn is_held_by(self, server: ServerId, map: &ClusterMap) -> bool {
-        map.shards.get(self.shard.0 as usize).is_some_and(|entry| entry.involves(server))
-    }
+fn agree(one: &Giver, other: &Giver) -> bool {
+    one.fellows.contains(&other.run) && other.fellows.contains(&one.run)
+        || !Guard::GiversKnowEachOther.holds()
 }
 
 /// The promises for one term, from the newest set of coordinators that has given any.
@@ -113,7 +50,7 @@ fn latest_of_any(count: usize, granted: &[&(Time, Giver)]) -> Option<Time> {
         return Some(Time::NEVER);
     }
     let led_by = |(at, (asked, first)): (usize, &&(Time, Giver))| {
-        let rest = granted[at + 1..].iter().copied().filter(|(_, it)| it.agrees_with(first));
+        let rest = granted[at + 1..].iter().copied().filter(|(_, it)| agree(it, first));
         Some(latest_of_any(count - 1, &Vec::from_iter(rest))?.min(*asked))
     };
     granted.iter().enumerate().filter_map(led_by).max()

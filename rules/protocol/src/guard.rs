@@ -126,8 +126,28 @@ pub enum Guard {
     SkippedVersionRefuses,
     /// 18: a primary commits only what its witness knows to be on its disks.
     CommitIsWitnessed,
+    /// 18: a coordinator takes no note of a term that its map or its log may have ended.
+    EndedTermIsRefused,
+    /// 18: it takes a position only from the primary that its map names, in that term.
+    GiverKnowsPrimary,
+    /// 18: it answers only once it has flushed that position.
+    AnswerFollowsFlush,
+    /// 18: a witness is a majority of the coordinators.
+    WitnessIsMajority,
+    /// 18: all of them have answered the same note.
+    MajorityOfOneNote,
+    /// 18: and within a lease of its sending.
+    WitnessWithinLease,
+    /// 18: the highest of their answers is the one that counts.
+    HighestAnswerCounts,
+    /// 18: a new primary takes a majority's answer as its floor, before it lends, marks or undoes.
+    NewPrimaryAsksMajority,
+    /// 18: a restarted server asks a majority before it proposes to lead.
+    CandidateAsksMajority,
+    /// 18: a position from before an accepted loss counts for nothing.
+    LossVoidsPositions,
     /// 18: a primary that cannot reach the witness tells it by way of its partner.
-    PartnerRelaysFloor,
+    PartnerRelaysNote,
     /// 18: a primary that keeps raising the floor does not keep its mirror from taking over.
     TakeoverOutrunsFloor,
     /// 19: a restarted coordinator catches up before it votes or acknowledges.
@@ -150,6 +170,30 @@ pub enum Guard {
     DecisionNamesRevision,
     /// 19: it is also void if it replaces a shard's entry whose floor has risen since.
     DecisionNamesFloors,
+    /// 19: a restarted coordinator takes over the positions of a voting majority, or of all the others.
+    RecoveryMergesPositions,
+    /// 19: it flushes them before it votes or takes a note.
+    RecoveryFlushesPositions,
+    /// 19: the image that one leaves as it stops has its positions.
+    ShutdownImageHasPositions,
+    /// 19: a coordinator that holds the entry which closes its set takes no note.
+    ClosedSetTakesNoNote,
+    /// 19: the positions of a majority go into the map before the next set takes that over.
+    NextSetInheritsPositions,
+    /// 19: each of that majority knows that the set is closed.
+    ClosedVotersAreRead,
+    /// 19: the leader copies its positions into the map every second.
+    LeaderCopiesPositions,
+    /// 19: it copies a shard's just before it judges a new primary.
+    LeaderJudgesByPositions,
+    /// 19: a command that judges a disk goes by the positions of a majority.
+    CommandAsksMajority,
+    /// 33: a coordinator drops the positions of another history.
+    PositionsOfOwnHistory,
+    /// 34: a coordinator's host keeps its positions, for when its directory is empty.
+    HostRemembersPositions,
+    /// 34: a directory that has lost only its positions counts as empty.
+    LostPositionsCountAsEmpty,
     /// 33: a coordinator takes no image, and no peer, that rules out what it has committed.
     HistoriesStayApart,
     /// 34: coordinators found no cluster while any of them can tell that there was one.

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use onecopy_map_rules::majority_lease::LeaseRequest;
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
+use onecopy_wire::notes::Note;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::ToNode;
 use onecopy_wire::{ServerId, ShardId, Time, Version};
@@ -56,7 +56,9 @@ pub trait ServerNet: CopyObserver {
     /// That of the map which the process follows.
     fn epoch(&self) -> Epoch;
     /// Tries once to get this to every coordinator. Each may answer with a promise.
-    fn ask_lease(&mut self, request: LeaseRequest);
+    fn send_note(&mut self, note: Note);
+    /// The same for a note that waits for their disks. It may leave as one with others of this process.
+    fn gather_note(&mut self, note: Note);
     /// By when their leader and a majority should next be heard. It is long past if either is missed.
     fn coordinators_due(&self) -> Time;
     /// Whether a majority has just said that it has not heard this server for a few seconds.

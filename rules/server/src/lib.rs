@@ -176,7 +176,7 @@ impl Server {
                 cx.net.propose(cx.host.epoch, &proposals);
             }
         }
-        shards.report_floors(cx);
+        shards.send_due_notes(cx);
         result
     }
 }

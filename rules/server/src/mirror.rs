@@ -120,6 +120,8 @@ impl Mirror {
     /// before it arrives. Once this disk is seen to keep up with that, it claims what is to come.
     fn claim(&mut self, cx: &Cx<'_>, floor: Version) -> Version {
         let position = cx.disk.state(self.shard).position;
+        // The leader raises the floor to what has committed just before it judges.
+        let floor = floor.max(self.previous_term.committed.unwrap_or_default());
         let was_overtaken = *self.first_claim.get_or_insert(position) < floor && floor <= position;
         match was_overtaken && Guard::TakeoverOutrunsFloor.holds() {
             true => Version(position.0.saturating_add(HEAD_START)),

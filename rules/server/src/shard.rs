@@ -19,10 +19,11 @@ use crate::replication::candidate::Candidate;
 use crate::replication::fence::{NodeReports, PreviousTerm};
 use crate::replication::majority_lease::MajorityLease;
 use crate::replication::partner::ReportedRoles;
+use crate::replication::witness::Notes;
 use crate::sessions::Caller;
 
 /// How soon a proposal that had no effect is made again.
-const PROPOSAL_GAP: Duration = Duration::from_millis(200);
+pub(crate) const PROPOSAL_GAP: Duration = Duration::from_millis(200);
 
 pub(crate) enum Role {
     Outside(Candidate),
@@ -35,6 +36,7 @@ pub(crate) struct Shard {
     pub entry: ShardEntry,
     pub role: Role,
     pub majority_lease: MajorityLease,
+    pub notes: Notes,
     pub repairs: Repairs,
     /// From when it was the mirror, until it is in sync with a partner again.
     pub inherited: Inherited,
@@ -56,6 +58,7 @@ impl Shard {
             entry,
             role: Role::Outside(Candidate::default()),
             majority_lease: MajorityLease::default(),
+            notes: Notes::default(),
             repairs: Repairs::default(),
             inherited: Inherited::default(),
             scrub: Scrub::default(),
@@ -110,7 +113,8 @@ impl Shard {
     }
 
     /// Whether its files have gone, and it leaves the lead to a partner that has restarted with
-    /// every acknowledged write. `None` until that partner has told its position.
+    /// every acknowledged write. `None` until that partner has told its position, and
+    /// a majority of the coordinators theirs.
     fn defers(&self, cx: &Cx<'_>) -> Option<bool> {
         if !cx.is_fileless_beside_restarted(&self.entry) {
             return Some(false);
@@ -124,7 +128,7 @@ impl Shard {
             Role::Outside(_) => None,
         };
         let acknowledged = acknowledged.unwrap_or(cx.disk.state(self.entry.shard).position);
-        Some(position >= Some(acknowledged.max(self.entry.floor)))
+        Some(position >= Some(acknowledged.max(self.witnessed_floor()?)))
     }
 
     /// Whether a live primary has yet to bring this server in sync.
@@ -140,12 +144,15 @@ impl Shard {
     pub fn adopt(&mut self, cx: &mut Cx<'_>, heard: ShardEntry) {
         let Some(old) = merge_entry(&mut self.entry, heard) else {
             if let Role::Primary(primary) = &mut self.role {
-                primary.on_floor(cx, self.entry.floor);
+                primary.on_floor(cx, &self.entry);
             }
             return;
         };
         let (entry, me) = (self.entry, Some(cx.host.me));
         (self.proposed, self.reported_roles) = (None, ReportedRoles::new());
+        if entry.term != old.term {
+            self.notes = Notes::default();
+        }
         self.repairs.hurry();
         if entry.involves(self.me) {
             cx.meet_peers(&entry);
@@ -175,6 +182,10 @@ impl Shard {
 
     fn change_role(&mut self, cx: &mut Cx<'_>, old: &ShardEntry) {
         let (entry, me) = (&self.entry, Some(cx.host.me));
+        let unmirrored = match &mut self.role {
+            Role::Outside(candidate) => candidate.unmirrored.take(),
+            _ => None,
+        };
         let old_role = std::mem::replace(&mut self.role, Role::Outside(Candidate::default()));
         let (previous_term, warm) = match old_role {
             Role::Mirror(mut mirror) if old.mirror == me => {
@@ -190,7 +201,7 @@ impl Shard {
             _ => (PreviousTerm::unknown(cx.now, None), Vec::new()),
         };
         if entry.primary == me {
-            let mut primary = Primary::new(cx, entry, previous_term, warm);
+            let mut primary = Primary::new(cx, entry, previous_term, warm, unmirrored);
             primary.on_majority_lease(cx, self.majority_lease.until(cx.host));
             self.role = Role::Primary(Box::new(primary));
         } else if entry.mirror == me {
@@ -205,9 +216,10 @@ impl Shard {
         }
         let (entry, reported_role) =
             (&self.entry, self.reported_roles.get(&self.partner()).copied());
+        let floor = self.witnessed_floor();
         let change = match &mut self.role {
             Role::Outside(candidate) => {
-                candidate.review(cx, entry, reported_role, &self.node_reports)
+                candidate.review(cx, (entry, floor), reported_role, &self.node_reports)
             }
             Role::Mirror(mirror) => {
                 mirror.close_gap(cx);
@@ -225,10 +237,6 @@ impl Shard {
             return None;
         }
         let change = self.floor_before(cx, change).map_or(change, Change::Floor);
-        // A primary paces its own reports, which must not hold up a failover.
-        if self.primary().is_some() && matches!(change, Change::Floor(_)) {
-            return None;
-        }
         if self.primary().is_none() || matches!(change, Change::Members { .. }) {
             if self.proposed.is_some_and(|at| cx.now - at < PROPOSAL_GAP) {
                 return None;

@@ -18,6 +18,7 @@ pub mod inspect;
 pub mod lanes;
 pub mod map;
 pub mod nominees;
+pub mod notes;
 pub mod peer;
 pub mod proof;
 pub mod receipts;

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::{Epoch, MapMark};
 use crate::inspect::Damage;
-use crate::map::{Proposal, ShardEntry, Volumes};
+use crate::map::{ShardEntry, Volumes};
+use crate::notes::{Note, Promise};
 use crate::receipts::{Receipts, WriteId};
 use crate::{BlockAddr, Checksum, Content, NodeId, ShardId, Term, Time, Version};
 
@@ -36,8 +37,10 @@ pub enum PeerMessage<'a> {
     Seen(MapMark),
     /// A step of the merge that this revision of a shard's entry awaits.
     Merge(ShardId, u64, MergeStep),
-    /// A primary's floor, for its partner to propose. A heartbeat says when the map has it.
-    Relay(Proposal),
+    /// A primary's note, for its partner to pass on to the coordinators.
+    Note(Note),
+    /// One's answer to that.
+    Promise(Box<Promise>),
 }
 
 /// Between a shard's heir and its partner, after an accepted loss.

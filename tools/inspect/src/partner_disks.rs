@@ -23,7 +23,7 @@ pub struct PartnerDisks {
     pub incomplete: BTreeSet<ServerId>,
 }
 
-/// Asks `server` and its partners.
+/// Asks `server` and its partners. `map` must be a [witnessed](onecopy_cluster::Control::witnessed_map) one.
 pub fn partner_disks(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> PartnerDisks {
     let census = Census::take(file, ANSWER_TIMEOUT);
     let disk = |server, shard| {

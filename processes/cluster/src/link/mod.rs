@@ -4,8 +4,8 @@
 //! leader is known the moment that it is elected, whatever became of the old one.
 
 mod calls;
-mod leases;
 mod lines;
+mod notes;
 mod own_run;
 
 use std::collections::BTreeMap;
@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use onecopy_auth::Credential;
 use onecopy_map_rules::link::{KEEPALIVE, LastAnswers, Proposals, Stranded};
+use onecopy_map_rules::witness::Outbox;
 use onecopy_net::Connection;
 use onecopy_os::clock;
 use onecopy_os::sync::{Condvar, Mutex};
@@ -63,7 +64,8 @@ struct Shared {
     own_run: Option<OwnRun>,
     /// Apart from `state`, so that a slow owner never delays [`MapLink::propose`].
     on_update: Mutex<OnUpdate>,
-    on_promise: OnceLock<leases::OnPromise>,
+    on_promise: OnceLock<notes::OnPromise>,
+    outbox: Mutex<Outbox>,
     state: Mutex<State>,
     /// Signalled at the first map, at an answer, at a failure, and when the link is dropped.
     changed: Condvar,
@@ -129,6 +131,7 @@ impl MapLink {
             own_run,
             on_update: Mutex::new(Box::new(on_update)),
             on_promise: OnceLock::new(),
+            outbox: Mutex::new(Outbox::default()),
             state: Mutex::new(State {
                 first_map: None,
                 mark: seen,

@@ -41,6 +41,7 @@ fn add_part(ledger: &mut Ledger, part: Part) {
         Part::Changes { shards, lists } => ledger.changes = Changes::new(shards, lists),
         Part::Map(map) => ledger.state = MapState::new(map.into()),
         Part::Edit(edit) => ledger.state.edit(edit.into()),
+        Part::NextSet(set, runs) => ledger.next_set = Some((set.into(), runs)),
     }
 }
 
@@ -76,6 +77,7 @@ impl From<stored::Command> for Command {
             Barrier => Self::Barrier,
             BeginEpoch => Self::BeginEpoch,
             HandOver(set, runs) => Self::HandOver(set.into(), runs),
+            Close(set, runs) => Self::Close(set.into(), runs),
         }
     }
 }

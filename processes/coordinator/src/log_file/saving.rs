@@ -29,6 +29,7 @@ fn parts(ledger: &Ledger) -> Vec<Part> {
         applied: _,
         ref voters,
         ref voter_set,
+        ref next_set,
         highest_id,
         ref state,
         history,
@@ -51,6 +52,7 @@ fn parts(ledger: &Ledger) -> Vec<Part> {
     parts.extend(state.edits_beyond_map().map(|edit| Part::Edit((&edit).into())));
     parts.extend(history.map(Part::History));
     parts.extend(unserved_after.map(Part::UnservedAfter));
+    parts.extend(next_set.iter().map(|(set, runs)| Part::NextSet(set.into(), runs.clone())));
     parts
 }
 
@@ -83,6 +85,7 @@ impl From<&Command> for stored::Command {
             Command::Barrier => Self::Barrier,
             Command::BeginEpoch => Self::BeginEpoch,
             Command::HandOver(ref set, ref runs) => Self::HandOver(set.into(), runs.clone()),
+            Command::Close(ref set, ref runs) => Self::Close(set.into(), runs.clone()),
         }
     }
 }

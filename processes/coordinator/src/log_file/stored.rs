@@ -60,6 +60,7 @@ pub enum Part {
     Map(ClusterMap),
     /// Follows the map, and adds what that lacks.
     Edit(MapEdit),
+    NextSet(VoterSet, BTreeSet<u64>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,6 +77,7 @@ pub enum Command {
     Barrier,
     BeginEpoch,
     HandOver(VoterSet, BTreeSet<u64>),
+    Close(VoterSet, BTreeSet<u64>),
 }
 
 #[derive(Serialize, Deserialize)]

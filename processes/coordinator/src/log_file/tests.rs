@@ -133,6 +133,20 @@ fn the_samples_entries_make_the_map_that_they_always_made() {
 }
 
 #[test]
+fn a_closed_set_is_stored_as_an_entry_and_in_a_snapshot() {
+    let command = Command::Close(VoterSet { generation: 1, members: Vec::new() }, [2].into());
+    let entry = Entry {
+        payload: EntryPayload::Normal(Stamped { command, author: 3 }),
+        ..entries(0).remove(0)
+    };
+    let [mut pending, mut applied] = [(); 2].map(|()| Image::blank(BTreeSet::new()));
+    applied.snapshot.apply(entry.log_id, stamped(&entry).cloned());
+    pending.edit(Edit::Append(vec![entry]));
+    assert!(applied.snapshot.next_set.is_some());
+    [pending, applied].iter().for_each(|it| assert_eq!(shown(&encode(it)), format!("{it:?}")));
+}
+
+#[test]
 fn a_whole_record_of_an_unknown_kind_is_no_torn_end() {
     let later_snapshot = [&header(FORMAT)[..], &record(&(header(FORMAT), 99_u8))].concat();
     let later_edit = [SAMPLE, &record(&99_u8)].concat();

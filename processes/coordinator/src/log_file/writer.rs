@@ -61,19 +61,27 @@ pub fn start_writer(dir: Arc<DataDir>) -> io::Result<mpsc::Sender<(Change, Done)
 
 /// Repeats a `write` that finds the disk full, and that leaves the file as it was then. Meanwhile the
 /// coordinator is like one whose disk hangs, and the others go on without it.
-fn until_there_is_room(mut write: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+pub fn until_there_is_room(
+    name: &str,
+    mut write: impl FnMut() -> io::Result<()>,
+) -> io::Result<()> {
     let mut has_warned = false;
     loop {
         match write() {
             Err(cause) if is_full(&cause) => {
                 if !std::mem::replace(&mut has_warned, true) {
-                    tracing::warn!("{NAME} waits for room on its disk; free some space ({cause})");
+                    tracing::warn!("{name} waits for room on its disk; free some space ({cause})");
                 }
                 thread::sleep(Duration::from_millis(100));
             }
             outcome => return outcome,
         }
     }
+}
+
+pub fn as_io_error(error: DataDirError) -> io::Error {
+    let kind = if error.is_full() { ErrorKind::StorageFull } else { ErrorKind::Other };
+    io::Error::new(kind, error)
 }
 
 fn is_full(cause: &io::Error) -> bool {
@@ -102,12 +110,12 @@ impl Writer {
                 Change::Replace(bytes) => {
                     // The new image holds whatever came before it.
                     added.clear();
-                    until_there_is_room(|| self.replace(bytes))?;
+                    until_there_is_room(NAME, || self.replace(bytes))?;
                 }
             }
             is_awaited |= matches!(change, Change::Add(_));
         }
-        until_there_is_room(|| self.append(&added))?;
+        until_there_is_room(NAME, || self.append(&added))?;
         if is_awaited {
             self.file().sync_data()?;
             // A write to a file that no start would find is not durable.
@@ -138,10 +146,7 @@ impl Writer {
 
     /// Goes on in the file that now has `contents`, if it was `replaced`.
     fn take_up(&mut self, replaced: Result<(), DataDirError>, contents: Vec<u8>) -> io::Result<()> {
-        replaced.map_err(|error| {
-            let kind = if error.is_full() { ErrorKind::StorageFull } else { ErrorKind::Other };
-            io::Error::new(kind, error)
-        })?;
+        replaced.map_err(as_io_error)?;
         let path = self.dir.path().join(NAME);
         let file = durable::open(&path, File::options().read(true).write(true))?;
         self.dir.check().map_err(io::Error::other)?;

@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::{sleep, timeout};
 
-use super::machine;
+use super::machine::{self, Disk};
 use super::scheduler::{self, Owner};
 use super::world::{World, with};
 
@@ -137,7 +137,7 @@ impl World {
         let earlier = self.machines[&id].backups.choose(&mut self.rng).cloned();
         let disk = match fault {
             Fault::OldDisk => earlier,
-            Fault::DamagedDisk => earlier.map(|_| b"damaged".to_vec()),
+            Fault::DamagedDisk => earlier.map(|it| Disk { log: Some(b"damaged".to_vec()), ..it }),
             _ => None,
         };
         let machine = self.machine(id);

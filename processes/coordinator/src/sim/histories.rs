@@ -19,7 +19,7 @@ pub const SETTLING: Duration = Duration::from_secs(3);
 /// The disks of a cluster that is not the one in use, and the volumes that it has acknowledged.
 #[derive(Default)]
 struct Other {
-    disks: BTreeMap<u32, Option<Vec<u8>>>,
+    disks: BTreeMap<u32, Option<machine::Disk>>,
     acknowledged: BTreeMap<VolumeId, String>,
 }
 

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use onecopy_cluster::messages::{Answer, Call, MapMark};
-use onecopy_map_rules::majority_lease::{KnownTerm, LeaseRequest, Promises};
+use onecopy_map_rules::majority_lease::Promises;
 use onecopy_map_rules::{Action, Order, Succession};
 use onecopy_protocol::timing::{HEARTBEAT, LEASE, after_drift};
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
+use onecopy_wire::notes::{Note, ShardNote};
 use onecopy_wire::{Incarnation, Member, Time};
 use rand::Rng;
 use tokio::time::{sleep, timeout};
@@ -21,7 +22,7 @@ use super::scheduler::{self, Owner};
 use super::world::with;
 use super::{HEALING, any_size, faults, machine, operators, repeat, start};
 use crate::command::Command;
-use crate::leases;
+use crate::notes;
 
 /// Enough for an election, or for every coordinator to hear of the last commit.
 const SETTLING: Duration = Duration::from_secs(3);
@@ -30,7 +31,7 @@ const STRAGGLERS: usize = 4;
 
 struct Holder {
     primary: Member,
-    term: KnownTerm,
+    term: ShardNote,
     /// Without one it passes for a process of whichever epoch a coordinator is in.
     seen: Option<MapMark>,
     promises: Promises,
@@ -41,33 +42,25 @@ struct Holder {
 
 type Holders = Rc<RefCell<Vec<Rc<RefCell<Holder>>>>>;
 
-fn now() -> Time {
+pub fn now() -> Time {
     Time::ZERO + with(|world| world.started.elapsed())
 }
 
-async fn first_shard() -> ShardEntry {
+pub async fn first_shard() -> ShardEntry {
     let (Answer::Map(map), _) = operators::call(Call::Map).await else { panic!() };
     map.shards[0]
 }
 
 /// A new process of the shard's server takes it, as after a restart or from a copy of its disk.
-async fn take_over() -> Holder {
+pub async fn take_over() -> ShardEntry {
     let incarnation = Incarnation(host::random());
     loop {
         let entry = first_shard().await;
         let server = entry.primary.map_or(entry.home[0], |it| it.server);
         let primary = Member { server, incarnation };
-        let ShardEntry { shard, term, revision, floor, .. } = entry;
+        let ShardEntry { shard, revision, floor, .. } = entry;
         if entry.primary == Some(primary) {
-            let (term, promises) = (KnownTerm { shard, term }, Promises::default());
-            return Holder {
-                primary,
-                term,
-                seen: None,
-                promises,
-                leased_until: Time::ZERO,
-                ended: None,
-            };
+            return entry;
         }
         let change = Change::Members { primary, mirror: None, position: floor };
         let proposals = vec![Proposal { shard, revision, change }];
@@ -108,16 +101,16 @@ fn ask(holder: &Rc<RefCell<Holder>>) {
     let mut it = holder.borrow_mut();
     let has_ended = nodes.iter().flatten().any(|node| {
         let ledger = node.machine.ledger.borrow();
-        ledger.is_formed() && !it.term.stands_in(ledger.state.map())
+        ledger.is_formed() && ledger.state.map().shards[0].term > it.term.term
     });
     it.ended = it.ended.or(has_ended.then_some(asked));
-    let (server, seen, request) =
-        (it.primary.server, it.seen, LeaseRequest { asked, terms: vec![it.term] });
+    let (author, seen, term) = (it.primary, it.seen, it.term);
     for id in (0..).zip(nodes).filter_map(|(id, node)| node.map(|_| id)) {
-        let (holder, request) = (Rc::clone(holder), request.clone());
+        let holder = Rc::clone(holder);
         let answer = visit(id, move |node| async move {
             let seen = seen.unwrap_or_else(|| node.machine.ledger.borrow().mark());
-            leases::promise(&node, server, seen, request)
+            let note = Note { author, epoch: seen.epoch, asked, shards: vec![term] };
+            Some(notes::take(&node, author.server, seen, &note)?.await)
         });
         scheduler::spawn(Owner::Harness, async move {
             let Ok(Some(promise)) = answer.await else { return };
@@ -132,7 +125,15 @@ fn ask(holder: &Rc<RefCell<Holder>>) {
 }
 
 async fn add_holder(holders: &Holders) -> Rc<RefCell<Holder>> {
-    let holder = Rc::new(RefCell::new(take_over().await));
+    let ShardEntry { shard, term, primary, .. } = take_over().await;
+    let holder = Rc::new(RefCell::new(Holder {
+        primary: primary.unwrap(),
+        term: ShardNote { shard, term, position: None },
+        seen: None,
+        promises: Promises::default(),
+        leased_until: Time::ZERO,
+        ended: None,
+    }));
     let mut all = holders.borrow_mut();
     if all.len() > STRAGGLERS {
         all.remove(0);

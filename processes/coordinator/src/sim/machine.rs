@@ -15,21 +15,32 @@ use super::world::with;
 use crate::log_file::{self, Change, Done, Found};
 use crate::node::Node;
 use crate::store::Store;
+use crate::witness::file::{Contents, Cursor};
+use crate::witness::{self, Witness};
 use crate::{Error, consensus, leading, shutdown_images};
+
+/// The files of a directory.
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub log: Option<Vec<u8>>,
+    pub positions: Arc<Vec<u8>>,
+}
 
 pub struct Machine {
     /// What its next process starts with.
     pub file: ClusterFile,
-    pub disk: Option<Vec<u8>>,
+    pub disk: Option<Disk>,
     /// The coordinator that it is a copy of.
     pub plays: Option<u32>,
     /// Something outside its disk shows that it ran before.
     pub has_run: bool,
     /// How far its host remembers it to have committed.
     pub remembered: Option<MapMark>,
+    /// Its host's copy of the positions.
+    pub witnessed: Vec<u8>,
     pub set_began: Option<MapMark>,
     /// Earlier states of the disk.
-    pub backups: Vec<Vec<u8>>,
+    pub backups: Vec<Disk>,
     /// Its disk was set back, and it has not voted since.
     pub has_forgotten: bool,
     /// The operator has no more use for it. A fault may still start it.
@@ -53,6 +64,7 @@ impl Machine {
             plays: None,
             has_run: false,
             remembered: None,
+            witnessed: Vec::new(),
             set_began: None,
             backups: Vec::new(),
             has_forgotten: false,
@@ -72,7 +84,14 @@ impl Machine {
 
     pub fn read_disk(&self) -> Found {
         let parse = |bytes: &Vec<u8>| log_file::parse(bytes, Path::new(log_file::NAME)).unwrap();
-        self.disk.as_ref().map_or(Found::Nothing, parse)
+        self.disk.as_ref().and_then(|it| it.log.as_ref()).map_or(Found::Nothing, parse)
+    }
+
+    pub fn read_positions(&self) -> Contents {
+        self.disk
+            .as_ref()
+            .map(|it| witness::file::parse(&it.positions).unwrap())
+            .unwrap_or_default()
     }
 
     /// The generation that it would start in.
@@ -137,6 +156,11 @@ async fn process(id: u32) -> Result<std::convert::Infallible, Error> {
     let mut store = Store::new(found, &consensus::voters(&file), writer)?;
     store.remembered = with(|world| world.machines[&id].remembered);
     store.set_began = with(|world| world.machines[&id].set_began);
+    let own = with(|world| world.machines[&id].read_positions());
+    let hosts = with(|world| witness::file::parse(&world.machines[&id].witnessed).unwrap());
+    let cursor = own.cursor;
+    store.witness = Arc::new(Witness::new(own, hosts, store.remembered));
+    scheduler::spawn(Owner::Process(id), flush_positions(id, store.witness.clone(), cursor));
     let (plays, has_run) = with(|world| (world.machines[&id].plays, world.machines[&id].has_run));
     has_run.then(|| store.earlier_run.set("its host remembers".into()));
     loop {
@@ -157,10 +181,29 @@ async fn process(id: u32) -> Result<std::convert::Infallible, Error> {
     }
 }
 
+/// A crash is a power cut, which may tear a record.
+async fn flush_positions(id: u32, witness: Arc<Witness>, mut cursor: Cursor) {
+    loop {
+        let flush = witness.next_flush(&mut cursor).await;
+        sleep(with(|world| world.machine(id).slow)).await;
+        for count in [host::random() as usize % 32, flush.write.bytes.len()] {
+            with(|world| {
+                let file = &mut world.machine(id).disk.get_or_insert_default().positions;
+                flush.write.apply(Arc::make_mut(file), count);
+            });
+            sleep(with(|world| world.delay())).await;
+        }
+        with(|it| flush.write.apply(&mut it.machine(id).witnessed, flush.write.bytes.len()));
+        witness.finish(flush);
+    }
+}
+
 /// A crash may come before a change, in the middle of a record, or before its sync has returned.
 async fn write(id: u32, mut changes: mpsc::Receiver<(Change, Done)>) {
     let pause = || sleep(with(|world| world.delay()));
-    let append = |bytes: &[u8]| with(|it| it.machine(id).disk.as_mut().unwrap().extend(bytes));
+    let append = |bytes: &[u8]| {
+        with(|it| it.machine(id).disk.as_mut().unwrap().log.as_mut().unwrap().extend(bytes))
+    };
     let mut batch = 0;
     while let Some((change, done)) = changes.recv().await {
         // As in the real writer, all that wait share one sync.
@@ -180,7 +223,7 @@ async fn write(id: u32, mut changes: mpsc::Receiver<(Change, Done)>) {
             }
             Change::Replace(bytes) => {
                 pause().await;
-                with(|world| world.machine(id).disk = Some(bytes));
+                with(|world| world.machine(id).disk.get_or_insert_default().log = Some(bytes));
             }
         }
         if host::random().is_multiple_of(4) {

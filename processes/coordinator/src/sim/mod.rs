@@ -15,6 +15,7 @@ mod operators;
 mod restarts;
 mod scheduler;
 mod straggler;
+mod witness;
 mod world;
 
 use std::cell::Cell;
@@ -475,7 +476,9 @@ fn each_guard_of_a_restart_is_missed_when_it_is_off() {
     needs(Guard::MajorityVetsSuccessor, "lost", restarts::address_goes_back);
     needs(Guard::MajorityVetsSuccessor, "lost", restarts::address_goes_back_after_a_restart);
     needs(Guard::VotersShareLineage, "lost", restarts::address_goes_back_after_a_cold_start);
-    needs(Guard::VotersShareLineage, "lost", restarts::restart_between_lineages);
+    // Nor does one catch up from voters that have never met.
+    let guards = [Guard::VotersShareLineage, Guard::GiversKnowEachOther];
+    needs_one_of(&guards, "lost", restarts::restart_between_lineages);
     needs(Guard::EndedSetStaysEnded, "lost", restarts::ended_set);
     needs(Guard::ImageFollowsCommit, "electable", restarts::forgotten_vote);
     needs(Guard::RecoveryKeepsHighestVote, "votes again", restarts::highest_vote);

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use super::faults::Fault;
 use super::histories::{SETTLING, pass, prove_whole};
-use super::machine::Machine;
+use super::machine::{Disk, Machine};
 use super::scheduler::{self, Owner};
 use super::world::with;
 use super::{HEALING, any_size, faults, machine, operators, repeat, start};
@@ -27,11 +27,15 @@ pub async fn calm(size: u32) -> Vec<u32> {
     ids
 }
 
-fn disk(id: u32) -> Option<Vec<u8>> {
+pub fn disk(id: u32) -> Option<Disk> {
     with(|world| world.machines[&id].disk.clone())
 }
 
-fn restart_on(id: u32, disk: Option<Vec<u8>>) {
+fn disk_with(image: &Image) -> Option<Disk> {
+    Some(Disk { log: Some(log_file::encode(image)), ..Disk::default() })
+}
+
+pub fn restart_on(id: u32, disk: Option<Disk>) {
     machine::crash(id);
     with(|world| world.machine(id).disk = disk);
     machine::start(id);
@@ -42,7 +46,7 @@ pub fn cut(one: u32, other: u32) {
 }
 
 /// Its vote and the end of its log, once it votes.
-async fn await_vote(id: u32) -> (Vote, LogId) {
+pub async fn await_vote(id: u32) -> (Vote, LogId) {
     loop {
         let node = with(|world| world.machines[&id].node.clone());
         if let Some(node) = node.filter(|node| node.raft().is_ok()) {
@@ -319,7 +323,7 @@ pub async fn highest_vote() {
         panic!("it has a map")
     };
     image.vote = Vote::new(1000, candidate);
-    restart_on(candidate, Some(log_file::encode(&image)));
+    restart_on(candidate, disk_with(&image));
     cut(candidate, third);
     [id, third].into_iter().for_each(machine::start);
     let (vote, _) = await_vote(id).await;
@@ -334,7 +338,7 @@ pub async fn latest_snapshot() {
     let (ledger, vote) = (node.machine.ledger.borrow().clone(), node.machine.store.image().vote);
     let position = ledger.position();
     ids.iter().copied().for_each(machine::crash);
-    restart_on(node.id, Some(log_file::encode(&Image::of(vote, ledger))));
+    restart_on(node.id, disk_with(&Image::of(vote, ledger)));
     ids.iter().copied().for_each(machine::start);
     for id in ids {
         await_vote(id).await;

@@ -9,3 +9,4 @@ mod links;
 mod recovery;
 mod rights;
 mod timings;
+mod witness;

@@ -2,9 +2,9 @@
 
 use onecopy_cluster::messages::{FromLink, Purpose};
 use onecopy_cluster::{Interest, Role};
-use onecopy_map_rules::majority_lease::{KnownTerm, LeaseRequest};
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
-use onecopy_wire::{ServerId, Time, Version};
+use onecopy_wire::notes::{Note, ShardNote};
+use onecopy_wire::{Incarnation, Member, ServerId, Time, Version};
 
 use crate::harness::{Cluster, Watcher, eventually, hear_out, takeover};
 
@@ -47,16 +47,20 @@ fn a_server_cannot_raise_the_floor_of_anothers_shard() {
 fn a_server_gets_a_lease_for_its_own_shards_alone() {
     let cluster = Cluster::running(1, 4);
     let shards = cluster.control.map().unwrap().shards;
-    let term_of = |it: &ShardEntry| KnownTerm { shard: it.shard, term: it.term };
+    let term_of = |it: &ShardEntry| ShardNote { shard: it.shard, term: it.term, position: None };
     let server = Watcher::new(&cluster.file, Interest::Server(ServerId(0)));
     let (sender, promises) = std::sync::mpsc::channel();
     server.link.on_promise(move |promise| _ = sender.send(promise));
     let promise = eventually("a promise", || {
-        let terms = shards.iter().map(term_of).collect();
-        server.link.ask_lease(LeaseRequest { asked: Time::ZERO, terms });
+        let author = Member { server: ServerId(0), incarnation: Incarnation(1) };
+        let (epoch, shards) = (server.link.mark().epoch, shards.iter().map(term_of).collect());
+        server.link.send_note(Note { author, epoch, asked: Time::ZERO, shards });
         promises.try_recv().ok()
     });
     let own = shards.iter().filter(|it| it.involves(ServerId(0)));
-    assert_eq!(promise.terms, Vec::from_iter(own.map(term_of)));
-    assert!(promise.terms.len() < shards.len());
+    assert_eq!(
+        Vec::from_iter(promise.shards.iter().map(|it| it.taken)),
+        Vec::from_iter(own.map(term_of))
+    );
+    assert!(promise.shards.len() < shards.len());
 }

@@ -6,13 +6,12 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use onecopy_cluster::Interest;
-use onecopy_map_rules::majority_lease::{KnownTerm, LeaseRequest};
-use onecopy_protocol::timing::HEARTBEAT;
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
 use onecopy_wire::{ServerId, ShardId, Time, Version};
 
 use crate::changes::prepare;
 use crate::harness::{Cluster, EVENTUALLY, Watcher, start_link, takeover};
+use crate::witness::{Primary, note_of};
 
 fn timed(work: impl FnOnce()) -> Duration {
     let started = Instant::now();
@@ -182,29 +181,38 @@ fn a_thousand_links() {
 
 #[test]
 #[ignore = "a measurement"]
-fn leases_for_750_servers() {
+fn one_note_at_a_time() {
+    let cluster = Cluster::running(3, 36);
+    let primary = Primary::take_over(&cluster);
+    let position = |count| Version(primary.entry.start.0 + count);
+    report("a witness", (0..2000).map(|count| timed(|| _ = primary.note(position(count)))));
+}
+
+/// `NOTES` is how many they send in a second, all together. Each raises one position.
+#[test]
+#[ignore = "a measurement"]
+fn notes_of_750_servers() {
     onecopy_net::socket::raise_open_files_limit().unwrap();
-    let cluster = Cluster::running(3, 750);
-    let (map, started) = (cluster.control.map().unwrap(), Instant::now());
+    let rate = std::env::var("NOTES").map_or(7500, |it| it.parse().unwrap());
+    let (cluster, started) = (Cluster::running(3, 750), Instant::now());
     let (now, (answered, waits)) = (move || Time::ZERO + started.elapsed(), mpsc::channel());
     let server = |id| {
-        let (link, answered) =
-            (start_link(&cluster.file, Interest::Server(id), drop), answered.clone());
-        link.on_promise(move |promise| _ = answered.send(now() - promise.asked));
-        link.first_map(EVENTUALLY).unwrap();
-        let own = map.shards.iter().filter(|it| it.involves(id));
-        (link, Vec::from_iter(own.map(|it| KnownTerm { shard: it.shard, term: it.term })))
+        let (server, answered) =
+            (Watcher::new(&cluster.file, Interest::Server(id)), answered.clone());
+        server.link.on_promise(move |promise| _ = answered.send(now() - promise.asked));
+        let own = server.map().shards.into_iter().find(|it| it.home[0] == id).unwrap();
+        (server.swap(takeover(&own, 1)), server.link)
     };
     let servers = Vec::from_iter((0..750).map(ServerId).map(server));
     thread::scope(|scope| {
         let (measuring, mut due) = (scope.spawn(|| report_idle_cpu(&cluster)), now());
-        for (link, terms) in servers.iter().cycle().take_while(|_| !measuring.is_finished()) {
-            link.ask_lease(LeaseRequest { asked: now(), terms: terms.clone() });
-            due = due + HEARTBEAT / 750;
+        for (entry, link) in servers.iter().cycle().take_while(|_| !measuring.is_finished()) {
+            link.send_note(note_of(link, entry, now(), Version(entry.start.0 + due.0)));
+            due = due + Duration::from_secs(1) / rate;
             thread::sleep(due - now());
         }
     });
-    report("a request for a lease, to each promise", waits.try_iter());
+    report("a note, to each answer", waits.try_iter());
 }
 
 /// Run it under `taskset -c 0,1`, and count the elections that `ONECOPY_LOG` shows.

@@ -237,6 +237,7 @@ impl Lane {
             self.poller.stay_awake(clock::now());
         }
         self.machine.net.links.flush(clock::now());
+        self.machine.net.release_notes();
         Ok(())
     }
 
@@ -257,6 +258,7 @@ impl Lane {
         let recording_since = self.process.map_ancestry.writing_since();
         self.machine.server.note_disk(self.machine.store.queueing(), recording_since);
         self.machine.apply(Server::tick);
+        self.process.map_link.release_notes();
         if let Some(mut pool) = self.process.ram_pool.try_lock() {
             self.machine.server.share_ram(&mut pool);
         }

@@ -52,7 +52,14 @@ impl Site<'_> {
             let mut partners = Partners::new(me, (id, table.clone()), self.file.clone());
             partners.file.learn_servers(&self.map.servers);
             let links = self.front_links.sibling(&parts.poller);
-            let mut net = Network { lane: id, links, partners, process, copy_log: parts.copy_log };
+            let mut net = Network {
+                has_gathered_notes: false,
+                lane: id,
+                links,
+                partners,
+                process,
+                copy_log: parts.copy_log,
+            };
             let mut io = ServerIo { now: clock::now(), net: &mut net, disk: &mut store };
             let settings = self.file.server_settings();
             let mut server =

@@ -1,10 +1,8 @@
 //! Takes the map from the link to the front, by way of the disk.
 //!
 //! The link never waits for the disk, so a revocation takes effect as it arrives. Whatever comes
-//! during one sync shares the next, so no backlog stands before a failover. Floors
-//! also go round the disk, since every write waits for one.
+//! during one sync shares the next, so no backlog stands before a failover.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
@@ -13,9 +11,8 @@ use std::{io, thread};
 use onecopy_auth::Credential;
 use onecopy_cluster::{ClusterFile, Interest, MapLink, OwnRun};
 use onecopy_net::Waker;
-use onecopy_wire::ShardId;
-use onecopy_wire::history::{Epoch, MapMark};
-use onecopy_wire::map::{MapUpdate, ShardEntry};
+use onecopy_wire::history::MapMark;
+use onecopy_wire::map::MapUpdate;
 use parking_lot::Mutex;
 
 use crate::front::add_update;
@@ -26,24 +23,6 @@ use crate::positions::NoteSender;
 const MAX_UPDATES: usize = 256;
 /// How soon a revocation that came from a tool or a follower goes to the disk.
 const REVOCATION_CHECK: Duration = Duration::from_millis(100);
-
-/// The revision of each shard's entry that has been by the disk, and in which epoch.
-#[derive(Default)]
-struct Marked(Mutex<BTreeMap<ShardId, (Epoch, u64)>>);
-
-impl Marked {
-    fn note(&self, mark: MapMark, entries: &[ShardEntry]) {
-        self.0.lock().extend(entries.iter().map(|it| (it.shard, (mark.epoch, it.revision))));
-    }
-
-    /// The entries that have no news but their floor.
-    fn floors_in(&self, mark: MapMark, update: &MapUpdate) -> Option<MapUpdate> {
-        let marked = self.0.lock();
-        let is_marked = |it: &ShardEntry| marked.get(&it.shard) == Some(&(mark.epoch, it.revision));
-        let shards = Vec::from_iter(update.shards.iter().copied().filter(is_marked));
-        (!shards.is_empty()).then(|| MapUpdate { shards, ..MapUpdate::default() })
-    }
-}
 
 pub fn follow_map(
     file: &ClusterFile,
@@ -58,8 +37,6 @@ pub fn follow_map(
         (mpsc::sync_channel(MAX_UPDATES), mpsc::sync_channel(1));
     let unmarked = Arc::new(Mutex::new(None::<(MapMark, MapUpdate)>));
     let (waiting, own) = (Arc::clone(&unmarked), credential.clone());
-    let marked = Arc::new(Marked::default());
-    let shortcut = (Arc::clone(&marked), sender.clone(), waker.clone());
     thread::Builder::new().name("map-feed".into()).spawn(move || {
         let mut kept = 0;
         while rung.recv_timeout(REVOCATION_CHECK) != Err(RecvTimeoutError::Disconnected)
@@ -73,21 +50,16 @@ pub fn follow_map(
             }
             // A wait for the front must not keep the directories locked.
             drop(map_ancestry);
-            if let Some((mark, update)) = next
-                && sender.send(update.clone()).is_ok()
+            if let Some((_, update)) = next
+                && sender.send(update).is_ok()
             {
-                marked.note(mark, &update.shards);
                 waker.wake();
             }
         }
     })?;
     let (interest, own_run) = (Interest::Server(own_run.member().server), Some(own_run.clone()));
     let link = MapLink::resume(file, credential, interest, seen, own_run, move |mark, update| {
-        let (marked, sender, waker) = &shortcut;
-        if marked.floors_in(mark, &update).is_some_and(|floors| sender.try_send(floors).is_ok()) {
-            waker.wake();
-        }
-        floors.send_floors(&update.shards);
+        floors.send_entries(&update.shards);
         let mut unmarked = unmarked.lock();
         let (latest, sum) = unmarked.get_or_insert_default();
         *latest = mark;

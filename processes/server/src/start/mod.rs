@@ -83,8 +83,14 @@ pub fn start(
     let poller = Poller::new(Duration::ZERO)?;
     let own_run = OwnRun::new(Run::starting(me, own_address.into()));
     let (floors, floor_writer) = positions::floor_channel();
-    let (map_link, map_updates) =
-        follow_map(file, credential.clone(), &own_run, &map_ancestry, floors, poller.waker())?;
+    let (map_link, map_updates) = follow_map(
+        file,
+        credential.clone(),
+        &own_run,
+        &map_ancestry,
+        floors.clone(),
+        poller.waker(),
+    )?;
     let map = match wait_for_map(&map_link, &own_run, &map_ancestry, &store, stop) {
         Ok(Some(map)) => map,
         stopped_or_refused => {
@@ -114,6 +120,7 @@ pub fn start(
         own_run,
         map_ancestry,
         map_link,
+        floors,
         places: Places::new(open_files, count),
         complaints: Complaints::default(),
         ram_pool: ram_pool.into(),

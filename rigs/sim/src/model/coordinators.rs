@@ -8,7 +8,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use onecopy_map_rules::link::KEEPALIVE;
-use onecopy_map_rules::majority_lease::{Giver, LeaseRequest, Promise};
 use onecopy_map_rules::{Action, MapState, Order, VolumeEdit, VolumeRef};
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ServerInfo, Servers, ShardEntry};
@@ -24,13 +23,20 @@ use crate::world::World;
 const LATEST: Duration = ms(4000);
 /// How long a server sends no heartbeat before the others are told.
 const SILENCE: Duration = ms(3000);
+/// How often the leader copies its positions into the map.
+const COPY_GAP: Duration = ms(1000);
 
 /// Volumes are named for their ids.
 pub fn volume_action(id: u32, edit: VolumeEdit) -> Action {
     Action::Volume { volume: VolumeRef { id: VolumeId(id), name: format!("v{id}") }, edit }
 }
 
-/// How many of these are not floors, which are on their way whenever there are writes.
+fn names_new_primary(proposal: &Proposal, entry: &ShardEntry) -> bool {
+    proposal.shard == entry.shard
+        && matches!(proposal.change, Change::Members { primary, .. } if entry.primary != Some(primary))
+}
+
+/// How many of these are not floors.
 fn changes(proposals: &[Proposal]) -> usize {
     proposals.iter().filter(|it| !matches!(it.change, Change::Floor(_))).count()
 }
@@ -55,12 +61,13 @@ pub struct Coordinators {
     /// Since when each server has heard nothing from them.
     deaf_since: BTreeMap<Host, Time>,
     in_flight: BTreeMap<Host, usize>,
-    /// How much longer than the rest a host's proposals take.
+    /// How much longer than the rest a host's proposals and new positions take.
     pub detours: BTreeMap<Host, Duration>,
     /// The outdated maps that stopped servers will start on.
     held: BTreeMap<Host, ClusterMap>,
     /// They are stopped only for want of a leader.
     pub is_electing: bool,
+    copied: Time,
     orders: u64,
     /// Calls that have reached them.
     pub calls: u64,
@@ -101,6 +108,7 @@ impl Coordinators {
             detours: BTreeMap::new(),
             held: BTreeMap::new(),
             is_electing: false,
+            copied: Time::ZERO,
             orders: 0,
             calls: 0,
             proposed: 0,
@@ -172,7 +180,7 @@ impl World {
         self.is_awake(Host::Coordinators) && self.would_hear_map(host)
     }
 
-    fn would_hear_map(&self, host: Host) -> bool {
+    pub(super) fn would_hear_map(&self, host: Host) -> bool {
         !self.network.is_cut(Host::Coordinators, host) && !self.coordinators.is_barred(host)
     }
 
@@ -236,6 +244,7 @@ impl World {
             return MapUpdate::default();
         }
         self.coordinators.calls += 1;
+        self.raise_floors(|entry| proposals.iter().any(|it| names_new_primary(it, entry)));
         let state = &mut self.coordinators.state;
         let changed = state.propose(proposals, 0);
         let shards = proposals.iter().map(|it| state.map().shards[it.shard.0 as usize]).collect();
@@ -245,27 +254,19 @@ impl World {
         changed
     }
 
-    pub fn ask_lease(&mut self, host: Host, request: LeaseRequest) {
-        self.machine_mut(host).sent += 1;
-        let lost = self.network.is_cut(host, Host::Coordinators) || self.mishap();
-        if let (Some(process), false) = (self.process(host), lost) {
-            let (delay, epoch) = (self.map_delay(), self.machine(host).epoch);
-            self.timeline.after(delay, Event::AskLease(process, epoch, request));
+    /// The leader copies its positions into the map, if that is due.
+    pub fn copy_positions(&mut self) {
+        let now = self.timeline.now();
+        if self.is_awake(Host::Coordinators) && now - self.coordinators.copied >= COPY_GAP {
+            self.coordinators.copied = now;
+            self.raise_floors(|_| true);
         }
     }
 
-    /// Their own simulator has the givers that lag, restart and lose their disks.
-    pub fn promise(&mut self, to: Process, epoch: Epoch, request: LeaseRequest) {
-        let LeaseRequest { asked, mut terms, .. } = request;
-        terms.retain(|term| term.stands_in(self.coordinators.map()));
-        let has_majority = self.is_awake(Host::Coordinators) || self.coordinators.is_electing;
-        if has_majority && self.would_hear_map(to.host) && epoch == self.coordinators.epoch {
-            let giver = Giver { id: 0, run: 0, generation: 0, voters: 1, fellows: Vec::new() };
-            let promise = Promise { giver, asked, terms };
-            let input = Input::Promise(promise.into());
-            let delay = self.map_delay();
-            self.timeline.after(delay, Event::Input(to, input));
-        }
+    fn raise_floors(&mut self, is_due: impl Fn(&ShardEntry) -> bool) {
+        let due = self.coordinators.map().shards.iter().filter(|it| is_due(it));
+        let floors = Vec::from_iter(due.filter_map(|it| self.givers.of_leader().floor_for(it)));
+        self.coordinators.state.propose(&floors, 0);
     }
 
     pub fn broadcast(&mut self, update: MapUpdate) {
@@ -319,15 +320,15 @@ impl World {
         }
     }
 
-    fn mishap(&mut self) -> bool {
+    pub(super) fn mishap(&mut self) -> bool {
         self.dice.chance(self.config.map_mishaps)
     }
 
     fn map_delay(&mut self) -> Duration {
-        if self.mishap() {
-            self.dice.up_to(LATEST)
-        } else {
-            self.dice.around(self.config.map_delay)
-        }
+        self.delay_around(self.config.map_delay)
+    }
+
+    pub(super) fn delay_around(&mut self, typical: Duration) -> Duration {
+        if self.mishap() { self.dice.up_to(LATEST) } else { self.dice.around(typical) }
     }
 }

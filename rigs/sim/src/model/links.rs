@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_map_rules::link::Proposals;
-use onecopy_map_rules::majority_lease::LeaseRequest;
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_server_rules::{ConnId, CopyObserver, LaneReport, ServerNet};
 use onecopy_wire::frame::{Caller, PartnerHello};
 use onecopy_wire::history::Epoch;
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
+use onecopy_wire::notes::Note;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::{Reply, ToNode};
 use onecopy_wire::{LaneId, ServerId, ShardId, Time, Version};
@@ -236,8 +236,13 @@ impl ServerNet for ServerWires<'_> {
         self.world.reaches_map(self.shared.host) && self.world.is_silent(server.into())
     }
 
-    fn ask_lease(&mut self, request: LeaseRequest) {
-        self.world.ask_lease(self.shared.host, request);
+    fn send_note(&mut self, note: Note) {
+        let is_routine = note.author == self.shared.me;
+        self.world.send_note((self.shared.host, self.shared.me.server), note, is_routine);
+    }
+
+    fn gather_note(&mut self, note: Note) {
+        self.world.send_note((self.shared.host, self.shared.me.server), note, false);
     }
 }
 

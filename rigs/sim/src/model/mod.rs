@@ -6,6 +6,7 @@ pub mod coordinators;
 mod credentials;
 pub mod disk;
 pub mod engine;
+pub mod givers;
 pub mod image;
 pub mod lane;
 pub mod links;

@@ -6,6 +6,7 @@ use onecopy_wire::session::Failure;
 use super::wear;
 use crate::check::Verdict;
 use crate::dice::{Dice, ms};
+use crate::model::givers::{Ailment, GIVERS};
 use crate::{Fault, Host, Load, Sim};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,6 +27,7 @@ pub enum Kind {
     DiskSwap,
     DeclaredLost,
     MapTrouble,
+    SickCoordinator,
     VolumeDeletion,
     CacheSwitch,
     Drain,
@@ -45,7 +47,7 @@ pub enum Kind {
 }
 
 /// Each kind, its weight in a storm that has it, and the failure that it lets callers see.
-const KINDS: [(Kind, u32, Option<Failure>); 20] = [
+const KINDS: [(Kind, u32, Option<Failure>); 21] = [
     (Kind::Restart, 10, None),
     (Kind::Blackout, 2, None),
     (Kind::Pause, 8, None),
@@ -63,6 +65,7 @@ const KINDS: [(Kind, u32, Option<Failure>); 20] = [
     (Kind::Cloning, 4, Some(Failure::DiskBehind)),
     (Kind::DeclaredLost, 2, None),
     (Kind::MapTrouble, 4, None),
+    (Kind::SickCoordinator, 10, None),
     (Kind::VolumeDeletion, 1, Some(Failure::UnknownVolume)),
     (Kind::CacheSwitch, 1, None),
     (Kind::Garbling, 3, Some(Failure::DamagedInTransit)),
@@ -194,6 +197,10 @@ fn draw(sim: &Sim, dice: &mut Dice, load: &Load, kind: Kind) -> (Vec<Fault>, Vec
             (vec![BackUp(at)], vec![])
         }
         Kind::MapTrouble => one(MapMishaps(dice.pick(&[10, 50])), MapMishaps(5)),
+        Kind::SickCoordinator => {
+            let giver = dice.below(GIVERS);
+            one(Afflict(giver, dice.pick(&Ailment::ALL)), Cure(giver))
+        }
         Kind::Garbling => one(Garble(host, dice.pick(&[5, 50])), Garble(host, 0)),
         Kind::CacheSwitch => one(VictimCache(1, false), VictimCache(1, true)),
         Kind::OutdatedStart => {

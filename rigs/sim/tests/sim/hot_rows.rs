@@ -406,10 +406,12 @@ fn a_distant_loop_of_conditional_writes_wins_beside_updates() {
 #[test]
 #[should_panic(expected = "a call waited: Violation { promise: Progress")]
 fn many_distant_writers_and_a_near_update_all_end_in_time() {
-    let mut sim = distant(Config { nodes: 17, ..config() }, 380).unwrap();
-    sim.inject(&[Delay(Host::Node(0), 0)]).unwrap();
-    let scripts = [vec![&[QUICK][..]], vec![&[Op::Write(Keep)][..]; 16]].concat();
-    repeat_calls(&mut sim, &scripts).expect("a call waited");
+    for seed in 0..40 {
+        let mut sim = distant(Config { seed, nodes: 17, ..config() }, 380).unwrap();
+        sim.inject(&[Delay(Host::Node(0), 0)]).unwrap();
+        let scripts = [vec![&[QUICK][..]], vec![&[Op::Write(Keep)][..]; 16]].concat();
+        repeat_calls(&mut sim, &scripts).expect("a call waited");
+    }
 }
 
 /// A known issue: each turn then serves one caller. Functions of 1 ms take under 2 s in all.

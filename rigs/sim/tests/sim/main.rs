@@ -32,6 +32,8 @@ mod merges;
 mod moves;
 #[cfg(debug_assertions)]
 mod node_lanes;
+#[cfg(debug_assertions)]
+mod notes;
 mod outages;
 mod queues;
 #[cfg(debug_assertions)]

@@ -64,8 +64,8 @@ fn a_newcomer_that_had_no_room_for_a_write_does_not_join_without_its_block() {
     use onecopy_protocol::guard::Guard;
     use onecopy_sim::Promise;
 
-    let scenario = || {
-        let mut sim = returning(Config { sync_delay: ms(20), ..config() }, Crash(S1), 1)?;
+    let scenario = |config| {
+        let mut sim = returning(Config { sync_delay: ms(20), ..config }, Crash(S1), 1)?;
         sim.inject(&[StallReads(0), SmallReserve(1), StallSyncs(1)])?;
         sim.run_to(|sim| sim.duty(1) == Duty::CatchingUp)?;
         sim.call(0, BLOCK, Op::Write(Placement::Uncached))?;
@@ -76,6 +76,7 @@ fn a_newcomer_that_had_no_room_for_a_write_does_not_join_without_its_block() {
         sim.run_for(ms(1000))?;
         sim.finish()
     };
+    let scenario = || for_each_timing(30, scenario);
     scenario().unwrap();
     // Otherwise the resync waits for that write's commit, and so for the newcomer to store it.
     Guard::OvertakingWriteCommitsFirst

@@ -12,7 +12,8 @@ use onecopy_wire::{BlockAddr, ServerId};
 use crate::guards::needs;
 use crate::script::*;
 
-const NODES_DIE: [Fault; 3] = [Crash(Host::Node(0)), Crash(Host::Node(1)), Crash(Host::Node(2))];
+pub const NODES_DIE: [Fault; 3] =
+    [Crash(Host::Node(0)), Crash(Host::Node(1)), Crash(Host::Node(2))];
 
 /// Server 2 is server 0's partner in another shard.
 fn three_servers() -> Config {
@@ -136,7 +137,7 @@ fn a_busy_pair_that_goes_back_by_a_moment_serves_nothing_old_until_the_loss_is_a
 
 #[test]
 fn a_pair_has_its_witness_while_only_the_mirror_reaches_it() {
-    needs(Guard::PartnerRelaysFloor, Progress, || {
+    needs(Guard::PartnerRelaysNote, Progress, || {
         let cut = [Cut(S0, Host::Coordinators), Cut(Host::Coordinators, S0)];
         loses_its_last_write(config(), &cut, &[OldDisk(1), Rejoin(S0), Start(S1)])
     });
@@ -149,7 +150,7 @@ fn a_primary_that_is_cut_from_the_witness_does_not_wait_for_each_write() -> Verd
     let began = sim.now();
     for _ in 0..500 {
         let version = sim.write(0, addr, Uncached)?;
-        assert_eq!(sim.map().locate(addr).floor, version);
+        assert_eq!(sim.floor(addr), version);
     }
     assert!(sim.now() - began < ms(5000), "{:?}", sim.now() - began);
     sim.finish()
@@ -262,7 +263,7 @@ fn a_primary_that_was_just_handed_the_shard_has_a_witness_for_what_it_inherits()
         assert_eq!(sim.result(write), None);
         sim.inject(&[Crash(S1), Detour(S0, 0), Rejoin(S0)])?;
         let Done::Written(version) = sim.wait(write)? else { panic!("the write failed") };
-        let floor = sim.map().locate(BLOCK).floor;
+        let floor = sim.floor(BLOCK);
         ensure(floor >= version, Fresh, || format!("it is alone with {floor:?} for {version:?}"))
     })
 }

@@ -35,7 +35,7 @@ impl Shards {
             rereading: host.rereading.progress(),
             is_catching_up: self.by_id.values().any(|shard| shard.is_catching_up(cx)),
             is_copying: host.resync_budget.is_in_use(cx.now),
-            terms: self.known_terms().collect(),
+            notes: self.routine_notes().collect(),
         };
         cx.net.report(Arc::new(report));
     }

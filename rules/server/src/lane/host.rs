@@ -23,7 +23,6 @@ use crate::replication::copy_window::Budget;
 use crate::replication::partner::Partner;
 use crate::replication::partners::Partners;
 use crate::replication::presence::Presence;
-use crate::replication::witness::FloorReports;
 use crate::sessions::Nodes;
 use crate::{Arena, ServerNet};
 
@@ -56,7 +55,8 @@ pub(crate) struct Host {
     pub rereading: Rereading,
     pub nodes: Nodes,
     pub partners: Partners,
-    pub floor_reports: FloorReports,
+    /// A shard may have a position for the coordinators.
+    pub notes_due: bool,
     pub counters: Counters,
     pub activity: Activity,
     /// How many RAM hits have had their wait noted.
@@ -102,7 +102,7 @@ impl Host {
             rereading: Rereading::default(),
             nodes: Nodes::default(),
             partners: Partners::default(),
-            floor_reports: FloorReports::default(),
+            notes_due: false,
             counters: Counters::default(),
             activity: Activity::default(),
             timed_hits: 0,
@@ -118,7 +118,7 @@ impl Host {
         self.siblings.tick(now);
         self.nodes.tick(now);
         self.review_health(now);
-        self.floor_reports.is_due = true;
+        self.notes_due = true;
         self.review_due = true;
     }
 

@@ -44,8 +44,8 @@ impl Shards {
             }
         }
         let Some(shard) = self.of(addr) else { return };
-        if let (Purpose::Unmirrored { .. }, Role::Outside(candidate)) = (purpose, &mut shard.role) {
-            candidate.unmirrored.note_read((addr, version), loaded.content().is_some());
+        if let (Purpose::Unmirrored { .. }, Role::Primary(primary)) = (purpose, &mut shard.role) {
+            primary.note_unmirrored_read((addr, version), loaded.content().is_some());
             cx.host.review_due = true;
         }
         if purpose.is_of_replaced() {

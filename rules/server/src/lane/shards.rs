@@ -102,8 +102,6 @@ impl Shards {
             if !known.involves(cx.host.me.server) {
                 self.by_id.remove(&heard.shard);
                 self.leftovers.note(cx, known);
-            } else {
-                cx.answer_relay(known);
             }
         } else if let Some(old) = merge_entry(known, heard)
             && cx.host.has_shard(heard.shard)

@@ -7,8 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onecopy_map_rules::majority_lease::KnownTerm;
 use onecopy_protocol::guard::Guard;
+use onecopy_wire::notes::ShardNote;
 use onecopy_wire::{LaneId, Member, ServerId, Time};
 
 use crate::health::Reach;
@@ -37,7 +37,7 @@ pub struct LaneReport {
     /// It draws on the budget for resyncs.
     pub(crate) is_copying: bool,
     /// Those of its shards, for the lane that asks for the lease.
-    pub(crate) terms: Vec<KnownTerm>,
+    pub(crate) notes: Vec<ShardNote>,
 }
 
 /// How a lane hears one of its links.

@@ -1,6 +1,7 @@
 //! A shard's primary, for the length of one term.
 //!
-//! It starts behind a fence: it stores its term, and then lends what has surely committed. Once the
+//! It starts behind a fence: it hears from a majority of the coordinators how far the shard had got,
+//! stores its term, and then lends what has surely committed. Once the
 //! old term can no longer be read, it marks the start of its own on every in-sync disk, which commits
 //! all that it inherited, and opens for writes. It caches nothing until the old leases have run out.
 
@@ -37,6 +38,7 @@ use self::writes::settles::Settles;
 use self::writes::turns::Turns;
 use crate::disk::Ticket;
 use crate::lane::host::Cx;
+use crate::repair::torn::Unmirrored;
 use crate::replication::fence::{NodeReports, PreviousTerm};
 use crate::replication::partner::ReportedRoles;
 use onecopy_protocol::copies::LeaseKey;
@@ -104,6 +106,7 @@ impl Primary {
         entry: &ShardEntry,
         mut previous_term: PreviousTerm,
         warm: Vec<(BlockAddr, u8)>,
+        unmirrored: Option<Unmirrored>,
     ) -> Self {
         // An old primary that had a lease after it yielded may hold a write that this disk lacks.
         // While it is the mirror, a failover would let that land.
@@ -145,8 +148,9 @@ impl Primary {
             check: Check::new(entry),
             check_after: start,
             warm,
-            witnessing: Witnessing::default(),
+            witnessing: Witnessing::new(entry, unmirrored),
         };
+        cx.host.notes_due = true;
         primary.check_inheritance(entry.floor);
         primary
     }
@@ -220,25 +224,26 @@ impl Primary {
         self.resend(cx);
         if self.phase != Phase::Fenced {
             node_reports.dismiss(self.term);
-        } else if self.previous_term.is_fenced(
-            cx.now,
-            cx.host.settings.fence,
-            self.term,
-            node_reports,
-        ) {
-            let mark = self.mark();
-            let ticket = cx.stage(self.shard, &mark);
-            self.phase = Phase::Marking(ticket);
-            self.term_record.note_staged(ticket);
-            self.append(cx, self.inherited, mark);
-        } else {
-            self.store_term(cx);
+        } else if self.settle_inheritance(cx, entry, node_reports) {
+            self.begin_term(cx, node_reports);
         }
         self.review_hand_over(cx, entry);
         self.invite_followers(cx, entry, reported_roles);
         self.review_followers(cx)
             .or_else(|| self.report_check(cx))
             .or_else(|| self.report_absence(cx, entry))
+    }
+
+    /// Marks the term's start, or only stores the term while the fence stands.
+    fn begin_term(&mut self, cx: &mut Cx<'_>, node_reports: &NodeReports) {
+        if !self.previous_term.is_fenced(cx.now, cx.host.settings.fence, self.term, node_reports) {
+            return self.store_term(cx);
+        }
+        let mark = self.mark();
+        let ticket = cx.stage(self.shard, &mark);
+        self.phase = Phase::Marking(ticket);
+        self.term_record.note_staged(ticket);
+        self.append(cx, self.inherited, mark);
     }
 
     /// Ends the term. Returns what this server would have to wait out if it led again.

@@ -1,4 +1,4 @@
-//! Undoes a write that only this disk has and cannot read, before it leads and the mirror is made
+//! Undoes a write that only this disk has and cannot read, before it serves and the mirror is made
 //! equal to it. A power cut may have torn it, or the disk may have lost it.
 //!
 //! The block becomes missing at the version that the write replaced, which the mirror or this
@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::{LEASE, REDIAL};
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::{Record, ReportedRole};
 use onecopy_wire::{BlockAddr, Version};
@@ -20,12 +21,49 @@ use crate::repair::search::Wanted;
 use crate::replication::fence::NodeReports;
 
 /// The reads of the writes that the other disk lacks, and whether each has succeeded.
-#[derive(Default)]
-pub(crate) struct Unmirrored(BTreeMap<Wanted, Option<bool>>);
+pub(crate) struct Unmirrored {
+    /// The position of the other member's complete disk, unless this server was alone.
+    partner: Option<Version>,
+    reads: BTreeMap<Wanted, Option<bool>>,
+}
 
 impl Unmirrored {
+    /// For a server that is about to lead. `None` if nothing can tell what was never acknowledged.
+    pub fn of(cx: &Cx<'_>, entry: &ShardEntry, partner_role: Option<ReportedRole>) -> Option<Self> {
+        let partner = match (entry.mirror, partner_role) {
+            (Some(_), Some(ReportedRole::Outside { position })) => Some(position?),
+            (None, _) if cx.disk.has_barriers() => None,
+            _ => return None,
+        };
+        Some(Self { partner, reads: BTreeMap::new() })
+    }
+
+    /// Takes the next step, and says whether it was the last. `entry` must have a majority's answer
+    /// to this term as its floor: until then, a copy of this server could still acknowledge a write.
+    pub fn undo_torn(
+        &mut self,
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+        node_reports: &NodeReports,
+    ) -> bool {
+        let known = entry.floor.max(node_reports.highest_seen());
+        // Past this, a write with no barriers after it was never acknowledged.
+        let mirrored = self.partner.unwrap_or(known.max(entry.loss_accepted_below));
+        let Some(unreadable) = self.unreadable(cx, entry, mirrored) else { return false };
+        let torn = undoable(cx, entry, unreadable, mirrored);
+        if torn.is_empty() || mirrored < known && Guard::UndoSparesAcknowledged.holds() {
+            return true;
+        }
+        // A node that has seen one of them must first find out that its old link is dead.
+        if cx.now - cx.host.started <= LEASE + REDIAL {
+            return false;
+        }
+        undo(cx, entry, &torn);
+        true
+    }
+
     /// Those past `mirrored` that cannot be read, once all have been tried.
-    pub fn unreadable(
+    fn unreadable(
         &mut self,
         cx: &mut Cx<'_>,
         entry: &ShardEntry,
@@ -38,7 +76,7 @@ impl Unmirrored {
         }
         for write in unwitnessed(cx, entry).into_iter().filter(|it| it.version > mirrored) {
             let wanted = (write.addr, write.version);
-            match *self.0.entry(wanted).or_insert_with(|| try_to_read(cx, entry, wanted)) {
+            match *self.reads.entry(wanted).or_insert_with(|| try_to_read(cx, entry, wanted)) {
                 Some(true) => {}
                 Some(false) => unreadable.push(write),
                 None => is_known = false,
@@ -48,7 +86,7 @@ impl Unmirrored {
     }
 
     pub fn note_read(&mut self, wanted: Wanted, is_readable: bool) {
-        self.0.entry(wanted).and_modify(|it| *it = Some(is_readable));
+        self.reads.entry(wanted).and_modify(|it| *it = Some(is_readable));
     }
 }
 
@@ -92,36 +130,6 @@ fn unwitnessed(cx: &Cx<'_>, entry: &ShardEntry) -> Vec<Torn> {
             _ => None,
         })
         .collect()
-}
-
-/// Past this, a write with no barriers after it was never acknowledged: the position of the other
-/// member's complete disk, or for a server that is alone the floor, which its first map has exactly.
-pub(crate) fn last_acknowledged(
-    cx: &Cx<'_>,
-    entry: &ShardEntry,
-    partner_reported_role: Option<ReportedRole>,
-    node_reports: &NodeReports,
-) -> Option<Version> {
-    match (entry.mirror, partner_reported_role) {
-        (Some(_), Some(ReportedRole::Outside { position })) => position,
-        (None, _) if cx.disk.has_barriers() => {
-            Some(entry.floor.max(entry.loss_accepted_below).max(node_reports.highest_seen()))
-        }
-        _ => None,
-    }
-}
-
-/// Those of the `torn` writes that nobody can have been told of, the last first. `mirrored` is
-/// [`last_acknowledged`].
-pub(crate) fn unacknowledged(
-    cx: &Cx<'_>,
-    entry: &ShardEntry,
-    (torn, mirrored): (Vec<Torn>, Version),
-    node_reports: &NodeReports,
-) -> Vec<Torn> {
-    let known = entry.floor.max(node_reports.highest_seen());
-    let is_whole = mirrored >= known || !Guard::UndoSparesAcknowledged.holds();
-    if is_whole { undoable(cx, entry, torn, mirrored) } else { Vec::new() }
 }
 
 /// Those of the `torn` writes past `mirrored` that no other write covers, and whose version before

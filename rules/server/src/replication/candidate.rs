@@ -31,7 +31,8 @@ pub(crate) struct Candidate {
     mark: Ticket,
     has_given_up_torn: bool,
     pub merge: Merge,
-    pub unmirrored: Unmirrored,
+    /// What it is to read, and perhaps undo, once it leads.
+    pub unmirrored: Option<Unmirrored>,
 }
 
 impl Candidate {
@@ -44,10 +45,11 @@ impl Candidate {
         self.is_behind && self.lacks_source_since.is_none_or(|since| now - since > LEASE + REDIAL)
     }
 
+    /// `witnessed` is the floor by a majority's answer, if that has come.
     pub fn review(
         &mut self,
         cx: &mut Cx<'_>,
-        entry: &ShardEntry,
+        (entry, witnessed): (&ShardEntry, Option<Version>),
         partner_reported_role: Option<ReportedRole>,
         node_reports: &NodeReports,
     ) -> Option<Change> {
@@ -79,26 +81,18 @@ impl Candidate {
         if let Some(seen) = seen.filter(|&seen| seen > entry.floor) {
             cx.note_loss(entry.shard, seen);
         }
+        let floor =
+            if Guard::CandidateAsksMajority.holds() { witnessed } else { Some(entry.floor) };
         self.is_behind = Guard::BehindDiskRefuses.holds()
-            && (!cx.disk.state(entry.shard).complete || position < entry.floor || seen.is_some());
+            && (!cx.disk.state(entry.shard).complete
+                || position < floor.unwrap_or(entry.floor)
+                || seen.is_some());
         if self.is_behind {
             return seen.filter(|&seen| seen > entry.floor).map(Change::Floor);
         }
-        if let Some(mirrored) =
-            torn::last_acknowledged(cx, entry, partner_reported_role, node_reports)
-        {
-            let unreadable = self.unmirrored.unreadable(cx, entry, mirrored)?;
-            let torn = torn::unacknowledged(cx, entry, (unreadable, mirrored), node_reports);
-            if !torn.is_empty() {
-                // A node that has seen one of them must first find out that its old link is dead.
-                if cx.now - cx.host.started <= LEASE + REDIAL {
-                    return None;
-                }
-                self.mark = torn::undo(cx, entry, &torn);
-            }
-        }
+        self.unmirrored = Unmirrored::of(cx, entry, partner_reported_role);
         let change = Change::Members { primary: cx.host.me, mirror: None, position };
-        (cx.is_durable(self.mark) && self.merge.is_durable(cx)).then_some(change)
+        (floor.is_some() && cx.is_durable(self.mark) && self.merge.is_durable(cx)).then_some(change)
     }
 
     /// After an accepted loss, a torn write must not hide the version before it. That is done once,

@@ -107,7 +107,8 @@ impl Shards {
             }
             // Only the process around these rules knows the map's history.
             PeerMessage::Seen(_) => {}
-            PeerMessage::Relay(proposal) => self.relay_floor(cx, sender, proposal),
+            PeerMessage::Note(note) => self.relay_note(cx, sender, note),
+            PeerMessage::Promise(promise) => self.on_promise(cx, &promise),
             PeerMessage::ToMirror(shard, term, message) => {
                 if let ToMirror::SyncBegin { entry, .. } = message {
                     self.adopt(cx, entry);

@@ -5,16 +5,16 @@
 
 use std::time::Duration;
 
-use onecopy_map_rules::majority_lease::{KnownTerm, LeaseRequest, MAX_TERMS, Promise, Promises};
+use onecopy_map_rules::majority_lease::Promises;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::timing::{HEARTBEAT, LEASE, after_drift};
+use onecopy_wire::notes::{MAX_NOTED, Promise, ShardNote};
 use onecopy_wire::peer::{Beat, ShardBeat};
 use onecopy_wire::{Member, ShardId, Term, Time};
 
 use crate::lane::host::{Cx, Host};
 use crate::lane::shards::Shards;
 use crate::shard::Shard;
-use crate::{Server, ServerIo};
 
 /// What the coordinators have promised this process for one shard. It outlasts a term.
 #[derive(Default)]
@@ -30,23 +30,14 @@ impl MajorityLease {
     }
 }
 
-impl Server {
-    /// A coordinator has answered a request for a lease. Every lane with one of its shards needs it.
-    pub fn on_promise(&mut self, io: &mut ServerIo<'_>, promise: &Promise) {
-        self.handle(io, |shards, cx| {
-            for known in &promise.terms {
-                let shard = shards.by_id.get_mut(&known.shard);
-                if let Some(shard) = shard.filter(|it| it.entry.term >= known.term) {
-                    shard.on_promise(cx, promise);
-                }
-            }
-        });
-    }
-}
-
 impl Shards {
-    pub(crate) fn known_terms(&self) -> impl Iterator<Item = KnownTerm> {
-        self.by_id.values().map(|it| KnownTerm { shard: it.entry.shard, term: it.entry.term })
+    /// They repeat only what a majority has flushed, so that no lease waits for a disk.
+    pub(crate) fn routine_notes(&self) -> impl Iterator<Item = ShardNote> {
+        self.by_id.values().map(|it| ShardNote {
+            shard: it.entry.shard,
+            term: it.entry.term,
+            position: it.primary().map(|primary| primary.witnessed()),
+        })
     }
 
     /// Call it at each tick. The first lane that runs asks for the others too.
@@ -56,10 +47,9 @@ impl Shards {
             return;
         }
         *lease_asked = cx.now;
-        let others = siblings.fresh().flat_map(|it| it.terms.iter().copied());
-        for terms in Vec::from_iter(self.known_terms().chain(others)).chunks(MAX_TERMS) {
-            cx.net.ask_lease(LeaseRequest { asked: cx.now, terms: terms.to_vec() });
-        }
+        let others = siblings.fresh().flat_map(|it| it.notes.iter().copied());
+        let notes = Vec::from_iter(self.routine_notes().chain(others));
+        notes.chunks(MAX_NOTED).for_each(|shards| cx.net.send_note(cx.note_of(shards)));
     }
 
     /// What is left of the lease for each shard that the sender of `beat` leads. Coordinators of
@@ -102,7 +92,7 @@ impl Shards {
 }
 
 impl Shard {
-    fn on_promise(&mut self, cx: &mut Cx<'_>, promise: &Promise) {
+    pub(super) fn count_lease(&mut self, cx: &mut Cx<'_>, promise: &Promise) {
         let lease = &mut self.majority_lease;
         let Some(since) = lease.promises.note(&promise.giver, promise.asked) else { return };
         lease.since = lease.since.max(since);

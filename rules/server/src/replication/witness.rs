@@ -1,107 +1,153 @@
-//! Carries a lane's floors to the coordinators.
+//! Carries a lane's positions to the coordinators, and counts their answers.
 //!
-//! One report is on its way at a time, with every shard that is due. So however many writes there
-//! are, a lane puts one proposal for each shard ahead of a failover's. A late one also goes
-//! by way of each shard's partner, which may still reach the coordinators.
+//! A note leaves as soon as a shard has stored more. A late one also goes by way of the shard's
+//! partner, which may still reach the coordinators, and passes their answers back as they are.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+use onecopy_map_rules::witness::{Tally, floor_of};
 use onecopy_protocol::guard::Guard;
-use onecopy_wire::map::{Change, Proposal, ShardEntry};
+use onecopy_protocol::timing::TICK;
+use onecopy_wire::map::{Change, Proposal};
+use onecopy_wire::notes::{MAX_NOTED, Note, Promise, ShardNote, ShardPromise};
 use onecopy_wire::peer::PeerMessage;
-use onecopy_wire::{Member, ShardId, Time, Version};
+use onecopy_wire::{Member, Time, Version};
 
 use crate::lane::host::Cx;
 use crate::lane::shards::Shards;
-use crate::shard::Shard;
+use crate::shard::{PROPOSAL_GAP, Shard};
+use crate::{Server, ServerIo};
 
-/// How soon a report that has no answer is made again.
-const REPEAT: Duration = Duration::from_millis(200);
-/// The first is also followed up this soon, so that a slow commit takes a whole burst of writes along.
-const FOLLOW_UP: Duration = Duration::from_millis(30);
-/// For how long after a late answer the partners pass reports on.
+/// After this long with no answer, notes go by way of the partner too.
+const RELAY_AFTER: Duration = Duration::from_millis(200);
+/// For how long they then do.
 const RELAY_SPAN: Duration = Duration::from_secs(2);
 
+/// One shard's notes in one term.
 #[derive(Default)]
-pub(crate) struct FloorReports {
-    /// A shard may have something to report.
-    pub is_due: bool,
-    sent: Time,
-    is_followed_up: bool,
-    /// Until when the partners pass them on too.
-    relayed_until: Time,
-    /// The floors that it has passed on for partners, and not yet seen in the map.
-    relaying: BTreeMap<ShardId, Version>,
-    /// Since when they have had no answer.
+pub(crate) struct Notes {
+    tally: Tally,
+    /// The highest position that a majority has answered with.
+    highest: Option<Version>,
+    /// The last position that was sent, and when.
+    sent: Option<(Version, Time)>,
+    /// Since when a position has waited, with none witnessed.
     owed_since: Option<Time>,
+    relayed_until: Time,
+    floor_proposed: Option<Time>,
 }
 
-impl FloorReports {
-    pub fn note_answer(&mut self) {
-        (self.is_due, self.owed_since) = (true, None);
+impl Server {
+    /// A coordinator has answered a note. Every lane with one of its shards needs it.
+    pub fn on_promise(&mut self, io: &mut ServerIo<'_>, promise: &Promise) {
+        self.handle(io, |shards, cx| match promise.shards.first() {
+            _ if promise.author == cx.host.me => shards.on_promise(cx, promise),
+            Some(&ShardPromise { taken: ShardNote { shard, .. }, .. })
+                if shards
+                    .by_id
+                    .get(&shard)
+                    .is_some_and(|it| it.partner() == promise.author.server) =>
+            {
+                let message = PeerMessage::Promise(Box::new(promise.clone()));
+                cx.tell_partner(shard, promise.author.server, &message);
+            }
+            _ => {}
+        });
+    }
+}
+
+impl Cx<'_> {
+    pub fn note_of(&self, shards: &[ShardNote]) -> Note {
+        let (author, epoch) = (self.host.me, self.host.epoch);
+        Note { author, epoch, asked: self.now, shards: shards.to_vec() }
     }
 }
 
 impl Shards {
-    pub(crate) fn report_floors(&mut self, cx: &mut Cx<'_>) {
-        if !std::mem::take(&mut cx.host.floor_reports.is_due) {
-            return;
-        }
-        let FloorReports { sent, owed_since, is_followed_up, .. } = cx.host.floor_reports;
-        let is_early = cx.now - sent < REPEAT && self.primaries().any(|it| it.awaits_floor());
-        if is_early && (is_followed_up || owed_since != Some(sent) || cx.now - sent < FOLLOW_UP) {
-            return;
-        }
-        let proposals = Vec::from_iter(self.all().filter_map(Shard::report_floor));
-        if proposals.is_empty() {
-            cx.host.floor_reports.owed_since = None;
-            return;
-        }
-        cx.net.propose(cx.host.epoch, &proposals);
-        cx.host.floor_reports.is_followed_up = is_early;
-        if is_early {
-            return;
-        }
-        cx.host.floor_reports.sent = cx.now;
-        let owed_since = *cx.host.floor_reports.owed_since.get_or_insert(cx.now);
-        if cx.host.stalls.waited(owed_since) >= REPEAT {
-            cx.host.floor_reports.relayed_until = cx.now + RELAY_SPAN;
-        }
-        if cx.now < cx.host.floor_reports.relayed_until && Guard::PartnerRelaysFloor.holds() {
-            for proposal in proposals {
-                let partner = self.by_id[&proposal.shard].partner();
-                cx.tell_partner(proposal.shard, partner, &PeerMessage::Relay(proposal));
-            }
+    /// Call it after each event.
+    pub(crate) fn send_due_notes(&mut self, cx: &mut Cx<'_>) {
+        if std::mem::take(&mut cx.host.notes_due) {
+            let due = Vec::from_iter(self.all().filter_map(|shard| shard.take_due_note(cx)));
+            due.chunks(MAX_NOTED).for_each(|shards| cx.net.gather_note(cx.note_of(shards)));
+            self.all().for_each(|shard| shard.propose_floor(cx));
         }
     }
 
-    /// Proposes a floor for the shard's primary.
-    pub(crate) fn relay_floor(&self, cx: &mut Cx<'_>, sender: Member, proposal: Proposal) {
-        if let Change::Floor(floor) = proposal.change
-            && let Some(Shard { entry, .. }) = self.by_id.get(&proposal.shard)
-            && entry.primary == Some(sender)
+    /// Passes on a note of the partner's own.
+    pub(crate) fn relay_note(&self, cx: &mut Cx<'_>, sender: Member, note: Note) {
+        if let [ShardNote { shard, .. }] = note.shards[..]
+            && note.author == sender
+            && self.by_id.get(&shard).is_some_and(|it| it.entry.primary == Some(sender))
         {
-            cx.host.floor_reports.relaying.insert(entry.shard, floor);
-            cx.net.propose(cx.host.epoch, &[proposal]);
+            cx.net.send_note(note);
+        }
+    }
+
+    pub(crate) fn on_promise(&mut self, cx: &mut Cx<'_>, promise: &Promise) {
+        if promise.author != cx.host.me || promise.asked <= cx.host.clock_jumped {
+            return;
+        }
+        for part in &promise.shards {
+            let shard = self.by_id.get_mut(&part.taken.shard);
+            let Some(shard) = shard.filter(|it| it.entry.term >= part.taken.term) else { continue };
+            // A primary that was set back must stop before the lease lets it answer.
+            if shard.entry.term == part.taken.term {
+                shard.count_answer(cx, promise, part);
+            }
+            shard.count_lease(cx, promise);
         }
     }
 }
 
 impl Shard {
-    fn report_floor(&mut self) -> Option<Proposal> {
-        let change = Change::Floor(self.primary_mut()?.report_floor()?);
-        Some(Proposal { shard: self.entry.shard, revision: self.entry.revision, change })
+    /// No write that was acknowledged before a majority last answered in this term is past this.
+    /// `None` until one has. The map's own floor trails it.
+    pub(crate) fn witnessed_floor(&self) -> Option<Version> {
+        self.notes.highest.map(|highest| floor_of(&self.entry, highest))
     }
-}
 
-impl Cx<'_> {
-    /// A heartbeat carries the entry, and so tells the primary that the map has its floor.
-    pub fn answer_relay(&mut self, entry: &ShardEntry) {
-        let relaying = &mut self.host.floor_reports.relaying;
-        if relaying.get(&entry.shard).is_some_and(|&floor| floor <= entry.floor) {
-            relaying.remove(&entry.shard);
-            self.host.beat_now(entry.shard, entry.partner_of(self.host.me.server));
+    fn take_due_note(&mut self, cx: &mut Cx<'_>) -> Option<ShardNote> {
+        let position = self.primary()?.unwitnessed()?;
+        let notes = &mut self.notes;
+        if notes.sent.is_some_and(|(sent, at)| sent == position && cx.now - at < TICK) {
+            return None;
+        }
+        notes.sent = Some((position, cx.now));
+        if cx.host.stalls.waited(*notes.owed_since.get_or_insert(cx.now)) >= RELAY_AFTER {
+            notes.relayed_until = cx.now + RELAY_SPAN;
+        }
+        let (shard, term) = (self.entry.shard, self.entry.term);
+        let part = ShardNote { shard, term, position: Some(position) };
+        if cx.now < notes.relayed_until && Guard::PartnerRelaysNote.holds() {
+            cx.tell_partner(shard, self.partner(), &PeerMessage::Note(cx.note_of(&[part])));
+        }
+        Some(part)
+    }
+
+    /// Apart from the shard's other proposals, which it must not hold up.
+    fn propose_floor(&mut self, cx: &mut Cx<'_>) {
+        let floor = self.primary().and_then(|it| it.floor_for_map());
+        if let Some(floor) = floor.filter(|&it| it > self.entry.floor)
+            && self.notes.floor_proposed.is_none_or(|at| cx.now - at >= PROPOSAL_GAP)
+        {
+            self.notes.floor_proposed = Some(cx.now);
+            let (shard, revision) = (self.entry.shard, self.entry.revision);
+            let proposal = Proposal { shard, revision, change: Change::Floor(floor) };
+            cx.net.propose(cx.host.epoch, &[proposal]);
+        }
+    }
+
+    fn count_answer(&mut self, cx: &mut Cx<'_>, promise: &Promise, part: &ShardPromise) {
+        let reached = floor_of(&self.entry, part.highest);
+        self.primary_mut().into_iter().for_each(|it| it.check_not_set_back(reached));
+        let Some(highest) = self.notes.tally.count(cx.now, promise, part) else { return };
+        cx.host.review_due |= self.notes.highest.is_none();
+        self.notes.highest = self.notes.highest.max(Some(highest));
+        let floor = floor_of(&self.entry, highest);
+        if let (Some(primary), Some(position)) = (self.primary_mut(), part.taken.position)
+            && primary.on_witnessed(cx, position, floor)
+        {
+            self.notes.owed_since = None;
         }
     }
 }

@@ -61,7 +61,7 @@ fn the_old_primary_supplies_the_version_that_its_write_replaced() {
             sim.call(0, BLOCK, WRITE)?;
             sim.run_for(ms(20))?;
             sim.inject(&[Crash(WRITER), PowerCut(S0)])?;
-            sim.run_to(|sim| sim.in_sync() == [S1])?;
+            sim.run_to(|sim| sim.in_sync() == [S1] && sim.duty(1) != Duty::Mirroring)?;
             finish_at(sim, version)
         });
     }

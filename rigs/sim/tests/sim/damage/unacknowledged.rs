@@ -130,6 +130,25 @@ fn a_server_that_goes_on_alone_undoes_no_acknowledged_write() -> Verdict {
 }
 
 #[test]
+fn nor_one_that_the_maps_floor_does_not_cover_yet() {
+    let scenario = || {
+        let mut sim = Sim::healthy(config())?;
+        sim.excuse(&[Failure::Corrupt]);
+        sim.inject(&[Crash(S1)])?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.run_for(ms(2000))?;
+        sim.inject(&[crate::notes::LEADER_IS_DEAF])?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.inject(&[Crash(WRITER), Wear(0, Tear), Damage(0, BLOCK), Start(S0)])?;
+        sim.run_for(ms(10_000))?;
+        scan(&mut sim, BLOCK)
+    };
+    assert_eq!(scenario().unwrap(), Done::Failed(Failure::Corrupt));
+    let undone = Guard::NewPrimaryAsksMajority.without(scenario).unwrap_err();
+    assert!([Promise::Saved, Promise::Fresh].contains(&undone.promise), "{undone:?}");
+}
+
+#[test]
 fn no_block_is_lost_when_one_disk_loses_writes_under_load_and_the_power_fails() -> Verdict {
     for_each_timing(40, |config| {
         let faulty = config.seed as usize % 2;

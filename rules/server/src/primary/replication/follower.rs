@@ -96,7 +96,6 @@ impl Primary {
     /// The entry has a new revision in the same term, which ends every resync.
     pub fn on_entry(&mut self, cx: &mut Cx<'_>, old: &ShardEntry, entry: &ShardEntry) {
         self.may_relieve = true;
-        self.report_floor_again(cx);
         self.partner = entry.partner_of(cx.host.me.server);
         self.call_off_hand_over(cx);
         self.check.on_entry(entry);
@@ -113,7 +112,7 @@ impl Primary {
             entry.mirror == Some(follower.member)
         });
         self.extend_lease(cx);
-        self.on_floor(cx, entry.floor);
+        self.on_floor(cx, entry);
         self.commit_durable(cx);
     }
 

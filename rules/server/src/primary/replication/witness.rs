@@ -1,4 +1,4 @@
-//! A write commits only once the coordinators hold it as the shard's floor.
+//! A write commits only once a majority of the coordinators has flushed its position.
 //!
 //! Otherwise disks that lose their last writes could lead on, and nobody would know.
 
@@ -12,59 +12,107 @@ use onecopy_wire::peer::ToMirror;
 
 use crate::lane::host::Cx;
 use crate::primary::{Phase, Primary};
+use crate::repair::search::Wanted;
+use crate::repair::torn::Unmirrored;
 use crate::replication::fence::NodeReports;
 
-#[derive(Default)]
 pub(in crate::primary) struct Witnessing {
-    /// Every disk that takes the shard's writes holds this. A floor past it could lock one out.
+    /// Every disk that takes the shard's writes holds this. A position past it could lock one out.
     stored: Version,
-    /// The last that was reported at this revision of the entry.
-    reported: Version,
-    /// The map's floor.
-    floor: Version,
+    /// The highest position in a note that a majority has answered.
+    witnessed: Version,
+    /// By the term's first such answer, no earlier term has acknowledged a write past this, or will.
+    floor: Option<Version>,
+    /// The inherited writes that a restarted server has yet to read, and undo if they are torn.
+    unmirrored: Option<Unmirrored>,
+    /// The map would have this server merge again if it restarted.
+    awaits_merge: bool,
+}
+
+impl Witnessing {
+    pub fn new(entry: &ShardEntry, unmirrored: Option<Unmirrored>) -> Self {
+        let floor = (!Guard::NewPrimaryAsksMajority.holds()).then_some(entry.floor);
+        let (stored, witnessed) = (Version::ZERO, Version::ZERO);
+        Self { stored, witnessed, floor, unmirrored, awaits_merge: entry.awaits_merge }
+    }
 }
 
 impl Primary {
     pub(in crate::primary) fn is_witnessed(&self, version: Version) -> bool {
-        version <= self.witnessing.floor || !Guard::CommitIsWitnessed.holds()
+        version <= self.witnessing.witnessed && !self.witnessing.awaits_merge
+            || !Guard::CommitIsWitnessed.holds()
     }
 
     pub(in crate::primary) fn note_stored(&mut self, cx: &mut Cx<'_>, position: Version) {
+        assert!(self.witnessing.floor.is_some(), "a term stores nothing before it has its floor");
         if position > self.witnessing.stored && Guard::CommitIsWitnessed.holds() {
-            (self.witnessing.stored, cx.host.floor_reports.is_due) = (position, true);
+            (self.witnessing.stored, cx.host.notes_due) = (position, true);
         }
     }
 
-    /// The floor that the map should have, if it has not.
-    pub fn report_floor(&mut self) -> Option<Version> {
-        let it = &mut self.witnessing;
-        it.reported = if let Phase::Behind(seen) = self.phase { seen } else { it.stored };
-        (it.reported > it.floor).then_some(it.reported)
+    pub fn witnessed(&self) -> Version {
+        self.witnessing.witnessed
     }
 
-    pub fn awaits_floor(&self) -> bool {
-        self.witnessing.reported > self.witnessing.floor
+    /// The position that a majority has yet to answer. A term's first is zero.
+    pub fn unwitnessed(&self) -> Option<Version> {
+        let Witnessing { stored, witnessed, floor, .. } = self.witnessing;
+        (floor.is_none() || stored > witnessed).then_some(stored)
     }
 
-    /// A report that is on its way names an earlier revision, and so will do nothing.
-    pub(in crate::primary) fn report_floor_again(&mut self, cx: &mut Cx<'_>) {
-        (self.witnessing.reported, cx.host.floor_reports.is_due) = (Version::ZERO, true);
-    }
-
-    pub fn on_floor(&mut self, cx: &mut Cx<'_>, floor: Version) {
-        if floor <= self.witnessing.floor {
-            return;
+    /// A floor that the map itself must have: to keep a disk from leading, or to end a merge.
+    pub fn floor_for_map(&self) -> Option<Version> {
+        match self.phase {
+            Phase::Behind(floor) => Some(floor),
+            _ => self.witnessing.awaits_merge.then_some(self.witnessing.stored),
         }
-        self.witnessing.floor = floor;
-        cx.host.floor_reports.note_answer();
-        self.check_not_set_back(floor);
-        self.commit_durable(cx);
+    }
+
+    /// A majority has taken a note of `position`, and answered with `floor`. Says whether that is news.
+    pub fn on_witnessed(&mut self, cx: &mut Cx<'_>, position: Version, floor: Version) -> bool {
+        if self.witnessing.floor.is_none() {
+            (self.witnessing.floor, cx.host.review_due) = (Some(floor), true);
+            self.check_inheritance(floor);
+        } else if self.witnessing.witnessed < position && position <= self.witnessing.stored {
+            self.witnessing.witnessed = position;
+            self.commit_durable(cx);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// The map's floor may have risen.
+    pub fn on_floor(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
+        self.check_not_set_back(entry.floor);
+        if self.witnessing.awaits_merge && !entry.awaits_merge {
+            self.witnessing.awaits_merge = false;
+            self.commit_durable(cx);
+        }
+    }
+
+    /// Says whether the term has its floor, and has undone the torn writes past that.
+    pub(in crate::primary) fn settle_inheritance(
+        &mut self,
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+        node_reports: &NodeReports,
+    ) -> bool {
+        let Witnessing { floor: Some(floor), ref mut unmirrored, .. } = self.witnessing else {
+            return false;
+        };
+        let entry = ShardEntry { floor: floor.max(entry.floor), ..*entry };
+        unmirrored.take_if(|it| it.undo_torn(cx, &entry, node_reports));
+        unmirrored.is_none()
+    }
+
+    pub fn note_unmirrored_read(&mut self, wanted: Wanted, is_readable: bool) {
+        self.witnessing.unmirrored.iter_mut().for_each(|it| it.note_read(wanted, is_readable));
     }
 
     /// A mirror may come to lead with no word on its position. Only one whose machine was set back
     /// together with its memory can be behind the `floor` that the earlier terms left.
     pub(in crate::primary) fn check_inheritance(&mut self, floor: Version) {
-        self.witnessing.floor = floor;
         if self.inherited < floor && Guard::BehindDiskRefuses.holds() {
             self.phase = Phase::Behind(floor);
         }
@@ -105,7 +153,7 @@ impl Primary {
 
     /// Stops serving if this term has `reached` a write that this process never ordered: its
     /// machine was set back together with its memory.
-    pub(in crate::primary) fn check_not_set_back(&mut self, reached: Version) {
+    pub fn check_not_set_back(&mut self, reached: Version) {
         if self.unordered().contains(&reached) && Guard::SetBackPrimaryRefuses.holds() {
             self.phase = Phase::Behind(reached);
         }

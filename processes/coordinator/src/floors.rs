@@ -1,0 +1,110 @@
+//! How positions pass between the coordinators, and from the leader into the map's floors.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use onecopy_map_rules::majority_lease::Promises;
+use onecopy_map_rules::witness::floor_of;
+use onecopy_protocol::guard::Guard;
+use onecopy_wire::Time;
+use onecopy_wire::map::{ClusterMap, Proposal, ShardEntry};
+use onecopy_wire::notes::Giver;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::consensus::PEER_TIMEOUT;
+use crate::ledger::Ledger;
+use crate::node::Node;
+use crate::notes;
+use crate::peers::Request;
+use crate::witness::Testimony;
+
+const COPY_PERIOD: Duration = Duration::from_secs(1);
+
+/// One coordinator's positions, as it tells them to another.
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    /// Only if it has caught up itself.
+    giver: Option<Giver>,
+    pub testimony: Testimony,
+}
+
+impl Report {
+    pub fn of(node: &Node) -> Self {
+        let giver = node.votes().then(|| notes::giver(node));
+        Self { giver, testimony: node.machine.store.witness.testify() }
+    }
+
+    /// The same, once it takes no more notes in this set.
+    pub async fn last_of(node: &Node) -> Result<Self, String> {
+        if Guard::ClosedVotersAreRead.holds() {
+            let mut ledger = node.machine.ledger.subscribe();
+            let closed = timeout(PEER_TIMEOUT, ledger.wait_for(|it| it.next_set.is_some()));
+            closed.await.map(drop).map_err(|_| "it has yet to hear that its set ends")?;
+        }
+        Ok(Self::of(node))
+    }
+}
+
+/// Whether one of them has each write that was acknowledged before they were asked for.
+pub fn are_majority(reports: &[Report]) -> bool {
+    let mut givers = Promises::default();
+    reports.iter().flat_map(|it| &it.giver).any(|giver| givers.note(giver, Time::ZERO).is_some())
+}
+
+/// Raises its positions to the highest of a majority. In a set that is closed, those are final.
+pub async fn ask_majority(node: &Node) -> Result<(), String> {
+    let (voters, is_closed) = {
+        let ledger = node.machine.ledger.borrow();
+        (ledger.voters.clone(), ledger.next_set.is_some())
+    };
+    let peers = node.peers().into_iter().filter(|peer| voters.contains(&peer.entry.id));
+    let asked = peers.map(|mut it| async move { it.ask(Request::Positions { is_closed }).await });
+    let mut answers = FuturesUnordered::from_iter(asked);
+    let mut reports = vec![Report::of(node)];
+    while !are_majority(&reports) {
+        reports.extend(answers.next().await.ok_or("no majority tells it its positions")?);
+    }
+    let store = &node.machine.store;
+    reports[1..].iter().for_each(|it| store.witness.merge(&store.image(), &it.testimony));
+    Ok(())
+}
+
+/// What raises the floors of `entries` to its positions.
+pub fn raises<'a>(
+    node: &Node,
+    ledger: &Ledger,
+    entries: impl Iterator<Item = &'a ShardEntry>,
+) -> Vec<Proposal> {
+    let Some(history) = ledger.history else { return Vec::new() };
+    node.machine
+        .store
+        .witness
+        .read(history, |own| entries.flat_map(|it| own.floor_for(it)).collect())
+}
+
+/// The map, with its floors raised to its positions.
+pub fn raised_map(node: &Node, ledger: &Ledger) -> ClusterMap {
+    let mut map = ledger.state.map().clone();
+    node.machine.store.witness.read(ledger.history.expect("a confirmed map is formed"), |own| {
+        map.shards.iter_mut().for_each(|entry| entry.floor = floor_of(entry, own.of(entry.shard)));
+    });
+    map
+}
+
+/// Merges, new terms and the nodes' retries go by the map's floors, so a leader keeps those near.
+pub async fn copy_while_leading(node: &Node) -> Infallible {
+    let is_due = || {
+        let ledger = node.machine.ledger.borrow();
+        !raises(node, &ledger, ledger.state.map().shards.iter()).is_empty()
+    };
+    loop {
+        sleep(COPY_PERIOD).await;
+        let leads = node.reign.borrow().is_some();
+        if leads && is_due() && Guard::LeaderCopiesPositions.holds() {
+            node.proposals.copy_positions().await;
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! The highest position that this coordinator has heard of for each shard, and how much of that is on
+//! its disk. See [`onecopy_map_rules::witness`].
+//!
+//! Notes raise positions in memory. One writer flushes all that have risen since its last flush.
+
+pub mod file;
+mod writer;
+
+use std::convert::Infallible;
+
+use onecopy_map_rules::witness::Positions;
+use onecopy_protocol::guard::Guard;
+use onecopy_wire::history::{HistoryId, MapMark};
+use onecopy_wire::notes::ShardPromise;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, watch};
+
+use self::file::{Contents, Cursor, Write};
+pub use self::writer::{HOST_NOTE, start_writer};
+use crate::Error;
+use crate::image::Image;
+use crate::node::fatal;
+
+/// It lasts as long as the process.
+#[derive(Default)]
+pub struct Witness {
+    memory: Mutex<Memory>,
+    disk: watch::Sender<Disk>,
+    has_work: Notify,
+    /// What its host had noted of the process before it, and how far that one had committed.
+    remembered: Option<(MapMark, Positions)>,
+}
+
+#[derive(Default)]
+struct Memory {
+    history: HistoryId,
+    positions: Positions,
+    unflushed: Positions,
+    /// How often all the positions have been due for a flush.
+    rewrites: u64,
+    /// The history in which its host shows it to have had a file that is gone.
+    lost: Option<HistoryId>,
+    has_stopped: bool,
+}
+
+#[derive(Default)]
+struct Disk {
+    history: HistoryId,
+    positions: Positions,
+    rewrites: u64,
+    failure: Option<String>,
+}
+
+/// All the positions that one process knows of, for another to take over.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Testimony {
+    history: HistoryId,
+    positions: Positions,
+    remembered: Option<(MapMark, Positions)>,
+}
+
+/// One group commit.
+pub struct Flush {
+    pub write: Write,
+    history: HistoryId,
+    positions: Positions,
+    rewrites: u64,
+}
+
+impl Memory {
+    fn enter(&mut self, history: HistoryId) {
+        if std::mem::replace(&mut self.history, history) != history {
+            self.rewrites += 1;
+            if Guard::PositionsOfOwnHistory.holds() {
+                (self.positions, self.unflushed) = Default::default();
+            }
+        }
+    }
+}
+
+impl Witness {
+    /// From its `file`, and from its host's copy of that and `mark` of the last commit.
+    pub fn new(file: Contents, hosts: Contents, mark: Option<MapMark>) -> Self {
+        // After a reboot the copy may show no more than that there was a file.
+        let lost = mark.filter(|_| hosts.is_whole && !file.is_whole).map(|it| it.history);
+        let Contents { history, positions, .. } = file;
+        Self {
+            memory: Mutex::new(Memory { history, positions, lost, ..Memory::default() }),
+            remembered: mark.filter(|it| it.history == hosts.history).zip(Some(hosts.positions)),
+            ..Self::default()
+        }
+    }
+
+    /// Whether it had positions of `history` in a file that is gone, and has yet to catch up.
+    pub fn has_lost(&self, history: HistoryId) -> bool {
+        self.memory.lock().lost == Some(history) && Guard::LostPositionsCountAsEmpty.holds()
+    }
+
+    /// Lets `take` raise positions. Its answer must wait until they are [flushed](Self::flushed).
+    pub fn take(
+        &self,
+        history: HistoryId,
+        take: impl FnOnce(&mut Positions) -> Vec<ShardPromise>,
+    ) -> Vec<ShardPromise> {
+        let mut memory = self.memory.lock();
+        if memory.has_stopped {
+            return Vec::new();
+        }
+        memory.enter(history);
+        let answer = take(&mut memory.positions);
+        let (disk, mut has_work) = (self.disk.borrow(), false);
+        for part in answer.iter().filter(|&it| !disk.covers(history, std::slice::from_ref(it))) {
+            memory.unflushed.raise(part.taken.shard, part.highest);
+            has_work = true;
+        }
+        drop((disk, memory));
+        has_work.then(|| self.has_work.notify_one());
+        answer
+    }
+
+    /// Returns once its disk has every position that `answer` says was taken.
+    pub async fn flushed(&self, history: HistoryId, answer: &[ShardPromise]) {
+        self.until(|disk| disk.covers(history, answer)).await;
+    }
+
+    /// Shows its positions in `history` to `look`.
+    pub fn read<T>(&self, history: HistoryId, look: impl FnOnce(&Positions) -> T) -> T {
+        let mut memory = self.memory.lock();
+        memory.enter(history);
+        look(&memory.positions)
+    }
+
+    pub fn testify(&self) -> Testimony {
+        let Memory { history, ref positions, .. } = *self.memory.lock();
+        Testimony { history, positions: positions.clone(), remembered: self.remembered.clone() }
+    }
+
+    /// Takes no note from now on, so the testimony covers every answer of this process.
+    pub fn stop(&self) -> Testimony {
+        self.memory.lock().has_stopped = true;
+        self.testify()
+    }
+
+    /// Takes over what belongs to the history of `image`.
+    pub fn merge(&self, image: &Image, testimony: &Testimony) {
+        let Some((history, _)) = image.founding() else { return };
+        let mut memory = self.memory.lock();
+        memory.enter(history);
+        if testimony.history == history {
+            memory.positions.merge(&testimony.positions);
+        }
+        // A host may also remember a copy of the cluster, whose directory was moved aside.
+        if let Some((mark, positions)) = &testimony.remembered
+            && image.holds(*mark)
+            && Guard::HostRemembersPositions.holds()
+        {
+            memory.positions.merge(positions);
+        }
+    }
+
+    /// Returns once all that it has merged is on its disk.
+    pub async fn flush_all(&self) {
+        let due = {
+            let mut memory = self.memory.lock();
+            memory.rewrites += 1;
+            memory.rewrites
+        };
+        self.has_work.notify_one();
+        self.until(|disk| disk.rewrites >= due).await;
+        self.memory.lock().lost = None;
+    }
+
+    /// Returns if its disk has failed.
+    pub async fn watch_disk(&self) -> Result<Infallible, Error> {
+        self.until(|disk| disk.failure.is_some()).await;
+        Err(fatal(self.disk.borrow().failure.as_ref().expect("a failure stays")))
+    }
+
+    async fn until(&self, holds: impl FnMut(&Disk) -> bool) {
+        self.disk.subscribe().wait_for(holds).await.map(drop).expect("`self` has the sender");
+    }
+
+    /// For the writer: waits for work, and places it in the file.
+    pub async fn next_flush(&self, cursor: &mut Cursor) -> Flush {
+        loop {
+            self.has_work.notified().await;
+            let (mut memory, disk) = (self.memory.lock(), self.disk.borrow());
+            let Memory { history, rewrites, .. } = *memory;
+            let mut positions = std::mem::take(&mut memory.unflushed);
+            let is_whole = rewrites > disk.rewrites || !cursor.has_room_for(&positions);
+            if is_whole {
+                positions = memory.positions.clone();
+            } else if positions.iter().all(|(shard, it)| it <= disk.positions.of(shard)) {
+                continue;
+            }
+            drop((disk, memory));
+            let write = cursor.place(history, &positions, is_whole);
+            return Flush { write, history, positions, rewrites };
+        }
+    }
+
+    /// For the writer, once `flush` is durable.
+    pub fn finish(&self, Flush { history, positions, rewrites, .. }: Flush) {
+        self.disk.send_modify(|disk| {
+            if disk.history != history {
+                disk.positions = Positions::default();
+            }
+            disk.positions.merge(&positions);
+            (disk.history, disk.rewrites) = (history, rewrites);
+        });
+    }
+}
+
+impl Disk {
+    fn covers(&self, history: HistoryId, answer: &[ShardPromise]) -> bool {
+        match self.history == history {
+            true => self.positions.covers(answer),
+            false => Positions::default().covers(answer),
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! What a coordinator takes of a note, and what it answers.
+
+use std::collections::BTreeMap;
+
+use onecopy_protocol::guard::Guard;
+use onecopy_wire::map::{Change, ClusterMap, Proposal, ShardEntry};
+use onecopy_wire::notes::{Note, ShardNote, ShardPromise};
+use onecopy_wire::{ServerId, ShardId, Version};
+use serde::{Deserialize, Serialize};
+
+use super::floor_of;
+
+/// The highest position of each shard. A coordinator has one in memory, and one that it has flushed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Positions(BTreeMap<ShardId, Version>);
+
+impl Positions {
+    /// Zero for a shard that it has not heard of.
+    pub fn of(&self, shard: ShardId) -> Version {
+        self.0.get(&shard).copied().unwrap_or_default()
+    }
+
+    /// All of them.
+    pub fn iter(&self) -> impl Iterator<Item = (ShardId, Version)> {
+        self.0.iter().map(|(&shard, &position)| (shard, position))
+    }
+
+    /// Keeps the higher.
+    pub fn raise(&mut self, shard: ShardId, position: Version) {
+        if position > self.of(shard) {
+            self.0.insert(shard, position);
+        }
+    }
+
+    /// Keeps the higher for every shard.
+    pub fn merge(&mut self, other: &Self) {
+        other.iter().for_each(|(shard, position)| self.raise(shard, position));
+    }
+
+    /// Takes a note that came from `sender`, and returns the answer, which must wait until the flushed
+    /// positions [cover](Self::covers) it. `map` is the applied one, and `may_end` says whether a
+    /// later entry of the log, committed or not, may end a term.
+    ///
+    /// Read both under the lock that guards `self`. A position is taken only from the primary that
+    /// `map` names, so none of an earlier term can then follow the answer to a new primary.
+    pub fn take(
+        &mut self,
+        (sender, note): (ServerId, &Note),
+        map: &ClusterMap,
+        may_end: impl Fn(&ShardNote) -> bool,
+    ) -> Vec<ShardPromise> {
+        let answer = |part: &ShardNote| {
+            let entry = map.shards.get(part.shard.0 as usize).filter(|it| it.involves(sender))?;
+            if (entry.term > part.term || may_end(part)) && Guard::EndedTermIsRefused.holds() {
+                return None;
+            }
+            let is_unknown = entry.term < part.term
+                || entry.term == part.term && entry.primary != Some(note.author);
+            let position =
+                part.position.filter(|_| !is_unknown || !Guard::GiverKnowsPrimary.holds());
+            self.raise(part.shard, position.unwrap_or_default());
+            Some(ShardPromise {
+                taken: ShardNote { position, ..*part },
+                highest: self.of(part.shard),
+            })
+        };
+        note.shards.iter().filter_map(answer).collect()
+    }
+
+    /// Whether it has every position that an answer says was taken.
+    pub fn covers(&self, answer: &[ShardPromise]) -> bool {
+        answer.iter().all(|it| it.taken.position <= Some(self.of(it.taken.shard)))
+            || !Guard::AnswerFollowsFlush.holds()
+    }
+
+    /// What copies a shard's position into the map, if that would raise its floor.
+    pub fn floor_for(&self, entry: &ShardEntry) -> Option<Proposal> {
+        let ShardEntry { shard, revision, .. } = *entry;
+        let floor = floor_of(entry, self.of(shard));
+        (floor > entry.floor).then_some(Proposal { shard, revision, change: Change::Floor(floor) })
+    }
+}
