@@ -106,3 +106,22 @@ fn a_server_without_its_mark_shows_no_lost_volume_through_a_new_one() {
     drop(stop);
     mirror.join().unwrap().unwrap();
 }
+
+#[test]
+fn a_copy_on_the_same_hosts_passes_no_position_to_the_originals_coordinators() {
+    let mut cluster = filled(TestCluster::start(2));
+    let (mut staging, _dir) = copy_of(&cluster);
+    staging.set_env("ONECOPY_STATE", cluster.file().credentials.join("state"));
+    staging.start_in_order().unwrap();
+    write(&staging, "v", 7);
+    drop(staging);
+    for role in COORDINATORS {
+        cluster.terminate(role).unwrap();
+        cluster.restart(role).unwrap();
+        eventually("it has caught up", || {
+            status(cluster.file()).coordinators.iter().all(|it| it.problem.is_none())
+        });
+    }
+    assert!(reads(cluster.file(), "v", 1));
+    write(&cluster, "v", 2);
+}

@@ -17,7 +17,7 @@ use onecopy_wire::history::{HistoryId, MapMark};
 use crate::Error;
 use crate::image::Image;
 use crate::log_file::{self, Found};
-use crate::witness::{self, HOST_NOTE, Witness};
+use crate::witness::{self, Witness, host_note};
 
 const RESCUED: &str = "map";
 /// The note of a map that no start takes up.
@@ -75,7 +75,7 @@ impl Directory {
     }
 
     fn hosts_positions(&self) -> witness::file::Contents {
-        let note = self.notes.read(HOST_NOTE);
+        let note = self.notes.read(&host_note(&self.data));
         note.and_then(|(_, bytes)| witness::file::parse(&bytes).ok()).unwrap_or_default()
     }
 
@@ -144,7 +144,7 @@ impl Directory {
     pub fn note_stopped(&self, committed: Option<MapMark>) {
         let Some((running, _)) = self.notes.read(RUNNING) else { return };
         let sync = |(path, _)| File::open(path).and_then(|file| file.sync_data());
-        if self.notes.read(HOST_NOTE).map(sync).is_some_and(|synced| synced.is_err()) {
+        if self.notes.read(&host_note(&self.data)).map(sync).is_some_and(|synced| synced.is_err()) {
             return;
         }
         let mark = committed.or_else(|| self.remembered());

@@ -116,25 +116,21 @@ impl ServerNet for Network {
         self.process.map_link.is_silent(server)
     }
 
+    fn has_stored(&self, epoch: Epoch) -> bool {
+        self.process.map_ancestry.has_stored(epoch)
+    }
+
     fn send_note(&mut self, note: Note) {
-        self.process.map_link.send_note(self.for_stored_epoch(note));
+        self.process.map_link.send_note(note);
     }
 
     fn gather_note(&mut self, note: Note) {
-        self.process.map_link.gather_note(self.for_stored_epoch(note));
+        self.process.map_link.gather_note(note);
         self.has_gathered_notes = true;
     }
 }
 
 impl Network {
-    /// A restore goes by the epoch on the disk, so no write is acknowledged in a later one.
-    fn for_stored_epoch(&self, mut note: Note) -> Note {
-        if !self.process.map_ancestry.has_stored(note.epoch) {
-            note.shards.iter_mut().for_each(|it| it.position = None);
-        }
-        note
-    }
-
     /// Sends the notes of this round as one.
     pub fn release_notes(&mut self) {
         if std::mem::take(&mut self.has_gathered_notes) {

@@ -98,6 +98,8 @@ pub enum Fault {
     StallReads(usize),
     /// A server's disk finishes no syncs.
     StallSyncs(usize),
+    /// A server's store works, but no new epoch reaches its disk.
+    StallBookmark(usize),
     /// A server's disk still works, but takes most of a second for each record.
     SlowDisk(usize),
     /// Ends stalls and slowness.
@@ -293,7 +295,14 @@ impl Sim {
             Fault::StallReads(at) => self.servers[at].reads_stall = true,
             Fault::StallSyncs(at) => self.servers[at].syncs_stall = true,
             Fault::SlowDisk(at) => self.servers[at].is_slow = true,
-            Fault::ResumeDisk(at) => self.servers[at].resume_disk(world),
+            Fault::StallBookmark(at) => {
+                let machine = world.machine_mut(Host::Server(at));
+                machine.stalled_bookmark.get_or_insert(machine.epoch);
+            }
+            Fault::ResumeDisk(at) => {
+                world.machine_mut(Host::Server(at)).stalled_bookmark = None;
+                self.servers[at].resume_disk(world);
+            }
             Fault::DiskFull(at, full) => self.servers[at].disk.full = full,
             Fault::SmallReserve(at) => self.servers[at].disk.reserve = Some(1),
             Fault::AmpleReserve(at) => self.servers[at].disk.reserve = None,

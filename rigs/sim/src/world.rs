@@ -36,6 +36,8 @@ pub struct Machine {
     pub sent: u64,
     /// That of the latest map that its process has had.
     pub epoch: Epoch,
+    /// The epoch on its disk, while it can store no other.
+    pub stalled_bookmark: Option<Epoch>,
     life: u32,
     clock: Clock,
     frozen_since: Time,

@@ -214,6 +214,8 @@ pub enum Guard {
     MajorityVouchesForCoordinator,
     /// 36: a server admits only callers of its own epoch.
     CallerOfOwnEpoch,
+    /// 36: a primary acknowledges no write in an epoch that its disk does not show.
+    NoteFollowsStoredEpoch,
     /// 36: a server with no mark takes its volumes for older than any that the epoch has made.
     UnmarkedServerPredatesEpoch,
     /// 37: a mirror takes no map that lacks what its primary had seen.

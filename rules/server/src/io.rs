@@ -55,6 +55,8 @@ pub trait ServerNet: CopyObserver {
     fn propose(&mut self, epoch: Epoch, proposals: &[Proposal]);
     /// That of the map which the process follows.
     fn epoch(&self) -> Epoch;
+    /// Whether a restart would find that the process has followed `epoch`.
+    fn has_stored(&self, epoch: Epoch) -> bool;
     /// Tries once to get this to every coordinator. Each may answer with a promise.
     fn send_note(&mut self, note: Note);
     /// The same for a note that waits for their disks. It may leave as one with others of this process.

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 
 use self::file::{Contents, Cursor, Write};
-pub use self::writer::{HOST_NOTE, start_writer};
+pub use self::writer::{host_note, start_writer};
 use crate::Error;
 use crate::image::Image;
 use crate::node::fatal;

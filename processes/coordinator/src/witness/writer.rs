@@ -3,11 +3,13 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
 
 use onecopy_cluster::{DataDir, HostNotes};
 use onecopy_os::durable;
+use onecopy_wire::crc32c;
 use tokio::runtime::Builder;
 
 use super::Witness;
@@ -15,7 +17,11 @@ use super::file::{Cursor, NAME, Write};
 use crate::log_file::{as_io_error, until_there_is_room};
 
 /// The kind of the host's copy of the file. It is not synced, so it holds until a reboot.
-pub const HOST_NOTE: &str = "witnessed";
+/// Each directory has its own, as a copy of the cluster on this host has positions of the same history.
+pub fn host_note(dir: &DataDir) -> String {
+    let path = PathBuf::from_iter(dir.path().components());
+    format!("{:08x}.witnessed", crc32c(path.as_os_str().as_encoded_bytes()))
+}
 
 /// After a failure it stops: a sync cannot be tried again.
 pub fn start_writer(
@@ -25,8 +31,8 @@ pub fn start_writer(
     notes: HostNotes,
 ) -> io::Result<()> {
     let runtime = Builder::new_current_thread().build()?;
+    let mut hosts = HostCopy { notes, kind: host_note(&dir), file: None, has_failed: false };
     let mut writer = Writer { dir, file: None };
-    let mut hosts = HostCopy { notes, file: None, has_failed: false };
     thread::Builder::new().name("positions".into()).spawn(move || {
         let cause = loop {
             let flush = runtime.block_on(witness.next_flush(&mut cursor));
@@ -87,6 +93,7 @@ impl Writer {
 
 struct HostCopy {
     notes: HostNotes,
+    kind: String,
     /// With its length.
     file: Option<(File, usize)>,
     has_failed: bool,
@@ -99,7 +106,7 @@ impl HostCopy {
         {
             tracing::warn!("cannot keep this host's note of the positions: {cause}");
             // One that stayed would pass for complete.
-            self.notes.read(HOST_NOTE).map(|(path, _)| fs::remove_file(path));
+            self.notes.read(&self.kind).map(|(path, _)| fs::remove_file(path));
             self.has_failed = true;
         }
     }
@@ -108,7 +115,7 @@ impl HostCopy {
         if let Some((file, _)) = self.file.as_ref().filter(|it| it.1 == write.file_length) {
             return file.write_all_at(&write.bytes, write.offset as u64);
         }
-        let path = self.notes.write(HOST_NOTE, &write.as_file())?;
+        let path = self.notes.write(&self.kind, &write.as_file())?;
         self.file = Some((durable::open(&path, File::options().write(true))?, write.file_length));
         Ok(())
     }

@@ -236,6 +236,10 @@ impl ServerNet for ServerWires<'_> {
         self.world.reaches_map(self.shared.host) && self.world.is_silent(server.into())
     }
 
+    fn has_stored(&self, epoch: Epoch) -> bool {
+        self.world.machine(self.shared.host).stalled_bookmark.is_none_or(|it| it == epoch)
+    }
+
     fn send_note(&mut self, note: Note) {
         let is_routine = note.author == self.shared.me;
         self.world.send_note((self.shared.host, self.shared.me.server), note, is_routine);

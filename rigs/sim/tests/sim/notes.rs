@@ -109,3 +109,18 @@ fn the_positions_from_before_an_accepted_loss_bar_no_heir() {
         sim.finish()
     });
 }
+
+/// Its partner has stored the epoch, and would pass its notes on.
+#[test]
+fn no_write_is_acknowledged_in_an_epoch_that_the_primarys_disk_does_not_show() {
+    needs(Guard::NoteFollowsStoredEpoch, Saved, || {
+        let mut sim = Sim::healthy(config())?;
+        sim.inject(&[StallBookmark(0), PowerCut(Host::Coordinators), Start(Host::Coordinators)])?;
+        let write = sim.call(0, BLOCK, Op::Write(Uncached))?;
+        sim.run_for(ms(2000))?;
+        ensure(sim.result(write).is_none(), Saved, || "a restore could pass it over".into())?;
+        sim.inject(&[ResumeDisk(0)])?;
+        assert!(matches!(sim.wait(write)?, Done::Written(_)));
+        sim.finish()
+    });
+}

@@ -112,6 +112,10 @@ impl Shard {
         if notes.sent.is_some_and(|(sent, at)| sent == position && cx.now - at < TICK) {
             return None;
         }
+        // A restore goes by the epoch on the disk, so no write is acknowledged in a later one.
+        if !cx.net.has_stored(cx.host.epoch) && Guard::NoteFollowsStoredEpoch.holds() {
+            return None;
+        }
         notes.sent = Some((position, cx.now));
         if cx.host.stalls.waited(*notes.owed_since.get_or_insert(cx.now)) >= RELAY_AFTER {
             notes.relayed_until = cx.now + RELAY_SPAN;
