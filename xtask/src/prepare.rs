@@ -85,7 +85,8 @@ fn install_packages(sh: &Shell) -> Result<()> {
 /// Builds it as a user would, where `tests/postgres` looks for it.
 pub fn build_postgres(sh: &Shell) -> Result<()> {
     let scripts = sh.current_dir().join("integrations/postgres");
-    let patch = sh.read_file(scripts.join("postgresql-17.patch"))?;
+    let series = sh.read_dir(scripts.join("patches"))?;
+    let patch = series.iter().map(|it| sh.read_file(it)).collect::<Result<String, _>>()?;
     sh.change_dir(sh.create_dir(TARGET.join("tmp/postgres"))?);
     if sh.read_file("patch").ok().as_ref() != Some(&patch) {
         sh.remove_path("source")?;
