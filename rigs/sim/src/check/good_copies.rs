@@ -25,6 +25,8 @@ pub struct Harmed {
     doomed: FxHashSet<(BlockAddr, Version)>,
     /// Some copy has had only the CRC of format 1.
     converted: FxHashSet<(BlockAddr, Version)>,
+    /// That server had already been released when a fault left the holders' copy of format 1 alone.
+    released: FxHashSet<(ServerId, BlockAddr, Version)>,
 }
 
 impl Sim {
@@ -33,6 +35,10 @@ impl Sim {
         let entry = self.map().locate(addr);
         if !self.good_copies(addr, version).any(|id| entry.involves(id)) {
             self.harmed.doomed.insert((addr, version));
+        } else if self.is_unvouched(addr, version) {
+            let released = self.good_copies(addr, version).filter(|&id| !entry.may_be_on(id));
+            let released = Vec::from_iter(released.map(|id| (id, addr, version)));
+            self.harmed.released.extend(released);
         }
     }
 
@@ -150,7 +156,8 @@ impl Sim {
                 || is_uncommitted
                 || is_overwritten
                 || self.map().volumes.is_deleted(addr.volume())
-                || self.harmed.doomed.contains(&(addr, version));
+                || self.harmed.doomed.contains(&(addr, version))
+                || self.harmed.released.contains(&(ServerId(at as u32), addr, version));
             let is_kept = is_excused || self.good_copies(addr, version).next().is_some();
             ensure(is_kept, Promise::Saved, || {
                 format!("s{at} gave up the last good copy of {addr:?} {version:?}")
