@@ -47,8 +47,9 @@ A wider search found five seeds that failed. None gave a wrong page, and each is
 | 35185, 1000009010 | One disk was replaced, and the other undid a rotten write. The lone copy was the version that it had kept, which the checker did not count as one of format 1. | The checker counts kept versions, as lone copies and as second ones. |
 | 32257, 37617 | An older clone took the mirror's place, which the checker did not see as a replaced disk. | It excuses the unconfirmed blocks that an admitted clone lacks. |
 
-The second row leaves issue 382. `recover` reads the bytes under a missing version, which are the undone write's, and never the version that was kept.
-Reading that one instead would hide the other if it were rotten, so a server must come to offer both. A test of the store shows it; it was not run on real servers.
+The second row showed issue 382. `recover` read the bytes under a missing version, which are the undone write's, and never the version that was kept.
+It now asks for the lost version first, and for any bytes if that gives none, so a rotten kept copy hides nothing. Two copies for a server would have changed
+`--save`'s names and `--restore-from`. A test of the store shows it; it was not run on real servers.
 
 ## What it costs
 
@@ -92,10 +93,11 @@ Each is a pair of histories that leave the same bytes, of which one has no fault
 
 Stopping the old release with `SIGTERM` while it is healthy avoids the first, and leaves every last commit on two disks.
 
-## A seed that still fails
+## A released holder
 
-Seed 3000006541 fails at 53013cbb with "gave up the last good copy". A former holder was released while both holders had good copies, but was cut off and did not hear of it.
+Seed 3000006541 failed at 53013cbb with "gave up the last good copy". A former holder was released while both holders had good copies, but was cut off and did not hear of it.
 Then the stores were converted, and one holder's disk rotted wholly. The other's copy was barred as a lone one, and the former holder returned and freed its own.
 
 The barred bytes are intact and nothing wrong was served, so this is the cost above: the block needs `recover`. The freed copy could have spared that, but nobody asks a
-server that has been released. Neither the rule nor the checker was changed.
+server that has been released. The checker already excused such a server when a fault took the holders' last good copy. It now does so too when a fault leaves
+their copy alone, but only for a server that the map had released by then. Keeping the copy would help nobody, as `recover` does not ask that server either.

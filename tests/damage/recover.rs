@@ -159,7 +159,7 @@ fn rotten_bytes_are_not_offered_and_only_an_administrator_gets_any() {
     let ask = |credential, shard| {
         let link =
             ServerClient::connect(entry.address.as_str(), entry.id, credential, DEFAULT_TIMEOUT);
-        link.unwrap().ask(&Query::Kept(shard, addr)).unwrap()
+        link.unwrap().ask(&Query::Kept(shard, addr, onecopy_wire::Version::ZERO)).unwrap()
     };
     let (admin, own) = (file.client_credential().unwrap(), file.credential_of(server(0)).unwrap());
     assert!(matches!(ask(&admin, shard), Answer::Kept(Some(it)) if it.bytes == pattern(4, 0)));

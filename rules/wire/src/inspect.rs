@@ -61,8 +61,9 @@ pub enum Query {
         after: Option<BlockAddr>,
     },
     /// Whatever bytes the disk has of a block in a shard, even those that no read may return. Only
-    /// an administrator may ask. Answered by [`Answer::Kept`].
-    Kept(ShardId, BlockAddr),
+    /// an administrator may ask. If a write has replaced the given version, and that is still kept, it
+    /// is read instead. Answered by [`Answer::Kept`].
+    Kept(ShardId, BlockAddr, Version),
     /// When another server was last heard from. Answered by [`Answer::LastHeard`].
     LastHeard {
         /// That server.

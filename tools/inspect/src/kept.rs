@@ -77,7 +77,12 @@ impl Keepers {
         let mut kept =
             Kept { version: self.version(&entry, addr)?, copies: vec![], silent: vec![] };
         for server in self.keepers_of(&entry) {
-            match self.ask(server, &Query::Kept(entry.shard, addr)) {
+            let mut answer = self.ask(server, &Query::Kept(entry.shard, addr, kept.version));
+            // A replaced copy that is rotten must not hide the server's other bytes.
+            if answer == Some(Answer::Kept(None)) {
+                answer = self.ask(server, &Query::Kept(entry.shard, addr, Version::ZERO));
+            }
+            match answer {
                 Some(Answer::Kept(None)) => {}
                 Some(Answer::Kept(Some(it))) => match KeptCopy::of(server, it, kept.version) {
                     Some(copy) => kept.copies.push(copy),

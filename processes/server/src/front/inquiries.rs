@@ -62,7 +62,7 @@ impl Front {
             | Query::Stored { shard, .. }
             | Query::Damaged { shard, .. }
             | Query::Checksums(shard, _)
-            | Query::Kept(shard, _) => {
+            | Query::Kept(shard, ..) => {
                 let lane = self.process.table.lane_of(shard).0.into();
                 lane..lane + 1
             }

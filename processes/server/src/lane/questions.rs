@@ -23,7 +23,9 @@ impl Lane {
             Query::LastHeard { server, by } if let Some(node) = by.and_then(link_of) => {
                 (node, ToNode::LastHeard(number, server))
             }
-            Query::Kept(shard, addr) => return machine.store.read_kept(shard, addr, number),
+            Query::Kept(shard, addr, wanted) => {
+                return machine.store.read_kept(shard, addr, wanted, number);
+            }
             Query::Checksums(shard, from) => {
                 let page = machine.store.checksums(shard, from);
                 return self.to_front.answer(number, Answer::Checksums(page));

@@ -85,8 +85,18 @@ impl Store {
         version: Version,
         tag: u64,
     ) {
+        self.read_replaced_for(Owner::Caller, shard, (addr, version), tag);
+    }
+
+    pub(crate) fn read_replaced_for(
+        &mut self,
+        owner: Owner,
+        shard: ShardId,
+        (addr, version): (BlockAddr, Version),
+        tag: u64,
+    ) {
         let place = self.catalog.replaced.find(shard, addr, version).expect("it is kept");
-        self.start_read(Request { owner: Owner::Caller, shard, addr, place }, tag);
+        self.start_read(Request { owner, shard, addr, place }, tag);
     }
 
     pub(crate) fn probe(&mut self, tag: u64) {

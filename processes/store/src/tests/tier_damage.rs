@@ -62,7 +62,7 @@ fn an_operator_gets_the_bytes_under_a_missing_version_from_either_tier_and_none_
         [older[&block(on_disk)], rig.model.blocks[&block(on_flash)], older[&block(rotten)]]
             .map(|(version, seed)| (version, bytes(seed.unwrap()).to_vec()));
     let mut kept = |number| {
-        rig.tiers.read_kept(block(number).shard(SHARDS), block(number), 0);
+        rig.tiers.read_kept(block(number).shard(SHARDS), block(number), Version::ZERO, 0);
         next_read(&mut rig.tiers).kept().map(|it| (it.version, it.bytes))
     };
     assert!(kept(on_disk).is_some_and(|(_, bytes)| bytes == under_disk.1));
@@ -73,7 +73,6 @@ fn an_operator_gets_the_bytes_under_a_missing_version_from_either_tier_and_none_
 
 /// The simulator's seeds 35185 and 1000009010 leave a block of format 1 with no other good copy.
 #[test]
-#[should_panic(expected = "the replaced version is not offered")]
 fn an_operator_gets_the_version_that_an_undone_write_replaced() {
     let [_, dir] = directories();
     let keeping = Model::kinds().into_iter().find(|it| it.keeping.is_some()).unwrap();
@@ -88,9 +87,11 @@ fn an_operator_gets_the_version_that_an_undone_write_replaced() {
     rig.settle();
     assert!(rig.tiers.replaced(shard, addr, version).is_some());
 
-    rig.tiers.read_kept(shard, addr, 0);
-    let offered = next_read(&mut rig.tiers).kept().map(|it| it.bytes);
-    assert!(offered == Some(bytes(seed.unwrap()).to_vec()), "the replaced version is not offered");
+    for (wanted, seed) in [(version, seed.unwrap()), (Version::ZERO, 1000)] {
+        rig.tiers.read_kept(shard, addr, wanted, 0);
+        let offered = next_read(&mut rig.tiers).kept().map(|it| it.bytes);
+        assert!(offered == Some(bytes(seed).to_vec()), "{wanted:?} is not offered");
+    }
 }
 
 #[test]

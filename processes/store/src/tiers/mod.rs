@@ -23,7 +23,7 @@ use std::sync::Arc;
 use onecopy_os::{durable, file_system};
 use onecopy_server_rules::disk::{Disk, Queueing, Ticket};
 use onecopy_wire::map::ClusterMap;
-use onecopy_wire::{BlockAddr, ShardId, Time};
+use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 
 use self::backing::Backing;
 pub use self::health::Health;
@@ -154,9 +154,19 @@ impl Tiers {
     }
 
     /// Starts to read whatever bytes a block has, even under a missing version or in dispute: those on flash,
-    /// or else the disk's. It changes nothing. See [`FinishedRead::kept`].
-    pub fn read_kept(&mut self, shard: ShardId, addr: BlockAddr, tag: u64) {
-        self.flash.read_for(Owner::Operator, shard, addr, tag);
+    /// or else the disk's. If `wanted` is kept only as a replaced version, it reads that instead. It
+    /// changes nothing. See [`FinishedRead::kept`].
+    pub fn read_kept(&mut self, shard: ShardId, addr: BlockAddr, wanted: Version, tag: u64) {
+        let place = self.flash.place(shard, addr);
+        let is_gone = place.version != wanted || place.is_missing();
+        let is_replaced = is_gone && self.replaced(shard, addr, wanted).is_some();
+        match &mut self.backing {
+            _ if !is_replaced => self.flash.read_for(Owner::Operator, shard, addr, tag),
+            Some(backing) if self.flash.replaced(shard, addr, wanted).is_none() => {
+                backing.disk.read_for(Owner::Operator, shard, addr, tag);
+            }
+            _ => self.flash.read_replaced_for(Owner::Operator, shard, (addr, wanted), tag),
+        }
     }
 
     /// See [`Store::next_read`].
