@@ -1,6 +1,7 @@
 //! A server is paused or cut off, and returns with its partner down and all the coordinators restarted.
 
 use std::fs;
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicIsize};
@@ -9,9 +10,9 @@ use std::time::Duration;
 use onecopy_client::{Client, Options};
 use onecopy_cluster::Address;
 use onecopy_inspect::status;
-use onecopy_launch::{Spec, Threads};
+use onecopy_launch::{Process, Spec, Threads, spawn_tied};
 
-use crate::common::{TestCluster, eventually, server};
+use crate::common::{BINARY, TestCluster, eventually, server};
 use crate::restored::Route;
 use crate::{BLOCKS, COORDINATORS, copy, expect, filled, kill_all, swap_disk, write};
 
@@ -185,4 +186,26 @@ fn a_restarted_server_waits_for_the_partner_that_it_had_proposed() {
     });
     cluster.onecopy("declare-lost 0 --yes").ok();
     expect(&cluster, "v", 2);
+}
+
+/// Otherwise a power cut would let it accept a backup in which that mirror can take over.
+#[test]
+#[ignore = "needs strace"]
+fn a_primary_syncs_its_bookmark_before_it_writes_without_its_mirror() {
+    let mut cluster = filled(TestCluster::start(2));
+    cluster.kill(server(0));
+    let data = cluster.data_dir(server(0)).canonicalize().unwrap();
+    let trace = cluster.dir().join("syncs");
+    let mut traced = Command::new("strace");
+    traced.args("-D -f --seccomp-bpf -e trace=fdatasync -o".split(' ')).arg(&trace);
+    traced.arg("-P").arg(data.join("map.seen"));
+    traced.args([BINARY, "server", "--id", "0", "--data"]).arg(&data);
+    traced.arg("--cluster").arg(cluster.file_path());
+    let _traced = Process(spawn_tied(traced).unwrap());
+    cluster.settle();
+    let syncs = || fs::read_to_string(&trace).unwrap().matches("fdatasync(").count();
+    let before = syncs();
+    cluster.kill(server(1));
+    write(&cluster, "v", 2);
+    assert!(syncs() > before);
 }

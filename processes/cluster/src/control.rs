@@ -129,8 +129,10 @@ impl Control {
     ) -> Result<LossReport, E> {
         let mut passes_any = false;
         let choose = || choose().inspect(|it| passes_any = !it.is_empty());
-        let report =
-            self.pass_on(|successions| Action::DeclareLost { server, successions }, choose)?;
+        // The call for the order's basis has confirmed it.
+        let epoch = || self.racers.roster.epoch().unwrap_or_default().id;
+        let action = |successions| Action::DeclareLost { server, epoch: epoch(), successions };
+        let report = self.pass_on(action, choose)?;
         if passes_any {
             thread::sleep(LEASE);
         }

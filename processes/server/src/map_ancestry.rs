@@ -14,7 +14,7 @@ use onecopy_os::clock;
 use onecopy_store::{Label, Store, Tiers};
 use onecopy_wire::history::{Epoch, HistoryId, MapMark};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
-use onecopy_wire::{Serial, Time};
+use onecopy_wire::{Serial, ServerId, Time};
 use parking_lot::Mutex;
 
 use crate::ServerError;
@@ -112,10 +112,9 @@ impl MapAncestry {
         Ok(())
     }
 
-    /// Says whether the server may act on `update`. A failover waits for no sync: the terms in the
-    /// store vouch for it.
-    pub fn advance(&self, mark: MapMark, update: &MapUpdate) -> bool {
-        let durably = needs_sync(update);
+    /// Says whether the server may act on `update`.
+    pub fn advance(&self, me: ServerId, mark: MapMark, update: &MapUpdate) -> bool {
+        let durably = needs_sync(me, &self.known.lock().0, update);
         self.write(mark, durably);
         self.remember(Some(mark), update, durably);
         self.failure.get().is_none()

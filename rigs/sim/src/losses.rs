@@ -24,7 +24,8 @@ impl Sim {
         let mut successions = self.successions(server, |id| id != server);
         successions.retain(|it| accept_loss || it.is_whole());
         self.give_up_writes(&successions, |id| id != server);
-        self.order(Action::DeclareLost { server, successions })
+        let epoch = self.world.coordinators.epoch().id;
+        self.order(Action::DeclareLost { server, epoch, successions })
     }
 
     pub(crate) fn accept_disk_loss(&mut self, at: usize) -> Verdict {

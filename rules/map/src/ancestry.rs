@@ -5,8 +5,11 @@
 //! log. These rules say what to show them, and what to check where there is no bookmark to show.
 
 use onecopy_protocol::guard::Guard;
+use onecopy_wire::ServerId;
 use onecopy_wire::history::{Epoch, HistoryId, MapMark};
-use onecopy_wire::map::{ClusterMap, MapUpdate};
+use onecopy_wire::map::{ClusterMap, MapUpdate, ShardEntry};
+
+use crate::last_known::LastKnown;
 
 /// What a starting server finds of its bookmark.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,8 +92,16 @@ impl Past {
     }
 }
 
-/// Whether a server must sync its bookmark before it acts on `update`. A failover waits for no
-/// sync: the terms in the store vouch for it.
-pub fn needs_sync(update: &MapUpdate) -> bool {
-    update.volumes.is_some() || update.servers.is_some() || !update.revoked.is_empty()
+/// Whether server `me` must sync its bookmark before it acts on `update`. The store vouches for a
+/// new term, but not for a mirror that was dropped within one.
+pub fn needs_sync(me: ServerId, known: &LastKnown, update: &MapUpdate) -> bool {
+    let drops_mirror = |new: &ShardEntry| {
+        let old = known.shards.get(&new.shard).filter(|old| old.term == new.term);
+        let mirror = old.and_then(|old| old.mirror);
+        new.has_in_sync(me) && mirror.is_some() && mirror != new.mirror
+    };
+    update.volumes.is_some()
+        || update.servers.is_some()
+        || !update.revoked.is_empty()
+        || update.shards.iter().any(drops_mirror)
 }

@@ -103,6 +103,7 @@ impl MapState {
                     [Some(primary), mirror].iter().flatten().any(|it| self.lost.contains(it));
                 if !is_lost && admits(entry, primary, mirror, position) {
                     entry.awaits_merge &= mirror.is_none();
+                    entry.begin_membership();
                     set_members(entry, primary, mirror, position, unix_seconds);
                     update.shards.push(*entry);
                 }
@@ -157,9 +158,9 @@ impl MapState {
                 update.volumes = Some(self.map.volumes.clone());
                 Outcome::Volume(volume)
             }
-            Action::DeclareLost { server, ref successions } => {
-                Outcome::Loss(self.declare_lost(server, successions, unix_seconds, &mut update)?)
-            }
+            Action::DeclareLost { server, epoch, ref successions } => Outcome::Loss(
+                self.declare_lost((server, epoch), successions, unix_seconds, &mut update)?,
+            ),
             Action::AcceptLoss { server, ref successions } => {
                 Outcome::Loss(self.accept_loss(server, successions, unix_seconds, &mut update)?)
             }

@@ -53,30 +53,22 @@ impl LossReport {
 impl MapState {
     pub(super) fn declare_lost(
         &mut self,
-        server: ServerId,
+        (server, epoch): (ServerId, u64),
         successions: &[Succession],
         unix_seconds: u64,
         update: &mut MapUpdate,
     ) -> Result<LossReport, Refusal> {
         let mirrored = LossReport::of(&self.map, server)?.survived;
-        let is_outside =
-            |it: &&ShardEntry| it.names(server) && it.primary.is_some() && !it.has_in_sync(server);
-        let outside = Vec::from_iter(self.map.shards.iter().filter(is_outside).map(|it| it.shard));
         let report = self.pass_on(server, successions, unix_seconds, update)?;
-        // A primary that has proposed it as the mirror waits for it until the next membership.
-        for shard in outside {
-            let entry = &mut self.map.shards[shard.0 as usize];
-            entry.begin_membership();
-            update.shards.push(*entry);
-        }
         for shard in mirrored {
             let entry = &mut self.map.shards[shard.0 as usize];
             let survivor = entry.in_sync().find(|it| it.server != server).expect("it is mirrored");
+            entry.revision += 1;
             set_members(entry, survivor, None, Version::ZERO, unix_seconds);
             update.shards.push(*entry);
         }
         self.mark_given_up_absent(successions, update);
-        self.note_lost(server, update);
+        self.note_lost(server, epoch, update);
         Ok(report)
     }
 
@@ -153,6 +145,7 @@ fn seat(entry: &mut ShardEntry, heir: ServerId) {
 fn open_term(entry: &mut ShardEntry, heir: ServerId, past: Version, unix_seconds: u64) {
     // The term must rise even if the same placeholder is already there.
     (entry.primary, entry.awaits_merge) = (None, false);
+    entry.begin_membership();
     set_members(entry, Member { server: heir, incarnation: NOBODY }, None, past, unix_seconds);
 }
 

@@ -42,7 +42,6 @@ pub(super) fn set_members(
             entry.newcomer = Some(std::mem::replace(&mut entry.home[0], arrived));
         }
     }
-    entry.begin_membership();
     entry.primary = Some(primary);
     entry.mirror = mirror;
     entry.unprotected_since = match mirror {

@@ -41,6 +41,8 @@ pub enum Action {
     DeclareLost {
         /// The server.
         server: ServerId,
+        /// The id of the coordinators' epoch, as the operator saw it.
+        epoch: u64,
         /// For shards that only it held. The rest of those go on waiting for it.
         successions: Vec<Succession>,
     },

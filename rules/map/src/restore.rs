@@ -176,6 +176,7 @@ pub fn rebuild(
     // Such a shard waits for every server that is not absent, and only surveyed disks can join.
     if map.shards.iter().any(|it| it.former.has_overflowed) {
         for (&id, info) in &mut map.servers.by_id {
+            info.lost_in = None;
             info.standing = Standing::absent_if(
                 surveys.iter().all(|it| it.server != id || it.shards.is_empty()),
             );

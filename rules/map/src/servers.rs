@@ -33,8 +33,7 @@ impl MapState {
         if let Some(new) = add {
             self.check_new(new, &servers)?;
             let NewServer { id, address, domain } = new.clone();
-            let standing = Standing::Expected;
-            servers.by_id.insert(id, ServerInfo { address, domain, standing, is_draining: false });
+            servers.by_id.insert(id, ServerInfo { address, domain, ..ServerInfo::default() });
         }
         let moving = self.replace_servers(servers, update)?;
         drain.iter().for_each(|&id| self.list_as_former(id, update));
@@ -110,6 +109,7 @@ impl MapState {
         let Some(info) = self.map.servers.by_id.get_mut(&server) else { return };
         let was = std::mem::replace(&mut info.standing, standing);
         if was != standing {
+            info.lost_in.take_if(|_| !standing.is_given_up());
             self.publish_servers(update);
             if was == Standing::Absent {
                 self.list_as_former(server, update);
@@ -118,10 +118,13 @@ impl MapState {
     }
 
     /// Tells its partners to wait for it no more.
-    pub(super) fn note_lost(&mut self, server: ServerId, update: &mut MapUpdate) {
+    pub(super) fn note_lost(&mut self, server: ServerId, epoch: u64, update: &mut MapUpdate) {
         let info = self.map.servers.by_id.get_mut(&server);
-        if let Some(info) = info.filter(|it| !it.standing.is_given_up()) {
-            info.standing = Standing::Lost;
+        if let Some(info) = info.filter(|it| it.lost_in != Some(epoch)) {
+            info.lost_in = Some(epoch);
+            if !info.is_absent() {
+                info.standing = Standing::Lost;
+            }
             self.publish_servers(update);
         }
     }

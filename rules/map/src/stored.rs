@@ -107,4 +107,5 @@ pub enum Standing {
     Lost,
     Suspect,
     Crowded,
+    LostIn { epoch: u64, is_absent: bool },
 }

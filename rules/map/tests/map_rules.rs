@@ -279,7 +279,8 @@ fn a_repeated_order_applies_once_even_when_its_receipt_is_gone() {
 fn a_lost_server_that_still_runs_may_be_in_sync_again() {
     let (mut state, a, b) = cluster();
     swap(&mut state, a, Some(b)).unwrap();
-    let report = lose(&mut state, Action::DeclareLost { server: a.server, successions: vec![] });
+    let report =
+        lose(&mut state, Action::DeclareLost { server: a.server, epoch: 0, successions: vec![] });
     assert_eq!(report, LossReport { survived: vec![SHARD], at_risk: vec![] });
     assert_eq!((entry(&state).primary, entry(&state).mirror), (Some(b), None));
     assert_eq!(swap(&mut state, b, Some(a)).unwrap().mirror, Some(a));
@@ -292,12 +293,18 @@ fn the_only_copy_is_given_up_only_when_an_operator_accepts_that() {
     swap(&mut state, a, None).unwrap();
     raise_floor(&mut state, 10);
     let (before, mut cautious) = (entry(&state), state.clone());
-    let report = lose(&mut cautious, Action::DeclareLost { server: a.server, successions: vec![] });
+    let report = lose(
+        &mut cautious,
+        Action::DeclareLost { server: a.server, epoch: 0, successions: vec![] },
+    );
     assert_eq!((report.at_risk, entry(&cautious)), (vec![SHARD], before));
 
     let (server, source) = (a.server, Source::Merge { without: vec![] });
-    let declare =
-        Action::DeclareLost { server, successions: Succession::all_without(state.map(), server) };
+    let declare = Action::DeclareLost {
+        server,
+        epoch: 0,
+        successions: Succession::all_without(state.map(), server),
+    };
     let accept = Action::AcceptLoss {
         server,
         successions: vec![Succession { shard: SHARD, heir: server, source }],

@@ -94,6 +94,8 @@ pub enum Guard {
     DroppedPartnerKnewEpoch,
     /// 14: a primary proposes a new mirror only once its own disk says so.
     NomineeIsDurable,
+    /// While a primary awaits a nominee, its mirror does not take over.
+    DoubtReachesMirror,
     /// 14: a server that hears nobody gives no silent partner up.
     DeafServerProposesNothing,
     /// 14: one whose nodes echo no block waits for its partner to go first.

@@ -12,8 +12,8 @@ use crate::{BlockAddr, Member, Serial, ServerId, ShardId, Term, Version, VolumeI
 /// A revision's upper half is its [`membership`], and its lower half counts the other changes.
 const MEMBERSHIP_SPAN: u64 = 1 << 32;
 
-/// How often a shard's members had been settled by that revision of its entry. Planning a move does
-/// not count, as it says nothing of who has led.
+/// How often a shard's members had been settled by that revision of its entry. Neither a planned
+/// move nor a lost server counts, as they say nothing of who else has led.
 pub fn membership(revision: u64) -> u64 {
     revision / MEMBERSHIP_SPAN
 }
@@ -288,6 +288,8 @@ pub struct ServerInfo {
     pub is_draining: bool,
     /// How far the cluster counts on it.
     pub standing: Standing,
+    /// The id of the epoch in which an operator declared it lost, until it returns.
+    pub lost_in: Option<u64>,
 }
 
 impl ServerInfo {
@@ -343,6 +345,11 @@ impl Servers {
     /// One that is not listed is expected.
     pub fn standing(&self, id: ServerId) -> Standing {
         self.by_id.get(&id).map(|info| info.standing).unwrap_or_default()
+    }
+
+    /// The id of the epoch in which it was declared lost.
+    pub fn lost_in(&self, id: ServerId) -> Option<u64> {
+        self.by_id.get(&id)?.lost_in
     }
 
     /// Whether an operator wants it empty.

@@ -93,6 +93,8 @@ pub struct Beat {
     pub answers: Time,
     /// That of the coordinators whose map it has accepted.
     pub epoch: Epoch,
+    /// The shards for which it awaits a nominee in that epoch.
+    pub in_doubt: Vec<ShardId>,
     /// How many database nodes it has heard lately.
     pub nodes_heard: u32,
     /// It has missed the receiver's last heartbeats.

@@ -58,7 +58,7 @@ fn volume() -> Volume {
 fn edits() -> Vec<MapEdit> {
     let server = |(id, standing)| {
         let (address, domain) = (format!("s:{id}"), Some("rack".into()));
-        (ServerId(id), ServerInfo { address, domain, is_draining: true, standing })
+        (ServerId(id), ServerInfo { address, domain, is_draining: true, standing, lost_in: None })
     };
     let servers = (1..).zip([Standing::Expected, Standing::Absent, Standing::Lost]).map(server);
     let (changed, removed) = (vec![volume()], vec![VolumeId(30)]);

@@ -84,7 +84,7 @@ async fn write_off(primary: Member) {
     let (Answer::Map(map), _) = operators::call(Call::Map).await else { panic!() };
     let successions = Succession::all_without(&map, primary.server);
     let (id, action) =
-        (host::random(), Action::DeclareLost { server: primary.server, successions });
+        (host::random(), Action::DeclareLost { server: primary.server, epoch: 0, successions });
     let (Answer::Basis(basis), _) = operators::call(Call::Basis(action.clone())).await else {
         panic!()
     };

@@ -58,6 +58,7 @@ pub fn follow_map(
         (mpsc::sync_channel(MAX_UPDATES), mpsc::sync_channel(1));
     let unmarked = Arc::new(Mutex::new(None::<(MapMark, MapUpdate)>));
     let (waiting, own) = (Arc::clone(&unmarked), credential.clone());
+    let me = own_run.member().server;
     let marked = Arc::new(Marked::default());
     let shortcut = (Arc::clone(&marked), sender.clone(), waker.clone());
     thread::Builder::new().name("map-feed".into()).spawn(move || {
@@ -66,7 +67,7 @@ pub fn follow_map(
             && let Some(map_ancestry) = map_ancestry.upgrade()
         {
             let next = waiting.lock().take();
-            let next = next.filter(|(mark, update)| map_ancestry.advance(*mark, update));
+            let next = next.filter(|(mark, update)| map_ancestry.advance(me, *mark, update));
             if let Some(revoked) = own.revoked_beyond(kept) {
                 kept = revoked.len();
                 map_ancestry.keep_revoked(revoked);

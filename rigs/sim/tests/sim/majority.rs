@@ -439,32 +439,72 @@ fn expect_a_wait_that_ends(mut sim: Sim, nominee: Host, faults: &[Fault], end: F
     sim.finish()
 }
 
-// A known issue: the entry does not say which of its servers was declared lost.
 #[test]
-#[should_panic(expected = "promise: Fresh")]
-fn a_nominee_is_still_awaited_after_another_server_is_declared_lost() {
-    let waiting = || -> Verdict<Sim> {
-        let mut sim = unaware_of_its_mirror(config_with_spare())?;
-        expect_it_to_wait_despite(&mut sim, S1, S0, &[Drain(1)]).map(|()| sim)
-    };
-    let Ok(mut sim) = waiting() else { panic!("the set-up failed") };
-    sim.inject(&[PowerCut(S2), DeclareLost(2)]).unwrap();
-    sim.run_for(ms(5000)).unwrap();
-    sim.perform(0, BLOCK, Op::Scan).unwrap();
+fn a_nominee_is_still_awaited_after_another_server_is_declared_lost() -> Verdict {
+    let mut sim = unaware_of_its_mirror(config_with_spare())?;
+    expect_it_to_wait_despite(&mut sim, S1, S0, &[Drain(1)])?;
+    sim.inject(&[PowerCut(S2), DeclareLost(2)])?;
+    sim.run_for(ms(5000))?;
+    assert!(matches!(sim.perform(0, BLOCK, Op::Scan)?, Done::Failed(_)));
+    Ok(())
 }
 
-// A known issue: only the primary knows that it has proposed a newcomer.
 #[test]
-#[should_panic(expected = "promise: Fresh")]
+fn a_nominee_is_awaited_though_the_backup_calls_it_lost() -> Verdict {
+    let mut sim = alone()?;
+    sim.inject(&[DeclareLost(1)])?;
+    sim.run_for(ms(1000))?;
+    sim.inject(&[BackUpMap, Isolate(N0), Detour(S0, 100), Start(S1)])?;
+    sim.run_to(|sim| sim.is_proposing(0))?;
+    sim.inject(&[Isolate(S0), PowerCut(S0), Start(S0)])?;
+    expect_it_to_wait(&mut sim, S1, S0)
+}
+
+/// Server 2 replaces server 1, unknown to that and to server 0, which has lost its power.
+fn replaced_unawares() -> Verdict<Sim> {
+    let mut sim = Sim::healthy(config_with_spare())?;
+    sim.excuse(&OUTAGE);
+    sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.inject(&[Isolate(N0), Detour(S0, 50), Drain(1), BackUpMap])?;
+    sim.run_to(|sim| sim.is_proposing(0))?;
+    sim.inject(&[Isolate(S0), Isolate(S1), PowerCut(S0)]).map(|()| sim)
+}
+
+#[test]
 fn a_mirror_that_was_replaced_unawares_serves_nothing_under_a_backup() {
-    let replaced = || -> Verdict<Sim> {
-        let mut sim = Sim::healthy(config_with_spare())?;
+    needs(Guard::DoubtReachesMirror, Fresh, || {
+        expect_it_to_wait_despite(&mut replaced_unawares()?, S2, S1, &[Rejoin(S0), Start(S0)])
+    });
+}
+
+#[test]
+fn nor_does_its_primary_once_that_mirror_is_declared_lost() -> Verdict {
+    expect_it_to_wait_despite(&mut replaced_unawares()?, S2, S0, &[DeclareLost(1), Start(S0)])
+}
+
+#[test]
+fn a_nominee_that_later_moves_push_out_of_the_entry_is_still_awaited() -> Verdict {
+    for restart in [&[][..], &[PowerCut(S0), Start(S0)]] {
+        let servers = 10;
+        let mut sim = Sim::healthy(Config { servers, ..config_with_spare() })?;
         sim.excuse(&OUTAGE);
         sim.write(0, BLOCK, Placement::Uncached)?;
-        sim.inject(&[Isolate(N0), Detour(S0, 50), Drain(1), BackUpMap])?;
+        sim.inject(&Vec::from_iter((2..servers).map(|id| PowerCut(Host::Server(id)))))?;
+        let newcomer = |sim: &Sim| sim.map().shards[0].newcomer.unwrap().0 as usize;
+        sim.inject(&[Drain(1)])?;
+        for _ in 0..3 {
+            sim.inject(&[Drain(newcomer(&sim))])?;
+        }
+        let nominee = newcomer(&sim);
+        sim.inject(&[Isolate(N0), Detour(S0, 50), BackUpMap, Start(Host::Server(nominee))])?;
         sim.run_to(|sim| sim.is_proposing(0))?;
-        sim.inject(&[Isolate(S0), Isolate(S1), PowerCut(S0)]).map(|()| sim)
-    };
-    let Ok(mut sim) = replaced() else { panic!("the set-up failed") };
-    expect_it_to_wait_despite(&mut sim, S2, S1, &[Rejoin(S0), Start(S0)]).unwrap();
+        sim.inject(&[&[Isolate(S0), PowerCut(S1)], restart].concat())?;
+        let orders = [DeclareLost(1), Drain(nominee)];
+        expect_it_to_wait_despite(&mut sim, Host::Server(nominee), S0, &orders)?;
+        sim.inject(&[Drain(newcomer(&sim))])?;
+        assert!(!sim.map().shards[0].names(ServerId(nominee as u32)));
+        sim.run_for(ms(5000))?;
+        assert!(matches!(sim.perform(0, BLOCK, Op::Scan)?, Done::Failed(_)));
+    }
+    Ok(())
 }

@@ -176,46 +176,30 @@ impl From<Servers> for map::Servers {
 
 impl From<&map::ServerInfo> for ServerInfo {
     fn from(it: &map::ServerInfo) -> Self {
-        Self {
-            address: it.address.clone(),
-            domain: it.domain.clone(),
-            is_draining: it.is_draining,
-            standing: (&it.standing).into(),
-        }
+        let standing = match (it.lost_in, it.standing) {
+            (Some(epoch), _) => Standing::LostIn { epoch, is_absent: it.is_absent() },
+            (None, map::Standing::Expected) => Standing::Expected,
+            (None, map::Standing::Absent) => Standing::Absent,
+            (None, map::Standing::Lost) => Standing::Lost,
+            (None, map::Standing::Suspect) => Standing::Suspect,
+            (None, map::Standing::Crowded) => Standing::Crowded,
+        };
+        let (address, domain) = (it.address.clone(), it.domain.clone());
+        Self { address, domain, is_draining: it.is_draining, standing }
     }
 }
 
 impl From<ServerInfo> for map::ServerInfo {
-    fn from(it: ServerInfo) -> Self {
-        Self {
-            address: it.address,
-            domain: it.domain,
-            is_draining: it.is_draining,
-            standing: it.standing.into(),
-        }
-    }
-}
-
-impl From<&map::Standing> for Standing {
-    fn from(it: &map::Standing) -> Self {
-        match it {
-            map::Standing::Expected => Self::Expected,
-            map::Standing::Absent => Self::Absent,
-            map::Standing::Lost => Self::Lost,
-            map::Standing::Suspect => Self::Suspect,
-            map::Standing::Crowded => Self::Crowded,
-        }
-    }
-}
-
-impl From<Standing> for map::Standing {
-    fn from(it: Standing) -> Self {
-        match it {
-            Standing::Expected => Self::Expected,
-            Standing::Absent => Self::Absent,
-            Standing::Lost => Self::Lost,
-            Standing::Suspect => Self::Suspect,
-            Standing::Crowded => Self::Crowded,
-        }
+    fn from(ServerInfo { address, domain, is_draining, standing }: ServerInfo) -> Self {
+        let (lost_in, standing) = match standing {
+            Standing::LostIn { epoch, is_absent: true } => (Some(epoch), map::Standing::Absent),
+            Standing::LostIn { epoch, is_absent: false } => (Some(epoch), map::Standing::Lost),
+            Standing::Expected => (None, map::Standing::Expected),
+            Standing::Absent => (None, map::Standing::Absent),
+            Standing::Lost => (None, map::Standing::Lost),
+            Standing::Suspect => (None, map::Standing::Suspect),
+            Standing::Crowded => (None, map::Standing::Crowded),
+        };
+        Self { address, domain, is_draining, standing, lost_in }
     }
 }

@@ -1,5 +1,7 @@
 //! The state that all of a lane's shards share.
 
+use std::collections::BTreeSet;
+
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::known_map::{has_victim_cache, merge_volumes};
 use onecopy_protocol::settings::ServerSettings;
@@ -47,6 +49,8 @@ pub(crate) struct Host {
     pub lease_asked: Time,
     /// The coordinators', at the last tick. No leader of another gets this lane's proposals.
     pub epoch: Epoch,
+    /// The servers for which the log has said in that epoch that shards wait.
+    pub awaited: BTreeSet<ServerId>,
     pub shard_count: usize,
     pub volumes: Volumes,
     pub presence: Presence,
@@ -93,6 +97,7 @@ impl Host {
             clock_jumped: Time::ZERO,
             lease_asked: Time::ZERO,
             epoch: Epoch::default(),
+            awaited: BTreeSet::new(),
             shard_count: map.shards.len(),
             volumes: map.volumes.clone(),
             presence: Presence::new(&map.servers),

@@ -47,8 +47,11 @@ impl Shards {
     pub fn links_with(&self, cx: &Cx<'_>, other: ServerId) -> impl Iterator<Item = ServerLane> {
         let host = &*cx.host;
         let entries = self.by_id.values().map(|shard| &shard.entry).chain(&self.entries);
+        // Moves can push a nominee out of the entry.
+        let has_proposed = move |it: &&Shard| it.primary().is_some_and(|it| it.has_proposed(other));
         entries
             .filter(move |entry| host.linked_for(entry).any(|id| id == other))
+            .chain(self.by_id.values().filter(has_proposed).map(|shard| &shard.entry))
             .filter(|entry| host.has_shard(entry.shard))
             .map(move |entry| host.partners.lanes.locate(other, entry.shard))
     }

@@ -2,14 +2,15 @@
 //!
 //! The partner may have dropped it and written on. The coordinators would know, unless they have all
 //! been put back since, which begins an epoch. A partner that has seen more refuses their map, so its
-//! heartbeat in that epoch shows that it has not.
+//! heartbeat in that epoch vouches for the map. A primary vouches only once its nominees have.
 
 use onecopy_protocol::guard::Guard;
-use onecopy_wire::ServerId;
 use onecopy_wire::map::{Change, membership};
 use onecopy_wire::nominees::Nominees;
+use onecopy_wire::{ServerId, ShardId};
 
-use crate::lane::host::Cx;
+use crate::lane::host::{Cx, Host};
+use crate::replication::partner::Partner;
 use crate::shard::Shard;
 
 impl Cx<'_> {
@@ -17,21 +18,36 @@ impl Cx<'_> {
     pub fn follow_epoch(&mut self) {
         let epoch = self.net.epoch();
         if std::mem::replace(&mut self.host.epoch, epoch) != epoch {
+            self.host.awaited.clear();
             self.host.beat_all_now();
         }
     }
 }
 
+impl Host {
+    fn is_vouched_by(&self, shard: ShardId, server: ServerId) -> bool {
+        self.heard_in_epoch(shard, server).is_some_and(|it| !it.in_doubt.contains(&shard))
+    }
+
+    fn heard_in_epoch(&self, shard: ShardId, server: ServerId) -> Option<&Partner> {
+        let link = self.partners.links.get(&self.partners.lanes.locate(server, shard));
+        link.filter(|it| it.epoch == Some(self.epoch))
+    }
+}
+
 impl Shard {
-    /// Whether `change` must wait, as it drops a server that has not been heard in this epoch.
+    /// Whether `change` must wait, as it drops a server that has not vouched for this epoch's map.
     pub(crate) fn awaits_partner(&self, cx: &mut Cx<'_>, change: Change) -> bool {
-        let (shard, epoch) = (self.entry.shard, Some(cx.host.epoch));
-        let is_unheard = |&id: &ServerId| cx.host.partners.of(shard, id).epoch != epoch;
-        let unheard = self.may_have_led(cx).filter(|&id| change.leaves_out(id)).find(is_unheard);
-        let Some(id) = unheard.filter(|_| Guard::DroppedPartnerKnewEpoch.holds()) else {
+        let members = self.entry.in_sync().map(|it| it.server);
+        let mut dropped =
+            members.chain(self.nominees_in_doubt(cx)).filter(|&id| change.leaves_out(id));
+        let awaited = dropped.find(|&id| !cx.host.is_vouched_by(self.entry.shard, id));
+        drop(dropped);
+        let Some(id) = awaited.filter(|_| Guard::DroppedPartnerKnewEpoch.holds()) else {
             return false;
         };
-        if std::mem::replace(&mut cx.host.partners.of_mut(shard, id).awaited_in, epoch) != epoch {
+        // One that only awaits its nominee says so itself.
+        if cx.host.heard_in_epoch(self.entry.shard, id).is_none() && cx.host.awaited.insert(id) {
             tracing::warn!(
                 "server {id} has not answered since the coordinators all restarted or changed, and \
                  they may be from a backup; its shards wait for it, or for `onecopy declare-lost {id}`"
@@ -40,11 +56,21 @@ impl Shard {
         true
     }
 
-    /// The members, and those that this server proposed as such to coordinators of another epoch.
-    fn may_have_led(&self, cx: &Cx<'_>) -> impl Iterator<Item = ServerId> {
-        let in_doubt = self.nominees(cx).filter(|it| it.epoch != cx.host.epoch.id);
-        let proposed = in_doubt.into_iter().flat_map(|it| it.servers.iter().copied());
-        self.entry.in_sync().map(|it| it.server).chain(proposed.filter(|&id| self.entry.names(id)))
+    /// A nominee that may have led, and has not vouched for the map.
+    pub(crate) fn awaited_nominee(&self, cx: &Cx<'_>) -> Option<ServerId> {
+        let awaited =
+            self.nominees_in_doubt(cx).find(|&id| !cx.host.is_vouched_by(self.entry.shard, id));
+        awaited.filter(|_| Guard::DoubtReachesMirror.holds())
+    }
+
+    /// Those that this member proposed to coordinators of another epoch. A backup may call one lost
+    /// that has since returned, so only an order of this epoch excuses it.
+    fn nominees_in_doubt(&self, cx: &Cx<'_>) -> impl Iterator<Item = ServerId> {
+        let Host { me, epoch, presence, .. } = &*cx.host;
+        let own = self.nominees(cx).filter(|_| self.entry.has_in_sync(me.server));
+        let earlier = own.filter(|it| it.epoch != epoch.id);
+        let servers = earlier.into_iter().flat_map(|it| it.servers.iter().copied());
+        servers.filter(|&id| presence.servers.lost_in(id) != Some(epoch.id))
     }
 
     /// Whether `change` must wait, as it names a new mirror that a restart would not yet remember.

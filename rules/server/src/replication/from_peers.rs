@@ -54,6 +54,7 @@ impl Shards {
             && !self.by_id.values().any(|shard| shard.is_catching_up(cx))
             && !cx.host.siblings.fresh().any(|report| report.is_catching_up);
         let shared = self.by_id.values().filter(|shard| shard.travels_to(cx, peer));
+        let in_doubt = shared.clone().filter(|it| it.awaited_nominee(cx).is_some());
         let shards = shared.map(|it| ShardBeat {
             entry: it.entry,
             reported_role: it.reported_role(cx),
@@ -65,6 +66,7 @@ impl Shards {
             sent: cx.now,
             answers: partner.last_beat,
             epoch: cx.host.epoch,
+            in_doubt: in_doubt.map(|it| it.entry.shard).collect(),
             nodes_heard: cx.host.nodes_heard(),
             misses_you: partner.is_missed(&cx.host.stalls),
             misses_several: cx.host.has_several_bad_links(),

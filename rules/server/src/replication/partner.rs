@@ -7,7 +7,7 @@ use std::time::Duration;
 use onecopy_protocol::timing::{LEASE, REDIAL, SUSPECT, Stalls, after_drift};
 use onecopy_wire::history::Epoch;
 use onecopy_wire::peer::{Beat, DiskSpeed, ReadTimes, ReportedRole, WriteTimes};
-use onecopy_wire::{Member, NodeId, ServerId, Time};
+use onecopy_wire::{Member, NodeId, ServerId, ShardId, Time};
 use rustc_hash::FxHashMap;
 
 use crate::lane::siblings::LinkHearing;
@@ -43,8 +43,8 @@ pub(crate) struct Partner {
     pub answered: Time,
     /// That of its last heartbeat, on any link.
     pub epoch: Option<Epoch>,
-    /// The last epoch in which the log has said that shards wait for it.
-    pub awaited_in: Option<Epoch>,
+    /// The shards for which it then awaited a nominee.
+    pub in_doubt: Vec<ShardId>,
     pub is_slow: bool,
     slow_until: Time,
     /// Until when it gets no resync.
@@ -120,7 +120,7 @@ impl Partner {
         self.may_hide_damage = beat.may_hide_damage;
         (self.fails_reads, self.passes_on_complaint) = (beat.fails_reads, beat.node_misses_you);
         (self.last_beat, self.answered) = (beat.sent, self.answered.max(beat.answers));
-        self.epoch = Some(beat.epoch);
+        (self.epoch, self.in_doubt) = (Some(beat.epoch), std::mem::take(&mut beat.in_doubt));
         self.leaving_since = beat.is_leaving.then(|| self.leaving_since.unwrap_or(now));
         if let Some(roster) = beat.roster.take() {
             self.roster = roster.into();

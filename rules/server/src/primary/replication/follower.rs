@@ -74,6 +74,12 @@ impl Primary {
         self.followers.iter().any(|follower| follower.member == member)
     }
 
+    pub fn has_proposed(&self, server: ServerId) -> bool {
+        let mut proposed =
+            self.followers.iter().filter(|it| matches!(it.sync_state, SyncState::Proposed));
+        proposed.any(|it| it.member.server == server)
+    }
+
     pub(in crate::primary) fn follower(&mut self, server: ServerId) -> Option<&mut Follower> {
         self.followers.iter_mut().find(|follower| follower.member.server == server)
     }
@@ -102,8 +108,7 @@ impl Primary {
         self.check.on_entry(entry);
         self.check_after = Version(self.log.next_version().0 - 1);
         self.followers.retain_mut(|follower| {
-            let is_proposed = matches!(follower.sync_state, SyncState::Proposed)
-                && entry.names(follower.member.server);
+            let is_proposed = matches!(follower.sync_state, SyncState::Proposed);
             if is_proposed && entry.membership() == old.membership() {
                 // This may be a backup that has forgotten admitting it, so only a proposal drops it.
                 follower.has_diverged = true;
