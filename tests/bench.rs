@@ -16,8 +16,8 @@ use onecopy_launch::{Port, Spec};
 use rustix::process::Signal;
 use serde_json::Value;
 
-const CLASSES: [&str; 7] =
-    ["local_hit", "ram_hit", "peer", "flash", "read_ahead", "all_misses", "write"];
+const CLASSES: [&str; 8] =
+    ["local_hit", "queued_hit", "ram_hit", "peer", "flash", "read_ahead", "all_misses", "write"];
 
 /// Storage RAM of 384 blocks, so that the default volume fills at once.
 fn small_cluster() -> TestCluster {
@@ -72,11 +72,11 @@ fn larkspur_accounts_for_every_access_and_cleans_up() {
         let of = |field| number(&report, &format!("/latency_us/{class}/{field}"));
         assert!(["p50", "p99", "p999", "max"].map(of).is_sorted() && of("mean") <= of("max"));
     }
-    let [local, ram, peer, flash, ahead, misses, writes] =
+    let [local, queued, ram, peer, flash, ahead, misses, writes] =
         CLASSES.map(|class| count(&report, class));
-    assert!([local, ram, flash, writes].iter().all(|&count| count > 0), "{report:#}");
+    assert!([local, queued, ram, flash, writes].iter().all(|&count| count > 0), "{report:#}");
     assert_eq!(misses, ram + peer + flash + ahead);
-    assert_eq!(report["accesses"], local + misses + writes);
+    assert_eq!(report["accesses"], local + queued + misses + writes);
     assert_eq!(total(&report, "/writes_per_s"), writes);
     assert!(number(&report, "/evictions_per_s") > 0.0);
     assert!(number(&report, "/server_cpu_seconds").min(number(&report, "/node_cpu_seconds")) > 0.0);
@@ -84,10 +84,23 @@ fn larkspur_accounts_for_every_access_and_cleans_up() {
         let work = number(&report, &format!("/{side}_work_us_per_read"));
         assert!(work > 0.0, "{report:#}");
     }
+    assert!(
+        report["background_us_per_read"].is_f64() && report["coordinator_us_per_read"].is_f64()
+    );
     assert_eq!([&report["wrong_answers"], &report["errors"]], [0, 0]);
     assert_eq!(report["audit"]["database_nodes"], 3);
     assert!(number(&report, "/audit/copies") > number(&report, "/audit/ram_copies"));
     assert!(volume_names(&cluster).is_empty());
+}
+
+#[test]
+fn a_nodes_lanes_share_its_load_and_its_cache() {
+    let flags = "bench --workload larkspur --nodes 2 --lanes 3 --access-rate 3000 --duration 1s";
+    let report = small_cluster().onecopy(flags).json();
+    assert!((1.0..3600.0).contains(&number(&report, "/accesses")), "{report:#}");
+    assert_eq!(total(&report, "/writes_per_s"), count(&report, "write"));
+    assert_eq!([&report["wrong_answers"], &report["errors"]], [0, 0]);
+    assert_eq!(report["audit"]["database_nodes"], 2);
 }
 
 #[test]

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use onecopy_cluster::ClusterFile;
 use onecopy_inspect::ServerReport;
+use onecopy_launch::{Usage, UsageMeter};
 use onecopy_wire::ServerId;
 use onecopy_wire::inspect::Counters;
 
@@ -19,12 +20,22 @@ pub(crate) struct Meter<'a> {
     cluster: &'a ClusterFile,
     /// The first and the last reading of each process.
     readings: HashMap<(ServerId, u32), [ServerReport; 2]>,
+    /// With its first and last reading, if the cluster is on this machine.
+    local: Option<(UsageMeter, [Usage; 2])>,
 }
 
 impl<'a> Meter<'a> {
     /// Reads on a thread of its own, as a silent server makes a reading slow.
-    pub fn during<R>(cluster: &'a ClusterFile, work: impl FnOnce() -> R) -> (Self, R) {
-        let mut meter = Self { cluster, readings: HashMap::new() };
+    pub fn during<R>(
+        cluster: &'a ClusterFile,
+        local: Option<UsageMeter>,
+        work: impl FnOnce() -> R,
+    ) -> (Self, R) {
+        let local = local.map(|mut meter| {
+            let first = meter.read();
+            (meter, [first; 2])
+        });
+        let mut meter = Self { cluster, readings: HashMap::new(), local };
         meter.read();
         let result = thread::scope(|scope| {
             let ((_working, done), meter) = (channel::<()>(), &mut meter);
@@ -40,6 +51,9 @@ impl<'a> Meter<'a> {
     }
 
     fn read(&mut self) {
+        if let Some((meter, [_, last])) = &mut self.local {
+            *last = meter.read();
+        }
         for server in onecopy_inspect::status(self.cluster).servers {
             let Some(pid) = server.pid else { continue };
             let first = || [server.clone(), server.clone()];
@@ -58,6 +72,11 @@ impl<'a> Meter<'a> {
     /// By how much a time has risen, over all servers.
     pub fn seconds(&self, time: impl Fn(&ServerReport) -> f64) -> f64 {
         self.readings.values().map(|[first, last]| time(last) - time(first)).sum()
+    }
+
+    /// What the kernel counted, if the cluster is on this machine.
+    pub fn usage(&self) -> Option<Usage> {
+        self.local.as_ref().map(|&(_, [first, last])| last - first)
     }
 
     /// The kinds of device that the servers' data is on.

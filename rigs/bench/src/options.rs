@@ -29,6 +29,10 @@ pub struct Options {
     /// How many database nodes to start [default: one for every three servers, or as in the trace]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=i64::from(MAX_NODES)))]
     pub nodes: Option<u32>,
+    /// Give each node this many lanes, and a thread for each [default: one thread]
+    #[arg(long, value_name = "N", conflicts_with = "trace")]
+    #[arg(value_parser = value_parser!(u32).range(1..=32))]
+    pub lanes: Option<u32>,
     /// Each node's buffer cache [default: such that together they hold 2.56% of the data]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub cache: Option<u64>,
@@ -78,7 +82,7 @@ pub struct Options {
     /// Be one node of the run that listens there, which sets everything else
     #[arg(long, value_name = "HOST:PORT")]
     #[arg(conflicts_with_all = ["size", "nodes", "cache", "pace", "warmup", "duration", "seed"])]
-    #[arg(conflicts_with_all = ["no_victim_cache", "no_audit", "apart_from", "listen", "pages"])]
+    #[arg(conflicts_with_all = ["no_victim_cache", "no_audit", "apart_from", "listen", "pages", "lanes"])]
     pub join: Option<String>,
 }
 

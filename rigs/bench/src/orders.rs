@@ -35,12 +35,25 @@ pub(crate) struct Setup {
     pub volume: VolumeId,
     pub shape: Shape,
     pub cache_blocks: u64,
-    /// A core for this node alone, on the machine of the run.
-    pub core: Option<usize>,
+    /// Its lanes, each with a thread. `None` is the library's default, with one thread.
+    pub lanes: Option<u32>,
+    /// A core for each of those threads alone, on the machine of the run.
+    pub cores: Option<Vec<usize>>,
     pub script: Script,
     pub pages: Pages,
     /// For each shard, whether its RAM hits are also tallied as others'. Empty if none are.
     pub other_shards: Vec<bool>,
+}
+
+impl Setup {
+    pub fn threads(&self) -> u32 {
+        self.lanes.unwrap_or(1)
+    }
+
+    /// The threads of all nodes.
+    pub fn drivers(&self) -> u32 {
+        self.shape.nodes * self.threads()
+    }
 }
 
 /// One node's part of the load.
@@ -88,6 +101,18 @@ pub(crate) struct Phase {
 impl Phase {
     pub fn timed(pace: Pace, duration: Duration) -> Self {
         Self { pace, accesses: u64::MAX, duration }
+    }
+
+    /// The part of it that one of a node's threads takes.
+    pub fn part(self, thread: u32, threads: u32) -> Self {
+        let (thread, count) = (u64::from(thread), u64::from(threads));
+        let part = |whole: u64| whole / count + u64::from(thread < whole % count);
+        let pace = match self.pace {
+            Pace::Depth(depth) => Pace::Depth(part(depth.into()) as u32),
+            Pace::StorageReads(rate) => Pace::StorageReads(rate / f64::from(threads)),
+            Pace::Accesses(rate) => Pace::Accesses(rate / f64::from(threads)),
+        };
+        Self { pace, accesses: part(self.accesses), ..self }
     }
 }
 

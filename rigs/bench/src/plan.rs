@@ -45,6 +45,8 @@ pub(crate) struct Plan {
     pub cluster: Capacity,
     pub seed: u64,
     pub nodes: u32,
+    /// The threads that make each node's accesses.
+    pub threads: u32,
     pub volume_blocks: u64,
     /// How many of the volume's blocks are filled and used.
     pub pages: u32,
@@ -62,6 +64,7 @@ impl Plan {
             Load::Generated(_) => options.nodes.unwrap_or(usual_nodes),
             Load::Replay(trace) => trace.replaying_nodes(options.nodes)?,
         };
+        let threads = options.lanes.unwrap_or(1);
         let asked_blocks = options.size.map(|bytes| bytes / BLOCK_BYTES);
         let (volume_blocks, pages) = match &load {
             Load::Generated(workload) => generated_size(asked_blocks, *workload, nodes, cluster)?,
@@ -79,6 +82,12 @@ impl Plan {
                 let pace = pace(options, nodes, DEFAULT_DEPTH);
                 let duration = options.duration.unwrap_or(DEFAULT_DURATION);
                 ensure!(!duration.is_zero(), "--duration 0 measures nothing; try 10s");
+                if let Pace::Depth(depth) = pace {
+                    ensure!(
+                        depth >= threads,
+                        "{threads} --lanes need a --depth of {threads} or more"
+                    );
+                }
                 (warmups(options, workload, pace, pages / nodes), Phase::timed(pace, duration))
             }
             Load::Replay(_) => {
@@ -93,6 +102,7 @@ impl Plan {
             cluster,
             seed,
             nodes,
+            threads,
             volume_blocks,
             pages,
             cache_blocks,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use onecopy_cluster::{ClusterFile, Control};
 use onecopy_inspect::{Status, Verdict};
-use onecopy_launch::{Stop, cores};
+use onecopy_launch::{Stop, UsageMeter, cores};
 use onecopy_wire::ServerId;
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::map::Volume;
@@ -39,8 +39,8 @@ pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
     let status = onecopy_inspect::status(&cluster);
     let plan = Plan::new(options, load, capacity(&status)?)?;
     // A few nodes find cores by themselves, and wake a sleeping server faster from beside it.
-    let suits =
-        |cores: &Vec<_>| (cores.len() / 2 + 1..=cores.len()).contains(&(plan.nodes as usize));
+    let drivers = plan.nodes * plan.threads;
+    let suits = |cores: &Vec<_>| (cores.len() / 2 + 1..=cores.len()).contains(&(drivers as usize));
     let cores = free_cores(&status).filter(suits);
     let settings = Settings::of(&plan, &cluster, options);
     note(&settings.to_string());
@@ -54,7 +54,7 @@ pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
         Some(server) => shards_not_led_by(ServerId(server), &volume.control.map()?)?,
         None => Vec::new(),
     };
-    let shared = SharedFile::new(plan.nodes, plan.pages).context("cannot make the ledger")?;
+    let shared = SharedFile::new(drivers, plan.pages).context("cannot make the ledger")?;
     let mut crew = match options.listen {
         None => {
             Crew::start(plan.nodes, &Home { cluster: cluster.to_toml(), shared: shared.path() })?
@@ -68,7 +68,11 @@ pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
         volume: volume.record.id,
         shape: plan.shape(node),
         cache_blocks: plan.cache_blocks,
-        core: cores.as_ref().map(|cores| cores[node as usize]),
+        lanes: options.lanes,
+        cores: cores
+            .as_ref()
+            .and_then(|all| all.chunks(plan.threads as usize).nth(node as usize))
+            .map(Vec::from),
         script: plan.script(node),
         pages: pages.clone(),
         other_shards: other_shards.clone(),
@@ -76,7 +80,8 @@ pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
     let mut run = Run { plan: &plan, crew, stop, faults: Faults::default() };
 
     run.prepare()?;
-    let (meter, tally) = Meter::during(&cluster, || run.phase("measuring", plan.measured));
+    let (meter, tally) =
+        Meter::during(&cluster, usage_meter(&status), || run.phase("measuring", plan.measured));
     let tally = tally?;
     let map = (!options.no_audit).then(|| Control::new(&cluster).map()).transpose()?;
     let audit = map.map(|map| onecopy_inspect::audit(&cluster.as_of(&map)));
@@ -113,11 +118,21 @@ fn shards_not_led_by(server: ServerId, map: &ClusterMap) -> Result<Vec<bool>> {
     Ok(others)
 }
 
-/// The cores that the servers keep off, if all of them are on this machine and can be seen.
-fn free_cores(status: &Status) -> Option<Vec<usize>> {
+/// The servers' processes, if all of them are on this machine.
+fn local_servers(status: &Status) -> Option<Vec<u32>> {
     let servers = status.servers.iter();
     let all_are_local = servers.clone().all(|it| it.address.listen_on().ip().is_loopback());
-    all_are_local.then(|| cores::left_by(servers.filter_map(|it| it.pid)).ok())?
+    all_are_local.then(|| servers.filter_map(|it| it.pid).collect())
+}
+
+/// The cores that the servers keep off, if they can be seen.
+fn free_cores(status: &Status) -> Option<Vec<usize>> {
+    cores::left_by(local_servers(status)?).ok()
+}
+
+fn usage_meter(status: &Status) -> Option<UsageMeter> {
+    let coordinators = Vec::from_iter(status.coordinators.iter().filter_map(|it| it.pid));
+    Some(UsageMeter::new(&local_servers(status)?, &coordinators))
 }
 
 struct Run<'a> {

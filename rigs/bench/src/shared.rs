@@ -1,6 +1,6 @@
 //! Memory that the node processes of one host share. The only `unsafe` of this crate is here.
 //!
-//! It has a cache line for each node, then a ledger entry for each page. It has no name in any
+//! It has a cache line for each of the nodes' threads, then a ledger entry for each page. It has no name in any
 //! directory, so it goes when the last process does.
 
 use std::fs::File;

@@ -27,6 +27,7 @@ pub(crate) struct Tally {
     /// In turns that did work.
     pub work: Duration,
     pub local_hit: Waits,
+    pub queued_hit: Waits,
     pub ram_hit: Waits,
     pub peer: Waits,
     pub flash: Waits,
@@ -67,6 +68,7 @@ impl Tally {
         self.cpu += other.cpu;
         self.work += other.work;
         self.local_hit.add(&other.local_hit);
+        self.queued_hit.add(&other.queued_hit);
         self.ram_hit.add(&other.ram_hit);
         self.peer.add(&other.peer);
         self.flash.add(&other.flash);

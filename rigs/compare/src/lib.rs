@@ -57,6 +57,13 @@ impl Report {
         figure.with_context(|| format!("the report has no {pointer}"))
     }
 
+    /// The process ids in a status's list of `servers` or `coordinators`, with any leader's first.
+    pub fn pids(&self, list: &str) -> Vec<u32> {
+        let mut members = Vec::from_iter(self.0[list].as_array().into_iter().flatten());
+        members.sort_by_key(|it| it["leader"] != true);
+        members.iter().filter_map(|it| Some(it["pid"].as_u64()? as u32)).collect()
+    }
+
     /// Adds a figure that was measured beside the run.
     pub fn add(&mut self, name: &str, figure: f64) {
         self.0[name] = figure.into();

@@ -15,6 +15,7 @@ mod onecopy;
 mod peers;
 mod plots;
 mod programs;
+mod sampler;
 mod suite;
 
 use std::path::PathBuf;

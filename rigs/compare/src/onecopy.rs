@@ -3,16 +3,17 @@
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fmt, fs, process, thread};
 
 use anyhow::{Context, Result, ensure};
-use onecopy_compare::Report;
-use onecopy_launch::{Process, Stop, spawn_tied};
+use onecopy_compare::{CLUSTER_TIMEOUT, Report};
+use onecopy_launch::{Process, Stop, UsageMeter, spawn_tied};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::programs::{command, command_on, output};
+use crate::sampler::Sampler;
 
 const TMPFS: &str = "/dev/shm";
 
@@ -55,6 +56,11 @@ impl Build {
         let (path, flags) = text.split_once(' ').unwrap_or((text, ""));
         let build = Self { path: path.into(), up_flags: flags.into() };
         build.path.is_file().then_some(build).ok_or(format!("there is no file {path}"))
+    }
+
+    /// Another program of the same build.
+    pub fn beside(&self, name: &str) -> PathBuf {
+        self.path.with_file_name(name)
     }
 
     pub fn has_threads(&self) -> Result<bool> {
@@ -132,14 +138,52 @@ fn wait_until_ready(mut up: Command, log: &Path) -> Result<Process> {
     Ok(up)
 }
 
+/// A run of `onecopy bench` that is under way.
+pub struct Bench {
+    process: Child,
+    sampler: Sampler,
+}
+
+impl Bench {
+    pub fn is_running(&mut self) -> Result<bool> {
+        Ok(self.process.try_wait()?.is_none())
+    }
+
+    pub fn finish(self) -> Result<Report> {
+        let mut report = Report::of(self.process.wait_with_output()?)?;
+        self.sampler.add_to(&mut report)?;
+        Ok(report)
+    }
+}
+
 impl Cluster {
     pub fn bench(&self, flags: &str) -> Result<Report> {
-        Report::of(self.start_bench(&[], flags)?.wait_with_output()?)
+        self.start_bench(&[], flags)?.finish()
     }
 
     /// With its nodes on `cores`, or on any if there are none.
-    pub fn start_bench(&self, cores: &[usize], flags: &str) -> Result<Child> {
-        Ok(spawn_tied(self.command(cores, &format!("bench {flags}")))?)
+    pub fn start_bench(&self, cores: &[usize], flags: &str) -> Result<Bench> {
+        let status = self.status()?;
+        let meter = UsageMeter::new(&status.pids("servers"), &status.pids("coordinators"));
+        let process = spawn_tied(self.command(cores, &format!("bench {flags}")))?;
+        Ok(Bench { process, sampler: Sampler::start(meter) })
+    }
+
+    /// Has a server hand its shards over and stop.
+    pub fn stop_server(&self, id: usize) -> Result<()> {
+        kill_process(self.server(id)?, Signal::TERM)?;
+        let started = Instant::now();
+        loop {
+            let status = self.status()?;
+            let leads = (0..).map_while(|id| status.figure(&format!("/servers/{id}/leads")).ok());
+            if status.figure(&format!("/servers/{id}/pid")).is_err()
+                && leads.sum::<f64>() == status.figure("/shards/total")?
+            {
+                return Ok(());
+            }
+            ensure!(started.elapsed() < CLUSTER_TIMEOUT, "nobody took server {id}'s shards");
+            thread::sleep(Duration::from_millis(50));
+        }
     }
 
     pub fn status(&self) -> Result<Report> {

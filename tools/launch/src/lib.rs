@@ -12,6 +12,7 @@ mod ports;
 mod spawner;
 mod stop;
 mod suspects;
+mod usage;
 
 use std::io;
 use std::path::PathBuf;
@@ -29,6 +30,7 @@ pub use self::ports::Port;
 pub use self::spawner::{Process, spawn_tied};
 pub use self::stop::Stop;
 pub use self::suspects::clear_mended_disks;
+pub use self::usage::{Usage, UsageMeter};
 
 /// Why a local cluster did not do what was asked.
 #[derive(Debug, thiserror::Error)]

@@ -1,4 +1,4 @@
-//! The node's one busy thread: it makes what is due, sends it, and times what comes back.
+//! One of a node's busy threads: it makes what is due, sends it, and times what comes back.
 
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use slab::Slab;
 use super::feed::{Feed, Generated, Next};
 use super::judge::Judge;
 use super::schedule::Schedule;
-use crate::access::{Access, Op};
+use crate::access::{Access, Op, Role};
 use crate::options::MAX_DEPTH;
 use crate::orders::{Phase, Written};
 use crate::tally::Tally;
@@ -241,7 +241,12 @@ impl Run<'_, '_> {
                     (source, _) => source,
                 };
                 self.driver.last_read = Some((access.page, source));
-                self.answered(pending, page, source);
+                if source == Source::Local && access.role != Role::Hot {
+                    self.tally.queued_hit.record(clock::now() - due);
+                    self.driver.judge.read(access.page, floor, page);
+                } else {
+                    self.answered(pending, page, source);
+                }
             }
             Ok(Response::Written(version)) => {
                 self.tally.write.record(clock::now() - due);

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use onecopy_os::sync::Mutex;
 use rustc_hash::FxHashSet;
 
 use crate::access::{Access, Op};
@@ -22,7 +23,8 @@ pub(super) enum Next {
 pub(super) enum Feed<'a> {
     /// Writes to these pages.
     Fill(std::ops::Range<u32>),
-    Generated(Generated),
+    /// The stream that a node's threads share, and whether this one has taken from it since it drew.
+    Generated(&'a Mutex<Generated>, bool),
     Replay(Replay<'a>),
 }
 
@@ -39,15 +41,20 @@ impl Feed<'_> {
             Self::Fill(pages) => {
                 pages.next().map_or(Next::End, |page| Next::Access(Access::data(Op::Write, page)))
             }
-            Self::Generated(generated) => Next::Access(generated.next()),
+            Self::Generated(stream, has_taken) => {
+                *has_taken = true;
+                Next::Access(stream.lock().next())
+            }
             Self::Replay(replay) => replay.next(depth, in_flight),
         }
     }
 
     /// Gets the next accesses ready, and shows each to `foresee` once.
     pub fn draw_ahead(&mut self, foresee: impl FnMut(&Access)) {
-        if let Self::Generated(generated) = self {
-            generated.draw_ahead(foresee);
+        if let Self::Generated(stream, has_taken) = self
+            && std::mem::take(has_taken)
+        {
+            stream.lock().draw_ahead(foresee);
         }
     }
 
@@ -55,7 +62,7 @@ impl Feed<'_> {
     pub fn abandon(&mut self) {
         match self {
             Self::Fill(pages) => *pages = 0..0,
-            Self::Generated(_) => {}
+            Self::Generated(..) => {}
             Self::Replay(replay) => replay.move_to(&[]),
         }
     }

@@ -17,7 +17,7 @@ use crate::shared::Shared;
 use crate::stamp::Stamp;
 use crate::tally::Faults;
 
-/// A write's number is its node's above this bit, and a count from one below.
+/// A write's number is its driver's above this bit, and a count from one below.
 const WRITE_COUNT_BITS: u32 = 48;
 
 pub(super) struct Judge<'a> {
@@ -41,9 +41,9 @@ impl<'a> Judge<'a> {
         blocks: Option<&'a [u64]>,
         pages: &'a Pages,
         shared: &'a Shared,
-        node: u32,
+        driver: u32,
     ) -> Self {
-        let (last_write, open_writes) = (u64::from(node) << WRITE_COUNT_BITS, BTreeSet::new());
+        let (last_write, open_writes) = (u64::from(driver) << WRITE_COUNT_BITS, BTreeSet::new());
         Self {
             volume,
             blocks,

@@ -5,34 +5,31 @@ mod feed;
 mod judge;
 mod ledger;
 mod schedule;
+mod worker;
 
 use std::io::{self, Read, Write};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
+use std::sync::{Arc, OnceLock};
 use std::thread;
-use std::time::Duration;
 
 use anyhow::{Context, Error, Result, ensure};
-use onecopy_client::{Client, ClusterFile, Placement, ReadAhead, Volume};
+use onecopy_client::{Client, ClusterFile, ReadAhead, Volume};
+use onecopy_launch::cores::keep_to;
+use onecopy_os::sync::Mutex;
 use onecopy_os::{clock, work};
 use onecopy_wire::BLOCK_SIZE;
 
-use self::driver::Driver;
 use self::feed::{Feed, Generated, Replay};
-use self::judge::Judge;
 use self::ledger::Entry;
+use self::worker::{Step, Worker};
 use crate::orders::{
-    Home, Order, Pace, Phase, Reply, Script, Setup, ToNode, VOLUME_PREFIX, Written, receive, send,
+    Home, Order, Reply, Script, Setup, ToNode, VOLUME_PREFIX, Written, receive, send,
 };
 use crate::remote::Line;
 use crate::shared::{Shared, SharedFile};
 use crate::tally::Tally;
 use crate::workload::{Generator, Workload};
-
-const FILL_DEPTH: u32 = 256;
-/// How often a busy node reports its progress, and notices that its input has ended.
-const SLICE: Duration = Duration::from_millis(200);
 
 /// Runs as one of [`crate::measure`]'s node processes, until standard input ends.
 pub fn serve_node() -> Result<()> {
@@ -50,7 +47,7 @@ pub fn join(cluster: &ClusterFile, address: &str) -> Result<()> {
         .with_context(|| format!("cannot join a `bench --listen` at {address}"))?;
     let setup: Setup = receive(&mut line)
         .context("the run ended, has all its nodes, or wants an administrator")?;
-    let shared = SharedFile::new(setup.shape.nodes, setup.shape.pages)?;
+    let shared = SharedFile::new(setup.drivers(), setup.shape.pages)?;
     let mut out = line.writer();
     let node = Node { cluster, setup, ledger: &shared.path(), is_apart: true };
     node.serve(line, &mut out).inspect_err(|error| drop(give_up(error, &mut out)))
@@ -70,7 +67,7 @@ struct Node<'a> {
 
 impl Node<'_> {
     fn serve(&self, input: impl Read + Send + 'static, out: &mut impl Write) -> Result<()> {
-        let shared = Shared::open(self.ledger, self.setup.shape.nodes);
+        let shared = Shared::open(self.ledger, self.setup.drivers());
         let shared = Arc::new(shared.context("cannot map the ledger")?);
         let ((sender, orders), for_news) = (sync_channel(1), shared.clone());
         thread::spawn(move || listen(input, &for_news, &sender));
@@ -83,6 +80,7 @@ impl Node<'_> {
         let options = onecopy_client::Options {
             read_ahead: is_ram_hits.then_some(ReadAhead::Off),
             cache: self.setup.cache_blocks * BLOCK_SIZE as u64,
+            lanes: self.setup.lanes.map(|lanes| lanes as usize),
             label: format!("bench node {}", self.setup.shape.node),
             ..Default::default()
         };
@@ -98,55 +96,67 @@ impl Node<'_> {
         out: &mut impl Write,
     ) -> Result<()> {
         let (setup, shape) = (&self.setup, self.setup.shape);
-        if let Some(core) = setup.core.filter(|_| !self.is_apart) {
-            onecopy_launch::cores::keep_to(&[core]).context("cannot move to a core of its own")?;
-        }
-        let volume = self.open_volume()?;
-        let (mut load, blocks) = match &setup.script {
-            Script::Generated(workload) => {
-                (Feed::Generated(Generated::new(Generator::new(*workload, shape))), None)
-            }
-            Script::Replay { blocks, accesses } => {
-                (Feed::Replay(Replay::new(accesses, shape.node, shared)), Some(&blocks[..]))
-            }
+        let cores = setup.cores.as_deref().filter(|_| !self.is_apart);
+        cores.map(keep_to).transpose().context("cannot move to cores of its own")?;
+        let (volume, stream) = (self.open_volume()?, OnceLock::new());
+        let worker = |thread| {
+            let feed = match &setup.script {
+                Script::Generated(workload) => {
+                    let start = || Mutex::new(Generated::new(Generator::new(*workload, shape)));
+                    Feed::Generated(stream.get_or_init(start), true)
+                }
+                Script::Replay { accesses, .. } => {
+                    Feed::Replay(Replay::new(accesses, shape.node, shared))
+                }
+            };
+            let core = cores.map(|cores| cores[thread as usize]);
+            Worker::new((setup, shared), volume.clone(), feed, (thread, core))
         };
-        let judge = Judge::new(volume.id(), blocks, &setup.pages, shared, shape.node);
-        let arrival = shared.arrival(if matches!(load, Feed::Replay(_)) { 0 } else { shape.node });
-        let mut driver = Driver::new(volume, judge, shape, arrival, &setup.other_shards)?;
+        let mut workers = (0..setup.threads()).map(worker).collect::<Result<Vec<_>>>()?;
         send(out, &Reply::Done(Box::default()))?;
 
         for order in orders {
-            let (feed, phase, placement) = match order? {
-                Order::Fill => {
-                    let phase = Phase::timed(Pace::Depth(FILL_DEPTH), Duration::MAX);
-                    (&mut Feed::fill(shape), phase, Placement::Uncached)
-                }
-                Order::Run(phase) => (&mut load, phase, Placement::Keep),
-            };
             let (cpu_before, work_before) = (clock::cpu_used(), work::total());
-            let mut run = driver.start(feed, phase, placement);
-            let mut is_over = false;
-            while !is_over {
-                is_over = run.advance(SLICE)?;
+            let Some(tally) = self.carry_out(order?, &mut workers, orders, out)? else { break };
+            let (cpu, work) = (clock::cpu_used() - cpu_before, work::total() - work_before);
+            send(out, &Reply::Done(Box::new(Tally { cpu, work, ..tally })))?;
+        }
+        Ok(())
+    }
+
+    /// Runs each worker on a thread, and passes on what they tell. `None` if the input has ended.
+    fn carry_out(
+        &self,
+        order: Order,
+        workers: &mut [Worker<'_>],
+        orders: &Receiver<Result<Order>>,
+        out: &mut impl Write,
+    ) -> Result<Option<Tally>> {
+        thread::scope(|scope| {
+            let (sender, steps) = sync_channel(workers.len());
+            let senders = std::iter::repeat_n(sender, workers.len());
+            let start = |(worker, steps)| scope.spawn(move || Worker::run(worker, order, &steps));
+            let threads = Vec::from_iter(workers.iter_mut().zip(senders).map(start));
+            let mut total = 0;
+            for Step { accesses, news } in steps {
                 match orders.try_recv() {
-                    Err(TryRecvError::Disconnected) => return Ok(()),
+                    Err(TryRecvError::Disconnected) => return Ok(None),
                     Ok(Err(error)) => return Err(error),
                     _ => {}
                 }
                 // The fill needs no telling: without it a block is blank.
-                let news = run.take_news();
-                if self.is_apart && placement == Placement::Keep && !news.is_empty() {
+                if self.is_apart && matches!(order, Order::Run(_)) && !news.is_empty() {
                     send(out, &Reply::News(news))?;
                 }
-                send(out, &Reply::Progress(run.accesses()))?;
+                total += accesses;
+                send(out, &Reply::Progress(total))?;
             }
-            let tally = run.finish();
-            work::pause(clock::now());
-            let (cpu, work) = (clock::cpu_used() - cpu_before, work::total() - work_before);
-            let tally = Tally { cpu, work, ..tally };
-            send(out, &Reply::Done(Box::new(tally)))?;
-        }
-        Ok(())
+            let mut sum = Tally::default();
+            for thread in threads {
+                sum.add(&thread.join().expect("a worker panicked")?);
+            }
+            Ok(Some(sum))
+        })
     }
 }
 

@@ -18,11 +18,20 @@ impl Report {
         let seconds = tally.elapsed.as_secs_f64();
         let per_second = |count: u64| count as f64 / seconds;
         let latency_us = latencies(tally);
-        let Latencies { local_hit, ram_hit, peer, flash, all_misses, write, hot_block, .. } =
-            latency_us;
-        let of_reads = |count| share(count, local_hit.count + all_misses.count);
+        let Latencies {
+            local_hit,
+            queued_hit,
+            ram_hit,
+            peer,
+            flash,
+            all_misses,
+            write,
+            hot_block,
+            ..
+        } = latency_us;
+        let of_reads = |count| share(count, local_hit.count + queued_hit.count + all_misses.count);
         let of_misses = |count| share(count, all_misses.count + tally.hot_misses);
-        let classes = [local_hit, all_misses, write].into_iter().chain(hot_block);
+        let classes = [local_hit, queued_hit, all_misses, write].into_iter().chain(hot_block);
         let total_wait: f64 = classes.map(|class| class.mean * class.count as f64).sum();
         let populations = meter.count(|it| it.populations);
         let dropped_populations = meter.count(Counters::dropped_populations);
@@ -44,6 +53,7 @@ impl Report {
             lateness_us: settings.depth.is_none().then(|| tally.lateness.summary()),
             hit_shares: HitShares {
                 local: of_reads(local_hit.count),
+                queued: of_reads(queued_hit.count),
                 ram: of_reads(ram_hit.count),
                 peer: of_reads(peer.count),
                 flash: of_reads(flash.count),
@@ -75,6 +85,8 @@ impl Report {
             node_cpu_seconds: tally.cpu.as_secs_f64(),
             server_work_us_per_read: us_per_read(meter.seconds(|it| it.work_seconds)),
             node_work_us_per_read: us_per_read(tally.work.as_secs_f64()),
+            background_us_per_read: meter.usage().map(|it| us_per_read(it.background())),
+            coordinator_us_per_read: meter.usage().map(|it| us_per_read(it.coordinators)),
             audit,
             settings,
         }
@@ -84,6 +96,7 @@ impl Report {
 fn latencies(tally: &Tally) -> Latencies {
     Latencies {
         local_hit: tally.local_hit.summary(),
+        queued_hit: tally.queued_hit.summary(),
         ram_hit: tally.ram_hit.summary(),
         peer: tally.peer.summary(),
         flash: tally.flash.summary(),

@@ -73,10 +73,15 @@ pub struct Report {
     pub server_cpu_seconds: f64,
     /// The CPU time of all nodes, with the making and checking of the load.
     pub node_cpu_seconds: f64,
-    /// The servers' time in turns that did work, so without idle polling, for each read.
+    /// The lanes' time in turns that did work, so without idle polling, for each read.
     pub server_work_us_per_read: f64,
     /// The same for the nodes, with the making and checking of the load.
     pub node_work_us_per_read: f64,
+    /// All CPU time of the servers' threads that run no lane, for each read. `None` unless the
+    /// cluster is on this machine.
+    pub background_us_per_read: Option<f64>,
+    /// The same for the coordinators.
+    pub coordinator_us_per_read: Option<f64>,
     /// Taken at the end, while the nodes held their caches.
     pub audit: Option<Audit>,
 }
@@ -84,8 +89,10 @@ pub struct Report {
 /// Waits in microseconds, by class.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Latencies {
-    /// Reads answered from the node's own cache.
+    /// Reads answered at once from the node's own cache.
     pub local_hit: Latency,
+    /// Reads that the node answered itself after a wait, as behind its own write of the block.
+    pub queued_hit: Latency,
     /// Reads answered from storage RAM.
     pub ram_hit: Latency,
     /// Reads answered from another node's cache.
@@ -139,8 +146,10 @@ pub struct Latency {
 /// Shares of all reads, from 0 to 1.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct HitShares {
-    /// The node's own cache.
+    /// The node's own cache, at once.
     pub local: f64,
+    /// The node itself, after a wait.
+    pub queued: f64,
     /// Storage RAM.
     pub ram: f64,
     /// Another node's cache.

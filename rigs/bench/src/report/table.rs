@@ -23,6 +23,7 @@ impl Report {
         let misses = shares.ram + shares.peer + shares.flash + shares.read_ahead;
         let mut rows = vec![
             ("local hit", waits.local_hit, Some(shares.local)),
+            ("queued hit", waits.queued_hit, Some(shares.queued)),
             ("RAM hit", waits.ram_hit, Some(shares.ram)),
             ("peer", waits.peer, Some(shares.peer)),
             ("flash", waits.flash, Some(shares.flash)),
@@ -60,9 +61,6 @@ impl Report {
         let (servers, nodes) = (self.server_cpu_seconds, self.node_cpu_seconds);
         let (checks, of_reads) =
             (whole(self.version_checks_per_s), percent(self.version_check_share));
-        let (server_us, node_us) = (self.server_work_us_per_read, self.node_work_us_per_read);
-        let work =
-            format!("servers {server_us:.1} us, nodes {node_us:.1} us, without idle polling");
         let ahead = self.reads_ahead;
         let [used, wasted, skipped] = [ahead.used, ahead.wasted, ahead.dropped].map(HumanCount);
         let mut totals = vec![
@@ -73,13 +71,24 @@ impl Report {
             ("reads ahead", format!("{used} used, {wasted} wasted, {skipped} dropped")),
             ("populations", format!("{populated} made, {declined} declined, {dropped}")),
             ("CPU", format!("servers {servers:.1} s, nodes {nodes:.1} s; {cores} cores here")),
-            ("CPU a read", work),
+            ("CPU a read", self.work()),
             ("device", format!("{device}, with reads held to at least {flash} us")),
             ("checked", format!("{wrong_answers} wrong answers, {errors} errors")),
         ];
         totals.extend(self.audit.as_ref().map(|audit| ("audit", audit.to_string())));
         totals.extend(self.shortfall().map(|text| ("warning", text)));
         totals
+    }
+
+    fn work(&self) -> String {
+        let parts = [
+            ("nodes", Some(self.node_work_us_per_read)),
+            ("lanes", Some(self.server_work_us_per_read)),
+            ("servers' other threads", self.background_us_per_read),
+            ("coordinators", self.coordinator_us_per_read),
+        ];
+        let known = parts.iter().filter_map(|&(name, us)| Some(format!("{name} {:.1}", us?)));
+        format!("{} us, without idle polling", Vec::from_iter(known).join(", "))
     }
 
     fn shortfall(&self) -> Option<String> {

@@ -24,7 +24,7 @@ use serde_json::{Value, json};
 
 use self::process::{Process, Tally};
 
-const WARMUP: Duration = Duration::from_millis(700);
+const WARMUP: Duration = Duration::from_millis(1000);
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct Options {
@@ -132,6 +132,8 @@ fn report(options: Options, tallies: &[Tally]) -> Result<Value> {
         "latency_us": { "ram_hit": hit },
         "node_cpu_seconds": cpu(nodes),
         "server_cpu_seconds": cpu(servers),
+        "background_cores": 0,
+        "coordinator_cores": 0,
         "node_work_us_per_read": 1e6 * work(nodes) / reads,
         "server_work_us_per_read": 1e6 * work(servers) / reads,
     }))

@@ -29,7 +29,7 @@ const EVICTIONS_PER_READ: f64 = 0.5;
 const WRITES_PER_READ: f64 = 0.1;
 /// How many servers have the mirrors of one's shards.
 const PARTNERS: usize = 8;
-/// How long servers go on after the nodes have stopped asking.
+/// How long servers go on after the nodes have stopped asking, in the warm-up and at the end.
 const LINGER: Duration = Duration::from_millis(300);
 
 const READ: u8 = 0;
@@ -107,13 +107,16 @@ impl Process {
             let now = clock::now();
             if [measured.start, measured.end].get(cpu.len()).is_some_and(|&at| now >= at) {
                 cpu.push(clock::cpu_used());
+                // What the warm-up left undone is no part of the measurement.
+                due = measured.start;
             } else if now >= measured.end + LINGER {
                 break;
             }
             epoll::wait(&poller, spare_capacity(&mut ready), Some(&Timespec::default()))?;
             let mut did_work = !ready.is_empty();
             ready.drain(..).try_for_each(|it| self.receive(it.data.u64() as usize, &mut room))?;
-            did_work |= is_node && now < measured.end && self.ask(now, &mut due);
+            let asks = now + LINGER < measured.start || measured.contains(&now);
+            did_work |= is_node && asks && self.ask(now, &mut due);
             self.flush();
             if did_work && measured.contains(&now) {
                 tally.work += clock::now() - now;
@@ -216,9 +219,8 @@ impl Process {
             MIRRORED => self.send(request.node, WRITTEN, request, false),
             BLOCK => {
                 self.in_flight -= 1;
-                let now = clock::now();
-                if self.measured.contains(&now) {
-                    self.waits.saturating_record((now - request.due).as_nanos() as u64);
+                if self.measured.contains(&request.due) {
+                    self.waits.saturating_record((clock::now() - request.due).as_nanos() as u64);
                 }
             }
             kind => ensure!(kind == WRITTEN, "a message has the unknown kind {kind}"),

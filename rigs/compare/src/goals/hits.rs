@@ -1,11 +1,7 @@
 //! The goals whose reads are all of one kind.
 
-use std::thread;
-use std::time::{Duration, Instant};
-
 use anyhow::{Result, ensure};
-use onecopy_compare::{CLUSTER_TIMEOUT, Report};
-use rustix::process::{Signal, kill_process};
+use onecopy_compare::Report;
 use serde_json::json;
 
 use super::table::*;
@@ -55,25 +51,14 @@ fn lone_server(
 ) -> Result<Report> {
     let flags = "--servers 2 --ram 1GiB".into();
     let layout = Layout { flags, threads: Some(threads), cores: own.into(), ..Layout::default() };
-    let (cluster, started) = (build.up(&layout)?, Instant::now());
-    kill_process(cluster.server(1)?, Signal::TERM)?;
-    let leads_all = |status: Report| -> Result<bool> {
-        Ok(status.figure("/servers/0/leads")? == status.figure("/shards/total")?
-            && status.figure("/servers/1/pid").is_err())
-    };
-    while !leads_all(cluster.status()?)? {
-        ensure!(
-            started.elapsed() < CLUSTER_TIMEOUT,
-            "the server did not take its partner's shards"
-        );
-        thread::sleep(Duration::from_millis(50));
-    }
+    let cluster = build.up(&layout)?;
+    cluster.stop_server(1)?;
     // The caches have many more frames than requests in flight, so that every hit is granted.
     let (nodes, depth, duration) =
         (others.len(), DEPTH_PER_THREAD * threads, setting.duration_flag());
     let flags = format!("--nodes {nodes} --depth {depth} --cache 4MiB --size 512MiB {duration}");
     let run = cluster.start_bench(others, &format!("--workload ram-hits --seed {seed} {flags}"))?;
-    let mut report = Report::of(run.wait_with_output()?)?;
+    let mut report = run.finish()?;
     let status = cluster.status()?;
     let reloaded = status.figure("/servers/0/reloads")? / status.figure("/servers/0/evictions")?;
     report.add("shipped_share", 1.0 - reloaded);
@@ -129,11 +114,8 @@ fn one_at_a_time<'a>(
     layout: &Layout,
     flags: &str,
 ) -> Vec<Contender<'a>> {
-    let contender = |(name, build): (char, &'a Build)| -> Contender<'a> {
-        let (layout, duration) = (layout.clone(), setting.duration_flag());
-        let flags = format!("{ONE_AT_A_TIME} {flags} {duration} --seed");
-        let run = move |seed| build.up(&layout)?.bench(&format!("{flags} {seed}"));
-        (format!("{name}{label}"), Box::new(run))
-    };
-    setting.builds().map(contender).collect()
+    let layout = layout.clone();
+    let flags = format!("{ONE_AT_A_TIME} {flags} {} --seed", setting.duration_flag());
+    setting
+        .each_build(label, move |build, seed| build.up(&layout)?.bench(&format!("{flags} {seed}")))
 }

@@ -5,7 +5,7 @@ use onecopy_compare::Report;
 use onecopy_launch::cores::SERVERS_PER_NODE;
 
 use super::table::*;
-use super::{Contender, Contest, Setting, network};
+use super::{Contender, Contest, Setting, interrupts, network};
 use crate::onecopy::{Build, Layout};
 use crate::programs;
 
@@ -25,11 +25,14 @@ const WAITS: &[Column] = &[
     HIT_P50,
     HIT_P99,
     MISS_MEAN,
+    WRITE_P50,
     HIT_SHARE,
     CHECKS,
     DROPPED,
     NODE_WORK,
     SERVER_WORK,
+    OTHER_WORK,
+    ALL_WORK,
     NODE_CORES,
     SERVER_CORES,
 ];
@@ -41,6 +44,8 @@ const RATES: &[Column] = &[
     DROPPED,
     NODE_WORK,
     SERVER_WORK,
+    OTHER_WORK,
+    ALL_WORK,
     NODE_CORES,
     SERVER_CORES,
 ];
@@ -48,7 +53,7 @@ const RATES: &[Column] = &[
 /// A cluster and its nodes.
 #[derive(Clone)]
 pub struct Site<'a> {
-    setting: &'a Setting,
+    pub setting: &'a Setting,
     nodes: usize,
     servers: usize,
     pub layout: Layout,
@@ -69,9 +74,21 @@ impl<'a> Site<'a> {
         Self::in_proportion(setting, setting.scaled(PEAK_NODES))
     }
 
-    /// As much for each node as at the peak.
+    /// What each of Larkspur's machines carries, with cores to spare. It moves this thread to a
+    /// network of its own.
+    pub fn of_twelfth(setting: &'a Setting) -> Result<Self> {
+        let disk = &setting.options.disk;
+        network::isolate()?;
+        interrupts::avoid(disk, &setting.cores)?;
+        let site = Self::new(setting, setting.nodes_or(4), 3, 80 << 20);
+        let (threads, disk) = (Some(2), Some(disk.clone()));
+        Ok(Self { layout: Layout { threads, disk, is_encrypted: true, ..site.layout }, ..site })
+    }
+
+    /// As much for each server as at the peak.
     pub fn peak_rate(&self) -> u32 {
-        self.setting.options.rate.unwrap_or((PEAK_READS * self.nodes / PEAK_NODES) as u32)
+        let rate = (PEAK_READS * self.servers).div_ceil(PEAK_NODES * SERVERS_PER_NODE as usize);
+        self.setting.options.rate.unwrap_or(rate as u32)
     }
 
     pub fn conditions(&self, load: &str) -> String {
@@ -89,15 +106,14 @@ impl<'a> Site<'a> {
 
     /// Each build, with `label` after its name.
     pub fn builds(&self, label: &str, pace: &str) -> Vec<Contender<'a>> {
-        let contender = |(name, build)| -> Contender<'a> {
-            let (site, pace) = (self.clone(), pace.to_owned());
-            (format!("{name}{label}"), Box::new(move |seed| site.run(build, &pace, seed)))
-        };
-        self.setting.builds().map(contender).collect()
+        let (site, pace) = (self.clone(), pace.to_owned());
+        self.setting.each_build(label, move |build, seed| site.run(build, &pace, seed))
     }
 
+    /// It has a server for each of ours' threads.
     fn bare(&self, pace: &str) -> Contender<'a> {
-        let (Self { nodes, servers, .. }, duration) = (self, self.setting.duration_flag());
+        let (nodes, duration) = (self.nodes, self.setting.duration_flag());
+        let servers = self.servers * self.layout.threads.unwrap_or(1);
         let cipher = if self.layout.is_encrypted { " --encrypted" } else { "" };
         let flags = format!("--nodes {nodes} --servers {servers} {duration} {pace}{cipher}");
         ("bare".into(), Box::new(move |_| programs::bare(&flags)))
@@ -159,6 +175,22 @@ pub fn third(setting: &Setting) -> Result<Contest<'_>> {
     Ok(site.beside_bare(site.peak_rate(), ", encrypted, MTU 1500"))
 }
 
+pub fn twelfth(setting: &Setting) -> Result<Contest<'_>> {
+    let site = Site::of_twelfth(setting)?;
+    Ok(site.beside_bare(site.peak_rate(), ", encrypted, MTU 1500, a real disk"))
+}
+
+pub fn mirror_down(setting: &Setting) -> Result<Contest<'_>> {
+    let site = Site::of_twelfth(setting)?;
+    let conditions = site.conditions(&format!("{} reads/s, one stopped", site.peak_rate()));
+    let contenders = setting.each_build("", move |build, seed| {
+        let cluster = build.up(&site.layout)?;
+        cluster.stop_server(site.servers - 1)?;
+        cluster.bench(&site.bench_flags(&format!("--rate {}", site.peak_rate()), seed))
+    });
+    Ok(Contest { conditions, columns: WAITS, contenders })
+}
+
 pub fn sixty(setting: &Setting) -> Result<Contest<'_>> {
     let site = Site::of_peak(setting);
     Ok(site.beside_bare(site.sixty_percent()?, ""))
@@ -166,11 +198,9 @@ pub fn sixty(setting: &Setting) -> Result<Contest<'_>> {
 
 pub fn highest(setting: &Setting) -> Contest<'_> {
     let site = Site::of_peak(setting);
-    let contender = |(name, build): (char, _)| -> Contender<'_> {
-        (name.into(), Box::new(move |seed| Site::of_peak(setting).highest(build, seed)))
-    };
     let conditions = site.conditions("the highest rate with a hit mean of 100 us");
-    Contest { conditions, columns: WAITS, contenders: setting.builds().map(contender).collect() }
+    let contenders = setting.each_build("", move |build, seed| site.highest(build, seed));
+    Contest { conditions, columns: WAITS, contenders }
 }
 
 pub fn flat_out(setting: &Setting) -> Contest<'_> {

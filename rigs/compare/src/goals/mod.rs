@@ -2,10 +2,11 @@
 
 mod faults;
 mod hits;
+mod interrupts;
 mod larkspur;
 mod network;
-
 mod table;
+mod writes;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use onecopy_cluster::{parse_size, parse_time};
 use onecopy_compare::Report;
 use onecopy_launch::cores;
 
+use self::faults::Fault;
 use self::table::Column;
 use crate::onecopy::{Build, clean_up_on_signal};
 
@@ -60,6 +62,16 @@ enum Goal {
     Peak,
     /// A third of that, encrypted and at an MTU of 1,500
     Third,
+    /// A twelfth of it on 3 servers and 4 nodes, as `third` but on a real disk
+    Twelfth,
+    /// The twelfth with a server stopped
+    MirrorDown,
+    /// The twelfth with the leading coordinator killed, frozen or slowed
+    Coordinator,
+    /// One write at a time on the twelfth's cluster, and its bytes on all disks
+    OneWrite,
+    /// One caller's `read` and `write_if` of one block there
+    WriteIf,
     /// The peak's cluster at 60% of the baseline's flat-out rate
     Sixty,
     /// Its highest rate with a RAM-hit mean of 100 µs
@@ -104,6 +116,19 @@ impl Setting {
     /// The builds, named `A`, `B` and so on.
     fn builds(&self) -> impl Iterator<Item = (char, &Build)> {
         ('A'..).zip(&self.options.builds)
+    }
+
+    /// A contender for each build, with `label` after its name.
+    fn each_build<'a>(
+        &'a self,
+        label: &str,
+        run: impl Fn(&Build, u32) -> Result<Report> + Clone + 'a,
+    ) -> Vec<Contender<'a>> {
+        let contender = |(name, build)| -> Contender<'a> {
+            let run = run.clone();
+            (format!("{name}{label}"), Box::new(move |seed| run(build, seed)))
+        };
+        self.builds().map(contender).collect()
     }
 
     /// What is `count` on 32 cores or more.
@@ -162,13 +187,18 @@ fn contest(setting: &Setting) -> Result<Contest<'_>> {
         Goal::TwoServers => Ok(larkspur::two_servers(setting)),
         Goal::Peak => Ok(larkspur::peak(setting)),
         Goal::Third => larkspur::third(setting),
+        Goal::Twelfth => larkspur::twelfth(setting),
+        Goal::MirrorDown => larkspur::mirror_down(setting),
+        Goal::Coordinator => faults::sick_coordinator(setting),
+        Goal::OneWrite => writes::one_write(setting),
+        Goal::WriteIf => writes::write_if(setting),
         Goal::Sixty => larkspur::sixty(setting),
         Goal::Highest => Ok(larkspur::highest(setting)),
         Goal::FlatOut => Ok(larkspur::flat_out(setting)),
         Goal::VictimCache => Ok(larkspur::victim_cache(setting)),
         Goal::DiskLoad => larkspur::disk_load(setting),
-        Goal::Kill => Ok(faults::lost_server(setting, faults::KILL)),
-        Goal::Freeze => Ok(faults::lost_server(setting, faults::FREEZE)),
+        Goal::Kill => Ok(faults::lost_server(setting, Fault::Kill)),
+        Goal::Freeze => Ok(faults::lost_server(setting, Fault::Freeze)),
         Goal::Loss => faults::lost_packets(setting),
     }
 }

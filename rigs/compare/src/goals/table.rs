@@ -14,6 +14,7 @@ pub const MISS_MEAN: Column = ("miss mean", |it| it.figure("/latency_us/all_miss
 pub const FLASH_MEAN: Column = ("flash mean", |it| it.figure("/latency_us/flash/mean"));
 pub const FLASH_P99: Column = ("p99", |it| it.figure("/latency_us/flash/p99"));
 pub const WRITE_MEAN: Column = ("write mean", |it| it.figure("/latency_us/write/mean"));
+pub const WRITE_P50: Column = ("write p50", |it| it.figure("/latency_us/write/p50"));
 pub const WRITE_P99: Column = ("write p99", |it| it.figure("/latency_us/write/p99"));
 pub const HIT_SHARE: Column = ("hit %", |it| Ok(100.0 * it.figure("/ram_hit_share")?));
 pub const CHECKS: Column = ("check %", |it| Ok(100.0 * it.figure("/version_check_share")?));
@@ -22,9 +23,17 @@ pub const FAILOVERS: Column = ("failovers", |it| it.figure("/failovers"));
 /// For each read, without idle polling.
 pub const NODE_WORK: Column = ("node us/read", |it| it.figure("/node_work_us_per_read"));
 pub const SERVER_WORK: Column = ("server us/read", |it| it.figure("/server_work_us_per_read"));
+/// All CPU time of the coordinators, and of the servers' threads that run no lane.
+pub const OTHER_WORK: Column = ("other us/read", |it| {
+    let cores = it.figure("/background_cores")? + it.figure("/coordinator_cores")?;
+    Ok(1e6 * cores / it.figure("/reads_per_s")?)
+});
+pub const ALL_WORK: Column =
+    ("all us/read", |it| [NODE_WORK, SERVER_WORK, OTHER_WORK].iter().map(|part| part.1(it)).sum());
 /// With polling.
 pub const NODE_CORES: Column = ("node cores", Report::node_cores);
 pub const SERVER_CORES: Column = ("server cores", Report::server_cores);
+pub const COORDINATOR_CORES: Column = ("coordinator cores", |it| it.figure("/coordinator_cores"));
 
 /// One run.
 pub fn line(columns: &[Column], report: &Report) -> String {
