@@ -60,15 +60,31 @@ These were not built:
 | End the wait by the standing `Lost` | The same, and `Absent` must no longer replace `Lost` |
 | Count changes of members apart from moves | A field in the entry, and so in the coordinators' log, and the same way to hear a former peer |
 
-## Still open
+## Vouching is a chain
 
-The first two serve an old block in the simulator, and are expected failures. Both need all the coordinators put back, and the nominee down.
+Three forms were left, and each had seemed to need a case of its own.
 
-- An operator declares another of the shard's servers lost, a former holder included. The entry does not say which it was.
-  The standing `Lost` cannot say it, as a backup may hold one from before the nominee's return. Test: `a_nominee_is_still_awaited_after_another_server_is_declared_lost`.
-- A newcomer replaces the mirror, unknown to both of the pair, and the primary restarts. The mirror knows of no nominee, and takes over. It did so before this rule too.
-  The primary would have to tell it. Test: `a_mirror_that_was_replaced_unawares_serves_nothing_under_a_backup`.
-- By reading only: an entry lists four former holders, so four more moves that are called off push a nominee out, and end the wait.
+- An operator declared another of the shard's servers lost, which began a membership and so ended the wait.
+- A newcomer had replaced the mirror unknown to the pair, and the primary restarted. The mirror knew of no nominee, and took over.
+- Moves pushed the nominee out of the entry's four former holders.
+
+They had one cause: something other than the nominee's own word, or an order about it, could stand in for it.
+
+**The rule** (911e1189). A server vouches for a new epoch's map only once each of its nominees has, or has been declared lost in that epoch. Nobody drops a server that has not vouched.
+A heartbeat lists the shards that its sender cannot yet vouch for. The map holds the epoch of each `declare-lost`, which no longer begins a membership or touches the entries that a server was only joining.
+
+| option | why it lost |
+|---|---|
+| End the wait by the standing `Lost` | A backup may hold one from before the nominee returned. `a_nominee_is_awaited_though_the_backup_calls_it_lost` has that. |
+| Count how often a server was lost | A backup has a lower count, so the operator would have to repeat the order an unknown number of times. |
+| In a new epoch, propose the nominee again, and let the rules for members do the rest | It may have ceased to be a peer, and have freed its blocks. |
+| Nominate in the map, and sync `map.seen` before proposing | It would delete the store's entry and the membership. But each resync gains a commit of the coordinators, and the rule would rest on a file that the simulator lacks. |
+
+None of those was built. The rule costs a byte in each heartbeat. If all the coordinators restart between a `declare-lost` and the waiting server's return, the order must be repeated.
+
+**A fourth form came from reading.** A primary drops its mirror and writes on in the same term, so its store shows nothing that a backup lacks. A power cut could take that change from `map.seen`.
+The primary would then accept the backup and vouch for it, and a mirror that had been cut off throughout would take over. So members now sync `map.seen` before they act on a mirror's removal within a term.
+That adds those syncs to a failover. The test sees them with `strace`; the old read itself was not staged.
 
 ## What the changed timing exposed
 
