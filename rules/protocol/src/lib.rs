@@ -9,6 +9,7 @@ pub mod ahead;
 pub mod copies;
 pub mod guard;
 pub mod known_map;
+pub mod meter;
 pub mod places;
 pub mod settings;
 pub mod timing;
