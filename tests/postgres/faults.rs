@@ -16,11 +16,11 @@ const UNRULY: &[(&str, &str)] = &[("ONECOPY_UNRULY_NOTICES", "1")];
 const CLIENTS: u64 = 8;
 /// Transactions that must commit before the next thing happens.
 const STEP: u64 = 1000;
-const BALANCES: &str = "SELECT sum(abalance) FROM pgbench_accounts;
+pub const BALANCES: &str = "SELECT sum(abalance) FROM pgbench_accounts;
     SELECT sum(tbalance) FROM pgbench_tellers;
     SELECT sum(bbalance) FROM pgbench_branches;
     SELECT sum(delta) FROM pgbench_history";
-const ACCOUNTS_UNLIKE_THEIR_HISTORY: &str = "SELECT count(*) FROM pgbench_accounts FULL JOIN
+pub const ACCOUNTS_UNLIKE_THEIR_HISTORY: &str = "SELECT count(*) FROM pgbench_accounts FULL JOIN
     (SELECT aid, sum(delta) FROM pgbench_history GROUP BY aid) AS history USING (aid)
     WHERE abalance IS DISTINCT FROM coalesce(sum, 0)";
 

@@ -27,7 +27,7 @@ impl Site {
             .command(&format!("initdb --data-checksums --no-sync -U postgres data-{port}")));
         let settings = format!(
             "shared_preload_libraries = onecopy\nonecopy.cluster = '../cluster.toml'\n\
-             onecopy.volume = pg\nlisten_addresses = ''\nunix_socket_directories = '..'\n{settings}"
+             onecopy.volume = pg\nlisten_addresses = ''\nunix_socket_directories = '..'\n{settings}\n"
         );
         fs::write(self.path(&format!("data-{port}/postgresql.auto.conf")), settings).unwrap();
     }

@@ -7,6 +7,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+mod backups;
 mod copies;
 mod directories;
 mod durable;

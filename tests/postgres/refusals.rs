@@ -33,8 +33,7 @@ fn tools_that_copy_files_are_refused_and_their_alternatives_work() {
     site.sql("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n");
     let sql = |statement| site.psql(FIRST, "postgres", statement);
 
-    fails(&mut site.command("pg_basebackup -D backup"), &["would lack the pages", "pg_dump"]);
-    fails(&mut sql("SELECT pg_backup_start('x')"), &["would lack the pages"]);
+    fails(&mut sql("SELECT pg_backup_start('x')"), &["would lack the pages", "pg_basebackup"]);
     for copy in ["TEMPLATE db", "TABLESPACE volume"] {
         let statement = format!("CREATE DATABASE copy {copy} STRATEGY file_copy");
         fails(&mut site.psql(FIRST, "postgres", &statement), &["cannot copy files", "WAL_LOG"]);
@@ -55,7 +54,7 @@ fn tools_that_copy_files_are_refused_and_their_alternatives_work() {
     promote_a_copy(&site, FIRST + 1);
     Instance::start(&site, FIRST).end(Signal::INT);
     let rewind = format!("pg_rewind --target-pgdata={data} --source-pgdata=data-{}", FIRST + 1);
-    fails(&mut site.command(&rewind), &["cannot rewind", "pg_dump"]);
+    fails(&mut site.command(&rewind), &["cannot rewind", "pg_basebackup"]);
 
     ok(&mut site.command("initdb --data-checksums --no-sync -U postgres new"));
     let bin = site.path("install/bin");

@@ -1,6 +1,7 @@
 //! All that a full run compiles, installs and lints. The jobs run side by side, and end before any
 //! test that depends on time begins. Each build has its own directory, as Cargo locks that.
 
+use std::path::Path;
 use std::thread;
 use std::time::Instant;
 
@@ -9,10 +10,9 @@ use xshell::{Shell, cmd};
 
 use crate::{TARGET, shell};
 
-const PACKAGES: &str = "bison fio flex gdb iproute2 nftables pkg-config python3 python3-venv \
-                        qemu-utils sqlite3 strace valgrind xfsprogs";
-const POSTGRES_OPTIONS: &str =
-    "--without-icu --without-readline --without-zlib --enable-cassert CFLAGS=-O1";
+const PACKAGES: &str = "bison fio flex gdb iproute2 libssl-dev nftables pkg-config python3 \
+                        python3-venv qemu-utils sqlite3 strace valgrind xfsprogs";
+const POSTGRES_OPTIONS: &str = "--with-ssl=openssl --without-icu --without-readline --without-zlib";
 
 type Job = (&'static str, fn(&Shell) -> Result<()>);
 
@@ -97,7 +97,27 @@ pub fn build_postgres(sh: &Shell) -> Result<()> {
     sh.set_var("ONECOPY_PROFILE", "dev");
     sh.set_var("CARGO_TERM_QUIET", "true");
     let options = POSTGRES_OPTIONS.split(' ');
-    Ok(cmd!(sh, "{scripts}/build source install {options...}").run()?)
+    cmd!(sh, "{scripts}/build source install {options...} --enable-cassert CFLAGS=-O1").run()?;
+    build_stock_postgres(sh, &scripts)
+}
+
+/// Only the server, without the patches. Tests restore backups on it.
+fn build_stock_postgres(sh: &Shell, scripts: &Path) -> Result<()> {
+    let (program, prefix) =
+        (sh.current_dir().join("stock-postgres"), sh.current_dir().join("install"));
+    if sh.path_exists(&program) {
+        return Ok(());
+    }
+    let (work, options) = (sh.create_temp_dir()?, POSTGRES_OPTIONS.split(' '));
+    let (source, jobs) = (work.path().join("source"), thread::available_parallelism()?.to_string());
+    cmd!(sh, "{scripts}/fetch-source {source}").run()?;
+    let _inside = sh.push_dir(source);
+    cmd!(sh, "./configure --quiet --prefix={prefix} {options...} CFLAGS=-O0").run()?;
+    cmd!(sh, "make -s -j{jobs} -C src/backend generated-headers").run()?;
+    for part in ["port", "common", "backend"] {
+        cmd!(sh, "make -s -j{jobs} -C src/{part}").run()?;
+    }
+    Ok(sh.copy_file("src/backend/postgres", program)?)
 }
 
 /// Installing it would start it as a service.

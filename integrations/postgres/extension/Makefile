@@ -1,6 +1,6 @@
 # Run by ../build, which sets PG_CONFIG and RUST_LIB.
 MODULE_big = onecopy
-OBJS = onecopy.o smgr.o
+OBJS = backup.o onecopy.o smgr.o
 EXTENSION = onecopy
 DATA = onecopy--1.sql
 SHLIB_LINK = $(RUST_LIB) -Wl,--gc-sections,--exclude-libs=ALL

@@ -150,6 +150,7 @@ _PG_init(void)
 	MarkGUCPrefixReserved("onecopy");
 
 	RegisterVolumeSmgr(&onecopy_smgr);
+	read_volume_segment = read_segment;
 	RegisterXactCallback(transaction_event, NULL);
 	next_shmem_startup = shmem_startup_hook;
 	shmem_startup_hook = start_agent;

@@ -4,6 +4,7 @@
 
 #include "catalog/catversion.h"
 #include "storage/smgr.h"
+#include "storage/volume_segment.h"
 
 StaticAssertDecl(BLCKSZ == 8192, "a volume's blocks are 8 KiB");
 StaticAssertDecl(CATALOG_VERSION_NO == 202406281, "the agent knows a tablespace's subdirectory by name");
@@ -42,6 +43,8 @@ extern Agent *agent;
 extern bool uses_volume;
 extern const VolumeSmgr onecopy_smgr;
 
+extern PageId page_of(SMgrRelation, ForkNumber, BlockNumber);
+extern ssize_t read_segment(const VolumeSegment *, int fd, char *bytes, size_t length, off_t offset);
 extern void check(int elevel, Failure);
 extern void begin_read(Oid tablespace);
 

@@ -26,7 +26,7 @@ fork_at(RelFileLocator at, ForkNumber fork)
 	return (Fork) {at.spcOid, at.dbOid, at.relNumber, fork};
 }
 
-static PageId
+PageId
 page_of(SMgrRelation rel, ForkNumber fork, BlockNumber block)
 {
 	return (PageId) {fork_at(rel->smgr_rlocator.locator, fork), block};
