@@ -19,7 +19,7 @@ const SLOW_HITS: u32 = 32;
 const SLOW_FOR: Duration = Duration::from_millis(50);
 /// Sending less ends the signs of it, so they are remembered for this long.
 const MEMORY: Duration = Duration::from_secs(2);
-/// How long a server counts as saturated after it said so. A busy node asks every 150 ms.
+/// How long a server counts as saturated after it said so. It repeats that in half this time.
 const SATURATED_FOR: Duration = Duration::from_millis(500);
 /// The longest that a request waits for company, and the shortest wait that is worth a timer.
 const MOST_PATIENCE: Duration = Duration::from_millis(4);
@@ -55,11 +55,9 @@ impl Congestion {
         }
     }
 
-    /// The server has had no idle moment for `busy_for`, which bounds its part in any wait.
-    pub fn note_server_busy(&mut self, busy_for: Duration, now: Time) {
-        if busy_for >= SLACK {
-            (self.saturated_until, self.until) = (now + SATURATED_FOR, Time::ZERO);
-        }
+    /// The server says that it has no time to spare.
+    pub fn note_saturated(&mut self, now: Time) {
+        (self.saturated_until, self.until) = (now + SATURATED_FOR, Time::ZERO);
     }
 
     /// How long a request should wait for others to share its packet.
@@ -104,9 +102,7 @@ mod tests {
     #[test]
     fn a_queue_at_a_saturated_server_is_none() {
         let (mut congestion, now) = after(Duration::from_millis(1), |_| SLOW);
-        congestion.note_server_busy(QUICK, now);
-        assert!(congestion.is_on(now));
-        congestion.note_server_busy(SLOW, now);
+        congestion.note_saturated(now);
         let mut is_on_after = |hits: std::ops::Range<u32>| {
             hits.clone()
                 .for_each(|hit| congestion.note_hit(now + SLOW * hit, now + SLOW * (hit + 1)));

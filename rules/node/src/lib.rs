@@ -176,11 +176,9 @@ impl<F: Frames + ?Sized> Node<F> {
             ToNode::Recall { addr, token, demand } => {
                 self.on_recall(io, server, addr, token, demand);
             }
-            ToNode::Renewed { asked, busy_micros, leases, .. } => {
-                let (link, busy_for) =
-                    (self.link(server), Duration::from_micros(busy_micros.into()));
-                link.note_renewal(asked, io.now);
-                link.congestion.note_server_busy(busy_for, io.now);
+            ToNode::Saturated => self.link(server).congestion.note_saturated(io.now),
+            ToNode::Renewed { asked, leases, .. } => {
+                self.link(server).note_renewal(asked, io.now);
                 for (shard, lease) in leases {
                     if self.has_session(shard, server, lease.session) {
                         self.extend_lease(io, shard, asked, lease);

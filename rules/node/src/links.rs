@@ -87,7 +87,7 @@ impl Link {
             | ToNode::Renewed { .. }
             | ToNode::Attended(_)
             | ToNode::Challenge { .. } => self.heard(),
-            ToNode::Time(_) => {}
+            ToNode::Time(_) | ToNode::Saturated => {}
             _ => self.calm_until = Time::ZERO,
         }
     }

@@ -137,6 +137,7 @@ impl Server {
             cx.purge_deleted_volumes();
             cx.report_standing();
             cx.tell_time();
+            cx.tell_of_saturation();
             shards.leftovers.tick(cx);
             shards.tend_links(cx);
             shards.tend_repairs(cx);

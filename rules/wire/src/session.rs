@@ -284,8 +284,6 @@ pub enum ToNode<'a> {
         asked: Time,
         /// The server's.
         time: LogicalTime,
-        /// How long the server has had no idle moment.
-        busy_micros: u16,
         /// The leases that could be extended.
         leases: Vec<(ShardId, Lease)>,
     },
@@ -323,6 +321,8 @@ pub enum ToNode<'a> {
     Entries(Vec<ShardEntry>),
     /// Comes before a reply that shows a limited node a later version of the shard than any before.
     Proof(ShardId, Proof),
+    /// The lane has no time to spare, so slow hits are no sign of a narrow link.
+    Saturated,
 }
 
 /// The time for which a session's frames are readable.

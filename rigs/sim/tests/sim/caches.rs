@@ -92,6 +92,30 @@ fn a_narrow_link_sheds_populations_and_throws_nobody_out() -> Verdict {
     sim.finish()
 }
 
+/// How many evictions are reloaded from flash, once hits have become slow.
+fn reloads_behind_slow_hits(config: Config) -> Verdict<u64> {
+    let mut sim = Sim::healthy(Config { ram_blocks: 256, inspections: 0.0, ..config })?;
+    (0..128).try_for_each(|number| sim.write(0, block(number), Placement::Evict).map(drop))?;
+    sim.read(0, BLOCK)?;
+    sim.inject(&[Fault::Delay(S0, 3)])?;
+    for round in 0..100 {
+        let calls = (0..32).map(|number| sim.call(0, block(round % 4 * 32 + number), Op::Read));
+        for call in calls.collect::<Verdict<Vec<_>>>()? {
+            sim.wait(call)?;
+        }
+    }
+    Ok(sim.counters(0).reloads)
+}
+
+#[test]
+fn evictions_are_shed_for_a_slow_link_and_never_for_a_saturated_lane() -> Verdict {
+    assert!(reloads_behind_slow_hits(config())? > 0);
+    for_each_timing(5, |config| {
+        assert_eq!(reloads_behind_slow_hits(Config { saturation: 0.9, ..config })?, 0);
+        Ok(())
+    })
+}
+
 #[test]
 fn writers_are_pushed_back_while_the_log_is_full_and_none_fails() -> Verdict {
     let mut sim = Sim::healthy(Config { inspections: 0.01, ..config() })?;

@@ -163,9 +163,8 @@ impl Shards {
 
     fn on_renew(&mut self, cx: &mut Cx<'_>, sender: Sender, asked: Time) {
         let leases = self.primaries().filter_map(|it| Some((it.shard(), it.renew(cx, sender)?)));
-        let (leases, busy_for) = (leases.collect(), cx.now - cx.net.last_idle());
-        let busy_micros = busy_for.as_micros().try_into().unwrap_or(u16::MAX);
-        let renewed = ToNode::Renewed { asked, time: cx.host.nodes.time(), busy_micros, leases };
+        let leases = leases.collect();
+        let renewed = ToNode::Renewed { asked, time: cx.host.nodes.time(), leases };
         cx.net.to_node(sender.conn, &renewed);
     }
 }

@@ -25,6 +25,10 @@ const STALLED: Range<Duration> = Duration::from_millis(100)..Duration::from_mill
 const WORD_LIFE: Duration = Duration::from_millis(500);
 /// How often quiet nodes are told the logical time, while it moves.
 const TELL_GAP: Duration = Duration::from_millis(500);
+/// A lane is saturated once it has had no idle moment for this long.
+const SATURATED_AFTER: Duration = Duration::from_millis(2);
+/// How often it tells a node so.
+const SATURATED_GAP: Duration = Duration::from_millis(250);
 /// The most bytes kept of a node's label.
 const MAX_LABEL: usize = 256;
 /// The most bytes of labels in a lane's status, which must fit a tool's frame.
@@ -87,6 +91,8 @@ struct Connection {
     told: LogicalTime,
     /// The revision of the last deletion that it was told of.
     told_deletion: u64,
+    /// When it was last told that the lane is saturated.
+    told_saturated: Time,
     /// The last version of each shard of which it was sent a proof.
     proved: FxHashMap<ShardId, Version>,
     /// The shards of which it has claimed a lost write.
@@ -249,6 +255,7 @@ impl Nodes {
                 tried,
                 told,
                 told_deletion: 0,
+                told_saturated: Time::ZERO,
                 proved: FxHashMap::default(),
                 claimed: FxHashSet::default(),
                 unproved: FxHashMap::default(),
@@ -423,6 +430,20 @@ impl Cx<'_> {
             if it.told < nodes.time && self.now - it.heard >= LATELY {
                 it.told = nodes.time;
                 self.net.to_node(conn, &ToNode::Time(nodes.time));
+            }
+        }
+    }
+
+    /// Nodes would take slow hits for a narrow link, and have their evictions reloaded from flash.
+    /// A tick comes sooner than they decide that.
+    pub fn tell_of_saturation(&mut self) {
+        if self.now - self.net.last_idle() < SATURATED_AFTER {
+            return;
+        }
+        for (&conn, it) in &mut self.host.nodes.connections {
+            if it.has_asked && it.heard - it.told_saturated >= SATURATED_GAP {
+                it.told_saturated = self.now;
+                self.net.to_node(conn, &ToNode::Saturated);
             }
         }
     }
