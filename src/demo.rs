@@ -6,11 +6,13 @@ use std::{env, thread};
 
 use anyhow::{Context, Result};
 use onecopy_bench::{Report, Workload};
+use onecopy_cluster::units::Amount;
 use onecopy_launch::{LocalCluster, Spec, Stop};
+use onecopy_plan::{Counts, Row};
 use serde_json::json;
 
 use crate::global::Global;
-use crate::output::{or_dash, remark, table};
+use crate::output::{or_dash, percent, remark, table};
 use crate::up::wait_until_serving;
 
 /// Small, so that the caches fill in seconds. The data and the nodes' caches follow from it.
@@ -52,30 +54,83 @@ pub fn run(global: &Global) -> Result<()> {
         onecopy_bench::measure(cluster.file_path(), &load)
     };
     let (off, on) = (measure("off", true)?, measure("on", false)?);
-    global.print(&json!({ "off": off, "on": on }), comparison(&off, &on))?;
+    let model = model_of(&on)?;
+    let text = [comparison(&off, &on, &model.inclusive_lru), conclusion(&off, &on, &model)];
+    global.print(
+        &json!({ "off": off, "on": on, "model": model }),
+        format!("\n{}", text.join("\n\n")),
+    )?;
     off.verdict().and(on.verdict())
 }
 
-fn comparison(off: &Report, on: &Report) -> String {
-    let row = |name: &str, cell: &dyn Fn(&Report) -> String| [name.into(), cell(off), cell(on)];
-    let share = |share: f64| format!("{:.1}%", 100.0 * share);
-    let micros = |micros: f64| if micros > 0.0 { format!("{micros:.0} µs") } else { "-".into() };
+/// What `plan` makes of a run's load and caches.
+fn model_of(Report { settings, .. }: &Report) -> Result<Row> {
+    let options = onecopy_plan::Options {
+        workload: Some(Workload::Larkspur),
+        size: settings.data_bytes,
+        seed: settings.seed,
+        nodes: Some(settings.nodes),
+        servers: settings.servers as u32,
+        cache: Amount::Bytes(settings.cache_bytes),
+        ram: vec![Amount::Bytes(RAM)],
+        trace: None,
+        ratio: None,
+        pages: None,
+        skip: None,
+        plot: None,
+    };
+    Ok(onecopy_plan::predict(&options)?.rows[0])
+}
+
+/// The shares of all reads: the node's own cache, storage RAM, and flash.
+fn shares(counts: &Counts) -> [f64; 3] {
+    let reads = counts.local_hits + counts.ram_hits + counts.peer_hits + counts.flash_reads;
+    [counts.local_hits, counts.ram_hits, counts.flash_reads].map(|it| it as f64 / reads as f64)
+}
+
+fn comparison(off: &Report, on: &Report, ordinary: &Counts) -> String {
+    let heading = |name: &str| [name, "", "", ""].map(String::from);
+    let share = |name: &str, modelled, share: fn(&Report) -> f64| {
+        [name.into(), percent(share(off)), percent(modelled), percent(share(on))]
+    };
+    let micros = |micros: f64| or_dash((micros > 0.0).then(|| format!("{micros:.0} µs")));
+    let wait = |name: &str, wait: fn(&Report) -> f64| {
+        [name.into(), micros(wait(off)), String::new(), micros(wait(on))]
+    };
+    let [local, ram, flash] = shares(ordinary);
+    let [wrong_off, wrong_on] = [off, on].map(|it| it.wrong_answers.to_string());
     let rows = [
-        row("reads answered by", &|_| String::new()),
-        row("  the node's own cache", &|it| share(it.hit_shares.local)),
-        row("  storage RAM", &|it| share(it.hit_shares.ram)),
-        row("  another node's cache", &|it| share(it.hit_shares.peer)),
-        row("  read-ahead", &|it| share(it.hit_shares.read_ahead)),
-        row("  flash", &|it| share(it.hit_shares.flash)),
-        row("wait for", &|_| String::new()),
-        row("  storage RAM, median", &|it| micros(it.latency_us.ram_hit.p50)),
-        row("  flash, median", &|it| micros(it.latency_us.flash.p50)),
-        row("  any miss, median", &|it| micros(it.latency_us.all_misses.p50)),
-        row("  any miss, mean", &|it| micros(it.latency_us.all_misses.mean)),
-        row("  1,000 page accesses", &|it| format!("{:.1} ms", it.wait_us_per_1000_accesses / 1e3)),
-        row("wrong answers", &|it| it.wrong_answers.to_string()),
+        heading("reads answered by"),
+        share("  the node's own cache", local, |it| it.hit_shares.local + it.hit_shares.queued),
+        share("  storage RAM", ram, |it| it.hit_shares.ram),
+        share("  another node's cache", 0.0, |it| it.hit_shares.peer),
+        share("  flash, read ahead", 0.0, |it| it.hit_shares.read_ahead),
+        share("  flash", flash, |it| it.hit_shares.flash),
+        heading("a read waits for"),
+        wait("  storage RAM, median", |it| it.latency_us.ram_hit.p50),
+        wait("  flash, median", |it| it.latency_us.flash.p50),
+        wait("  any miss, median", |it| it.latency_us.all_misses.p50),
+        wait("  any miss, mean", |it| it.latency_us.all_misses.mean),
+        heading("a write waits for"),
+        wait("  both mirrors, median", |it| it.latency_us.write.p50),
+        wait("  both mirrors, mean", |it| it.latency_us.write.mean),
+        ["wrong answers".into(), wrong_off, String::new(), wrong_on],
     ];
-    let table = table(["victim cache", "off", "on"], 1, rows);
-    let audit = |report: &Report| or_dash(report.audit.as_ref());
-    format!("\n{table}\n\naudit, cache off: {}\naudit, cache on:  {}", audit(off), audit(on))
+    table(["cache in storage RAM", "none", "ordinary", "onecopy"], 1, rows)
+}
+
+fn conclusion(off: &Report, on: &Report, model: &Row) -> String {
+    let [audit_off, audit_on] = [off, on].map(|it| or_dash(it.audit.as_ref()));
+    let [wait_off, wait_on] = [off, on].map(|it| it.latency_us.all_misses.mean);
+    let [flash_off, flash_on] = [off, on].map(|it| percent(it.hit_shares.flash));
+    let [ordinary, plain] = [model.inclusive_lru, model.onecopy].map(|it| percent(shares(&it)[2]));
+    format!(
+        "audit, no cache: {audit_off}\n\
+         audit, onecopy:  {audit_on}\n\n\
+         Flash is slowed to {} µs. The ordinary cache is a model: an LRU of the same size, which keeps\n\
+         what is read. It neither compresses nor reads ahead, and on those terms onecopy sends {plain} to flash.\n\n\
+         With onecopy {flash_on} of reads wait for flash, against {ordinary} with an ordinary cache and \
+         {flash_off} with none,\nand a miss takes {wait_on:.0} µs, against {wait_off:.0} with none.",
+        FLASH_LATENCY.as_micros()
+    )
 }

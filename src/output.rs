@@ -82,3 +82,7 @@ pub fn runs(numbers: &[u64]) -> String {
     });
     Vec::from_iter(runs).join(", ")
 }
+
+pub fn percent(share: f64) -> String {
+    format!("{:.1}%", share * 100.0)
+}

@@ -6,7 +6,7 @@ use indicatif::HumanCount;
 use onecopy_plan::{Counts, Options, Report, Row};
 
 use crate::global::Global;
-use crate::output::table;
+use crate::output::{percent, table};
 
 pub fn run(options: &Options, global: &Global) -> Result<()> {
     let report = onecopy_plan::predict(options)?;
@@ -59,10 +59,6 @@ fn waits(report: &Report) -> String {
 
 fn size(row: &Row) -> [String; 2] {
     [ByteSize(row.ram).to_string(), percent(row.ram_share)]
-}
-
-fn percent(share: f64) -> String {
-    format!("{:.1}%", share * 100.0)
 }
 
 fn change(from: f64, to: f64) -> String {

@@ -162,6 +162,8 @@ fn the_demo_compares_audits_and_cleans_up() {
     let runs = demo.json();
     assert_eq!(runs["off"]["latency_us"]["ram_hit"]["count"], 0);
     assert!(runs["on"]["latency_us"]["ram_hit"]["count"].as_u64() > Some(0));
+    let flash_reads = |policy| runs["model"][policy]["flash_reads"].as_u64().unwrap();
+    assert!(flash_reads("onecopy") < flash_reads("inclusive_lru"));
     assert!(runs["on"]["audit"]["copies"].as_u64() > Some(0));
     assert_eq!((processes_using(dir.path()), fs::read_dir(&dir).unwrap().count()), (0, 0));
 }
