@@ -5,10 +5,11 @@ mod common;
 use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
 use std::{fs, thread};
 
-use common::gateway::{DISCONNECT, FLUSH, Gateway, READ, TRIM, WRITE, WRITE_ZEROES};
-use common::process::peak_memory_kib;
+use common::gateway::{DISCONNECT, FLUSH, Gateway, READ, STATUS, TRIM, WRITE, WRITE_ZEROES};
+use common::process::{peak_memory_kib, send_signal};
 use common::{TestCluster, server};
 use onecopy_launch::Port;
 use onecopy_store::damage_block;
@@ -23,6 +24,7 @@ const EPERM: u64 = 1;
 const EIO: u64 = 5;
 const EINVAL: u64 = 22;
 const ENOSPC: u64 = 28;
+const ALLOCATION: &[u8] = b"\0\0\0\0\0\0\0\x01\0\0\0\x0fbase:allocation";
 
 fn start() -> (TestCluster, Gateway) {
     let cluster = TestCluster::start(2);
@@ -37,7 +39,9 @@ fn the_handshake_offers_the_volume_and_survives_bad_options() {
     let mut client = gateway.greet();
     assert_eq!(client.option(3, &[]), [(2, b"\0\0\0\x04disk".to_vec()), (1, vec![])]);
     for (option, data, error) in [
-        (8, &b""[..], 1),
+        (5, &b""[..], 1),
+        (8, b"data", 3),
+        (10, ALLOCATION, 3),
         (3, b"data", 3),
         (7, b"\xff\xff\xff\xffdisk\0\0", 3),
         (7, b"\0\0\0\x04risk\0\0", 6),
@@ -123,6 +127,7 @@ fn bad_requests_get_an_error_and_change_nothing() {
     assert_eq!(client.call(READ, u64::MAX, 2, &[]), EINVAL);
     assert_eq!(client.call(READ, 0, u32::MAX as usize, &[]), EINVAL);
     assert_eq!(client.call(TRIM, SIZE, 1, &[]), EINVAL);
+    assert_eq!(client.call(STATUS, 0, 1, &[]), EINVAL);
     assert_eq!(client.call(99, 0, 1, &[]), EINVAL);
     assert_eq!(client.call(WRITE, SIZE - 1, 2, b"no"), ENOSPC);
     assert_eq!(client.call(WRITE, 0, 33 * MIB, &vec![1; 33 * MIB]), EINVAL);
@@ -251,4 +256,71 @@ fn the_socket_is_private_and_only_a_dead_one_is_replaced() {
     gateway.restart(&cluster);
     assert_eq!(gateway.connect().read(5, 4), b"kept");
     assert!(gateway.end(Signal::TERM) && !gateway.socket.exists());
+}
+
+#[test]
+fn block_status_calls_nothing_a_hole_that_another_gateway_has_written() {
+    let (cluster, gateway) = start();
+    let other = Gateway::start(&cluster, "disk");
+    let mut client = gateway.greet();
+    assert_eq!(client.option(8, &[]), [(1, vec![])]);
+    assert_eq!(client.option(10, ALLOCATION)[0].0, 4);
+    client.option(7, &[0; 6]);
+    let run = |length: usize, state| (5, [1, length as u32, state].map(u32::to_be_bytes).concat());
+    let (data, hole, mib) = (0, 3, MIB as u64);
+    assert_eq!(client.chunk(STATUS, 0, 64 * MIB), run(64 * MIB, hole));
+    other.connect().write(21 * mib, b"new");
+    assert_eq!(client.chunk(STATUS, 1, 63 * MIB), run(20 * MIB - 1, hole));
+    assert_eq!(client.chunk(STATUS, 20 * mib, 44 * MIB), run(4 * MIB, data));
+    other.connect().write(SIZE - 1, b"!");
+    assert_eq!(client.chunk(STATUS, 24 * mib, 40 * MIB), run(36 * MIB, hole));
+    assert_eq!(
+        client.chunk(READ, 21 * mib, 3),
+        (1, [&(21 * mib).to_be_bytes()[..], b"new"].concat())
+    );
+    assert_eq!(client.chunk(READ, SIZE, 1), (1 << 15 | 1, vec![0, 0, 0, EINVAL as u8, 0, 0]));
+    assert_eq!(client.call(TRIM, 20 * mib, 4 * MIB, &[]), 0);
+    assert_eq!(client.chunk(STATUS, 0, 64 * MIB), run(60 * MIB, hole));
+    cluster.onecopy("volume resize disk --size 8MiB --yes").ok();
+    assert_eq!(client.chunk(STATUS, 0, 16 * MIB), run(16 * MIB, data));
+}
+
+#[test]
+fn an_exclusive_gateway_keeps_a_second_out_and_is_fenced_once_it_has_frozen() {
+    let cluster = TestCluster::start(2);
+    cluster.onecopy("volume create disk --size 64MiB").ok();
+    let first = Gateway::start(&cluster, "disk --exclusive");
+    let mut old = first.connect();
+    old.write(0, &vec![1; 8 * MIB]);
+    assert!(old.read(0, 8 * MIB) == vec![1; 8 * MIB]);
+    old.write(0, b"old");
+    let refused =
+        cluster.onecopy("nbd disk --exclusive --socket").arg(first.socket.with_extension("2"));
+    refused.fails("attached");
+
+    send_signal(&first.process.0, Signal::STOP);
+    thread::sleep(Duration::from_secs(3));
+    let mut second = Gateway::start(&cluster, "disk --exclusive");
+    second.connect().write(0, b"new");
+    send_signal(&first.process.0, Signal::CONT);
+    assert_eq!(
+        (old.call(READ, 0, 3, &[]), old.call(WRITE, 0, BLOCK_SIZE, &[2; BLOCK_SIZE])),
+        (EIO, EIO)
+    );
+    assert!(second.end(Signal::TERM));
+    assert_eq!(Gateway::start(&cluster, "disk").connect().read(0, 4), b"new\x01");
+}
+
+#[test]
+fn an_outage_is_a_wait_unless_the_gateway_has_a_timeout() {
+    let (mut cluster, patient) = start();
+    let hasty = Gateway::start(&cluster, "disk --timeout 1s");
+    let mut waiting = patient.connect();
+    [0, 1].into_iter().for_each(|id| cluster.kill(server(id)));
+    waiting.send(WRITE, 0, 0, 4, b"kept");
+    assert_eq!(hasty.connect().call(READ, 0, 4, &[]), EIO);
+    thread::sleep(onecopy_client::Options::default().timeout);
+    [0, 1].into_iter().for_each(|id| cluster.restart(server(id)).unwrap());
+    assert_eq!(waiting.reply(), (0, 0));
+    assert_eq!(waiting.read(0, 4), b"kept");
 }

@@ -18,6 +18,7 @@ pub const DISCONNECT: u16 = 2;
 pub const FLUSH: u16 = 3;
 pub const TRIM: u16 = 4;
 pub const WRITE_ZEROES: u16 = 6;
+pub const STATUS: u16 = 7;
 
 /// Dropping it kills the process.
 pub struct Gateway {
@@ -29,6 +30,7 @@ pub struct Gateway {
 }
 
 impl Gateway {
+    /// Flags may follow the name of the `volume`.
     pub fn start(cluster: &TestCluster, volume: &str) -> Self {
         Self::start_with(cluster.file_path(), volume)
     }
@@ -73,7 +75,8 @@ impl Gateway {
 
     fn spawn(cluster_file: &Path, volume: &str, socket: &Path) -> Process {
         let command = Onecopy::new("nbd --cache 4MiB --socket").cluster(cluster_file);
-        let mut command = command.arg(socket).arg(volume);
+        let mut command = command.arg(socket);
+        command.command.args(volume.split(' '));
         command.command.stderr(Stdio::inherit());
         let (mut process, mut line) = (command.spawn(), String::new());
         BufReader::new(process.stdout.take().unwrap()).read_line(&mut line).unwrap();
@@ -108,7 +111,7 @@ impl NbdClient {
     pub fn option(&mut self, option: u32, data: &[u8]) -> Vec<(u64, Vec<u8>)> {
         self.send_option(option, data);
         let mut replies = Vec::new();
-        while replies.last().is_none_or(|(kind, _)| [2, 3].contains(kind)) {
+        while replies.last().is_none_or(|(kind, _)| [2, 3, 4].contains(kind)) {
             assert_eq!((self.number(8), self.number(4)), (0x3_e889_0455_65a9, option.into()));
             let (kind, length) = (self.number(4), self.number(4));
             replies.push((kind, self.take(length as usize)));
@@ -128,6 +131,15 @@ impl NbdClient {
     pub fn reply(&mut self) -> (u64, u64) {
         assert_eq!(self.number(4), 0x6744_6698);
         (self.number(4), self.number(8))
+    }
+
+    /// Sends a request whose reply is structured, and returns the kind and body of its one chunk.
+    pub fn chunk(&mut self, command: u16, offset: u64, length: usize) -> (u64, Vec<u8>) {
+        self.send(command, 0, offset, length, &[]);
+        assert_eq!((self.number(4), self.number(2)), (0x668e_33ef, 1));
+        let (kind, cookie, length) = (self.number(2), self.number(8), self.number(4));
+        assert_eq!(cookie, offset);
+        (kind, self.take(length as usize))
     }
 
     /// Sends a request without flags, and returns its error number.

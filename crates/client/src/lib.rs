@@ -42,8 +42,8 @@ mod volume;
 pub use client::Client;
 pub use counters::Counters;
 pub use engine_mode::{
-    Access, Answer, EngineCompletion, EngineOptions, EngineQueue, EngineRequest, EngineVolume,
-    Eviction, Grant, Lease, OnRecall,
+    Access, Answer, Attached, EngineCompletion, EngineOptions, EngineQueue, EngineRequest,
+    EngineVolume, Eviction, Grant, Lease, OnRecall,
 };
 pub use error::{Error, Result};
 pub use onecopy_cluster::ClusterFile;

@@ -27,6 +27,7 @@ struct Connection {
     stream: UnixStream,
     size: u64,
     is_read_only: bool,
+    has_status: bool,
     inbound: Inbound,
     jobs: Jobs,
     outbound: Outbound,
@@ -59,15 +60,13 @@ fn converse(
     stream.set_read_timeout(Some(HANDSHAKE_PATIENCE))?;
     stream.set_write_timeout(Some(HANDSHAKE_PATIENCE))?;
     let export = Export { name: volume.name(), size, read_only: volume.client().is_read_only() };
-    if !handshake::negotiate(&stream, &export)? {
-        return Ok(());
-    }
+    let Some(agreed) = handshake::negotiate(&stream, &export)? else { return Ok(()) };
     stream.set_nonblocking(true)?;
     set_socket_send_buffer_size(&stream, SEND_BUFFER)?;
     let jobs = Jobs::new(volume, file, stream.try_clone()?.into()).map_err(io::Error::other)?;
-    let (inbound, outbound) = (Inbound::default(), Outbound::default());
-    let is_read_only = export.read_only;
-    Connection { stream, size, is_read_only, inbound, jobs, outbound, is_ending: false }
+    let (inbound, outbound) = (Inbound::default(), Outbound::new(agreed));
+    let (is_read_only, has_status) = (export.read_only, agreed.block_status);
+    Connection { stream, size, is_read_only, has_status, inbound, jobs, outbound, is_ending: false }
         .run(file.poll, is_stopping)
 }
 
@@ -109,6 +108,9 @@ impl Connection {
                 _ if header.command == Command::Disconnect => self.is_ending = true,
                 Ok(_) if self.is_read_only && header.command.writes() => {
                     self.outbound.push(&header, Err(Errno::Forbidden));
+                }
+                Ok(_) if header.command == Command::Status && !self.has_status => {
+                    self.outbound.push(&header, Err(Errno::Invalid));
                 }
                 Ok(range) if !range.is_empty() => self.jobs.add(header, range, payload),
                 nothing_to_do => self.outbound.push(&header, nothing_to_do.map(|_| Vec::new())),

@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 
 use onecopy_wire::BLOCK_SIZE;
 
-use crate::message::MAX_PAYLOAD;
+use crate::message::{ALLOCATION_ID, Extensions, MAX_PAYLOAD};
 
 const GREETING: &[u8] = b"NBDMAGIC";
 const OPTION_MAGIC: &[u8; 8] = b"IHAVEOPT";
@@ -21,10 +21,14 @@ const ABORT: u32 = 2;
 const LIST: u32 = 3;
 const INFO: u32 = 6;
 const GO: u32 = 7;
+const STRUCTURED_REPLY: u32 = 8;
+const LIST_CONTEXTS: u32 = 9;
+const SET_CONTEXTS: u32 = 10;
 
 const ACK: u32 = 1;
 const SERVER: u32 = 2;
 const INFORMATION: u32 = 3;
+const CONTEXT: u32 = 4;
 const UNSUPPORTED: u32 = 1 << 31 | 1;
 const INVALID: u32 = 1 << 31 | 3;
 const UNKNOWN: u32 = 1 << 31 | 6;
@@ -34,8 +38,12 @@ const INFO_EXPORT: u16 = 0;
 const INFO_NAME: u16 = 1;
 const INFO_BLOCK_SIZE: u16 = 3;
 
+/// The one context of block status.
+const ALLOCATION: &[u8] = b"base:allocation";
+
 /// Room for the longest name that NBD allows, and as much again.
 const MAX_OPTION: u64 = 8192;
+const MALFORMED: &str = "the option's lengths do not add up";
 
 /// What the gateway offers.
 pub struct Export<'a> {
@@ -47,8 +55,12 @@ pub struct Export<'a> {
     pub read_only: bool,
 }
 
-/// Returns whether the client goes on to send requests.
-pub fn negotiate(mut stream: impl Read + Write, export: &Export<'_>) -> io::Result<bool> {
+/// Returns what was agreed, if the client goes on to send requests.
+pub fn negotiate(
+    mut stream: impl Read + Write,
+    export: &Export<'_>,
+) -> io::Result<Option<Extensions>> {
+    let mut agreed = Extensions::default();
     let offered = FIXED_NEWSTYLE | NO_ZEROES;
     stream.write_all(&[GREETING, OPTION_MAGIC, &offered.to_be_bytes()].concat())?;
     let flags = u32::from_be_bytes(take(&mut stream)?);
@@ -62,10 +74,10 @@ pub fn negotiate(mut stream: impl Read + Write, export: &Export<'_>) -> io::Resu
             export.find(&data.unwrap_or_else(|| b"...".into())).map_err(io::Error::other)?;
             let zeroes = if flags & u32::from(NO_ZEROES) == 0 { &[0; 124][..] } else { &[] };
             stream.write_all(&[&export.size_and_flags(), zeroes].concat())?;
-            return Ok(true);
+            return Ok(Some(agreed));
         }
         let replies = match data {
-            Some(data) => export.answer(option, &data),
+            Some(data) => export.answer(option, &data, &mut agreed),
             None => vec![(TOO_BIG, format!("an option is at most {MAX_OPTION} bytes").into())],
         };
         for (kind, body) in &replies {
@@ -74,7 +86,7 @@ pub fn negotiate(mut stream: impl Read + Write, export: &Export<'_>) -> io::Resu
                 .write_all(&[&REPLY_MAGIC.to_be_bytes(), header.as_flattened(), body].concat())?;
         }
         if matches!((option, replies.last()), (GO | ABORT, Some((ACK, _)))) {
-            return Ok(option == GO);
+            return Ok((option == GO).then_some(agreed));
         }
     }
 }
@@ -102,7 +114,7 @@ fn take<const N: usize>(stream: &mut impl Read) -> io::Result<[u8; N]> {
 
 impl Export<'_> {
     /// The kind and body of each reply to an option.
-    fn answer(&self, option: u32, data: &[u8]) -> Vec<(u32, Vec<u8>)> {
+    fn answer(&self, option: u32, data: &[u8], agreed: &mut Extensions) -> Vec<(u32, Vec<u8>)> {
         let name = self.name.as_bytes();
         let ack = (ACK, Vec::new());
         match option {
@@ -112,12 +124,44 @@ impl Export<'_> {
             }
             LIST => vec![(INVALID, b"a list request has no data".into())],
             INFO | GO => match requested_name(data).map(|name| self.find(name)) {
-                None => vec![(INVALID, b"the option's lengths do not add up".into())],
+                None => vec![(INVALID, MALFORMED.into())],
                 Some(Err(problem)) => vec![(UNKNOWN, problem.into())],
                 Some(Ok(())) => self.information().into_iter().chain([ack]).collect(),
             },
+            STRUCTURED_REPLY if data.is_empty() => {
+                agreed.structured_replies = true;
+                vec![ack]
+            }
+            STRUCTURED_REPLY => vec![(INVALID, b"this option has no data".into())],
+            LIST_CONTEXTS | SET_CONTEXTS => {
+                let matched = self.matches_allocation(option, data, *agreed);
+                if option == SET_CONTEXTS {
+                    agreed.block_status = matched == Ok(true);
+                }
+                let id = if option == SET_CONTEXTS { ALLOCATION_ID } else { 0 };
+                match matched {
+                    Ok(true) => vec![(CONTEXT, [&id.to_be_bytes(), ALLOCATION].concat()), ack],
+                    Ok(false) => vec![ack],
+                    Err((kind, problem)) => vec![(kind, problem.into())],
+                }
+            }
             _ => vec![(UNSUPPORTED, Vec::new())],
         }
+    }
+
+    fn matches_allocation(
+        &self,
+        option: u32,
+        data: &[u8],
+        agreed: Extensions,
+    ) -> Result<bool, (u32, String)> {
+        if !agreed.structured_replies {
+            return Err((INVALID, "ask for structured replies first".into()));
+        }
+        let (name, queries) = requested_contexts(data).ok_or((INVALID, MALFORMED.into()))?;
+        self.find(name).map_err(|problem| (UNKNOWN, problem))?;
+        let lists_all = queries.is_empty() || queries.contains(&&b"base:"[..]);
+        Ok(queries.contains(&ALLOCATION) || option == LIST_CONTEXTS && lists_all)
     }
 
     /// The empty name is the default export.
@@ -146,8 +190,26 @@ impl Export<'_> {
 
 /// The name in an info or go option. The list of wishes after it is checked, but all is sent anyway.
 fn requested_name(data: &[u8]) -> Option<&[u8]> {
-    let (length, rest) = data.split_first_chunk()?;
-    let (name, rest) = rest.split_at_checked(u32::from_be_bytes(*length) as usize)?;
+    let (name, rest) = split_string(data)?;
     let (count, wishes) = rest.split_first_chunk()?;
     (wishes.len() == 2 * usize::from(u16::from_be_bytes(*count))).then_some(name)
+}
+
+/// The export's name and the queries, in an option on contexts.
+fn requested_contexts(data: &[u8]) -> Option<(&[u8], Vec<&[u8]>)> {
+    let (name, rest) = split_string(data)?;
+    let (count, mut rest) = rest.split_first_chunk()?;
+    let mut queries = Vec::new();
+    for _ in 0..u32::from_be_bytes(*count) {
+        let (query, after) = split_string(rest)?;
+        queries.push(query);
+        rest = after;
+    }
+    rest.is_empty().then_some((name, queries))
+}
+
+/// A string that follows its length, and the rest.
+fn split_string(data: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (length, rest) = data.split_first_chunk()?;
+    rest.split_at_checked(u32::from_be_bytes(*length) as usize)
 }

@@ -19,7 +19,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use slab::Slab;
 
 use crate::job::{Job, Piece};
-use crate::message::{Command, Header};
+use crate::message::{Command, Header, extent};
 use crate::outbound::Outbound;
 use crate::thin::Thin;
 
@@ -72,7 +72,7 @@ impl Jobs {
         let blocks = range.start / BLOCK_SIZE as u64..range.end.div_ceil(BLOCK_SIZE as u64);
         let looked_at = if header.command == Command::Write { 0..0 } else { blocks };
         let mut unsettled = self.volume.one_block_per_shard(looked_at);
-        if header.command == Command::Read {
+        if header.command.reads() {
             unsettled.retain(|shard, _| !self.settled.contains(shard));
         }
         let job = Job {
@@ -116,6 +116,11 @@ impl Jobs {
 
     fn start_piece(&mut self, key: usize, replies: &mut Outbound) {
         let job = &mut self.jobs[key];
+        if job.header.command == Command::Status && job.unsettled.is_empty() {
+            let (length, may_hold_data) = self.thin.first_run(self.volume.id(), &job.unstarted);
+            return replies
+                .push(&self.jobs.remove(key).header, Ok(extent(length as u32, may_hold_data)));
+        }
         let (command, (piece, has_more)) = (job.header.command, job.cut_piece(key));
         if has_more {
             self.turns.push_back(key);
@@ -175,7 +180,7 @@ impl Jobs {
         self.settled.insert(shard);
         let job = &mut self.jobs[key];
         if job.running == 1 && job.unsettled.is_empty() && job.error.is_none() {
-            if job.header.command != Command::Read {
+            if job.header.command.writes() {
                 job.visits = self.thin.visits(self.volume.id(), &job.unstarted);
             }
             self.turns.push_back(key);

@@ -32,8 +32,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::Duration;
 
-use onecopy_client::{Client, Recording, Volume};
-use onecopy_cluster::{ClusterFile, Control, ControlError, parse_size};
+use onecopy_client::{Access, Attached, Client, Recording, Volume};
+use onecopy_cluster::{ClusterFile, Control, ControlError, parse_size, parse_time};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -53,6 +53,14 @@ pub struct Options {
     /// The size of this node's buffer cache
     #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = parse_size)]
     pub cache: u64,
+    /// Attach the volume, so that no other gateway or node can use it meanwhile
+    // Keeps a second host off a disk. Off, as gateways may share a volume. Give it for a file system
+    // or a disk image. See journal/nbd-for-disks.md.
+    #[arg(long)]
+    pub exclusive: bool,
+    /// Fail a request that has waited this long for storage [default: wait for ever]
+    #[arg(long, value_name = "T", value_parser = parse_time)]
+    pub timeout: Option<Duration>,
     /// Write every block access to this new file, as a trace for `onecopy plan`
     // Lets `plan` size RAM for a real workload. Off, as the file grows with every access; its cost
     // was not measured. Turn it on for a typical stretch of load. See
@@ -84,7 +92,10 @@ pub enum Error {
 /// Serves until SIGINT or SIGTERM. `on_ready` is called once clients can connect.
 pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Result<(), Error> {
     let label = format!("nbd {}, pid {}", options.volume, std::process::id());
-    let settings = onecopy_client::Options { cache: options.cache, label, ..Default::default() };
+    let timeout = options.timeout.unwrap_or(Duration::MAX);
+    let settings =
+        onecopy_client::Options { cache: options.cache, label, timeout, ..Default::default() };
+    let patience = settings.connect_timeout;
     let client = Client::connect(file, settings)?;
     let volume = client.volume(&options.volume)?;
     let map = Control::new(file).map()?;
@@ -93,6 +104,8 @@ pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Re
     let start = |path| File::create_new(path).and_then(Recording::new).map_err(Error::Record);
     let recording = options.record.as_ref().map(start).transpose()?;
     let volume = recording.as_ref().map(|it| volume.recorded(it)).unwrap_or(volume);
+    let attach = || Attached::new(file, &volume, Access::Exclusive, patience);
+    let attached = options.exclusive.then(attach).transpose()?;
     // The listings follow a server only from an address that they know the map to have had.
     let mut file = file.clone();
     file.learn_servers(&map.servers);
@@ -104,7 +117,9 @@ pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Re
     drop(socket_file);
     is_stopping.store(true, SeqCst);
     client.close();
-    recording.map_or(Ok(()), Recording::finish).map_err(Error::Record)
+    let released = attached.as_ref().map_or(Ok(()), Attached::release);
+    recording.map_or(Ok(()), Recording::finish).map_err(Error::Record)?;
+    Ok(released?)
 }
 
 fn accept(

@@ -4,16 +4,37 @@ use std::io;
 use std::ops::Range;
 
 use onecopy_client::{Error, Failure};
+use smallvec::SmallVec;
 
 /// The most bytes that one request may read or write.
 pub const MAX_PAYLOAD: u32 = 32 << 20;
 pub const REQUEST_HEADER: usize = 28;
-pub const REPLY_HEADER: usize = 16;
+/// What replies call the one context of block status.
+pub const ALLOCATION_ID: u32 = 1;
 
 const REQUEST_MAGIC: u32 = 0x2560_9513;
-const REPLY_MAGIC: u32 = 0x6744_6698;
+const SIMPLE_MAGIC: u32 = 0x6744_6698;
+const CHUNK_MAGIC: u32 = 0x668e_33ef;
 const FUA: u16 = 1;
 const NO_HOLE: u16 = 1 << 1;
+const ONE_EXTENT: u16 = 1 << 3;
+
+const LAST_CHUNK: u16 = 1;
+const EMPTY_CHUNK: u16 = 0;
+const DATA_CHUNK: u16 = 1;
+const STATUS_CHUNK: u16 = 5;
+const ERROR_CHUNK: u16 = 1 << 15 | 1;
+const NO_MESSAGE: [u8; 2] = [0; 2];
+const HOLE_OF_ZEROS: u32 = 1 | 1 << 1;
+
+pub type ReplyHead = SmallVec<[u8; 28]>;
+
+/// What a client has asked for in its handshake.
+#[derive(Clone, Copy, Default)]
+pub struct Extensions {
+    pub structured_replies: bool,
+    pub block_status: bool,
+}
 
 /// What a request asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,10 +45,15 @@ pub enum Command {
     Flush,
     Trim,
     WriteZeroes,
+    Status,
     Unknown,
 }
 
 impl Command {
+    pub fn reads(self) -> bool {
+        matches!(self, Self::Read | Self::Status)
+    }
+
     pub fn writes(self) -> bool {
         matches!(self, Self::Write | Self::Trim | Self::WriteZeroes)
     }
@@ -76,6 +102,7 @@ impl Header {
             3 => Command::Flush,
             4 => Command::Trim,
             6 => Command::WriteZeroes,
+            7 => Command::Status,
             _ => Command::Unknown,
         };
         let (flags, length) = (field(4..6) as u16, field(24..28) as u32);
@@ -84,16 +111,21 @@ impl Header {
 
     /// The bytes that it covers in an export of `size`, or why it is refused.
     pub fn range(&self, size: u64) -> Result<Range<u64>, Errno> {
-        let allowed = if self.command == Command::WriteZeroes { FUA | NO_HOLE } else { FUA };
+        let allowed = match self.command {
+            Command::WriteZeroes => FUA | NO_HOLE,
+            Command::Status => FUA | ONE_EXTENT,
+            _ => FUA,
+        };
         let end = self.offset.checked_add(self.length.into()).filter(|&end| end <= size);
         match (self.command, end) {
             _ if self.flags & !allowed != 0 => Err(Errno::Invalid),
             (Command::Unknown, _) => Err(Errno::Invalid),
+            (Command::Status, _) if self.length == 0 => Err(Errno::Invalid),
             (Command::Flush | Command::Disconnect, _) => Ok(0..0),
             (Command::Read | Command::Write, _) if self.length > MAX_PAYLOAD => Err(Errno::Invalid),
             (_, Some(end)) => Ok(self.offset..end),
             (Command::Write | Command::WriteZeroes, None) => Err(Errno::NoSpace),
-            (Command::Read | Command::Trim, None) => Err(Errno::Invalid),
+            (Command::Read | Command::Trim | Command::Status, None) => Err(Errno::Invalid),
         }
     }
 
@@ -103,12 +135,36 @@ impl Header {
         if has_data && self.length <= MAX_PAYLOAD { self.length as usize } else { 0 }
     }
 
-    /// A reply's header.
-    pub fn reply(&self, error: Option<Errno>) -> [u8; REPLY_HEADER] {
-        let mut reply = [0; REPLY_HEADER];
-        reply[..4].copy_from_slice(&REPLY_MAGIC.to_be_bytes());
-        reply[4..8].copy_from_slice(&error.map_or(0, |errno| errno as u32).to_be_bytes());
-        reply[8..].copy_from_slice(&self.cookie.to_be_bytes());
-        reply
+    /// The fields that begin its reply, and the bytes that follow them.
+    pub fn reply(
+        &self,
+        agreed: Extensions,
+        result: Result<Vec<u8>, Errno>,
+    ) -> (ReplyHead, Vec<u8>) {
+        let cookie = self.cookie.to_be_bytes();
+        let join = |fields: &[&[u8]]| fields.iter().copied().flatten().copied().collect();
+        if !(agreed.structured_replies && self.command.reads()) {
+            let errno = result.as_ref().err().map_or(0, |&errno| errno as u32);
+            let head = join(&[&SIMPLE_MAGIC.to_be_bytes(), &errno.to_be_bytes(), &cookie]);
+            return (head, result.unwrap_or_default());
+        }
+        let chunk = |kind: u16, first: &[u8], data: Vec<u8>| {
+            let length = ((first.len() + data.len()) as u32).to_be_bytes();
+            let (magic, flags) = (CHUNK_MAGIC.to_be_bytes(), LAST_CHUNK.to_be_bytes());
+            (join(&[&magic, &flags, &kind.to_be_bytes(), &cookie, &length, first]), data)
+        };
+        match result {
+            Ok(data) if data.is_empty() => chunk(EMPTY_CHUNK, &[], data),
+            Ok(data) if self.command == Command::Read => {
+                chunk(DATA_CHUNK, &self.offset.to_be_bytes(), data)
+            }
+            Ok(extent) => chunk(STATUS_CHUNK, &ALLOCATION_ID.to_be_bytes(), extent),
+            Err(errno) => chunk(ERROR_CHUNK, &(errno as u32).to_be_bytes(), NO_MESSAGE.into()),
+        }
     }
+}
+
+/// A run of bytes, as block status describes it.
+pub fn extent(length: u32, may_hold_data: bool) -> Vec<u8> {
+    [length, if may_hold_data { 0 } else { HOLE_OF_ZEROS }].map(u32::to_be_bytes).concat()
 }

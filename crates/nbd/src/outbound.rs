@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Write};
 
-use crate::message::{Errno, Header, MAX_PAYLOAD, REPLY_HEADER};
+use crate::message::{Errno, Extensions, Header, MAX_PAYLOAD, ReplyHead};
 
 /// The most requests between their arrival and the end of their reply.
 const MAX_REQUESTS: usize = 1024;
@@ -13,6 +13,7 @@ const BATCH: usize = 64;
 /// A client that does not take its replies gets no more requests admitted, which bounds its memory.
 #[derive(Default)]
 pub struct Outbound {
+    agreed: Extensions,
     ready: VecDeque<Reply>,
     /// How much of the first reply has left.
     sent: usize,
@@ -21,12 +22,16 @@ pub struct Outbound {
 }
 
 struct Reply {
-    header: [u8; REPLY_HEADER],
+    header: ReplyHead,
     data: Vec<u8>,
     memory: usize,
 }
 
 impl Outbound {
+    pub fn new(agreed: Extensions) -> Self {
+        Self { agreed, ..Self::default() }
+    }
+
     /// Sets room aside for a request, if there is any.
     pub fn admit(&mut self, request: &Header) -> bool {
         let memory = self.memory + request.memory();
@@ -39,8 +44,7 @@ impl Outbound {
 
     /// Answers an admitted request.
     pub fn push(&mut self, request: &Header, result: Result<Vec<u8>, Errno>) {
-        let header = request.reply(result.as_ref().err().copied());
-        let (data, memory) = (result.unwrap_or_default(), request.memory());
+        let ((header, data), memory) = (request.reply(self.agreed, result), request.memory());
         self.ready.push_back(Reply { header, data, memory });
     }
 
@@ -56,9 +60,9 @@ impl Outbound {
         IoSlice::advance_slices(&mut unsent, self.sent);
         self.sent += stream.write_vectored(unsent)?;
         while let Some(reply) =
-            self.ready.pop_front_if(|it| REPLY_HEADER + it.data.len() <= self.sent)
+            self.ready.pop_front_if(|it| it.header.len() + it.data.len() <= self.sent)
         {
-            self.sent -= REPLY_HEADER + reply.data.len();
+            self.sent -= reply.header.len() + reply.data.len();
             (self.requests, self.memory) = (self.requests - 1, self.memory - reply.memory);
         }
         Ok(())

@@ -37,7 +37,16 @@ fn samples() -> Vec<Vec<u8>> {
         [0x2560_9513, command, 0, 0, 0, offset, length].map(u32::to_be_bytes).concat()
     };
     let requests = [request(1, 8190, 4), b"data".into(), request(0, 0, 512), request(4, 0, 8192)];
-    let choices = [option(1, b"db"), [option(3, b""), option(7, b"\0\0\0\x02db\0\0")].concat()];
+    let choices = [
+        option(1, b"db"),
+        [
+            option(3, b""),
+            option(8, b""),
+            option(10, b"\0\0\0\0\0\0\0\x01\0\0\0\x0fbase:allocation"),
+            option(7, b"\0\0\0\x02db\0\0"),
+        ]
+        .concat(),
+    ];
     choices.map(|choice| [vec![0, 0, 0, 3], choice, requests.concat()].concat()).into()
 }
 
@@ -46,7 +55,7 @@ fn parse(bytes: &[u8]) -> bool {
 }
 
 fn converse(mut client: Client<'_>) -> io::Result<bool> {
-    let (goes_on, mut inbound) = (negotiate(&mut client, &EXPORT)?, Inbound::default());
+    let (goes_on, mut inbound) = (negotiate(&mut client, &EXPORT)?.is_some(), Inbound::default());
     while goes_on && inbound.fill(&mut client)? > 0 {
         while let Some((header, payload)) = inbound.next(|_| true)? {
             assert!(payload.len() <= header.memory());

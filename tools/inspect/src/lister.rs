@@ -91,6 +91,11 @@ impl Lister {
         Ok(self.list(volume, blocks)?.with_data)
     }
 
+    /// A volume's blocks, by the map that was read after the last listing.
+    pub fn size_of(&self, volume: VolumeId) -> Option<u64> {
+        self.map.volumes.by_id.get(&volume).map(|it| it.blocks)
+    }
+
     /// Sees each of `blocks` as it was at some time in the call.
     pub fn list(&mut self, volume: VolumeId, blocks: Range<u64>) -> Result<Listing, ListError> {
         let shards = vec![ShardSummary::default(); self.map.shards.len()];

@@ -59,15 +59,14 @@ impl EngineVolume {
             Ok((registers[0].budget(), boxed(registers)))
         })?;
         let volume = find(&client)?;
-        let attachment = match access {
+        let attached = match access {
             Access::Shared => None,
-            _ => Some(attach(&volume, access, patience)?),
+            _ => Some(Arc::new(Attached::new(file, &volume, access, patience)?)),
         };
         Ok(Self {
             volume,
             checker: checker.expect("the client has started"),
-            attachment: Arc::new(Mutex::new(attachment)),
-            file: Arc::new(file.clone()),
+            attached,
             _callback: callback.map(Arc::new),
         })
     }
@@ -85,6 +84,43 @@ impl EngineVolume {
             return Err(if is_superseded { Error::Superseded } else { Error::UnfinishedWrite });
         }
         self.close();
+        self.attached.as_deref().map_or(Ok(()), Attached::release)
+    }
+
+    /// Gives the error of a superseded engine its real cause.
+    pub(super) fn explain(&self, error: Error) -> Error {
+        match error {
+            Error::Closed | Error::Failed { cause: Failure::Attached, .. }
+                if attachment_state(&self.volume) == Some(AttachmentState::Superseded) =>
+            {
+                Error::Superseded
+            }
+            error => error,
+        }
+    }
+}
+
+/// A node's exclusive hold on a volume. If it is dropped, the volume stays attached, as after a crash.
+pub struct Attached {
+    volume: Volume,
+    file: ClusterFile,
+    attachment: Mutex<Option<Attachment>>,
+}
+
+impl Attached {
+    /// Attaches as [`EngineVolume::open`] does. The node may then use no other volume.
+    pub fn new(
+        file: &ClusterFile,
+        volume: &Volume,
+        access: Access,
+        patience: Duration,
+    ) -> Result<Self> {
+        let attachment = Mutex::new(Some(attach(volume, access, patience)?));
+        Ok(Self { volume: volume.clone(), file: file.clone(), attachment })
+    }
+
+    /// Opens the volume to other nodes. Close the node first.
+    pub fn release(&self) -> Result<()> {
         // Held to the end, so that a clone's call also returns only once the volume is open.
         let mut held = self.attachment.lock();
         let Some(attachment) = *held else { return Ok(()) };
@@ -98,18 +134,6 @@ impl EngineVolume {
             tracing::warn!("{name} is detached, but not every server has confirmed it: {error}");
         }
         Ok(())
-    }
-
-    /// Gives the error of a superseded engine its real cause.
-    pub(super) fn explain(&self, error: Error) -> Error {
-        match error {
-            Error::Closed | Error::Failed { cause: Failure::Attached, .. }
-                if attachment_state(&self.volume) == Some(AttachmentState::Superseded) =>
-            {
-                Error::Superseded
-            }
-            error => error,
-        }
     }
 }
 

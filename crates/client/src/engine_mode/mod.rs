@@ -13,12 +13,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+pub use attach::Attached;
 pub use onecopy_node_rules::Grant;
 use onecopy_node_rules::Operation;
-use onecopy_os::sync::Mutex;
 use onecopy_pool::Checker;
 use onecopy_wire::Time;
-use onecopy_wire::attachment::Attachment;
 use onecopy_wire::session::Reason;
 pub use queue::EngineQueue;
 pub use types::{
@@ -28,7 +27,7 @@ pub use types::{
 use crate::mailbox::Delivery;
 use crate::runtime::{Job, Runtime};
 use crate::volume::Prepared;
-use crate::{Block, ClusterFile, Counters, NodeId, Request, Result, Volume, WriteOptions};
+use crate::{Block, Counters, NodeId, Request, Result, Volume, WriteOptions};
 
 /// One volume, on a node of its own whose cache is the engine's buffers. Clones are cheap, and any
 /// thread may call it. Requests for one block take effect in the order submitted.
@@ -37,8 +36,7 @@ pub struct EngineVolume {
     volume: Volume,
     checker: Checker,
     /// What is left to give up: nothing with shared access, or after a detach.
-    attachment: Arc<Mutex<Option<Attachment>>>,
-    file: Arc<ClusterFile>,
+    attached: Option<Arc<Attached>>,
     _callback: Option<Arc<callback::Callback>>,
 }
 
