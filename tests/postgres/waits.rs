@@ -134,7 +134,6 @@ fn a_read_under_a_lock_waits_if_its_statement_caught_the_cancel_of_its_first_wai
 
 #[test]
 #[ignore = "needs PostgreSQL"]
-#[should_panic(expected = "the rollback waits")]
 fn a_new_table_is_rolled_back_without_a_lease() {
     let site = Site::new("1GiB");
     let postgres = site.set_up(QUIET);
@@ -150,7 +149,6 @@ fn a_new_table_is_rolled_back_without_a_lease() {
 
 #[test]
 #[ignore = "needs PostgreSQL"]
-#[should_panic(expected = "the session stays")]
 fn a_session_with_a_temporary_table_is_terminated_without_a_lease() {
     let site = Site::new("1GiB");
     let postgres = site.set_up(QUIET);

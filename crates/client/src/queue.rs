@@ -8,6 +8,7 @@ use std::{fmt, io, mem};
 
 use onecopy_node_rules::Operation;
 use onecopy_os::{Bell, clock};
+use onecopy_protocol::ahead::Hint;
 use onecopy_wire::Time;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -121,6 +122,12 @@ impl Queue {
             }
         }
         Ok(())
+    }
+
+    pub(crate) fn stage(&mut self, hint: Hint) {
+        if !self.hub().is_inherited() {
+            self.unsent |= self.client.0.hub.stage(hint);
+        }
     }
 
     /// Sends what was submitted.

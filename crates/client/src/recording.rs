@@ -44,8 +44,9 @@ impl Recording {
         self.0.out.lock().take().map_or(Ok(()), |out| out?.flush())
     }
 
+    /// Adds an access: `R` for a read, `S` for one past the cache, or `W` for a write.
     #[cold]
-    pub(crate) fn note(&self, op: char, block: u64) {
+    pub fn note(&self, op: char, block: u64) {
         if self.0.origin.is_inherited() {
             return;
         }

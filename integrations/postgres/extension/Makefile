@@ -1,8 +1,8 @@
 # Run by ../build, which sets PG_CONFIG and RUST_LIB.
 MODULE_big = onecopy
-OBJS = backup.o onecopy.o smgr.o
+OBJS = backup.o onecopy.o smgr.o waits.o
 EXTENSION = onecopy
-DATA = onecopy--1.sql
+DATA = onecopy--1.sql onecopy--1--2.sql
 SHLIB_LINK = $(RUST_LIB) -Wl,--gc-sections,--exclude-libs=ALL
 
 PGXS := $(shell $(PG_CONFIG) --pgxs)

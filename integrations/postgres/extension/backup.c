@@ -37,12 +37,13 @@ read_segment(const VolumeSegment *segment, int fd, char *bytes, size_t length, o
 		off_t		left = now.st_nlink > 0 ? Max(now.st_size - offset, 0) : 0;
 		int			count = Min(Min(left, (off_t) length) / BLCKSZ, MOST_PAGES);
 
-		CHECK_FOR_INTERRUPTS();
 		if (is_unchanged(&before, &now))
-			check(ERROR, failure);
+			must_repeat(failure);
+		CHECK_FOR_INTERRUPTS();
 		for (int i = 0; i < count; i++)
 			pages[i] = bytes + i * BLCKSZ;
-		if (!(failure = onecopy_read(agent, first, pages, count, BufferBlocks)))
+		WAIT_FOR(WAIT_READ, failure = onecopy_read(agent, first, pages, count, BufferBlocks, is_interrupted));
+		if (!failure)
 			return count * BLCKSZ;
 		before = now;
 	}

@@ -1,8 +1,6 @@
-/* Settings, the agent's start and stop, the lease, and onecopy_stats. */
+/* Settings, the agent's start and stop, and the SQL functions. */
 #include "postgres.h"
 
-#include "access/xact.h"
-#include "executor/executor.h"
 #include "funcapi.h"
 #include "miscadmin.h"
 #include "storage/ipc.h"
@@ -13,6 +11,7 @@
 
 PG_MODULE_MAGIC;
 PG_FUNCTION_INFO_V1(onecopy_stats);
+PG_FUNCTION_INFO_V1(onecopy_record);
 
 Agent	   *agent;
 bool		uses_volume;
@@ -20,7 +19,6 @@ bool		uses_volume;
 static char *cluster;
 static char *volume;
 static shmem_startup_hook_type next_shmem_startup;
-static ExecutorRun_hook_type next_run_query;
 
 void
 check(int elevel, Failure failure)
@@ -73,65 +71,6 @@ start_agent(void)
 	on_shmem_exit(stop_agent, 0);
 }
 
-/*
- * Shared buffers are current while the lease is.  So a read that was asked for
- * before this returns is current, and so is a commit that was made before.
- */
-static void
-await_lease(void)
-{
-	while (uses_volume && !onecopy_lease_is_live(agent))
-	{
-		CHECK_FOR_INTERRUPTS();
-		pg_usleep(10000);
-	}
-}
-
-/* Runs for each snapshot, and as a relation is opened, which may be the first on the volume. */
-void
-begin_read(Oid tablespace)
-{
-	/* Whether the last read that was free to wait has seen a live lease. */
-	static bool has_waited;
-
-	if (onecopy_lease_is_live(agent))
-	{
-		has_waited = true;
-		return;
-	}
-
-	/*
-	 * A serializable check or a TOAST fetch comes here under an LWLock, where a wait cannot
-	 * be cancelled and holds up others.  So it waits only if its statement has not.
-	 */
-	if (INTERRUPTS_CAN_BE_PROCESSED())
-		has_waited = false;
-	else if (has_waited)
-		return;
-	if ((uses_volume && INTERRUPTS_CAN_BE_PROCESSED()) ||
-		(OidIsValid(tablespace) && TablespaceIsOnVolume(tablespace)))
-	{
-		uses_volume = true;
-		await_lease();
-		has_waited = true;
-	}
-}
-
-/* A cursor goes on with no new snapshot, and may read what none covers, such as a sequence. */
-static void
-run_query(QueryDesc *query, ScanDirection direction, uint64 count, bool execute_once)
-{
-	begin_read(InvalidOid);
-	next_run_query(query, direction, count, execute_once);
-}
-
-static void
-transaction_event(XactEvent event, void *arg)
-{
-	if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_PREPARE)
-		await_lease();
-}
-
 void
 _PG_init(void)
 {
@@ -147,15 +86,13 @@ _PG_init(void)
 							   NULL, NULL, NULL);
 	DefineCustomStringVariable("onecopy.volume", "The name of the volume.", NULL,
 							   &volume, "", PGC_POSTMASTER, 0, NULL, NULL, NULL);
+	set_up_waits();
 	MarkGUCPrefixReserved("onecopy");
 
 	RegisterVolumeSmgr(&onecopy_smgr);
 	read_volume_segment = read_segment;
-	RegisterXactCallback(transaction_event, NULL);
 	next_shmem_startup = shmem_startup_hook;
 	shmem_startup_hook = start_agent;
-	next_run_query = ExecutorRun_hook ? ExecutorRun_hook : standard_ExecutorRun;
-	ExecutorRun_hook = run_query;
 }
 
 Datum
@@ -171,4 +108,11 @@ onecopy_stats(PG_FUNCTION_ARGS)
 							 (Datum[]) {CStringGetTextDatum(name), UInt64GetDatum(value)},
 							 (bool[]) {false, false});
 	return (Datum) 0;
+}
+
+Datum
+onecopy_record(PG_FUNCTION_ARGS)
+{
+	check(ERROR, onecopy_trace(agent, PG_ARGISNULL(0) ? "" : text_to_cstring(PG_GETARG_TEXT_PP(0))));
+	PG_RETURN_VOID();
 }

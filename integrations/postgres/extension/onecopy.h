@@ -5,6 +5,7 @@
 #include "catalog/catversion.h"
 #include "storage/smgr.h"
 #include "storage/volume_segment.h"
+#include "utils/wait_event.h"
 
 StaticAssertDecl(BLCKSZ == 8192, "a volume's blocks are 8 KiB");
 StaticAssertDecl(CATALOG_VERSION_NO == 202406281, "the agent knows a tablespace's subdirectory by name");
@@ -23,7 +24,10 @@ extern void onecopy_note_wal_end(Agent *, uint64 position);
 extern void onecopy_stop(Agent **);
 extern bool onecopy_lease_is_live(Agent *);
 extern Failure onecopy_read(Agent *, PageId first, void **pages, uint32 count,
-							const void *shared_buffers);
+							const void *shared_buffers, bool (*gives_up) (void));
+extern void onecopy_prefetch(Agent *, PageId first, uint32 count);
+extern void onecopy_unlink(Agent *, Fork);
+extern Failure onecopy_trace(Agent *, const char *path);
 extern void onecopy_write(Agent *, PageId, const void *bytes, int32 buffer);
 extern void onecopy_claim(Agent *, PageId, uint32 buffer);
 extern bool onecopy_forget(Agent *, uint32 buffer);
@@ -46,6 +50,16 @@ extern const VolumeSmgr onecopy_smgr;
 extern PageId page_of(SMgrRelation, ForkNumber, BlockNumber);
 extern ssize_t read_segment(const VolumeSegment *, int fd, char *bytes, size_t length, off_t offset);
 extern void check(int elevel, Failure);
+
+/* waits.c */
+typedef enum Wait { WAIT_READ, WAIT_WRITE, WAIT_SPACE, WAIT_SYNC, WAIT_COMMIT, WAIT_LEASE } Wait;
+
+#define WAIT_FOR(wait, call) do { begin_wait(wait); call; pgstat_report_wait_end(); } while (0)
+
+extern void set_up_waits(void);
+extern void begin_wait(Wait);
+extern bool is_interrupted(void);
+extern bool must_repeat(Failure);
 extern void begin_read(Oid tablespace);
 
 #endif

@@ -13,7 +13,6 @@
 #include "miscadmin.h"
 #include "storage/bufmgr.h"
 #include "storage/md.h"
-#include "utils/wait_event.h"
 
 #include "onecopy.h"
 
@@ -43,14 +42,14 @@ static void
 write_buffer(SMgrRelation rel, ForkNumber fork, BlockNumber block, const void *bytes, int buffer)
 {
 	note_wal_end();
-	onecopy_write(agent, page_of(rel, fork, block), bytes, buffer);
+	WAIT_FOR(WAIT_WRITE, onecopy_write(agent, page_of(rel, fork, block), bytes, buffer));
 }
 
 static void
 resize(int elevel, RelFileLocator at, ForkNumber fork, BlockNumber keep, BlockNumber size)
 {
 	note_wal_end();
-	check(elevel, onecopy_resize(agent, fork_at(at, fork), keep, size));
+	WAIT_FOR(WAIT_SPACE, check(elevel, onecopy_resize(agent, fork_at(at, fork), keep, size)));
 }
 
 static void
@@ -148,18 +147,16 @@ volume_unlink(RelFileLocatorBackend at, ForkNumber fork, bool is_redo)
 	check(is_redo ? ERROR : WARNING, failure);
 	if (!failure)
 		mdunlink(at, fork, is_redo);
-	resize(WARNING, at.locator, fork, 0, 0);
+	note_wal_end();
+	WAIT_FOR(WAIT_SPACE, onecopy_unlink(agent, fork_at(at.locator, fork)));
 }
 
 static void
 volume_readv(SMgrRelation rel, ForkNumber fork, BlockNumber first, void **pages, BlockNumber count)
 {
-	Failure		failure;
-
-	pgstat_report_wait_start(WAIT_EVENT_DATA_FILE_READ);
-	failure = onecopy_read(agent, page_of(rel, fork, first), pages, count, BufferBlocks);
-	pgstat_report_wait_end();
-	check(ERROR, failure);
+	do
+		begin_wait(WAIT_READ);
+	while (must_repeat(onecopy_read(agent, page_of(rel, fork, first), pages, count, BufferBlocks, is_interrupted)));
 }
 
 static void
@@ -173,17 +170,18 @@ volume_writev(SMgrRelation rel, ForkNumber fork, BlockNumber first, const void *
 static void
 volume_immedsync(SMgrRelation rel, ForkNumber fork)
 {
-	check(ERROR, onecopy_sync(agent));
+	WAIT_FOR(WAIT_SYNC, check(ERROR, onecopy_sync(agent)));
 	mdimmedsync(rel, fork);
 	/* No WAL has its size then, so no older copy of its directory may pass. */
 	if (!XLogIsNeeded())
 		check(ERROR, onecopy_checkpoint(agent));
 }
 
-/* A page that was fetched ahead would be a second copy. */
+/* The pages wait at their servers, as here they could be second copies. */
 static bool
 volume_prefetch(SMgrRelation rel, ForkNumber fork, BlockNumber first, int count)
 {
+	onecopy_prefetch(agent, page_of(rel, fork, first), count);
 	return true;
 }
 
@@ -196,7 +194,7 @@ volume_writeback(SMgrRelation rel, ForkNumber fork, BlockNumber first, BlockNumb
 static void
 claim_buffer(SMgrRelation rel, ForkNumber fork, BlockNumber block, int buffer)
 {
-	onecopy_claim(agent, page_of(rel, fork, block), buffer);
+	WAIT_FOR(WAIT_WRITE, onecopy_claim(agent, page_of(rel, fork, block), buffer));
 }
 
 static void
@@ -220,7 +218,7 @@ forget_buffer(int buffer)
 static void
 checkpoint(void)
 {
-	check(ERROR, onecopy_checkpoint(agent));
+	WAIT_FOR(WAIT_SYNC, check(ERROR, onecopy_checkpoint(agent)));
 }
 
 /* Nobody hears of a commit while a directory that lacks it fits the volume. */
@@ -234,14 +232,14 @@ end_transaction(XLogRecPtr record_end)
 	if (!may_use_volume || record_end > GetFlushRecPtr(NULL))
 		return;
 	onecopy_note_wal_end(agent, record_end);
-	check(PANIC, onecopy_commit(agent));
+	WAIT_FOR(WAIT_COMMIT, check(PANIC, onecopy_commit(agent)));
 }
 
 static void
 drop_database(Oid tablespace, Oid database)
 {
 	note_wal_end();
-	check(WARNING, onecopy_drop_database(agent, tablespace, database));
+	WAIT_FOR(WAIT_SPACE, check(WARNING, onecopy_drop_database(agent, tablespace, database)));
 }
 
 static bool

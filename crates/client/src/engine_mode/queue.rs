@@ -1,9 +1,12 @@
 //! An engine's requests, many in flight from one thread.
 
+use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
-use onecopy_wire::Time;
+use onecopy_protocol::ahead::Hint;
+use onecopy_wire::block::STRIPE_BLOCKS;
+use onecopy_wire::{BlockAddr, Time};
 
 use super::{EngineCompletion, EngineRequest, EngineVolume};
 use crate::limit::Limit;
@@ -35,6 +38,19 @@ impl EngineQueue {
 
     fn start(&mut self, tag: u64, request: EngineRequest<'_>, by: Option<Time>) -> Result<()> {
         self.queue.start((&self.engine.volume, tag), by, || self.engine.prepare(request))
+    }
+
+    /// Has the servers read those of these blocks that have no cached copy, for takes that will
+    /// come soon. It is only a hint, with no completion, and leaves as a request does.
+    pub fn prefetch(&mut self, blocks: Range<u64>) {
+        let (volume, end) = (self.engine.volume.id(), blocks.end.min(self.engine.blocks()));
+        let (addr, mut next) = (|block| BlockAddr::new(volume, block), blocks.start);
+        while next < end {
+            let stripe = next..end.min((next + 1).next_multiple_of(STRIPE_BLOCKS));
+            let blocks = stripe.clone().map(addr).map(Hint::bit).sum();
+            self.queue.stage(Hint { first: addr(next), blocks, is_scan: false });
+            next = stripe.end;
+        }
     }
 
     /// Sends what was submitted.

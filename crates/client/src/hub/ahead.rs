@@ -3,7 +3,7 @@
 use onecopy_os::clock;
 use onecopy_os::sync::Mutex;
 use onecopy_pool::Striped;
-use onecopy_protocol::ahead::{Detector, node_room};
+use onecopy_protocol::ahead::{Detector, Hint, node_room};
 use onecopy_protocol::settings::ReadAhead;
 use onecopy_wire::BlockAddr;
 
@@ -36,6 +36,13 @@ impl Runs {
 }
 
 impl Hub {
+    /// Has the blocks' primary read them ahead, once the lane that this gives is sent.
+    pub fn stage(&self, hint: Hint) -> LaneSet {
+        let lane = self.shares.index_of(hint.first);
+        self.lanes[lane].runtime.leave(Job::Hint(hint, ReadAhead::Stage));
+        LaneSet::of(lane)
+    }
+
     /// Notes a read that has missed, in a volume of `blocks`. Gives the lanes that now have hints.
     pub fn note_miss(&self, (addr, blocks): (BlockAddr, u64), is_scan: bool) -> LaneSet {
         let (Runs { method, room, detectors }, mut lanes) = (&self.runs, LaneSet::default());

@@ -1,7 +1,7 @@
 //! The process that holds a volume for one PostgreSQL instance. The extension starts it, with the
 //! channel as its standard input and output and the data directory as its working directory.
 //!
-//! One thread relays pages, another keeps the volume's space, a third its stamp, and two more the
+//! The relay's threads carry pages, one keeps the volume's space, one its stamp, and two more the
 //! tablespaces' directories. They keep these true:
 //! - A start that is refused has neither attached the volume nor written to it.
 //! - A notice names the grant that its buffer had when it was evicted, however late it is sent.
@@ -13,14 +13,11 @@
 
 mod attachment;
 mod directories;
-mod extents;
 mod gate;
-mod keeper;
-mod notices;
 mod place;
-mod placement;
 mod record;
 mod relay;
+mod space;
 mod stamp;
 mod tablespaces;
 mod temporary;
@@ -37,12 +34,13 @@ use onecopy_client::{ClusterFile, EngineVolume, Error, Lease};
 use onecopy_cluster::ControlError;
 use onecopy_inspect::ListError;
 use onecopy_net::socket::raise_open_files_limit;
-use onecopy_postgres_channel::{Channel, REFUSED, Reply, SLOTS};
+use onecopy_postgres_channel::{Channel, REFUSED, Reply, Request, SLOTS, Slot};
 use rustix::process::{Signal, getppid, kill_process, set_parent_process_death_signal};
 
 use crate::attachment::Occupied;
-use crate::keeper::Keeper;
-use crate::relay::{Relay, Threads};
+use crate::gate::Gate;
+use crate::relay::Relay;
+use crate::space::{Space, keeper};
 use crate::stamp::Stamper;
 
 /// PostgreSQL takes 0 and 1 for clean exits, and restarts after any other.
@@ -88,9 +86,9 @@ fn serve(path: &str, name: &str) -> Result<()> {
         }
     };
     match start_up(channel, path, name) {
-        Ok((volume, mut relay)) => {
+        Ok((volume, relay)) => {
             start.reply(anyhow::Ok(Reply::Done));
-            let Err(error) = relay.run(inbox);
+            let Err(error) = relay.run(0);
             stop(&volume, &error)
         }
         Err(error) => {
@@ -110,28 +108,42 @@ fn may_pass(error: &anyhow::Error) -> bool {
     })
 }
 
-fn start_up(channel: &'static Channel, path: &str, name: &str) -> Result<(EngineVolume, Relay)> {
+fn start_up(
+    channel: &'static Channel,
+    path: &str,
+    name: &str,
+) -> Result<(EngineVolume, &'static Relay)> {
     ensure!(!path.is_empty(), "set onecopy.cluster to the cluster file's path");
     ensure!(!name.is_empty(), "set onecopy.volume to the name of a volume");
     // It keeps each tablespace's directory open.
     raise_open_files_limit()?;
     let file = ClusterFile::load(path)?;
-    channel.set_spin(file.poll);
+    channel.set_spin(file.poll, relay::cores() * 3 / 4);
     let in_volume = || format!("volume {name:?}");
     let lock = record::lock()?;
     let (volume, record) =
         attachment::open(&file, name, channel.buffers().len()).with_context(in_volume)?;
     let stamper = Stamper::start(&volume, channel, record, lock).with_context(in_volume)?;
-    let keeper = Keeper::open(&volume, channel).with_context(in_volume)?;
-    let (placement, stamped) = (keeper.placement(), stamper.stamped.clone());
+    let space = Space::open(&volume).with_context(in_volume)?;
+    let (kept, stamped) = (space.clone(), stamper.stamped.clone());
     let (checker, checkpointer) = (Arc::clone(&stamper), Arc::clone(&stamper));
-    let threads = Threads {
-        checker: spawn("checker", &volume, move |asked| checker.directories.serve(asked))?,
-        checkpointer: spawn("checkpointer", &volume, move |asked| checkpointer.serve(asked))?,
-        stamper: spawn("stamper", &volume, move |orders| stamper.run(orders))?,
-        keeper: spawn("keeper", &volume, |requests| keeper.run(requests))?,
-    };
-    Ok((volume.clone(), Relay::new(volume, channel, placement, threads, stamped)?))
+    let checker = spawn("checker", &volume, move |asked| checker.directories.serve(asked))?;
+    let checkpointer = spawn("checkpointer", &volume, move |asked| checkpointer.serve(asked))?;
+    let stamper = spawn("stamper", &volume, move |orders| stamper.run(orders))?;
+    let keeper = spawn("keeper", &volume, move |letters| keeper::run(&kept, channel, letters))?;
+    let route = Box::new(move |slot: Slot<'static>| match slot.request {
+        Request::CheckDirectory { tablespace } => {
+            checker.send((tablespace, slot)).ok().context("the checker has ended")
+        }
+        _ => checkpointer.send(slot).ok().context("the checkpointer has ended"),
+    });
+    let gate = Gate { stamped, stamper };
+    let relay = Relay::new(volume.clone(), channel, (space, keeper), gate, route)?;
+    let relay = &*Box::leak(Box::new(relay));
+    for lane in 1..relay.lanes() {
+        spawn::<()>("lane", &volume, move |_| relay.run(lane))?;
+    }
+    Ok((volume, relay))
 }
 
 /// Starts a thread that serves requests, and whose failure ends the agent.

@@ -50,8 +50,14 @@ pub enum Request {
     Claim { page: PageId, buffer: u32 },
     /// Says that a buffer has given up its page, whose bytes are in the letter.
     Evict { buffer: u32, from_ring: bool },
-    /// Is answered once every earlier write is durable.
+    /// Says that these pages will be read soon. Those past the fork's end are left out.
+    Prefetch { first: PageId, count: u32 },
+    /// Ends any trace, and starts one in the file whose path, this long, is in the letter's bytes.
+    Record { path_length: u32 },
+    /// Is answered once every earlier write, and every earlier change of a fork's size, is durable.
     Sync,
+    /// Frees a fork.
+    Unlink { fork: Fork },
     /// Keeps a fork's first `keep` blocks, and follows them with zeros up to `size`.
     Resize { fork: Fork, keep: u32, size: u32 },
     /// Makes a fork as long as its file is after a crash.
@@ -66,7 +72,19 @@ pub enum Request {
     CheckDirectory { tablespace: u32 },
 }
 
-/// How a request ended. Writes, claims and evictions get no reply.
+impl Request {
+    /// The one fork whose size it sets, if any.
+    pub fn resized_fork(self) -> Option<Fork> {
+        match self {
+            Self::Resize { fork, .. } | Self::Recover { fork, .. } | Self::Unlink { fork } => {
+                Some(fork)
+            }
+            _ => None,
+        }
+    }
+}
+
+/// How a request ended. Writes, claims, evictions, prefetches and unlinks get no reply.
 #[repr(u32)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reply {
@@ -76,6 +94,10 @@ pub enum Reply {
     FromRam,
     /// A read was answered by a slow tier.
     FromFlash,
+    /// A read was answered by a block that its server had read ahead.
+    FromAhead,
+    /// A read was answered by a write of its page that was still under way.
+    FromWrite,
     /// The letter's bytes start with a message of this length.
     Failed(u32),
 }

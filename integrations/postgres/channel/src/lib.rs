@@ -5,8 +5,9 @@
 //!   sees every earlier write, and a buffer's eviction comes before that buffer's next use.
 //! - One process at a time owns a slot. None need be recovered from a process that dies, because
 //!   PostgreSQL then restarts them all with a new channel.
-//! - Either side spins for a bounded time before it sleeps.
+//! - Either side spins for a bounded time before it sleeps, and only while cores are spare.
 
+mod census;
 mod counters;
 pub mod directory;
 mod letter;

@@ -16,14 +16,15 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::thread::futex;
 
+use crate::census::Census;
 use crate::{Counters, Letter, Reply, Request};
 
-/// Writes and claims have a pool of their own, so reads go on while a stalled shard holds them up.
-const POOL: usize = 1024;
-/// The start of the other pool is kept for checks of directories, which need no shard.
-const CHECKS: usize = 64;
+/// Reads, writes, hints and other requests each have a pool of this many slots. So whatever a
+/// stalled shard holds up, it leaves room for the other kinds.
+const POOL: usize = 2048;
+const POOLS: usize = 4;
 /// How many letters can be under way.
-pub const SLOTS: usize = 2 * POOL;
+pub const SLOTS: usize = POOLS * POOL;
 /// Tablespaces whose OIDs differ by a multiple of this take each other's approval away.
 const APPROVALS: usize = 4093;
 /// The longest sleep of either side, after which it sees to its other duties.
@@ -33,9 +34,17 @@ const FREE: u32 = 0;
 const BUSY: u32 = 1;
 const ASLEEP: u32 = 2;
 const ANSWERED: u32 = 3;
+const ABANDONED: u32 = 4;
 
 #[repr(C, align(64))]
 struct OwnLine<T>(T);
+
+#[repr(C, align(64))]
+struct Envelope {
+    state: AtomicU32,
+    /// The slot that was posted before this one or, once the agent has them, after it.
+    link: AtomicU32,
+}
 
 /// All zeros are a valid, empty channel. [`Channel::buffers`] follow it.
 #[repr(C)]
@@ -43,15 +52,16 @@ struct Shared {
     lease_until: OwnLine<AtomicU64>,
     lease_clock: OwnLine<LeaseClock>,
     spin_ns: OwnLine<AtomicU64>,
+    most_spinners: OwnLine<AtomicUsize>,
+    census: Census,
     agent_sleeps: OwnLine<AtomicBool>,
     wal_end: OwnLine<AtomicU64>,
     counters: Counters,
     approvals: [AtomicU64; APPROVALS],
-    cursors: [OwnLine<AtomicUsize>; 3],
-    posts: OwnLine<AtomicUsize>,
-    /// Posted slots' indices plus one. It has a place for every slot, so it is never full.
-    ring: [AtomicU32; SLOTS],
-    states: [OwnLine<AtomicU32>; SLOTS],
+    /// The index plus one of the slot that was posted last, or zero. A post is one atomic step, so
+    /// a process that loses its core holds up no other's letters.
+    newest: OwnLine<AtomicU32>,
+    envelopes: [Envelope; SLOTS],
     letters: [UnsafeCell<Letter>; SLOTS],
 }
 
@@ -60,6 +70,9 @@ pub struct Channel {
     memory: File,
     map: MmapRaw,
     doorbell: Bell,
+    /// The slot of each pool that this process used last, which its core may still have cached.
+    last_used: [AtomicUsize; POOLS],
+    counted_in: AtomicU64,
 }
 
 impl Channel {
@@ -76,7 +89,8 @@ impl Channel {
         if memory.metadata()?.len() < size_of::<Shared>() as u64 {
             return Err(io::Error::other("there is no channel to PostgreSQL"));
         }
-        Ok(Self { map: MmapRaw::map_raw(&memory)?, memory, doorbell: doorbell.into() })
+        let (map, (last_used, counted_in)) = (MmapRaw::map_raw(&memory)?, Default::default());
+        Ok(Self { map, memory, doorbell: doorbell.into(), last_used, counted_in })
     }
 
     /// What another program needs to join.
@@ -86,18 +100,19 @@ impl Channel {
 
     /// A slot that holds `request`, unless all that it may use are taken.
     pub fn slot(&self, request: Request) -> Option<Slot<'_>> {
-        let shared = self.shared();
-        let (pool, start, count) = match request {
-            Request::CheckDirectory { .. } => (0, 0, CHECKS),
-            Request::Write { .. } | Request::Claim { .. } => (1, POOL, POOL),
-            _ => (2, CHECKS, POOL - CHECKS),
+        let pool = match request {
+            Request::Read { .. } => 0,
+            Request::Write { .. } | Request::Claim { .. } => 1,
+            Request::Evict { .. } | Request::Prefetch { .. } => 2,
+            _ => 3,
         };
-        let first = shared.cursors[pool].0.fetch_add(1, Relaxed);
-        let index = (first..first + count).map(|at| start + at % count).find(|&index| {
-            let state = &shared.states[index].0;
+        let first = self.last_used[pool].load(Relaxed);
+        let index = (first..first + POOL).map(|at| pool * POOL + at % POOL).find(|&index| {
+            let state = self.state(index);
             state.load(Relaxed) == FREE
                 && state.compare_exchange(FREE, BUSY, Acquire, Relaxed).is_ok()
         })?;
+        self.last_used[pool].store(index, Relaxed);
         let mut slot = Slot { channel: self, index };
         slot.request = request;
         Some(slot)
@@ -105,7 +120,7 @@ impl Channel {
 
     /// The agent's end. There must be one at most.
     pub fn inbox(&self) -> Inbox<'_> {
-        Inbox { channel: self, received: 0 }
+        Inbox { channel: self, next: 0 }
     }
 
     /// For each shared buffer, whether the agent has been told of the page in it.
@@ -125,7 +140,11 @@ impl Channel {
         let Shared { lease_until, lease_clock: OwnLine(lease_clock), .. } = self.shared();
         // A lease that is read after a jump of the wall clock has allowed for it.
         let jump = lease_clock.jump(clock::now());
-        lease_until.0.store(until()?.0, Relaxed);
+        let until = until()?.0;
+        // Every backend reads this cache line for every statement.
+        if lease_until.0.load(Relaxed) != until {
+            lease_until.0.store(until, Relaxed);
+        }
         jump.into_iter().for_each(|jump| lease_clock.accept(jump));
         Ok(())
     }
@@ -158,19 +177,48 @@ impl Channel {
         self.shared().approvals[tablespace as usize % APPROVALS].load(SeqCst) == fingerprint
     }
 
-    /// Ends [`Inbox::sleep`], or the next one.
+    /// Whether a letter has been posted since the inbox was last emptied.
+    pub fn has_letters(&self) -> bool {
+        self.shared().newest.0.load(SeqCst) != 0
+    }
+
+    /// For one of the agent's threads: sleeps until a letter is posted or `other` is readable, and
+    /// for 100 ms at most.
+    pub fn sleep(&self, other: BorrowedFd<'_>) {
+        let sleeps = &self.shared().agent_sleeps.0;
+        sleeps.store(true, SeqCst);
+        if !self.has_letters() {
+            let mut both = [self.doorbell.as_fd(), other]
+                .map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
+            if poll(&mut both, Some(&NAP)).is_ok() && !both[0].revents().is_empty() {
+                self.doorbell.silence();
+            }
+        }
+        sleeps.store(false, Relaxed);
+    }
+
+    /// Ends [`Self::sleep`], or the next one.
     pub fn wake_agent(&self) {
         self.doorbell.ring();
     }
 
-    /// Sets how long either side spins before it sleeps.
-    pub fn set_spin(&self, time: Duration) {
+    /// Sets how long either side spins before it sleeps, while at most so many processes wait.
+    pub fn set_spin(&self, time: Duration, most_spinners: usize) {
         self.shared().spin_ns.0.store(time.as_nanos() as u64, Relaxed);
+        self.shared().most_spinners.0.store(most_spinners, Relaxed);
+    }
+
+    /// How many processes have waited for the agent in the last few time slices.
+    pub fn waiters(&self, now: Time) -> usize {
+        self.shared().census.processes(now)
     }
 
     /// Offers the core to others and says yes, if a wait that began at `since` should still spin.
+    /// With too many waiters, spinning would take the cores from those who have the answers.
     pub fn spin(&self, since: Time) -> bool {
-        spin::goes_on(clock::now(), Time(since.0 + self.shared().spin_ns.0.load(Relaxed)))
+        let (Shared { spin_ns, most_spinners, .. }, now) = (self.shared(), clock::now());
+        self.waiters(now) <= most_spinners.0.load(Relaxed)
+            && spin::goes_on(now, Time(since.0 + spin_ns.0.load(Relaxed)))
     }
 
     fn shared(&self) -> &Shared {
@@ -180,7 +228,12 @@ impl Channel {
     }
 
     fn state(&self, index: usize) -> &AtomicU32 {
-        &self.shared().states[index].0
+        &self.shared().envelopes[index].state
+    }
+
+    /// `place` is an index plus one.
+    fn link(&self, place: u32) -> &AtomicU32 {
+        &self.shared().envelopes[place as usize - 1].link
     }
 }
 
@@ -198,24 +251,34 @@ impl<'a> Slot<'a> {
 
     /// Sends the letter to the agent. Wait for the result exactly if the request gets a reply.
     pub fn post(self) -> Posted<'a> {
+        // The request for the buffer's next page follows, and takes this one along.
+        let can_wait = matches!(self.request, Request::Evict { .. });
         let (channel, index) = self.give_up();
-        let shared = channel.shared();
-        let place = shared.posts.0.fetch_add(1, AcqRel) % SLOTS;
-        shared.ring[place].store(index as u32 + 1, SeqCst);
-        if shared.agent_sleeps.0.load(SeqCst) && shared.agent_sleeps.0.swap(false, SeqCst) {
-            // Fails only after 2^64 rings.
+        let (Shared { newest, agent_sleeps, .. }, place) = (channel.shared(), index as u32 + 1);
+        newest.0.update(SeqCst, Relaxed, |earlier| {
+            channel.link(place).store(earlier, Relaxed);
+            place
+        });
+        if !can_wait && agent_sleeps.0.load(SeqCst) && agent_sleeps.0.swap(false, SeqCst) {
             channel.doorbell.ring();
         }
         Posted { channel, index }
+    }
+
+    /// Whether the process that posted it no longer waits for the reply.
+    pub fn is_abandoned(&self) -> bool {
+        self.channel.state(self.index).load(Relaxed) == ABANDONED
     }
 
     /// Sends the letter back to the process that waits for it.
     pub fn reply(mut self, outcome: Result<Reply, impl std::fmt::Display>) {
         self.set_outcome(outcome);
         let (channel, index) = self.give_up();
-        if channel.state(index).swap(ANSWERED, AcqRel) == ASLEEP {
+        match channel.state(index).swap(ANSWERED, AcqRel) {
             // Fails only for a bad address.
-            let _ = futex::wake(channel.state(index), futex::Flags::empty(), 1);
+            ASLEEP => _ = futex::wake(channel.state(index), futex::Flags::empty(), 1),
+            ABANDONED => drop(Slot { channel, index }),
+            _ => {}
         }
     }
 
@@ -254,53 +317,50 @@ pub struct Posted<'a> {
 }
 
 impl<'a> Posted<'a> {
-    /// Waits for the reply, unless `is_hopeless`, which is asked after each sleep.
-    pub fn wait(self, mut is_hopeless: impl FnMut() -> bool) -> Option<Slot<'a>> {
+    /// Waits for the reply, unless it `gives_up`, which is asked after each sleep. The request may
+    /// then still take effect, and the agent frees the slot.
+    pub fn wait(self, mut gives_up: impl FnMut() -> bool) -> Option<Slot<'a>> {
         let Self { channel, index } = self;
         let (state, since) = (channel.state(index), clock::now());
         let is_answered = || state.load(Acquire) == ANSWERED;
+        channel.shared().census.count(&channel.counted_in, since);
         while !is_answered() && channel.spin(since) {}
         while state.compare_exchange(BUSY, ASLEEP, Acquire, Acquire) != Err(ANSWERED) {
             // A signal, a timeout and a reply that came first all lead to the same checks.
             let _ = futex::wait(state, futex::Flags::empty(), ASLEEP, Some(&NAP));
-            if !is_answered() && is_hopeless() && !is_answered() {
-                return None;
+            if !is_answered() && gives_up() {
+                return self.abandon();
             }
         }
         Some(Slot { channel, index })
+    }
+
+    /// Gives up at once, unless the reply is there.
+    pub fn abandon(self) -> Option<Slot<'a>> {
+        let Self { channel, index } = self;
+        (channel.state(index).swap(ABANDONED, AcqRel) == ANSWERED).then(|| Slot { channel, index })
     }
 }
 
 /// The letters that the agent has yet to receive.
 pub struct Inbox<'a> {
     channel: &'a Channel,
-    received: usize,
+    /// The oldest of those that it has collected, as an index plus one.
+    next: u32,
 }
 
 impl<'a> Inbox<'a> {
     /// The next letter, if it has been posted.
     pub fn receive(&mut self) -> Option<Slot<'a>> {
-        let index = self.head().load(Acquire).checked_sub(1)? as usize;
-        self.head().store(0, Relaxed);
-        self.received += 1;
-        Some(Slot { channel: self.channel, index })
-    }
-
-    /// Sleeps until a letter is posted or `other` is readable, and for 100 ms at most.
-    pub fn sleep(&self, other: BorrowedFd<'_>) {
-        let (sleeps, doorbell) = (&self.channel.shared().agent_sleeps.0, &self.channel.doorbell);
-        sleeps.store(true, SeqCst);
-        if self.head().load(SeqCst) == 0 {
-            let mut both =
-                [doorbell.as_fd(), other].map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
-            if poll(&mut both, Some(&NAP)).is_ok() && !both[0].revents().is_empty() {
-                doorbell.silence();
+        let channel = self.channel;
+        if self.next == 0 && channel.has_letters() {
+            let mut place = channel.shared().newest.0.swap(0, Acquire);
+            while place != 0 {
+                (self.next, place) = (place, channel.link(place).swap(self.next, Relaxed));
             }
         }
-        sleeps.store(false, Relaxed);
-    }
-
-    fn head(&self) -> &AtomicU32 {
-        &self.channel.shared().ring[self.received % SLOTS]
+        let index = self.next.checked_sub(1)? as usize;
+        self.next = channel.link(self.next).load(Relaxed);
+        Some(Slot { channel, index })
     }
 }

@@ -7,8 +7,7 @@ use std::{io, iter, thread};
 use onecopy_postgres_channel::{Channel, Fork, PageId, Reply, Request, SLOTS};
 
 const BACKENDS: u32 = 4;
-/// Enough to go round the ring several times.
-const ROUNDS: u32 = SLOTS as u32;
+const ROUNDS: u32 = 2048;
 
 fn page(backend: u32, block: u32) -> PageId {
     PageId { fork: Fork { tablespace: 0, database: 0, relation: backend, number: 0 }, block }
@@ -36,7 +35,7 @@ fn a_read_arrives_after_every_earlier_write_and_gets_its_own_reply() {
             let mut letter = loop {
                 match inbox.receive() {
                     Some(letter) => break letter,
-                    None => inbox.sleep(never_readable.as_fd()),
+                    None => channel.sleep(never_readable.as_fd()),
                 }
             };
             match letter.request {
@@ -57,7 +56,7 @@ fn writes_that_pile_up_leave_room_for_reads() {
     let (channel, page) = (Channel::create(0).unwrap(), page(0, 0));
     let mut writes =
         Vec::from_iter(iter::from_fn(|| channel.slot(Request::Write { page, buffer: None })));
-    assert_eq!(writes.len(), SLOTS / 2);
+    assert_eq!(writes.len(), SLOTS / 4);
     assert!(channel.slot(Request::Read { page, buffer: None }).is_some());
     writes.pop();
     assert!(channel.slot(Request::Write { page, buffer: None }).is_some());
@@ -72,7 +71,12 @@ fn reads_and_writes_that_pile_up_leave_room_for_checks() {
 }
 
 #[test]
-fn a_wait_ends_once_it_is_hopeless() {
+fn the_slot_of_a_wait_that_was_given_up_is_freed_by_its_reply() {
     let channel = Channel::create(0).unwrap();
     assert!(channel.slot(Request::Sync).unwrap().post().wait(|| true).is_none());
+    let _others = Vec::from_iter(iter::from_fn(|| channel.slot(Request::Sync)));
+    let letter = channel.inbox().receive().unwrap();
+    assert!(letter.is_abandoned() && channel.slot(Request::Sync).is_none());
+    letter.reply(Ok::<_, Infallible>(Reply::Done));
+    assert!(channel.slot(Request::Sync).is_some());
 }

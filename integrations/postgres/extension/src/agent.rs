@@ -15,6 +15,15 @@ use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 /// How long to wait before looking for a free slot again.
 const BACKOFF: Duration = Duration::from_micros(500);
 
+pub const INTERRUPTED: &str = "interrupted while waiting for the volume";
+
+/// Is asked now and then during a wait.
+pub type GivesUp = extern "C" fn() -> bool;
+
+extern "C" fn never() -> bool {
+    false
+}
+
 pub struct Agent {
     pub channel: Channel,
     child: Child,
@@ -57,13 +66,29 @@ impl Agent {
 
     /// Makes a request and waits for its end.
     pub fn call(&self, request: Request) -> Result<(), String> {
-        self.wait(self.slot(request).post()).outcome().map(drop)
+        self.exchange(self.slot(request))
+    }
+
+    /// Ends any trace, and starts one unless the path is empty.
+    pub fn record(&self, path: &[u8]) -> Result<(), String> {
+        let mut slot = self.slot(Request::Record { path_length: path.len() as u32 });
+        slot.bytes.get_mut(..path.len()).ok_or("the path is too long")?.copy_from_slice(path);
+        self.exchange(slot)
+    }
+
+    fn exchange(&self, slot: Slot<'_>) -> Result<(), String> {
+        self.wait_unless(slot.post(), never).expect("it never gives up").outcome().map(drop)
     }
 
     /// Waits for a free slot. A caller that holds others could wait for ever.
     pub fn slot(&self, request: Request) -> Slot<'_> {
+        self.slot_unless(request, never).expect("it never gives up")
+    }
+
+    pub fn slot_unless(&self, request: Request, gives_up: GivesUp) -> Option<Slot<'_>> {
         loop {
-            if let Some(slot) = self.channel.slot(request) {
+            let slot = self.channel.slot(request);
+            if slot.is_some() || gives_up() {
                 return slot;
             }
             self.crash_if_gone();
@@ -71,8 +96,11 @@ impl Agent {
         }
     }
 
-    pub fn wait<'a>(&self, posted: Posted<'a>) -> Slot<'a> {
-        posted.wait(|| self.is_gone()).unwrap_or_else(|| crash())
+    pub fn wait_unless<'a>(&self, posted: Posted<'a>, gives_up: GivesUp) -> Option<Slot<'a>> {
+        posted.wait(|| {
+            self.crash_if_gone();
+            gives_up()
+        })
     }
 
     pub fn lease_is_live(&self) -> bool {

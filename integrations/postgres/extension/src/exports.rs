@@ -8,7 +8,7 @@ use std::{ptr, slice};
 use onecopy_postgres_channel::{Fork, PageId, Request, directory};
 use onecopy_wire::Block;
 
-use crate::agent::Agent;
+use crate::agent::{Agent, GivesUp};
 use crate::pages::Destination;
 
 /// Null, or a message that lasts until the next failure.
@@ -78,6 +78,7 @@ unsafe extern "C" fn onecopy_read(
     pages: *const *mut Block,
     count: u32,
     shared_buffers: *const Block,
+    gives_up: GivesUp,
 ) -> Failure {
     // SAFETY: the caller's promise.
     let pages = unsafe { slice::from_raw_parts(pages, count as usize) };
@@ -87,7 +88,25 @@ unsafe extern "C" fn onecopy_read(
         // SAFETY: the caller's promise.
         Destination { bytes: unsafe { &mut *page }, buffer }
     });
-    report(agent.read(first, destinations))
+    report(agent.read(first, destinations, gives_up))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_prefetch(agent: &Agent, first: PageId, count: u32) {
+    agent.prefetch(first, count);
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_unlink(agent: &Agent, fork: Fork) {
+    agent.slot(Request::Unlink { fork }).post();
+}
+
+/// # Safety
+/// The path ends in a zero.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn onecopy_trace(agent: &Agent, path: *const c_char) -> Failure {
+    // SAFETY: the caller's promise.
+    report(agent.record(unsafe { CStr::from_ptr(path) }.to_bytes()))
 }
 
 #[unsafe(no_mangle)]

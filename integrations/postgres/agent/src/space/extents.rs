@@ -30,6 +30,8 @@ pub enum Use {
     Pages(Fork, u32),
     /// This many blocks at its start are yet to be discarded.
     Garbage(u32),
+    /// A fork may have it already. On the volume it is garbage, all of it.
+    Spare,
 }
 
 impl Use {
@@ -37,6 +39,7 @@ impl Use {
     fn encode(self) -> [u8; ENTRY_BYTES] {
         let words = match self {
             Self::Free => [0; 4],
+            Self::Spare => return Self::Garbage(EXTENT as u32).encode(),
             Self::Garbage(blocks) => [0, 0, 0, 1 << 28 | blocks],
             Self::Pages(Fork { tablespace, database, relation, number }, index) => {
                 [tablespace, database, relation, (4 + number) << 28 | index]
@@ -98,12 +101,6 @@ impl Extents {
             Use::Garbage(blocks) => (extent, blocks),
             other => unreachable!("{other:?} is listed as garbage"),
         })
-    }
-
-    /// The size of the extents that hold pages or garbage.
-    pub fn used_bytes(&self) -> u64 {
-        let for_pages = self.uses.len() as u64 / GROUP * (GROUP - 1);
-        first_block(for_pages - self.free.len() as u64) * BLOCK_SIZE as u64
     }
 
     /// The lowest free extent, unless the volume is full.

@@ -1,0 +1,118 @@
+//! Carries pages between backends and the volume, and never waits for one of them.
+//!
+//! A lane is a thread. It takes the ledger for as long as it needs to hand in its answers and the
+//! new letters, and then does the copies and system calls that the ledger has decided on. The first
+//! lane is always on duty, and the others join it while many backends wait.
+
+mod lane;
+mod ledger;
+mod notices;
+mod trace;
+
+use std::convert::Infallible;
+use std::num::NonZero;
+use std::{mem, thread};
+
+use anyhow::{Context, Result};
+use crossbeam_channel::Sender;
+use onecopy_client::{EngineCompletion, EngineVolume};
+use onecopy_os::Bell;
+use onecopy_postgres_channel::{Channel, Inbox, Slot};
+use onecopy_wire::Time;
+use parking_lot::Mutex;
+
+use self::lane::Lane;
+use self::ledger::{Ledger, Task};
+use self::trace::Trace;
+use crate::gate::Gate;
+use crate::space::Space;
+
+const CORES_A_LANE: usize = 4;
+
+/// Takes the letters that are not about pages.
+pub type Route = Box<dyn Fn(Slot<'static>) -> Result<()> + Send + Sync>;
+
+/// Those that PostgreSQL may use.
+pub fn cores() -> usize {
+    thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+/// What one lane at a time has.
+struct Desk {
+    inbox: Inbox<'static>,
+    ledger: Ledger,
+    trace: Trace,
+}
+
+pub struct Relay {
+    volume: EngineVolume,
+    channel: &'static Channel,
+    space: Space,
+    gate: Gate,
+    keeper: Sender<Option<Slot<'static>>>,
+    route: Route,
+    desk: Mutex<Desk>,
+    /// One for each lane, which calls it to duty.
+    bells: Vec<Bell>,
+    asleep: [std::sync::atomic::AtomicBool; 32],
+}
+
+impl Relay {
+    pub fn new(
+        volume: EngineVolume,
+        channel: &'static Channel,
+        (space, keeper): (Space, Sender<Option<Slot<'static>>>),
+        gate: Gate,
+        route: Route,
+    ) -> Result<Self> {
+        let (inbox, ledger) = (channel.inbox(), Ledger::new(channel));
+        let desk = Mutex::new(Desk { inbox, ledger, trace: Trace::default() });
+        let lanes = cores().div_ceil(CORES_A_LANE);
+        let bells = (0..lanes).map(|_| Bell::new()).collect::<Result<_, _>>()?;
+        Ok(Self {
+            volume,
+            channel,
+            space,
+            gate,
+            keeper,
+            route,
+            desk,
+            bells,
+            asleep: Default::default(),
+        })
+    }
+
+    /// Each needs a thread that calls [`Self::run`].
+    pub fn lanes(&self) -> usize {
+        self.bells.len()
+    }
+
+    /// Nothing is dropped after an error, as that would free slots that backends still wait for.
+    pub fn run(&'static self, lane: usize) -> Result<Infallible> {
+        Box::leak(Box::new(Lane::new(self, lane)?)).run()
+    }
+
+    /// Gives the ledger a lane's completions and the new letters. It fills the lane's `tasks`.
+    fn decide(
+        &self,
+        completions: &mut Vec<EngineCompletion>,
+        tasks: &mut Vec<Task>,
+        (is_on_duty, now): (bool, Time),
+    ) -> Result<()> {
+        let Desk { inbox, ledger, trace } = &mut *self.desk.lock();
+        let placement = &mut *self.space.placement();
+        completions.drain(..).try_for_each(|it| ledger.complete(it, placement, now))?;
+        while let Some(slot) = is_on_duty.then(|| inbox.receive()).flatten() {
+            if let Some(slot) = trace.see(slot, placement) {
+                ledger.receive(slot, placement, now)?;
+            }
+        }
+        ledger.advance(self.gate.stored());
+        // These leave under the lock, as the keeper must get them in order.
+        for letter in ledger.for_keeper.drain(..) {
+            self.keeper.send(letter).ok().context("the keeper has ended")?;
+        }
+        mem::swap(tasks, &mut ledger.tasks);
+        Ok(())
+    }
+}

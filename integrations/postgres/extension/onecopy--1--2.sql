@@ -1,0 +1,4 @@
+CREATE FUNCTION onecopy_record(path text) RETURNS void
+AS 'MODULE_PATHNAME' LANGUAGE C;
+
+REVOKE ALL ON FUNCTION onecopy_record FROM PUBLIC;
