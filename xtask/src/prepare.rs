@@ -10,7 +10,7 @@ use xshell::{Shell, cmd};
 
 use crate::{TARGET, shell};
 
-const PACKAGES: &str = "bison fio flex gdb iproute2 libssl-dev nftables pkg-config python3 \
+const PACKAGES: &str = "bison fio flex gdb iproute2 libssl-dev nftables patchelf pkg-config python3 \
                         python3-venv qemu-utils sqlite3 strace valgrind xfsprogs";
 const POSTGRES_OPTIONS: &str = "--with-ssl=openssl --without-icu --without-readline --without-zlib";
 

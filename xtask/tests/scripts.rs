@@ -8,13 +8,18 @@ use libtest_mimic::{Arguments, Trial};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/..");
 const BINARY: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/../debug/onecopy");
+const POSTGRES: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/postgres/install");
 const CASES: &str = include_str!("../../tests/known_issues/cases.txt");
 const KNOWN_ISSUES: &str = "tests/known_issues/run";
 
 fn main() -> ExitCode {
     let mut tests = vec![
-        script("the_debian_package_runs_the_demo", "packaging/debian/test", &[BINARY]),
-        script("the_readme_and_the_cases_name_the_same_issues", KNOWN_ISSUES, &["--check"]),
+        script(
+            "the_debian_packages_run_their_examples",
+            "packaging/debian/test",
+            &[BINARY, POSTGRES],
+        ),
+        script("the_manual_and_the_cases_name_the_same_issues", KNOWN_ISSUES, &["--check"]),
     ];
     for line in CASES.lines().filter(|line| !line.starts_with('#')) {
         if let Some(case) = line.split(' ').find(|it| it.ends_with(".py") || it.ends_with(".sh")) {
