@@ -24,3 +24,4 @@ mod space;
 #[allow(dead_code, reason = "these tests use a part of it")]
 mod trace;
 mod waits;
+mod watching;

@@ -7,6 +7,8 @@
 mod lane;
 mod ledger;
 mod notices;
+#[cfg(test)]
+mod tests;
 mod trace;
 
 use std::convert::Infallible;
