@@ -73,3 +73,26 @@ fn a_stop_hands_over_every_lanes_shards_with_their_cached_blocks() {
         (after.failovers, after.ram_hits) == (before.failovers, before.ram_hits + 1024)
     });
 }
+
+#[test]
+fn ram_is_warm_again_after_both_servers_are_killed_and_the_lanes_change() {
+    let mut cluster = cluster_of(4);
+    let volume = cluster.client(0).volume("db").unwrap();
+    fill(&volume, 0..1024, 0, Placement::Evict);
+    let listed = |id| -> u64 {
+        let files = std::fs::read_dir(cluster.data_dir(server(id))).unwrap().map(Result::unwrap);
+        let lists = files.filter(|it| it.file_name().to_string_lossy().starts_with("ram-list."));
+        lists.map(|it| it.metadata().unwrap().len() / 9).sum()
+    };
+    eventually("the lists are saved", || listed(0) + listed(1) >= 1024);
+    [0, 1].into_iter().for_each(|id| cluster.kill(server(id)));
+    let mut file = cluster.file().clone();
+    file.threads = Some(3);
+    cluster.set_file(file).unwrap();
+    [0, 1].into_iter().for_each(|id| cluster.restart(server(id)).unwrap());
+    cluster.settle();
+    let counters = || [0, 1].map(|id| report(&cluster, id).counters).into_iter();
+    eventually("they are loaded", || counters().map(|it| it.populations).sum::<u64>() >= 1024);
+    assert_holds(&volume, 0..1024, 0);
+    cluster.assert_audit_is_clean();
+}

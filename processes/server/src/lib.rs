@@ -26,6 +26,7 @@ mod partners;
 mod places;
 mod positions;
 mod process;
+mod ram_lists;
 mod record;
 pub mod restore;
 mod rights;

@@ -17,10 +17,12 @@ use crate::mail::{Letter, Mailbox};
 use crate::map_ancestry::MapAncestry;
 use crate::places::Places;
 use crate::positions::NoteSender;
+use crate::ram_lists::RamLists;
 
 pub struct Process {
     pub me: Member,
     pub health_files: Arc<HealthFiles>,
+    pub ram_lists: RamLists,
     pub table: LaneTable,
     pub own_run: OwnRun,
     pub map_ancestry: Arc<MapAncestry>,

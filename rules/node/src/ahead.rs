@@ -83,21 +83,31 @@ impl<F: Frames + ?Sized> Node<F> {
     /// Has the primary read the hint's blocks, and keep them for the requests to come.
     pub fn stage(&mut self, io: &mut Io<'_, F>, hint: Hint) {
         let Some(server) = self.server_for_hint(io, hint) else { return };
-        // Until an attachment starts, the one before it may trust its buffers.
-        let is_too_early = self.attaching.is_some() && !self.is_attached();
-        // The primary cannot know of a hidden frame, nor of a buffer that has no grant.
-        let is_held = |addr| {
-            is_too_early
-                || self.has_or_awaits(addr)
-                || self.ahead.has_lost_count
-                || self.ahead.ungranted.contains(&addr)
-        };
-        let wanted =
-            hint.addrs().filter(|&addr| !is_held(addr) || !Guard::HintSkipsOwnBuffers.holds());
-        let blocks = wanted.map(Hint::bit).sum();
+        let blocks = hint.addrs().filter(|&addr| self.surely_lacks(addr)).map(Hint::bit).sum();
         if blocks != 0 && self.link(server).window.has_room_ahead() {
             self.send_action(io, server, hint.first, Action::Stage { blocks });
         }
+    }
+
+    /// Has the primary load into storage RAM those of `addrs` that this node lacks.
+    pub(super) fn on_offer(&mut self, io: &mut Io<'_, F>, server: ServerLane, addrs: &[BlockAddr]) {
+        for &addr in addrs {
+            if self.shard(self.shard_of(addr)).primary() == Some(server) && self.surely_lacks(addr)
+            {
+                self.send_action(io, server, addr, Action::Warm);
+            }
+        }
+    }
+
+    /// The primary cannot know of a hidden frame, nor of a buffer that has no grant.
+    fn surely_lacks(&self, addr: BlockAddr) -> bool {
+        // Until an attachment starts, the one before it may trust its buffers.
+        let is_too_early = self.attaching.is_some() && !self.is_attached();
+        let may_hold = is_too_early
+            || self.has_or_awaits(addr)
+            || self.ahead.has_lost_count
+            || self.ahead.ungranted.contains(&addr);
+        !may_hold || !Guard::HintSkipsOwnBuffers.holds()
     }
 
     fn server_for_hint(&mut self, io: &mut Io<'_, F>, hint: Hint) -> Option<ServerLane> {

@@ -176,6 +176,7 @@ impl<F: Frames + ?Sized> Node<F> {
             ToNode::Recall { addr, token, demand } => {
                 self.on_recall(io, server, addr, token, demand);
             }
+            ToNode::Offer(addrs) => self.on_offer(io, server, &addrs),
             ToNode::Saturated => self.link(server).congestion.note_saturated(io.now),
             ToNode::Renewed { asked, leases, .. } => {
                 self.link(server).note_renewal(asked, io.now);

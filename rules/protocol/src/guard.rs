@@ -400,6 +400,8 @@ pub enum Guard {
     TermEndsStaged,
     /// 72: a node has no block staged that it may hold.
     HintSkipsOwnBuffers,
+    /// A block that an attached node has cleared for warming stays out of RAM once it is asked for.
+    RequestEndsClearance,
 }
 
 #[cfg(all(feature = "sabotage", debug_assertions))]

@@ -22,7 +22,7 @@ mod shard;
 
 use std::ops::DerefMut;
 
-pub use self::cache::{RamPool, ram_bytes};
+pub use self::cache::{RamPool, WarmList, ram_bytes};
 pub use self::health::Lies;
 pub use self::lane::siblings::LaneReport;
 pub use self::replication::linking::lane_for;
@@ -146,6 +146,8 @@ impl Server {
                 primary.tick(cx);
                 primary.share_favoured(cx, &favoured);
             }
+            shards.warm_up(cx);
+            shards.take_census(cx);
             cx.close_silent_holders();
             shards.forget_departed_nodes(cx);
             shards.report(cx);

@@ -12,8 +12,9 @@ use onecopy_protocol::guard::Guard;
 use onecopy_wire::inspect::PAGE;
 use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{PeerMessage, Record, ReportedRole, SyncReply, ToMirror, ToPrimary};
-use onecopy_wire::{BlockAddr, Content, ServerId, ShardId, Term, Time, Version, block::REGIONS};
+use onecopy_wire::{Content, ServerId, ShardId, Term, Time, Version, block::REGIONS};
 
+use crate::cache::WarmList;
 use crate::disk::{Loaded, Ticket};
 use crate::lane::host::Cx;
 use crate::repair::search::Wanted;
@@ -59,7 +60,7 @@ pub(crate) struct Mirror {
     /// The resync that it takes part in, or last did.
     attempt: u64,
     /// Blocks to put in RAM if it comes to lead.
-    warm: Vec<(BlockAddr, u8)>,
+    warm: WarmList,
     /// Its position when it began to ask for the lead.
     first_claim: Option<Version>,
 }
@@ -81,7 +82,7 @@ impl Mirror {
             gap: None,
             lacks_a_copy: false,
             attempt: 0,
-            warm: Vec::new(),
+            warm: WarmList::default(),
             first_claim: None,
         }
     }
@@ -93,7 +94,7 @@ impl Mirror {
         self.previous_term.old_receipts = old_receipts;
     }
 
-    pub fn into_previous_term(self) -> (PreviousTerm, Vec<(BlockAddr, u8)>) {
+    pub fn into_previous_term(self) -> (PreviousTerm, WarmList) {
         (self.previous_term, self.warm)
     }
 

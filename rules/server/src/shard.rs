@@ -1,5 +1,6 @@
 //! One shard on one server: its role, and how that follows the map.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_protocol::known_map::merge_entry;
@@ -9,6 +10,7 @@ use onecopy_wire::peer::{ReportedRole, ShardBeat, ToMirror};
 use onecopy_wire::session::{Failure, Reply, Request};
 use onecopy_wire::{Member, NodeId, ServerId, Term, Time, Version};
 
+use crate::cache::WarmList;
 use crate::disk::Ticket;
 use crate::lane::host::Cx;
 use crate::mirror::{Inherited, Mirror};
@@ -41,6 +43,8 @@ pub(crate) struct Shard {
     /// From when it was the mirror, until it is in sync with a partner again.
     pub inherited: Inherited,
     pub scrub: Scrub,
+    /// From when it last led.
+    pub last_in_ram: Arc<WarmList>,
     me: ServerId,
     reported_roles: ReportedRoles,
     node_reports: NodeReports,
@@ -62,6 +66,7 @@ impl Shard {
             repairs: Repairs::default(),
             inherited: Inherited::default(),
             scrub: Scrub::default(),
+            last_in_ram: Arc::default(),
             me,
             reported_roles: ReportedRoles::new(),
             node_reports: NodeReports::default(),
@@ -187,20 +192,21 @@ impl Shard {
             _ => None,
         };
         let old_role = std::mem::replace(&mut self.role, Role::Outside(Candidate::default()));
-        let (previous_term, warm) = match old_role {
+        let (previous_term, mut warm) = match old_role {
             Role::Mirror(mut mirror) if old.mirror == me => {
                 self.inherited = std::mem::take(&mut mirror.inherited);
                 self.inherited.note_committed(entry.floor);
                 mirror.into_previous_term()
             }
-            Role::Primary(primary) => (primary.step_down(cx, entry), Vec::new()),
+            Role::Primary(primary) => (primary.step_down(cx, entry), WarmList::default()),
             // The first primary of a shard has nobody to wait out.
             _ if entry.term == Term(1) && entry.primary == me => {
-                (PreviousTerm::default(), Vec::new())
+                (PreviousTerm::default(), WarmList::default())
             }
-            _ => (PreviousTerm::unknown(cx.now, None), Vec::new()),
+            _ => (PreviousTerm::unknown(cx.now, None), WarmList::default()),
         };
         if entry.primary == me {
+            warm.fill_from(&self.last_in_ram, cx.host.ram.server_capacity());
             let mut primary = Primary::new(cx, entry, previous_term, warm, unmirrored);
             primary.on_majority_lease(cx, self.majority_lease.until(cx.host));
             self.role = Role::Primary(Box::new(primary));

@@ -18,7 +18,7 @@ use crate::{
 /// From a node to a server.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToServer<'a> {
-    /// Answered by one [`ToNode::Reply`], unless it has blocks staged.
+    /// Answered by one [`ToNode::Reply`], unless it has blocks staged or warmed.
     Request(#[serde(borrow)] Request<'a>),
     /// Gives a grant back.
     Notice(#[serde(borrow)] Notice<'a>),
@@ -165,6 +165,8 @@ pub enum Action<'a> {
         /// A bit for each, by its place in the stripe.
         blocks: u16,
     },
+    /// Load this block into storage RAM. It answers [`ToNode::Offer`].
+    Warm,
 }
 
 /// A write, or a retry of one.
@@ -323,6 +325,8 @@ pub enum ToNode<'a> {
     Proof(ShardId, Proof),
     /// The lane has no time to spare, so slow hits are no sign of a narrow link.
     Saturated,
+    /// Storage RAM has room for these blocks of an attached volume, if its node does not hold them.
+    Offer(Vec<BlockAddr>),
 }
 
 /// The time for which a session's frames are readable.

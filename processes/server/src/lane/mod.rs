@@ -259,6 +259,9 @@ impl Lane {
         self.machine.server.note_disk(self.machine.store.queueing(), recording_since);
         self.machine.apply(Server::tick);
         self.process.map_link.release_notes();
+        for (shard, list) in self.machine.server.take_ram_lists() {
+            self.process.ram_lists.save(shard, &list);
+        }
         if let Some(mut pool) = self.process.ram_pool.try_lock() {
             self.machine.server.share_ram(&mut pool);
         }

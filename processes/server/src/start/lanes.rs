@@ -65,6 +65,11 @@ impl Site<'_> {
             let mut server =
                 Server::new(&mut io, me, (id, table.clone()), self.map, settings, parts.arena);
             unwitnessed.iter().for_each(|(&shard, &position)| server.recall(shard, position));
+            for entry in self.map.shards.iter().filter(|it| table.lane_of(it.shard) == id) {
+                if let Some(list) = self.process.ram_lists.load(me.server, entry) {
+                    server.recall_ram(entry.shard, list);
+                }
+            }
             server.claim_ram(&mut self.process.ram_pool.lock());
             let machine = Machine { server, net, store, lease_clock: LeaseClock::default() };
             let (news, waker) = self.to_front.clone();

@@ -36,6 +36,7 @@ use crate::map_ancestry::MapAncestry;
 use crate::original::{self, Search};
 use crate::places::Places;
 use crate::process::{Flags, Process};
+use crate::ram_lists::RamLists;
 use crate::{ServerError, arena, known, labels, orderly_stop, positions, restore};
 
 /// How often a server that has no map yet looks whether it should stop.
@@ -115,6 +116,7 @@ pub fn start(
     let directories = Arc::clone(&map_ancestry.directories);
     let process = Arc::new(Process {
         me,
+        ram_lists: RamLists::open(&map_ancestry.directories)?,
         health_files: HealthFiles::open(directories, store.health(), file.scrub_period)?,
         table: LaneTable::deal(id, &map.shards, count),
         own_run,

@@ -48,4 +48,6 @@ mod seeds;
 #[cfg(debug_assertions)]
 mod versions;
 #[cfg(debug_assertions)]
+mod warming;
+#[cfg(debug_assertions)]
 mod witnesses;

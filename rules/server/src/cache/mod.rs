@@ -11,9 +11,11 @@ mod lookahead;
 mod ram;
 mod staging;
 mod sweep;
+mod warm_list;
 
 pub(crate) use self::index::Index;
 pub(crate) use self::ram::{Ram, Resident};
 pub use self::ram::{RamPool, ram_bytes};
 pub(crate) use self::staging::Staged;
 pub(crate) use self::sweep::Sweep;
+pub use self::warm_list::WarmList;

@@ -6,6 +6,7 @@ use onecopy_wire::map::{ClusterMap, Servers, ShardEntry};
 use onecopy_wire::{BlockAddr, ServerId, ShardId};
 use rustc_hash::FxHashMap;
 
+use crate::lane::census::Census;
 use crate::lane::host::Cx;
 use crate::primary::Primary;
 use crate::replication::leftovers::Leftovers;
@@ -16,6 +17,7 @@ pub(crate) struct Shards {
     /// Indexed by shard id. Current only for the shards that are stored elsewhere.
     entries: Vec<ShardEntry>,
     pub leftovers: Leftovers,
+    pub(super) census: Census,
 }
 
 impl Shards {
@@ -23,8 +25,8 @@ impl Shards {
         if cx.disk.needs_rereading() {
             cx.host.rereading.resume();
         }
-        let (by_id, leftovers) = Default::default();
-        let mut shards = Self { by_id, entries: map.shards.clone(), leftovers };
+        let (by_id, leftovers, census) = Default::default();
+        let mut shards = Self { by_id, entries: map.shards.clone(), leftovers, census };
         for entry in &map.shards {
             if !cx.host.has_shard(entry.shard) {
                 continue;

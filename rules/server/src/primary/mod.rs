@@ -22,6 +22,7 @@ use rustc_hash::FxHashMap;
 pub(super) use self::cache::holdings::Holdings;
 pub use self::cache::sharing::{Contention, Readership};
 use self::cache::transits::Transits;
+use self::cache::warming::Warming;
 use self::repair::check::Check;
 use self::replication::absence::Absences;
 use self::replication::follower::{Follower, SyncState};
@@ -36,6 +37,7 @@ use self::writes::challenges::HeldWrites;
 use self::writes::retries::Ages;
 use self::writes::settles::Settles;
 use self::writes::turns::Turns;
+use crate::cache::WarmList;
 use crate::disk::Ticket;
 use crate::lane::host::Cx;
 use crate::repair::torn::Unmirrored;
@@ -95,8 +97,7 @@ pub(super) struct Primary {
     /// The last write from before this revision. A former holder may have its only good copy, and a
     /// check reads only what has committed.
     check_after: Version,
-    /// Blocks that the previous primary had in RAM, and how often each was read.
-    warm: Vec<(BlockAddr, u8)>,
+    warming: Warming,
     witnessing: Witnessing,
 }
 
@@ -105,7 +106,7 @@ impl Primary {
         cx: &mut Cx<'_>,
         entry: &ShardEntry,
         mut previous_term: PreviousTerm,
-        warm: Vec<(BlockAddr, u8)>,
+        warm: WarmList,
         unmirrored: Option<Unmirrored>,
     ) -> Self {
         // An old primary that had a lease after it yielded may hold a write that this disk lacks.
@@ -147,7 +148,7 @@ impl Primary {
             hand_over: HandOver::default(),
             check: Check::new(entry),
             check_after: start,
-            warm,
+            warming: Warming::of(warm),
             witnessing: Witnessing::new(entry, unmirrored),
         };
         cx.host.notes_due = true;
@@ -198,7 +199,6 @@ impl Primary {
         }
         self.send_warm_list(cx);
         if self.may_cache(cx.now) {
-            self.warm_up(cx);
             cx.resume(self.shard);
         }
     }

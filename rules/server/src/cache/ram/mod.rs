@@ -16,6 +16,8 @@ mod shares;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
+
 use onecopy_policy::prefetch::prefetch;
 use onecopy_policy::{Lookup, RamPolicy, Rank};
 use onecopy_protocol::ahead::AheadBuffer;
@@ -145,6 +147,16 @@ impl Ram {
     /// Whether a newcomer would displace nothing.
     pub fn has_room(&self) -> bool {
         self.frames.vacant() > 0
+    }
+
+    pub fn vacant_frames(&self) -> usize {
+        self.frames.vacant()
+    }
+
+    /// The copies that stand in these slots.
+    pub fn blocks_in(&self, slots: Range<usize>) -> impl Iterator<Item = BlockAddr> {
+        let slots = self.slots.iter().skip(slots.start).take(slots.len());
+        slots.filter_map(|it| it.resident).filter(|it| !self.is_void(it)).map(|it| it.addr)
     }
 
     pub fn occupied(&self) -> usize {

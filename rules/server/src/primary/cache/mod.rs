@@ -7,3 +7,4 @@ pub(super) mod reads;
 pub(super) mod sharing;
 pub(super) mod staging;
 pub(super) mod transits;
+pub(super) mod warming;

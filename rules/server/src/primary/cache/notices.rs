@@ -11,9 +11,6 @@ use crate::primary::Primary;
 use crate::primary::cache::holdings::Holding;
 use crate::primary::cache::reads::{Found, Landing};
 
-/// How many of the previous primary's blocks are reloaded in a tick.
-const WARM_STEP: usize = 128;
-
 impl Holding {
     /// The holder's bytes, if they are still those that it was granted.
     fn verify<'a>(&self, addr: BlockAddr, bytes: Bytes<'a>) -> Option<Found<'a>> {
@@ -102,24 +99,8 @@ impl Primary {
             cx.host.counters.reloads += 1;
             self.load(cx, addr, version, Purpose::Reload);
         } else {
+            self.warming.end_clearance(addr);
             cx.host.counters.dropped_overtaken += 1;
-        }
-    }
-
-    /// Reloads some of what the previous primary had in RAM.
-    pub(in crate::primary) fn warm_up(&mut self, cx: &mut Cx<'_>) {
-        let step = WARM_STEP.min(cx.host.work.reload_room() / 2).min(self.warm.len());
-        for (addr, reads) in self.warm.drain(self.warm.len() - step..) {
-            if addr.shard(cx.host.shard_count) == self.shard
-                && cx.host.caches(addr)
-                && cx.host.reloads(addr)
-            {
-                cx.host.ram.inherit(addr, reads);
-                cx.host.work.queue_reload(addr);
-            }
-        }
-        if self.warm.is_empty() {
-            self.warm.shrink_to_fit();
         }
     }
 }

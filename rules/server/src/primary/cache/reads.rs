@@ -178,6 +178,7 @@ impl Primary {
             Ok(content) => content,
             Err(failure) => {
                 cx.unstage(addr);
+                self.warming.end_clearance(addr);
                 return self.fail_readers(cx, addr, version, failure);
             }
         };
@@ -189,6 +190,7 @@ impl Primary {
         let landing = if is_reload { Landing::ReaderOrRam } else { Landing::Reader };
         let landing = (is_current && is_absent).then_some(landing);
         let landed = self.deliver(cx, found, Source::Flash, landing);
+        self.warming.end_clearance(addr);
         cx.host.counters.dropped_overtaken += u64::from(is_reload && !landed);
         self.finish_staging(cx, found, landing.is_some() && !landed);
     }
@@ -224,7 +226,12 @@ impl Primary {
         let is_contended = keepers > 1;
         let mut landing = landing.filter(|_| self.may_cache(cx.now)).map(|landing| match landing {
             _ if !cx.host.caches(addr) => Landing::Reader,
-            _ if source == Source::Flash && !cx.host.reloads(addr) => Landing::Reader,
+            _ if source == Source::Flash
+                && !cx.host.reloads(addr)
+                && !self.warming.is_cleared(addr) =>
+            {
+                Landing::Reader
+            }
             _ if is_contended && cx.host.settings.sharing.keeps_in_ram() => Landing::Shared,
             landing => landing,
         });

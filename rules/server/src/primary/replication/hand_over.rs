@@ -120,12 +120,12 @@ impl Primary {
     pub(in crate::primary) fn send_warm_list(&mut self, cx: &mut Cx<'_>) {
         let Step::Listing(from) = self.hand_over.step else { return };
         let ram = &cx.host.ram;
-        let to = ram.high_water().min(from + LIST_STEP);
-        let is_last = to == ram.high_water();
-        let copies = (from..to).filter_map(|slot| ram.resident(slot as u32));
-        let addrs = copies.filter(|it| !ram.is_void(it)).map(|it| it.addr);
-        let addrs = addrs.filter(|addr| addr.shard(cx.host.shard_count) == self.shard);
-        let blocks = addrs.map(|addr| (addr, ram.bequest(addr))).collect();
+        let to = from + LIST_STEP;
+        let addrs =
+            ram.blocks_in(from..to).filter(|addr| addr.shard(cx.host.shard_count) == self.shard);
+        let mut blocks = Vec::from_iter(addrs.map(|addr| (addr, ram.bequest(addr))));
+        blocks.extend(self.warming.list.take(LIST_STEP - blocks.len(), |_| true));
+        let is_last = to >= ram.high_water();
         self.tell(cx, self.partner, ToMirror::Warm(blocks));
         self.hand_over.step = if is_last { Step::Releasing } else { Step::Listing(to) };
         if is_last && Guard::HandOverEndsSessions.holds() {

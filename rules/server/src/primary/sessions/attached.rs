@@ -37,7 +37,7 @@ impl Primary {
             Action::Read => self.may_grant_now(cx, sender.node, addr),
             Action::Write(_) => self.may_cache(cx.now),
             Action::Scan | Action::Check | Action::Claim | Action::Settle => true,
-            Action::Fetch { .. } | Action::Stage { .. } => true,
+            Action::Fetch { .. } | Action::Stage { .. } | Action::Warm => true,
             Action::Reclaim { .. } | Action::Turn { .. } | Action::Confirm(_) => true,
         };
         (!is_ready && Guard::AttachedNeverBorrows.holds()).then_some(Reply::Busy)

@@ -15,13 +15,15 @@ use crate::sessions::Caller;
 
 impl Primary {
     pub fn on_request(&mut self, cx: &mut Cx<'_>, caller: Caller, request: Request<'_>) {
+        self.warming.note_request(caller.addr);
         // A node never asks for a block whose grant it still uses. But a check may cross a grant.
         let is_holder = |it: &Holding| it.node == caller.sender.node;
         let is_check = matches!(request.action, Action::Check) && Guard::CheckFreesNoGrant.holds();
         let keeps_frame =
             matches!(request.action, Action::Settle | Action::Turn { .. } | Action::Confirm(_));
-        let is_hint = matches!(request.action, Action::Fetch { .. } | Action::Stage { .. })
-            && Guard::HintFreesNoGrant.holds();
+        let is_hint =
+            matches!(request.action, Action::Fetch { .. } | Action::Stage { .. } | Action::Warm)
+                && Guard::HintFreesNoGrant.holds();
         if !is_check
             && !is_hint
             && !keeps_frame
@@ -66,6 +68,7 @@ impl Primary {
             }
             (Action::Fetch { is_scan }, None) => self.fetch(cx, caller, is_scan),
             (Action::Stage { blocks }, None) => self.stage(cx, caller.addr, blocks),
+            (Action::Warm, None) => self.on_cleared(cx, caller.addr),
             (Action::Read, None) => self.read(cx, caller, Use::Cache),
             (Action::Scan, None) => self.read(cx, caller, Use::Scan),
             (Action::Check, None) => reads::check(cx, caller),

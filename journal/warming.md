@@ -1,0 +1,39 @@
+# Warm again after a restart
+
+## The problem
+
+Refilling 192 GB from evictions takes most of an hour. With four full servers and no load, a rolling restart of 0.3.0 left 64% of storage RAM's content, and none of an attached volume's. A crash or a full stop left none.
+
+Hand-overs already passed a list. But the partner's RAM was full too, so the leaver's blocks pushed its own out, or were declined. Either way they were gone at the hand-back.
+
+## The design
+
+- **Warming takes only vacant frames.** What does not fit stays listed, and goes back with the shard. Under load, hits vacate frames, so the hottest guests still get in.
+- **Each lane takes a census of its RAM,** 512 slots in a tick, and keeps a list for each shard. It uses that whenever it next leads the shard, which also covers a server that was only frozen.
+- **One file for each shard.** The lanes may differ at the next start, and a server that does not lead a shard leaves its list alone.
+- **An attached node clears each block.** Only it knows which buffers it holds without a grant. The test is the one that staging uses.
+
+| option | why it lost |
+|---|---|
+| Save the list at `SIGTERM` | It misses crashes, and the hand-over has voided RAM by then. |
+| Stream the list to the mirror all the time | It misses a full stop, and costs the link while all is calm. |
+| Keep the list in the store's journal | It would be synced and compacted, and take its turn with writes. |
+| Write a new file and rename it | ext4 then flushes it, beside the store's syncs. A torn list only leaves one shard cold. |
+| Load an attached volume's blocks once the node has reclaimed its frames | It may hold buffers that have no frame. |
+
+None of those was built. A clearance must end at any later request: the node can take the block and lose its grant while the load waits. `RequestEndsClearance` shows that in the simulator.
+
+## Measured
+
+Debug builds on four busy cores, with four servers of 256 MiB that were 95% full, and flash slowed to 250 µs. The share is of blocks in RAM, 10 s after the cluster was healthy.
+
+| | runs | left |
+|---|--:|--:|
+| a rolling restart | 2 | 100% |
+| the same, attached | 2 | 100% |
+| one server killed | 1 | 100% |
+
+## Left
+
+- A lane loads at most 512 blocks in a tick, or 160 MiB a second, with up to 64 reads under way. That does not follow the disk's idle rate, and its cost to callers was not measured.
+- A node that closes does not yet evict its cache. Its blocks come from flash once more.
