@@ -1,5 +1,7 @@
 # 444: reads between a node's writes of a block kept them from sharing commits
 
+What this entry leaves open was later closed by [one line for a hot block](one-line-for-a-hot-block.md).
+
 **Shown by** [waits of 5 to 9 s](promise-check-3.md#waits-over-5-s) behind 58 to 90 writes and reads that one node had queued for one block, with commits of about 100 ms. No answer was wrong.
 
 **Cause.** A read ended the block's pipeline. It waited for the commit of the write before it, and the next write waited for the read.

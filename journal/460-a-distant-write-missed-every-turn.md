@@ -1,5 +1,7 @@
 # 460: a distant write missed every turn
 
+What this entry leaves open was later closed by [one line for a hot block](one-line-for-a-hot-block.md).
+
 **Shown by** five nodes that wrote one block while a sixth updated it once a second, at a round trip of 200 ms. The writes stopped until they timed out. No answer was wrong.
 
 **Cause.** A write waits in line without its bytes, and its turn always lasted 100 ms. The bytes came a round trip later, when the next in line had the turn.

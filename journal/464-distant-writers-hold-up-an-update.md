@@ -1,5 +1,7 @@
 # 464: distant writers hold up an update
 
+What this entry leaves open was later closed by [one line for a hot block](one-line-for-a-hot-block.md).
+
 Open. It costs only time, and no answer was wrong.
 
 **How it showed.** 16 nodes at a round trip of 380 ms wrote one block in a loop, and a near node updated it. With no fault, the longest update took 5.1 to 6.1 s in three runs, and a write up to 10.2 s.

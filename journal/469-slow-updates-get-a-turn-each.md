@@ -1,5 +1,7 @@
 # 469: slow updates get a turn each
 
+What this entry leaves open was later closed by [one line for a hot block](one-line-for-a-hot-block.md).
+
 **Shown by** a node with 40 threads on an overloaded host. Its updates of a busy block waited 14 and 16 s in two rounds with no fault, and 4 to 11 s eight times in [the fifth check](promise-check-5.md).
 Each succeeded, and the block kept taking changes.
 

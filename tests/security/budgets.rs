@@ -12,6 +12,7 @@ use onecopy_net::socket::raise_open_files_limit;
 use onecopy_protocol::timing::LEASE;
 use onecopy_wire::frame::{self, Caller, Greeting, MAX_FRAME, framed};
 use onecopy_wire::map::ShardEntry;
+use onecopy_wire::sequence::LONGEST_TURN;
 use onecopy_wire::session::{Action, Placement, Reply, Request, ToNode, ToServer, Write};
 use onecopy_wire::{BlockAddr, Content, ServerId, ShardId, ZERO_BLOCK};
 
@@ -259,7 +260,7 @@ fn a_credential_that_answers_no_challenge_leaves_others_a_place_for_their_writes
     let [mut mute, mut other, _newest] = ["mute", "other", "newest"].map(connect);
     let (first, second) = (mute.addr, BlockAddr::new(mute.addr.volume(), 1));
     let mut ids = 2..;
-    // A held write is dropped after a lease, so on a slow host the places may not fill at once.
+    // A held write is dropped after a second, so on a slow host the places may not fill at once.
     eventually("every place stays taken", || {
         let mut is_held = |node: &mut RawNode, addr, count| {
             let sent = ids.by_ref().take(count).inspect(|&id| send_late_write(node, id, addr));
@@ -270,7 +271,7 @@ fn a_credential_that_answers_no_challenge_leaves_others_a_place_for_their_writes
         let was_full = !is_held(&mut mute, first, PLACES as usize + 1);
         let has_place = is_held(&mut other, second, 1);
         let is_full = !is_held(&mut mute, first, 1);
-        let counts = was_full && is_full && began.elapsed() < LEASE;
+        let counts = was_full && is_full && began.elapsed() < LONGEST_TURN;
         assert!(has_place || !counts, "the other's write was turned away");
         if !counts {
             // The next attempt begins with every place free.

@@ -46,6 +46,7 @@ fn samples(map: &ClusterMap, volume: &str) -> Vec<Vec<u8>> {
         Action::Read,
         Action::Scan,
         Action::Check,
+        Action::Glance,
         Action::Claim,
         Action::Settle,
         Action::Reclaim { version, checksum: UNREAD },

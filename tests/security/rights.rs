@@ -45,8 +45,15 @@ fn a_node_reaches_only_its_volumes_and_a_reader_changes_nothing() {
 
     let [writer_file, reader_file] = [&writer, &reader].map(|it| file_for(&cluster, it));
     let reclaim = Action::Reclaim { version: Version::ZERO, checksum: UNREAD };
-    for action in [Action::Read, Action::Scan, Action::Check, Action::Claim, reclaim, write_zeros()]
-    {
+    for action in [
+        Action::Read,
+        Action::Scan,
+        Action::Check,
+        Action::Glance,
+        Action::Claim,
+        reclaim,
+        write_zeros(),
+    ] {
         assert_eq!(RawNode::connect(&writer_file, "other").ask(action), Err(Failure::Forbidden));
     }
     for action in [Action::Claim, write_zeros()] {

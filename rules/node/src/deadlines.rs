@@ -86,7 +86,7 @@ impl<F: Frames + ?Sized> Node<F> {
         self.deadlines.rows = None;
         for addr in self.rows() {
             self.expire_race(io, addr, by);
-            self.expire_updates(io, addr, by);
+            self.expire_line(io, addr, by);
             self.tend_row(io, addr);
         }
     }

@@ -15,6 +15,7 @@ mod deadlines;
 mod frames;
 mod io;
 mod lanes;
+mod lines;
 mod links;
 mod pipeline;
 mod queue;
@@ -45,13 +46,13 @@ pub use updates::Update;
 use self::ahead::Ahead;
 use self::attachment::Attaching;
 use self::deadlines::Deadlines;
+use self::lines::Lines;
 use self::links::Link;
 use self::queue::Queue;
 use self::races::Races;
 use self::reclaim::Reclaimer;
 use self::shard::Shard;
 use self::traffic::Traffic;
-use self::updates::Updates;
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::known_map::{merge_entry, merge_volumes};
 use onecopy_protocol::settings::Population;
@@ -91,7 +92,7 @@ pub struct Node<F: Frames + ?Sized> {
     queues: FxHashMap<BlockAddr, Queue<F::Page>>,
     /// Those that have turned a write away since their waiters were last sent.
     busy_shards: Vec<ShardId>,
-    updates: Updates<F::Page>,
+    lines: Lines<F::Page>,
     races: Races,
     ahead: Ahead<F::Page>,
     deadlines: Deadlines,
@@ -135,7 +136,7 @@ impl<F: Frames + ?Sized> Node<F> {
             ticks: 0,
             queues: FxHashMap::default(),
             busy_shards: Vec::new(),
-            updates: Updates::default(),
+            lines: Lines::default(),
             races: Races::default(),
             ahead: Ahead::default(),
             deadlines: Deadlines::default(),

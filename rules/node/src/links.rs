@@ -65,6 +65,8 @@ pub(super) struct Link {
     pub answered: Time,
     /// The least time that a renewal or a dial has taken.
     quickest: Option<Duration>,
+    /// The time that the last took.
+    pub round_trip: Duration,
     complained: Time,
 }
 
@@ -103,6 +105,7 @@ impl Link {
     }
 
     fn note_round_trip(&mut self, took: Duration) {
+        self.round_trip = took;
         self.quickest = Some(self.quickest.map_or(took, |quickest| quickest.min(took)));
     }
 

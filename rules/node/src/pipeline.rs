@@ -37,7 +37,7 @@ impl<P> Waiter<P> {
     fn may_follow(&self, before: Option<&Self>) -> bool {
         let before = before.and_then(|it| it.update).map(|it| Base::Update(it.number));
         match (&self.operation, self.update) {
-            _ if self.awaits_updates => false,
+            _ if self.awaits_turn => false,
             (_, Some(update)) => update.version().is_some() || Some(update.base) == before,
             // A caller's condition cannot hold if that write goes through.
             (Operation::Write { if_version, .. }, None) => if_version.is_none(),
@@ -106,19 +106,12 @@ impl<F: Frames + ?Sized> Node<F> {
         queue: &mut Queue<F::Page>,
         at: usize,
     ) -> InFlight {
-        // An engine's read needs a grant.
-        if self.attaching.is_none() {
-            queue.seat_riders(at);
-        }
+        self.seat_riders(addr, queue, at);
         let follows = queue.write_before(at).and_then(|waiter| waiter.as_predecessor(addr));
-        let is_followed =
-            queue.past_riders(at).is_some_and(|it| queue.waiters[it].is_plain_write())
-                && queue.requests().count() + 2 <= MAX_PIPELINED
-                && self.link(server).window.has_room_for_two_writes();
         let waiter = &mut queue.waiters[at];
         let request = match waiter.operation {
             Operation::Confirm => self.send_request(io, server, addr, Action::Confirm(follows), 0),
-            _ => self.send_write(io, (server, addr), waiter, (follows, is_followed)),
+            _ => self.send_write(io, (server, addr), waiter, follows),
         };
         waiter.attempt = Some(request.id);
         request
@@ -129,7 +122,7 @@ impl<F: Frames + ?Sized> Node<F> {
         io: &mut Io<'_, F>,
         (server, addr): (ServerLane, BlockAddr),
         waiter: &mut Waiter<F::Page>,
-        (follows, is_followed): (Option<Predecessor>, bool),
+        follows: Option<Predecessor>,
     ) -> InFlight {
         let Operation::Write { ref page, if_version, placement } = waiter.operation else {
             unreachable!("the waiter is a writer")
@@ -143,16 +136,11 @@ impl<F: Frames + ?Sized> Node<F> {
             sent.after = shard.seen.max(shard.entry.floor);
         }
         let (kind, if_version) = match waiter.update {
-            Some(update) => (WriteKind::Update, update.version()),
             // It cannot be ordered now, and is answered from its receipt if it has been.
-            None if waiter.is_given_up && Guard::GivenUpWriteOnlyAsks.holds() => {
+            _ if waiter.is_given_up && Guard::GivenUpWriteOnlyAsks.holds() => {
                 (WriteKind::Update, Some(Version::UNKNOWN))
             }
-            None if if_version.is_some() && self.races.is_on(addr) => {
-                (WriteKind::Contender, if_version)
-            }
-            None if waiter.keeps_turn && is_followed => (WriteKind::Streamed, if_version),
-            None if waiter.keeps_turn => (WriteKind::Batched, if_version),
+            Some(update) => (WriteKind::Update, update.version()),
             None => (WriteKind::Plain, if_version),
         };
         let write = Write {

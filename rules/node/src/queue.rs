@@ -27,11 +27,9 @@ pub(super) struct Waiter<P> {
     pub attempt: Option<u64>,
     /// Set if it finishes an update.
     pub update: Option<Update>,
-    /// A write that was called while updates had, or had asked for, the block's turn.
-    pub awaits_updates: bool,
-    /// A later write waited for the block's turn together with this one.
-    pub keeps_turn: bool,
-    /// The place of the write whose bytes a reader takes, if they commit.
+    /// A write that was called while the block had a line on this node.
+    pub awaits_turn: bool,
+    /// The place of the write that answers it too, if that commits.
     pub rides_on: Option<u64>,
     /// Its caller has been told. It is sent only to learn, for its riders, whether it was ordered.
     pub is_given_up: bool,
@@ -51,7 +49,7 @@ pub(super) struct SentWrite {
 
 impl<P> Waiter<P> {
     pub fn new(op: OpId, operation: Operation<P>, deadline: Time) -> Self {
-        let (place, write, check, attempt, update, awaits_updates, keeps_turn) = Default::default();
+        let (place, write, check, attempt, update, awaits_turn) = Default::default();
         Self {
             op,
             operation,
@@ -62,8 +60,7 @@ impl<P> Waiter<P> {
             check,
             attempt,
             update,
-            awaits_updates,
-            keeps_turn,
+            awaits_turn,
             rides_on: None,
             is_given_up: false,
         }
@@ -120,16 +117,13 @@ pub(super) struct Queue<P> {
     pub is_turned_away: bool,
     /// Its request waits for room in its link's window.
     pub is_deferred: bool,
-    /// Its write was told to come again, and takes the room in the window that it has just left.
-    /// At the end of that line, it could miss its turn each time.
-    pub keeps_room: bool,
 }
 
 impl<P> Default for Queue<P> {
     fn default() -> Self {
-        let (waiters, in_flight, pipelined, [is_stalled, is_turned_away, is_deferred, keeps_room]) =
+        let (waiters, in_flight, pipelined, [is_stalled, is_turned_away, is_deferred]) =
             Default::default();
-        Self { waiters, in_flight, pipelined, is_stalled, is_turned_away, is_deferred, keeps_room }
+        Self { waiters, in_flight, pipelined, is_stalled, is_turned_away, is_deferred }
     }
 }
 
@@ -160,19 +154,10 @@ impl<P> Queue<P> {
         Some((request, writer.map_or(0..0, |at| at..at + 1)))
     }
 
-    /// Whether every write that does not wait for updates is on its way.
+    /// Whether every write that does not wait for the turn is on its way.
     pub fn has_sent_writes(&self) -> bool {
-        let mut writers = self.waiters.iter().filter(|it| it.is_writer() && !it.awaits_updates);
-        writers.all(|writer| writer.attempt.is_some())
-    }
-
-    /// Lets the plain writes that wait now share one turn. Later ones wait for the next.
-    pub fn batch_writes(&mut self) {
-        let writers = self.waiters.iter_mut().filter(|it| it.is_writer());
-        let mut batch = writers.take_while(|it| it.is_plain_write()).peekable();
-        while let Some(writer) = batch.next() {
-            writer.keeps_turn = batch.peek().is_some();
-        }
+        let mut writers = self.waiters.iter().filter(|it| it.is_writer() && !it.awaits_turn);
+        writers.all(|writer| writer.attempt.is_some() || writer.rides_on.is_some())
     }
 
     pub fn has_conditional(&self) -> bool {

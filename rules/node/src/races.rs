@@ -1,42 +1,49 @@
-//! Makes the callers who race for one block with conditional writes go one after another.
+//! Tells when the callers who race for a block with conditional writes should get in its line.
 //!
 //! A loser reads and tries again as soon as it is told, and so does the winner, who is awake and
-//! would win again. So losers are told one at a time, each when the write before has ended, and
-//! winners only once no loser is left. Only results wait here. They are final, so no promise is at stake.
+//! would win again. So losers are told when their turn has come, and winners once no loser is left.
+//! Only results wait. They are final, so no promise is at stake.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
+use onecopy_wire::sequence::{LONGEST_TURN, TURN};
 use onecopy_wire::{BlockAddr, Time, Version};
 use rustc_hash::FxHashMap;
 
+use super::lines::Wish;
 use super::queue::{Queue, Waiter};
 use super::{Frames, Io, Node, NodeIo, OpId, Outcome};
 
 /// Results wait once a block has had this many conflicts.
 const FIRST_THRESHOLD: u32 = 3;
-/// How long the others wait for a loser to try again.
-const FIRST_GRACE: Duration = Duration::from_millis(2);
-/// Each loser who does not try again doubles that, and quadruples the threshold, this often at most.
-const MAX_STRIKES: u32 = 4;
-/// A loser who may be waiting for its read gets this long.
-const READ_PATIENCE: Duration = Duration::from_millis(50);
-/// No result waits longer, and a race is forgotten after so long without a conflict.
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
+/// How long the others wait for a loser's next call, by how often they have waited in vain.
+const GRACE_MILLIS: [u64; 3] = [2, 8, 32];
+/// Losers who never try again are waited for once in so many conflicts.
+const MAX_THRESHOLD: u32 = 1024;
 /// Past this many blocks, further ones are raced for freely.
 const MAX_RACES: usize = 4096;
 
 struct Race {
     /// How many more conflicts are told at once.
     unchecked: u32,
-    strikes: u32,
-    last_conflict: Time,
-    losers: VecDeque<(OpId, Version)>,
+    /// How many are, if the next loser does not try again.
+    threshold: u32,
+    absences: usize,
+    /// Its last turn was needed, so the next first try will probably lose to another node too.
+    expects_loss: bool,
+    last_result: Time,
     winners: Vec<(OpId, Version)>,
-    /// When the loser who has yet to try again was told, and until when it is waited for.
-    retry: Option<(Time, Time)>,
-    /// All results are delivered by then.
+    /// The winners are told by then.
     due: Time,
+}
+
+/// The wait for a loser who has been told.
+pub(super) struct Retry {
+    pub until: Time,
+    grace: Duration,
+    /// Its read is among the calls that were made by then.
+    reads_by: Time,
+    was_reading: bool,
 }
 
 /// The blocks that have lately had conflicts.
@@ -48,37 +55,50 @@ impl Races {
         self.0.contains_key(&addr)
     }
 
-    /// Whether the block's contenders go one after another.
-    pub fn is_on(&self, addr: BlockAddr) -> bool {
-        self.0.get(&addr).is_some_and(|race| race.unchecked == 0)
-    }
-
-    /// Whether a conditional write is under way, or a loser has yet to try again.
-    pub fn has_contender<P>(&self, addr: BlockAddr, queue: Option<&Queue<P>>) -> bool {
-        queue.is_some_and(Queue::has_conditional)
-            || self.0.get(&addr).is_some_and(|race| race.retry.is_some())
-    }
-
     pub fn blocks(&self) -> impl Iterator<Item = BlockAddr> {
         self.0.keys().copied()
+    }
+
+    /// Where the line waits for `travel` anyway, a short grace would save it little.
+    pub fn begin_retry(&self, addr: BlockAddr, now: Time, travel: Duration) -> Retry {
+        let grace =
+            Duration::from_millis(GRACE_MILLIS[self.0[&addr].absences]).max(travel.min(TURN));
+        Retry { until: now + grace, grace, reads_by: now + grace, was_reading: false }
+    }
+
+    /// Says whether one was expected so far.
+    pub fn expect_loss(&mut self, addr: BlockAddr, is_expected: bool) -> bool {
+        self.0.get_mut(&addr).is_some_and(|it| std::mem::replace(&mut it.expects_loss, is_expected))
+    }
+
+    /// A loser has tried again in time.
+    pub fn note_retry(&mut self, addr: BlockAddr) {
+        self.0.get_mut(&addr).expect("a race outlasts its line").threshold = 1;
+    }
+
+    /// A loser has not.
+    pub fn note_absence(&mut self, addr: BlockAddr) {
+        let race = self.0.get_mut(&addr).expect("a race outlasts its line");
+        race.absences = (race.absences + 1).min(GRACE_MILLIS.len() - 1);
+        (race.unchecked, race.threshold) = (race.threshold, MAX_THRESHOLD.min(4 * race.threshold));
     }
 }
 
 impl Race {
     fn new(now: Time) -> Self {
-        let (losers, winners, retry) = Default::default();
-        let (unchecked, last_conflict) = (FIRST_THRESHOLD, now);
-        Self { unchecked, strikes: 0, last_conflict, losers, winners, retry, due: Time::NEVER }
-    }
-
-    fn grace(&self) -> Duration {
-        FIRST_GRACE * (1 << self.strikes)
-    }
-
-    fn deliver_all<P>(&mut self, io: &mut NodeIo<'_, P>) {
-        for (op, version) in self.losers.drain(..) {
-            io.net.complete(op, Outcome::Conflict(version));
+        let (unchecked, winners) = (FIRST_THRESHOLD, Vec::new());
+        Self {
+            unchecked,
+            threshold: 1,
+            absences: 0,
+            expects_loss: false,
+            last_result: now,
+            winners,
+            due: Time::NEVER,
         }
+    }
+
+    fn tell_winners<P>(&mut self, io: &mut NodeIo<'_, P>) {
         for (op, version) in self.winners.drain(..) {
             io.net.complete(op, Outcome::Written(version));
         }
@@ -86,8 +106,21 @@ impl Race {
     }
 }
 
+impl Retry {
+    /// The time that its read takes is not the loser's, however far away the primary is.
+    pub fn allow_for_read<P>(&mut self, queue: Option<&Queue<P>>, now: Time) {
+        if self.until <= now {
+            let first = queue.and_then(|it| it.waiters.first());
+            let is_reading = first.is_some_and(|it| it.called <= self.reads_by);
+            if std::mem::replace(&mut self.was_reading, is_reading) || is_reading {
+                self.until = now + self.grace;
+            }
+        }
+    }
+}
+
 impl<F: Frames + ?Sized> Node<F> {
-    /// Ends a caller's conditional write, now or when its time has come. Tend the race afterwards.
+    /// Ends a caller's conditional write, now or when its time has come. Tend the row afterwards.
     pub(super) fn end_conditional(
         &mut self,
         io: &mut Io<'_, F>,
@@ -101,32 +134,30 @@ impl<F: Frames + ?Sized> Node<F> {
         let Some(race) = self.races.0.get_mut(&addr) else {
             return io.net.complete(waiter.op, outcome);
         };
+        race.last_result = io.now;
         match outcome {
-            Outcome::Conflict(_) => race.last_conflict = io.now,
-            _ => self.updates.note_win(addr),
-        }
-        match outcome {
-            Outcome::Conflict(at) if race.unchecked == 0 => race.losers.push_back((waiter.op, at)),
-            Outcome::Written(at) if race.unchecked == 0 => race.winners.push((waiter.op, at)),
+            Outcome::Conflict(at) if race.unchecked == 0 => {
+                self.join_line((waiter.op, waiter.deadline), addr, Wish::Retry(at));
+            }
+            Outcome::Written(at) if race.unchecked == 0 => {
+                race.winners.push((waiter.op, at));
+                race.due = race.due.min(waiter.deadline).min(io.now + LONGEST_TURN);
+                self.deadlines.note_row(race.due);
+            }
             _ => {
                 race.unchecked -= u32::from(matches!(outcome, Outcome::Conflict(_)));
-                return io.net.complete(waiter.op, outcome);
+                io.net.complete(waiter.op, outcome);
             }
         }
-        race.due = race.due.min(waiter.deadline).min(io.now + LONGEST_WAIT);
-        self.deadlines.note_row(race.due);
     }
 
-    /// Tells the next loser, or else the winners, unless a contender is at work.
+    /// Tells the winners, unless others have yet to win.
     pub(super) fn tend_race(&mut self, io: &mut Io<'_, F>, addr: BlockAddr) {
-        let Some(race) = self.races.0.get_mut(&addr) else { return };
-        if self.queues.get(&addr).is_some_and(Queue::has_conditional) {
-            race.retry = None;
-        } else if race.retry.is_none() {
-            let Some((op, version)) = race.losers.pop_front() else { return race.deliver_all(io) };
-            io.net.complete(op, Outcome::Conflict(version));
-            race.retry = Some((io.now, io.now + race.grace()));
-            self.deadlines.note_row(io.now + race.grace());
+        if let Some(race) = self.races.0.get_mut(&addr)
+            && !self.lines.has_losers(addr)
+            && !self.queues.get(&addr).is_some_and(Queue::has_conditional)
+        {
+            race.tell_winners(io);
         }
     }
 
@@ -134,30 +165,14 @@ impl<F: Frames + ?Sized> Node<F> {
     pub(super) fn expire_race(&mut self, io: &mut Io<'_, F>, addr: BlockAddr, by: Time) {
         let Some(race) = self.races.0.get_mut(&addr) else { return };
         if race.due <= by {
-            race.deliver_all(io);
+            race.tell_winners(io);
         }
         self.deadlines.note_row(race.due);
-        match race.retry {
-            Some((_, until)) if until > by => self.deadlines.note_row(until),
-            Some((told, _)) if self.queues.contains_key(&addr) && by - told < READ_PATIENCE => {
-                race.retry = Some((told, by + race.grace()));
-                self.deadlines.note_row(by + race.grace());
-            }
-            // Its callers do something else when they lose, such as wait for a lock.
-            Some(_) => {
-                race.strikes = (race.strikes + 1).min(MAX_STRIKES);
-                (race.unchecked, race.retry) = (FIRST_THRESHOLD << (2 * race.strikes), None);
-                race.deliver_all(io);
-                if !self.updates.has(addr) {
-                    self.pass_turn(io, self.shard_of(addr), addr);
-                }
-            }
-            // It may lose with the turn, which only its race gives back.
-            None if self.queues.get(&addr).is_some_and(Queue::has_conditional) => {}
-            None if race.due == Time::NEVER && by - race.last_conflict >= LONGEST_WAIT => {
-                self.races.0.remove(&addr);
-            }
-            None => {}
+        let is_contended =
+            self.lines.has(addr) || self.queues.get(&addr).is_some_and(Queue::has_conditional);
+        if !is_contended && by - race.last_result >= LONGEST_TURN {
+            assert!(race.winners.is_empty(), "no winner waits longer");
+            self.races.0.remove(&addr);
         }
     }
 }

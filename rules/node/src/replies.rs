@@ -38,7 +38,7 @@ impl<F: Frames + ?Sized> Node<F> {
         let taken = self.queues.get_mut(&addr).and_then(|queue| queue.take_request(id));
         match taken {
             Some(request) => self.on_answered(io, addr, request, grant, reply),
-            None if self.updates.is_answered_by(id, addr) => self.on_turn(io, addr, reply),
+            None if self.lines.is_answered_by(id, addr) => self.on_turn(io, addr, reply),
             None => {
                 if let Some(grant) = grant {
                     release(io, server, addr, grant.token, Reason::Unwanted);
@@ -131,11 +131,7 @@ impl<F: Frames + ?Sized> Node<F> {
             Reply::Conflict(version) => self.conflict(io, it, version),
             Reply::Again => {
                 it.not_ordered();
-                (it.queue.is_stalled, it.queue.keeps_room) = (true, true);
-                // The block's first write is told so when its turn has come.
-                if it.waiters == (0..1) {
-                    it.queue.batch_writes();
-                }
+                it.queue.is_stalled = true;
             }
             Reply::Claimed(version) => {
                 let blank = self.frames.page(&ZERO_BLOCK);
@@ -217,19 +213,16 @@ impl<F: Frames + ?Sized> Node<F> {
             let page = page.clone();
             self.take_grant(io, it, (version, sent.checksum), page);
         }
-        let read = it.writer().filter(|_| it.queue.waiters.len() > 1).and_then(|waiter| {
-            let Operation::Write { page: Some(page), .. } = &waiter.operation else { return None };
-            Some((
-                waiter.place,
-                Outcome::Read { page: page.clone(), version, source: Source::Local },
-            ))
+        let ridden = it.writer().filter(|_| it.queue.waiters.len() > 1).and_then(|waiter| {
+            let Operation::Write { page, .. } = &waiter.operation else { return None };
+            Some((waiter.place, page.clone()))
         });
         self.finish(io, it, &Outcome::Written(version));
-        if let Some((place, read)) = read {
-            it.queue.end_riders(io, place, &read);
+        if let Some((place, page)) = ridden {
+            self.answer_riders(io, (it.addr, &mut it.queue), place, (page, version));
         }
         if let Some(update) = update {
-            self.updates.note_written(it.addr, &mut it.queue, update.number, version);
+            self.lines.note_written(it.addr, &mut it.queue, update.number, version);
         }
     }
 
@@ -239,6 +232,10 @@ impl<F: Frames + ?Sized> Node<F> {
                 && waiter.update.and_then(Update::version) == Some(version)
         });
         it.queue.is_stalled |= !is_confirmed;
+        if let Some(update) = it.writer().and_then(|waiter| waiter.update).filter(|_| !is_confirmed)
+        {
+            self.lines.note_conflict(it.addr, update);
+        }
         let outcome = if is_confirmed { Outcome::Unchanged } else { Outcome::Conflict };
         self.finish(io, it, &outcome(version));
     }
@@ -264,7 +261,7 @@ impl<F: Frames + ?Sized> Node<F> {
         self.finish(io, it, &Outcome::Failed(failure));
         // A read might now find a write that was called after them.
         if let Some(place) = unknown {
-            it.queue.end_riders(io, place, &Outcome::Failed(for_riders));
+            it.queue.fail_riders(io, place, for_riders);
         }
     }
 

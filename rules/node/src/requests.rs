@@ -36,7 +36,7 @@ impl<F: Frames + ?Sized> Node<F> {
             return io.net.complete(op, Outcome::Failed(Failure::UnknownVolume));
         }
         // A shrink recalls no block of zeros. Only the primary knows whether it has grown again.
-        if self.volumes.by_id.get(&addr.volume()).is_some_and(|it| addr.block() >= it.blocks) {
+        if self.end_before(addr).is_some() {
             self.drop_fetched(io, addr);
             self.drop_frame(io, addr);
         }
@@ -49,8 +49,16 @@ impl<F: Frames + ?Sized> Node<F> {
         if !waiter.is_writer() {
             return self.enqueue(io, addr, waiter);
         }
-        waiter.awaits_updates = self.updates.bars_write(addr, self.last_number, io.now);
+        waiter.awaits_turn = self.lines.bars_write(addr, self.last_number);
+        let has_condition = waiter.condition().is_some();
+        if has_condition && self.lines.end_retry(addr) {
+            self.races.note_retry(addr);
+        }
         self.enqueue(io, addr, waiter);
+        // Asking only after the conflict would cost a round trip.
+        if has_condition && !self.lines.has(addr) && self.races.expect_loss(addr, false) {
+            self.ask_for_turn(io, addr);
+        }
         self.tend_row(io, addr);
     }
 
@@ -64,8 +72,7 @@ impl<F: Frames + ?Sized> Node<F> {
         (waiter.place, waiter.called) = (self.last_place, io.now);
         self.deadlines.note(io.now, waiter.deadline, addr);
         let mut queue = self.queues.remove(&addr).unwrap_or_default();
-        let barred =
-            waiter.update.and_then(|_| queue.waiters.iter().position(|it| it.awaits_updates));
+        let barred = waiter.update.and_then(|_| queue.waiters.iter().position(|it| it.awaits_turn));
         let at = barred.unwrap_or(queue.waiters.len());
         let is_next =
             queue.in_flight.is_none() && (at == 0 || waiter.is_reader() && queue.awaits_checks());
@@ -91,7 +98,7 @@ impl<F: Frames + ?Sized> Node<F> {
         {
         }
         self.drop_abandoned(io, addr, &mut queue);
-        if queue.waiters.first().is_some_and(|first| !first.awaits_updates)
+        if queue.waiters.first().is_some_and(|first| !first.awaits_turn)
             && let Some(server) = self.reach_primary(io, self.shard_of(addr))
             && !self.awaits_receipt(io, addr, &queue.waiters[0])
             && !self.defer(io, server, addr, &mut queue)
@@ -106,7 +113,7 @@ impl<F: Frames + ?Sized> Node<F> {
                 }
                 0 => {
                     // A wait would hold up all behind it.
-                    if queue.waiters.len() > 1 || self.updates.has(addr) || self.races.has(addr) {
+                    if queue.waiters.len() > 1 || self.lines.has(addr) || self.races.has(addr) {
                         self.link(server).hurry_next_request();
                     }
                     self.send_in_order(io, (server, addr), &mut queue, 0)
@@ -131,7 +138,7 @@ impl<F: Frames + ?Sized> Node<F> {
                 let outcome = Outcome::Read { page: page.clone(), version, source: Source::Local };
                 io.net.complete(waiter.op, outcome);
             }
-        } else if let Some(update) = first.update {
+        } else if let Some(update) = first.update.filter(|_| !first.is_given_up) {
             // What it read has ended without a version.
             let must_ask = first.may_be_ordered() && Guard::UpdateAsksBeforeNewTry.holds();
             if update.version().is_some() || must_ask {
@@ -179,18 +186,18 @@ impl<F: Frames + ?Sized> Node<F> {
         }
     }
 
-    /// The blocks that have a race or updates.
+    /// The blocks that have a race or a line.
     pub(super) fn rows(&self) -> Vec<BlockAddr> {
-        let raced = self.races.blocks().filter(|&addr| !self.updates.has(addr));
-        self.updates.blocks().chain(raced).collect()
+        let raced = self.races.blocks().filter(|&addr| !self.lines.has(addr));
+        self.lines.blocks().chain(raced).collect()
     }
 
-    /// Lets a block's race and updates go on, after its queue has changed.
+    /// Lets a block's race and line go on, after its queue has changed.
     #[inline]
     pub(super) fn tend_row(&mut self, io: &mut Io<'_, F>, addr: BlockAddr) {
-        if self.races.has(addr) || self.updates.has(addr) {
+        if self.races.has(addr) || self.lines.has(addr) {
+            self.tend_line(io, addr);
             self.tend_race(io, addr);
-            self.tend_updates(io, addr);
         }
     }
 
@@ -280,7 +287,7 @@ impl<F: Frames + ?Sized> Node<F> {
 
     pub(super) fn abandon_requests(&mut self, shards: &[ShardId]) {
         let is_chosen = |addr: BlockAddr| shards.contains(&addr.shard(self.shards.len()));
-        let mut abandoned = self.updates.abandon(is_chosen);
+        let mut abandoned = self.lines.abandon(is_chosen);
         self.queues.retain(|&addr, queue| {
             if is_chosen(addr) {
                 abandoned.extend(queue.in_flight.take());

@@ -3,20 +3,20 @@
 //! A read that waits directly behind a write when that is first sent **rides** on it: it takes
 //! that write's bytes once they have committed. They were ordered after the read was called, so
 //! they are fresh. If the write is never ordered, neither are those that name it as their
-//! predecessor, and the rider is read in the usual way.
+//! predecessor, and the rider is sent in the usual way. A write on the condition of an earlier
+//! version rides too, as it can only end in a conflict.
 
-use onecopy_wire::session::Failure;
+use onecopy_wire::session::{Failure, Source};
+use onecopy_wire::{BlockAddr, Version, ZERO_BLOCK};
 
 use super::queue::{Queue, Waiter};
-use super::{NodeIo, Operation, Outcome};
+use super::{Frames, Io, Node, NodeIo, Operation, Outcome};
 use onecopy_protocol::guard::Guard;
 
 impl<P> Waiter<P> {
-    /// Whether it is a write that has no condition, and waits for no update.
+    /// Whether it is a write that has no caller's condition, and waits for no turn.
     pub(super) fn is_plain_write(&self) -> bool {
-        matches!(self.operation, Operation::Write { if_version: None, .. })
-            && self.update.is_none()
-            && !self.awaits_updates
+        matches!(self.operation, Operation::Write { if_version: None, .. }) && !self.awaits_turn
     }
 
     /// Tells its caller, unless that has been done.
@@ -27,22 +27,64 @@ impl<P> Waiter<P> {
     }
 }
 
-impl<P> Queue<P> {
-    /// Lets the reads behind a waiter ride on it, if it is about to be sent for the first time and
+impl<F: Frames + ?Sized> Node<F> {
+    /// Lets the calls behind a waiter ride on it, if it is about to be sent for the first time and
     /// they would hold up a write.
-    pub(super) fn seat_riders(&mut self, at: usize) {
-        let (write, behind) = self.waiters[at..].split_first_mut().expect("it is about to be sent");
-        let readers = behind.iter().take_while(|it| it.is_reader()).count();
-        // A discard may succeed past the volume's end, where a read must fail.
+    pub(super) fn seat_riders(&mut self, addr: BlockAddr, queue: &mut Queue<F::Page>, at: usize) {
+        let (write, behind) =
+            queue.waiters[at..].split_first_mut().expect("it is about to be sent");
+        let seen = self.shard(self.shard_of(addr)).seen;
+        let is_doomed =
+            |it: &Waiter<_>| it.write.is_none() && it.condition().is_some_and(|it| it <= seen);
+        let riders = behind.iter().take_while(|it| it.is_reader() || is_doomed(it)).count();
         if write.is_plain_write()
-            && matches!(write.operation, Operation::Write { page: Some(_), .. })
             && (write.write.is_none() || !Guard::RiderPrecedesFirstSend.holds())
-            && behind.get(readers).is_some_and(Waiter::is_plain_write)
+            && behind.get(riders).is_some_and(Waiter::is_plain_write)
+            && self.end_before(addr).is_none()
         {
-            behind[..readers].iter_mut().for_each(|it| it.rides_on = Some(write.place));
+            behind[..riders].iter_mut().for_each(|it| it.rides_on = Some(write.place));
         }
     }
 
+    /// Answers the riders of the write that had this place, and has committed.
+    pub(super) fn answer_riders(
+        &mut self,
+        io: &mut Io<'_, F>,
+        (addr, queue): (BlockAddr, &mut Queue<F::Page>),
+        place: u64,
+        (mut page, version): (Option<F::Page>, Version),
+    ) {
+        // Only a discard succeeds past the volume's end, and the primary tells of that end first.
+        if page.is_none()
+            && let Some(blocks) = self.end_before(addr)
+        {
+            return queue.fail_riders(io, place, Failure::OutOfRange { blocks });
+        }
+        // A discard that changed nothing spoils no condition, and no write has followed it.
+        while let Some(at) = queue.first_rider(place)
+            && queue.waiters[at].condition() != Some(version)
+        {
+            let rider = queue.remove(at);
+            if rider.is_writer() {
+                io.net.complete(rider.op, Outcome::Conflict(version));
+                continue;
+            }
+            if rider.operation.fills_buffer() && self.is_attached() {
+                self.ahead.note_ungranted(addr);
+            }
+            let page = page.get_or_insert_with(|| self.frames.page(&ZERO_BLOCK)).clone();
+            io.net.complete(rider.op, Outcome::Read { page, version, source: Source::Local });
+        }
+    }
+
+    /// The volume's size, if the node knows the block to be past its end.
+    pub(super) fn end_before(&self, addr: BlockAddr) -> Option<u64> {
+        let blocks = self.volumes.by_id.get(&addr.volume())?.blocks;
+        (addr.block() >= blocks).then_some(blocks)
+    }
+}
+
+impl<P> Queue<P> {
     /// The position of the first waiter behind the one `at`, and behind its riders.
     pub(super) fn past_riders(&self, at: usize) -> Option<usize> {
         let place = Some(self.waiters[at].place);
@@ -60,13 +102,15 @@ impl<P> Queue<P> {
         let is_needed = waiter.may_be_ordered() && Guard::RidersKeepTheirWrite.holds();
         last_deadline.filter(|_| is_needed).map(|it| waiter.deadline = it).is_some()
     }
-}
 
-impl<P: Clone> Queue<P> {
-    /// Answers the riders of the write that had this place.
-    pub(super) fn end_riders(&mut self, io: &mut NodeIo<'_, P>, place: u64, outcome: &Outcome<P>) {
-        while let Some(at) = self.waiters.iter().position(|it| it.rides_on == Some(place)) {
-            io.net.complete(self.remove(at).op, outcome.clone());
+    fn first_rider(&self, place: u64) -> Option<usize> {
+        self.waiters.iter().position(|it| it.rides_on == Some(place))
+    }
+
+    /// Fails the riders of the write that had this place.
+    pub(super) fn fail_riders(&mut self, io: &mut NodeIo<'_, P>, place: u64, cause: Failure) {
+        while let Some(at) = self.first_rider(place) {
+            self.remove(at).fail(io, cause);
         }
     }
 }

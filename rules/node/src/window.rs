@@ -114,12 +114,6 @@ impl Window {
         !self.is_limiting() && 4 * self.flows[Direction::In as usize].in_flight < 3 * self.size
     }
 
-    /// Whether a write that is sent now leaves room for another.
-    pub fn has_room_for_two_writes(&self) -> bool {
-        let flow = &self.flows[Direction::Out as usize];
-        flow.deferred.is_empty() && flow.in_flight + 2 <= self.size
-    }
-
     /// A pause delays all that is in flight once, so only two slow round trips in turn predict a third.
     pub fn note_delay(&mut self, sent: Time, now: Time) {
         let (came, before) = self.sampled;
@@ -229,9 +223,8 @@ impl<F: Frames + ?Sized> Node<F> {
         addr: BlockAddr,
         queue: &mut Queue<F::Page>,
     ) -> bool {
-        let needs_room = !std::mem::take(&mut queue.keeps_room);
         let direction = Direction::of_operation(&queue.waiters[0].operation);
-        let Some(direction) = direction.filter(|_| needs_room) else { return false };
+        let Some(direction) = direction else { return false };
         let (window, call) = (&mut self.link(server).window, (queue.waiters[0].place, addr));
         if window.admit(direction, call, io.now, || io.net.is_backed_up(server)) {
             return false;

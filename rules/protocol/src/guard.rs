@@ -336,6 +336,8 @@ pub enum Guard {
     SendOnlyForWaitingCaller,
     /// 42: a block's later writes wait behind one that is held.
     HeldWriteKeepsPlace,
+    /// 63: a write that has waited in a block's line is challenged.
+    ChallengeAfterLine,
     /// 42: a held write is dropped with its connection.
     HeldWriteEndsWithLink,
     /// 43: a settle waits for the writes that arrived before it.
@@ -368,6 +370,8 @@ pub enum Guard {
     WriteAwaitsPredecessor,
     /// 61: a read takes a write's bytes only if it was called before that was first sent.
     RiderPrecedesFirstSend,
+    /// 62: a read passes its node's updates only while their callers wait.
+    GlancePassesOnlyAwaited,
     /// 61: a write that is given up stays until its riders know whether it was ordered.
     RidersKeepTheirWrite,
     /// 61: it is sent again only with a condition that cannot hold.

@@ -9,9 +9,9 @@ use crate::receipts::Fingerprint;
 
 /// The most requests that one connection has in flight for a block's writes.
 pub const MAX_PIPELINED: usize = 64;
-/// How long a node may keep a block's turn, unless its update needs longer.
+/// How long a block's line waits for one caller, besides its round trips, unless it needs longer.
 pub const TURN: Duration = Duration::from_millis(100);
-/// The longest that it may ask for.
+/// The longest that a block's line waits for one node: for its turn, or its answer to a challenge.
 pub const LONGEST_TURN: Duration = Duration::from_secs(1);
 
 impl Version {
@@ -46,19 +46,23 @@ pub struct Sequence {
     pub kind: WriteKind,
 }
 
-/// What a write has to do with its block's turn.
+/// What a write does while another node has its block's turn.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteKind {
-    /// It waits while another node has the turn.
+    /// It waits in line.
     #[default]
     Plain,
-    /// The same, and a conflict is told only with the turn, so that the next try can win.
-    Contender,
-    /// An update's. It is always conditional: without a version, on being directly after its
-    /// predecessor. It waits for no turn, and ends none.
+    /// An update's meets a conflict. It is always conditional: without a version, on being directly
+    /// after its predecessor.
     Update,
-    /// A plain write that ends no turn, as others of its node have waited for the same one.
-    Batched,
-    /// The same, and the next of them is sent at once.
-    Streamed,
+}
+
+/// What a node wants a block's turn for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// Updates. It comes with the block's last ordered bytes, which may not have committed.
+    Update,
+    /// Callers who have lost a conditional write, and will read. It comes as a conflict, once the
+    /// block's last ordered version has committed.
+    Retry,
 }

@@ -9,7 +9,7 @@ pub use crate::failure::Failure;
 use crate::inspect::{FramePage, Scope};
 use crate::map::{ShardEntry, Volumes};
 use crate::proof::Proof;
-use crate::sequence::{Predecessor, Sequence};
+use crate::sequence::{Predecessor, Purpose, Sequence};
 use crate::{
     BlockAddr, Bytes, Checksum, Content, LogicalTime, ServerId, SessionId, ShardId, Term, Time,
     Token, Version,
@@ -145,12 +145,16 @@ pub enum Action<'a> {
     Claim,
     /// The version in storage RAM, for a reader who may share the loan of an earlier request.
     Check,
+    /// The same as a scan, for a reader whose node has updates in flight. It frees no grant.
+    Glance,
     /// An answer once every write that has reached the block's shard has ended. Those that were
     /// sent before and are still on their way will be challenged.
     Settle,
-    /// The block's turn, and with it its last ordered version, which may not have committed.
+    /// The block's turn.
     Turn {
-        /// For how long.
+        /// What for.
+        purpose: Purpose,
+        /// How long it may go unused.
         millis: u16,
     },
     /// For an update that writes nothing. Answered like a conditional write that fails.

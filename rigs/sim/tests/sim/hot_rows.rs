@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use onecopy_node_rules::OpId;
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::timing::LEASE;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::{self, *};
 use onecopy_sim::{Config, Done, Ending, Function, Host, Op, Sim, Verdict, ms, run_seed};
@@ -146,7 +145,7 @@ fn an_update_that_declines_has_read_a_current_version() {
 fn a_stuck_function_costs_writers_one_turn_and_readers_nothing() {
     let faults = [None, Some(Freeze(Host::Node(0))), Some(Crash(Host::Node(0)))];
     for (seed, fault) in (0..60).zip(faults.into_iter().cycle()) {
-        let mut sim = calm(with_near_witness(Config { seed, ..config() })).unwrap();
+        let mut sim = calm(Config { seed, ..config() }).unwrap();
         sim.call(0, BLOCK, update(ms(900), Ending::Write)).unwrap();
         sim.run_to(|sim| sim.function_runs() == 1).unwrap();
         sim.inject(fault.as_slice()).unwrap();
@@ -311,6 +310,20 @@ fn a_nodes_writes_of_a_block_share_commits_with_reads_between_them() {
 }
 
 #[test]
+fn so_do_its_updates() -> Verdict {
+    let mut sim = calm(Config { sync_delay: ms(100), ..config() })?;
+    let updates = Vec::from_iter((0..80).map(|_| sim.call(0, BLOCK, update(ms(1), Ending::Write))));
+    for _ in 0..200 {
+        sim.call(0, BLOCK, Op::Scan)?;
+        sim.run_for(ms(1))?;
+    }
+    for update in updates {
+        assert!(matches!(sim.wait(update?)?, Done::Written(_)));
+    }
+    sim.finish()
+}
+
+#[test]
 fn a_contender_gives_the_turn_back_though_its_race_ends_while_it_waits() -> Verdict {
     let mut sim = calm(with_near_witness(Config { sync_delay: ms(10), ..config() }))?;
     let old = Op::WriteIf(sim.write(1, BLOCK, Keep)?);
@@ -381,9 +394,7 @@ fn writes_from_further_away_than_a_turn_lasts_get_past_updates() -> Verdict {
     Ok(())
 }
 
-/// A known issue: a loser's node gives the turn back before its read has been answered.
 #[test]
-#[should_panic(expected = "a loop starved")]
 fn distant_loops_of_conditional_writes_all_win() {
     for seed in 0..10 {
         let mut sim = distant(Config { seed, nodes: 5, ..config() }, 200).unwrap();
@@ -393,7 +404,6 @@ fn distant_loops_of_conditional_writes_all_win() {
 }
 
 #[test]
-#[should_panic(expected = "the loop starved")]
 fn a_distant_loop_of_conditional_writes_wins_beside_updates() {
     for seed in 0..10 {
         let mut sim = distant(Config { seed, ..config() }, 200).unwrap();
@@ -402,9 +412,7 @@ fn a_distant_loop_of_conditional_writes_wins_beside_updates() {
     }
 }
 
-/// A known issue: each writer misses a turn, and then holds the line for a round trip.
 #[test]
-#[should_panic(expected = "a call waited: Violation { promise: Progress")]
 fn many_distant_writers_and_a_near_update_all_end_in_time() {
     for seed in 0..40 {
         let mut sim = distant(Config { seed, nodes: 17, ..config() }, 380).unwrap();
@@ -414,9 +422,7 @@ fn many_distant_writers_and_a_near_update_all_end_in_time() {
     }
 }
 
-/// A known issue: each turn then serves one caller. Functions of 1 ms take under 2 s in all.
 #[test]
-#[should_panic(expected = "a call waited: Violation { promise: Progress")]
 fn many_slow_updates_of_one_block_all_end_in_time() {
     let config = Config { nodes: 4, sync_delay: ms(20), network_delay: ms(10), ..config() };
     let calls = (0..160).map(|call| (call % 4, update(ms(6), Ending::Write)));
@@ -425,7 +431,6 @@ fn many_slow_updates_of_one_block_all_end_in_time() {
 
 #[test]
 fn a_distant_writer_that_freezes_in_its_longer_turn_costs_a_second_at_most() -> Verdict {
-    let mut longest_turn = Duration::ZERO;
     for (seed, frozen_after) in (0..300).map(|it| (it / 10, it % 10 * 200)) {
         let mut sim = calm(Config { seed, ..config() })?;
         sim.inject(&[Delay(Host::Node(0), 200)])?;
@@ -437,15 +442,114 @@ fn a_distant_writer_that_freezes_in_its_longer_turn_costs_a_second_at_most() -> 
         }
         sim.inject(&[Freeze(Host::Node(0))])?;
         for _ in 0..4 {
-            let dropped = sim.counters(0).dropped_writes;
             let wait = time_writes(&mut sim, [(1, QUICK), (2, QUICK)])?;
-            // A write that was on its way is challenged, and holds its place for a lease.
-            match sim.counters(0).dropped_writes > dropped {
-                true => assert!(wait < LEASE + ms(100), "{wait:?}"),
-                false => longest_turn = longest_turn.max(wait),
-            }
+            assert!(wait < LONGEST_TURN + ms(100), "{wait:?} in timing {seed}");
         }
     }
-    assert!((2 * LOST_TURN..LONGEST_TURN + ms(100)).contains(&longest_turn), "{longest_turn:?}");
     Ok(())
+}
+
+#[test]
+fn a_write_that_is_given_up_in_line_never_lands_on_a_later_one() {
+    needs(Guard::ChallengeAfterLine, NotLate, || {
+        let mut sim = calm(config())?;
+        sim.excuse(&OUTAGE);
+        let slow = sim.call(1, BLOCK, update(ms(50), Ending::Write))?;
+        sim.run_to(|sim| sim.function_runs() == 1)?;
+        sim.call(0, BLOCK, Op::Write(Keep))?;
+        sim.run_for(ms(10))?;
+        sim.inject(&[PowerCut(Host::Node(0))])?;
+        sim.wait(slow)?;
+        sim.run_for(ms(3000))?;
+        sim.read(2, BLOCK)?;
+        sim.finish()
+    });
+}
+
+#[test]
+fn near_and_distant_callers_are_served_in_the_order_that_they_came() -> Verdict {
+    for_each_timing(20, |config| {
+        let mut sim = distant(Config { nodes: 5, ..config }, 200)?;
+        sim.inject(&[0, 2, 4].map(|node| Delay(Host::Node(node), 0)))?;
+        // So that it knows its distance.
+        sim.read(1, block(1))?;
+        sim.run_for(ms(1000))?;
+        let slow = update(ms(60), Ending::Write);
+        let mut calls = Vec::new();
+        for (node, op) in [(0, slow); 8].into_iter().chain([
+            (1, QUICK),
+            (2, QUICK),
+            (3, Op::Write(Keep)),
+            (4, QUICK),
+        ]) {
+            calls.push(sim.call(node, BLOCK, op)?);
+            sim.run_for(ms([0, 120, 0, 120, 0][node]))?;
+        }
+        let versions = calls.into_iter().map(|call| match sim.wait(call) {
+            Ok(Done::Written(version)) => version,
+            other => panic!("{other:?}"),
+        });
+        assert!(Vec::from_iter(versions).is_sorted());
+        assert_eq!(sim.function_runs(), 11);
+        Ok(())
+    })
+}
+
+/// Each of four nodes has 16 callers who update the block in a loop, one who writes it and four who
+/// read it. Gives the longest wait, if `paused` stands still for half a second meanwhile.
+fn longest_wait_across_pause(config: Config, paused: Host) -> Verdict<Duration> {
+    let pause = 1000 + config.seed * 7;
+    let mut sim = calm(Config { nodes: 4, sync_delay: ms(20), network_delay: ms(10), ..config })?;
+    let op = |caller| match caller / 4 {
+        0 => Op::Write(Keep),
+        1..=4 => Op::Scan,
+        _ => update(ms(6), Ending::Write),
+    };
+    let mut calls = [None; 84];
+    let mut longest = Duration::ZERO;
+    for millis in 0..4500 {
+        for (caller, call) in calls.iter_mut().enumerate() {
+            match *call {
+                Some((id, began)) if sim.result(id).is_none() => {
+                    longest = longest.max(sim.now() - began)
+                }
+                _ => *call = Some((sim.call(caller % 4, BLOCK, op(caller))?, sim.now())),
+            }
+        }
+        sim.inject((millis == pause).then_some(Freeze(paused)).as_slice())?;
+        sim.inject((millis == pause + 500).then_some(Thaw(paused)).as_slice())?;
+        sim.run_for(ms(1))?;
+    }
+    Ok(longest)
+}
+
+#[test]
+fn a_pause_costs_the_callers_of_a_slow_host_at_most_one_more_round() -> Verdict {
+    for paused in [Host::Node(0), S0, S1] {
+        for_each_timing(3, |config| {
+            let longest = longest_wait_across_pause(config, paused)?;
+            assert!(longest < ms(3000), "{longest:?} with {paused:?} paused");
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_loop_whose_rivals_have_gone_waits_only_for_its_writes() -> Verdict {
+    let mut sim = calm(config())?;
+    contend(&mut sim, &[0, 0, 1, 2], 0)?;
+    sim.run_for(ms(200))?;
+    for round in 0..200 {
+        let began = sim.now();
+        let (version, _) = sim.read(0, BLOCK)?;
+        // At first the block is still shared, and so stays in storage RAM.
+        assert!(round < 100 || sim.now() == began);
+        let (writes, call) = (sim.counters(0).writes, sim.call(0, BLOCK, Op::WriteIf(version))?);
+        sim.run_to(|sim| sim.counters(0).writes > writes)?;
+        let committed = sim.now();
+        assert!(matches!(sim.wait(call)?, Done::Written(_)));
+        assert!(sim.now() - committed < ms(2));
+    }
+    sim.finish()
 }

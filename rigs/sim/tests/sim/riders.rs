@@ -4,7 +4,7 @@ use onecopy_node_rules::OpId;
 use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::*;
-use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Sim, Verdict, ms};
+use onecopy_sim::{Config, Done, Ending, Fault, Function, Host, Load, Op, Sim, Verdict, ms};
 use onecopy_wire::session::Failure;
 use onecopy_wire::session::Placement::Keep;
 
@@ -102,13 +102,66 @@ fn patient_reads_ride_on_hasty_writes_through_resets() {
     });
 }
 
-/// A known issue: no read rides on a discard, so it ends the pipeline.
 #[test]
-#[should_panic(expected = "ends with")]
 fn discards_share_commits_with_reads_behind_them() {
     let mut sim = Sim::healthy(Config { sync_delay: ms(100), ..config() }).unwrap();
     let ops = [WRITE, Op::Discard, Op::Read].repeat(80);
     for call in Vec::from_iter(ops.into_iter().map(|op| sim.call(0, BLOCK, op).unwrap())) {
         sim.wait(call).unwrap();
     }
+}
+
+#[test]
+fn writes_share_commits_with_conditional_writes_and_reads_between_them() -> Verdict {
+    let mut sim = Sim::healthy(Config { sync_delay: ms(100), ..config() })?;
+    let old = Op::WriteIf(sim.write(0, BLOCK, Keep)?);
+    let calls = Vec::from_iter(
+        (0..80).map(|_| [WRITE, old, Op::Read].map(|op| sim.call(0, BLOCK, op).unwrap())),
+    );
+    for [write, conditional, read] in calls {
+        let Done::Written(version) = sim.wait(write)? else { panic!("the write failed") };
+        assert_eq!(sim.wait(conditional)?, Done::Conflict(version));
+        assert!(matches!(sim.wait(read)?, Done::Read(it, _) if it == version));
+    }
+    sim.finish()
+}
+
+#[test]
+fn an_engines_writes_share_commits_with_reads_between_them() -> Verdict {
+    let mut sim = Sim::healthy(Config { engines: 1, sync_delay: ms(100), ..config() })?;
+    let ops = [WRITE, Op::Read].repeat(80);
+    for call in Vec::from_iter(ops.into_iter().map(|op| sim.call(0, BLOCK, op).unwrap())) {
+        assert!(matches!(sim.wait(call)?, Done::Written(_) | Done::Read(..)));
+    }
+    sim.finish()
+}
+
+#[test]
+fn a_read_that_rides_on_a_discard_fails_past_an_end_that_its_node_has_not_heard_of() {
+    let scenario = || {
+        let mut sim = Sim::healthy(config())?;
+        sim.run_for(ms(2000))?;
+        let ops = [Op::Settle, Op::Discard, Op::Read, Op::Discard];
+        let calls = ops.map(|op| sim.call(0, block(1), op).unwrap());
+        sim.run_to(|sim| sim.result(calls[0]).is_some())?;
+        sim.inject(&[Detain(NODE), Cut(Host::Coordinators, NODE), Shrink(1)])?;
+        sim.inject_after(ms(100), Deliver(NODE));
+        sim.wait(calls[2])
+    };
+    let fails = || matches!(scenario(), Ok(Done::Failed(Failure::OutOfRange { blocks: 1 })));
+    assert!(fails() && !Guard::DeletionPrecedesLease.without(fails));
+}
+
+#[test]
+fn a_read_does_not_pass_an_update_whose_caller_has_left() {
+    needs(Guard::GlancePassesOnlyAwaited, NotLate, || {
+        let mut sim = Sim::healthy(Config { sync_delay: ms(100), ..config() })?;
+        sim.run_for(ms(2000))?;
+        sim.excuse(&OUTAGE);
+        sim.call(0, BLOCK, Op::Update(Function { time: ms(1), ending: Ending::Write }))?;
+        sim.run_for(ms(20))?;
+        sim.inject(&[Abandon(0)])?;
+        sim.read(0, BLOCK)?;
+        sim.finish()
+    });
 }

@@ -68,16 +68,6 @@ pub fn for_each_timing(count: u64, scenario: impl Fn(Config) -> Verdict) -> Verd
     })
 }
 
-/// The median and the longest of what `scenario` times. In any one timing, rare delays may add up.
-pub fn median_and_longest(
-    count: u64,
-    scenario: impl Fn(u64) -> Verdict<Duration>,
-) -> Verdict<[Duration; 2]> {
-    let mut waits = (0..count).map(scenario).collect::<Verdict<Vec<_>>>()?;
-    waits.sort();
-    Ok([waits[waits.len() / 2], waits[waits.len() - 1]])
-}
-
 pub trait Script {
     fn write(&mut self, node: usize, addr: BlockAddr, placement: Placement) -> Verdict<Version>;
     fn read(&mut self, node: usize, addr: BlockAddr) -> Verdict<(Version, Source)>;

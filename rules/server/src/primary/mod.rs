@@ -263,7 +263,7 @@ impl Primary {
             cx.unstage_all(|addr| addr.shard(shards) == self.shard);
         }
         let mut callers: Vec<_> = self.transits.readers().chain(self.turns.callers()).collect();
-        callers.extend(self.held.all().map(|(caller, _)| caller).chain(self.settles.callers()));
+        callers.extend(self.held.callers().chain(self.settles.callers()));
         for write in self.log.into_pending() {
             // A resync undoes it, unless the new primary holds it too.
             cx.publish(write.ticket, write.caller.addr);

@@ -18,7 +18,8 @@ impl Primary {
         self.warming.note_request(caller.addr);
         // A node never asks for a block whose grant it still uses. But a check may cross a grant.
         let is_holder = |it: &Holding| it.node == caller.sender.node;
-        let is_check = matches!(request.action, Action::Check) && Guard::CheckFreesNoGrant.holds();
+        let is_check = matches!(request.action, Action::Check | Action::Glance)
+            && Guard::CheckFreesNoGrant.holds();
         let keeps_frame =
             matches!(request.action, Action::Settle | Action::Turn { .. } | Action::Confirm(_));
         let is_hint =
@@ -57,11 +58,11 @@ impl Primary {
             }
             (_, Some(refusal)) => cx.reply(caller, None, refusal),
             (Action::Settle, None) => self.settle(cx, caller),
-            (Action::Turn { millis }, None) => {
-                self.request_turn(cx, caller, Duration::from_millis(millis.into()))
+            (Action::Turn { purpose, millis }, None) => {
+                self.request_turn(cx, caller, purpose, Duration::from_millis(millis.into()))
             }
             (Action::Confirm(follows), None) => self.confirm(cx, caller, follows),
-            (Action::Read | Action::Scan | Action::Claim, None)
+            (Action::Read | Action::Scan | Action::Glance | Action::Claim, None)
                 if self.awaits_old_write(caller) =>
             {
                 cx.turn_away(caller, Reply::Busy);
@@ -70,7 +71,7 @@ impl Primary {
             (Action::Stage { blocks }, None) => self.stage(cx, caller.addr, blocks),
             (Action::Warm, None) => self.on_cleared(cx, caller.addr),
             (Action::Read, None) => self.read(cx, caller, Use::Cache),
-            (Action::Scan, None) => self.read(cx, caller, Use::Scan),
+            (Action::Scan | Action::Glance, None) => self.read(cx, caller, Use::Scan),
             (Action::Check, None) => reads::check(cx, caller),
             (Action::Claim, None) => self.claim(cx, caller),
             (Action::Reclaim { version, checksum }, None) => {

@@ -3,14 +3,17 @@
 //! A write carries the last logical time that its node had heard when it was sent. If a rival has
 //! arrived since, the node may have died or given the write up before that rival began. Only a node
 //! that did neither can answer a challenge. A held write keeps its place among its block's writes.
+//!
+//! A write that waits in a hot block's line is held too, but counts as still on its way: the turns
+//! ahead of it pass it, nothing waits for it, and it is challenged when they are over.
 
 use std::collections::VecDeque;
 
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::places;
-use onecopy_protocol::timing::LEASE;
+use onecopy_wire::sequence::LONGEST_TURN;
 use onecopy_wire::session::{Action, Demand, Reply, Request, ToNode, Write};
-use onecopy_wire::{Block, BlockAddr, Bytes, Checksum, Content, LogicalTime};
+use onecopy_wire::{Block, BlockAddr, Bytes, Checksum, Content, LogicalTime, Time};
 
 use crate::ConnId;
 use crate::lane::host::Cx;
@@ -20,6 +23,16 @@ use crate::sessions::Caller;
 /// Past this many, the credential that has the most is pushed back.
 const MAX_HELD: usize = 512;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    /// It waits for other nodes' turns.
+    InLine,
+    /// Since then.
+    Challenged(Time),
+    /// It waits only for the writes ahead of it.
+    Wanted,
+}
+
 struct HeldWrite {
     caller: Caller,
     credential: Option<usize>,
@@ -27,8 +40,31 @@ struct HeldWrite {
     /// Without its bytes, which are in `block`.
     request: Request<'static>,
     block: Option<(Checksum, Box<Block>)>,
-    /// It waits only for the writes ahead of it.
-    is_wanted: bool,
+    standing: Standing,
+}
+
+impl HeldWrite {
+    fn write(&self) -> Write<'static> {
+        let Action::Write(write) = self.request.action else {
+            unreachable!("only writes are held")
+        };
+        write
+    }
+
+    fn is_in_line(&self, addr: BlockAddr) -> bool {
+        self.caller.addr == addr && self.standing == Standing::InLine
+    }
+
+    fn is_of(&self, conn: ConnId, addr: BlockAddr) -> bool {
+        (self.caller.sender.conn, self.caller.addr) == (conn, addr)
+    }
+
+    fn challenge(&mut self, cx: &mut Cx<'_>) {
+        let Caller { sender, id, addr, .. } = self.caller;
+        self.standing = Standing::Challenged(cx.now);
+        cx.host.counters.challenges += 1;
+        cx.net.to_node(sender.conn, &ToNode::Challenge { id, addr });
+    }
 }
 
 /// The writes that have no version yet, in the order of their arrival.
@@ -36,23 +72,40 @@ struct HeldWrite {
 pub(in crate::primary) struct HeldWrites(VecDeque<HeldWrite>);
 
 impl HeldWrites {
+    /// Whether the block has one that is not in line.
     pub fn has(&self, addr: BlockAddr) -> bool {
         self.first_of(addr).is_some()
     }
 
-    /// Each one's caller, and when it arrived.
-    pub fn all(&self) -> impl Iterator<Item = (Caller, LogicalTime)> {
-        self.0.iter().map(|held| (held.caller, held.arrival))
+    pub fn has_write_of(&self, conn: ConnId, addr: BlockAddr) -> bool {
+        self.0.iter().any(|held| held.is_of(conn, addr))
     }
 
-    /// The arrival of the write that gives its place to one with `credential`. It is the last of its
-    /// own credential, so no node's later write overtakes it.
-    fn gives_way(&self, credential: Option<usize>) -> Option<LogicalTime> {
+    /// When the first write in the block's line arrived.
+    pub fn first_in_line(&self, addr: BlockAddr) -> Option<LogicalTime> {
+        self.0.iter().find(|held| held.is_in_line(addr)).map(|held| held.arrival)
+    }
+
+    pub fn callers(&self) -> impl Iterator<Item = Caller> {
+        self.0.iter().map(|held| held.caller)
+    }
+
+    /// The block and the arrival of each that is not in line.
+    pub fn under_way(&self) -> impl Iterator<Item = (BlockAddr, LogicalTime)> {
+        let arrived = self.0.iter().filter(|held| held.standing != Standing::InLine);
+        arrived.map(|held| (held.caller.addr, held.arrival))
+    }
+
+    /// The arrival of the write that gives its place to a new one: another credential's, or else
+    /// another connection's. It is the last of those, so no node's later write overtakes it.
+    fn gives_way(&self, credential: Option<usize>, conn: ConnId) -> Option<LogicalTime> {
+        let own = self.0.iter().filter(|held| held.credential == credential);
         places::gives_way(&credential, self.0.iter().map(|held| (held.credential, held.arrival)))
+            .or_else(|| places::gives_way(&conn, own.map(|it| (it.caller.sender.conn, it.arrival))))
     }
 
     fn first_of(&self, addr: BlockAddr) -> Option<usize> {
-        self.0.iter().position(|held| held.caller.addr == addr)
+        self.0.iter().position(|held| held.caller.addr == addr && !held.is_in_line(addr))
     }
 }
 
@@ -85,35 +138,88 @@ impl Primary {
         if !is_suspect && !is_behind {
             return Some(arrival);
         }
-        let (credential, is_full) =
-            (cx.net.credential_of(sender.conn), self.held.0.len() >= MAX_HELD);
-        let displaced = is_full.then(|| self.held.gives_way(credential)).flatten();
+        self.hold(cx, caller, (request, write), arrival, |primary, cx, held| {
+            held.standing = Standing::Wanted;
+            if is_suspect {
+                held.challenge(cx);
+            }
+            if write.if_version.is_none() {
+                primary.recall(cx, addr, Demand::Drop);
+            }
+        });
+        None
+    }
+
+    /// Takes in a write of a block whose turn is another node's.
+    pub(in crate::primary) fn put_in_line(
+        &mut self,
+        cx: &mut Cx<'_>,
+        caller: Caller,
+        request: &Request<'_>,
+        write: Write<'_>,
+    ) {
+        let arrival = cx.host.nodes.advance_time();
+        self.hold(cx, caller, (request, write), arrival, |_, _, _| {});
+    }
+
+    /// Keeps a write if there is room, in line unless `begin` changes that.
+    fn hold(
+        &mut self,
+        cx: &mut Cx<'_>,
+        caller: Caller,
+        (request, write): (&Request<'_>, Write<'_>),
+        arrival: LogicalTime,
+        begin: impl FnOnce(&mut Self, &mut Cx<'_>, &mut HeldWrite),
+    ) {
+        let conn = caller.sender.conn;
+        let (credential, is_full) = (cx.net.credential_of(conn), self.held.0.len() >= MAX_HELD);
+        let displaced = is_full.then(|| self.held.gives_way(credential, conn)).flatten();
         if is_full && displaced.is_none() {
-            cx.turn_away(caller, Reply::Busy);
-            return None;
+            return cx.turn_away(caller, Reply::Busy);
         }
-        if is_suspect {
-            cx.host.counters.challenges += 1;
-            cx.net.to_node(sender.conn, &ToNode::Challenge { id: caller.id, addr });
-        }
-        if write.if_version.is_none() {
-            self.recall(cx, addr, Demand::Drop);
-        }
-        let Request { id, term, volumes_revision, generation, .. } = *request;
+        let Request { id, addr, term, volumes_revision, generation, .. } = *request;
         let action = Action::Write(write.with_content(None));
-        self.held.0.push_back(HeldWrite {
+        let mut held = HeldWrite {
             caller,
             credential,
             arrival,
             request: Request { id, addr, term, volumes_revision, generation, action },
             block: write.content.map(|it| (it.checksum, Box::new(*it.bytes.0))),
-            is_wanted: !is_suspect,
-        });
+            standing: Standing::InLine,
+        };
+        begin(self, cx, &mut held);
+        self.held.0.push_back(held);
         // Only now, as this write may be the next of its block.
         if let Some(displaced) = displaced {
             self.drop_held(cx, |held| held.arrival == displaced);
         }
-        None
+    }
+
+    /// Challenges all the writes in a block's line at once, so that they cost it one round trip.
+    pub(in crate::primary) fn call_writes_in_line(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
+        for held in self.held.0.iter_mut().filter(|held| held.is_in_line(addr)) {
+            (held.arrival, held.standing) = (cx.host.nodes.advance_time(), Standing::Wanted);
+            self.arrivals.note_write(held.arrival, held.caller.sender.conn, addr);
+            if Guard::ChallengeAfterLine.holds() {
+                held.challenge(cx);
+            }
+        }
+        self.release_held(cx, addr);
+    }
+
+    /// A write whose condition has failed has nothing more to wait for, nor have those that follow it.
+    pub(in crate::primary) fn answer_losers_in_line(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
+        while let Some(at) = self.held.0.iter().position(|held| {
+            held.is_in_line(addr) && self.fails_condition(cx, addr, held.write().if_version)
+        }) {
+            let conn = self.held.0[at].caller.sender.conn;
+            self.admit_held(cx, at);
+            let follows = |held: &HeldWrite| held.is_in_line(addr) && held.is_of(conn, addr);
+            for held in self.held.0.iter().filter(|held| follows(held)) {
+                cx.reply(held.caller, None, Reply::Again);
+            }
+            self.held.0.retain(|held| !follows(held));
+        }
     }
 
     /// A node has answered a challenge.
@@ -126,12 +232,18 @@ impl Primary {
     ) {
         let is_named = |it: &HeldWrite| {
             let is_own = (it.caller.sender.conn, it.caller.id) == (conn, id);
-            it.caller.addr == addr && (is_own || !Guard::AnswerNamesChallenge.holds())
+            it.caller.addr == addr
+                && !it.is_in_line(addr)
+                && (is_own || !Guard::AnswerNamesChallenge.holds())
         };
         if !is_wanted {
             return self.drop_held(cx, is_named);
         }
-        self.held.0.iter_mut().filter(|it| is_named(it)).for_each(|it| it.is_wanted = true);
+        self.held
+            .0
+            .iter_mut()
+            .filter(|it| is_named(it))
+            .for_each(|it| it.standing = Standing::Wanted);
         self.release_held(cx, addr);
     }
 
@@ -142,10 +254,13 @@ impl Primary {
         }
     }
 
-    /// So a node that is frozen or cut off delays others by a lease at most, as its grants do.
+    /// So a node that is frozen or cut off delays others no longer than with a turn.
     pub(in crate::primary) fn expire_challenges(&mut self, cx: &mut Cx<'_>) {
         let now = cx.now;
-        self.drop_held(cx, |held| !held.is_wanted && now - held.caller.arrived >= LEASE);
+        self.drop_held(
+            cx,
+            |held| matches!(held.standing, Standing::Challenged(at) if now - at >= LONGEST_TURN),
+        );
     }
 
     fn drop_held(&mut self, cx: &mut Cx<'_>, chosen: impl Fn(&HeldWrite) -> bool) {
@@ -161,15 +276,19 @@ impl Primary {
 
     /// Orders the block's held writes, as far as they are wanted.
     fn release_held(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
-        while let Some(at) = self.held.first_of(addr).filter(|&at| self.held.0[at].is_wanted) {
-            let HeldWrite { caller, arrival, request, block, .. } =
-                self.held.0.remove(at).expect("it was just found");
-            let Action::Write(write) = request.action else { unreachable!("only writes are held") };
-            let content = block.as_ref().map(|it| Content { checksum: it.0, bytes: Bytes(&it.1) });
-            let request = Request { action: Action::Write(write.with_content(content)), ..request };
-            // The lease, the volume or its attachment may have changed meanwhile.
-            self.admit(cx, caller, request, Some(arrival));
+        while let Some(at) = self.held.first_of(addr)
+            && self.held.0[at].standing == Standing::Wanted
+        {
+            self.admit_held(cx, at);
         }
         self.note_write_ended(cx, addr);
+    }
+
+    fn admit_held(&mut self, cx: &mut Cx<'_>, at: usize) {
+        let held = self.held.0.remove(at).expect("it was just found");
+        let content = held.block.as_ref().map(|it| Content { checksum: it.0, bytes: Bytes(&it.1) });
+        let action = Action::Write(held.write().with_content(content));
+        // The lease, the volume or its attachment may have changed meanwhile.
+        self.admit(cx, held.caller, Request { action, ..held.request }, Some(held.arrival));
     }
 }

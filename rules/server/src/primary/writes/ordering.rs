@@ -86,14 +86,24 @@ impl Primary {
         (id, held): (WriteId, Option<LogicalTime>),
     ) -> Option<Reply<'static>> {
         let Caller { sender, addr, .. } = caller;
+        self.turns.note_use(cx.now, caller);
+        let is_barred = held.is_none() && self.turns.bars(sender.conn, addr);
+        let may_wait = write.sequence.kind == WriteKind::Plain;
         let Some(write) = self.after_predecessor(cx, caller, write) else {
             // Its predecessor may be among the held writes, and then it joins them.
-            if held.is_none() && self.held.has(addr) && !self.turns.bars(sender.conn, addr) {
+            if is_barred && may_wait && self.held.has_write_of(sender.conn, addr) {
+                self.put_in_line(cx, caller, request, write);
+                return None;
+            } else if held.is_none() && !is_barred && self.held.has(addr) {
                 self.screen_write(cx, caller, request, write)?;
             }
             return Some(Reply::Again);
         };
-        if held.is_none() && self.awaits_turn(cx, caller, &write) {
+        if is_barred {
+            match may_wait && !self.fails_condition(cx, addr, write.if_version) {
+                true => self.put_in_line(cx, caller, request, write),
+                false => self.tell_last_version(cx, caller),
+            }
             return None;
         }
         let arrival = held.or_else(|| self.screen_write(cx, caller, request, write))?;
@@ -102,14 +112,7 @@ impl Primary {
             self.tell_last_version(cx, caller);
             return None;
         }
-        let reply = self.order(cx, caller, (id, arrival), (write, last));
-        let kind = match write.sequence.kind {
-            // Those behind it have no predecessor now, so they will not end the turn.
-            WriteKind::Streamed if reply.is_some() => WriteKind::Batched,
-            kind => kind,
-        };
-        self.note_turn_used(cx, caller, kind);
-        reply
+        self.order(cx, caller, (id, arrival), (write, last))
     }
 
     /// Returns the reply, unless that must wait for a commit. `last` is the block's version.

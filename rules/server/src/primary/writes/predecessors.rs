@@ -39,6 +39,7 @@ impl Primary {
         caller: Caller,
         follows: Option<Predecessor>,
     ) {
+        self.turns.note_use(cx.now, caller);
         if self.phase != Phase::Open || self.awaits_old_write(caller) {
             cx.turn_away(caller, Reply::Busy);
         } else if follows.is_some_and(|it| self.version_of(cx, caller, it).is_none()) {

@@ -67,7 +67,7 @@ impl Primary {
             cx.resume(self.shard);
         }
         self.answer_settles(cx);
-        self.give_turn(cx, addr);
+        self.serve_line(cx, addr);
     }
 
     /// Spares the reads of all but the newest connections a look at the writes under way.
@@ -100,6 +100,6 @@ impl Primary {
         &self,
     ) -> impl Iterator<Item = (BlockAddr, LogicalTime)> {
         let ordered = self.log.pending().map(|write| (write.caller.addr, write.arrival));
-        ordered.chain(self.held.all().map(|(caller, arrival)| (caller.addr, arrival)))
+        ordered.chain(self.held.under_way())
     }
 }
