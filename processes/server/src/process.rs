@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use onecopy_cluster::{MapLink, OwnRun};
 use onecopy_server_rules::RamPool;
@@ -24,6 +25,8 @@ pub struct Process {
     pub health_files: Arc<HealthFiles>,
     pub ram_lists: RamLists,
     pub table: LaneTable,
+    /// See [`onecopy_cluster::ClusterFile::poll`].
+    pub poll: Duration,
     pub own_run: OwnRun,
     pub map_ancestry: Arc<MapAncestry>,
     pub map_link: MapLink,
@@ -45,7 +48,7 @@ pub struct Flags {
     /// The lanes are to hand their shards over.
     pub is_leaving: AtomicBool,
     /// The lanes are to end now.
-    pub is_ending: AtomicBool,
+    pub is_ending: Arc<AtomicBool>,
 }
 
 impl Process {

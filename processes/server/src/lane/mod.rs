@@ -1,4 +1,4 @@
-//! One of a server's threads, with some of its shards: waits, hands each event to its state machine,
+//! One of a server's event loops, with some of its shards: waits, hands each event to its state machine,
 //! and sends the results.
 
 mod connections;
@@ -31,6 +31,7 @@ use crate::mail::{Letter, News, ToFront};
 use crate::network::Network;
 use crate::origins::Origins;
 use crate::process::Process;
+use crate::threads::EventLoop;
 
 const STORE_KEY: u16 = 0;
 
@@ -139,26 +140,8 @@ impl Lane {
         self.machine.apply(|server, io| server.take_first_ram(io, &mut pool));
     }
 
-    /// Serves until the process ends, or the store fails.
-    pub fn run(mut self) -> Result<(), ServerError> {
-        let mut inbox = Inbox::default();
-        while !self.process.flags.is_ending.load(Relaxed) {
-            self.wait()?;
-            self.round(&mut inbox)?;
-            self.review_leaving();
-        }
-        drop(self.machine.net);
-        Ok(self.machine.store.close()?)
-    }
-
-    /// Waits for something to do.
-    fn wait(&mut self) -> io::Result<()> {
-        let Machine { server, net, store, .. } = &mut self.machine;
-        let roughly = self.next_tick.min(net.links.deadline());
-        let exactly = store.deadline().unwrap_or(Time::NEVER);
-        let ready = self.poller.wait_doing(exactly, roughly, &mut Compression(server))?;
-        net.links.begin_round(ready);
-        Ok(())
+    fn rough_deadline(&self) -> Time {
+        self.next_tick.min(self.machine.net.links.deadline())
     }
 
     fn round(&mut self, inbox: &mut Inbox) -> Result<(), ServerError> {
@@ -191,6 +174,7 @@ impl Lane {
         if clock::now() >= self.next_tick {
             self.tick();
         }
+        self.review_leaving();
         Ok(())
     }
 
@@ -283,5 +267,40 @@ impl Lane {
             self.has_left = true;
             self.to_front.tell(News::Left);
         }
+    }
+}
+
+impl EventLoop for Lane {
+    fn poller(&self) -> &Poller {
+        &self.poller
+    }
+
+    fn deadline(&self) -> Time {
+        self.rough_deadline().min(self.machine.store.deadline().unwrap_or(Time::NEVER))
+    }
+
+    fn has_chore(&self) -> bool {
+        self.machine.server.is_compression_due()
+    }
+
+    fn wait_and_run(&mut self, inbox: &mut Inbox, limit: Time) -> Result<(), ServerError> {
+        let roughly = self.rough_deadline().min(limit);
+        let Machine { server, net, store, .. } = &mut self.machine;
+        let exactly = store.deadline().unwrap_or(Time::NEVER);
+        let ready = self.poller.wait_doing(exactly, roughly, &mut Compression(server))?;
+        net.links.begin_round(ready);
+        self.round(inbox)
+    }
+
+    fn run_now(&mut self, inbox: &mut Inbox) -> Result<(), ServerError> {
+        let deadline = if self.has_chore() { self.deadline() } else { Time::ZERO };
+        let Machine { server, net, .. } = &mut self.machine;
+        net.links.begin_round(self.poller.look(deadline, &mut Compression(server))?);
+        self.round(inbox)
+    }
+
+    fn close(self) -> Result<(), ServerError> {
+        drop(self.machine.net);
+        Ok(self.machine.store.close()?)
     }
 }

@@ -119,6 +119,7 @@ pub fn start(
         ram_lists: RamLists::open(&map_ancestry.directories)?,
         health_files: HealthFiles::open(directories, store.health(), file.scrub_period)?,
         table: LaneTable::deal(id, &map.shards, count),
+        poll: file.poll,
         own_run,
         map_ancestry,
         map_link,
