@@ -158,3 +158,21 @@ fn a_write_that_timed_out_on_its_way_lands_on_no_later_one() {
     assert_eq!(value_of(&volume.read(0).unwrap()), 2);
     assert_eq!(value_of(&other.read(0).unwrap()), 2);
 }
+
+#[test]
+fn a_call_does_not_wait_behind_another_volumes_in_its_node() {
+    let setup = Setup::new();
+    setup.control.create_volume("quiet", 16).unwrap();
+    let (bulk, bytes) = (setup.node_with(Options { max_in_flight: 1, ..patient() }), counter(1));
+    let quiet = bulk.client().volume("quiet").unwrap();
+    let mut writes = Vec::from_iter((0..20_000).map(|_| Box::pin(bulk.discard_range_async(0..1))));
+    let mut write = pin!(quiet.write_async(0, &bytes));
+    let mut context = Context::from_waker(Waker::noop());
+    bulk.write(0, &bytes).unwrap();
+    setup.while_frozen(|| {
+        assert!(writes.iter_mut().all(|it| it.as_mut().poll(&mut context).is_pending()));
+        assert!(write.as_mut().poll(&mut context).is_pending());
+    });
+    Builder::new_current_thread().build().unwrap().block_on(write).unwrap();
+    assert!(writes[15_000].as_mut().poll(&mut context).is_pending());
+}

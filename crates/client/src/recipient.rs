@@ -7,6 +7,7 @@ use std::task::Waker;
 use onecopy_os::sync::Mutex;
 use onecopy_wire::{Time, Version};
 
+use crate::admission::Place;
 use crate::mailbox::{Delivery, Mailbox};
 use crate::{Completion, Error, Grant, Response, Result};
 
@@ -14,8 +15,7 @@ use crate::{Completion, Error, Grant, Response, Result};
 pub(crate) struct Recipient {
     pub to: Destination,
     pub tag: u64,
-    /// Whether it counts against `max_in_flight`. A queue has its own bound.
-    pub takes_room: bool,
+    pub place: Place,
     /// The socket of the client on whose behalf it writes.
     pub tied_to: Option<Arc<OwnedFd>>,
     /// The caller's own, in place of the node's timeout.
@@ -32,7 +32,7 @@ pub enum Destination {
 
 impl Recipient {
     fn new(to: Destination, tag: u64) -> Self {
-        Self { to, tag, takes_room: true, tied_to: None, deadline: None }
+        Self { to, tag, place: Place::OfCall, tied_to: None, deadline: None }
     }
 
     pub fn by(self, deadline: Option<Time>) -> Self {
@@ -45,7 +45,7 @@ impl Recipient {
     }
 
     pub fn of_queue(mailbox: &Mailbox, tag: u64, tied_to: Option<Arc<OwnedFd>>) -> Self {
-        Self { takes_room: false, tied_to, ..Self::of(mailbox, tag) }
+        Self { place: Place::OfQueue, tied_to, ..Self::of(mailbox, tag) }
     }
 
     pub fn of_range(mailbox: &Mailbox) -> Self {

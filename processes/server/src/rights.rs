@@ -7,6 +7,7 @@ use onecopy_auth::{Access, Credential, Holder};
 use onecopy_net::{LinkId, Links};
 use onecopy_server_rules::disk::Disk;
 use onecopy_server_rules::{ConnId, Server, Signer};
+use onecopy_wire::credit::Direction;
 use onecopy_wire::inspect::Query;
 use onecopy_wire::proof::Proof;
 use onecopy_wire::session::{Action, Failure, Reply, ToNode, ToServer};
@@ -68,6 +69,10 @@ pub fn screen(
         }
         ToServer::Lend { addr, .. } if is_foreign(addr.volume()) => return Decision::Ignore,
         ToServer::Lend { addr, bytes, .. } => *bytes = bytes.filter(|_| may_write(addr.volume())),
+        ToServer::Demand(flow, _) if is_foreign(flow.volume) => return Decision::Ignore,
+        ToServer::Demand(flow, _) if flow.direction == Direction::Out && access.read_only => {
+            return Decision::Ignore;
+        }
         ToServer::Attend(attend) if !may_write(attend.volume) => return Decision::Ignore,
         // A reader must not be able to depose a server, so it names none. It still hears who leads.
         ToServer::CannotReach(accused, _) if access.read_only => *accused = ServerId(u32::MAX),
@@ -91,6 +96,7 @@ pub fn screen(
         | ToServer::Echo(..)
         | ToServer::Unanswered
         | ToServer::Queued
+        | ToServer::Demand(..)
         | ToServer::Sibling(_)
         | ToServer::CannotReach(..)
         | ToServer::Renew { .. }

@@ -62,6 +62,8 @@ pub struct Config {
     pub read_delay: Duration,
     /// A sync's typical time.
     pub sync_delay: Duration,
+    /// What each of its records adds to that.
+    pub record_delay: Duration,
     /// The typical time to or from the coordinators.
     pub map_delay: Duration,
     /// The chance that a proposal or its answer is lost, or that it or an update is seconds late.
@@ -112,6 +114,7 @@ impl Default for Config {
             network_delay: us(50),
             read_delay: us(250),
             sync_delay: us(500),
+            record_delay: Duration::ZERO,
             map_delay: ms(2),
             map_mishaps: 0.0,
             dirty_evictions: 0.0,

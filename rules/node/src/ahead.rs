@@ -67,7 +67,7 @@ impl<F: Frames + ?Sized> Node<F> {
         for addr in hint.addrs() {
             if self.has_or_awaits(addr) {
                 continue;
-            } else if !self.link(server).window.has_room_ahead() {
+            } else if !self.link(server).flows.has_room_ahead(addr) {
                 return;
             }
             let Ok(displaced) = self.ahead.fetched.reserve(addr, io.now, limit) else { return };
@@ -84,7 +84,7 @@ impl<F: Frames + ?Sized> Node<F> {
     pub fn stage(&mut self, io: &mut Io<'_, F>, hint: Hint) {
         let Some(server) = self.server_for_hint(io, hint) else { return };
         let blocks = hint.addrs().filter(|&addr| self.surely_lacks(addr)).map(Hint::bit).sum();
-        if blocks != 0 && self.link(server).window.has_room_ahead() {
+        if blocks != 0 && self.link(server).flows.has_room_ahead(hint.first) {
             self.send_action(io, server, hint.first, Action::Stage { blocks });
         }
     }

@@ -1,7 +1,7 @@
 //! Ends each operation at its deadline, wherever it stands among its block's callers.
 //!
-//! A tick looks at every waiter. Only the deadlines that may come before the next tick are kept in
-//! order, so an operation with a long one costs nothing here.
+//! A tick looks at every waiter, if any deadline is near. Only those that may come before the next
+//! tick are kept in order, so an operation with a long one costs nothing here.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -20,6 +20,8 @@ const SOON: Duration = TICK.saturating_mul(2);
 #[derive(Default)]
 pub(super) struct Deadlines {
     near: BTreeSet<(Time, BlockAddr)>,
+    /// None of the others is earlier than this.
+    first_far: Time,
     /// No update or race needs a look before this.
     rows: Option<Time>,
 }
@@ -28,6 +30,8 @@ impl Deadlines {
     pub fn note(&mut self, now: Time, deadline: Time, addr: BlockAddr) {
         if deadline <= now + SOON {
             self.near.insert((deadline, addr));
+        } else {
+            self.first_far = self.first_far.min(deadline);
         }
     }
 
@@ -72,7 +76,11 @@ impl<F: Frames + ?Sized> Node<F> {
     /// Fails every operation whose deadline is `by` or earlier.
     pub(super) fn fail_waiters(&mut self, io: &mut Io<'_, F>, by: Time) {
         let (shards, deadlines) = (&mut self.shards, &mut self.deadlines);
+        if deadlines.near.is_empty() && deadlines.first_far > by.max(io.now + SOON) {
+            return self.expire_rows(io, by);
+        }
         deadlines.near.clear();
+        deadlines.first_far = Time::NEVER;
         self.queues.retain(|&addr, queue| {
             let shard = addr.shard(shards.len());
             fail_expired(io, &mut shards[shard.0 as usize], queue, by);

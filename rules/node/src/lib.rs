@@ -11,7 +11,9 @@ mod challenges;
 mod checks;
 mod clock_jump;
 mod congestion;
+mod credit;
 mod deadlines;
+mod flows;
 mod frames;
 mod io;
 mod lanes;
@@ -90,8 +92,8 @@ pub struct Node<F: Frames + ?Sized> {
     ticks: usize,
     /// The blocks that have callers waiting or a request in flight.
     queues: FxHashMap<BlockAddr, Queue<F::Page>>,
-    /// Those that have turned a write away since their waiters were last sent.
-    busy_shards: Vec<ShardId>,
+    /// Some block's callers may wait for nothing but the next tick.
+    has_unsent: bool,
     lines: Lines<F::Page>,
     races: Races,
     ahead: Ahead<F::Page>,
@@ -135,7 +137,7 @@ impl<F: Frames + ?Sized> Node<F> {
             leaders: FxHashSet::default(),
             ticks: 0,
             queues: FxHashMap::default(),
-            busy_shards: Vec::new(),
+            has_unsent: false,
             lines: Lines::default(),
             races: Races::default(),
             ahead: Ahead::default(),
@@ -178,6 +180,10 @@ impl<F: Frames + ?Sized> Node<F> {
                 self.on_recall(io, server, addr, token, demand);
             }
             ToNode::Offer(addrs) => self.on_offer(io, server, &addrs),
+            ToNode::Credit(flow, credit) => {
+                self.link(server).flows.note_credit(flow, credit);
+                self.send_deferred(io, server);
+            }
             ToNode::Saturated => self.link(server).congestion.note_saturated(io.now),
             ToNode::Renewed { asked, leases, .. } => {
                 self.link(server).note_renewal(asked, io.now);

@@ -8,7 +8,8 @@ use onecopy_wire::session::{Request, ToNode, ToServer};
 use onecopy_wire::{LogicalTime, ServerId, ShardId, Time};
 
 use super::congestion::Congestion;
-use super::window::Window;
+use super::credit::WriteTime;
+use super::flows::Flows;
 use super::{Frames, Io, Node, NodeIo, Rank};
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::timing::REDIAL;
@@ -25,9 +26,12 @@ const LAPSE_PATIENCE: Duration = Duration::from_secs(1);
 /// A server's partners are told after it has been silent for this long.
 const UNREACHABLE: Duration = Duration::from_secs(1);
 const COMPLAINT_GAP: Duration = Duration::from_millis(250);
-/// A server is told when calls have waited this long for room in its window.
+/// A server is told when calls have waited this long to be sent.
 const LONG_QUEUE: Duration = Duration::from_secs(2);
 const MAX_BACK_OFF: Duration = Duration::from_millis(250);
+/// The same after a dial that had no answer, if the server is in sync for none of the link's shards.
+/// No call waits for it, and a crowd's dials could keep it from ever catching up.
+const MAX_IDLE_BACK_OFF: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum State {
@@ -43,6 +47,8 @@ pub(super) struct Link {
     /// The shards that the server stores in this lane.
     pub shards: Vec<ShardId>,
     state: State,
+    /// See [`MAX_IDLE_BACK_OFF`].
+    rests_until: Time,
     /// It was dialled for a purpose, not just to know it.
     is_needed: bool,
     /// Since when it owes an answer, or a welcome.
@@ -54,7 +60,8 @@ pub(super) struct Link {
     /// The server has been away, so an idle connection to it may be dead.
     pub is_in_doubt: bool,
     pub congestion: Congestion,
-    pub window: Window,
+    pub flows: Flows,
+    pub write_time: WriteTime,
     is_hurried: bool,
     /// Its sessions need no look before this, unless the server speaks.
     calm_until: Time,
@@ -101,11 +108,12 @@ impl Link {
     pub fn note_renewal(&mut self, asked: Time, now: Time) {
         self.answered = asked;
         self.note_round_trip(now - asked);
-        self.window.note_renewal(asked, now);
+        self.flows.note_renewal(asked, now);
     }
 
     fn note_round_trip(&mut self, took: Duration) {
         self.round_trip = took;
+        self.flows.window.note_round_trip(took);
         self.quickest = Some(self.quickest.map_or(took, |quickest| quickest.min(took)));
     }
 
@@ -140,14 +148,20 @@ impl Link {
     /// Whether a tick can pass it by, as it does most links of a large cluster.
     fn is_calm(&self, now: Time) -> bool {
         let is_idle = self.silent_since.is_none() && self.requests == 0 && !self.is_in_doubt;
-        self.state == State::Up && is_idle && now < self.calm_until && !self.window.is_limiting()
+        self.state == State::Up && is_idle && now < self.calm_until && self.flows.is_calm()
+    }
+
+    /// Whether a renewal should show that the link works, or measure it for the calls that wait.
+    fn wants_testing(&self, now: Time) -> bool {
+        let is_quiet = self.silent_since.is_none_or(|since| now - since > RENEW_GAP);
+        self.requests > 0 && is_quiet || self.flows.has_waiters()
     }
 
     /// The server cannot see either wait, as the node goes on speaking.
     fn tell_of_waits<P>(&self, io: &mut NodeIo<'_, P>, server: ServerLane) {
         if self.silent_since.is_some_and(|since| since <= self.renewed) {
             io.net.send(server, &ToServer::Unanswered);
-        } else if self.window.longest_wait(io.now) > LONG_QUEUE {
+        } else if self.flows.longest_wait(io.now) > Some(LONG_QUEUE) {
             io.net.send(server, &ToServer::Queued);
         }
     }
@@ -173,6 +187,7 @@ impl<F: Frames + ?Sized> Node<F> {
         }
         (link.state, link.time) = (State::Up, LogicalTime::default());
         link.heard();
+        link.flows.note_connected();
         for shard in self.led_by(server) {
             let entry = &self.shard(shard).entry;
             io.net.observe(CopyEvent::Accepts(shard, entry.term, entry.primary));
@@ -275,8 +290,15 @@ impl<F: Frames + ?Sized> Node<F> {
             let silence = link.silent_since.map_or(Duration::ZERO, |at| self.stalls.waited(at));
             match link.state {
                 State::Up if silence > REDIAL => self.hang_up(io, server),
-                State::Up => self.tend_leases(io, server),
-                State::Dialling(at) if self.stalls.waited(at) > REDIAL => self.hang_up(io, server),
+                State::Up => {
+                    self.tell_demands(io, server);
+                    self.tend_leases(io, server);
+                }
+                State::Dialling(at) if self.stalls.waited(at) > REDIAL => {
+                    self.link(server).rests_until = io.now + (2 * silence).min(MAX_IDLE_BACK_OFF);
+                    self.hang_up(io, server);
+                }
+                State::DownUntil(_) if io.now < link.rests_until && !self.is_in_sync(server) => {}
                 State::DownUntil(at) if io.now >= at => self.dial(io, server),
                 _ => {}
             }
@@ -312,6 +334,11 @@ impl<F: Frames + ?Sized> Node<F> {
         stored.filter(|shard| self.shards[shard.0 as usize].primary() == Some(server)).collect()
     }
 
+    fn is_in_sync(&self, server: ServerLane) -> bool {
+        let mut shards = self.links[&server].shards.iter();
+        shards.any(|shard| self.shards[shard.0 as usize].entry.has_in_sync(server.server))
+    }
+
     fn dial(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
         let dial = self.lane.dial(self.next_number());
         let link = self.link(server);
@@ -330,9 +357,7 @@ impl<F: Frames + ?Sized> Node<F> {
         if io.now - link.renewed < RENEW_GAP {
             return;
         }
-        let waited = link.silent_since.map(|since| io.now - since);
-        let is_suspect =
-            link.is_in_doubt || link.requests > 0 && waited.is_none_or(|waited| waited > RENEW_GAP);
+        let is_suspect = link.is_in_doubt || link.wants_testing(io.now);
         let (mut lapsed, mut first_lapse, mut first_end) = (Vec::new(), Time::NEVER, Time::NEVER);
         for &id in &link.shards {
             let shard = &self.shards[id.0 as usize];

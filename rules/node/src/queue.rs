@@ -2,20 +2,20 @@
 
 use std::ops::Range;
 
+use onecopy_wire::credit::{Direction, FlowId};
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::session::Failure;
 use onecopy_wire::{Checksum, Time, Version};
 use smallvec::SmallVec;
 
 use super::checks::Check;
-use super::window::Direction;
 use super::{OpId, Operation, Update};
 
 pub(super) struct Waiter<P> {
     pub op: OpId,
     pub operation: Operation<P>,
     pub deadline: Time,
-    /// Rises with each of the node's calls, and is its place in the line for a link's window.
+    /// Rises with each of the node's calls, and is its place in the line for credit.
     pub place: u64,
     /// When it got that place.
     pub called: Time,
@@ -102,7 +102,14 @@ pub(super) struct InFlight {
     pub covers: usize,
     pub is_reclaim: bool,
     pub is_fetch: bool,
-    pub direction: Option<Direction>,
+    /// Whose credit it uses, if it moves a block.
+    pub flow: Option<FlowId>,
+}
+
+impl InFlight {
+    pub fn carries_block(&self) -> bool {
+        self.flow.is_some_and(|flow| flow.direction == Direction::Out)
+    }
 }
 
 pub(super) struct Queue<P> {
@@ -115,7 +122,7 @@ pub(super) struct Queue<P> {
     pub is_stalled: bool,
     /// One of them was told to wait.
     pub is_turned_away: bool,
-    /// Its request waits for room in its link's window.
+    /// Its request waits for credit, or for room in its link's window.
     pub is_deferred: bool,
 }
 

@@ -9,7 +9,6 @@ use onecopy_wire::{BlockAddr, Checksum, Content, UNREAD, Version, ZERO_BLOCK};
 use super::ahead::Fetched;
 use super::cache::release;
 use super::queue::{InFlight, Queue, Waiter};
-use super::window::Direction;
 use super::{Frame, Frames, Io, Node, Operation, Outcome, Update};
 use onecopy_protocol::guard::Guard;
 
@@ -70,11 +69,13 @@ impl<F: Frames + ?Sized> Node<F> {
         {
             link.congestion.note_hit(request.sent, io.now);
         }
-        if request.direction.is_some() && reply != Reply::Busy {
-            link.window.note_delay(request.sent, io.now);
-            link.window.note_reply(io.now - request.sent);
+        if request.carries_block() && reply != Reply::Busy {
+            link.write_time.note(request.sent, io.now);
         }
-        let is_limited = link.window.is_limiting();
+        let is_limited = link.flows.has_waiters();
+        if is_limited && request.flow.is_some() && reply != Reply::Busy {
+            link.flows.window.note_reply(io.now - request.sent);
+        }
         let place = (server, self.shard_of(addr));
         let grant = grant.filter(|grant| self.join_session(io, place, request.sent, grant.lease));
         let mut answered = Answered { addr, request, queue, waiters, grant, is_installed: false };
@@ -149,12 +150,7 @@ impl<F: Frames + ?Sized> Node<F> {
             Reply::Failed(failure) => self.failed(io, it, failure),
             Reply::Busy => {
                 it.not_ordered();
-                let shard = self.shard_of(it.addr);
-                if it.request.direction == Some(Direction::Out)
-                    && !self.busy_shards.contains(&shard)
-                {
-                    self.busy_shards.push(shard);
-                }
+                self.shard(self.shard_of(it.addr)).refuses_writes |= it.request.carries_block();
                 return false;
             }
             Reply::NotPrimary(_) | Reply::Checked(_) => return false,

@@ -1,12 +1,12 @@
 //! Turns callers' operations into requests, and sends them again until they are answered.
 
+use onecopy_wire::credit::{Direction, FlowId};
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::session::{Action, Failure, Request, Source};
 use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 
 use super::queue::{InFlight, Queue, Waiter};
-use super::window::Direction;
 use super::{Frames, Io, Node, OpId, Operation, Outcome};
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::known_map::is_deleted;
@@ -182,6 +182,7 @@ impl<F: Frames + ?Sized> Node<F> {
             self.extend_pipeline(io, addr, &mut queue);
         }
         if !queue.is_idle() {
+            self.has_unsent |= queue.in_flight.is_none() && !queue.is_deferred;
             self.queues.insert(addr, queue);
         }
     }
@@ -216,17 +217,10 @@ impl<F: Frames + ?Sized> Node<F> {
         io: &mut Io<'_, F>,
         chosen: impl Fn(&ShardEntry) -> bool,
     ) {
-        self.shards.iter_mut().for_each(|it| it.awaits_receipts &= !chosen(&it.entry));
-        let shards = &self.shards;
-        self.busy_shards.retain(|shard| !chosen(&shards[shard.0 as usize].entry));
-        let waiting = self.queues.extract_if(|addr, queue| {
-            queue.in_flight.is_none()
-                && !queue.is_deferred
-                && chosen(&shards[addr.shard(shards.len()).0 as usize].entry)
-        });
-        let mut waiting: Vec<_> = waiting.collect();
-        waiting.sort_by_key(|(_, queue)| queue.waiters.first().map(|waiter| waiter.deadline));
-        for (addr, queue) in waiting {
+        for shard in self.shards.iter_mut().filter(|it| chosen(&it.entry)) {
+            (shard.awaits_receipts, shard.refuses_writes) = (false, false);
+        }
+        for (addr, queue) in self.take_unsent(&chosen) {
             self.advance(io, addr, queue);
         }
         for addr in self.rows() {
@@ -234,6 +228,25 @@ impl<F: Frames + ?Sized> Node<F> {
                 self.tend_row(io, addr);
             }
         }
+    }
+
+    /// Those with the nearest deadlines come first. A deep queue that waits for credit costs no search.
+    fn take_unsent(
+        &mut self,
+        chosen: impl Fn(&ShardEntry) -> bool,
+    ) -> Vec<(BlockAddr, Queue<F::Page>)> {
+        let Self { shards, queues, has_unsent, .. } = self;
+        if !std::mem::take(has_unsent) {
+            return Vec::new();
+        }
+        let mut unsent = Vec::from_iter(queues.extract_if(|addr, queue| {
+            let is_unsent = queue.in_flight.is_none() && !queue.is_deferred;
+            let is_taken = is_unsent && chosen(&shards[addr.shard(shards.len()).0 as usize].entry);
+            *has_unsent |= is_unsent && !is_taken;
+            is_taken
+        }));
+        unsent.sort_by_key(|(_, queue)| queue.waiters.first().map(|waiter| waiter.deadline));
+        unsent
     }
 
     pub(super) fn send_request(
@@ -248,14 +261,15 @@ impl<F: Frames + ?Sized> Node<F> {
         let link = self.link(server);
         link.asked(io.now);
         link.requests += 1;
-        let direction = Direction::of_action(&action);
-        if let Some(direction) = direction {
-            *link.window.in_flight(direction) += 1;
+        let flow = Direction::of_action(&action)
+            .map(|direction| FlowId { volume: addr.volume(), direction });
+        if let Some(flow) = flow {
+            link.flows.note_sent(flow);
         }
         let is_reclaim = matches!(action, Action::Reclaim { .. });
         self.reclaimer.reclaims += usize::from(is_reclaim);
         let is_fetch = matches!(action, Action::Fetch { .. });
-        InFlight { id, server, sent: io.now, covers, is_reclaim, is_fetch, direction }
+        InFlight { id, server, sent: io.now, covers, is_reclaim, is_fetch, flow }
     }
 
     /// Returns the id that the reply will have.
@@ -279,8 +293,8 @@ impl<F: Frames + ?Sized> Node<F> {
     pub(super) fn retire(&mut self, request: InFlight) {
         let link = self.link(request.server);
         link.requests = link.requests.checked_sub(1).expect("a request ends once");
-        if let Some(direction) = request.direction {
-            *link.window.in_flight(direction) -= 1;
+        if let Some(flow) = request.flow {
+            link.flows.note_ended(flow);
         }
         self.reclaimer.reclaims = self.reclaimer.reclaims.strict_sub(request.is_reclaim.into());
     }
@@ -297,6 +311,7 @@ impl<F: Frames + ?Sized> Node<F> {
             }
             !queue.is_idle()
         });
+        self.has_unsent = true;
         for request in abandoned {
             self.retire(request);
         }

@@ -47,6 +47,8 @@ pub(super) struct Shard {
     pub receipted: VecDeque<u64>,
     /// Writes wait for room among those, and later ones must not pass them.
     pub awaits_receipts: bool,
+    /// It has turned a write away since its waiters were last sent.
+    pub refuses_writes: bool,
 }
 
 impl Shard {
@@ -65,6 +67,7 @@ impl Shard {
             unconfirmed: VecDeque::new(),
             receipted: VecDeque::new(),
             awaits_receipts: false,
+            refuses_writes: false,
         }
     }
 

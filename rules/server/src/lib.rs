@@ -7,6 +7,7 @@
 //!
 //! A process has one [`Server`] for each of its lanes, each over its own share of the shards.
 
+mod admission;
 mod cache;
 pub mod disk;
 mod health;
@@ -150,6 +151,7 @@ impl Server {
             shards.take_census(cx);
             cx.close_silent_holders();
             shards.forget_departed_nodes(cx);
+            shards.deal_credits(cx);
             shards.report(cx);
         });
     }

@@ -158,6 +158,7 @@ impl Mirror {
                 let room = cx.host.ram.server_capacity().saturating_sub(self.warm.len());
                 self.warm.extend(addrs.into_iter().take(room));
             }
+            ToMirror::Departed(nodes) => cx.drop_receipts(self.shard, &nodes),
             ToMirror::Favour(addrs) => {
                 addrs.into_iter().for_each(|it| cx.disk.favour(self.shard, it))
             }

@@ -248,6 +248,8 @@ pub enum ToMirror<'a> {
     Warm(Vec<(BlockAddr, u8)>),
     /// Blocks that the primary keeps in its flash cache, as the mirror should.
     Favour(Vec<BlockAddr>),
+    /// Nodes that have closed, and need their receipts no more.
+    Departed(Vec<NodeId>),
     /// Starts a resync. Every later write follows on this stream.
     SyncBegin {
         /// The entry that shows the primary alone.

@@ -104,8 +104,8 @@ impl Receipts {
     pub const MAX_UNCONFIRMED: usize = 1024;
     /// Of all writers together, so that they fit a frame.
     const MAX_TOTAL: usize = 30_720;
-    /// While the recent writers have this many, one that has [`Self::FEW`] gets no more.
-    const CROWDED: usize = 16_384;
+    /// While the recent writers have this many, one that has a few gets no more.
+    pub const CROWDED: usize = 16_384;
     const FEW: usize = 8;
 
     /// The writers, and the highest version among forgotten receipts, for a store to keep.
@@ -161,6 +161,16 @@ impl Receipts {
             if own < Self::FEW { Self::MAX_TOTAL - Self::MAX_WRITERS } else { Self::CROWDED };
         let others = self.writers.iter().filter(|(node, it)| **node != id.node && it.latest > old);
         own + others.map(|(_, writer)| writer.unconfirmed.len()).sum::<usize>() < limit
+    }
+
+    /// Confirms all the writes of a node that has closed. A copy of it that retries one gets
+    /// "outcome unknown".
+    pub fn confirm_all(&mut self, node: NodeId) {
+        if let Some(writer) = self.writers.get_mut(&node) {
+            self.total -= writer.unconfirmed.len();
+            let ends = writer.unconfirmed.drain(..).map(|it| it.number.saturating_add(1));
+            writer.confirmed_below = ends.fold(writer.confirmed_below, u64::max);
+        }
     }
 
     /// Drops the receipt of a write that has been undone, so that a retry applies it anew.

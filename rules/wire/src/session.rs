@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::attachment::{Attend, Attended};
+use crate::credit::{Credit, FlowId};
 pub use crate::failure::Failure;
 use crate::inspect::{FramePage, Scope};
 use crate::map::{ShardEntry, Volumes};
@@ -94,6 +95,8 @@ pub enum ToServer<'a> {
     Unanswered,
     /// Comes with a renewal, if calls have waited for seconds for their turn on this connection.
     Queued,
+    /// How many of a flow's requests are open or wait. Told from when it lacks credit until it is idle.
+    Demand(FlowId, u16),
 }
 
 impl ToServer<'_> {
@@ -331,6 +334,8 @@ pub enum ToNode<'a> {
     Saturated,
     /// Storage RAM has room for these blocks of an attached volume, if its node does not hold them.
     Offer(Vec<BlockAddr>),
+    /// Holds until the next for that flow, or the end of the connection.
+    Credit(FlowId, Credit),
 }
 
 /// The time for which a session's frames are readable.

@@ -1,6 +1,7 @@
 //! Lets operations into the lanes, at once or when their turn comes.
 //!
 //! There is one queue for the whole node. While it is empty, an operation takes no lock here.
+//! A volume that has nothing in it passes it, so that it does not wait for another's bulk load.
 
 mod remainder;
 mod room;
@@ -15,7 +16,7 @@ use onecopy_os::clock;
 use onecopy_wire::map::Volumes;
 use onecopy_wire::{Block, BlockAddr, Time};
 pub(crate) use remainder::{Remainder, convert};
-pub(crate) use room::{Places, Room};
+pub(crate) use room::{Place, Places, Room};
 pub(crate) use waiting::{Pending, is_write, needs_size};
 use waiting::{Waiting, is_past_end};
 
@@ -54,10 +55,21 @@ impl Admission {
         (room, volumes): (&Room, &Volumes),
         addr: BlockAddr,
         operation: &Operation<P>,
-        recipient: &Recipient,
+        recipient: &mut Recipient,
     ) -> bool {
-        let is_behind = self.waiting.has(addr) || recipient.takes_room && self.waiting.wants_room();
-        !is_behind && !is_past_end(volumes, addr, operation) && room.take(recipient)
+        if self.waiting.has(addr) || is_past_end(volumes, addr, operation) {
+            return false;
+        }
+        let is_full = self.waiting.wants_room();
+        if (!is_full || recipient.place == Place::OfQueue) && room.take(recipient.place) {
+            return true;
+        }
+        let passes =
+            is_full && !self.waiting.has_volume(addr.volume()) && room.take(Place::Passing);
+        if passes {
+            recipient.place = Place::Passing;
+        }
+        passes
     }
 
     pub fn push(&mut self, addr: BlockAddr, operation: Operation<&Block>, recipient: Recipient) {

@@ -114,7 +114,7 @@ impl Remainder {
         failed.extend(std::iter::from_fn(|| self.take_next()).take(count));
     }
 
-    fn first(&self) -> Option<BlockAddr> {
+    pub(super) fn first(&self) -> Option<BlockAddr> {
         match &self.work {
             Work::Batch(list) => list.first_key_value().map(|((addr, _), _)| *addr),
             Work::Discards { volume, blocks, .. } => {

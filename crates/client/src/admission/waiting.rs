@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use onecopy_node_rules::Operation;
 use onecopy_wire::map::Volumes;
-use onecopy_wire::{Block, BlockAddr, Time};
+use onecopy_wire::{Block, BlockAddr, Time, VolumeId};
 
 use super::remainder::Remainder;
 use crate::recipient::Recipient;
@@ -80,6 +80,13 @@ impl Waiting {
     pub fn has(&self, addr: BlockAddr) -> bool {
         !self.is_empty()
             && (self.first_on(addr).is_some() || self.remainders.values().any(|it| it.has(addr)))
+    }
+
+    /// Whether an operation on this volume waits.
+    pub fn has_volume(&self, volume: VolumeId) -> bool {
+        let next = self.by_block.range((BlockAddr::new(volume, 0), 0)..).next().map(|it| it.0);
+        let long_calls = self.remainders.values().filter_map(Remainder::first);
+        long_calls.chain(next).any(|addr| addr.volume() == volume)
     }
 
     /// Whether it may hold a write that is still to start.
@@ -228,8 +235,6 @@ impl Waiting {
 
 #[cfg(test)]
 mod tests {
-    use onecopy_wire::VolumeId;
-
     use super::*;
     use crate::mailbox::Mailbox;
 

@@ -23,10 +23,10 @@ impl Hub {
         &self,
         (watch, addr): (&Watch, BlockAddr),
         operation: Operation<&Block>,
-        recipient: Recipient,
+        mut recipient: Recipient,
     ) -> LaneSet {
         let lane = self.shares.index_of(addr);
-        if self.take_place((watch, addr), &operation, &recipient) {
+        if self.take_place((watch, addr), &operation, &mut recipient) {
             return self.start(lane, addr, operation, recipient);
         }
         // Otherwise a hit would pass the write.
@@ -38,12 +38,16 @@ impl Hub {
     }
 
     /// Starts a read, unless it would have to wait or is past the end.
-    pub fn prefetch(&self, block: (&Watch, BlockAddr), recipient: Recipient) -> Option<LaneSet> {
+    pub fn prefetch(
+        &self,
+        block: (&Watch, BlockAddr),
+        mut recipient: Recipient,
+    ) -> Option<LaneSet> {
         let (watch, addr) = block;
         if addr.block() >= watch.blocks() {
             return None;
         }
-        self.take_place(block, &Operation::Read, &recipient)
+        self.take_place(block, &Operation::Read, &mut recipient)
             .then(|| self.start(self.shares.index_of(addr), addr, Operation::Read, recipient))
     }
 
@@ -133,7 +137,7 @@ impl Hub {
         &self,
         (watch, addr): (&Watch, BlockAddr),
         operation: &Operation<&Block>,
-        recipient: &Recipient,
+        recipient: &mut Recipient,
     ) -> bool {
         let is_within = addr.block() < watch.blocks() || !needs_size(operation);
         is_within && self.room.take_if_first(recipient) || {

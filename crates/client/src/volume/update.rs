@@ -8,6 +8,7 @@ use onecopy_wire::{Block, BlockAddr, Time, Version};
 
 use super::Volume;
 use super::calls::Outstanding;
+use crate::admission::Place;
 use crate::hub::{Hub, LaneSet, is_attending};
 use crate::recipient::Recipient;
 use crate::{Error, Page, Request, Result, WriteOptions};
@@ -133,7 +134,8 @@ impl Volume {
         last_try: Option<Duration>,
     ) -> Result<(Page, Running<'_>)> {
         // Callers who wait for a slow function must leave the room to reads.
-        let recipient = Recipient { takes_room: false, ..outstanding.expect().by(Some(deadline)) };
+        let recipient =
+            Recipient { place: Place::OfQueue, ..outstanding.expect().by(Some(deadline)) };
         self.hub().send(self.submit(addr, Operation::Turn { last_try }, recipient));
         let delivery = outstanding.next().await;
         let page = delivery.completion.result?.into_page().expect("a turn comes with the bytes");

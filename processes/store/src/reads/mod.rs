@@ -1,5 +1,6 @@
 //! Reads of blocks: what each is for, and what it found.
 
+mod fair;
 mod loader;
 mod queue;
 mod slow_tier;

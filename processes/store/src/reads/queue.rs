@@ -6,6 +6,7 @@ use std::sync::Arc;
 use onecopy_server_rules::disk::Service;
 use onecopy_wire::Time;
 
+use super::fair::FairQueue;
 use super::{FinishedRead, Loader, Request, SlowTier};
 use crate::buffers::Buffers;
 use crate::device::{Buffer, Slot};
@@ -15,7 +16,7 @@ pub struct Reads {
     pub slow_tier: Arc<SlowTier>,
     loader: Loader,
     /// As many as the lane has requests in flight. Most hold no buffer yet.
-    waiting: VecDeque<FinishedRead>,
+    waiting: FairQueue<FinishedRead>,
     in_service: usize,
     /// When each read that the device has is due.
     at_device: VecDeque<Time>,
@@ -31,13 +32,18 @@ impl Reads {
 
     /// Queues a read that needs no device. `buffer` has the bytes of a block that has any.
     pub fn add_known(&mut self, tag: u64, request: Request, buffer: Option<Arc<Buffer>>) {
-        self.waiting.push_back(FinishedRead { buffer, ..FinishedRead::new(tag, request) });
+        self.waiting.push(
+            request.addr.volume(),
+            FinishedRead { buffer, ..FinishedRead::new(tag, request) },
+        );
     }
 
     /// Queues a read of `slot`, which the caller has pinned.
     pub fn add_stored(&mut self, tag: u64, request: Request, slot: Slot) {
-        self.waiting
-            .push_back(FinishedRead { pinned: Some(slot), ..FinishedRead::new(tag, request) });
+        self.waiting.push(
+            request.addr.volume(),
+            FinishedRead { pinned: Some(slot), ..FinishedRead::new(tag, request) },
+        );
     }
 
     /// Takes in what the device has read, and gives it waiting reads while there is room.
@@ -52,8 +58,7 @@ impl Reads {
             if !self.can_admit() {
                 return;
             }
-            while let Some(mut read) = self.can_admit().then(|| self.waiting.pop_front()).flatten()
-            {
+            while let Some(mut read) = self.can_admit().then(|| self.waiting.pop()).flatten() {
                 (read.due, self.in_service) = (self.slow_tier.enter(now), self.in_service + 1);
                 match read.pinned {
                     Some(slot) => {

@@ -199,7 +199,8 @@ impl ServerHost {
         if !self.syncing && self.disk.unsynced() > 0 {
             self.syncing = true;
             let records = 1 + world.dice.most_of(self.disk.unsynced() - 1);
-            let delay = world.dice.around(world.config.sync_delay);
+            let delay = world.dice.around(world.config.sync_delay)
+                + world.config.record_delay * records as u32;
             let (records, delay) = if self.is_slow { (1, SLOW) } else { (records, delay) };
             world.wake(self.host, delay, Input::Synced(self.disk.ticket_after(records)));
         }

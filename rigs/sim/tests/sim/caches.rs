@@ -118,10 +118,12 @@ fn evictions_are_shed_for_a_slow_link_and_never_for_a_saturated_lane() -> Verdic
 
 #[test]
 fn writers_are_pushed_back_while_the_log_is_full_and_none_fails() -> Verdict {
-    let mut sim = Sim::healthy(Config { inspections: 0.01, ..config() })?;
+    // Credit keeps a few nodes from that.
+    const NODES: usize = 48;
+    let mut sim = Sim::healthy(Config { nodes: NODES, inspections: 0.01, ..config() })?;
     sim.inject(&[Fault::StallSyncs(1)])?;
     for number in 0..1500 {
-        sim.call(number as usize % 3, block(number), Op::Write(Placement::Keep))?;
+        sim.call(number as usize % NODES, block(number), Op::Write(Placement::Keep))?;
     }
     sim.run_for(ms(200))?;
     assert!(sim.counters(0).busy > 0);

@@ -186,9 +186,8 @@ fn an_idle_server_with_a_lane_for_each_partner_sends_little_more_than_with_one()
     assert!(eight < one * 1.5, "{one} and {eight} messages a second");
 }
 
-/// A known issue: a crowd's dials queue for longer than they are waited for, and never get fewer.
+/// Otherwise a crowd's dials queue for longer than they are waited for, and never get fewer.
 #[test]
-#[should_panic(expected = "it never pauses")]
 fn a_node_backs_off_from_a_server_that_welcomes_nobody() {
     let mut sim = pair(config()).unwrap();
     sim.read(0, BLOCK).unwrap();

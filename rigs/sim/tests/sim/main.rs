@@ -1,5 +1,6 @@
 //! Scripted scenarios and random seeds, on the simulator.
 
+mod admission;
 #[cfg(debug_assertions)]
 mod attachments;
 #[cfg(debug_assertions)]

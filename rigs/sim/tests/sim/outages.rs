@@ -5,10 +5,10 @@ use onecopy_protocol::guard::Guard;
 use onecopy_protocol::timing::LEASE;
 use onecopy_sim::Fault::*;
 use onecopy_sim::{Config, Done, Host, Load, Op, Sim, Verdict, ms};
+use onecopy_wire::ServerId;
 use onecopy_wire::inspect::Duty;
-use onecopy_wire::receipts::{Attempt, Receipts, WriteId};
+use onecopy_wire::receipts::Receipts;
 use onecopy_wire::session::{Failure, Placement, Source};
-use onecopy_wire::{NodeId, ServerId, Version};
 
 use crate::script::*;
 
@@ -301,19 +301,6 @@ fn an_idle_nodes_write_survives_a_failover_just_after_a_burst_of_writers() {
     assert_ne!(scenario().unwrap(), Done::Failed(Failure::OutcomeUnknown), "a failover showed");
 }
 
-/// A known issue, shown on the shard's table alone, as so many simulated nodes take 3 GB.
-#[test]
-#[should_panic(expected = "its outcome is unknown")]
-fn so_it_does_after_a_burst_of_more_writers_than_a_shard_remembers() {
-    let (number, confirmed_below, fingerprint) = Default::default();
-    let write_of = |node| WriteId { node: NodeId(node), number, confirmed_below, fingerprint };
-    let mut receipts = Receipts::default();
-    for node in 1..=Receipts::MAX_WRITERS as u64 + 1 {
-        receipts.record(write_of(node), Version(node));
-    }
-    assert_eq!(receipts.find(write_of(0), Version::ZERO), Attempt::None, "its outcome is unknown");
-}
-
 /// How many tenths of a second 4,096 writes take, after `gone` nodes have left receipts and `then` has happened.
 fn deep_writers_wait(gone: usize, then: impl Fn(&mut Sim) -> Verdict) -> Verdict<u32> {
     let mut sim = Sim::healthy(Config { nodes: GONE + 1, inspections: 0.0, ..config() })?;
@@ -371,9 +358,7 @@ fn nor_after_a_hand_back_to_a_server_that_has_restarted() {
     assert!(tenths < 30, "old receipts held it for {tenths} tenths of a second");
 }
 
-/// A known issue: nothing says that a node which has just closed will not retry.
 #[test]
-#[should_panic(expected = "their receipts held it")]
 fn nodes_that_have_just_closed_do_not_hold_a_deep_writer() {
     let mut sim = Sim::healthy(Config { nodes: GONE + 2, inspections: 0.0, ..config() }).unwrap();
     sim.excuse(&OUTAGE);

@@ -103,9 +103,7 @@ fn no_write_times_out_of_a_queue_that_its_server_takes_in_half_the_timeout() {
     assert_eq!(timeouts_with_lanes(1).unwrap(), 0);
 }
 
-/// A known issue: each lane has its own line, so the whole queue gathers at the busiest.
 #[test]
-#[should_panic(expected = "writes time out")]
 fn nor_does_one_if_the_server_has_several_lanes() {
     assert_eq!(timeouts_with_lanes(4).unwrap(), 0, "writes time out");
 }

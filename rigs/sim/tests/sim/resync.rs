@@ -212,7 +212,7 @@ fn a_server_that_was_dropped_for_its_narrow_link_holds_up_no_more_writes() {
     let mut sim = busy(config(), load).unwrap();
     sim.excuse(&OUTAGE);
     sim.inject(&[Narrow(S1, Some(1_000_000))]).unwrap();
-    sim.run_to(|sim| sim.map().shards.iter().all(|it| it.in_sync().count() == 1)).unwrap();
+    sim.run_until(ms(30_000), |sim| sim.in_sync().len() == 1).unwrap();
     sim.run_for(ms(3000)).unwrap();
     let dropped = sim.now();
     while sim.now() - dropped < ms(12_000) {

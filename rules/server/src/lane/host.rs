@@ -15,6 +15,7 @@ use onecopy_wire::map::{ClusterMap, ShardEntry, Volumes};
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::{BlockAddr, LaneId, Member, ServerId, ShardId, Time, Token};
 
+use crate::admission::Admission;
 use crate::cache::Ram;
 use crate::disk::Disk;
 use crate::health::Health;
@@ -58,6 +59,7 @@ pub(crate) struct Host {
     pub health: Health,
     pub rereading: Rereading,
     pub nodes: Nodes,
+    pub admission: Admission,
     pub partners: Partners,
     /// A shard may have a position for the coordinators.
     pub notes_due: bool,
@@ -106,6 +108,7 @@ impl Host {
             health: Health::default(),
             rereading: Rereading::default(),
             nodes: Nodes::default(),
+            admission: Admission::new(),
             partners: Partners::default(),
             notes_due: false,
             counters: Counters::default(),

@@ -11,6 +11,7 @@ use onecopy_protocol::guard::Guard;
 use onecopy_wire::notes::ShardNote;
 use onecopy_wire::{LaneId, Member, ServerId, Time};
 
+use crate::admission::LaneLoad;
 use crate::health::Reach;
 use crate::health::WriteComparison;
 use crate::repair::rereading::RereadingProgress;
@@ -36,6 +37,8 @@ pub struct LaneReport {
     pub(crate) is_catching_up: bool,
     /// It draws on the budget for resyncs.
     pub(crate) is_copying: bool,
+    /// Of reads and of writes.
+    pub(crate) loads: [LaneLoad; 2],
     /// Those of its shards, for the lane that asks for the lease.
     pub(crate) notes: Vec<ShardNote>,
 }

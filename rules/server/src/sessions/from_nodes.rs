@@ -119,6 +119,7 @@ impl Shards {
                 self.disconnect(cx, sender.conn);
                 for primary in self.primaries() {
                     primary.on_hello(cx, sender.node, sender.lane);
+                    primary.on_goodbye(cx, sender.node);
                 }
             }
             ToServer::Witness { shard, term, seen, .. } => {
@@ -136,6 +137,7 @@ impl Shards {
             }
             ToServer::Echo(distance, _) => cx.hear_echo(sender.conn, distance),
             ToServer::Unanswered => cx.host.nodes.note_unanswered(cx.now),
+            ToServer::Demand(flow, demand) => cx.on_demand(sender.conn, flow, demand),
             ToServer::Queued => cx.host.nodes.note_queue(cx.now),
             // The process around this machine passes these on to the tool that asked.
             ToServer::Inspected(..) | ToServer::LastHeard(..) => {}
@@ -155,6 +157,7 @@ impl Shards {
         let caller = Caller { sender, id: request.id, addr: request.addr, arrived: cx.now };
         cx.tell_of_deletions(sender.conn, request.volumes_revision);
         cx.host.activity.note_request(request.addr);
+        cx.host.admission.note_request(cx.now, request.addr.volume());
         match self.of(request.addr) {
             Some(shard) => shard.on_request(cx, caller, request),
             None => cx.reply(caller, None, Reply::NotPrimary(self.elsewhere(request.addr))),

@@ -5,5 +5,6 @@ pub(super) mod challenges;
 pub(super) mod ordering;
 pub(super) mod predecessors;
 pub(super) mod retries;
+mod room;
 pub(super) mod settles;
 pub(super) mod turns;

@@ -134,14 +134,9 @@ impl Primary {
                 return Some(Reply::Failed(Failure::DiskFull));
             }
             Some(_) if self.is_out_of_space(cx) => return Some(Reply::Failed(Failure::DiskFull)),
-            // That follower is about to be dropped, or to be in sync.
-            Some(_) if self.followers.iter().any(|it| it.is_full(cx, self.shard)) => {
+            content if self.pushes_back(cx, caller, id, content.is_some()) => {
                 return Some(Reply::Busy);
             }
-            Some(_) if !cx.disk.has_room() => return Some(Reply::Busy),
-            Some(_) if self.is_backed_up(cx) => return Some(Reply::Busy),
-            _ if self.log.is_full() => return Some(Reply::Busy),
-            _ if !self.has_room_for_receipt(cx, id) => return Some(Reply::Busy),
             _ => {}
         }
         let block = write.content.and_then(|content| cx.disk.take_in(content));
@@ -164,6 +159,7 @@ impl Primary {
         assert!(writes.last() < Some(&pending.version), "a block's pending versions rise");
         writes.push(pending.version);
         self.log.push(pending);
+        cx.host.admission.note_ordered();
         self.recall(cx, addr, Demand::Drop);
         None
     }

@@ -1,0 +1,135 @@
+//! More work than the servers can do, from many nodes and beside a quiet volume.
+
+use std::time::Duration;
+
+use onecopy_sim::Fault::*;
+use onecopy_sim::{Config, Done, Host, Op, Sim, Verdict, ms};
+use onecopy_wire::credit::Direction;
+use onecopy_wire::session::{Placement, Source};
+use onecopy_wire::{BlockAddr, ServerId, VolumeId};
+
+use crate::script::*;
+
+const WRITE: Op = Op::Write(Placement::Uncached);
+
+/// One who keeps some writes in flight.
+#[derive(Clone, Copy)]
+struct Writer {
+    node: usize,
+    volume: u32,
+    depth: usize,
+}
+
+/// The waits of each writer's calls that ended in the last `span`, after as long to settle.
+fn keep_writing(sim: &mut Sim, writers: &[Writer], span: Duration) -> Verdict<Vec<Vec<Duration>>> {
+    sim.excuse(&OUTAGE);
+    let (from, mut number) = (sim.now() + span, 0);
+    let mut open = vec![Vec::new(); writers.len()];
+    let mut waits = vec![Vec::new(); writers.len()];
+    while sim.now() < from + span {
+        for ((writer, open), waits) in writers.iter().zip(&mut open).zip(&mut waits) {
+            for (call, began) in open.extract_if(.., |(call, _)| sim.result(*call).is_some()) {
+                assert!(matches!(sim.result(call), Some(Done::Written(_))));
+                waits.extend((sim.now() >= from).then(|| sim.now() - began));
+            }
+            while open.len() < writer.depth {
+                number += 17;
+                let addr = BlockAddr::new(VolumeId(writer.volume), number % (1 << 16));
+                open.push((sim.call(writer.node, addr, WRITE)?, sim.now()));
+            }
+        }
+        sim.run_without_failover(ms(5))?;
+    }
+    Ok(waits)
+}
+
+/// A pair whose disks store 1,000 writes a second at most.
+fn slow_pair(nodes: usize, lanes: usize) -> Verdict<Sim> {
+    let (homes, volumes) = (vec![[ServerId(0), ServerId(1)]; 5], vec![true; 2]);
+    let (sync_delay, record_delay, inspections) = (ms(4), ms(1), 0.0);
+    let config =
+        Config { nodes, homes, volumes, sync_delay, record_delay, inspections, ..config() };
+    let mut sim = Sim::boot(config)?;
+    for at in 0..2 {
+        sim.inject(&[SetLanes(at, lanes), Crash(Host::Server(at)), Start(Host::Server(at))])?;
+    }
+    sim.await_health().map(|()| sim)
+}
+
+fn crowd(nodes: usize, depth: usize) -> Vec<Writer> {
+    (1..=nodes).map(|node| Writer { node, volume: 2, depth }).collect()
+}
+
+fn mean(waits: &[Duration]) -> Duration {
+    waits.iter().sum::<Duration>() / waits.len() as u32
+}
+
+const QUIET: Writer = Writer { node: 0, volume: 1, depth: 1 };
+
+/// The quiet writer's mean wait alone and beside a crowd, and how many writes the crowd ends in a second.
+fn beside(quiet: Writer, crowd: &[Writer], lanes: usize) -> Verdict<([Duration; 2], usize)> {
+    let mut sim = slow_pair(1 + crowd.len(), lanes)?;
+    let alone = keep_writing(&mut sim, &[quiet], ms(500))?;
+    let waits = keep_writing(&mut sim, &[&[quiet], crowd].concat(), ms(4000))?;
+    assert!(waits.iter().all(|it| !it.is_empty()), "a node was starved");
+    let refused = sim.counters(0).busy as usize;
+    let standing = lanes * usize::from(Direction::Out.standing_credit());
+    let first_burst = crowd.iter().map(|it| it.depth.min(standing)).sum();
+    assert!(refused < first_burst, "{refused} writes were sent in vain");
+    Ok(([mean(&alone[0]), mean(&waits[0])], waits[1..].concat().len() / 4))
+}
+
+/// Nodes, their depth, and the servers' lanes.
+const CROWDS: [(usize, usize, usize); 5] =
+    [(1, 2000, 1), (1, 2000, 4), (20, 200, 1), (250, 16, 1), (250, 32, 4)];
+
+#[test]
+fn a_disk_keeps_its_rate_and_a_short_queue_however_many_write() -> Verdict {
+    for (nodes, depth, lanes) in CROWDS {
+        let ([_, wait], rate) = beside(Writer { volume: 2, ..QUIET }, &crowd(nodes, depth), lanes)?;
+        assert!(wait < ms(300) && rate > 850, "{nodes} nodes: {wait:?} at {rate} a second");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_quiet_volume_waits_little_for_a_bulk_load_which_keeps_about_half_of_the_disk() -> Verdict {
+    for (nodes, depth, lanes) in CROWDS {
+        let ([alone, wait], rate) = beside(QUIET, &crowd(nodes, depth), lanes)?;
+        assert!(wait < 5 * alone && rate > 400, "{nodes} nodes: {wait:?} at {rate} a second");
+    }
+    Ok(())
+}
+
+#[test]
+fn disks_whose_syncs_are_slow_get_enough_writes_for_each() -> Verdict {
+    let config = Config {
+        volumes: vec![true; 2],
+        sync_delay: ms(60),
+        map_delay: ms(40),
+        inspections: 0.0,
+        ..config()
+    };
+    let rate_at = |depth| -> Verdict<usize> {
+        let waits = keep_writing(&mut Sim::healthy(config.clone())?, &crowd(2, depth), ms(10_000))?;
+        Ok(waits.concat().len())
+    };
+    let (shallow, deep) = (rate_at(16)?, rate_at(1000)?);
+    assert!(deep > 8 * shallow, "{shallow} and {deep}");
+    Ok(())
+}
+
+#[test]
+fn a_ram_hit_passes_the_reads_of_another_volume_that_wait_in_its_node() -> Verdict {
+    let mut sim = Sim::healthy(Config { volumes: vec![true; 2], inspections: 0.0, ..config() })?;
+    let version = sim.write(0, BLOCK, Placement::Evict)?;
+    sim.inject(&[StallReads(0)])?;
+    for number in 0..3000 {
+        sim.call(0, BlockAddr::new(VolumeId(2), number), Op::Scan)?;
+    }
+    sim.run_for(ms(300))?;
+    let read = sim.call(0, BLOCK, Op::Read)?;
+    sim.run_for(ms(5))?;
+    assert_eq!(sim.result(read), Some(Done::Read(version, Source::Ram)));
+    sim.finish()
+}

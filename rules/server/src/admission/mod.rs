@@ -1,0 +1,131 @@
+//! Admission control: how much work a lane lets in, and whose.
+//!
+//! A lane keeps no queue of its own. It gives each flow credit, and the rest waits in the nodes. So
+//! credit changes only when a request is sent, and no promise rests on it.
+//!
+//! Its state is [`Admission`]. At each tick it counts the open requests, and reads how long the
+//! ended ones took, so a request pays for no bookkeeping.
+
+mod budget;
+mod pool;
+mod shares;
+
+use std::time::Duration;
+
+use onecopy_wire::credit::{Direction, FlowId};
+use onecopy_wire::session::ToNode;
+use onecopy_wire::{Time, VolumeId};
+
+pub(crate) use self::budget::LaneLoad;
+use self::pool::{Census, Pool};
+use crate::lane::host::Cx;
+use crate::lane::shards::Shards;
+use crate::sessions::Caller;
+use crate::{ConnId, ServerNet};
+
+/// Volumes whose ids differ by a multiple of this are not told apart as users.
+const VOLUME_SLOTS: usize = 256;
+/// A volume that wants no more than this at once is never held back.
+const LIGHT: f64 = 8.0;
+/// For so long after its last request, a volume or a flow counts as in use.
+const IN_USE: Duration = Duration::from_secs(1);
+
+pub(crate) struct Admission {
+    /// Of reads that wait for the disk, and of writes.
+    pools: [Pool; 2],
+    last_asked: Box<[Time; VOLUME_SLOTS]>,
+    /// How many writes have been ordered, but for those that ended with no commit.
+    ordered: u64,
+}
+
+fn slot_of(volume: VolumeId) -> usize {
+    volume.0 as usize % VOLUME_SLOTS
+}
+
+impl Admission {
+    pub fn new() -> Self {
+        let last_asked = Box::new([Time::ZERO; VOLUME_SLOTS]);
+        Self { pools: Direction::ALL.map(Pool::new), last_asked, ordered: 0 }
+    }
+
+    /// A volume that has only RAM hits is a neighbour too.
+    #[inline]
+    pub fn note_request(&mut self, now: Time, volume: VolumeId) {
+        self.last_asked[slot_of(volume)] = now;
+    }
+
+    pub fn note_ordered(&mut self) {
+        self.ordered += 1;
+    }
+
+    /// For the lanes that share its disk.
+    pub fn loads(&self) -> [LaneLoad; 2] {
+        self.pools.each_ref().map(Pool::load)
+    }
+
+    fn send_credits(&mut self, net: &mut dyn ServerNet, direction: Direction) {
+        for ((volume, conn), credit) in self.pools[direction as usize].take_news() {
+            net.to_node(conn, &ToNode::Credit(FlowId { volume, direction }, credit));
+        }
+    }
+}
+
+impl Cx<'_> {
+    /// A node says how many of a flow's requests are open or wait.
+    pub fn on_demand(&mut self, conn: ConnId, FlowId { volume, direction }: FlowId, demand: u16) {
+        if self.host.volumes.by_id.contains_key(&volume) {
+            let admission = &mut self.host.admission;
+            admission.pools[direction as usize].note_demand(self.now, (volume, conn), demand);
+            admission.send_credits(self.net, direction);
+        }
+    }
+
+    /// Whether far more writes have come than it would give credit for, as when a crowd of nodes
+    /// spend their standing credit at once.
+    pub fn is_overdrawn(&self) -> bool {
+        let Admission { pools, ordered, .. } = &self.host.admission;
+        let open = ordered.saturating_sub(self.host.counters.writes);
+        pools[Direction::Out as usize].is_overdrawn(open)
+    }
+
+    /// A write is refused for want of room. Its flow is held to the `open` ones that found some.
+    pub fn hold_writer(&mut self, caller: Caller, open: usize) {
+        let (admission, key) =
+            (&mut self.host.admission, (caller.addr.volume(), caller.sender.conn));
+        admission.pools[Direction::Out as usize].hold(self.now, key, open);
+        admission.send_credits(self.net, Direction::Out);
+    }
+}
+
+impl Shards {
+    /// Call it at each tick.
+    pub(crate) fn deal_credits(&mut self, cx: &mut Cx<'_>) {
+        let key = |caller: Caller| (caller.addr.volume(), caller.sender.conn);
+        let (mut reads, mut writes) = (Vec::new(), Vec::new());
+        for primary in self.primaries() {
+            reads.extend(primary.open_reads().map(key));
+            writes.extend(primary.open_writes().map(key));
+        }
+        let (now, host) = (cx.now, &mut *cx.host);
+        host.admission.ordered = host.counters.writes + writes.len() as u64;
+        let kinds = [(reads, &host.activity.flash), (writes, &host.activity.write)];
+        for (direction, (open, waits)) in Direction::ALL.into_iter().zip(kinds) {
+            let Admission { pools, last_asked, .. } = &mut host.admission;
+            let has_other_user = |volumes: &[VolumeId]| {
+                let is_other = |slot| volumes.iter().all(|&it| slot_of(it) != slot);
+                let is_used = |at: Time| at > Time::ZERO && now - at < IN_USE;
+                last_asked.iter().enumerate().any(|(slot, &at)| is_used(at) && is_other(slot))
+            };
+            let loads = host.siblings.fresh().map(|it| it.loads[direction as usize]);
+            let census = Census {
+                open: &open,
+                waits,
+                siblings: loads.fold(LaneLoad::default(), LaneLoad::and),
+            };
+            let pool = &mut pools[direction as usize];
+            pool.retain(|conn| host.nodes.is_open(conn));
+            pool.tick(now, census, has_other_user);
+            host.admission.send_credits(cx.net, direction);
+        }
+    }
+}

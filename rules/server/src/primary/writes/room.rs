@@ -1,0 +1,50 @@
+//! What a primary has open, and the refusal of a write that credit has not kept away.
+
+use onecopy_wire::receipts::WriteId;
+
+use crate::lane::host::Cx;
+use crate::primary::Primary;
+use crate::sessions::Caller;
+
+impl Primary {
+    /// Those that wait for the disk or a holder.
+    pub fn open_reads(&self) -> impl Iterator<Item = Caller> {
+        self.transits.readers()
+    }
+
+    /// Those that are ordered and have not committed.
+    pub fn open_writes(&self) -> impl Iterator<Item = Caller> {
+        self.log.pending().map(|write| write.caller)
+    }
+
+    /// Whether there is no room for a write. If so, its node's credit is cut, so that it sends no
+    /// more in vain.
+    pub(super) fn pushes_back(
+        &mut self,
+        cx: &mut Cx<'_>,
+        caller: Caller,
+        id: WriteId,
+        has_bytes: bool,
+    ) -> bool {
+        let is_refused = self.log.is_full()
+            || has_bytes && !self.has_room_for_block(cx)
+            || has_bytes && cx.is_overdrawn() && self.open_in_flow(caller) > 0
+            || !self.takes_receipt(cx, id, caller.sender.conn);
+        if is_refused && has_bytes {
+            cx.hold_writer(caller, self.open_in_flow(caller));
+        }
+        is_refused
+    }
+
+    fn open_in_flow(&self, caller: Caller) -> usize {
+        let flow = |it: &Caller| (it.sender.conn, it.addr.volume());
+        self.open_writes().filter(|it| flow(it) == flow(&caller)).count()
+    }
+
+    /// A follower that is full is about to be dropped, or to be in sync.
+    fn has_room_for_block(&self, cx: &Cx<'_>) -> bool {
+        cx.disk.has_room()
+            && !self.followers.iter().any(|it| it.is_full(cx, self.shard))
+            && !self.is_backed_up(cx)
+    }
+}
