@@ -98,7 +98,10 @@ impl Forecast {
         let (usual, guess) = (level_rates(level, &self.tallies[classes_of(level)]), guess(level));
         for class in classes_of(level) {
             let learned = worth_by_age(&class_rates(&self.tallies[class], &usual));
-            self.worth[class] = from_fn(|band| learned[band].max(FLOOR * guess[band]));
+            // That some unread blocks came back says nothing of the next bulk load's.
+            let most = |band: usize| if level < READ_ONCE { guess[band] } else { f32::MAX };
+            self.worth[class] =
+                from_fn(|band| learned[band].max(FLOOR * guess[band]).min(most(band)));
         }
         if level == READ_ONCE {
             self.watch.rates = usual;

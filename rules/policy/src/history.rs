@@ -105,6 +105,12 @@ impl History {
         words[way] = record.pack(entry.fingerprint);
     }
 
+    pub fn forget(&mut self, entry: Entry) {
+        if let Some(way) = entry.way {
+            self.lines[entry.line].0[way] = 0;
+        }
+    }
+
     /// Visits the next line's records, and forgets those that `keeps` refuses. Says whether that
     /// ended a lap.
     pub fn sweep(&mut self, mut keeps: impl FnMut(Record) -> bool) -> bool {

@@ -2,6 +2,9 @@
 //!
 //! Time is counted in **steps**: one passes for each sixteenth of RAM's size that the nodes evict.
 //! So the policy behaves alike at any size and any speed.
+//!
+//! Blocks that were written and never read are learned about like others, while they are the fewer.
+//! The rest are a **bulk load**: they pass no time, leave no record, and are worth nothing.
 
 use onecopy_wire::BlockAddr;
 
@@ -26,6 +29,8 @@ const FADE_STEPS: u32 = 64;
 const MIN_REVISION_GAP: usize = 64;
 /// The duel is revised once in so many evictions.
 const DUEL_GAP: usize = 64;
+/// So many steps of unread blocks in a row are no bulk load yet.
+const UNREAD_STEPS: usize = 2;
 
 /// A block's class, and when it came to RAM.
 #[derive(Clone, Copy, Debug, Default)]
@@ -48,6 +53,9 @@ pub struct RamPolicy {
     evictions: usize,
     evictions_per_step: usize,
     step: u32,
+    /// By how many the unread blocks have lately outnumbered the read ones, among those evicted.
+    unread_lead: usize,
+    last_of_bulk: Option<BlockAddr>,
     /// How many blocks the nodes hold, as counted in the last lap of the history.
     held: usize,
     held_this_lap: usize,
@@ -73,6 +81,8 @@ impl RamPolicy {
             evictions: 0,
             evictions_per_step: slots.div_ceil(STEPS_PER_TURNOVER).max(1),
             step: 0,
+            unread_lead: 0,
+            last_of_bulk: None,
             held: 0,
             held_this_lap: 0,
             proven_gap: gap_of(0),
@@ -116,15 +126,27 @@ impl RamPolicy {
 
     /// A node lets go of a block, after so many hits.
     pub fn note_eviction(&mut self, addr: BlockAddr, hits: u8) {
-        self.advance();
         let (entry, mut record) = self.recall(addr);
         record.kind.count_hits(hits);
+        if record.kind.reads > 0 {
+            self.unread_lead = self.unread_lead.saturating_sub(1);
+        } else if self.unread_lead < UNREAD_STEPS * self.evictions_per_step {
+            self.unread_lead += 1;
+        } else {
+            self.last_of_bulk = Some(addr);
+            self.leave_shadow(&entry);
+            return self.history.forget(entry);
+        }
         self.store(entry, Record { is_held: false, ..record });
+        self.advance();
     }
 
     /// A block is to be in RAM from now on, if its rank earns it a slot.
     pub fn offer(&mut self, addr: BlockAddr) -> Rank {
         let (entry, record) = self.recall(addr);
+        if entry.record.is_none() && self.last_of_bulk == Some(addr) {
+            return Rank { class: 0, step: self.step.wrapping_sub(HORIZON) as u16 };
+        }
         // Mostly the block has just been evicted, and its record says so.
         if entry.record.is_none_or(|it| it.is_held || it.age(self.step) > 0) {
             self.store(entry, Record { is_held: false, ..record });
@@ -216,13 +238,18 @@ impl RamPolicy {
             true => u32::MAX,
             false => (u32::from(it.kind.reads) + 2) * Record::STAMPS / (it.age(step) + 1),
         };
-        if let Some(former) = entry.record.filter(|it| !it.is_held) {
-            self.shadow.remove(former.age(step));
-        }
+        self.leave_shadow(&entry);
         if !record.is_held {
             self.shadow.add();
         }
         self.history.set(entry, record, value);
+    }
+
+    #[inline(always)]
+    fn leave_shadow(&mut self, entry: &Entry) {
+        if let Some(former) = entry.record.filter(|it| !it.is_held) {
+            self.shadow.remove(former.age(self.step));
+        }
     }
 
     /// Lets the time of one eviction pass.

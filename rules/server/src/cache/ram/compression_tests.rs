@@ -28,6 +28,7 @@ fn addr(number: u64) -> BlockAddr {
 
 impl Lane {
     fn put(&mut self, number: u64, bytes: &Block) {
+        self.ram.note_read(addr(number), false);
         self.evict_bytes(addr(number), bytes);
     }
 
