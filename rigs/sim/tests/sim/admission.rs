@@ -133,3 +133,22 @@ fn a_ram_hit_passes_the_reads_of_another_volume_that_wait_in_its_node() -> Verdi
     assert_eq!(sim.result(read), Some(Done::Read(version, Source::Ram)));
     sim.finish()
 }
+
+#[test]
+fn writes_that_wait_for_a_frozen_mirror_take_no_credit_from_other_shards() -> Verdict {
+    let homes = [1, 1, 1, 2].map(|mirror| [ServerId(0), ServerId(mirror)]).to_vec();
+    let config = Config { nodes: 8, homes, inspections: 0.0, ..config_with_spare() };
+    let (mut sim, mut open) = (Sim::healthy(config)?, Vec::new());
+    for millis in 0..1700 {
+        if millis == 1000 {
+            sim.inject(&[Freeze(S1)])?;
+        }
+        let addr = block(17 * millis);
+        let call = sim.call(millis as usize % 8, addr, WRITE)?;
+        open.extend((addr.shard(4).0 == 3).then_some((call, millis)));
+        sim.run_for(ms(1))?;
+        open.retain(|&(call, _)| sim.result(call).is_none());
+        assert!(open.iter().all(|&(_, began)| millis - began < 100), "a write waited");
+    }
+    sim.finish()
+}

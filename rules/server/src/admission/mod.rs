@@ -101,15 +101,19 @@ impl Shards {
     /// Call it at each tick.
     pub(crate) fn deal_credits(&mut self, cx: &mut Cx<'_>) {
         let key = |caller: Caller| (caller.addr.volume(), caller.sender.conn);
-        let (mut reads, mut writes) = (Vec::new(), Vec::new());
+        let (mut reads, mut writes, mut parked) = (Vec::new(), Vec::new(), Vec::new());
         for primary in self.primaries() {
             reads.extend(primary.open_reads().map(key));
-            writes.extend(primary.open_writes().map(key));
+            for (caller, is_parked) in primary.open_writes(cx) {
+                let list = if is_parked { &mut parked } else { &mut writes };
+                list.push(key(caller));
+            }
         }
         let (now, host) = (cx.now, &mut *cx.host);
         host.admission.ordered = host.counters.writes + writes.len() as u64;
-        let kinds = [(reads, &host.activity.flash), (writes, &host.activity.write)];
-        for (direction, (open, waits)) in Direction::ALL.into_iter().zip(kinds) {
+        let kinds =
+            [(reads, Vec::new(), &host.activity.flash), (writes, parked, &host.activity.write)];
+        for (direction, (open, parked, waits)) in Direction::ALL.into_iter().zip(kinds) {
             let Admission { pools, last_asked, .. } = &mut host.admission;
             let has_other_user = |volumes: &[VolumeId]| {
                 let is_other = |slot| volumes.iter().all(|&it| slot_of(it) != slot);
@@ -119,6 +123,7 @@ impl Shards {
             let loads = host.siblings.fresh().map(|it| it.loads[direction as usize]);
             let census = Census {
                 open: &open,
+                parked: &parked,
                 waits,
                 siblings: loads.fold(LaneLoad::default(), LaneLoad::and),
             };

@@ -25,6 +25,8 @@ type Key = (VolumeId, ConnId);
 pub(super) struct Census<'a> {
     /// The flow of each open request.
     pub open: &'a [Key],
+    /// The same of those that wait for no device. They get credit besides their flows' shares.
+    pub parked: &'a [Key],
     /// Of all that have ever ended.
     pub waits: &'a Waits,
     pub siblings: LaneLoad,
@@ -34,6 +36,7 @@ pub(super) struct Census<'a> {
 struct Flow {
     credit: u16,
     open: usize,
+    parked: u16,
     /// The demand that its node has told, and when.
     told: (u16, Time),
     /// When it last had any demand.
@@ -44,7 +47,7 @@ struct Flow {
 
 impl Flow {
     fn demand(&self) -> f64 {
-        self.open.max(self.told.0.into()) as f64
+        self.open.max(self.told.0.saturating_sub(self.parked).into()) as f64
     }
 
     /// Takes on a new credit and gives it, unless the change is not worth a message.
@@ -86,13 +89,17 @@ impl Terms {
     fn credit(&self, volume: VolumeId, flow: &Flow) -> u16 {
         let claim = self.claim(volume);
         let part = claim.part(self.level, flow.demand()).round() as u16;
-        match self.holds_back(claim) {
-            true if self.takes_turns(claim) => u16::from(flow.demand() <= 1.0),
+        let share = match self.holds_back(claim) {
+            true if self.takes_turns(claim) && flow.demand() > 1.0 => return 0,
+            true if self.takes_turns(claim) => 1,
             true => part.max(1),
             // It keeps what it has for its next batch.
-            false if flow.told.0 == 0 => flow.credit.min(self.level as u16).max(self.standing),
+            false if flow.told.0 == 0 => {
+                return flow.credit.min(self.level as u16).max(self.standing);
+            }
             false => part.max(self.standing),
-        }
+        };
+        share.saturating_add(flow.parked)
     }
 }
 
@@ -156,11 +163,11 @@ impl Pool {
     pub fn tick(
         &mut self,
         now: Time,
-        Census { open, waits, siblings }: Census<'_>,
+        Census { open, parked, waits, siblings }: Census<'_>,
         has_other_user: impl Fn(&[VolumeId]) -> bool,
     ) {
         let is_calm = self.flows.is_empty() && open.len() as f64 <= LIGHT;
-        self.count(now, if is_calm { &[] } else { open });
+        self.count(now, if is_calm { &[] } else { open }, parked);
         let claims = || self.terms.claims.values();
         let busiest = claims().map(|it| it.open).max().unwrap_or_default();
         let heavy = self.terms.claims.iter().filter(|(_, claim)| claim.is_heavy(busiest));
@@ -184,10 +191,13 @@ impl Pool {
         heavy.into_iter().for_each(|volume| self.give_turns(now, volume));
     }
 
-    fn count(&mut self, now: Time, open: &[Key]) {
-        self.flows.values_mut().for_each(|flow| flow.open = 0);
+    fn count(&mut self, now: Time, open: &[Key], parked: &[Key]) {
+        self.flows.values_mut().for_each(|flow| (flow.open, flow.parked) = (0, 0));
         for run in open.chunk_by(Key::eq) {
             listed(&mut self.flows, run[0], (self.terms.standing, now)).open += run.len();
+        }
+        for &key in parked {
+            self.flows.entry(key).and_modify(|flow| flow.parked = flow.parked.saturating_add(1));
         }
         self.terms.claims.clear();
         for (&(volume, _), flow) in &mut self.flows {
@@ -222,7 +232,7 @@ impl Pool {
         let flows = self.flows.range_mut((volume, ConnId(0))..=(volume, ConnId(u64::MAX)));
         let mut line = Vec::from_iter(flows.filter(|(_, flow)| flow.credit == 0));
         let open: usize = line.iter().map(|(_, flow)| flow.open).sum();
-        line.retain(|(_, flow)| usize::from(flow.told.0) > flow.open);
+        line.retain(|(_, flow)| flow.demand() > flow.open as f64);
         let overdue = |flow: &Flow| (now - flow.last_turn).saturating_mul(flow.told.0.into());
         line.sort_by_key(|(_, flow)| std::cmp::Reverse(overdue(flow)));
         for (&key, flow) in

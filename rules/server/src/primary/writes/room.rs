@@ -1,5 +1,6 @@
 //! What a primary has open, and the refusal of a write that credit has not kept away.
 
+use onecopy_protocol::timing::{HEARTBEAT, TICK};
 use onecopy_wire::receipts::WriteId;
 
 use crate::lane::host::Cx;
@@ -12,9 +13,15 @@ impl Primary {
         self.transits.readers()
     }
 
-    /// Those that are ordered and have not committed.
-    pub fn open_writes(&self) -> impl Iterator<Item = Caller> {
-        self.log.pending().map(|write| write.caller)
+    /// Those that are ordered and have not committed. Each comes with whether it is **parked**: it
+    /// waits for a silent mirror or for its block's holder, and so is no load.
+    pub fn open_writes(&self, cx: &Cx<'_>) -> impl Iterator<Item = (Caller, bool)> {
+        let is_stalled = self.has_silent_follower(cx);
+        self.log.pending().map(move |it| {
+            let awaits_holder =
+                cx.is_durable(it.ticket) && self.holdings.get(it.caller.addr).is_some();
+            (it.caller, is_stalled || awaits_holder)
+        })
     }
 
     /// Whether there is no room for a write. If so, its node's credit is cut, so that it sends no
@@ -30,15 +37,21 @@ impl Primary {
             || has_bytes && !self.has_room_for_block(cx)
             || has_bytes && cx.is_overdrawn() && self.open_in_flow(caller) > 0
             || !self.takes_receipt(cx, id, caller.sender.conn);
-        if is_refused && has_bytes {
+        if is_refused && has_bytes && !self.has_silent_follower(cx) {
             cx.hold_writer(caller, self.open_in_flow(caller));
         }
         is_refused
     }
 
+    fn has_silent_follower(&self, cx: &Cx<'_>) -> bool {
+        let heard = |server| cx.host.partners.of(self.shard, server).heard;
+        let mut awaited = self.followers.iter().filter(|it| it.takes_writes());
+        awaited.any(|it| cx.now - heard(it.member.server) > HEARTBEAT + 2 * TICK)
+    }
+
     fn open_in_flow(&self, caller: Caller) -> usize {
         let flow = |it: &Caller| (it.sender.conn, it.addr.volume());
-        self.open_writes().filter(|it| flow(it) == flow(&caller)).count()
+        self.log.pending().filter(|it| flow(&it.caller) == flow(&caller)).count()
     }
 
     /// A follower that is full is about to be dropped, or to be in sync.
