@@ -22,7 +22,7 @@ impl Site {
     /// Starts a backup, or any other directory, on the PostgreSQL that has no patch.
     fn start_stock(&self, port: u16) -> Instance {
         self.copy(&BUILD.join("stock-postgres"), "install/bin/stock-postgres");
-        self.set(port, "shared_preload_libraries = ''");
+        self.set(port, "shared_preload_libraries = ''\nallow_in_place_tablespaces = on");
         let postgres = self.command(&format!("stock-postgres -D data-{port} -p {port}"));
         Instance::spawn(self, port, postgres)
             .unwrap_or_else(|| panic!("{}", self.sh(&format!("cat log-{port}"))))
@@ -68,12 +68,12 @@ fn full_and_incremental_backups_under_load_make_a_standby_that_can_be_promoted()
     let loads = ["-c 4", "-f churn"]
         .map(|what| site.in_background(&format!("pgbench -n -T 3600 {what} db")));
 
-    site.sh(&format!("{BACKUP} -D full -T $PWD/tablespace=$PWD/full-space; pg_verifybackup full"));
+    site.sh(&format!("{BACKUP} -D full; pg_verifybackup full"));
     site.sh(&format!(
-        "{BACKUP} -D later -T $PWD/tablespace=$PWD/later-space -R -i full/backup_manifest
+        "{BACKUP} -D later -R -i full/backup_manifest
         pg_verifybackup later
-        test -n \"$(find later-space -name 'INCREMENTAL.*' -size +8k)\"
-        pg_combinebackup -N full later -o data-{SECOND} -T $PWD/later-space=$PWD/second-space
+        test -n \"$(find later/pg_tblspc -name 'INCREMENTAL.*' -size +8k)\"
+        pg_combinebackup -N full later -o data-{SECOND}
         pg_verifybackup data-{SECOND}"
     ));
     let _standby = site.start_stock(SECOND);
@@ -106,9 +106,8 @@ fn a_backup_outlasts_the_table_that_it_is_reading() {
         ("DROP TABLE t", "SELECT to_regclass('t')", ""),
     ] {
         site.sql("INSERT INTO t SELECT n, repeat('x', 1000) FROM generate_series(1, 30000) AS n");
-        let (data, space) = (format!("data-{SECOND}"), site.path("second-space"));
-        let mapping = format!("{}={}", site.path("tablespace").display(), space.display());
-        let mut backup = site.in_background(&format!("{BACKUP} -D {data} -T {mapping} -r 16M"));
+        let data = format!("data-{SECOND}");
+        let mut backup = site.in_background(&format!("{BACKUP} -D {data} -r 16M"));
         eventually("the backup is in the table", || site.sql(sent) == "t");
         crate::common::process::send_signal(&backup, Signal::STOP);
         site.sql(change);
@@ -119,7 +118,7 @@ fn a_backup_outlasts_the_table_that_it_is_reading() {
         let restored = site.start_stock(SECOND);
         assert_eq!(site.ask(SECOND, check), expected);
         restored.end(Signal::QUIT);
-        site.sh(&format!("rm -r {data} second-space"));
+        site.sh(&format!("rm -r {data}"));
     }
 }
 
@@ -130,7 +129,7 @@ fn a_backup_and_the_archive_recover_to_a_point_in_time() {
     site.sh("mkdir archive");
     let _postgres = site.set_up("archive_mode = on\narchive_command = 'cp %p ../archive/%f'");
     site.sql("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n");
-    site.sh(&format!("{BACKUP} -D data-{SECOND} -T $PWD/tablespace=$PWD/second-space"));
+    site.sh(&format!("{BACKUP} -D data-{SECOND}"));
     let moment = site.sql("UPDATE t SET n = 1; SELECT clock_timestamp()");
     let last = site.sql("DROP TABLE t; SELECT pg_walfile_name(pg_switch_wal())");
     let is_archived = format!("SELECT last_archived_wal >= '{last}' FROM pg_stat_archiver");

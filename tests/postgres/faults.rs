@@ -11,7 +11,7 @@ use crate::instance::{FIRST, Instance};
 use crate::site::{Site, ok};
 
 /// With little WAL there are many checkpoints, so recovery depends on what the volume has.
-const SETTINGS: &str = "shared_buffers = 6MB\nmin_wal_size = 32MB\nmax_wal_size = 32MB";
+pub const SETTINGS: &str = "shared_buffers = 6MB\nmin_wal_size = 32MB\nmax_wal_size = 32MB";
 const UNRULY: &[(&str, &str)] = &[("ONECOPY_UNRULY_NOTICES", "1")];
 const CLIENTS: u64 = 8;
 /// Transactions that must commit before the next thing happens.
@@ -29,25 +29,25 @@ fn committed(site: &Site) -> u64 {
 }
 
 /// Runs until PostgreSQL crashes.
-struct Load {
+pub struct Load {
     pgbench: Child,
     committed_before: u64,
 }
 
 impl Load {
-    fn start(site: &Site) -> Self {
+    pub fn start(site: &Site) -> Self {
         let mut pgbench = site.command(&format!("pgbench -n -c {CLIENTS} -T 3600 db"));
         pgbench.stdout(Stdio::piped()).stderr(Stdio::piped());
         Self { committed_before: committed(site), pgbench: spawn_tied(pgbench).unwrap() }
     }
 
-    fn advance(&self, site: &Site) {
+    pub fn advance(&self, site: &Site) {
         let goal = committed(site) + STEP;
         eventually("pgbench makes progress", || committed(site) >= goal);
     }
 
     /// Every transaction that was acknowledged is there, whole, and at most one more a client.
-    fn check_after_crash(self, site: &Site) {
+    pub fn check_after_crash(self, site: &Site) {
         let report = String::from_utf8(self.pgbench.wait_with_output().unwrap().stdout).unwrap();
         let (_, rest) = report.split_once("actually processed: ").expect(&report);
         let acknowledged: u64 = rest.lines().next().unwrap().parse().unwrap();
@@ -67,7 +67,7 @@ impl Load {
 #[ignore = "needs PostgreSQL"]
 fn pgbench_stays_right_through_a_kill_a_freeze_unruly_notices_and_crashes() {
     let freeze = env::var("POSTGRES_FREEZE").unwrap_or("5s".into());
-    let mut site = Site::new("1GiB");
+    let mut site = Site::new("4GiB");
     let postgres = site.set_up(SETTINGS);
     ok(&mut site.command("pgbench --initialize --scale 4 db"));
     postgres.end(Signal::INT);

@@ -19,6 +19,7 @@ pub struct Instance {
 }
 
 pub const FIRST: u16 = 5432;
+pub const AGENT: &str = "onecopy-postgres-agent";
 
 impl Site {
     /// Makes a data directory, with checksums, that is set up for the volume.
@@ -57,9 +58,23 @@ impl Site {
         self.sh(&format!("echo \"\n{setting}\" >>data-{port}/postgresql.auto.conf"));
     }
 
+    /// Deletes an instance's directory, and makes it again from a volume.
     #[track_caller]
-    pub fn adopt(&self, port: u16) {
-        ok(&mut self.command(&format!("onecopy-postgres-agent adopt data-{port}")));
+    pub fn rebuild(&self, port: u16, volume: &str) {
+        let remove = format!("rm -rf data-{port}");
+        eventually("the directory is gone", || run(&mut self.command(&remove)).is_ok());
+        self.sh(&format!(
+            "ONECOPY_CLUSTER=cluster.toml {AGENT} rebuild --volume {volume} data-{port}"
+        ));
+    }
+
+    /// Ends an instance with this signal, and starts it again from the volume `pg` alone.
+    #[track_caller]
+    pub fn lose_host(&self, instance: Instance, signal: Signal) -> Instance {
+        let port = instance.port;
+        instance.end(signal);
+        self.rebuild(port, "pg");
+        Instance::start(self, port)
     }
 
     /// Starts the first instance, whose database `db` is in the tablespace `volume`.

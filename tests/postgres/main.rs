@@ -1,4 +1,4 @@
-//! PostgreSQL with a tablespace on a real cluster. Building it needs Debian, bison and flex:
+//! PostgreSQL on a real cluster. Building it needs Debian, bison and flex:
 //!
 //! ```sh
 //! cargo xtask postgres && cargo xtask test --test postgres -- --ignored
@@ -8,20 +8,17 @@
 mod common;
 
 mod backups;
-mod copies;
-mod directories;
-mod durable;
+mod conversions;
 mod faults;
-mod homes;
 mod instance;
+mod lost_hosts;
 mod outages;
+mod rebuilds;
 mod refusals;
 mod regression;
 mod second_instance;
 mod site;
 mod space;
-#[path = "../common/trace.rs"]
-#[allow(dead_code, reason = "these tests use a part of it")]
-mod trace;
+mod standbys;
 mod waits;
 mod watching;

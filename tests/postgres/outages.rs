@@ -1,6 +1,6 @@
 //! Storage that stalls or refuses writes.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
@@ -21,13 +21,13 @@ const SUM: &str = "5000050000";
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn a_checkpoint_waits_for_writes_that_a_frozen_server_holds_up() {
-    let site = Site::new("1GiB");
+    let site = Site::new("4GiB");
     let mut postgres = site.set_up("autovacuum = off");
     site.sql(&format!("CHECKPOINT; {TABLE}"));
 
-    // A checkpoint also waits for its stamp in block 1, so the server must not have that.
-    let stamp = site.cluster.onecopy("where pg 1").json();
-    let other = (0..3).find(|&id| stamp["primary"] != id && stamp["mirror"] != id).unwrap();
+    // A checkpoint also waits for the head in block 1, so the server must not have that.
+    let head = site.cluster.onecopy("where pg 1").json();
+    let other = (0..3).find(|&id| head["primary"] != id && head["mirror"] != id).unwrap();
     site.cluster.freeze(server(other)).unwrap();
     site.sql("CHECKPOINT");
     postgres.crash(&site, "onecopy-postgres-agent");
@@ -38,7 +38,7 @@ fn a_checkpoint_waits_for_writes_that_a_frozen_server_holds_up() {
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn with_no_server_queries_wait_and_an_immediate_shutdown_does_not() {
-    let mut site = Site::new("1GiB");
+    let mut site = Site::new("4GiB");
     let postgres = site.set_up("autovacuum = off");
     let sql = |site: &Site, statements: &str| run(&mut site.psql(FIRST, "postgres", statements));
     sql(&site, &format!("SET default_tablespace = volume; {TABLE}")).unwrap();
@@ -108,7 +108,7 @@ pub fn session(site: &Site, database: &str, first: &str) -> impl FnMut(&str) -> 
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn without_a_lease_every_way_to_read_waits_and_a_rollback_does_not() {
-    let site = Site::new("1GiB");
+    let site = Site::new("4GiB");
     let postgres = site.set_up("autovacuum = off");
     let objects = "CREATE TABLE t AS VALUES (1), (2); CREATE SEQUENCE s;
         SELECT lo_from_bytea(4242, 'old');
@@ -146,7 +146,7 @@ fn without_a_lease_every_way_to_read_waits_and_a_rollback_does_not() {
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn an_outage_and_a_request_to_close_all_files_do_not_spoil_a_truncation() {
-    let site = Site::new("1GiB");
+    let site = Site::new("4GiB");
     let _postgres = site.set_up("autovacuum = off");
     let sql = |site: &Site, statements: &str| run(&mut site.psql(FIRST, "postgres", statements));
     let set_up = format!(
@@ -184,7 +184,7 @@ fn an_outage_and_a_request_to_close_all_files_do_not_spoil_a_truncation() {
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn full_disks_fail_a_checkpoint_and_nothing_is_lost() {
-    let site = Site::new("1GiB");
+    let site = Site::new("4GiB");
     let postgres = site.set_up("autovacuum = off");
     site.sql(TABLE);
     let switches = [0, 1, 2].map(|id| site.cluster.data_dir(server(id)).join("fault"));
@@ -218,7 +218,7 @@ fn crash_on_full_disks(site: &Site, postgres: &mut Instance) -> [PathBuf; 3] {
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn a_restart_is_tried_until_storage_is_back_or_postgresql_is_stopped() {
-    let site = Site::new("1GiB");
+    let site = Site::new("4GiB");
     site.cluster.onecopy("volume create used --size 1GiB").ok();
     let mut postgres = site.set_up("autovacuum = off");
     site.sql(TABLE);
@@ -234,28 +234,29 @@ fn a_restart_is_tried_until_storage_is_back_or_postgresql_is_stopped() {
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn a_stop_between_a_crash_and_a_failing_restart_ends_postgresql() {
-    let site = Site::new("1GiB");
+    let site = Site::new("4GiB");
     let mut postgres = site.set_up("autovacuum = off");
     let data = site.path(&format!("data-{FIRST}"));
     // No agent can start while this is in the way.
-    eventually("there is no draft", || fs::create_dir(data.join("onecopy_stamp.new")).is_ok());
-    // The postmaster reads this file just before it starts the agent, and a pipe holds it there.
-    let control = data.join("global/pg_control");
-    site.sh(&format!("cd data-{FIRST}/global; mv pg_control kept; mkfifo pg_control"));
+    fs::create_dir(data.join("onecopy_run.new")).unwrap();
+    // The postmaster is held just before it starts the agent.
+    let postmaster = postgres.postmaster().as_raw_nonzero().to_string();
+    let (mut gdb, mut debug) = converse(Command::new("gdb").args(["-q", "-nx", "-p", &postmaster]));
+    debug("handle SIGUSR1 nostop noprint\ntbreak VolumeStart", "Temporary breakpoint 1 at");
     kill_process(postgres.child("onecopy-postgres-agent"), Signal::KILL).unwrap();
-    eventually("PostgreSQL restarts", || postgres.log().contains("reinitializing"));
-    let mut pipe = File::options().write(true).open(&control).unwrap();
-    fs::rename(control.with_file_name("kept"), &control).unwrap();
+    debug("continue", "Temporary breakpoint 1, ");
 
     postgres.signal(Signal::INT);
-    pipe.write_all(&fs::read(&control).unwrap()).unwrap();
+    debug("detach", "detached");
+    drop(debug);
+    gdb.wait().unwrap();
     eventually("PostgreSQL has ended", || postgres.has_ended());
 }
 
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn a_recovery_that_loses_its_agent_begins_again() {
-    let site = Site::new("1GiB");
+    let site = Site::new("4GiB");
     let mut postgres = site.set_up("autovacuum = off");
     site.sql(TABLE);
     // Recovery then waits, with its agent running, until this file is gone.
@@ -278,7 +279,7 @@ fn a_recovery_that_loses_its_agent_begins_again() {
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn a_restart_waits_until_the_servers_take_the_last_holder_for_gone() {
-    let site = Site::new("1GiB");
+    let site = Site::new("4GiB");
     let mut postgres = site.set_up("autovacuum = off");
     site.sql(TABLE);
     let agent = postgres.child("onecopy-postgres-agent");

@@ -1,73 +1,116 @@
-//! One instance at a time has a volume, and only the one whose WAL fits it.
-
-use std::fs;
+//! One instance at a time has a volume, and a directory that is not its own never does.
 
 use onecopy_launch::freeze;
 use rustix::process::{Signal, kill_process};
 
 use crate::common::eventually;
-use crate::instance::{FIRST, Instance};
+use crate::instance::{AGENT, FIRST, Instance};
+use crate::outages::session;
 use crate::site::{Site, fails, ok};
 
 const SECOND: u16 = FIRST + 1;
 
-fn copy_data_directory(site: &Site) {
-    site.copy(&site.path(&format!("data-{FIRST}")), &format!("data-{SECOND}"));
-    fs::remove_file(site.path(&format!("data-{SECOND}/postmaster.pid"))).unwrap();
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn a_copy_and_a_rebuild_are_refused_while_the_first_runs() {
+    let site = Site::new("4GiB");
+    let first = site.set_up("autovacuum = off");
+    site.sh(&format!("cp -a data-{FIRST} data-{SECOND}; rm data-{SECOND}/postmaster.pid"));
+    site.assert_refused(SECOND, &["another instance is running"]);
+    let rebuild = format!("{AGENT} rebuild --cluster cluster.toml --volume pg new");
+    fails(&mut site.command(&rebuild), &["another instance is running"]);
+    assert_eq!(site.sql("CREATE TABLE t AS SELECT 1; CHECKPOINT; TABLE t"), "1");
+    assert!(!first.log().contains("reinitializing"));
 }
 
 #[test]
 #[ignore = "needs PostgreSQL"]
-fn another_instance_is_refused_while_the_first_runs_and_after_it_has_stopped() {
-    let site = Site::new("1GiB");
-    let first = site.set_up("autovacuum = off");
-    site.sql("CHECKPOINT");
-    // With its draft's name taken the stamp cannot change, so the copy stays current.
-    let draft = site.path(&format!("data-{FIRST}/onecopy_stamp.new"));
-    eventually("the stamp is held", || fs::create_dir(&draft).is_ok());
-    copy_data_directory(&site);
-    fs::remove_dir(site.path(&format!("data-{SECOND}/onecopy_stamp.new"))).unwrap();
-    fails(&mut site.postgres(SECOND), &["is a copy"]);
-    site.adopt(SECOND);
-    fails(&mut site.postgres(SECOND), &["another instance is running"]);
-    fs::remove_dir(draft).unwrap();
+fn a_stranger_is_refused_and_the_frozen_instance_goes_on() {
+    let site = Site::new("4GiB");
+    let mut production = site.set_up("autovacuum = off");
     site.sql("CREATE TABLE t AS SELECT 1 AS n");
-    first.end(Signal::INT);
+    site.initdb(SECOND, "");
+    site.initdb(SECOND + 1, "onecopy.volume = used");
+    site.cluster.onecopy("volume create used --size 4GiB").ok();
+    Instance::start(&site, SECOND + 1).end(Signal::INT);
+    site.set(SECOND + 1, "onecopy.volume = pg");
 
-    fails(&mut site.postgres(SECOND), &["does not go with this data directory"]);
-    site.initdb(SECOND + 1, "");
-    fails(&mut site.postgres(SECOND + 1), &["belongs to another data directory"]);
-    let _first = Instance::start(&site, FIRST);
-    assert_eq!(site.sql("TABLE t"), "1");
+    let agent = production.child(AGENT);
+    freeze(&[agent]).unwrap();
+    // The servers then take it for gone, so that anyone could attach.
+    std::thread::sleep(onecopy_protocol::timing::LEASE * 3);
+    site.assert_refused(SECOND, &["belongs to another data directory"]);
+    site.assert_refused(SECOND + 1, &["has used another volume"]);
+    kill_process(agent, Signal::CONT).unwrap();
+    assert_eq!(site.sql("UPDATE t SET n = 2; CHECKPOINT; TABLE t"), "2");
+    assert!(!production.has_ended() && !production.log().contains("reinitializing"));
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn a_volume_that_was_swapped_shrunk_or_made_anew_is_refused_and_so_is_none() {
+    let site = Site::new("4GiB");
+    site.set_up("").end(Signal::QUIT);
+    site.cluster.onecopy("volume create used --size 4GiB").ok();
+    fails(site.postgres(FIRST).args(["-c", "onecopy.volume=used"]), &["has used another volume"]);
+    fails(site.postgres(FIRST).args(["-c", "shared_preload_libraries="]), &["Add onecopy to"]);
+
+    site.detach();
+    site.cluster.onecopy("volume resize pg --size 1MiB --yes").ok();
+    site.assert_refused(FIRST, &["is smaller than"]);
+    site.cluster.onecopy("volume delete pg --yes").ok();
+    site.cluster.onecopy("volume create pg --size 4GiB").ok();
+    site.assert_refused(FIRST, &["has used another volume"]);
+    site.sh(&format!("rm data-{FIRST}/onecopy_run"));
+    site.assert_refused(FIRST, &["has lost its record", "rebuild"]);
 }
 
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn a_superseded_instance_answers_nothing_from_its_buffers_and_stops() {
-    let site = Site::new("1GiB");
+    let site = Site::new("4GiB");
     let mut first = site.set_up("autovacuum = off");
-    let sql = |port, statements| site.psql(port, "postgres", statements);
-    ok(&mut sql(FIRST, "CREATE TABLE t TABLESPACE volume AS SELECT 1 AS n; TABLE t; CHECKPOINT"));
-    let agent = first.child("onecopy-postgres-agent");
+    site.sql("CREATE TABLE t AS SELECT 1 AS n");
+    let readers = ["TABLE t;", "COPY t TO STDOUT;"]
+        .map(|read| (read, session(&site, "db", &format!("{read} BEGIN;"))));
+    let mut writer = session(&site, "db", "BEGIN; INSERT INTO t VALUES (7);");
+    let agent = first.child(AGENT);
     freeze(&[agent]).unwrap();
-    copy_data_directory(&site);
-    site.adopt(SECOND);
+    let commit = std::thread::spawn(move || writer("COMMIT;"));
 
-    let mut second = None;
-    eventually("the first instance has been silent for long enough", || {
-        second = Instance::try_start(&site, SECOND, &[]);
-        second.is_some()
-    });
-    ok(&mut sql(SECOND, "UPDATE t SET n = 2; CHECKPOINT"));
-    for read in ["TABLE t", "COPY t TO STDOUT"] {
-        let statements = format!("BEGIN; SET statement_timeout = '1s'; {read}");
-        fails(&mut site.psql(FIRST, "postgres", &statements), &["statement timeout"]);
+    site.rebuild(SECOND, "pg");
+    let second = Instance::start(&site, SECOND);
+    ok(&mut site.psql(SECOND, "db", "UPDATE t SET n = 2"));
+    for (read, mut ask) in readers {
+        let error = ask(&format!("SET statement_timeout = '1s';\n{read}"));
+        assert!(error.contains("statement timeout"), "{error}");
     }
-    assert_eq!(ok(&mut sql(FIRST, "SELECT count(*) > 0 FROM pg_stat_activity")), "t");
 
     kill_process(agent, Signal::CONT).unwrap();
     eventually("the first instance has stopped", || first.has_ended());
     assert!(first.log().contains("another engine has taken the volume over"));
-    assert_eq!(ok(&mut sql(SECOND, "TABLE t")), "2");
-    fails(&mut site.postgres(FIRST), &["does not go with this data directory"]);
+    assert!(commit.join().is_err(), "its session ends with no answer");
+    let _second = site.lose_host(second, Signal::KILL);
+    assert_eq!(ok(&mut site.psql(SECOND, "db", "TABLE t")), "2");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn an_old_host_does_not_take_the_volume_back_after_a_crash() {
+    let site = Site::new("4GiB");
+    let mut first = site.set_up("autovacuum = off");
+    let agent = first.child(AGENT);
+    freeze(&[first.postmaster()]).unwrap();
+    kill_process(agent, Signal::KILL).unwrap();
+    site.rebuild(SECOND, "pg");
+    let second = Instance::start(&site, SECOND);
+
+    let agent = second.child(AGENT);
+    freeze(&[agent]).unwrap();
+    std::thread::sleep(onecopy_protocol::timing::LEASE * 3);
+    first.signal(Signal::CONT);
+    eventually("the first instance has stopped", || first.has_ended());
+    assert!(first.log().contains("has taken it over"));
+    kill_process(agent, Signal::CONT).unwrap();
+    ok(&mut site.psql(SECOND, "db", "CREATE TABLE t (); CHECKPOINT"));
 }

@@ -28,7 +28,7 @@ pub struct Site {
 }
 
 impl Site {
-    /// Makes the volume `pg`, and the directory `tablespace` that is marked for it.
+    /// Makes the volume `pg`, and the directory `tablespace`.
     pub fn new(volume_size: &str) -> Self {
         let (install, dir) = (BUILD.join("install"), TempDir::new().unwrap());
         let site = Self { cluster: TestCluster::start(3), dir };
@@ -40,7 +40,6 @@ impl Site {
         let (credential, _) = authority.issue(Holder::Node("pg".into(), access), None).unwrap();
         site.copy(&credential, "node.pem");
         ok(&mut site.command("mkdir tablespace"));
-        ok(&mut site.command("touch tablespace/use_onecopy"));
         site
     }
 

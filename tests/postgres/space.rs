@@ -9,14 +9,22 @@ use crate::instance::{FIRST, Instance};
 use crate::site::{Site, fails, ok, run};
 
 const MIB: u64 = 1 << 20;
+const NEXT_SEGMENT: &str = "SELECT pg_current_xact_id(); SELECT pg_switch_wal();";
 
 /// A table of about 10 MiB.
 fn fill(table: &str) -> String {
     format!("INSERT INTO {table} SELECT n, repeat('x', 1000) FROM generate_series(1, 9000) AS n")
 }
 
+/// By relations.
+fn used(site: &Site) -> u64 {
+    let query =
+        "SELECT max(value) - min(value) FROM onecopy_stats WHERE name ~ '^(used|wal)_bytes'";
+    ok(&mut site.psql(FIRST, "postgres", query)).parse().unwrap()
+}
+
 fn await_used(site: &Site, what: &str, most: u64) {
-    eventually(&format!("{what} has given space back"), || site.stat("used_bytes") <= most);
+    eventually(&format!("{what} has given space back"), || used(site) <= most);
 }
 
 /// COPY extends `t` by more pages than it fills, and those are never written.
@@ -35,13 +43,13 @@ fn assert_grows_over_zeros(site: &Site, postgres: Instance) -> Instance {
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn vacuum_truncate_and_drops_give_space_back_and_it_reads_as_zeros() {
-    let site = Site::new("1GiB");
+    let site = Site::new("4GiB");
     let postgres = site.set_up("autovacuum = off");
     site.sql("CREATE EXTENSION pageinspect; CREATE TABLE t (n int, filler text)");
-    let empty = site.stat("used_bytes");
+    let empty = used(&site);
 
     site.sql(&fill("t"));
-    assert!(site.stat("used_bytes") >= empty + 10 * MIB);
+    assert!(used(&site) >= empty + 10 * MIB);
     site.sql("CHECKPOINT; DELETE FROM t WHERE n > 70; VACUUM t");
     await_used(&site, "VACUUM", empty + 3 * MIB);
     let postgres = assert_grows_over_zeros(&site, postgres);
@@ -52,53 +60,65 @@ fn vacuum_truncate_and_drops_give_space_back_and_it_reads_as_zeros() {
 
     site.sql("DROP TABLE t");
     await_used(&site, "DROP TABLE", empty);
+    let forks = site.sh(&format!("find data-{FIRST}/pg_tblspc -type f -name '[0-9]*' -size +0"));
     ok(&mut site.psql(FIRST, "postgres", "DROP DATABASE db; DROP TABLESPACE volume"));
-    await_used(&site, "DROP DATABASE", 0);
+    await_used(&site, "DROP DATABASE", empty - forks.lines().count() as u64 * MIB);
+}
+
+/// Fills a volume with sequences, which take an extent each, and drops so many of them.
+fn start_with_room_for(extents: u32) -> (Site, Instance) {
+    let site = Site::new("1GiB");
+    site.initdb(FIRST, "autovacuum = off");
+    let postgres = Instance::start(&site, FIRST);
+    // The WAL then has chunks to use again, and takes none of that room.
+    let switch = NEXT_SEGMENT.repeat(4);
+    let make = Vec::from_iter((0..1024).map(|n| format!("CREATE SEQUENCE s{n}"))).join(";");
+    fails(&mut site.psql(FIRST, "postgres", &(switch + &make)), &["the volume is full"]);
+    let names = Vec::from_iter((0..extents).map(|n| format!("s{n}"))).join(",");
+    ok(&mut site.psql(FIRST, "postgres", &format!("DROP SEQUENCE {names}; CHECKPOINT")));
+    (site, postgres)
 }
 
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn a_full_volume_fails_the_statement_and_can_be_grown() {
-    let site = Site::new("8MiB");
-    site.initdb(FIRST, "");
-    let _postgres = Instance::start(&site, FIRST);
+    let (site, _postgres) = start_with_room_for(8);
     let sql = |statements: &str| site.psql(FIRST, "postgres", statements);
     ok(&mut sql(&format!(
         "CREATE TABLESPACE volume LOCATION '{}'; CREATE TABLE t (n int, filler text) TABLESPACE volume",
         site.path("tablespace").display()
     )));
     fails(&mut sql(&fill("t")), &["the volume is full", "onecopy volume resize"]);
-    site.cluster.onecopy("volume resize pg --size 64MiB").ok();
+    site.cluster.onecopy("volume resize pg --size 2GiB").ok();
     eventually("the agent hears of the new size", || run(&mut sql(&fill("t"))).is_ok());
     let moved = "ALTER TABLE t SET TABLESPACE pg_default; SELECT count(*) FROM t;
         ALTER TABLE t SET TABLESPACE volume; SELECT count(*) FROM t";
     assert_eq!(ok(&mut sql(moved)), "9000\n9000");
 }
 
-/// Redo makes the dropped table again beside the later one, as it does in files.
+/// Redo needs the dropped table again, whose room the WAL has taken.
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn a_recovery_that_finds_the_volume_full_says_so_and_ends_once_it_is_grown() {
-    let site = Site::new("16MiB");
-    site.initdb(FIRST, "autovacuum = off");
-    let postgres = Instance::start(&site, FIRST);
+    let (site, postgres) = start_with_room_for(16);
     let sql = |statements: &str| ok(&mut site.psql(FIRST, "postgres", statements));
     sql(&format!("CREATE TABLESPACE volume LOCATION '{}'", site.path("tablespace").display()));
     let make = format!("CREATE TABLE t (n int, filler text) TABLESPACE volume; {}", fill("t"));
-    sql(&format!("{make}; DROP TABLE t; {make}"));
+    sql(&format!("{make}; CHECKPOINT; DROP TABLE t; CREATE TABLE kept ()"));
+    let probes = Vec::from_iter((0..40).map(|n| format!("{NEXT_SEGMENT} CREATE SEQUENCE p{n}")));
+    fails(&mut site.psql(FIRST, "postgres", &probes.join(";")), &["the volume is full"]);
     postgres.end(Signal::QUIT);
     site.assert_refused(FIRST, &["the volume is full", "onecopy volume resize"]);
-    site.cluster.onecopy("volume resize pg --size 64MiB").ok();
+    site.cluster.onecopy("volume resize pg --size 2GiB").ok();
     let _postgres = Instance::start(&site, FIRST);
-    assert_eq!(sql("SELECT count(*) FROM t"), "9000");
+    assert_eq!(sql("SELECT count(*), to_regclass('t') FROM kept"), "0|");
 }
 
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn relations_without_wal_survive_a_crash_as_they_do_in_files() {
-    let site = Site::new("1GiB");
-    let mut postgres =
-        site.set_up("shared_buffers = 1MB\nwal_level = minimal\nmax_wal_senders = 0");
+    let site = Site::new("4GiB");
+    let mut postgres = site.set_up("shared_buffers = 1MB");
     site.sql(
         "CREATE UNLOGGED TABLE u (n int PRIMARY KEY, filler text); CREATE UNLOGGED SEQUENCE s",
     );
@@ -121,7 +141,7 @@ fn relations_without_wal_survive_a_crash_as_they_do_in_files() {
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn recovery_repairs_files_whose_sizes_a_power_cut_has_set_back() {
-    let site = Site::new("1GiB");
+    let site = Site::new("4GiB");
     let postgres = site.set_up("shared_buffers = 1MB\nautovacuum = off");
     site.sql("CREATE TABLE grew (n int, filler text); CREATE TABLE shrank (LIKE grew)");
     site.sql(&format!("{}; {}; CHECKPOINT", fill("grew"), fill("shrank")));

@@ -16,9 +16,9 @@ const QUIET: &str = "autovacuum = off\nbgwriter_lru_maxpages = 0\ncheckpoint_tim
 /// Lets a statement come to its wait. If this is too short, a test only proves less.
 const HEAD_START: Duration = Duration::from_secs(2);
 
-/// In a database of local files, so it needs no lease unless it names a table on the volume.
+/// It needs no lease.
 fn sql(site: &Site, statements: &str) -> String {
-    ok(&mut site.psql(FIRST, "postgres", statements))
+    ok(site.psql(FIRST, "postgres", statements).env("PGOPTIONS", "-c onecopy.wait_for_lease=off"))
 }
 
 fn without_a_lease<T>(postgres: &Instance, meanwhile: impl FnOnce() -> T) -> T {
@@ -41,14 +41,15 @@ const UNDER_LOCKS: [(&str, &str); 3] = [
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn a_statement_that_loses_the_lease_midway_can_be_cancelled() {
-    let site = Site::new("1GiB");
+    let site = Site::new("4GiB");
     let plans = "enable_seqscan = off\nenable_bitmapscan = off";
     let postgres = site.set_up(&format!("{QUIET}\n{plans}\nwal_level = logical"));
     let tables = "SET default_tablespace = volume;
         CREATE TABLE read AS SELECT generate_series(1, 5) AS n; CREATE INDEX ON read (n);
         CREATE TABLE changed AS TABLE read;
         CREATE TABLE toasted (x text STORAGE EXTERNAL); ALTER TABLE toasted REPLICA IDENTITY FULL;
-        INSERT INTO toasted SELECT repeat('x', 3000) FROM read; CHECKPOINT";
+        INSERT INTO toasted SELECT repeat('x', 3000) FROM read; CHECKPOINT;
+        SELECT pg_cancel_backend(0)";
     sql(&site, tables);
     let begin = "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1;";
     for (first, statement) in UNDER_LOCKS {
@@ -57,7 +58,7 @@ fn a_statement_that_loses_the_lease_midway_can_be_cancelled() {
         let mut runner =
             session(&site, "postgres", &format!("BEGIN; {statement} ROLLBACK; {begin}"));
         let mut writer = session(&site, "postgres", &format!("{begin} {first}"));
-        let mut holder = session(&site, "postgres", "SELECT pg_advisory_lock(1);");
+        let holder = session(&site, "postgres", "SELECT pg_advisory_lock(1);");
         let running = thread::spawn(move || runner(&statement));
         let mut backend = String::new();
         eventually("the statement is at its first row", || {
@@ -65,7 +66,7 @@ fn a_statement_that_loses_the_lease_midway_can_be_cancelled() {
             !backend.is_empty()
         });
         without_a_lease(&postgres, || {
-            assert_eq!(holder("SELECT pg_advisory_unlock(1);"), NO_ERROR);
+            drop(holder);
             thread::sleep(HEAD_START);
             sql(&site, &format!("SELECT pg_cancel_backend({backend})"));
             eventually("the statement ends", || running.is_finished());
@@ -88,7 +89,7 @@ const PEEKING_INDEX: &str = "CREATE TABLE t TABLESPACE volume AS SELECT 1 AS n;
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn a_first_use_of_the_volume_waits_even_under_a_lock() {
-    let site = Site::new("1GiB");
+    let site = Site::new("4GiB");
     let postgres = site.set_up(&format!("{QUIET}\nenable_seqscan = off"));
     sql(&site, PEEKING_INDEX);
     let mut reader = session(&site, "postgres", "BEGIN;");
@@ -104,38 +105,36 @@ fn a_first_use_of_the_volume_waits_even_under_a_lock() {
 
 #[test]
 #[ignore = "needs PostgreSQL"]
-fn a_read_under_a_lock_waits_if_its_statement_caught_the_cancel_of_its_first_wait() {
-    let site = Site::new("1GiB");
+fn a_statement_cannot_catch_the_cancel_of_its_first_wait_and_read_on() {
+    let site = Site::new("4GiB");
     let postgres = site.set_up(&format!("{QUIET}\nenable_seqscan = off"));
     sql(&site, PEEKING_INDEX);
-    // The advisory lock shows that a cancel would be caught.
+    sql(&site, "SELECT pid FROM pg_stat_activity WHERE wait_event = 'rehearsal'");
     let function = "CREATE FUNCTION catch() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN
-        PERFORM pg_advisory_lock(1); PERFORM FROM t; RETURN 1;
+        PERFORM FROM t; RETURN 1;
         EXCEPTION WHEN query_canceled THEN RETURN 1; END';";
     let mut reader = session(&site, "postgres", &format!("{function} BEGIN;"));
     let reading = without_a_lease(&postgres, || {
         let reading =
             thread::spawn(move || reader("SELECT FROM local WHERE n = (SELECT catch());"));
         let mut backend = String::new();
-        eventually("the function runs", || {
-            backend = sql(&site, "SELECT pid FROM pg_locks WHERE locktype = 'advisory'");
+        eventually("it waits", || {
+            backend =
+                sql(&site, "SELECT pid FROM pg_stat_activity WHERE wait_event = 'OnecopyLease'");
             !backend.is_empty()
         });
-        thread::sleep(HEAD_START);
         // `pg_cancel_backend` signals twice, and only one cancel is caught.
         kill_process(Pid::from_raw(backend.parse().unwrap()).unwrap(), Signal::INT).unwrap();
-        thread::sleep(HEAD_START);
-        assert!(!reading.is_finished(), "it did not wait");
-        reading
+        reading.join().unwrap()
     });
-    assert_eq!(reading.join().unwrap(), NO_ERROR);
+    assert!(reading.contains("canceling statement"), "{reading}");
     postgres.end(Signal::INT);
 }
 
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn a_new_table_is_rolled_back_without_a_lease() {
-    let site = Site::new("1GiB");
+    let site = Site::new("4GiB");
     let postgres = site.set_up(QUIET);
     let mut ask = session(&site, "db", "BEGIN; CREATE TABLE t AS SELECT 1;");
     let (has_ended, rollback) = without_a_lease(&postgres, || {
@@ -150,10 +149,12 @@ fn a_new_table_is_rolled_back_without_a_lease() {
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn a_session_with_a_temporary_table_is_terminated_without_a_lease() {
-    let site = Site::new("1GiB");
+    let site = Site::new("4GiB");
     let postgres = site.set_up(QUIET);
     let _session = session(&site, "db", "SET application_name = doomed; CREATE TEMP TABLE t ();");
     let terminate = "SELECT pg_terminate_backend(pid, 3000) FROM pg_stat_activity
         WHERE application_name = 'doomed'";
+    // After a rehearsal, it needs no page from the agent.
+    sql(&site, &terminate.replace("doomed", "nobody"));
     assert!(without_a_lease(&postgres, || sql(&site, terminate)) == "t", "the session stays");
 }

@@ -1,9 +1,8 @@
-/* Settings, the agent's start and stop, and the SQL functions. */
+/* Settings, and the SQL functions. */
 #include "postgres.h"
 
 #include "funcapi.h"
 #include "miscadmin.h"
-#include "storage/ipc.h"
 #include "utils/builtins.h"
 #include "utils/guc.h"
 
@@ -14,61 +13,15 @@ PG_FUNCTION_INFO_V1(onecopy_stats);
 PG_FUNCTION_INFO_V1(onecopy_record);
 
 Agent	   *agent;
-bool		uses_volume;
 
 static char *cluster;
 static char *volume;
-static shmem_startup_hook_type next_shmem_startup;
 
 void
 check(int elevel, Failure failure)
 {
 	if (failure)
 		ereport(elevel, errcode(ERRCODE_IO_ERROR), errmsg("onecopy: %s", failure));
-}
-
-static void
-stop_agent(int code, Datum arg)
-{
-	onecopy_stop(&agent);
-}
-
-static Failure
-try_start(const char *program, bool *is_refused)
-{
-	return onecopy_start(&agent, program, cluster, volume, NBuffers, ShutdownIsPending, is_refused);
-}
-
-/* Nobody is there to start it again, so this outlasts any fault of storage. */
-static Failure
-restart(const char *program)
-{
-	bool		is_refused = false;
-	Failure		failure;
-
-	while ((failure = try_start(program, &is_refused)) && !is_refused && !ShutdownIsPending())
-	{
-		ereport(LOG, errmsg("onecopy: %s; trying again", failure));
-		pg_usleep(1000000);
-	}
-	return failure;
-}
-
-/* Runs in the postmaster, at its start and again after each crash. */
-static void
-start_agent(void)
-{
-	static bool has_run;
-	char		program[MAXPGPATH];
-	bool		is_refused;
-
-	if (next_shmem_startup)
-		next_shmem_startup();
-	join_path_components(program, my_exec_path, "../onecopy-postgres-agent");
-	canonicalize_path(program);
-	check(FATAL, has_run ? restart(program) : try_start(program, &is_refused));
-	has_run = true;
-	on_shmem_exit(stop_agent, 0);
 }
 
 void
@@ -91,8 +44,7 @@ _PG_init(void)
 
 	RegisterVolumeSmgr(&onecopy_smgr);
 	read_volume_segment = read_segment;
-	next_shmem_startup = shmem_startup_hook;
-	shmem_startup_hook = start_agent;
+	volume_instance = &onecopy_instance;
 }
 
 Datum

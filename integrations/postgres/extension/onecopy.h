@@ -4,10 +4,12 @@
 
 #include "catalog/catversion.h"
 #include "storage/smgr.h"
+#include "storage/volume.h"
 #include "storage/volume_segment.h"
 #include "utils/wait_event.h"
 
 StaticAssertDecl(BLCKSZ == 8192, "a volume's blocks are 8 KiB");
+StaticAssertDecl(RELSEG_SIZE == 131072, "the agent makes a relation's files");
 StaticAssertDecl(CATALOG_VERSION_NO == 202406281, "the agent knows a tablespace's subdirectory by name");
 
 typedef struct Agent Agent;
@@ -17,10 +19,9 @@ typedef struct { Fork fork; uint32 block; } PageId;
 typedef const char *Failure;
 
 extern Failure onecopy_start(Agent **, const char *program, const char *cluster,
-							 const char *volume, uint32 buffers,
+							 const char *volume, uint32 buffers, bool is_restart,
 							 bool (*gives_up) (void), bool *is_refused);
 extern bool onecopy_is_gone(Agent *);
-extern void onecopy_note_wal_end(Agent *, uint64 position);
 extern void onecopy_stop(Agent **);
 extern bool onecopy_lease_is_live(Agent *);
 extern Failure onecopy_read(Agent *, PageId first, void **pages, uint32 count,
@@ -33,19 +34,21 @@ extern void onecopy_claim(Agent *, PageId, uint32 buffer);
 extern bool onecopy_forget(Agent *, uint32 buffer);
 extern void onecopy_evict(Agent *, uint32 buffer, const void *bytes, bool from_ring);
 extern Failure onecopy_resize(Agent *, Fork, uint32 keep, uint32 size);
-extern Failure onecopy_recover(Agent *, Fork, uint32 size);
 extern Failure onecopy_drop_database(Agent *, uint32 tablespace, uint32 database);
-extern bool onecopy_directory_is_approved(Agent *, uint32 tablespace);
-extern Failure onecopy_check_directory(Agent *, uint32 tablespace);
 extern Failure onecopy_sync(Agent *);
-extern Failure onecopy_checkpoint(Agent *);
-extern Failure onecopy_commit(Agent *);
+extern bool onecopy_had_wal(Agent *, uint32 timeline, uint64 end);
+extern void onecopy_follow_wal(Agent *, uint32 timeline, uint64 origin);
+extern void onecopy_wrote_wal(Agent *, uint64 end);
+extern uint64 onecopy_await_wal(Agent *, uint64 end);
+extern void onecopy_commit(Agent *, uint64 end);
+extern Failure onecopy_save_control(Agent *, const void *control, size_t size);
+extern Failure onecopy_save_files(Agent *, bool with_relations);
+extern void onecopy_note_removal(Agent *, const char *path);
 extern const char *onecopy_counter(Agent *, uint32 row, uint64 *value);
 
 extern Agent *agent;
-/* Whether this process has opened a relation on the volume. */
-extern bool uses_volume;
 extern const VolumeSmgr onecopy_smgr;
+extern const VolumeInstance onecopy_instance;
 
 extern PageId page_of(SMgrRelation, ForkNumber, BlockNumber);
 extern ssize_t read_segment(const VolumeSegment *, int fd, char *bytes, size_t length, off_t offset);
@@ -60,6 +63,6 @@ extern void set_up_waits(void);
 extern void begin_wait(Wait);
 extern bool is_interrupted(void);
 extern bool must_repeat(Failure);
-extern void begin_read(Oid tablespace);
+extern void begin_read(void);
 
 #endif

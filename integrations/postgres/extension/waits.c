@@ -67,7 +67,7 @@ must_repeat(Failure failure)
 static void
 await_lease(void)
 {
-	while (uses_volume && !onecopy_lease_is_live(agent) &&
+	while (!onecopy_lease_is_live(agent) &&
 		   waits_for_lease && !IsInitProcessingMode())
 	{
 		if (is_interrupted())
@@ -76,9 +76,9 @@ await_lease(void)
 	}
 }
 
-/* Runs for each snapshot, and as a relation is opened, which may be the first on the volume. */
+/* Runs for each snapshot. */
 void
-begin_read(Oid tablespace)
+begin_read(void)
 {
 	/* Whether the last read that was free to wait has seen a live lease. */
 	static bool has_waited;
@@ -97,20 +97,15 @@ begin_read(Oid tablespace)
 		has_waited = false;
 	else if (has_waited)
 		return;
-	if ((uses_volume && INTERRUPTS_CAN_BE_PROCESSED()) ||
-		(OidIsValid(tablespace) && TablespaceIsOnVolume(tablespace)))
-	{
-		uses_volume = true;
-		await_lease();
-		has_waited = true;
-	}
+	await_lease();
+	has_waited = true;
 }
 
 /* A cursor goes on with no new snapshot, and may read what none covers, such as a sequence. */
 static void
 run_query(QueryDesc *query, ScanDirection direction, uint64 count, bool execute_once)
 {
-	begin_read(InvalidOid);
+	begin_read();
 	next_run_query(query, direction, count, execute_once);
 }
 
@@ -125,7 +120,7 @@ transaction_event(XactEvent event, void *arg)
 static bool
 has_no_lease(void)
 {
-	return uses_volume && !onecopy_lease_is_live(agent);
+	return !onecopy_lease_is_live(agent);
 }
 
 /* It is for one session that watches an outage, and must not become an instance's habit. */

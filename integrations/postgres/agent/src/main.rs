@@ -1,69 +1,76 @@
 //! The process that holds a volume for one PostgreSQL instance. The extension starts it, with the
 //! channel as its standard input and output and the data directory as its working directory.
 //!
-//! The relay's threads carry pages, one keeps the volume's space, one its stamp, and two more the
-//! tablespaces' directories. They keep these true:
-//! - A start that is refused has neither attached the volume nor written to it.
-//! - A notice names the grant that its buffer had when it was evicted, however late it is sent.
-//! - Every block past the end of a fork reads as zeros before the fork grows over it.
-//! - No copy of the data directory fits the volume if its WAL lacks a page there, or a commit to one.
-//! - No page is freed for a file's size unless its directory is the tablespace's own, and current.
+//! Its threads carry [pages](relay), keep the volume's [space], and store the rest of the [instance].
 //! - A write that fails ends the agent, and PostgreSQL recovers from its WAL.
 //! - Once another instance has the volume, this one is shut down.
 
 mod attachment;
-mod directories;
-mod gate;
-mod place;
-mod record;
+mod instance;
 mod relay;
 mod space;
-mod stamp;
-mod tablespaces;
-mod temporary;
 
 use std::convert::Infallible;
 use std::os::fd::AsFd;
+use std::path::{self, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{env, io, process, thread};
+use std::{io, process, thread};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Parser};
 use crossbeam_channel::{Receiver, Sender};
 use onecopy_client::{ClusterFile, EngineVolume, Error, Lease};
 use onecopy_cluster::ControlError;
 use onecopy_inspect::ListError;
-use onecopy_net::socket::raise_open_files_limit;
-use onecopy_postgres_channel::{Channel, REFUSED, Reply, Request, SLOTS, Slot};
+use onecopy_postgres_channel::{Channel, REFUSED, Reply, Request, SLOTS};
 use rustix::process::{Signal, getppid, kill_process, set_parent_process_death_signal};
 
 use crate::attachment::Occupied;
-use crate::gate::Gate;
+use crate::instance::{Blocks, GROUPS_IN_FLIGHT, Instance};
 use crate::relay::Relay;
-use crate::space::{Space, keeper};
-use crate::stamp::Stamper;
+use crate::space::keeper;
 
 /// PostgreSQL takes 0 and 1 for clean exits, and restarts after any other.
 const CRASH: i32 = 2;
 
-const USAGE: &str = "usage: onecopy-postgres-agent adopt DATA_DIRECTORY
+/// Holds the onecopy volume of a PostgreSQL instance.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Make a data directory from a volume alone. `pg_ctl start` then recovers it
+    Rebuild(Place),
+    /// Move a stopped instance, or a base backup, onto an empty volume
+    Move(Place),
+    #[command(hide = true)]
+    Serve { cluster: String, volume: String },
+}
 
-Lets a data directory that was moved, or restored with an image of its volume, start again.";
+#[derive(Args)]
+struct Place {
+    /// The cluster file
+    #[arg(long, env = "ONECOPY_CLUSTER", value_name = "FILE")]
+    cluster: PathBuf,
+    /// The instance's volume
+    #[arg(long, value_name = "NAME")]
+    volume: String,
+    /// The data directory
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+}
 
 fn main() -> Result<()> {
-    match &Vec::from_iter(env::args())[1..] {
-        [command, directory] if command == "adopt" => {
-            record::adopt(directory.as_ref())?;
-            println!("{directory} may now take its volume. Start PostgreSQL there.");
-            Ok(())
-        }
-        [command, path, name] if command == "serve" => serve(path, name),
-        [flag] if flag == "--help" || flag == "-h" => {
-            println!("{USAGE}");
-            Ok(())
-        }
-        _ => bail!(USAGE),
-    }
+    let (place, command): (_, fn(&_, &_, &_) -> _) = match Command::parse() {
+        Command::Serve { cluster, volume } => return serve(&cluster, &volume),
+        Command::Rebuild(place) => (place, instance::rebuild),
+        Command::Move(place) => (place, instance::move_onto),
+    };
+    ensure!(!rustix::process::geteuid().is_root(), "run this as PostgreSQL's user, not as root");
+    rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
+    command(&path::absolute(place.cluster)?, &place.volume, &place.directory)
+        .with_context(|| format!("volume {:?}", place.volume))?;
+    println!("Start it with `pg_ctl -D {} start`.", place.directory.display());
+    Ok(())
 }
 
 fn serve(path: &str, name: &str) -> Result<()> {
@@ -85,7 +92,7 @@ fn serve(path: &str, name: &str) -> Result<()> {
             None => thread::sleep(Duration::from_millis(1)),
         }
     };
-    match start_up(channel, path, name) {
+    match start_up(channel, path, name, start.request == Request::Start { is_restart: true }) {
         Ok((volume, relay)) => {
             start.reply(anyhow::Ok(Reply::Done));
             let Err(error) = relay.run(0);
@@ -112,33 +119,24 @@ fn start_up(
     channel: &'static Channel,
     path: &str,
     name: &str,
+    is_restart: bool,
 ) -> Result<(EngineVolume, &'static Relay)> {
     ensure!(!path.is_empty(), "set onecopy.cluster to the cluster file's path");
     ensure!(!name.is_empty(), "set onecopy.volume to the name of a volume");
-    // It keeps each tablespace's directory open.
-    raise_open_files_limit()?;
     let file = ClusterFile::load(path)?;
     channel.set_spin(file.poll, relay::cores() * 3 / 4);
-    let in_volume = || format!("volume {name:?}");
-    let lock = record::lock()?;
-    let (volume, record) =
-        attachment::open(&file, name, channel.buffers().len()).with_context(in_volume)?;
-    let stamper = Stamper::start(&volume, channel, record, lock).with_context(in_volume)?;
-    let space = Space::open(&volume).with_context(in_volume)?;
-    let (kept, stamped) = (space.clone(), stamper.stamped.clone());
-    let (checker, checkpointer) = (Arc::clone(&stamper), Arc::clone(&stamper));
-    let checker = spawn("checker", &volume, move |asked| checker.directories.serve(asked))?;
-    let checkpointer = spawn("checkpointer", &volume, move |asked| checkpointer.serve(asked))?;
-    let stamper = spawn("stamper", &volume, move |orders| stamper.run(orders))?;
+    let Instance { volume, space, saver, shipper } =
+        Instance::start(&file, name, channel, is_restart)
+            .with_context(|| format!("volume {name:?}"))?;
+    for _ in 0..GROUPS_IN_FLIGHT {
+        let (shipper, blocks) = (Arc::clone(&shipper), Blocks::new(&volume, &space)?);
+        spawn::<()>("wal", &volume, move |_| shipper.run(blocks))?;
+    }
+    let saver = spawn("saver", &volume, |letters| saver.serve(letters))?;
+    let kept = space.clone();
     let keeper = spawn("keeper", &volume, move |letters| keeper::run(&kept, channel, letters))?;
-    let route = Box::new(move |slot: Slot<'static>| match slot.request {
-        Request::CheckDirectory { tablespace } => {
-            checker.send((tablespace, slot)).ok().context("the checker has ended")
-        }
-        _ => checkpointer.send(slot).ok().context("the checkpointer has ended"),
-    });
-    let gate = Gate { stamped, stamper };
-    let relay = Relay::new(volume.clone(), channel, (space, keeper), gate, route)?;
+    let route = Box::new(move |slot| saver.send(slot).ok().context("the saver has ended"));
+    let relay = Relay::new(volume.clone(), channel, (space, keeper), route)?;
     let relay = &*Box::leak(Box::new(relay));
     for lane in 1..relay.lanes() {
         spawn::<()>("lane", &volume, move |_| relay.run(lane))?;

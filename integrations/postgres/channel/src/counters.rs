@@ -22,11 +22,14 @@ pub enum Counter {
     WriteWaitNs,
     Evictions,
     DroppedEvictions,
+    Commits,
+    CommitWaitNs,
     UsedBytes,
+    WalBytes,
 }
 
 /// In the order of [`Counter`].
-const NAMES: [&CStr; 13] = [
+const NAMES: [&CStr; 16] = [
     c"ram_hits",
     c"ram_hits_within_100us",
     c"ram_hit_wait_ns",
@@ -39,7 +42,10 @@ const NAMES: [&CStr; 13] = [
     c"write_wait_ns",
     c"evictions",
     c"dropped_evictions",
+    c"commits",
+    c"commit_wait_ns",
     c"used_bytes",
+    c"wal_bytes",
 ];
 
 const STRIPES: usize = 32;

@@ -40,8 +40,8 @@ impl Display for PageId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Request {
-    /// Is answered once the agent has attached the volume.
-    Start,
+    /// Is answered once the agent has attached the volume, and made the data directory from it.
+    Start { is_restart: bool },
     /// Reads into the letter, for a shared buffer or for one use.
     Read { page: PageId, buffer: Option<u32> },
     /// Writes the letter's bytes, which may also stay in a shared buffer.
@@ -60,25 +60,19 @@ pub enum Request {
     Unlink { fork: Fork },
     /// Keeps a fork's first `keep` blocks, and follows them with zeros up to `size`.
     Resize { fork: Fork, keep: u32, size: u32 },
-    /// Makes a fork as long as its file is after a crash.
-    Recover { fork: Fork, size: u32 },
     /// Frees all forks of a database in a tablespace.
     DropDatabase { tablespace: u32, database: u32 },
-    /// Makes every earlier copy of the data directory unfit for the volume.
-    Stamp,
-    /// Is answered once no copy of the data directory that lacks the noted WAL fits the volume.
-    Commit,
-    /// Fails unless the tablespace's directory is its own, and current.
-    CheckDirectory { tablespace: u32 },
+    /// Stores the start of `pg_control`, which is in the letter's bytes.
+    SaveControl { length: u32 },
+    /// Stores the data directory's files, and perhaps the list of its relations.
+    SaveFiles { with_relations: bool },
 }
 
 impl Request {
     /// The one fork whose size it sets, if any.
     pub fn resized_fork(self) -> Option<Fork> {
         match self {
-            Self::Resize { fork, .. } | Self::Recover { fork, .. } | Self::Unlink { fork } => {
-                Some(fork)
-            }
+            Self::Resize { fork, .. } | Self::Unlink { fork } => Some(fork),
             _ => None,
         }
     }

@@ -9,13 +9,16 @@
 
 mod census;
 mod counters;
-pub mod directory;
 mod letter;
 mod memory;
+mod removals;
+mod wal;
 
 pub use counters::{Counter, Counters};
 pub use letter::{Fork, Letter, PageId, Reply, Request};
 pub use memory::{Channel, Inbox, Posted, SLOTS, Slot};
+pub use removals::Removals;
+pub use wal::{Wal, Watermark};
 
 /// The agent exits with this if its start failed for a cause that does not pass by itself.
 pub const REFUSED: i32 = 3;

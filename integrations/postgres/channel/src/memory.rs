@@ -17,7 +17,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::thread::futex;
 
 use crate::census::Census;
-use crate::{Counters, Letter, Reply, Request};
+use crate::{Counters, Letter, Removals, Reply, Request, Wal};
 
 /// Reads, writes, hints and other requests each have a pool of this many slots. So whatever a
 /// stalled shard holds up, it leaves room for the other kinds.
@@ -25,10 +25,8 @@ const POOL: usize = 2048;
 const POOLS: usize = 4;
 /// How many letters can be under way.
 pub const SLOTS: usize = POOLS * POOL;
-/// Tablespaces whose OIDs differ by a multiple of this take each other's approval away.
-const APPROVALS: usize = 4093;
 /// The longest sleep of either side, after which it sees to its other duties.
-const NAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
+pub(crate) const NAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 
 const FREE: u32 = 0;
 const BUSY: u32 = 1;
@@ -55,9 +53,9 @@ struct Shared {
     most_spinners: OwnLine<AtomicUsize>,
     census: Census,
     agent_sleeps: OwnLine<AtomicBool>,
-    wal_end: OwnLine<AtomicU64>,
+    wal: Wal,
     counters: Counters,
-    approvals: [AtomicU64; APPROVALS],
+    removals: Removals,
     /// The index plus one of the slot that was posted last, or zero. A post is one atomic step, so
     /// a process that loses its core holds up no other's letters.
     newest: OwnLine<AtomicU32>,
@@ -130,6 +128,16 @@ impl Channel {
         unsafe { std::slice::from_raw_parts(self.map.as_ptr().add(start).cast(), end - start) }
     }
 
+    /// How far the WAL has come.
+    pub fn wal(&self) -> &Wal {
+        &self.shared().wal
+    }
+
+    /// What PostgreSQL has removed from its data directory.
+    pub fn removals(&self) -> &Removals {
+        &self.shared().removals
+    }
+
     /// The instance's statistics.
     pub fn counters(&self) -> &Counters {
         &self.shared().counters
@@ -152,29 +160,6 @@ impl Channel {
     /// Whether no other instance can have the volume yet.
     pub fn lease_is_live(&self) -> bool {
         self.shared().lease_clock.0.now().0 < self.shared().lease_until.0.load(Relaxed)
-    }
-
-    /// Call it before a change to the volume, with how far the WAL is known to be on disk.
-    pub fn note_wal_end(&self, position: u64) {
-        if position > self.wal_end() {
-            self.shared().wal_end.0.fetch_max(position, SeqCst);
-        }
-    }
-
-    /// No change that has been posted rests on WAL beyond this.
-    pub fn wal_end(&self) -> u64 {
-        self.shared().wal_end.0.load(SeqCst)
-    }
-
-    /// Lets backends use the directory of this [fingerprint](crate::directory) without asking, and
-    /// no other of the tablespace.
-    pub fn approve(&self, tablespace: u32, fingerprint: u64) {
-        self.shared().approvals[tablespace as usize % APPROVALS].store(fingerprint, SeqCst);
-    }
-
-    /// Whether this is what [`Self::approve`] was last given.
-    pub fn is_approved(&self, tablespace: u32, fingerprint: u64) -> bool {
-        self.shared().approvals[tablespace as usize % APPROVALS].load(SeqCst) == fingerprint
     }
 
     /// Whether a letter has been posted since the inbox was last emptied.

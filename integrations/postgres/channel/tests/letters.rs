@@ -63,11 +63,11 @@ fn writes_that_pile_up_leave_room_for_reads() {
 }
 
 #[test]
-fn reads_and_writes_that_pile_up_leave_room_for_checks() {
+fn reads_and_writes_that_pile_up_leave_room_for_other_requests() {
     let (channel, page) = (Channel::create(0).unwrap(), page(0, 0));
     let _stuck = [Request::Read { page, buffer: None }, Request::Write { page, buffer: None }]
         .map(|request| Vec::from_iter(iter::from_fn(|| channel.slot(request))));
-    assert!(channel.slot(Request::CheckDirectory { tablespace: 0 }).is_some());
+    assert!(channel.slot(Request::SaveFiles { with_relations: false }).is_some());
 }
 
 #[test]

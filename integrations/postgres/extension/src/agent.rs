@@ -54,8 +54,13 @@ impl Agent {
     }
 
     /// Returns once the volume is attached, or `gives_up`.
-    pub fn await_volume(&self, gives_up: impl Fn() -> bool) -> Result<(), String> {
-        let reply = self.slot(Request::Start).post().wait(|| self.is_gone() || gives_up());
+    pub fn await_volume(
+        &self,
+        is_restart: bool,
+        gives_up: impl Fn() -> bool,
+    ) -> Result<(), String> {
+        let reply =
+            self.slot(Request::Start { is_restart }).post().wait(|| self.is_gone() || gives_up());
         reply.map_or(Err("the agent did not start".into()), |letter| letter.outcome().map(drop))
     }
 
@@ -74,6 +79,22 @@ impl Agent {
         let mut slot = self.slot(Request::Record { path_length: path.len() as u32 });
         slot.bytes.get_mut(..path.len()).ok_or("the path is too long")?.copy_from_slice(path);
         self.exchange(slot)
+    }
+
+    pub fn save_control(&self, control: &[u8]) -> Result<(), String> {
+        let mut slot = self.slot(Request::SaveControl { length: control.len() as u32 });
+        slot.bytes[..control.len()].copy_from_slice(control);
+        self.exchange(slot)
+    }
+
+    /// Waits until the WAL is stored up to `end`, as far as it was written. Returns how far it is.
+    pub fn await_wal(&self, end: u64) -> u64 {
+        let wal = self.channel.wal();
+        let end = end.min(wal.written.get());
+        while !wal.stored.reaches(end) {
+            self.crash_if_gone();
+        }
+        wal.stored.get()
     }
 
     fn exchange(&self, slot: Slot<'_>) -> Result<(), String> {

@@ -5,7 +5,8 @@ use std::ffi::{CStr, CString, OsStr, c_char};
 use std::os::unix::ffi::OsStrExt;
 use std::{ptr, slice};
 
-use onecopy_postgres_channel::{Fork, PageId, Request, directory};
+use onecopy_os::clock;
+use onecopy_postgres_channel::{Counter, Fork, PageId, Request};
 use onecopy_wire::Block;
 
 use crate::agent::{Agent, GivesUp};
@@ -34,6 +35,7 @@ unsafe extern "C" fn onecopy_start(
     cluster: *const c_char,
     volume: *const c_char,
     buffers: u32,
+    is_restart: bool,
     gives_up: extern "C" fn() -> bool,
     is_refused: &mut bool,
 ) -> Failure {
@@ -44,7 +46,7 @@ unsafe extern "C" fn onecopy_start(
         Ok(started) => started,
         Err(error) => return report(Err(error)),
     };
-    let outcome = started.await_volume(|| gives_up());
+    let outcome = started.await_volume(is_restart, || gives_up());
     *is_refused = outcome.is_err() && !gives_up() && started.was_refused();
     report(outcome.map(|()| *agent = Some(Box::new(started))))
 }
@@ -52,11 +54,6 @@ unsafe extern "C" fn onecopy_start(
 #[unsafe(no_mangle)]
 extern "C" fn onecopy_is_gone(agent: &Agent) -> bool {
     agent.is_gone()
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn onecopy_note_wal_end(agent: &Agent, position: u64) {
-    agent.channel.note_wal_end(position);
 }
 
 #[unsafe(no_mangle)]
@@ -135,23 +132,8 @@ extern "C" fn onecopy_resize(agent: &Agent, fork: Fork, keep: u32, size: u32) ->
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn onecopy_recover(agent: &Agent, fork: Fork, size: u32) -> Failure {
-    report(agent.call(Request::Recover { fork, size }))
-}
-
-#[unsafe(no_mangle)]
 extern "C" fn onecopy_drop_database(agent: &Agent, tablespace: u32, database: u32) -> Failure {
     report(agent.call(Request::DropDatabase { tablespace, database }))
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn onecopy_directory_is_approved(agent: &Agent, tablespace: u32) -> bool {
-    directory::observe(tablespace).is_ok_and(|found| agent.channel.is_approved(tablespace, found))
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn onecopy_check_directory(agent: &Agent, tablespace: u32) -> Failure {
-    report(agent.call(Request::CheckDirectory { tablespace }))
 }
 
 #[unsafe(no_mangle)]
@@ -160,13 +142,56 @@ extern "C" fn onecopy_sync(agent: &Agent) -> Failure {
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn onecopy_checkpoint(agent: &Agent) -> Failure {
-    report(agent.call(Request::Sync).and_then(|()| agent.call(Request::Stamp)))
+extern "C" fn onecopy_had_wal(agent: &Agent, timeline: u32, end: u64) -> bool {
+    agent.channel.wal().was_found(timeline, end)
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn onecopy_commit(agent: &Agent) -> Failure {
-    report(agent.call(Request::Commit))
+extern "C" fn onecopy_follow_wal(agent: &Agent, timeline: u32, origin: u64) {
+    agent.channel.wal().follow(timeline, origin);
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_wrote_wal(agent: &Agent, end: u64) {
+    agent.channel.wal().written.raise(end);
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_await_wal(agent: &Agent, end: u64) -> u64 {
+    agent.await_wal(end)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_commit(agent: &Agent, end: u64) {
+    let (started, counters) = (clock::now(), agent.channel.counters());
+    assert!(agent.await_wal(end) >= end, "a commit is written before it is waited for");
+    counters.add(Counter::Commits, 1);
+    counters.add(Counter::CommitWaitNs, (clock::now() - started).as_nanos() as u64);
+}
+
+/// # Safety
+/// `control` points to `size` bytes.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn onecopy_save_control(
+    agent: &Agent,
+    control: *const u8,
+    size: usize,
+) -> Failure {
+    // SAFETY: the caller's promise.
+    report(agent.save_control(unsafe { slice::from_raw_parts(control, size) }))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_save_files(agent: &Agent, with_relations: bool) -> Failure {
+    report(agent.call(Request::SaveFiles { with_relations }))
+}
+
+/// # Safety
+/// The path ends in a zero.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn onecopy_note_removal(agent: &Agent, path: *const c_char) {
+    // SAFETY: the caller's promise.
+    agent.channel.removals().note(unsafe { CStr::from_ptr(path) }.to_bytes());
 }
 
 /// Gives the row's name and sets its value, or gives null after the last row.

@@ -72,13 +72,14 @@ impl Lane {
 
     /// Tells whether there was work.
     fn take_turn(&mut self, is_on_duty: bool, now: Time) -> Result<bool> {
-        let Relay { channel, gate, .. } = self.relay;
+        let channel = self.relay.channel;
         // The first lane reads the sockets even if it awaits nothing, as it sleeps on them.
         let awaited = self.queue.in_flight().max((self.index == 0).into());
         self.completions.extend(iter::from_fn(|| self.queue.poll()).take(awaited));
         let has_news = is_on_duty
             && (channel.has_letters()
-                || mem::replace(&mut self.stored_wal, gate.stored()) != self.stored_wal);
+                || mem::replace(&mut self.stored_wal, channel.wal().stored.get())
+                    != self.stored_wal);
         if self.completions.is_empty() && !has_news {
             return Ok(false);
         }
@@ -104,7 +105,7 @@ impl Lane {
     }
 
     fn carry_out(&mut self, task: Task) -> Result<()> {
-        let (Relay { volume, channel, gate, route, .. }, queue) = (self.relay, &mut self.queue);
+        let (Relay { volume, channel, route, .. }, queue) = (self.relay, &mut self.queue);
         match task {
             Task::Take { tag, block } => {
                 queue.submit_within(tag.into(), EngineRequest::Take(block), READ_PATIENCE)?;
@@ -136,7 +137,6 @@ impl Lane {
             Task::AnswerFromWrite(slot, write) => answer(slot, &write.bytes, Reply::FromWrite),
             Task::Reply(slot, outcome) => slot.reply(outcome),
             Task::Route(slot) => route(slot)?,
-            Task::AskForWal => gate.ask(),
         }
         Ok(())
     }

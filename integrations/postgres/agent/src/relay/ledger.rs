@@ -56,7 +56,6 @@ pub enum Task {
     Reply(Slot, Result<Reply>),
     /// A letter that is not about pages.
     Route(Slot),
-    AskForWal,
 }
 
 /// A write's slot is shared with the lanes that send or copy its bytes.
@@ -127,10 +126,8 @@ pub struct Ledger {
     writes: BTreeSet<u64>,
     /// Letters that wait for earlier writes, each with its number and its position in the WAL.
     barriers: VecDeque<(u64, u64, Slot)>,
-    commits: VecDeque<(u64, Slot)>,
     received: u64,
     stored_wal: u64,
-    asked_wal: u64,
 }
 
 impl Ledger {
@@ -145,10 +142,8 @@ impl Ledger {
             gated: BinaryHeap::new(),
             writes: BTreeSet::new(),
             barriers: VecDeque::new(),
-            commits: VecDeque::new(),
             received: 0,
             stored_wal: 0,
-            asked_wal: 0,
         }
     }
 
@@ -172,7 +167,7 @@ impl Ledger {
                 self.evict(slot, buffer, if from_ring { Eviction::Ring } else { Eviction::Normal });
             }
             Request::Prefetch { first, count } => self.prefetch(first, count, placement),
-            Request::Sync | Request::DropDatabase { .. } | Request::Commit => self.hold(slot),
+            Request::Sync | Request::DropDatabase { .. } => self.hold(slot),
             request if request.resized_fork().is_some() => self.resize(slot, placement),
             _ => self.tasks.push(Task::Route(slot)),
         }
@@ -220,9 +215,6 @@ impl Ledger {
         let may_pass = |it: &mut (u64, u64, Slot)| it.0 < oldest_write && it.1 <= stored_wal;
         while let Some((.., slot)) = self.barriers.pop_front_if(may_pass) {
             self.for_keeper.push(Some(slot));
-        }
-        while let Some((_, slot)) = self.commits.pop_front_if(|it| it.0 <= stored_wal) {
-            self.tasks.push(Task::Reply(slot, Ok(Reply::Done)));
         }
     }
 
@@ -361,7 +353,6 @@ impl Ledger {
     fn resize(&mut self, slot: Slot, placement: &mut Placement) {
         let (fork, keep, size) = match slot.request {
             Request::Resize { fork, keep, size } => (fork, keep, size),
-            Request::Recover { fork, size } => (fork, size, size),
             Request::Unlink { fork } => (fork, 0, 0),
             other => unreachable!("{other:?} resizes no fork"),
         };
@@ -371,7 +362,7 @@ impl Ledger {
             placement.note_queued(fork);
             return self.hold(slot);
         }
-        self.channel.counters().set(Counter::UsedBytes, placement.used_bytes());
+        placement.report(self.channel.counters());
         if placement.wants_spares() && !wanted_spares {
             self.for_keeper.push(None);
         }
@@ -381,19 +372,12 @@ impl Ledger {
     }
 
     fn hold(&mut self, slot: Slot) {
-        let wal = self.needed_wal();
-        match slot.request {
-            Request::Commit => self.commits.push_back((wal, slot)),
-            _ => self.barriers.push_back((self.received, wal, slot)),
-        }
+        self.barriers.push_back((self.received, self.needed_wal(), slot));
     }
 
-    fn needed_wal(&mut self) -> u64 {
-        let wal = self.channel.wal_end();
-        if wal > mem::replace(&mut self.asked_wal, wal) {
-            self.tasks.push(Task::AskForWal);
-        }
-        wal
+    /// A page's own position in the WAL would not do, as a hint bit records a commit without moving it.
+    fn needed_wal(&self) -> u64 {
+        self.channel.wal().written.get()
     }
 
     fn job(&mut self, tag: u16) -> &mut Job {

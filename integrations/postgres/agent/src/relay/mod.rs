@@ -26,7 +26,6 @@ use parking_lot::Mutex;
 use self::lane::Lane;
 use self::ledger::{Ledger, Task};
 use self::trace::Trace;
-use crate::gate::Gate;
 use crate::space::Space;
 
 const CORES_A_LANE: usize = 4;
@@ -50,7 +49,6 @@ pub struct Relay {
     volume: EngineVolume,
     channel: &'static Channel,
     space: Space,
-    gate: Gate,
     keeper: Sender<Option<Slot<'static>>>,
     route: Route,
     desk: Mutex<Desk>,
@@ -64,24 +62,13 @@ impl Relay {
         volume: EngineVolume,
         channel: &'static Channel,
         (space, keeper): (Space, Sender<Option<Slot<'static>>>),
-        gate: Gate,
         route: Route,
     ) -> Result<Self> {
         let (inbox, ledger) = (channel.inbox(), Ledger::new(channel));
         let desk = Mutex::new(Desk { inbox, ledger, trace: Trace::default() });
         let lanes = cores().div_ceil(CORES_A_LANE);
         let bells = (0..lanes).map(|_| Bell::new()).collect::<Result<_, _>>()?;
-        Ok(Self {
-            volume,
-            channel,
-            space,
-            gate,
-            keeper,
-            route,
-            desk,
-            bells,
-            asleep: Default::default(),
-        })
+        Ok(Self { volume, channel, space, keeper, route, desk, bells, asleep: Default::default() })
     }
 
     /// Each needs a thread that calls [`Self::run`].
@@ -109,7 +96,7 @@ impl Relay {
                 ledger.receive(slot, placement, now)?;
             }
         }
-        ledger.advance(self.gate.stored());
+        ledger.advance(self.channel.wal().stored.get());
         // These leave under the lock, as the keeper must get them in order.
         for letter in ledger.for_keeper.drain(..) {
             self.keeper.send(letter).ok().context("the keeper has ended")?;

@@ -103,12 +103,15 @@ impl Extents {
         })
     }
 
-    /// The lowest free extent, unless the volume is full.
-    pub fn find_free(&mut self) -> Option<u64> {
+    /// The lowest free extent, unless the volume is full but for its last `reserve` blocks.
+    pub fn find_free(&mut self, reserve: u64) -> Option<u64> {
         if self.free.is_empty() {
             (0..GROUP).for_each(|_| self.push(Use::Free));
         }
-        self.free.first().copied().filter(|extent| first_block(extent + 1) <= self.volume.blocks())
+        self.free
+            .first()
+            .copied()
+            .filter(|extent| first_block(extent + 1) + reserve <= self.volume.blocks())
     }
 
     /// The change is durable after the next [`Self::save`] at the latest.

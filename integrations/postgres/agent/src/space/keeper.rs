@@ -2,15 +2,11 @@
 
 use std::convert::Infallible;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use crossbeam_channel::Receiver;
-use onecopy_postgres_channel::{Channel, Counter, PageId, Reply, Request, Slot};
+use onecopy_postgres_channel::{Channel, PageId, Reply, Request, Slot};
 
-use super::placement::UNPLACED;
 use super::{Full, Space};
-
-/// Why a request is turned down. Any other error ends the agent.
-type Refusal = String;
 
 /// Serves letters, and tidies between them. It is sent `None` when spares run short.
 pub fn run(
@@ -19,7 +15,7 @@ pub fn run(
     letters: &Receiver<Option<Slot<'static>>>,
 ) -> Result<Infallible> {
     loop {
-        channel.counters().set(Counter::UsedBytes, space.placement().used_bytes());
+        space.placement().report(channel.counters());
         if letters.is_empty() && space.tidy()? {
             continue;
         }
@@ -27,8 +23,8 @@ pub fn run(
         let outcome = serve(space, slot.request);
         slot.request.resized_fork().into_iter().for_each(|it| space.placement().note_served(it));
         match outcome {
-            Ok(_) if matches!(slot.request, Request::Unlink { .. }) => {}
-            Ok(outcome) => slot.reply(outcome.map(|()| Reply::Done)),
+            Ok(()) if matches!(slot.request, Request::Unlink { .. }) => {}
+            Ok(()) => slot.reply(anyhow::Ok(Reply::Done)),
             Err(error) if error.is::<Full>() => slot.reply(Err(error)),
             Err(fatal) => {
                 // Its process waits until the agent is gone. An error would end a recovery for good.
@@ -39,13 +35,18 @@ pub fn run(
     }
 }
 
-fn serve(space: &Space, request: Request) -> Result<Result<(), Refusal>> {
+fn serve(space: &Space, request: Request) -> Result<()> {
     match request {
-        Request::Resize { fork, keep, .. } if space.placement().length(fork) < keep.into() => {
-            return Ok(Err(format!("{} {UNPLACED}", PageId { fork, block: keep - 1 })));
+        Request::Resize { fork, keep, size } => {
+            // Whoever extends a file that was cut short must not free the pages that it lacks.
+            let length = space.length(fork);
+            ensure!(
+                keep == length || (keep < length && keep == size),
+                "the file of {} has the wrong size, and will be made again from the volume",
+                PageId { fork, block: keep }
+            );
+            space.resize(fork, keep, size)?;
         }
-        Request::Resize { fork, keep, size } => space.resize(fork, keep, size)?,
-        Request::Recover { fork, size } => space.resize(fork, size, size)?,
         Request::Unlink { fork } => space.placement().cut(fork, 0),
         Request::DropDatabase { tablespace, database } => {
             let mut forks = Vec::from_iter(space.placement().lengths().map(|it| it.0));
@@ -55,5 +56,5 @@ fn serve(space: &Space, request: Request) -> Result<Result<(), Refusal>> {
         Request::Sync => space.save()?,
         other => unreachable!("{other:?} is not the keeper's"),
     }
-    Ok(Ok(()))
+    Ok(())
 }

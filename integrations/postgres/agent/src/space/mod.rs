@@ -8,22 +8,23 @@ mod extents;
 pub mod keeper;
 mod placement;
 
-use std::collections::HashMap;
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use onecopy_client::{BLOCK_SIZE, EngineRequest, EngineVolume};
-use onecopy_postgres_channel::Fork;
+use onecopy_postgres_channel::{Counter, Counters, Fork};
 use parking_lot::{Mutex, MutexGuard};
+use rustc_hash::FxHashMap;
 
 use self::extents::{Extents, Use, first_block};
 pub use self::placement::Placement;
+use self::placement::is_own;
 use crate::attachment::STORAGE_TIMEOUT;
 
 /// So many extents are kept spare, and the stock is filled up when half are gone.
-pub const SPARES: usize = 0;
+pub const SPARES: usize = 32;
 /// So many extents of garbage are discarded at once.
 const SWEEP: usize = 8;
 
@@ -60,6 +61,10 @@ impl Space {
         self.placement.lock()
     }
 
+    pub fn length(&self, fork: Fork) -> u32 {
+        self.placement().length(fork) as u32
+    }
+
     /// Keeps a fork's first `keep` blocks at most, and follows them with zeros up to `length`.
     pub fn resize(&self, fork: Fork, keep: u32, length: u32) -> Result<()> {
         let mut table = self.table.lock();
@@ -69,24 +74,16 @@ impl Space {
     }
 
     /// Gives the forks these lengths, and frees all others of PostgreSQL's.
-    #[expect(dead_code, reason = "a start has no lengths yet")]
-    pub fn reset(&self, lengths: &HashMap<Fork, u32>) -> Result<()> {
+    pub fn reset(&self, lengths: &FxHashMap<Fork, u32>) -> Result<()> {
         let mut table = self.table.lock();
         let forks = Vec::from_iter(self.placement().lengths());
-        for (fork, _) in forks.into_iter().filter(|(fork, _)| fork.tablespace != 0) {
+        for (fork, _) in forks.into_iter().filter(|(fork, _)| !is_own(*fork)) {
             self.placement().cut(fork, lengths.get(&fork).map_or(0, |&it| it.into()));
         }
         for (&fork, &length) in lengths {
             self.grow(&mut table, fork, length.into())?;
         }
         self.list(&mut table)
-    }
-
-    /// Every fork's length. The table on the volume has had extents for all of it.
-    #[expect(dead_code, reason = "a start has no lengths yet")]
-    pub fn lengths(&self) -> Result<HashMap<Fork, u32>> {
-        let lengths = self.placement().lengths().map(|(fork, it)| (fork, it as u32)).collect();
-        self.save().map(|()| lengths)
     }
 
     /// Makes every change so far durable.
@@ -98,7 +95,7 @@ impl Space {
     fn tidy(&self) -> Result<bool> {
         let mut table = self.table.lock();
         if self.placement().wants_spares() {
-            self.stock(&mut table, SPARES)?;
+            self.stock(&mut table, SPARES, self.reserve())?;
         }
         let has_swept = self.sweep(&mut table);
         MutexGuard::unlock_fair(table);
@@ -111,17 +108,23 @@ impl Space {
             self.discard([tail])?;
             self.placement().note_tail_discarded(fork);
             let lack = self.placement().lack(fork, length);
-            ensure!(self.stock(table, lack)? || self.sweep(table)?, Full);
+            let reserve = if is_own(fork) { 0 } else { self.reserve() };
+            ensure!(self.stock(table, lack, reserve)? || self.sweep(table)?, Full);
         }
         Ok(())
     }
 
+    /// The blocks at the volume's end that relations leave to the WAL, so that they can be dropped.
+    fn reserve(&self) -> u64 {
+        self.volume.blocks() / 16
+    }
+
     /// Makes free extents spare until there are so many. Tells whether there were enough.
-    fn stock(&self, table: &mut Extents, wanted: usize) -> Result<bool> {
+    fn stock(&self, table: &mut Extents, wanted: usize, reserve: u64) -> Result<bool> {
         let (lack, mut added) = (wanted.saturating_sub(self.placement().spares.len()), Vec::new());
         self.note_changes(table)?;
         while added.len() < lack
-            && let Some(extent) = table.find_free()
+            && let Some(extent) = table.find_free(reserve)
         {
             table.set(extent, Use::Spare)?;
             added.push(extent);
@@ -175,7 +178,10 @@ impl Placement {
         2 * self.spares.len() + 1 < SPARES + 1
     }
 
-    pub fn used_bytes(&self) -> u64 {
-        first_block(self.in_use) * BLOCK_SIZE as u64
+    pub fn report(&self, counters: &Counters) {
+        for (counter, extents) in [(Counter::UsedBytes, self.in_use), (Counter::WalBytes, self.own)]
+        {
+            counters.set(counter, first_block(extents) * BLOCK_SIZE as u64);
+        }
     }
 }

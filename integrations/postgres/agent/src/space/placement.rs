@@ -9,8 +9,10 @@ use rustc_hash::FxHashMap;
 
 use super::extents::{EXTENT, Use, first_block};
 
-pub const UNPLACED: &str = "has no place on the volume; was its file copied into the tablespace's \
-                            directory? Move tables with ALTER TABLE ... SET TABLESPACE";
+/// Whether it holds the WAL or the skeleton.
+pub fn is_own(fork: Fork) -> bool {
+    fork.tablespace == 0
+}
 
 /// The extents of a fork that has any.
 #[derive(Default)]
@@ -31,6 +33,8 @@ pub struct Placement {
     pub unlisted: Vec<(u64, Use)>,
     /// The extents that hold pages or garbage.
     pub in_use: u64,
+    /// Those of the agent's own forks.
+    pub own: u64,
     /// How many of each fork's requests wait for the keeper. Later ones must not pass them.
     queued: FxHashMap<Fork, u32>,
 }
@@ -43,6 +47,7 @@ impl Placement {
         placed.length += EXTENT;
         placed.written = placed.length;
         self.in_use += 1;
+        self.own += u64::from(is_own(fork));
         placed.extents.len() == index as usize + 1
     }
 
@@ -55,7 +60,9 @@ impl Placement {
     }
 
     pub fn block_of(&self, page: PageId) -> Result<u64> {
-        self.locate(page).map(|run| run.start).with_context(|| format!("{page} {UNPLACED}"))
+        self.locate(page)
+            .map(|run| run.start)
+            .with_context(|| format!("{page} has no place on the volume"))
     }
 
     pub fn length(&self, fork: Fork) -> u64 {
@@ -101,6 +108,7 @@ impl Placement {
         }
         (placed.length, placed.written) = (length, length);
         self.in_use += lack as u64;
+        self.own += u64::from(is_own(fork)) * lack as u64;
         true
     }
 
@@ -113,6 +121,7 @@ impl Placement {
             let start = placed.extents.len() as u64 * EXTENT;
             self.unlisted.push((extent, Use::Garbage((placed.written - start) as u32)));
             placed.written = start;
+            self.own -= u64::from(is_own(fork));
         }
         if keep == 0 {
             self.forks.remove(&fork);

@@ -1,0 +1,113 @@
+//! Decides whether a data directory may have a volume.
+//!
+//! Attaching ends whoever had the volume, even one that is only frozen. So all that can refuse a
+//! directory comes first.
+
+use anyhow::{Result, bail, ensure};
+use onecopy_client::{Access, ClusterFile, EngineOptions, EngineVolume};
+use onecopy_cluster::Control;
+
+use super::REBUILD;
+use super::convert::{self, OTHER_MOMENT, Stamp};
+use super::head::{Label, OTHER_DATA};
+use super::marks::Outside;
+use super::run::{self, Run};
+
+const SUPERSEDED: &str = "another data directory has taken it over since this one was started";
+const SHRUNK: &str = "it is smaller than when it was last used, and may lack pages; restore a whole \
+                      image. If only unused space was cut off, grow it back";
+
+fn other_directory() -> String {
+    format!(
+        "it belongs to another data directory; make a new one with `onecopy volume create`, or get \
+         its instance back with {REBUILD}"
+    )
+}
+
+fn other_volume() -> String {
+    format!(
+        "this data directory has used another volume, though perhaps of this name; check \
+         onecopy.volume and onecopy.cluster. For a volume that was restored, make a directory with \
+         {REBUILD}"
+    )
+}
+
+/// What the working directory has to show.
+pub struct Claim {
+    pub run: Run,
+    /// An earlier release's, until the directory is converted.
+    pub stamp: Option<Stamp>,
+    /// Whether this follows a crash. Only a person's start takes a volume back from a successor.
+    is_restart: bool,
+}
+
+impl Claim {
+    /// Fails if the directory is sure to be refused. It does not attach the volume.
+    pub fn make(file: &ClusterFile, name: &str, is_restart: bool) -> Result<Self> {
+        let options = EngineOptions { access: Access::Shared, ..EngineOptions::default() };
+        let reader = EngineVolume::open(file, name, options)?;
+        let about = Control::new(file).volume(name)?;
+        let id = (file.id, about.id);
+        let known = Run::load()?;
+        let mut stamp = None;
+        if !known.as_ref().is_some_and(|run| run.is_converted) {
+            stamp = Stamp::load()?;
+            convert::check_is_whole()?;
+            ensure!(
+                known.is_some() || stamp.is_some() || !run::has_guard(),
+                "the data directory was made from a volume, but has lost its record of that; make \
+                 another with {REBUILD}"
+            );
+        }
+        let known = known.filter(|run| run.is_converted || run.volume == id);
+        let mut outside = Outside::new(file, &about)?;
+        if known.is_none() && stamp.is_none() && !outside.is_empty()? {
+            let is_instance = about.attachment.is_some() || outside.is_marked()?;
+            bail!(if is_instance { other_directory() } else { OTHER_DATA.into() });
+        }
+        let this = Self { run: known.unwrap_or_else(|| Run::draft(id)), stamp, is_restart };
+        ensure!(this.run.volume == id, other_volume());
+        match (&about.attachment, &this.stamp) {
+            (None, _) => this.check(&Label::read(&reader)?, about.blocks)?,
+            (Some(_), Some(stamp)) => {
+                ensure!(stamp.volume.is_none_or(|it| it == id), other_volume());
+                let (block, version) = stamp.witness;
+                ensure!(outside.version_of(block)? == version, OTHER_MOMENT);
+            }
+            (Some(_), None) => {
+                if let Some(mark) = this.run.mark.filter(|_| is_restart) {
+                    ensure!(outside.mark()? == mark, SUPERSEDED);
+                }
+            }
+        }
+        Ok(this)
+    }
+
+    /// Fails unless a volume with this label and size is the directory's.
+    pub fn check(&self, label: &Label, blocks: u64) -> Result<()> {
+        let found = match label {
+            Label::Head(head) => {
+                ensure!(head.instance == self.run.instance, other_directory());
+                ensure!(
+                    head.runs >= self.run.runs,
+                    "it is older than this data directory; to go back to it, make a directory with \
+                     {REBUILD}"
+                );
+                ensure!(!self.is_restart || self.run.ids.contains(&head.wal.run), SUPERSEDED);
+                ensure!(blocks >= head.blocks, SHRUNK);
+                return Ok(());
+            }
+            _ if self.run.is_converted => bail!(other_volume()),
+            Label::Stamp(stamp) => Some(stamp.as_str()),
+            Label::Blank => None,
+        };
+        match &self.stamp {
+            Some(stamp) => {
+                ensure!(stamp.allows(found), OTHER_MOMENT);
+                ensure!(blocks >= stamp.blocks, SHRUNK);
+            }
+            None => ensure!(found.is_none(), other_directory()),
+        }
+        Ok(())
+    }
+}

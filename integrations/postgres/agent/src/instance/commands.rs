@@ -1,0 +1,121 @@
+//! The commands that people run: `rebuild` makes a data directory from a volume, and `move` the reverse.
+
+use std::fs::{self, File, Permissions};
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::Command;
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use onecopy_client::{ClusterFile, EngineVolume};
+use onecopy_cluster::Control;
+
+use super::blocks::Blocks;
+use super::claim::Claim;
+use super::head::Label;
+use super::layout::CONTROL;
+use super::marks::{self, Outside};
+use super::run::{self, Run};
+use super::skeleton::Skeleton;
+use crate::attachment::{self, Occupied};
+use crate::space::Space;
+
+/// Longer than the servers take to count a holder as silent.
+const HOLDER_PATIENCE: Duration = Duration::from_secs(5);
+/// PostgreSQL reads it last, and the last value of a name counts.
+const SETTINGS: &str = "postgresql.auto.conf";
+const LIBRARIES: &str = "shared_preload_libraries";
+const NO_INSTANCE: &str = "the volume holds no whole instance of PostgreSQL; one of 0.3.0 or earlier \
+                           must first be started once, from its own data directory";
+
+/// It leaves the WAL to the first start.
+pub fn rebuild(cluster: &Path, name: &str, directory: &Path) -> Result<()> {
+    let file = ClusterFile::load(cluster)?;
+    let about = Control::new(&file).volume(name)?;
+    fs::create_dir_all(directory).with_context(|| format!("cannot make {directory:?}"))?;
+    ensure!(fs::read_dir(directory)?.next().is_none(), "{directory:?} is not empty");
+    fs::set_permissions(directory, Permissions::from_mode(0o700))?;
+    ensure!(Outside::new(&file, &about)?.is_marked()?, NO_INSTANCE);
+
+    let volume = attach(&file, name)?;
+    let Label::Head(head) = Label::read(&volume)? else { bail!(NO_INSTANCE) };
+    // The old host must not take the volume back after a crash.
+    marks::write(&volume)?;
+    let mut blocks = Blocks::new(&volume, &Space::open(&volume)?)?;
+    let skeleton = Skeleton::load(&mut blocks, head.skeleton)?;
+    env::set_current_dir(directory)?;
+    let _lock = run::lock()?;
+    let draft = Run::draft((file.id, about.id));
+    let mut run = Run { instance: head.instance, runs: head.runs, is_converted: true, ..draft };
+    // It comes first, so that half a directory is never taken for one with pages of its own.
+    run.save()?;
+    super::make_directory(&mut blocks, &head, &skeleton, &mut run)?;
+    run.save()?;
+    point_at(cluster, &file, name)?;
+    Ok(rustix::fs::syncfs(File::open(".")?)?)
+}
+
+/// Does what the first start with the extension would, and adds the settings for it.
+pub fn move_onto(cluster: &Path, name: &str, directory: &Path) -> Result<()> {
+    let file = ClusterFile::load(cluster)?;
+    env::set_current_dir(directory).with_context(|| format!("cannot enter {directory:?}"))?;
+    let version = fs::read_to_string("PG_VERSION").unwrap_or_default();
+    ensure!(
+        version == "17\n" && fs::exists(CONTROL)?,
+        "{directory:?} is not a data directory of PostgreSQL 17"
+    );
+    ensure!(!fs::exists("postmaster.pid")?, "stop the PostgreSQL that runs in {directory:?} first");
+    let level = setting("wal_level")?.context("PostgreSQL cannot read the directory's settings")?;
+    ensure!(level != "minimal", "set wal_level to replica or logical first");
+    let _lock = run::lock()?;
+    let claim = Claim::make(&file, name, false)?;
+    ensure!(!claim.run.is_converted, "{directory:?} is on this volume already");
+    let volume = attach(&file, name)?;
+    super::take_head(&mut Blocks::new(&volume, &Space::open(&volume)?)?, &claim)?;
+    point_at(cluster, &file, name)
+}
+
+fn attach(file: &ClusterFile, name: &str) -> Result<EngineVolume> {
+    let started = Instant::now();
+    loop {
+        match attachment::open(file, name, 0) {
+            Err(error) if error.is::<Occupied>() && started.elapsed() < HOLDER_PATIENCE => {
+                thread::sleep(Duration::from_millis(100));
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Adds the settings that lead to the volume, unless those in the directory do.
+fn point_at(cluster: &Path, file: &ClusterFile, name: &str) -> Result<()> {
+    let named = setting("onecopy.cluster")?.and_then(|path| ClusterFile::load(path).ok());
+    if named.is_none_or(|it| it.id != file.id) {
+        set("onecopy.cluster", &cluster.to_string_lossy())?;
+    }
+    if setting("onecopy.volume")?.as_deref() != Some(name) {
+        set("onecopy.volume", name)?;
+    }
+    let libraries = setting(LIBRARIES)?.unwrap_or_default();
+    let listed = || libraries.split(',').map(str::trim).filter(|it| !it.is_empty());
+    if !listed().any(|it| it == "onecopy") {
+        set(LIBRARIES, &Vec::from_iter(listed().chain(["onecopy"])).join(", "))?;
+    }
+    Ok(())
+}
+
+/// Asks the PostgreSQL beside this program about the working directory.
+fn setting(name: &str) -> Result<Option<String>> {
+    let postgres = env::current_exe()?.with_file_name("postgres");
+    let output = Command::new(&postgres).args(["-D", ".", "-C", name]).output();
+    let output = output.with_context(|| format!("cannot run {postgres:?}"))?;
+    Ok(output.status.success().then(|| String::from_utf8_lossy(&output.stdout).trim().into()))
+}
+
+fn set(name: &str, value: &str) -> Result<()> {
+    let mut file = File::options().append(true).create(true).open(SETTINGS).context(SETTINGS)?;
+    writeln!(file, "\n{name} = '{}'", value.replace('\\', "\\\\").replace('\'', "''"))?;
+    Ok(file.sync_all()?)
+}

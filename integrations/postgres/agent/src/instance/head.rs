@@ -1,0 +1,67 @@
+//! The block from which the rest of an instance is found. One write of it switches to a new state.
+
+use anyhow::{Context, Result, bail, ensure};
+use onecopy_client::{BLOCK_SIZE, EngineVolume, Placement};
+use onecopy_wire::ZERO_BLOCK;
+use serde::{Deserialize, Serialize};
+
+use super::{skeleton, wal};
+
+/// It is in the extent of the first table, where earlier releases kept their stamp.
+const BLOCK: u64 = 1;
+const PRODUCT: &[u8] = b"onecopy for PostgreSQL, format ";
+const STAMP: &[u8] = b"1, stamp ";
+const HEAD: &[u8] = b"3\n";
+
+pub const OTHER_DATA: &str = "it holds other data; make a new one with `onecopy volume create`";
+
+#[derive(Serialize, Deserialize)]
+pub struct Head {
+    /// Drawn when the instance came onto this volume. A standby has its own.
+    pub instance: u64,
+    /// How many runs there have been.
+    pub runs: u64,
+    /// The volume's size. A smaller one may have lost pages.
+    pub blocks: u64,
+    pub wal: wal::Anchor,
+    pub skeleton: skeleton::Anchor,
+    /// The start of `pg_control`, whose rest is zeros.
+    pub control: Vec<u8>,
+}
+
+impl Head {
+    pub fn write(&mut self, volume: &EngineVolume) -> Result<()> {
+        self.blocks = volume.blocks();
+        let mut block = postcard::to_extend(self, [PRODUCT, HEAD].concat())?;
+        assert!(block.len() <= BLOCK_SIZE, "pg_control fits a sector");
+        block.resize(BLOCK_SIZE, 0);
+        volume.write(BLOCK, &block, Placement::Uncached)?;
+        Ok(())
+    }
+}
+
+/// What is in the head's block.
+pub enum Label {
+    Blank,
+    /// The volume has a tablespace of 0.3.0 or earlier.
+    Stamp(String),
+    Head(Head),
+}
+
+impl Label {
+    pub fn read(volume: &EngineVolume) -> Result<Self> {
+        let mut block = ZERO_BLOCK;
+        volume.read_uncached(BLOCK, &mut block)?;
+        let Some(rest) = block.strip_prefix(PRODUCT) else {
+            ensure!(block == ZERO_BLOCK, OTHER_DATA);
+            return Ok(Self::Blank);
+        };
+        match (rest.strip_prefix(STAMP), rest.strip_prefix(HEAD)) {
+            (Some(stamp), _) => Ok(Self::Stamp(String::from_utf8_lossy(stamp).trim_end().into())),
+            (_, Some(head)) => {
+                postcard::from_bytes(head).map(Self::Head).context("its first blocks are damaged")
+            }
+            _ => bail!("it was written by a later version of onecopy"),
+        }
+    }
+}

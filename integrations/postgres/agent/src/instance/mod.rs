@@ -1,0 +1,134 @@
+//! The instance on its volume: its pages, its [WAL](wal), a [skeleton] of its data directory, and a
+//! [head] that leads to these. The working directory is a copy, which each start makes anew.
+//!
+//! These stay true:
+//! - Nothing reaches the volume before the WAL that it rests on. So the volume is at all times what
+//!   a disk could be after a power cut, and recovery makes it whole.
+//! - A start uses nothing of the directory but edits to its settings, and WAL of the latest run.
+//! - A file leaves the skeleton only if PostgreSQL removed it, and no file gives a relation's size.
+//! - A directory that is refused has not attached the volume, as far as that can be told from outside.
+
+mod blocks;
+mod claim;
+mod commands;
+mod convert;
+mod head;
+mod layout;
+mod marks;
+mod run;
+mod saver;
+mod skeleton;
+mod wal;
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use onecopy_client::{BLOCK_SIZE, ClusterFile, EngineVolume};
+use onecopy_os::random;
+use onecopy_postgres_channel::Channel;
+
+use crate::attachment;
+use crate::space::Space;
+pub use blocks::Blocks;
+use claim::Claim;
+pub use commands::{move_onto, rebuild};
+use head::{Head, Label};
+use run::Run;
+use saver::Saver;
+use skeleton::Skeleton;
+pub use wal::GROUPS_IN_FLIGHT;
+use wal::Shipper;
+
+const REBUILD: &str = "`onecopy-postgres-agent rebuild`";
+
+/// A run that has begun. PostgreSQL may start once the saver and the shipper have their threads.
+pub struct Instance {
+    pub volume: EngineVolume,
+    pub space: Space,
+    pub saver: Saver,
+    pub shipper: Arc<Shipper>,
+}
+
+impl Instance {
+    /// Takes the volume, brings the working directory onto it if it is not yet, and makes the
+    /// directory from it.
+    pub fn start(
+        file: &ClusterFile,
+        name: &str,
+        channel: &'static Channel,
+        is_restart: bool,
+    ) -> Result<Self> {
+        let lock = run::lock()?;
+        let claim = Claim::make(file, name, is_restart)?;
+        let volume = attachment::open(file, name, channel.buffers().len())?;
+        let space = Space::open(&volume)?;
+        let mut blocks = Blocks::new(&volume, &space)?;
+        let (mut head, mut run) = (take_head(&mut blocks, &claim)?, claim.run);
+        if !std::mem::replace(&mut run.is_converted, true) {
+            run.save()?;
+        }
+
+        let mut skeleton = Skeleton::load(&mut blocks, head.skeleton)?;
+        make_directory(&mut blocks, &head, &skeleton, &mut run)?;
+        convert::Stamp::retire(&volume)?;
+        space.reset(&skeleton.lengths())?;
+        let log = wal::restore(&mut blocks, &head.wal, &skeleton, random::number())?;
+        skeleton.forget_missing_segments();
+        channel.wal().set_found(log.found.0, log.found.1);
+        begin_run(&volume, &mut head, &mut run, log.anchor)?;
+
+        let chunks = Arc::new(log.chunks);
+        let shipper = Arc::new(Shipper::new(channel, Arc::clone(&chunks), &head.wal));
+        let saver = Saver { channel, blocks, head, skeleton, chunks, run, _directory_lock: lock };
+        Ok(Self { volume, space, saver, shipper })
+    }
+}
+
+/// Reads the attached volume's head. If it has none yet, the working directory is converted first.
+fn take_head(blocks: &mut Blocks, claim: &Claim) -> Result<Head> {
+    let label = Label::read(&blocks.volume)?;
+    claim.check(&label, blocks.volume.blocks())?;
+    if let Label::Head(head) = label {
+        return Ok(head);
+    }
+    eprintln!("onecopy: copying the data directory onto the volume");
+    claim.run.save()?;
+    convert::convert(blocks, &claim.run, claim.stamp.as_ref())
+}
+
+/// Makes all of the working directory but the WAL that is in the log.
+fn make_directory(
+    blocks: &mut Blocks,
+    head: &Head,
+    skeleton: &Skeleton,
+    run: &mut Run,
+) -> Result<()> {
+    skeleton.restore(blocks, run.ids.contains(&head.wal.run))?;
+    skeleton.merge_settings(blocks, &run.settings)?;
+    run.settings = skeleton.settings();
+    run::write_guard()?;
+    let mut control = head.control.clone();
+    control.resize(BLOCK_SIZE, 0);
+    // The postmaster reads it before it starts the agent, so it is never cut short.
+    let file = File::options().write(true).create(true).truncate(false).open(layout::CONTROL);
+    file.and_then(|file| file.write_all_at(&control, 0)).context(layout::CONTROL)
+}
+
+/// The directory names both runs while the head changes, so that a crash costs it no WAL.
+fn begin_run(
+    volume: &EngineVolume,
+    head: &mut Head,
+    run: &mut Run,
+    next: wal::Anchor,
+) -> Result<()> {
+    // No power cut may bring back the WAL of another run.
+    File::open(layout::WAL)?.sync_all()?;
+    (run.ids, run.runs, run.mark) = (vec![head.wal.run, next.run], head.runs, None);
+    run.save()?;
+    (head.wal, head.runs) = (next, head.runs + 1);
+    head.write(volume)?;
+    (run.ids, run.runs, run.mark) = (vec![next.run], head.runs, Some(marks::write(volume)?));
+    run.save()
+}

@@ -1,0 +1,99 @@
+//! The file `onecopy_run`, which says where a data directory came from.
+//!
+//! A run lasts from one start of the agent to its end, and has a random id.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, TryLockError};
+use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use onecopy_os::{durable, random};
+use onecopy_wire::{ClusterId, Version, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use super::layout::unless_missing;
+
+/// The patches know this name too.
+const FILE: &str = "onecopy_run";
+/// Its name until the first run. The directory still has its own pages then.
+const DRAFT: &str = "onecopy_converting";
+/// A PostgreSQL without the patches does not start beside it. They know its first sentence.
+pub const GUARD: &str = "recovery.conf";
+const GUARD_TEXT: &str = "# This instance is on a onecopy volume. This file keeps a PostgreSQL that\n\
+                          # lacks onecopy's patches from starting here.\n";
+/// The agent of a killed postmaster keeps the lock until the kernel has ended it.
+const EXIT_PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Run {
+    pub volume: (ClusterId, VolumeId),
+    pub instance: u64,
+    /// The volume has had at least this many runs.
+    pub runs: u64,
+    /// The directory's WAL agrees with the volume's if the last run is one of these.
+    pub ids: Vec<u64>,
+    /// The volume's [mark](super::marks) from this directory's last start, unless that was cut short.
+    pub mark: Option<Version>,
+    /// The checksum of each file of settings, when it was last the same here and on the volume.
+    pub settings: BTreeMap<String, u64>,
+    /// Whether the volume has taken the directory's place.
+    #[serde(skip)]
+    pub is_converted: bool,
+}
+
+impl Run {
+    /// That of a directory which is about to be brought onto a volume.
+    pub fn draft(volume: (ClusterId, VolumeId)) -> Self {
+        let (instance, ids, settings) = (random::number(), vec![random::number()], BTreeMap::new());
+        Self { volume, instance, runs: 0, ids, mark: None, settings, is_converted: false }
+    }
+
+    /// Reads the working directory's.
+    pub fn load() -> Result<Option<Self>> {
+        for name in [FILE, DRAFT] {
+            if let Some(text) = unless_missing(fs::read(name)).context(name)? {
+                let run = serde_json::from_slice(&text).with_context(|| {
+                    format!("{name} is damaged; make a new directory with {}", super::REBUILD)
+                })?;
+                return Ok(Some(Self { is_converted: name == FILE, ..run }));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn save(&self) -> Result<()> {
+        let name = if self.is_converted { FILE } else { DRAFT };
+        let text = serde_json::to_string_pretty(self).expect("it has a JSON form") + "\n";
+        durable::replace(Path::new(name), text.as_bytes(), 0o666).context(name)?;
+        if self.is_converted {
+            unless_missing(fs::remove_file(DRAFT)).context(DRAFT)?;
+        }
+        Ok(())
+    }
+}
+
+pub fn has_guard() -> bool {
+    fs::read(GUARD).is_ok_and(|text| text == GUARD_TEXT.as_bytes())
+}
+
+pub fn write_guard() -> Result<()> {
+    if !has_guard() {
+        durable::replace(Path::new(GUARD), GUARD_TEXT.as_bytes(), 0o666).context(GUARD)?;
+    }
+    Ok(())
+}
+
+/// Keeps every other agent out of the working directory, until the result is dropped.
+pub fn lock() -> Result<File> {
+    let (directory, started) = (File::open(".")?, Instant::now());
+    // Any other error is from a file system without locks, where postmaster.pid has to do.
+    while let Err(TryLockError::WouldBlock) = directory.try_lock() {
+        if started.elapsed() > EXIT_PATIENCE {
+            bail!("another instance is running in this data directory; stop that one first");
+        }
+        thread::sleep(Duration::from_millis(10));
+    }
+    Ok(directory)
+}

@@ -1,0 +1,198 @@
+//! The skeleton: all of a data directory but its pages, its WAL and `pg_control`.
+//!
+//! It is read file by file while PostgreSQL runs, as a base backup is, and recovery makes it whole.
+//! A new one overwrites nothing of the last, and shares the files that have not changed.
+
+mod restore;
+mod scan;
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use onecopy_client::BLOCK_SIZE;
+use onecopy_postgres_channel::{Fork, Removals};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::blocks::{Area, Blocks};
+use super::layout::{DATABASES, Kind, children, kind};
+use super::wal::Segments;
+use scan::{Scan, Seen};
+
+const HEAP: Fork = Area::Contents.fork(0);
+const DAMAGED: &str = "its copy of the data directory is damaged";
+
+/// What the head knows of the skeleton.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Anchor {
+    /// Which of two forks has the root.
+    side: bool,
+    digest: Digest,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Digest {
+    length: u64,
+    checksum: u64,
+}
+
+impl Digest {
+    fn of(bytes: &[u8]) -> Self {
+        Self { length: bytes.len() as u64, checksum: onecopy_wire::checksum(bytes).0 }
+    }
+
+    fn blocks(self) -> u32 {
+        self.length.div_ceil(BLOCK_SIZE as u64) as u32
+    }
+
+    /// Takes the padding off whole blocks, and checks the rest.
+    fn unpad(self, mut bytes: Vec<u8>) -> Result<Vec<u8>> {
+        bytes.truncate(self.length as usize);
+        ensure!(Self::of(&bytes) == self, DAMAGED);
+        Ok(bytes)
+    }
+}
+
+/// Bytes in these blocks of [`HEAP`].
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Contents {
+    digest: Digest,
+    blocks: Vec<u32>,
+}
+
+impl Contents {
+    fn read(&self, blocks: &mut Blocks) -> Result<Vec<u8>> {
+        self.digest.unpad(blocks.read_fork(HEAP, self.blocks.iter().copied())?)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Entry {
+    Directory,
+    /// The first file of a fork with this many blocks.
+    Relation(u32),
+    /// A segment whose bytes are in the log. One from before the log began is a file.
+    Segment,
+    File(Contents),
+}
+
+/// By path, so a directory comes before what is in it.
+type Listing = BTreeMap<String, Entry>;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Root {
+    /// All but the [`DATABASES`].
+    listing: Listing,
+    /// Their listing, which is long and changes only with checkpoints.
+    databases: Contents,
+    /// The segments of the log's blocks before this one are listed, unless they were removed.
+    log_block: u64,
+}
+
+/// What a scan is for.
+#[derive(Clone, Copy)]
+pub enum Occasion<'a> {
+    /// The log has none of these segments, so they are stored as files.
+    Conversion(Segments),
+    Running {
+        with_relations: bool,
+        removals: &'a Removals,
+        log_block: u64,
+    },
+}
+
+#[derive(Default)]
+pub struct Skeleton {
+    anchor: Anchor,
+    root: Root,
+    databases: Listing,
+    seen: Seen,
+}
+
+impl Skeleton {
+    pub fn load(blocks: &mut Blocks, anchor: Anchor) -> Result<Self> {
+        let fork = Area::Listings.fork(anchor.side.into());
+        let root = anchor.digest.unpad(blocks.read_fork(fork, 0..anchor.digest.blocks())?)?;
+        let root: Root = postcard::from_bytes(&root).context(DAMAGED)?;
+        let databases = postcard::from_bytes(&root.databases.read(blocks)?).context(DAMAGED)?;
+        Ok(Self { anchor, root, databases, seen: Seen::default() })
+    }
+
+    /// Stores the directory as it is now. The head must take the result before the next call.
+    pub fn save(&mut self, blocks: &mut Blocks, occasion: Occasion<'_>) -> Result<Anchor> {
+        let (with_relations, log_block) = match occasion {
+            Occasion::Conversion(_) => (true, 0),
+            Occasion::Running { with_relations, log_block, .. } => (with_relations, log_block),
+        };
+        let (databases, others) =
+            children("")?.into_iter().partition(|it| DATABASES.contains(&&**it));
+        let mut scan = Scan::new(blocks, occasion, self.used_blocks(), &mut self.seen)?;
+        if with_relations {
+            self.databases = scan.list(databases, &self.databases)?;
+            let listing = postcard::to_stdvec(&self.databases)?;
+            self.root.databases = scan.store(&listing, Some(&self.root.databases))?;
+        }
+        self.root.listing = scan.list(others, &self.root.listing)?;
+        self.root.log_block = log_block;
+
+        let root = postcard::to_stdvec(&self.root)?;
+        let digest = Digest::of(&root);
+        if digest != self.anchor.digest {
+            self.anchor = Anchor { side: !self.anchor.side, digest };
+            let fork = Area::Listings.fork(self.anchor.side.into());
+            blocks.reserve(fork, digest.blocks())?;
+            blocks.write_fork(fork, 0.., &root)?;
+        }
+        blocks.sync()?;
+        Ok(self.anchor)
+    }
+
+    pub fn has(&self, path: &str) -> bool {
+        self.get(path).is_some()
+    }
+
+    pub fn log_block(&self) -> u64 {
+        self.root.log_block
+    }
+
+    /// The LSN from which PostgreSQL keeps its WAL, for recovery, slots or the archive.
+    pub fn oldest_wal(&self, segments: Segments) -> u64 {
+        let kept = self.root.listing.keys().filter(|path| kind(path) == Kind::Segment);
+        kept.map(|path| segments.start(path)).min().unwrap_or(0)
+    }
+
+    pub fn lengths(&self) -> FxHashMap<Fork, u32> {
+        let lengths = self.databases.iter().filter_map(|(path, entry)| match (kind(path), entry) {
+            (Kind::Relation(fork, _), &Entry::Relation(length)) => Some((fork, length)),
+            _ => None,
+        });
+        lengths.collect()
+    }
+
+    /// The checksum of each file of settings.
+    pub fn settings(&self) -> BTreeMap<String, u64> {
+        let settings = self.root.listing.iter().filter_map(|(path, entry)| match entry {
+            Entry::File(it) if kind(path) == Kind::Settings => {
+                Some((path.clone(), it.digest.checksum))
+            }
+            _ => None,
+        });
+        settings.collect()
+    }
+
+    fn get(&self, path: &str) -> Option<&Entry> {
+        self.root.listing.get(path).or_else(|| self.databases.get(path))
+    }
+
+    fn entries(&self) -> impl Iterator<Item = (&String, &Entry)> {
+        self.root.listing.iter().chain(&self.databases)
+    }
+
+    fn used_blocks(&self) -> roaring::RoaringBitmap {
+        let files = self.entries().filter_map(|(_, entry)| match entry {
+            Entry::File(contents) => Some(contents),
+            _ => None,
+        });
+        files.chain([&self.root.databases]).flat_map(|contents| &contents.blocks).collect()
+    }
+}

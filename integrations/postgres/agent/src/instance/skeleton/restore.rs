@@ -1,0 +1,114 @@
+//! Makes the working directory match the skeleton. It changes only what differs, and flushes
+//! nothing, as the next start does all this again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use onecopy_client::BLOCK_SIZE;
+use onecopy_os::durable;
+
+use super::scan::NEEDED_SETTINGS;
+use super::{Digest, Entry, Skeleton};
+use crate::instance::blocks::Blocks;
+use crate::instance::layout::{
+    FILE_BLOCKS, Kind, TABLESPACES, children, kind, relation_file, unless_missing,
+};
+
+impl Skeleton {
+    /// Leaves out the settings, and the segments that are in the log.
+    pub fn restore(&self, blocks: &mut Blocks, keeps_wal: bool) -> Result<()> {
+        self.prune("", keeps_wal)?;
+        for (path, entry) in self.entries() {
+            let made = match (entry, kind(path)) {
+                (Entry::Segment, _) | (_, Kind::Settings) => Ok(()),
+                (Entry::Directory, _) => fs::create_dir_all(path),
+                (&Entry::Relation(length), _) => make_sparse_files(path, length),
+                (Entry::File(contents), kind) => match fs::read(path).map(|it| Digest::of(&it)) {
+                    Ok(local) if local == contents.digest => Ok(()),
+                    // It has grown since it was stored.
+                    Ok(local)
+                        if kind == Kind::Segment && local.length == contents.digest.length =>
+                    {
+                        Ok(())
+                    }
+                    _ => fs::write(path, contents.read(blocks)?),
+                },
+            };
+            made.with_context(|| format!("cannot make {path}"))?;
+        }
+        Ok(())
+    }
+
+    /// Call it once the log has been restored. The segments that it lacks had no WAL yet.
+    pub fn forget_missing_segments(&mut self) {
+        let is_missing = |path: &str| !Path::new(path).exists();
+        self.root.listing.retain(|path, it| !(matches!(it, Entry::Segment) && is_missing(path)));
+    }
+
+    /// Takes the volume's version of each file of settings that was not edited here. `base` has
+    /// their checksums from when both were last the same.
+    pub fn merge_settings(&self, blocks: &mut Blocks, base: &BTreeMap<String, u64>) -> Result<()> {
+        let stored = self.settings();
+        for path in BTreeSet::from_iter(stored.keys().chain(base.keys())) {
+            let Ok(local) = unless_missing(fs::read(path)) else { continue };
+            let local = local.map(|bytes| Digest::of(&bytes).checksum);
+            let is_lost = local.is_none() && NEEDED_SETTINGS.contains(&&**path);
+            let is_edited = local.as_ref() != base.get(path) && !is_lost;
+            if is_edited || local.as_ref() == stored.get(path) {
+                continue;
+            }
+            let merged = match self.get(path) {
+                Some(Entry::File(it)) => durable::replace(path.as_ref(), &it.read(blocks)?, 0o666),
+                _ => fs::remove_file(path),
+            };
+            merged.with_context(|| format!("cannot bring {path} up to date"))?;
+        }
+        Ok(())
+    }
+
+    /// Removes what is PostgreSQL's, and not in the skeleton.
+    fn prune(&self, directory: &str, keeps_wal: bool) -> Result<()> {
+        for path in children(directory)? {
+            let is_link = || Path::new(&path).is_symlink();
+            let stays = match kind(&path) {
+                // Where it leads, another instance may be at work.
+                Kind::Directory if directory == TABLESPACES && is_link() => false,
+                Kind::Directory if self.has(&path) => {
+                    self.prune(&path, keeps_wal).map(|()| true)?
+                }
+                Kind::Directory => false,
+                Kind::State | Kind::Relation(_, 0) => self.has(&path),
+                Kind::Relation(_, index) => {
+                    let first = path.rsplit_once('.').and_then(|it| self.get(it.0));
+                    matches!(first, Some(Entry::Relation(it)) if index < it.div_ceil(FILE_BLOCKS))
+                }
+                Kind::Segment => keeps_wal,
+                Kind::Temporary => is_link(),
+                Kind::Settings | Kind::SettingsDirectory | Kind::Local => true,
+            };
+            if !stays {
+                let removed = fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path));
+                removed.with_context(|| format!("cannot remove {path}"))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn make_sparse_files(first: &str, length: u32) -> std::io::Result<()> {
+    for index in 0..length.div_ceil(FILE_BLOCKS).max(1) {
+        let path = relation_file(first, index);
+        let size = u64::from(FILE_BLOCKS.min(length - index * FILE_BLOCKS)) * BLOCK_SIZE as u64;
+        match unless_missing(fs::metadata(&path))? {
+            Some(about) if about.len() == size && about.blocks() == 0 => continue,
+            // It is not cut, since its pages from before the conversion may have another link.
+            Some(_) => fs::remove_file(&path)?,
+            None => {}
+        }
+        File::create_new(&path)?.set_len(size)?;
+    }
+    Ok(())
+}

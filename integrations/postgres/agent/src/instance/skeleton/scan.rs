@@ -1,0 +1,151 @@
+//! Lists the data directory, and stores the files that have changed.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Context, Result, ensure};
+use roaring::RoaringBitmap;
+use rustc_hash::FxHashMap;
+
+use super::{Contents, Digest, Entry, HEAP, Listing, Occasion};
+use crate::instance::blocks::Blocks;
+use crate::instance::layout::{Kind, WAL, children, kind, unless_missing};
+
+/// No instance starts without these, so their removal is not meant.
+pub const NEEDED_SETTINGS: [&str; 4] =
+    ["postgresql.conf", "postgresql.auto.conf", "pg_hba.conf", "pg_ident.conf"];
+/// Some archivers rename these themselves.
+const ARCHIVE_STATUS: &str = "pg_wal/archive_status/";
+
+/// Each file's inode and second of change when it was last read, if that second was over by then.
+pub type Seen = FxHashMap<String, (u64, i64)>;
+
+pub struct Scan<'a> {
+    blocks: &'a mut Blocks,
+    occasion: Occasion<'a>,
+    /// The blocks of the heap that the last skeleton has.
+    used: RoaringBitmap,
+    /// No block before this one is free.
+    free: u32,
+    seen: &'a mut Seen,
+}
+
+impl<'a> Scan<'a> {
+    pub fn new(
+        blocks: &'a mut Blocks,
+        occasion: Occasion<'a>,
+        used: RoaringBitmap,
+        seen: &'a mut Seen,
+    ) -> Result<Self> {
+        let end = used.max().map_or(0, |last| last + 1);
+        if end < blocks.space.length(HEAP) / 4 {
+            blocks.space.resize(HEAP, end, end)?;
+        }
+        Ok(Self { blocks, occasion, used, free: 0, seen })
+    }
+
+    /// Lists these paths and all below them. It fails if something in `old` was lost.
+    pub fn list(&mut self, paths: Vec<String>, old: &Listing) -> Result<Listing> {
+        let mut new = Listing::new();
+        paths.into_iter().try_for_each(|path| self.visit(path, old, &mut new))?;
+        // A segment is removed before its status, so it must not be listed before that.
+        if new.contains_key(WAL) {
+            self.visit_segments(old, &mut new)?;
+        }
+        let Occasion::Running { removals, .. } = self.occasion else { return Ok(new) };
+        for (path, entry) in old {
+            if new.contains_key(path) {
+                continue;
+            }
+            self.seen.remove(path);
+            // A listing can miss a file while another is renamed over it.
+            if Path::new(path).exists() || NEEDED_SETTINGS.contains(&&**path) {
+                new.insert(path.clone(), entry.clone());
+                continue;
+            }
+            let is_free_to_go = matches!(kind(path), Kind::Settings | Kind::SettingsDirectory)
+                || path.starts_with(ARCHIVE_STATUS);
+            ensure!(
+                is_free_to_go || removals.covers(path),
+                "{path} is gone from the data directory, which will be made again from the volume"
+            );
+        }
+        Ok(new)
+    }
+
+    /// Starts to write `bytes` to free blocks, unless they are the `old` ones.
+    pub fn store(&mut self, bytes: &[u8], old: Option<&Contents>) -> Result<Contents> {
+        let digest = Digest::of(bytes);
+        if let Some(same) = old.filter(|it| it.digest == digest) {
+            return Ok(same.clone());
+        }
+        let free = (self.free..).filter(|&block| !self.used.contains(block));
+        let blocks = Vec::from_iter(free.take(digest.blocks() as usize));
+        self.free = blocks.last().map_or(self.free, |last| last + 1);
+        self.blocks.reserve(HEAP, self.free)?;
+        self.blocks.write_fork(HEAP, blocks.iter().copied(), bytes)?;
+        Ok(Contents { digest, blocks })
+    }
+
+    fn visit(&mut self, path: String, old: &Listing, new: &mut Listing) -> Result<()> {
+        let entry = match kind(&path) {
+            // What PostgreSQL's user cannot read is no setting of its.
+            Kind::SettingsDirectory if fs::read_dir(&path).is_err() => None,
+            Kind::Settings if fs::read(&path).is_err() => None,
+            Kind::Directory | Kind::SettingsDirectory => {
+                let mut inside = Listing::new();
+                children(&path)?.into_iter().try_for_each(|it| self.visit(it, old, &mut inside))?;
+                // A slot that was dropped meanwhile must not be left without its state.
+                Path::new(&path).exists().then(|| {
+                    new.extend(inside);
+                    Entry::Directory
+                })
+            }
+            Kind::Relation(fork, 0) => Some(Entry::Relation(self.blocks.space.length(fork))),
+            Kind::State | Kind::Settings => self.visit_file(&path, old)?,
+            Kind::Relation(..) | Kind::Segment | Kind::Temporary | Kind::Local => None,
+        };
+        new.extend(entry.map(|entry| (path, entry)));
+        Ok(())
+    }
+
+    fn visit_segments(&mut self, old: &Listing, new: &mut Listing) -> Result<()> {
+        for path in children(WAL)?.into_iter().filter(|path| kind(path) == Kind::Segment) {
+            let entry = match self.occasion {
+                Occasion::Conversion(segments) if segments.open_used(&path)?.is_some() => {
+                    self.visit_file(&path, old)?
+                }
+                Occasion::Conversion(_) => None,
+                Occasion::Running { .. } => old.get(&path).cloned().or(Some(Entry::Segment)),
+            };
+            new.extend(entry.map(|entry| (path, entry)));
+        }
+        Ok(())
+    }
+
+    fn visit_file(&mut self, path: &str, old: &Listing) -> Result<Option<Entry>> {
+        let unreadable = || format!("cannot read {path}");
+        let now = UNIX_EPOCH.elapsed()?.as_secs() as i64;
+        let Some(about) = unless_missing(fs::metadata(path)).with_context(unreadable)? else {
+            return Ok(None);
+        };
+        let state = (about.ino(), about.ctime());
+        let old = match old.get(path) {
+            Some(same) if self.seen.get(path) == Some(&state) => return Ok(Some(same.clone())),
+            Some(Entry::File(contents)) => Some(contents),
+            _ => None,
+        };
+        let Some(bytes) = unless_missing(fs::read(path)).with_context(unreadable)? else {
+            return Ok(None);
+        };
+        // Files' times come from a clock that lags a little.
+        if about.ctime() + 1 < now {
+            self.seen.insert(path.into(), state);
+        } else {
+            self.seen.remove(path);
+        }
+        Ok(Some(Entry::File(self.store(&bytes, old)?)))
+    }
+}

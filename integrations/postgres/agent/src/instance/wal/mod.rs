@@ -1,0 +1,37 @@
+//! The WAL on the volume: a log of numbered blocks, each with a piece of one segment's file.
+//!
+//! - A full block is written once, to its place in a [chunk](chunks). The last block, while it fills,
+//!   goes to a few spare blocks in turn. So groups are in flight together, and no space is wasted.
+//! - Only an unbroken prefix counts. Each block names its run, so what an earlier run left beyond a
+//!   gap is never taken for more of the log, and needs no erasing.
+//! - Writing the pieces to their files, in order, gives the WAL back, whatever its timelines.
+
+mod chunks;
+mod piece;
+mod restore;
+mod segment;
+mod shipper;
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+pub use chunks::Chunks;
+pub use restore::restore;
+pub use segment::Segments;
+pub use shipper::{GROUPS_IN_FLIGHT, Shipper};
+
+/// The spare blocks, in the extent of the first table.
+const TAILS: Range<u64> = 8..24;
+
+/// What the head knows of the log.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Anchor {
+    pub segments: Segments,
+    /// The number of its first block, which starts a chunk.
+    pub first: u64,
+    /// The id of the latest run.
+    pub run: u64,
+    /// Blocks before this one are all there. Later ones count only if they are of that run.
+    pub run_start: u64,
+}

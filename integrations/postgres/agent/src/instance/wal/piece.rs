@@ -1,0 +1,69 @@
+//! The format of one block of the log.
+
+use onecopy_client::BLOCK_SIZE;
+
+/// Four little-endian words: the run, the number, the position, and the timeline with the length.
+const HEADER: usize = 32;
+pub const CAPACITY: usize = BLOCK_SIZE - HEADER;
+
+/// Consecutive bytes of one segment.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Piece {
+    pub run: u64,
+    /// Its block's place in the log.
+    pub number: u64,
+    pub timeline: u32,
+    /// The LSN of its first byte.
+    pub start: u64,
+    pub bytes: Vec<u8>,
+}
+
+impl Piece {
+    pub fn end(&self) -> u64 {
+        self.start + self.bytes.len() as u64
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let last = u64::from(self.timeline) | (self.bytes.len() as u64) << 32;
+        let header = [self.run, self.number, self.start, last].map(u64::to_le_bytes);
+        [header.as_flattened(), &self.bytes].concat()
+    }
+
+    /// Gives none for a block that was never written.
+    pub fn decode(block: &[u8]) -> Option<Self> {
+        let words = block.as_chunks().0;
+        let [run, number, start, last] = std::array::from_fn(|at| u64::from_le_bytes(words[at]));
+        let bytes = block[HEADER..].get(..(last >> 32) as usize).filter(|it| !it.is_empty())?;
+        Some(Self { run, number, timeline: last as u32, start, bytes: bytes.into() })
+    }
+
+    /// Whether it is the log's block of this number, and not a leftover in that place.
+    pub fn is_block(&self, number: u64, anchor: &super::Anchor) -> bool {
+        self.number == number && (number < anchor.run_start || self.run == anchor.run)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::{Anchor, Segments};
+    use super::*;
+
+    #[test]
+    fn the_format_is_fixed() {
+        let piece = Piece { run: 1, number: 2, timeline: 4, start: 3, bytes: b"wal".into() };
+        let bytes =
+            b"\x01\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\x03\0\0\0\0\0\0\0\x04\0\0\0\x03\0\0\0wal";
+        assert_eq!(piece.encode(), bytes);
+        assert_eq!(Piece::decode(bytes), Some(piece));
+        assert_eq!(Piece::decode(&[0; BLOCK_SIZE]), None);
+    }
+
+    #[test]
+    fn what_an_earlier_run_left_beyond_its_end_does_not_count() {
+        let anchor = Anchor { segments: Segments(1 << 24), first: 0, run: 2, run_start: 10 };
+        let counts =
+            |run, number, at| Piece { run, number, ..Piece::default() }.is_block(at, &anchor);
+        assert!(counts(1, 9, 9) && counts(2, 10, 10));
+        assert!(!counts(1, 10, 10) && !counts(2, 10, 2058));
+    }
+}

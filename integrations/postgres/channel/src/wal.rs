@@ -1,0 +1,96 @@
+//! How far PostgreSQL has written its WAL, and how far the agent has stored it on the volume.
+//!
+//! Positions are PostgreSQL's LSNs. Commits wait here, and not at the relay.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+use rustix::thread::futex;
+
+use crate::memory::NAP;
+
+/// A position that only grows, and that any process can wait for.
+#[repr(C, align(64))]
+pub struct Watermark {
+    position: AtomicU64,
+    rises: AtomicU32,
+    sleepers: AtomicU32,
+}
+
+impl Watermark {
+    /// Where it is now.
+    pub fn get(&self) -> u64 {
+        self.position.load(SeqCst)
+    }
+
+    /// Moves it, unless it is further already.
+    pub fn raise(&self, to: u64) {
+        if self.position.fetch_max(to, SeqCst) < to && self.sleepers.load(SeqCst) > 0 {
+            self.rises.fetch_add(1, SeqCst);
+            // Fails only for a bad address.
+            let _ = futex::wake(&self.rises, futex::Flags::empty(), i32::MAX as u32);
+        }
+    }
+
+    /// Tells whether it has reached `target`, after one bounded sleep if it had not.
+    pub fn reaches(&self, target: u64) -> bool {
+        if self.get() < target {
+            self.sleepers.fetch_add(1, SeqCst);
+            let rises = self.rises.load(SeqCst);
+            if self.get() < target {
+                // A signal, a timeout and a rise all lead to the same check.
+                let _ = futex::wait(&self.rises, futex::Flags::empty(), rises, Some(&NAP));
+            }
+            self.sleepers.fetch_sub(1, SeqCst);
+        }
+        self.get() >= target
+    }
+}
+
+/// All zeros are the state at a start.
+#[repr(C)]
+pub struct Wal {
+    /// Local files have valid WAL up to here. It is raised before that WAL is flushed or replayed,
+    /// so no change that the agent hears of rests on later WAL.
+    pub written: Watermark,
+    /// The volume has all of that up to here.
+    pub stored: Watermark,
+    timeline: AtomicU32,
+    origin: AtomicU64,
+    found_timeline: AtomicU32,
+    found_since: AtomicU64,
+    found_until: AtomicU64,
+}
+
+impl Wal {
+    /// Says whose files have the WAL from `origin` on. All that was written must be stored.
+    pub fn follow(&self, timeline: u32, origin: u64) {
+        assert!(self.stored.get() >= self.written.get(), "the agent still reads the last timeline");
+        self.origin.store(origin, SeqCst);
+        self.timeline.store(timeline, SeqCst);
+    }
+
+    /// What [`Self::follow`] was given. It cannot change while WAL waits to be stored.
+    pub fn followed(&self) -> (u32, u64) {
+        (self.timeline.load(SeqCst), self.origin.load(SeqCst))
+    }
+
+    /// Says at a start that the volume's WAL ends with this range of this timeline's files.
+    pub fn set_found(&self, timeline: u32, range: std::ops::Range<u64>) {
+        self.found_timeline.store(timeline, SeqCst);
+        self.found_since.store(range.start, SeqCst);
+        self.found_until.store(range.end, SeqCst);
+    }
+
+    /// Whether the start found this very timeline's WAL up to `origin`.
+    pub fn continues_found(&self, timeline: u32, origin: u64) -> bool {
+        timeline == self.found_timeline.load(SeqCst) && self.was_found(timeline, origin)
+    }
+
+    /// Whether the start found the WAL up to `end` on the volume.
+    pub fn was_found(&self, timeline: u32, end: u64) -> bool {
+        let last = self.found_timeline.load(SeqCst);
+        let limit = if timeline == last { &self.found_until } else { &self.found_since };
+        timeline <= last && end <= limit.load(SeqCst)
+    }
+}

@@ -1,0 +1,166 @@
+/* The agent's start and stop, and the hooks that keep the WAL and the skeleton on the volume. */
+#include "postgres.h"
+
+#include "access/xact.h"
+#include "access/xlog.h"
+#include "catalog/pg_control.h"
+#include "miscadmin.h"
+#include "pgstat.h"
+#include "storage/bufmgr.h"
+#include "storage/ipc.h"
+#include "utils/guc.h"
+
+#include "onecopy.h"
+
+StaticAssertDecl(offsetof(ControlFileData, xlog_seg_size) == 228, "a conversion reads it from there");
+
+static void
+stop_agent(int code, Datum arg)
+{
+	onecopy_stop(&agent);
+}
+
+static Failure
+try_start(bool is_restart, bool *is_refused)
+{
+	char		program[MAXPGPATH];
+
+	/* Relations that skip the WAL would have no size after a crash. */
+	if (wal_level == WAL_LEVEL_MINIMAL)
+		return "set wal_level to replica or logical";
+	join_path_components(program, my_exec_path, "../onecopy-postgres-agent");
+	canonicalize_path(program);
+	return onecopy_start(&agent, program, GetConfigOption("onecopy.cluster", false, false),
+						 GetConfigOption("onecopy.volume", false, false), NBuffers, is_restart,
+						 ShutdownIsPending, is_refused);
+}
+
+static void
+start_first(void)
+{
+	int			buffers = NBuffers;
+	bool		is_refused;
+
+	check(FATAL, try_start(false, &is_refused));
+
+	/* An old directory has just been given the volume's settings. */
+	ProcessConfigFile(PGC_POSTMASTER);
+	if (NBuffers != buffers || wal_level == WAL_LEVEL_MINIMAL)
+	{
+		onecopy_stop(&agent);
+		check(FATAL, try_start(true, &is_refused));
+	}
+}
+
+/* Nobody is there to start it again, so this outlasts any fault of storage. */
+static void
+start_after_crash(void)
+{
+	bool		is_refused = false;
+	Failure		failure;
+
+	while ((failure = try_start(true, &is_refused)) && !is_refused && !ShutdownIsPending())
+	{
+		ereport(LOG, errmsg("onecopy: %s; trying again", failure));
+		pg_usleep(1000000);
+	}
+	check(FATAL, failure);
+}
+
+static void
+start(void)
+{
+	static bool has_run;
+
+	if (has_run)
+		start_after_crash();
+	else
+		start_first();
+	has_run = true;
+	on_shmem_exit(stop_agent, 0);
+}
+
+static bool
+has_failed(void)
+{
+	return onecopy_is_gone(agent);
+}
+
+static bool
+had_wal(TimeLineID timeline, XLogRecPtr end)
+{
+	return onecopy_had_wal(agent, timeline, end);
+}
+
+static void
+follow_wal(TimeLineID timeline, XLogRecPtr from)
+{
+	onecopy_follow_wal(agent, timeline, from);
+}
+
+static void
+wrote_wal(XLogRecPtr end)
+{
+	onecopy_wrote_wal(agent, end);
+}
+
+static XLogRecPtr
+await_wal(XLogRecPtr end)
+{
+	WAIT_FOR(WAIT_COMMIT, end = onecopy_await_wal(agent, end));
+	return end;
+}
+
+/* Unlike the wait for a standby, this cannot be cancelled, so no commit is seen and then lost. */
+static void
+end_transaction(XLogRecPtr record_end)
+{
+	if (synchronous_commit > SYNCHRONOUS_COMMIT_LOCAL_FLUSH)
+		WAIT_FOR(WAIT_COMMIT, onecopy_commit(agent, record_end));
+}
+
+static void
+save_control(const void *control, size_t size)
+{
+	WAIT_FOR(WAIT_SYNC, check(PANIC, onecopy_save_control(agent, control, size)));
+}
+
+static void
+save_files(bool with_relations)
+{
+	if (with_relations)
+	{
+		instr_time	started = pgstat_prepare_io_time(track_io_timing);
+
+		WAIT_FOR(WAIT_SYNC, check(ERROR, onecopy_sync(agent)));
+		pgstat_count_io_op_time(IOOBJECT_RELATION, IOCONTEXT_NORMAL, IOOP_FSYNC, started, 1);
+	}
+	WAIT_FOR(WAIT_SYNC, check(PANIC, onecopy_save_files(agent, with_relations)));
+}
+
+static void
+note_removal(const char *path)
+{
+	if (agent)
+		onecopy_note_removal(agent, path);
+}
+
+static void
+drop_database(Oid tablespace, Oid database)
+{
+	WAIT_FOR(WAIT_SPACE, check(WARNING, onecopy_drop_database(agent, tablespace, database)));
+}
+
+const VolumeInstance onecopy_instance = {
+	.start = start,
+	.has_failed = has_failed,
+	.had_wal = had_wal,
+	.follow_wal = follow_wal,
+	.wrote_wal = wrote_wal,
+	.await_wal = await_wal,
+	.end_transaction = end_transaction,
+	.save_control = save_control,
+	.save_files = save_files,
+	.note_removal = note_removal,
+	.drop_database = drop_database,
+};

@@ -1,0 +1,101 @@
+//! Rounds of pgbench that each end with the loss of PostgreSQL's host, with a standby beside it.
+
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+use onecopy_launch::{freeze, spawn_tied};
+use onecopy_os::random;
+use rustix::process::{Signal, kill_process};
+
+use crate::common::{eventually, server};
+use crate::faults::{BALANCES, Load, SETTINGS};
+use crate::instance::{AGENT, FIRST, Instance};
+use crate::site::{Site, ok, run};
+
+const STANDBY: u16 = FIRST + 1;
+
+/// Each ends the instance, and leaves a directory for the next.
+const LOSSES: [fn(&mut Site, Instance); 5] = [
+    deleted_while_it_runs,
+    with_a_killed_server,
+    with_a_frozen_server,
+    again_in_recovery,
+    only_frozen,
+];
+
+fn some_moments() {
+    thread::sleep(Duration::from_millis(random::number() % 500));
+}
+
+fn deleted_while_it_runs(site: &mut Site, postgres: Instance) {
+    let mut checkpoint = site.psql(FIRST, "db", "CHECKPOINT; CHECKPOINT").spawn().unwrap();
+    some_moments();
+    let _ = run(&mut site.command(&format!("rm -rf data-{FIRST}")));
+    some_moments();
+    postgres.end(Signal::KILL);
+    checkpoint.wait().unwrap();
+    site.rebuild(FIRST, "pg");
+}
+
+fn with_a_killed_server(site: &mut Site, postgres: Instance) {
+    let victim = server((random::number() % 3) as _);
+    site.cluster.kill(victim);
+    some_moments();
+    postgres.end(Signal::KILL);
+    site.cluster.restart(victim).unwrap();
+    site.cluster.settle();
+    site.rebuild(FIRST, "pg");
+}
+
+fn with_a_frozen_server(site: &mut Site, postgres: Instance) {
+    let victim = server((random::number() % 3) as _);
+    site.cluster.freeze(victim).unwrap();
+    some_moments();
+    postgres.end(Signal::KILL);
+    site.rebuild(FIRST, "pg");
+    site.cluster.thaw(victim).unwrap();
+    site.cluster.settle();
+}
+
+fn again_in_recovery(site: &mut Site, postgres: Instance) {
+    postgres.end(Signal::KILL);
+    let mut again = site.postgres(FIRST);
+    again.stderr(std::fs::File::create(site.path("again")).unwrap());
+    let mut again = spawn_tied(again).unwrap();
+    eventually("it recovers", || site.sh("cat again").contains("redo starts"));
+    some_moments();
+    again.kill().and_then(|()| again.wait()).unwrap();
+    site.rebuild(FIRST, "pg");
+}
+
+fn only_frozen(site: &mut Site, mut postgres: Instance) {
+    let agent = postgres.child(AGENT);
+    freeze(&[agent]).unwrap();
+    site.rebuild(0, "pg");
+    kill_process(agent, Signal::CONT).unwrap();
+    eventually("the old host has stopped", || postgres.has_ended());
+    site.sh(&format!("rm -r data-{FIRST}; mv data-0 data-{FIRST}"));
+}
+
+/// `POSTGRES_ROUNDS=100` makes it longer.
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn no_acknowledged_commit_is_lost_with_the_host() {
+    let rounds = env::var("POSTGRES_ROUNDS").map_or(LOSSES.len(), |it| it.parse().unwrap());
+    let mut site = Site::new("8GiB");
+    let mut postgres = site.set_up(&format!("{SETTINGS}\nwal_retrieve_retry_interval = 100ms"));
+    site.sh("pgbench --initialize --quiet db");
+    site.back_up_for_a_volume("-R --create-slot --slot standby");
+    let _standby = Instance::start(&site, STANDBY);
+    for lose in LOSSES.iter().cycle().take(rounds) {
+        let load = Load::start(&site);
+        load.advance(&site);
+        lose(&mut site, postgres);
+        let started = Instant::now();
+        postgres = Instance::start(&site, FIRST);
+        println!("it served again after {:?}", started.elapsed());
+        load.check_after_crash(&site);
+        site.await_standby(STANDBY, FIRST);
+        assert_eq!(ok(&mut site.psql(STANDBY, "db", BALANCES)), site.sql(BALANCES));
+    }
+}

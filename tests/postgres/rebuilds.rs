@@ -1,0 +1,300 @@
+//! The volume alone has the whole instance, whatever becomes of its directory.
+
+use std::fs;
+use std::thread;
+use std::time::Duration;
+
+use onecopy_client::{BLOCK_SIZE, EngineOptions, EngineVolume};
+use onecopy_launch::freeze;
+use rustix::process::{Signal, kill_process};
+
+use crate::common::{eventually, server};
+use crate::instance::{AGENT, FIRST, Instance};
+use crate::outages::{NO_ERROR, session};
+use crate::site::{Site, fails, ok, run};
+
+const ROWS: &str = "SELECT n, repeat('x', 100) AS filler FROM generate_series(1, 10000) AS n";
+const SUM: &str = "50005000";
+/// With no checkpoint but those that a test asks for, recovery has to make all the rest.
+const QUIET: &str = "autovacuum = off\ncheckpoint_timeout = 1d\nshared_buffers = 4MB";
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn databases_tablespaces_and_unlogged_tables_come_back() {
+    let site = Site::new("8GiB");
+    let postgres = site.set_up(QUIET);
+    let sql = |database, statements: &str| ok(&mut site.psql(FIRST, database, statements));
+    site.sql(&format!(
+        "CREATE TABLE t AS {ROWS}; CREATE INDEX ON t (n) TABLESPACE pg_default;
+         CREATE UNLOGGED TABLE u AS TABLE t; CREATE INDEX ON u (n); CREATE TABLE empty ()"
+    ));
+    sql(
+        "postgres",
+        "CREATE DATABASE copied TEMPLATE db STRATEGY file_copy; CREATE DATABASE moved;
+         ALTER DATABASE moved SET TABLESPACE volume; CREATE DATABASE gone; DROP DATABASE gone;
+         CREATE DATABASE logged TEMPLATE db STRATEGY wal_log; VACUUM FULL pg_database",
+    );
+    sql("moved", &format!("CREATE TABLE t AS {ROWS}; VACUUM FULL pg_class"));
+    assert_eq!(sql("copied", "SELECT sum(n) FROM u"), SUM);
+
+    let postgres = site.lose_host(postgres, Signal::KILL);
+    for database in ["db", "copied", "logged", "moved"] {
+        assert_eq!(sql(database, "SELECT sum(n) FROM t"), SUM);
+    }
+    assert_eq!(site.sql("SELECT count(*) FROM u; SELECT count(*) FROM empty"), "0\n0");
+    site.sql("INSERT INTO u TABLE t");
+
+    let _postgres = site.lose_host(postgres, Signal::INT);
+    assert_eq!(site.sql("SELECT sum(n) FROM u"), SUM);
+    assert_eq!(site.sql("SELECT pg_stat_get_tuples_inserted('u'::regclass)"), "10000");
+    assert_eq!(site.sh("pg_amcheck --install-missing --heapallindexed --all"), "");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn prepared_transactions_slots_settings_and_unarchived_wal_come_back() {
+    let site = Site::new("4GiB");
+    let mut postgres = site.set_up(&format!(
+        "{QUIET}\nwal_level = logical\nmax_prepared_transactions = 4\ntrack_commit_timestamp = on
+         archive_mode = on\narchive_command = 'test ! -e ../archive/%f && cp %p ../archive/%f'"
+    ));
+    let prepare = |n| {
+        format!(
+            "BEGIN; INSERT INTO t VALUES ({n}); SELECT FROM t WHERE n = 0 FOR SHARE;
+             PREPARE TRANSACTION '{n}'; SELECT pg_switch_wal()"
+        )
+    };
+    site.sql(&format!(
+        "CREATE TABLE t AS SELECT 0 AS n; SELECT pg_create_physical_replication_slot('dropped');
+         SELECT pg_create_logical_replication_slot('feed', 'test_decoding');
+         {}; CHECKPOINT; CHECKPOINT; {}; ALTER SYSTEM SET work_mem = '5MB';
+         SELECT pg_drop_replication_slot('dropped');
+         SELECT pg_create_physical_replication_slot('late', true); {}",
+        prepare(1),
+        prepare(2),
+        prepare(3),
+    ));
+    let state = "SELECT string_agg(slot_name, ',' ORDER BY slot_name) FROM pg_replication_slots;
+        SELECT count(*) FROM pg_prepared_xacts; SELECT pg_xact_commit_timestamp(xmin) FROM t;
+        SELECT count(*) FROM t, pg_get_multixact_members(t.xmax)";
+    let before = site.sql(state);
+    assert!(before.starts_with("feed,late\n3\n") && before.ends_with("\n3"), "{before}");
+    for _ in 0..2 {
+        postgres = site.lose_host(postgres, Signal::KILL);
+        assert_eq!(site.sql(state), before);
+    }
+    assert_eq!(site.sql("SHOW work_mem"), "5MB");
+    site.sql("COMMIT PREPARED '1'; ROLLBACK PREPARED '2'; COMMIT PREPARED '3'");
+
+    // The command fails for a segment that is offered twice, and holds up all later ones.
+    let archive_all = || {
+        let last =
+            site.sql("SELECT pg_current_xact_id() > '0'; SELECT pg_walfile_name(pg_switch_wal())");
+        let count = usize::from_str_radix(&last[last.len() - 8..], 16).unwrap();
+        let archived = format!("SELECT last_archived_wal = '{}' FROM pg_stat_archiver", &last[2..]);
+        eventually("all WAL is archived", || site.sql(&archived) == "t");
+        assert_eq!(fs::read_dir(site.path("archive")).unwrap().count(), count);
+    };
+    site.sh("mkdir archive");
+    archive_all();
+    let _postgres = site.lose_host(postgres, Signal::KILL);
+    archive_all();
+    let changes = "SELECT string_agg(right(data, 1), '') FROM
+        pg_logical_slot_get_changes('feed', NULL, NULL) WHERE data LIKE '%INSERT%'";
+    assert_eq!(site.sql(&format!("SELECT sum(n) FROM t; {changes}")), "4\n13");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn an_old_copy_of_the_directory_gets_every_commit_and_keeps_its_own_edits() {
+    let site = Site::new("4GiB");
+    let postgres = site.set_up(QUIET);
+    let data = format!("data-{FIRST}");
+    site.sql("CREATE TABLE t (n int, filler text); CREATE TABLE gone AS SELECT 1");
+    site.sh(&format!("cp -a {data} older; rm older/postmaster.pid"));
+    site.sql(&format!(
+        "INSERT INTO t {ROWS}; DROP TABLE gone; SELECT pg_switch_wal(); CHECKPOINT;
+         ALTER SYSTEM SET shared_buffers = '5MB'; INSERT INTO t VALUES (0)"
+    ));
+    postgres.end(Signal::KILL);
+
+    // It is of the latest run at first, and then of an earlier one.
+    for rows in [10_001, 10_002] {
+        site.sh(&format!("rm -r {data}; cp -a older {data}"));
+        site.sh(&format!("echo 'work_mem = 3MB' >>{data}/postgresql.conf"));
+        let postgres = Instance::start(&site, FIRST);
+        let found = site.sql("SELECT count(*) FROM t; SHOW shared_buffers; SHOW work_mem");
+        assert_eq!(found, format!("{rows}\n5MB\n3MB"));
+        site.sql("INSERT INTO t VALUES (0)");
+        site.assert_amcheck_is_clean();
+        postgres.end(Signal::QUIT);
+    }
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn files_that_are_deleted_or_cut_under_a_running_instance_cost_a_restart_and_no_row() {
+    let site = Site::new("4GiB");
+    let postgres = site.set_up(QUIET);
+    site.sql(&format!("CREATE TABLE t AS {ROWS}; CHECKPOINT"));
+    let file = site.sql("SELECT pg_relation_filepath('t')");
+    let grow = format!("BEGIN; INSERT INTO t {ROWS}; ROLLBACK");
+    for (damage, statement) in [
+        (format!("rm {file}"), "CHECKPOINT"),
+        ("rm pg_xact/0000".into(), "CHECKPOINT"),
+        (format!("truncate -s 8192 {file}"), &grow),
+    ] {
+        let restarts = postgres.log().matches("ready to accept").count();
+        site.sh(&format!("cd data-{FIRST}; {damage}"));
+        run(&mut site.psql(FIRST, "db", statement)).expect_err(&damage);
+        eventually("it is back", || postgres.log().matches("ready to accept").count() > restarts);
+        assert_eq!(site.sql("SELECT sum(n) FROM t; CHECKPOINT"), SUM, "{damage}");
+    }
+}
+
+/// The agent is frozen, and each commit is flushed locally before the lease runs out.
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn wal_that_the_volume_lacks_is_seen_by_nobody_and_comes_back_only_with_its_directory() {
+    let site = Site::new("4GiB");
+    site.sh("mkdir archive streamed");
+    let archive = "archive_mode = on\narchive_command = 'cp %p ../archive/%f'";
+    let postgres = site.set_up(&format!("{QUIET}\nshared_buffers = 32MB\n{archive}"));
+    let mut receiver = site.command("pg_receivewal -n -D streamed").spawn().unwrap();
+    let streaming = "SELECT count(*) FROM pg_stat_replication WHERE state = 'streaming'";
+    eventually("WAL is streamed", || site.sql(streaming) == "1");
+    site.sql("CREATE TABLE t AS SELECT 'stored'::text AS word");
+    let [mut writer, mut switcher] =
+        ["INSERT INTO t VALUES ('stored');", "SELECT pg_switch_wal();"]
+            .map(|rehearsal| session(&site, "db", rehearsal));
+
+    freeze(&[postgres.child(AGENT)]).unwrap();
+    let commit = thread::spawn(move || writer("INSERT INTO t VALUES ('only' || 'local');"));
+    let has_it = |path: &str| run(&mut site.command(&format!("grep -rq onlylocal {path}"))).is_ok();
+    eventually("it is in the local WAL", || has_it(&format!("data-{FIRST}/pg_wal")));
+    thread::spawn(move || switcher("SELECT pg_switch_wal();"));
+    kill_process(postgres.child("INSERT"), Signal::INT).unwrap();
+    thread::sleep(Duration::from_secs(2));
+    assert!(!commit.is_finished() && !has_it("archive") && !has_it("streamed"));
+    postgres.end(Signal::KILL);
+    receiver.wait().unwrap();
+
+    let postgres = Instance::start(&site, FIRST);
+    let _postgres = site.lose_host(postgres, Signal::KILL);
+    assert_eq!(site.sql("SELECT count(*) FROM t WHERE word = 'onlylocal'"), "1");
+}
+
+/// The servers that are left keep the lease alive, while the WAL's next write hangs.
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn only_local_commits_are_seen_while_the_wal_has_no_server() {
+    let site = Site::new("4GiB");
+    let _postgres = site.set_up(&format!(
+        "{QUIET}\nshared_buffers = 32MB\nbgwriter_lru_maxpages = 0\nmax_prepared_transactions = 2"
+    ));
+    site.sql(
+        "CREATE TABLE t AS SELECT 0 AS n; BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'p'",
+    );
+    let check = |sum| format!("SELECT 1 / (sum(n) = {sum})::int FROM t;");
+    let rehearsal = format!("INSERT INTO t VALUES (0); {}", check(0));
+    let [mut local, mut first, mut second] = [(); 3].map(|()| session(&site, "db", &rehearsal));
+
+    let tail = site.cluster.onecopy("where pg 8").json();
+    let servers = ["primary", "mirror"].map(|it| server(tail[it].as_u64().unwrap() as _));
+    site.cluster.freeze_together(servers).unwrap();
+    for _ in 0..20 {
+        assert_eq!(local("SET synchronous_commit = local; INSERT INTO t VALUES (10);"), NO_ERROR);
+        thread::sleep(Duration::from_millis(20));
+    }
+    let waiting = [
+        thread::spawn(move || first("COMMIT PREPARED 'p';")),
+        thread::spawn(move || second("INSERT INTO t VALUES (2);")),
+    ];
+    thread::sleep(Duration::from_secs(1));
+    assert_eq!(local(&check(200)), NO_ERROR);
+    assert!(waiting.iter().all(|it| !it.is_finished()));
+    servers.into_iter().for_each(|it| site.cluster.thaw(it).unwrap());
+    assert_eq!(waiting.map(|it| it.join().unwrap()), [NO_ERROR; 2]);
+    assert_eq!(local(&check(203)), NO_ERROR);
+}
+
+/// As if one shard had missed its part of the last groups, while the others took theirs.
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn wal_beyond_a_gap_never_comes_back() {
+    let site = Site::new("4GiB");
+    let postgres =
+        site.set_up(&format!("{QUIET}\nshared_buffers = 32MB\nbgwriter_lru_maxpages = 0"));
+    let insert = |word, rows| {
+        format!("INSERT INTO t SELECT repeat('{word}', 100) FROM generate_series(1, {rows})")
+    };
+    let inserts = [insert("kept", 50), insert("torn", 500), insert("late", 50), insert("late", 50)];
+    site.sql(&format!("CREATE TABLE t (word text); {}", inserts.join(";")));
+    postgres.end(Signal::KILL);
+
+    let volume = site.attach();
+    let id = onecopy_cluster::Control::new(site.cluster.file()).volume("pg").unwrap().id;
+    let mut lister =
+        onecopy_inspect::Lister::new(site.cluster.file(), Duration::from_mins(1)).unwrap();
+    let mut torn = lister.with_data(id, 0..volume.blocks()).unwrap().into_iter().filter(|&block| {
+        let mut bytes = [0; BLOCK_SIZE];
+        volume.read_uncached(block, &mut bytes).unwrap();
+        bytes.windows(12).any(|it| it == b"torntorntorn")
+    });
+    volume.discard_range(torn.nth(5).map(|block| block..block + 1).unwrap()).unwrap();
+    drop(volume);
+
+    site.rebuild(FIRST, "pg");
+    let postgres = Instance::start(&site, FIRST);
+    site.sql(&insert("anew", 100));
+    let _postgres = site.lose_host(postgres, Signal::KILL);
+    assert_eq!(
+        site.sql("SELECT left(word, 4), count(*) FROM t GROUP BY 1 ORDER BY 1"),
+        "anew|100\nkept|50"
+    );
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn an_image_of_the_volume_is_a_whole_backup() {
+    let site = Site::new("4GiB");
+    let postgres = site.set_up(QUIET);
+    site.sql(&format!("CREATE TABLE t AS {ROWS}"));
+    postgres.end(Signal::QUIT);
+    let image = site.cluster.dir().join("image");
+    site.detach();
+    site.cluster.onecopy("volume export pg").arg(&image).ok();
+    site.cluster.onecopy("volume import restored").arg(&image).ok();
+
+    let postgres = Instance::start(&site, FIRST);
+    site.sql("DROP TABLE t");
+    let rebuild = |rest| site.command(&format!("{AGENT} rebuild --cluster cluster.toml {rest}"));
+    fails(&mut rebuild("--volume restored install"), &["is not empty"]);
+    site.cluster.onecopy("volume create used --size 1GiB").ok();
+    fails(&mut rebuild("--volume used new"), &["holds no whole instance"]);
+    postgres.end(Signal::QUIT);
+    site.set(FIRST, "onecopy.volume = restored");
+    site.assert_refused(FIRST, &["has used another volume", "rebuild"]);
+
+    site.rebuild(FIRST, "restored");
+    let _postgres = Instance::start(&site, FIRST);
+    assert_eq!(site.sql("SELECT sum(n) FROM t"), SUM);
+}
+
+impl Site {
+    /// Takes the volume, once PostgreSQL has let go of it.
+    pub fn attach(&self) -> EngineVolume {
+        let mut volume = None;
+        eventually("the volume is free", || {
+            volume = EngineVolume::open(self.cluster.file(), "pg", EngineOptions::default()).ok();
+            volume.is_some()
+        });
+        volume.unwrap()
+    }
+
+    pub fn detach(&self) {
+        eventually("it is detached", || {
+            self.cluster.onecopy("volume detach pg").output().status.success()
+        });
+    }
+}
