@@ -134,7 +134,8 @@ fn check_python(sh: &Shell) -> Result<()> {
     cmd!(sh, "/usr/bin/python3 -m venv {venv}").run()?;
     cmd!(sh, "{venv}/bin/pip install --quiet ruff==0.17.8 mypy==2.5.0").run()?;
     let (rig, timer) = ("rigs/promise-check", "integrations/postgres/compare.py");
-    cmd!(sh, "{venv}/bin/mypy --cache-dir {venv}/cache --disallow-untyped-defs {rig} {timer}").run()?;
+    cmd!(sh, "{venv}/bin/mypy --cache-dir {venv}/cache --disallow-untyped-defs {rig} {timer}")
+        .run()?;
     cmd!(sh, "{venv}/bin/python -B {rig}/controls.py").run()?;
     Ok(cmd!(sh, "{venv}/bin/ruff check --no-cache . tests/known_issues/run").run()?)
 }

@@ -12,6 +12,7 @@ mod counters;
 mod letter;
 mod memory;
 mod removals;
+mod sleepers;
 mod wal;
 
 pub use counters::{Counter, Counters};

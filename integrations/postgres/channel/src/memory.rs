@@ -17,6 +17,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::thread::futex;
 
 use crate::census::Census;
+use crate::sleepers::Sleepers;
 use crate::{Counters, Letter, Removals, Reply, Request, Wal};
 
 /// Reads, writes, hints and other requests each have a pool of this many slots. So whatever a
@@ -52,6 +53,8 @@ struct Shared {
     spin_ns: OwnLine<AtomicU64>,
     most_spinners: OwnLine<AtomicUsize>,
     census: Census,
+    /// Of the first pool, which is the reads'.
+    sleepers: Sleepers<{ POOL / 64 }>,
     agent_sleeps: OwnLine<AtomicBool>,
     wal: Wal,
     counters: Counters,
@@ -68,8 +71,8 @@ pub struct Channel {
     memory: File,
     map: MmapRaw,
     doorbell: Bell,
-    /// The slot of each pool that this process used last, which its core may still have cached.
-    last_used: [AtomicUsize; POOLS],
+    /// Where this process looks for a slot of each pool. It is zero until its first look.
+    cursors: [AtomicUsize; POOLS],
     counted_in: AtomicU64,
 }
 
@@ -87,8 +90,8 @@ impl Channel {
         if memory.metadata()?.len() < size_of::<Shared>() as u64 {
             return Err(io::Error::other("there is no channel to PostgreSQL"));
         }
-        let (map, (last_used, counted_in)) = (MmapRaw::map_raw(&memory)?, Default::default());
-        Ok(Self { map, memory, doorbell: doorbell.into(), last_used, counted_in })
+        let (map, (cursors, counted_in)) = (MmapRaw::map_raw(&memory)?, Default::default());
+        Ok(Self { map, memory, doorbell: doorbell.into(), cursors, counted_in })
     }
 
     /// What another program needs to join.
@@ -104,13 +107,17 @@ impl Channel {
             Request::Evict { .. } | Request::Prefetch { .. } => 2,
             _ => 3,
         };
-        let first = self.last_used[pool].load(Relaxed);
+        let first = match self.cursors[pool].load(Relaxed) {
+            0 => std::process::id() as usize,
+            cursor => cursor,
+        };
         let index = (first..first + POOL).map(|at| pool * POOL + at % POOL).find(|&index| {
             let state = self.state(index);
             state.load(Relaxed) == FREE
                 && state.compare_exchange(FREE, BUSY, Acquire, Relaxed).is_ok()
         })?;
-        self.last_used[pool].store(index, Relaxed);
+        // A slot that is new to a process costs it page faults. Only writes come in long bursts.
+        self.cursors[pool].store(if pool == 1 { index } else { first }, Relaxed);
         let mut slot = Slot { channel: self, index };
         slot.request = request;
         Some(slot)
@@ -180,6 +187,27 @@ impl Channel {
             }
         }
         sleeps.store(false, Relaxed);
+    }
+
+    /// Call it after a batch of [`Slot::reply_in_batch`].
+    pub fn end_batch(&self) {
+        self.wake_two(0);
+    }
+
+    /// Everyone wakes two, so a batch wakes as a tree.
+    fn wake_two(&self, from: usize) {
+        if self.wake_sleeper(from) {
+            self.wake_sleeper(from);
+        }
+    }
+
+    /// One that has woken by itself does not count, as it may not pass the wake-up on.
+    fn wake_sleeper(&self, from: usize) -> bool {
+        std::iter::from_fn(|| self.shared().sleepers.take(from)).any(|index| self.wake(index))
+    }
+
+    fn wake(&self, index: usize) -> bool {
+        futex::wake(self.state(index), futex::Flags::empty(), 1) == Ok(1)
     }
 
     /// Ends [`Self::sleep`], or the next one.
@@ -258,13 +286,27 @@ impl<'a> Slot<'a> {
     /// Sends the letter back to the process that waits for it.
     pub fn reply(mut self, outcome: Result<Reply, impl std::fmt::Display>) {
         self.set_outcome(outcome);
-        let (channel, index) = self.give_up();
-        match channel.state(index).swap(ANSWERED, AcqRel) {
-            // Fails only for a bad address.
-            ASLEEP => _ = futex::wake(channel.state(index), futex::Flags::empty(), 1),
-            ABANDONED => drop(Slot { channel, index }),
-            _ => {}
+        if let Some((channel, index)) = self.send_back() {
+            channel.wake(index);
         }
+    }
+
+    /// The same for a read, but its process may sleep on until [`Channel::end_batch`].
+    pub fn reply_in_batch(mut self, reply: Reply) {
+        self.reply = reply;
+        if let Some((channel, index)) = self.send_back() {
+            channel.shared().sleepers.add(index);
+        }
+    }
+
+    /// Gives the place where its process sleeps, if it does.
+    fn send_back(self) -> Option<(&'a Channel, usize)> {
+        let (channel, index) = self.give_up();
+        let state = channel.state(index).swap(ANSWERED, AcqRel);
+        if state == ABANDONED {
+            drop(Slot { channel, index });
+        }
+        (state == ASLEEP).then_some((channel, index))
     }
 
     fn give_up(self) -> (&'a Channel, usize) {
@@ -310,9 +352,13 @@ impl<'a> Posted<'a> {
         let is_answered = || state.load(Acquire) == ANSWERED;
         channel.shared().census.count(&channel.counted_in, since);
         while !is_answered() && channel.spin(since) {}
+        if !is_answered() {
+            channel.wake_sleeper(index);
+        }
         while state.compare_exchange(BUSY, ASLEEP, Acquire, Acquire) != Err(ANSWERED) {
             // A signal, a timeout and a reply that came first all lead to the same checks.
             let _ = futex::wait(state, futex::Flags::empty(), ASLEEP, Some(&NAP));
+            channel.wake_two(index);
             if !is_answered() && gives_up() {
                 return self.abandon();
             }

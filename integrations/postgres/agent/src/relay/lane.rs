@@ -1,14 +1,16 @@
 //! One of the relay's threads, with a queue of its own to the volume.
 
 use std::convert::Infallible;
-use std::os::fd::AsFd;
-use std::{iter, mem};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::{io, iter, mem};
 
 use anyhow::Result;
 use onecopy_client::{
     Block, EngineCompletion, EngineQueue, EngineRequest, Error, Lease, Placement, Source,
 };
-use onecopy_os::clock;
+use onecopy_os::{Bell, clock};
 use onecopy_postgres_channel::{Counter, Reply, SLOTS, Slot};
 use onecopy_wire::Time;
 use rustix::event::{PollFd, PollFlags, poll};
@@ -17,7 +19,39 @@ use super::Relay;
 use super::ledger::{READ_PATIENCE, Task};
 use super::notices::Notices;
 
+/// A lane is on duty for so many backends that wait.
 const WAITERS_A_LANE: usize = 4;
+/// A lane that gets so many tasks at once wakes another.
+const BACKLOG: usize = 8;
+
+/// Wakes a lane other than the first, which backends wake.
+pub struct Summons {
+    bell: Bell,
+    is_awaited: AtomicBool,
+}
+
+impl Summons {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self { bell: Bell::new()?, is_awaited: false.into() })
+    }
+
+    /// Tells whether the lane slept.
+    fn serve(&self) -> bool {
+        let slept = self.is_awaited.load(Relaxed) && self.is_awaited.swap(false, Relaxed);
+        slept.then(|| self.bell.ring()).is_some()
+    }
+
+    /// It also ends when `answers` is readable.
+    fn wait(&self, answers: Option<BorrowedFd<'_>>) {
+        let both = [self.bell.as_fd(), answers.unwrap_or(self.bell.as_fd())];
+        let mut both = both.map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
+        self.is_awaited.store(true, Relaxed);
+        if poll(&mut both, None).is_ok() && !both[0].revents().is_empty() {
+            self.bell.silence();
+        }
+        self.is_awaited.store(false, Relaxed);
+    }
+}
 
 pub struct Lane {
     relay: &'static Relay,
@@ -27,79 +61,65 @@ pub struct Lane {
     completions: Vec<EngineCompletion>,
     tasks: Vec<Task>,
     stored_wal: u64,
-    /// How many lanes were on duty when it last looked.
-    on_duty: usize,
 }
 
 impl Lane {
     pub fn new(relay: &'static Relay, index: usize) -> Result<Self> {
         let (queue, notices) = (relay.volume.queue(SLOTS)?, Notices::default());
         let (completions, tasks) = Default::default();
-        Ok(Self { relay, index, queue, notices, completions, tasks, stored_wal: 0, on_duty: 1 })
+        Ok(Self { relay, index, queue, notices, completions, tasks, stored_wal: 0 })
     }
 
     pub fn run(&mut self) -> Result<Infallible> {
-        let mut last_work = clock::now();
+        let (channel, mut last_work) = (self.relay.channel, clock::now());
         loop {
-            let now = clock::now();
-            let on_duty = self
-                .relay
-                .channel
-                .waiters(now)
-                .div_ceil(WAITERS_A_LANE)
-                .clamp(1, self.relay.lanes());
             if self.index == 0 {
-                self.lead(on_duty)?;
+                self.show_lease()?;
             }
-            let is_on_duty = self.index < on_duty;
-            if self.take_turn(is_on_duty, now)? {
+            let now = clock::now();
+            let on_duty =
+                channel.waiters(now).div_ceil(WAITERS_A_LANE).clamp(1, self.relay.lanes());
+            if self.take_turn(on_duty)? {
                 last_work = now;
-            } else if !is_on_duty || !self.relay.channel.spin(last_work) {
+            } else if self.index >= on_duty || !channel.spin(last_work) {
                 self.sleep()?;
             }
         }
     }
 
-    /// The first lane's own duties: it shows backends the lease, and calls the other lanes.
-    fn lead(&mut self, on_duty: usize) -> Result<()> {
-        self.on_duty = on_duty;
-        Ok(self.relay.channel.set_lease(|| match self.relay.volume.lease() {
+    fn show_lease(&self) -> Result<(), Error> {
+        self.relay.channel.set_lease(|| match self.relay.volume.lease() {
             Lease::Live(until) => Ok(Time::ZERO + until),
             Lease::Lapsed => Ok(Time::ZERO),
             Lease::Ended => Err(Error::Superseded),
-        })?)
+        })
     }
 
-    /// Tells whether there was work.
-    fn take_turn(&mut self, is_on_duty: bool, now: Time) -> Result<bool> {
-        let channel = self.relay.channel;
+    /// Tells whether there was work. Only the first `on_duty` lanes take new letters.
+    fn take_turn(&mut self, on_duty: usize) -> Result<bool> {
+        let (relay, is_on_duty) = (self.relay, self.index < on_duty);
         // The first lane reads the sockets even if it awaits nothing, as it sleeps on them.
         let awaited = self.queue.in_flight().max((self.index == 0).into());
         self.completions.extend(iter::from_fn(|| self.queue.poll()).take(awaited));
-        let has_news = is_on_duty
-            && (channel.has_letters()
-                || mem::replace(&mut self.stored_wal, channel.wal().stored.get())
-                    != self.stored_wal);
-        if self.completions.is_empty() && !has_news {
+        let earlier_wal = mem::replace(&mut self.stored_wal, relay.channel.wal().stored.get());
+        let has_news = relay.channel.has_letters() || earlier_wal != self.stored_wal;
+        if self.completions.is_empty() && !(is_on_duty && has_news) {
             return Ok(false);
         }
         let mut tasks = mem::take(&mut self.tasks);
-        self.relay.decide(&mut self.completions, &mut tasks, (is_on_duty, clock::now()))?;
-        if tasks.len() >= 3 * WAITERS_A_LANE {
-            let on_duty =
-                channel.waiters(now).div_ceil(WAITERS_A_LANE).clamp(1, self.relay.lanes());
-            if let Some(lane) = (1..on_duty).find(|&it| {
-                self.relay.asleep[it].load(std::sync::atomic::Ordering::Relaxed)
-                    && self.relay.asleep[it].swap(false, std::sync::atomic::Ordering::Relaxed)
-            }) {
-                self.relay.bells[lane].ring();
-            }
+        relay.decide(&mut self.completions, &mut tasks, (is_on_duty, clock::now()))?;
+        if tasks.len() >= BACKLOG {
+            relay.summonses[1..on_duty].iter().any(Summons::serve);
         }
-        // Requests leave first, so that the servers work while this lane wakes backends.
-        let is_answer = |it: &Task| matches!(it, Task::Answer(..));
-        tasks.extract_if(.., |it| !is_answer(it)).try_for_each(|it| self.carry_out(it))?;
-        self.queue.flush();
+        // Answers leave first, as they cost two system calls at most.
+        let is_answer = |it: &mut Task| matches!(it, Task::Answer(..) | Task::AnswerFromWrite(..));
+        let count = tasks.len();
+        tasks.extract_if(.., is_answer).try_for_each(|it| self.carry_out(it))?;
+        if tasks.len() < count {
+            relay.channel.end_batch();
+        }
         tasks.drain(..).try_for_each(|it| self.carry_out(it))?;
+        self.queue.flush();
         self.tasks = tasks;
         Ok(true)
     }
@@ -142,26 +162,16 @@ impl Lane {
     }
 
     fn sleep(&mut self) -> Result<()> {
-        let awaits_answers = self.queue.in_flight() > 0;
-        let (sockets, bell) = (self.queue.descriptor()?, &self.relay.bells[self.index]);
-        if self.index == 0 {
-            self.relay.channel.sleep(sockets);
-            return Ok(());
+        let (awaits_answers, answers) = (self.queue.in_flight() > 0, self.queue.descriptor()?);
+        match self.index {
+            0 => self.relay.channel.sleep(answers),
+            lane => self.relay.summonses[lane].wait(awaits_answers.then_some(answers)),
         }
-        self.relay.asleep[self.index].store(true, std::sync::atomic::Ordering::Relaxed);
-        let mut both =
-            [bell.as_fd(), sockets].map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
-        if poll(&mut both[..1 + usize::from(awaits_answers)], None).is_ok()
-            && !both[0].revents().is_empty()
-        {
-            bell.silence();
-        }
-        self.relay.asleep[self.index].store(false, std::sync::atomic::Ordering::Relaxed);
         Ok(())
     }
 }
 
 fn answer(mut slot: Slot<'_>, bytes: &Block, reply: Reply) {
     slot.bytes.copy_from_slice(bytes);
-    slot.reply(anyhow::Ok(reply));
+    slot.reply_in_batch(reply);
 }

@@ -18,17 +18,17 @@ use std::{mem, thread};
 use anyhow::{Context, Result};
 use crossbeam_channel::Sender;
 use onecopy_client::{EngineCompletion, EngineVolume};
-use onecopy_os::Bell;
 use onecopy_postgres_channel::{Channel, Inbox, Slot};
 use onecopy_wire::Time;
 use parking_lot::Mutex;
 
-use self::lane::Lane;
+use self::lane::{Lane, Summons};
 use self::ledger::{Ledger, Task};
 use self::trace::Trace;
 use crate::space::Space;
 
-const CORES_A_LANE: usize = 4;
+const CORES_A_LANE: usize = 3;
+const MOST_LANES: usize = 8;
 
 /// Takes the letters that are not about pages.
 pub type Route = Box<dyn Fn(Slot<'static>) -> Result<()> + Send + Sync>;
@@ -52,9 +52,8 @@ pub struct Relay {
     keeper: Sender<Option<Slot<'static>>>,
     route: Route,
     desk: Mutex<Desk>,
-    /// One for each lane, which calls it to duty.
-    bells: Vec<Bell>,
-    asleep: [std::sync::atomic::AtomicBool; 32],
+    /// One for each lane.
+    summonses: Vec<Summons>,
 }
 
 impl Relay {
@@ -66,14 +65,14 @@ impl Relay {
     ) -> Result<Self> {
         let (inbox, ledger) = (channel.inbox(), Ledger::new(channel));
         let desk = Mutex::new(Desk { inbox, ledger, trace: Trace::default() });
-        let lanes = cores().div_ceil(CORES_A_LANE);
-        let bells = (0..lanes).map(|_| Bell::new()).collect::<Result<_, _>>()?;
-        Ok(Self { volume, channel, space, keeper, route, desk, bells, asleep: Default::default() })
+        let lanes = (cores() / CORES_A_LANE).clamp(1, MOST_LANES);
+        let summonses = (0..lanes).map(|_| Summons::new()).collect::<Result<_, _>>()?;
+        Ok(Self { volume, channel, space, keeper, route, desk, summonses })
     }
 
     /// Each needs a thread that calls [`Self::run`].
     pub fn lanes(&self) -> usize {
-        self.bells.len()
+        self.summonses.len()
     }
 
     /// Nothing is dropped after an error, as that would free slots that backends still wait for.
