@@ -11,6 +11,7 @@ mod backups;
 mod conversions;
 mod faults;
 mod instance;
+mod lanes;
 mod lost_hosts;
 mod outages;
 mod rebuilds;

@@ -28,6 +28,8 @@ use self::trace::Trace;
 use crate::space::Space;
 
 const CORES_A_LANE: usize = 3;
+/// Tests get several on any machine.
+const LEAST_LANES: usize = if cfg!(debug_assertions) { 3 } else { 1 };
 const MOST_LANES: usize = 8;
 
 /// Takes the letters that are not about pages.
@@ -65,7 +67,7 @@ impl Relay {
     ) -> Result<Self> {
         let (inbox, ledger) = (channel.inbox(), Ledger::new(channel));
         let desk = Mutex::new(Desk { inbox, ledger, trace: Trace::default() });
-        let lanes = (cores() / CORES_A_LANE).clamp(1, MOST_LANES);
+        let lanes = (cores() / CORES_A_LANE).clamp(LEAST_LANES, MOST_LANES);
         let summonses = (0..lanes).map(|_| Summons::new()).collect::<Result<_, _>>()?;
         Ok(Self { volume, channel, space, keeper, route, desk, summonses })
     }
