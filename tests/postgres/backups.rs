@@ -149,3 +149,31 @@ fn a_backup_and_the_archive_recover_to_a_point_in_time() {
     });
     assert_eq!(site.ask(SECOND, "SELECT sum(n) FROM t"), "1000");
 }
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn a_stock_instance_moves_to_a_volume_and_gets_a_standby_on_another() {
+    let site = Site::new("4GiB");
+    site.cluster.onecopy("volume create restored --size 4GiB").ok();
+    let move_to = "ONECOPY_CLUSTER=cluster.toml onecopy-postgres-agent move --volume";
+    site.sh(&format!("initdb --data-checksums --no-sync -U postgres data-{FIRST}"));
+    site.set(FIRST, "listen_addresses = ''\nunix_socket_directories = '..'\nshared_buffers = 4MB");
+    let stock = site.start_stock(FIRST);
+    site.sh("createdb db; pgbench --initialize --quiet db; pgbench -n -t 100 db");
+    stock.end(Signal::INT);
+    site.sh(&format!("{move_to} pg data-{FIRST}"));
+    let primary = Instance::start(&site, FIRST);
+
+    site.sh(&format!("{BACKUP} -D data-{SECOND} -R; {move_to} restored data-{SECOND}"));
+    let mut standby = Instance::start(&site, SECOND);
+    site.sh("pgbench -n -c 4 -t 100 db");
+    standby.crash(&site, "onecopy-postgres-agent");
+    site.sh("pgbench -n -c 4 -t 100 db");
+    site.assert_follows(SECOND, FIRST);
+
+    primary.end(Signal::QUIT);
+    site.sh(&format!("pg_ctl -D data-{SECOND} promote; pgbench -n -p {SECOND} -t 100 db"));
+    assert_eq!(site.ask(SECOND, "SELECT count(*) FROM pgbench_history"), "1000");
+    site.assert_is_whole(SECOND);
+    site.assert_audit_is_clean();
+}

@@ -14,6 +14,7 @@ mod instance;
 mod lanes;
 mod lost_hosts;
 mod outages;
+mod patroni;
 mod rebuilds;
 mod refusals;
 mod regression;

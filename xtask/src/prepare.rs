@@ -98,7 +98,18 @@ pub fn build_postgres(sh: &Shell) -> Result<()> {
     sh.set_var("CARGO_TERM_QUIET", "true");
     let options = POSTGRES_OPTIONS.split(' ');
     cmd!(sh, "{scripts}/build source install {options...} --enable-cassert CFLAGS=-O1").run()?;
-    build_stock_postgres(sh, &scripts)
+    build_stock_postgres(sh, &scripts)?;
+    unpack_patroni(sh)
+}
+
+fn unpack_patroni(sh: &Shell) -> Result<()> {
+    if !sh.path_exists("patroni") {
+        let packages = ["patroni[raft]==4.1.6", "psycopg[binary]==3.3.11"];
+        cmd!(sh, "/usr/bin/python3 -m venv venv").run()?;
+        cmd!(sh, "venv/bin/pip install --quiet --use-pep517 --target patroni {packages...}")
+            .run()?;
+    }
+    Ok(())
 }
 
 /// Only the server, without the patches. Tests restore backups on it.
