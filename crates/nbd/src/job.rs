@@ -6,13 +6,16 @@ use std::ops::Range;
 use onecopy_wire::{BLOCK_SIZE, ShardId};
 
 use crate::message::{Errno, Header};
+use crate::outbound::Excerpt;
 use crate::thin::Visits;
 
 /// One request.
 pub struct Job {
     pub header: Header,
-    /// What it writes, or has read.
+    /// What it writes.
     pub data: Vec<u8>,
+    /// What it has read so far, by block.
+    pub pages: Vec<Option<Excerpt>>,
     /// The shards to settle before it looks at any block, each with a block that names it.
     pub unsettled: BTreeMap<ShardId, u64>,
     pub unstarted: Range<u64>,

@@ -68,8 +68,8 @@ impl Jobs {
 
     /// Takes on a request for `range`, which is not empty.
     pub fn add(&mut self, header: Header, range: Range<u64>, payload: Vec<u8>) {
-        let data = if header.command == Command::Read { vec![0; header.memory()] } else { payload };
         let blocks = range.start / BLOCK_SIZE as u64..range.end.div_ceil(BLOCK_SIZE as u64);
+        let read = if header.command == Command::Read { blocks.end - blocks.start } else { 0 };
         let looked_at = if header.command == Command::Write { 0..0 } else { blocks };
         let mut unsettled = self.volume.one_block_per_shard(looked_at);
         if header.command.reads() {
@@ -77,7 +77,8 @@ impl Jobs {
         }
         let job = Job {
             header,
-            data,
+            data: payload,
+            pages: vec![None; read as usize],
             unsettled,
             unstarted: range,
             visits: None,
@@ -132,7 +133,7 @@ impl Jobs {
         }
         let request = match command {
             Command::Read => match self.volume.cached(block) {
-                Some(page) => return self.deliver(tag, &page, replies),
+                Some(page) => return self.deliver(tag, page, replies),
                 None => Request::Read(block),
             },
             _ if in_data.len() < BLOCK_SIZE => {
@@ -161,7 +162,7 @@ impl Jobs {
         }
         let is_read = self.jobs[piece.job].header.command == Command::Read;
         match result {
-            Ok(Response::Read(page)) if is_read => self.deliver(tag, &page, replies),
+            Ok(Response::Read(page)) if is_read => self.deliver(tag, page, replies),
             _ if !is_read && piece.in_block.len() < BLOCK_SIZE => {
                 self.continue_patch(piece.block, result, replies);
             }
@@ -187,9 +188,11 @@ impl Jobs {
         }
     }
 
-    fn deliver(&mut self, tag: usize, page: &Page, replies: &mut Outbound) {
-        let Piece { job, in_block, in_data, .. } = &self.pieces[tag];
-        self.jobs[*job].data[in_data.clone()].copy_from_slice(&page[in_block.clone()]);
+    fn deliver(&mut self, tag: usize, page: Page, replies: &mut Outbound) {
+        let Piece { job, block, in_block, .. } = &self.pieces[tag];
+        let Job { header, pages, .. } = &mut self.jobs[*job];
+        pages[(block - header.offset / BLOCK_SIZE as u64) as usize] =
+            Some((page, in_block.clone()));
         self.finish(tag, None, replies);
     }
 
@@ -239,9 +242,12 @@ impl Jobs {
             self.turns.retain(|&waiting| waiting != key);
         }
         if job.running == 0 && job.unstarted.is_empty() {
-            let Job { header, data, error, .. } = self.jobs.remove(key);
-            let data = if header.command == Command::Read { data } else { Vec::new() };
-            replies.push(&header, error.map_or(Ok(data), Err));
+            let Job { header, pages, error, .. } = self.jobs.remove(key);
+            let pages = pages.into_iter().map(|it| it.expect("every piece was delivered"));
+            match error {
+                None if header.command == Command::Read => replies.push_pages(&header, pages),
+                _ => replies.push(&header, error.map_or(Ok(Vec::new()), Err)),
+            }
         }
     }
 }

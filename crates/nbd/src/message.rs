@@ -135,31 +135,25 @@ impl Header {
         if has_data && self.length <= MAX_PAYLOAD { self.length as usize } else { 0 }
     }
 
-    /// The fields that begin its reply, and the bytes that follow them.
-    pub fn reply(
-        &self,
-        agreed: Extensions,
-        result: Result<Vec<u8>, Errno>,
-    ) -> (ReplyHead, Vec<u8>) {
+    /// The fields that begin its reply, given how many bytes follow them.
+    pub fn reply(&self, agreed: Extensions, result: Result<usize, Errno>) -> ReplyHead {
         let cookie = self.cookie.to_be_bytes();
-        let join = |fields: &[&[u8]]| fields.iter().copied().flatten().copied().collect();
+        let errno = result.err().map_or(0, |errno| errno as u32).to_be_bytes();
+        let join =
+            |fields: &[&[u8]]| ReplyHead::from_iter(fields.iter().copied().flatten().copied());
         if !(agreed.structured_replies && self.command.reads()) {
-            let errno = result.as_ref().err().map_or(0, |&errno| errno as u32);
-            let head = join(&[&SIMPLE_MAGIC.to_be_bytes(), &errno.to_be_bytes(), &cookie]);
-            return (head, result.unwrap_or_default());
+            return join(&[&SIMPLE_MAGIC.to_be_bytes(), &errno, &cookie]);
         }
-        let chunk = |kind: u16, first: &[u8], data: Vec<u8>| {
-            let length = ((first.len() + data.len()) as u32).to_be_bytes();
+        let chunk = |kind: u16, first: &[u8]| {
+            let length = ((first.len() + result.unwrap_or(0)) as u32).to_be_bytes();
             let (magic, flags) = (CHUNK_MAGIC.to_be_bytes(), LAST_CHUNK.to_be_bytes());
-            (join(&[&magic, &flags, &kind.to_be_bytes(), &cookie, &length, first]), data)
+            join(&[&magic, &flags, &kind.to_be_bytes(), &cookie, &length, first])
         };
         match result {
-            Ok(data) if data.is_empty() => chunk(EMPTY_CHUNK, &[], data),
-            Ok(data) if self.command == Command::Read => {
-                chunk(DATA_CHUNK, &self.offset.to_be_bytes(), data)
-            }
-            Ok(extent) => chunk(STATUS_CHUNK, &ALLOCATION_ID.to_be_bytes(), extent),
-            Err(errno) => chunk(ERROR_CHUNK, &(errno as u32).to_be_bytes(), NO_MESSAGE.into()),
+            Ok(0) => chunk(EMPTY_CHUNK, &[]),
+            Ok(_) if self.command == Command::Read => chunk(DATA_CHUNK, &self.offset.to_be_bytes()),
+            Ok(_) => chunk(STATUS_CHUNK, &ALLOCATION_ID.to_be_bytes()),
+            Err(_) => chunk(ERROR_CHUNK, &join(&[&errno, &NO_MESSAGE])),
         }
     }
 }
