@@ -6,7 +6,7 @@ use std::time::Duration;
 use onecopy_client::{Completion, Driver, Error, Options, Placement, Queue, Request};
 use rustix::event::{PollFd, PollFlags, epoll, poll};
 
-use crate::common::{PATIENCE, eventually};
+use crate::common::{PATIENCE, eventually, server};
 use crate::{BLOCKS, Setup, cache, counter, value_of};
 
 fn by_waiting(queue: &mut Queue) -> Completion {
@@ -22,6 +22,23 @@ fn by_descriptor(queue: &mut Queue) -> Completion {
         let ready = poll(&mut watched, Some(&PATIENCE.try_into().unwrap())).unwrap();
         assert_eq!(ready, 1, "the descriptor never became readable");
     }
+}
+
+#[test]
+fn a_caller_who_waits_for_a_miss_makes_room_for_it_meanwhile() {
+    const FRAMES: u64 = 256;
+    let setup = Setup::new();
+    let cache = FRAMES * onecopy_client::BLOCK_SIZE as u64;
+    let volume = setup.node_with(Options { cache, lanes: Some(1), ..Options::default() });
+    let state = || (volume.client().cached_blocks() as u64, volume.client().counters().evictions);
+    eventually("it is full", || volume.read_many(0..FRAMES).is_ok() && state() == (FRAMES, 0));
+    let mut queue = volume.client().queue(1).unwrap();
+    setup.cluster.freeze_together((0..3).map(server)).unwrap();
+    queue.submit(&volume, 0, Request::Read(BLOCKS - 1)).unwrap();
+    eventually("a frame is free", || queue.poll().is_none() && state() == (FRAMES - 1, 1));
+    (0..3).for_each(|id| setup.cluster.thaw(server(id)).unwrap());
+    by_waiting(&mut queue).result.unwrap();
+    assert_eq!(state().1, 1, "the answer found room");
 }
 
 #[test]

@@ -15,6 +15,9 @@ use crate::index::Index;
 use crate::leases::Lease;
 use crate::search::{Entry, Search, Seeker};
 
+/// A smaller cache would miss the frame that is freed for a block that then comes as a loan.
+const SPARES_A_FRAME: usize = 256;
+
 struct Shared {
     index: Index,
     leases: Box<[Lease]>,
@@ -185,6 +188,11 @@ impl Frames for Pool {
         let victim = self.search(Seeker::Installer);
         self.account.replace(victim.is_some());
         victim
+    }
+
+    fn early_victim(&mut self) -> Option<BlockAddr> {
+        let is_due = self.account.is_full() && self.capacity() >= SPARES_A_FRAME;
+        is_due.then(|| self.search(Seeker::Installer))?
     }
 
     fn surplus(&mut self) -> Option<BlockAddr> {

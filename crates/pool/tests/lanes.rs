@@ -67,6 +67,30 @@ fn a_cache_comes_to_hold_any_blocks_that_fit_whichever_lanes_have_them() {
 }
 
 #[test]
+fn evicting_while_a_miss_waits_keeps_the_hit_share_and_spares_most_installs_a_search() {
+    for lanes in [1, 8] {
+        let run = |evicts_early: bool| {
+            let (mut cache, mut rng) = (Cache::new(lanes, 2048), StdRng::seed_from_u64(1));
+            let (mut misses, mut early) = (0, 0);
+            for block in (0..200_000).map(|_| 100_000_f64.powf(rng.random()) as u64) {
+                let pool = &mut cache.lanes[mix(block) as usize % lanes];
+                let waits = evicts_early && pool.get(BlockAddr(block)).is_none();
+                if let Some(victim) = waits.then(|| pool.early_victim()).flatten() {
+                    pool.remove(victim).unwrap();
+                    assert_eq!(pool.early_victim(), None, "one free frame is enough");
+                    early += 1;
+                }
+                misses += usize::from(!cache.read(mix(block), block));
+            }
+            (misses, early)
+        };
+        let ((usual, _), (misses, early)) = (run(false), run(true));
+        assert!(misses < usual + usual / 100, "{misses} misses for {usual}");
+        assert!(early > misses * 3 / 4, "{early} of {misses}");
+    }
+}
+
+#[test]
 fn lanes_keep_the_hit_share_and_seldom_need_each_other() {
     const READS: usize = 400_000;
     // In the second, one lane has half of all blocks. In the third, one has all the hottest.

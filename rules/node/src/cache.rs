@@ -86,6 +86,9 @@ impl<F: Frames + ?Sized> Node<F> {
             return;
         }
         let bytes = bytes.filter(|_| wanted && !shed).map(Bytes);
+        if bytes.is_some() && self.link(session.server).congestion.is_quick() {
+            self.idle.note_held(session.server);
+        }
         let notice = Notice { addr, token, reason, hits, bytes };
         io.net.send_within(session.server, &ToServer::Notice(notice), self.traffic.patience());
     }

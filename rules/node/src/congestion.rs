@@ -13,6 +13,8 @@ use onecopy_wire::Time;
 
 /// A hit is slow if it takes this much more than twice the quickest.
 const SLACK: Duration = Duration::from_millis(2);
+/// What a RAM hit should take. Beside more, the microseconds of an eviction are not worth a packet.
+const QUICK_HIT: Duration = Duration::from_micros(100);
 /// A queue stands once this many hits in a row were slow, over this long. A pause makes many slow
 /// at one moment, and a busy machine a few in a row.
 const SLOW_HITS: u32 = 32;
@@ -69,6 +71,11 @@ impl Congestion {
         let patience = (self.queueing * 3 / 4).min(most);
         let is_due = patience >= LEAST_PATIENCE && now - self.last_hit < SLOW_FOR;
         if is_due { patience } else { Duration::ZERO }
+    }
+
+    /// Whether hits have lately met no queue to speak of.
+    pub fn is_quick(&self) -> bool {
+        self.quickest.is_some_and(|quickest| quickest + self.queueing < QUICK_HIT)
     }
 
     pub fn is_on(&self, now: Time) -> bool {
@@ -136,6 +143,13 @@ mod tests {
 
         let (near, now) = after(Duration::from_millis(1), |_| SLOW);
         assert_eq!(near.patience(now), Duration::ZERO);
+    }
+
+    #[test]
+    fn hits_are_quick_only_on_a_short_way_without_a_queue() {
+        assert!(!Congestion::default().is_quick());
+        assert!(after(SLOW, |hit| if hit == 500 { SLOW } else { QUICK }).0.is_quick());
+        assert!(!after(SLOW, |_| 4 * QUICK).0.is_quick());
     }
 
     #[test]

@@ -53,6 +53,11 @@ pub trait Frames {
     /// Call it just before an install, and remove the block that it names.
     fn make_room(&mut self) -> Option<BlockAddr>;
 
+    /// A block to remove now, so that the next install finds room.
+    fn early_victim(&mut self) -> Option<BlockAddr> {
+        None
+    }
+
     /// A block to remove because another lane has taken its room.
     fn surplus(&mut self) -> Option<BlockAddr>;
 

@@ -15,6 +15,7 @@ mod credit;
 mod deadlines;
 mod flows;
 mod frames;
+mod idle;
 mod io;
 mod lanes;
 mod lines;
@@ -48,6 +49,7 @@ pub use updates::Update;
 use self::ahead::Ahead;
 use self::attachment::Attaching;
 use self::deadlines::Deadlines;
+use self::idle::IdleWork;
 use self::lines::Lines;
 use self::links::Link;
 use self::queue::Queue;
@@ -102,6 +104,7 @@ pub struct Node<F: Frames + ?Sized> {
     attaching: Option<Attaching>,
     stalls: Stalls,
     traffic: Traffic,
+    idle: IdleWork,
     /// Leases that were asked for until then are void.
     clock_jumped: Time,
     /// Numbers requests, writes and dials.
@@ -146,6 +149,7 @@ impl<F: Frames + ?Sized> Node<F> {
             attaching: None,
             stalls: Stalls::default(),
             traffic: Traffic::default(),
+            idle: IdleWork::default(),
             clock_jumped: Time::ZERO,
             last_number: 0,
             last_place: 0,

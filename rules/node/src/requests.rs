@@ -335,6 +335,9 @@ impl<F: Frames + ?Sized> Node<F> {
         }
         let caches = self.frames.capacity() > 0
             && readers.iter().any(|waiter| matches!(waiter.operation, Operation::Read));
+        if caches {
+            self.idle.note_read();
+        }
         let action = if caches { Action::Read } else { Action::Scan };
         self.send_request(io, server, addr, action, readers.len())
     }

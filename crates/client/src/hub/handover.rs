@@ -23,6 +23,7 @@ impl Duties {
     pub const SEND: Self = Self(1);
     pub const TURN: Self = Self(2);
     pub const SHED: Self = Self(4);
+    pub const IDLE: Self = Self(8);
 
     pub fn has(self, duty: Self) -> bool {
         self.0 & duty.0 != 0

@@ -60,6 +60,13 @@ impl Offered {
         }
     }
 
+    /// For work that may be overlooked. A busy node then leaves the cache line alone.
+    pub fn add_if_absent(&self, lane: usize) {
+        if self.0.0.load(Relaxed) & 1 << lane == 0 {
+            self.add(LaneSet::of(lane));
+        }
+    }
+
     /// Tries each of the lanes, unless another thread has taken it over meanwhile.
     pub fn share(&self, mut lanes: LaneSet, mut try_lane: impl FnMut(usize)) {
         let Some(first) = lanes.pop() else { return };

@@ -92,6 +92,10 @@ impl Hub {
         if let Some(due) = self.next_due.take_due(now, self.lanes.iter().map(|it| &it.deadline)) {
             self.ask(due, Duties::TURN, &mut progress);
         }
+        let is_idle = !progress.has_woken && progress.asked.is_empty();
+        if is_idle && let Some(lane) = self.idle_work.take_any() {
+            self.ask(LaneSet::of(lane), Duties::IDLE, &mut progress);
+        }
         self.serve(&mut progress);
         progress.has_woken
     }
@@ -181,6 +185,11 @@ impl Hub {
             runtime.turn();
         } else if duties.has(Duties::SEND) {
             runtime.flush();
+        } else if duties.has(Duties::IDLE) {
+            runtime.use_idle_time();
+        }
+        if runtime.has_idle_work() {
+            self.idle_work.add_if_absent(index);
         }
         let (wakers, places) = runtime.end_round();
         let expiry = runtime.next_expiry();

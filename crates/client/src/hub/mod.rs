@@ -70,6 +70,8 @@ pub(crate) struct Hub {
     /// Each queue's descriptor that watches them holds a count.
     pub watchers: Arc<()>,
     offered: Offered,
+    /// The lanes that have work for a thread that would otherwise only wait.
+    idle_work: Offered,
     /// When some lane needs a turn even if no socket does.
     next_due: Earliest,
     /// The background thread wakes by then, for an operation's deadline.
@@ -94,6 +96,7 @@ impl Hub {
             admission: Mutex::new(Admission::new(common.timeout, size_bell)),
             poller: Padded(Mutex::new(poller)),
             offered: Offered::default(),
+            idle_work: Offered::default(),
             next_due: Earliest::new(Time::ZERO),
             alarm: Earliest::new(Time::NEVER),
             socket_owner: SocketOwner::new(common.background.clone(), sockets.clone())?,

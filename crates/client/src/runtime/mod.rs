@@ -18,6 +18,7 @@ use onecopy_net::{Inbox, Links, Poller, Ready};
 use onecopy_node_rules::{
     AttachmentState, Frames, Grant, Node, NodeIo, NodeNet, Operation, Outcome, Update,
 };
+use onecopy_os::work;
 use onecopy_pool::Page;
 use onecopy_protocol::ahead::Hint;
 use onecopy_protocol::known_map::has_victim_cache;
@@ -178,6 +179,18 @@ impl Runtime {
     /// Evicts the frames whose room other lanes have taken.
     pub fn shed(&mut self) {
         self.drive(Node::shed);
+    }
+
+    pub fn has_idle_work(&self) -> bool {
+        !self.world.closed && self.node.has_idle_work()
+    }
+
+    /// Does a little of what would otherwise hold up a later miss.
+    pub fn use_idle_time(&mut self) {
+        work::found();
+        if let Some(server) = self.drive(Node::on_idle).flatten() {
+            self.world.send_held(server);
+        }
     }
 
     /// Dropped if the link has ended since the question.

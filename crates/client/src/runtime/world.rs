@@ -74,6 +74,12 @@ impl World {
         self.link_to.values().any(|&link| self.links.peer(link).is_some())
     }
 
+    pub fn send_held(&mut self, server: ServerLane) {
+        if let Some(&link) = self.link_to.get(&server) {
+            self.links.send_held(link);
+        }
+    }
+
     /// Sends everything, and then the end of each stream.
     pub fn hang_up(&mut self) {
         for link in self.link_to.values() {

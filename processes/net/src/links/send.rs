@@ -47,6 +47,13 @@ impl<T: Copy> Links<T> {
         }
     }
 
+    /// Sends the messages that wait for company on a link, if any still do.
+    pub fn send_held(&mut self, id: LinkId) {
+        if self.table.get(id).is_some_and(|link| link.send_by != Time::NEVER) {
+            self.transmit(id);
+        }
+    }
+
     /// How many bytes wait because the link's socket is full. Zero while it keeps up.
     pub fn backlog(&self, id: LinkId) -> usize {
         self.table.get(id).filter(|link| link.blocked).map_or(0, |link| link.outbox.len())

@@ -71,7 +71,10 @@ fn held_messages_keep_their_place_and_leave_with_the_least_patient() {
     both.links.send_within(dialled, &Some(vec![3u8]), Duration::from_secs(3600));
     both.links.send_within(dialled, &Some(vec![4u8]), Duration::from_millis(2));
     both.run_until(|this| this.seen.len() == 4);
-    assert_eq!(both.frames(), [[1], [2], [3], [4]]);
+    both.links.send_within(dialled, &Some(vec![5u8]), Duration::from_secs(3600));
+    both.links.send_held(dialled);
+    both.run_until(|this| this.seen.len() == 5);
+    assert_eq!(both.frames(), [[1], [2], [3], [4], [5]]);
 }
 
 #[test]
