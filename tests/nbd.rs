@@ -11,6 +11,8 @@ use std::{fs, thread};
 use common::gateway::{DISCONNECT, FLUSH, Gateway, READ, STATUS, TRIM, WRITE, WRITE_ZEROES};
 use common::process::{peak_memory_kib, send_signal};
 use common::{TestCluster, server};
+use onecopy_client::Placement;
+use onecopy_inspect::Tier;
 use onecopy_launch::Port;
 use onecopy_store::damage_block;
 use onecopy_wire::{BLOCK_SIZE, BlockAddr};
@@ -90,6 +92,26 @@ fn random_requests_through_two_gateways_act_as_on_one_array() {
         }
     }
     assert!(clients[2].read(0, model.len()) == model);
+}
+
+#[test]
+fn a_run_longer_than_the_cache_leaves_its_blocks_in_storage_ram() {
+    const LENGTH: usize = 14 * MIB;
+    let (cluster, gateway) = start();
+    let volume = cluster.client(0).volume("disk").unwrap();
+    let last = BlockAddr::new(volume.id(), (LENGTH / BLOCK_SIZE - 1) as u64);
+    let (mut client, mut bytes) = (gateway.connect(), vec![0; LENGTH]);
+    StdRng::seed_from_u64(1).fill(&mut bytes[..]);
+    let parts = || (0..).step_by(MIB).zip(bytes.chunks(MIB));
+    parts().for_each(|(offset, part)| client.write(offset, part));
+    cluster.expect_copies(last, &[Tier::Ram]);
+    assert!(parts().all(|(offset, part)| client.read(offset, MIB) == part));
+    cluster.expect_copies(last, &[Tier::Ram]);
+
+    // Blocks from flash still pass through the cache.
+    volume.write_many((0..).zip(bytes.chunks(BLOCK_SIZE)), Placement::Uncached).unwrap();
+    assert!(parts().all(|(offset, part)| client.read(offset, MIB) == part));
+    cluster.expect_copies(last, &[Tier::Database]);
 }
 
 #[test]

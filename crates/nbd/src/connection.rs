@@ -40,10 +40,10 @@ struct Connection {
 pub fn serve(
     stream: UnixStream,
     volume: &Volume,
-    file: &ClusterFile,
+    settings: (&ClusterFile, u64),
     is_stopping: &AtomicBool,
 ) -> io::Result<()> {
-    converse(stream, volume, file, is_stopping).or_else(|error| match error.kind() {
+    converse(stream, volume, settings, is_stopping).or_else(|error| match error.kind() {
         ErrorKind::UnexpectedEof | ErrorKind::BrokenPipe | ErrorKind::ConnectionReset => Ok(()),
         ErrorKind::WouldBlock => Err(io::Error::other("the client stalled in its handshake")),
         _ => Err(error),
@@ -53,7 +53,7 @@ pub fn serve(
 fn converse(
     stream: UnixStream,
     volume: &Volume,
-    file: &ClusterFile,
+    (file, cache_bytes): (&ClusterFile, u64),
     is_stopping: &AtomicBool,
 ) -> io::Result<()> {
     let size = volume.blocks() * BLOCK_SIZE as u64;
@@ -63,7 +63,8 @@ fn converse(
     let Some(agreed) = handshake::negotiate(&stream, &export)? else { return Ok(()) };
     stream.set_nonblocking(true)?;
     set_socket_send_buffer_size(&stream, SEND_BUFFER)?;
-    let jobs = Jobs::new(volume, file, stream.try_clone()?.into()).map_err(io::Error::other)?;
+    let socket = stream.try_clone()?.into();
+    let jobs = Jobs::new(volume, file, cache_bytes, socket).map_err(io::Error::other)?;
     let (inbound, outbound) = (Inbound::default(), Outbound::new(agreed));
     let (is_read_only, has_status) = (export.read_only, agreed.block_status);
     Connection { stream, size, is_read_only, has_status, inbound, jobs, outbound, is_ending: false }

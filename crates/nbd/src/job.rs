@@ -21,6 +21,7 @@ pub struct Job {
     pub unstarted: Range<u64>,
     /// If it clears a long range, the only blocks that need it.
     pub visits: Option<Visits>,
+    pub is_in_long_run: bool,
     pub running: usize,
     pub error: Option<Errno>,
 }

@@ -21,6 +21,7 @@ use slab::Slab;
 use crate::job::{Job, Piece};
 use crate::message::{Command, Header, extent};
 use crate::outbound::Outbound;
+use crate::runs::Runs;
 use crate::thin::Thin;
 
 /// The most pieces of one connection that are under way.
@@ -41,6 +42,7 @@ pub struct Jobs {
     volume: Volume,
     queue: Queue,
     thin: Thin,
+    runs: Runs,
     jobs: Slab<Job>,
     /// Jobs with pieces to start. They take turns, so a large one does not hold up small ones.
     turns: VecDeque<usize>,
@@ -51,13 +53,19 @@ pub struct Jobs {
 
 impl Jobs {
     /// Nothing more is written once `socket` has been hung up.
-    pub fn new(volume: &Volume, file: &ClusterFile, socket: OwnedFd) -> Result<Self, Error> {
+    pub fn new(
+        volume: &Volume,
+        file: &ClusterFile,
+        cache_bytes: u64,
+        socket: OwnedFd,
+    ) -> Result<Self, Error> {
         let mut queue = volume.client().queue(DEPTH)?;
         queue.tie_to(socket);
         Ok(Self {
             volume: volume.clone(),
             queue,
             thin: Thin::new(file),
+            runs: Runs::new(cache_bytes),
             jobs: Slab::new(),
             turns: VecDeque::new(),
             pieces: Slab::new(),
@@ -80,6 +88,7 @@ impl Jobs {
             data: payload,
             pages: vec![None; read as usize],
             unsettled,
+            is_in_long_run: self.runs.extend(header.command, &range),
             unstarted: range,
             visits: None,
             running: 0,
@@ -134,7 +143,7 @@ impl Jobs {
         let request = match command {
             Command::Read => match self.volume.cached(block) {
                 Some(page) => return self.deliver(tag, page, replies),
-                None => Request::Read(block),
+                None => self.runs.read(block, job.is_in_long_run),
             },
             _ if in_data.len() < BLOCK_SIZE => {
                 let waiting = &mut self.patches.entry(block).or_default().pieces;
@@ -144,7 +153,11 @@ impl Jobs {
                 }
                 Request::Read(block)
             }
-            Command::Write => Request::Write(block, &job.data[in_data], WriteOptions::default()),
+            Command::Write => Request::Write(
+                block,
+                &job.data[in_data],
+                Runs::placement(job.is_in_long_run).into(),
+            ),
             // A discard is a durable write, so look first: clearing a thin volume must not fill it.
             _ => Request::Scan(block),
         };
@@ -189,6 +202,7 @@ impl Jobs {
     }
 
     fn deliver(&mut self, tag: usize, page: Page, replies: &mut Outbound) {
+        self.runs.note_source(page.source());
         let Piece { job, block, in_block, .. } = &self.pieces[tag];
         let Job { header, pages, .. } = &mut self.jobs[*job];
         pages[(block - header.offset / BLOCK_SIZE as u64) as usize] =

@@ -13,6 +13,7 @@ mod jobs;
 mod listener;
 mod message;
 mod outbound;
+mod runs;
 mod thin;
 
 /// What reads a client's bytes, for the fuzzer.
@@ -110,8 +111,8 @@ pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Re
     let mut file = file.clone();
     file.learn_servers(&map.servers);
     let is_stopping = Arc::new(AtomicBool::new(false));
-    let shared = Arc::clone(&is_stopping);
-    thread::spawn(move || accept(&listener, volume, &file, &shared));
+    let (shared, cache) = (Arc::clone(&is_stopping), options.cache);
+    thread::spawn(move || accept(&listener, volume, (&file, cache), &shared));
     on_ready();
     signals.forever().next();
     drop(socket_file);
@@ -125,7 +126,7 @@ pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Re
 fn accept(
     listener: &UnixListener,
     volume: Volume,
-    file: &ClusterFile,
+    (file, cache): (&ClusterFile, u64),
     is_stopping: &Arc<AtomicBool>,
 ) {
     // Each connection's thread holds one count.
@@ -138,7 +139,8 @@ fn accept(
         let (volume, file, is_stopping) = (volume.clone(), file.clone(), is_stopping.clone());
         let serve = |stream| {
             thread::Builder::new().name("nbd".into()).spawn(move || {
-                if let Err(error) = connection::serve(stream, &volume, &file, &is_stopping) {
+                if let Err(error) = connection::serve(stream, &volume, (&file, cache), &is_stopping)
+                {
                     tracing::warn!("closed a connection: {error}");
                 }
             })
