@@ -14,3 +14,5 @@ to free, which outlasts a crash and comes before any reuse of the relation's num
 **Test.** `a_new_table_is_rolled_back_without_a_lease`, in `tests/postgres/waits.rs`, is expected to fail.
 
 Found by: a tester.
+
+**Later.** It is fixed: see [waits that end](postgresql-waits.md).

@@ -15,3 +15,5 @@ Such a call cannot be given up while the agent may still use its slot. The wait 
 host could end one before it takes a slot.
 
 Found by: a tester.
+
+**Later.** It is fixed: see [waits that end](postgresql-waits.md).

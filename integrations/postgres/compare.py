@@ -30,6 +30,10 @@ HALF = len(CORES) // 2
 STORAGE, DATABASE = (",".join(map(str, cores or CORES)) for cores in (CORES[:HALF], CORES[HALF:]))
 MIB_A_SCALE = 15
 READS = ("ram_hits", "flash_reads", "read_ahead_hits", "reads_from_writes")
+SCRIPTS = {"select": "-b select-only", "tpcb": "-b tpcb-like", "ranges": "-f ranges"}
+RANGES = """\\set page random(0, 1600 * {} - 256)
+SELECT count(*) FROM pgbench_accounts
+WHERE ctid BETWEEN format('(%s,0)', :page::int)::tid AND format('(%s,0)', :page::int + 256)::tid"""
 # Each has a name, an untimed preparation and the timed statements.
 BULK = [
     ("copy", "DROP TABLE IF EXISTS b; CREATE TABLE b (id int, k int, v int, t text); CHECKPOINT;",
@@ -97,7 +101,7 @@ class Instance:
         """Transactions a second, and a note on who answered."""
         self.sql("CHECKPOINT")
         threads, before = min(clients, max(2, len(CORES) // 8)), self.reads()
-        line = f"-n -M prepared -b {script} -c {clients} -j {threads} -T {self.seconds} postgres"
+        line = f"-n -M prepared {SCRIPTS[script]} -c {clients} -j {threads} -T {self.seconds} postgres"
         rate = float(re.findall(r"tps = ([\d.]+)", run("pgbench", "-h", self.directory, *line.split()))[0])
         reads = [now - then for now, then in zip(self.reads(), before)]
         note = f"{sum(reads) / self.seconds:.0f} pages/s, {reads[0] / sum(reads):.0%} from RAM" if any(reads) else ""
@@ -114,7 +118,7 @@ class Instance:
 def workloads(options: argparse.Namespace) -> dict[str, Callable[[Instance], tuple[float, str]]]:
     every: dict[str, Callable[[Instance], tuple[float, str]]] = {
         f"{script} {clients}": partial(Instance.pgbench, clients=clients, script=script)
-        for script in ("select", "tpcb")
+        for script in SCRIPTS
         for clients in options.clients
     }
     for name, preparation, statements in BULK:
@@ -149,7 +153,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--arms", nargs="+", choices=["local", "buffered", "on", "off"], default=["local", "on", "off"])
     parser.add_argument("--clients", nargs="+", type=int, default=[1, 8, 64, 200, 1000])
-    parser.add_argument("--only", default="", help="a pattern for the workloads' names: select, tpcb or bulk")
+    parser.add_argument("--only", default="", help="a pattern for the workloads' names: select, tpcb, ranges or bulk")
     parser.add_argument("--ram", type=int, default=200, help="all storage RAM, in percent of one instance's data")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--scale", type=int, default=20)
@@ -168,6 +172,7 @@ def main() -> None:
         os.chdir(work)
         os.environ.update(HOME=work, ONECOPY_STATE=f"{work}/state", ONECOPY_CLUSTER=f"{work}/cluster/cluster.toml")
         cleanup.enter_context(cluster(options.scale * MIB_A_SCALE * options.ram // 100))
+        Path("ranges").write_text(RANGES.format(options.scale))
         with open("rows", "w") as rows:
             for n in range(600_000):
                 print(n, n * 7919 % 100003, n * 31 % 9973, f"{n * 2654435761 % 2**32:08x}" * 10, sep="\t", file=rows)
