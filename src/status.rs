@@ -163,10 +163,19 @@ pub fn ratio(blocks: u64, used: u64) -> String {
 
 fn others(status: &Status) -> String {
     let row = |it: &CoordinatorStatus| {
-        [it.id.to_string(), it.address.to_string(), word(it.state), or_dash(it.pid)]
+        [
+            it.id.to_string(),
+            it.address.to_string(),
+            word(it.state),
+            or_dash(it.pid),
+            or_dash(it.lag),
+        ]
     };
-    let table =
-        table(["coordinator", "address", "state", "pid"], 3, status.coordinators.iter().map(row));
+    let table = table(
+        ["coordinator", "address", "state", "pid", "lag"],
+        3,
+        status.coordinators.iter().map(row),
+    );
     let volumes = or_dash(status.volumes.as_ref().map(Vec::len));
     format!("{table}\n\nvolumes: {volumes}   database nodes: {}", status.database_nodes)
 }

@@ -84,15 +84,26 @@ pub(crate) fn open(
     purpose: Purpose,
     deadline: Instant,
 ) -> Result<(Connection, bool), Failure> {
-    let whom = (to.address.resolve().map_err(NetError::from)?, Holder::Coordinator(to.id));
-    let connection = Connection::dial(whom, credential, DIAL_PATIENCE, deadline)?;
-    connection.send(&handshake::plain_hello(credential, Caller { coordinator: to.id, purpose }))?;
+    let connection = dial(credential, to, purpose, deadline)?;
     let mut revoked = BTreeSet::new();
     let Welcome { voter_set, epoch, leads } =
         receive(&connection, Some(credential), deadline, |it| revoked = it)?;
     let report = Report { pass: connection.peer(), voter_set, epoch, revoked };
     roster.note_welcome(credential, to.id, report);
     Ok((connection, leads))
+}
+
+/// Says hello. The welcome comes next.
+pub(crate) fn dial(
+    credential: &Credential,
+    to: &CoordinatorEntry,
+    purpose: Purpose,
+    deadline: Instant,
+) -> Result<Connection, Failure> {
+    let whom = (to.address.resolve().map_err(NetError::from)?, Holder::Coordinator(to.id));
+    let connection = Connection::dial(whom, credential, DIAL_PATIENCE, deadline)?;
+    connection.send(&handshake::plain_hello(credential, Caller { coordinator: to.id, purpose }))?;
+    Ok(connection)
 }
 
 /// Makes a call on a new connection, which can then carry more.

@@ -38,7 +38,7 @@ pub use self::file::ClusterFile;
 pub use self::held::Gone;
 pub use self::host_notes::HostNotes;
 pub use self::identity::Identity;
-pub use self::link::{Interest, MapLink, OwnRun};
+pub use self::link::{Interest, MapLink, NoteReader, OwnRun};
 pub use self::roll_call::{CoordinatorState, CoordinatorStatus};
 pub use self::roster::VoterSet;
 pub use self::threads::MAX_THREADS;

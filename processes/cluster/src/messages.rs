@@ -3,7 +3,7 @@
 //! The dialler sends a [`Hello`] and waits for a `Reply<Welcome>`. Its [`Purpose`] decides what follows.
 //! Every frame from a coordinator is a [`Reply`], so it can say why before it hangs up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub use onecopy_map_rules::link::KEEPALIVE;
@@ -58,6 +58,8 @@ pub enum Purpose {
     Link,
     /// Another coordinator's requests.
     Peer,
+    /// A server's [`ToWitness`] and the [`FromWitness`] answers, which wait for the coordinator's disk.
+    Notes,
 }
 
 /// Any frame from a coordinator.
@@ -106,6 +108,8 @@ pub enum Answer {
         problem: Option<String>,
         /// The servers that have lately refused its map.
         refusers: Vec<ServerId>,
+        /// From a leader: by id, how many entries of its log each voter has yet to store.
+        lags: BTreeMap<u32, u64>,
     },
     /// The whole map.
     Map(ClusterMap),
@@ -160,7 +164,7 @@ pub enum FromLink {
     /// A call, with a number for its answer.
     Call(u64, Call),
     /// A server that has seen the map this far asks any coordinator for the lease of its shards.
-    Note(MapMark, Note),
+    AskLease(MapMark, Note),
     /// A server has proposals and hears no leader, so it asks this coordinator to lead.
     Stranded,
 }
@@ -190,8 +194,20 @@ pub enum ToLink {
     Displaced(String),
     /// Answers the [`FromLink::Call`] with this number.
     Answer(u64, Answer),
-    /// Answers a [`FromLink::Note`]. One that is refused gets no answer.
+    /// Answers a [`FromLink::AskLease`]. One that is refused gets no answer.
     Promise(Promise),
     /// A voter's answer to a [`FromLink::Heartbeat`]: the servers whose own have ceased.
     Silent(Vec<ServerId>),
 }
+
+/// From a server, on its connection for notes.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ToWitness {
+    /// A note of a server that has seen the map this far.
+    Note(MapMark, Note),
+    /// Asks for an answer, to learn that the connection works.
+    Ping,
+}
+
+/// Answers all that a coordinator has read at one time. A note that is refused has no promise.
+pub type FromWitness = Vec<Promise>;

@@ -1,5 +1,6 @@
 //! Asks each coordinator about itself, which needs no leader.
 
+use std::collections::BTreeMap;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -46,6 +47,8 @@ pub struct CoordinatorStatus {
     pub state: CoordinatorState,
     /// What it waits for, or why it did not answer.
     pub problem: Option<String>,
+    /// How many entries of the leader's log it has yet to store, if there is a leader.
+    pub lag: Option<u64>,
     /// The servers that have lately refused its map, as not descending from one that they have seen.
     pub refused_by: Vec<ServerId>,
     /// It answered, but will not talk to this caller.
@@ -57,15 +60,18 @@ impl Control {
     /// Asks every coordinator at once how it is. Takes about a second at most.
     pub fn coordinators(&self) -> Vec<CoordinatorStatus> {
         let roster = &self.racers.roster;
-        let mut all = Vec::new();
+        let (mut all, mut lags) = (Vec::new(), Vec::new());
         // The answers may name other members, or show that one came from a revoked key.
         for _ in 0..ROUNDS {
             let asked = roster.to_dial();
-            all = ask_all(&asked, |entry| self.status_of(entry));
+            (all, lags) = ask_all(&asked, |entry| self.ask_status(entry)).into_iter().unzip();
             let was_misled = all.iter().any(|it| it.pid.is_some() && !roster.has_report(it.id));
             if roster.to_dial() == asked && !was_misled {
                 break;
             }
+        }
+        if let Some(leader) = all.iter().position(|it| it.leader) {
+            all.iter_mut().for_each(|it| it.lag = lags[leader].get(&it.id).copied());
         }
         let members = roster.voter_set().ids();
         all.retain(|it| members.contains(&it.id));
@@ -110,6 +116,11 @@ impl Control {
 
     /// Asks one coordinator how it is, whether or not it is a member.
     pub fn status_of(&self, entry: &CoordinatorEntry) -> CoordinatorStatus {
+        self.ask_status(entry).0
+    }
+
+    /// Also gives what it knows of the others' lags.
+    fn ask_status(&self, entry: &CoordinatorEntry) -> (CoordinatorStatus, BTreeMap<u32, u64>) {
         let deadline = Instant::now() + STATUS_TIMEOUT;
         let unreachable = |problem| (None, CoordinatorState::Unreachable, Some(problem), vec![]);
         let credential = self.racers.credential().map_err(|it| Failure::Rejected(it.to_string()));
@@ -117,24 +128,28 @@ impl Control {
             connection::call(&it, &self.racers.roster, entry, &Call::Status, deadline)
         });
         let refuses = answer.as_ref().is_err_and(Failure::needs_operator);
+        let mut others = BTreeMap::new();
         let (pid, state, problem, refused_by) = match answer {
-            Ok((Answer::Status { pid, state, problem, refusers }, _)) => {
+            Ok((Answer::Status { pid, state, problem, refusers, lags }, _)) => {
+                others = lags;
                 (Some(pid), state, problem, refusers)
             }
             Ok(_) => unreachable(wrong_answer().to_string()),
             Err(failure) => unreachable(failure.to_string()),
         };
         let leader = state == CoordinatorState::Leader;
-        CoordinatorStatus {
+        let status = CoordinatorStatus {
             id: entry.id,
             address: entry.address.clone(),
             pid,
             leader,
             state,
             problem,
+            lag: None,
             refused_by,
             refuses,
-        }
+        };
+        (status, others)
     }
 }
 

@@ -55,6 +55,7 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
                 state,
                 problem,
                 refusers: node.refusers.list(),
+                lags: node.lags().unwrap_or_default(),
             })
         }
         Call::LastHeard(server) => Ok(Answer::LastHeard(node.heartbeats.age(server))),

@@ -57,16 +57,17 @@ impl Command {
         if let Self::Decide(decision) = self { &decision.edits } else { &[] }
     }
 
-    /// Whether `term` of `shard` may be over once this has committed.
-    pub fn may_end(&self, shard: ShardId, term: Term) -> bool {
-        let ends = |edit: &MapEdit| match edit {
-            MapEdit::Shard { entry, .. } => entry.shard == shard && entry.term > term,
-            _ => false,
-        };
-        // This set will not hear of what the next one commits.
-        self.ends_set()
-            || matches!(self, Self::Close(..)) && Guard::ClosedSetTakesNoNote.holds()
-            || self.edits().iter().any(ends)
+    /// The terms that shards may be in once this has committed.
+    pub fn terms(&self) -> impl Iterator<Item = (ShardId, Term)> {
+        self.edits().iter().filter_map(|edit| match edit {
+            MapEdit::Shard { entry, .. } => Some((entry.shard, entry.term)),
+            _ => None,
+        })
+    }
+
+    /// This set will not hear of what the next one commits.
+    pub fn may_end_every_term(&self) -> bool {
+        self.ends_set() || matches!(self, Self::Close(..)) && Guard::ClosedSetTakesNoNote.holds()
     }
 }
 

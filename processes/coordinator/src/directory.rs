@@ -17,7 +17,7 @@ use onecopy_wire::history::{HistoryId, MapMark};
 use crate::Error;
 use crate::image::Image;
 use crate::log_file::{self, Found};
-use crate::witness::{self, Witness, host_note};
+use crate::witness::{self, Witness, Writer, host_note};
 
 const RESCUED: &str = "map";
 /// The note of a map that no start takes up.
@@ -66,12 +66,11 @@ impl Directory {
     }
 
     /// Reads the positions, and starts their writer. That changes nothing until recovery ends.
-    pub fn start_witness(&self) -> Result<Arc<Witness>, Error> {
+    pub fn start_witness(&self) -> Result<Arc<Writer>, Error> {
         let own = witness::file::read(&self.data.path().join(witness::file::NAME))?;
         let cursor = own.cursor;
         let witness = Arc::new(Witness::new(own, self.hosts_positions(), self.remembered()));
-        witness::start_writer(witness.clone(), cursor, self.data.clone(), self.notes.clone())?;
-        Ok(witness)
+        Ok(Writer::start(witness, cursor, self.data.clone(), self.notes.clone())?)
     }
 
     fn hosts_positions(&self) -> witness::file::Contents {

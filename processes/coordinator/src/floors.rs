@@ -102,6 +102,8 @@ pub async fn copy_while_leading(node: &Node) -> Infallible {
     };
     loop {
         sleep(COPY_PERIOD).await;
+        // For a backup of its directory: no answer has waited for what only heartbeats brought.
+        drop(node.machine.store.witness.flush());
         let leads = node.reign.borrow().is_some();
         if leads && is_due() && Guard::LeaderCopiesPositions.holds() {
             node.proposals.copy_positions().await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use onecopy_auth::{AuthError, Channel, Credential, Holder, Pass};
 use onecopy_cluster::messages::Reply;
-use onecopy_net::{FRAME_PATIENCE, Framer, NetError, socket};
+use onecopy_net::{Connection, FRAME_PATIENCE, Framer, NetError, socket};
 use onecopy_wire::frame::{self, FrameError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -125,6 +125,11 @@ impl Framed {
         }
     }
 
+    /// Takes it off every runtime. The caller keeps its place for as long as the permit is held.
+    pub fn into_connection(self) -> io::Result<(Connection, Option<Permit>)> {
+        Ok((Connection::of(self.stream.into_std()?, self.framer), self.permit))
+    }
+
     /// The next frame's body. Cancelling this loses nothing.
     pub async fn body(&mut self, limit: usize) -> Result<Vec<u8>, Ended> {
         loop {
@@ -211,7 +216,7 @@ impl Framed {
 }
 
 /// A caller loses its place only while it is waited for, so no order stops half-way.
-async fn unless_displaced<T>(
+pub async fn unless_displaced<T>(
     permit: Option<&Permit>,
     wait: impl Future<Output = T>,
 ) -> Result<T, Ended> {

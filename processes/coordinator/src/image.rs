@@ -63,9 +63,10 @@ impl Image {
         }
     }
 
-    /// Drops the entries up to and with `index`.
-    pub fn purge(&mut self, index: u64) {
-        self.entries = self.entries.split_off(&(index + 1));
+    /// Takes out the entries up to and with `index`.
+    pub fn purge(&mut self, index: u64) -> BTreeMap<u64, Entry> {
+        let kept = self.entries.split_off(&(index + 1));
+        std::mem::replace(&mut self.entries, kept)
     }
 
     /// The history that it is in, or will be in if its entries commit, and the index that founds it.

@@ -5,7 +5,7 @@
 //! it neither votes nor acknowledges until it has caught up with the others (see `recovery`).
 //! Only the leader runs the map's rules, and the log holds their results (see `deciding`).
 //! When the set of coordinators changes, the old and the new never both commit (see `succession`).
-//! Writes are witnessed outside Raft, by each coordinator for itself (see `notes` and `witness`).
+//! Writes are witnessed outside Raft, by each coordinator for itself (see `note_lanes` and `witness`).
 
 mod calls;
 mod changes;
@@ -29,6 +29,7 @@ mod listener;
 mod log_file;
 mod machine;
 mod node;
+mod note_lanes;
 mod notes;
 mod obstacle;
 mod peers;
@@ -49,6 +50,7 @@ mod vetting;
 mod witness;
 
 use std::path::Path;
+use std::sync::Arc;
 
 use onecopy_cluster::{ClusterFile, Role};
 use onecopy_net::socket::{ClosedPort, raise_open_files_limit};
@@ -76,11 +78,12 @@ pub fn run(file: &ClusterFile, id: u32, data: &Path) -> Result<(), Error> {
     let writer = log_file::start_writer(directory.data.clone())?;
     let mut store = Store::new(found, &consensus::voters(file), writer)?;
     (store.remembered, store.set_began) = (directory.remembered(), directory.set_began());
-    store.witness = directory.start_witness()?;
+    let positions = directory.start_witness()?;
+    store.witness = Arc::clone(&positions.witness);
     directory.note_running();
     directory.earlier_run().map(|why| store.earlier_run.set(why));
 
-    let mut threads = Threads::start(listener, open_files)?;
+    let mut threads = Threads::start(listener, open_files, positions)?;
     let mut serve_generations = || {
         let node = || Node::new(file.clone(), id, credential.clone(), store.clone());
         while let Some(image) = threads.serve(node(), &directory)? {

@@ -1,4 +1,4 @@
-//! Serves one process's map link: says when we lead, pushes changes, and takes notes,
+//! Serves one process's map link: says when we lead, pushes changes, gives leases, and takes
 //! proposals and calls.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -14,14 +14,14 @@ use onecopy_cluster::messages::{
 use onecopy_map_rules::runs::Run;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{Change, MapUpdate, Proposal, ShardEntry};
-use onecopy_wire::notes::{MAX_NOTED, Note};
+use onecopy_wire::notes::Note;
 use onecopy_wire::{ServerId, ShardId, Version};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::framed::{Ended, Framed};
 use crate::node::Node;
-use crate::notes::{self, Answers};
+use crate::notes::{self, Arrival};
 use crate::runs::ServerLock;
 use crate::{calls, leading, rights};
 
@@ -111,7 +111,6 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
         floors: BTreeMap::new(),
         floors_told: Instant::now(),
         beats: VecDeque::new(),
-        answers: Answers::default(),
     };
     let mut reign = node.reign.subscribe();
     let mut ledger = node.machine.ledger.subscribe();
@@ -132,15 +131,13 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
             let server = rights::check_proposals(&link.framed.peer().holder, &frame)?;
             in_flight.push(propose(node, server, frame));
         }
-        let has_room = gathered.len() < MAX_PROPOSALS && !link.answers.are_ready();
+        let has_room = gathered.len() < MAX_PROPOSALS;
         tokio::select! {
             _ = reign.changed() => link.announce().await?,
             _ = epoch.changed() => link.tell_epoch().await?,
             _ = ledger.changed(), if link.watch.is_some() => link.push(BTreeSet::new()).await?,
             Some(shards) = in_flight.next() => link.push(shards).await?,
             Some(answer) = calls.next() => link.send(answer).await?,
-            // It does not count as a keepalive, which also tells a link why nobody leads.
-            Some(promise) = link.answers.next() => link.framed.reply(ToLink::Promise(promise)).await?,
             Some(_) = pleas.next() => {}
             challenged = link.server_lock.challenged() => {
                 challenged?;
@@ -170,7 +167,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                         let answer = calls::answer_on_link(node, holder, call);
                         calls.push(answer.map(move |it| ToLink::Answer(number, it)));
                     }
-                    FromLink::Note(seen, note) => link.take_note(seen, note)?,
+                    FromLink::AskLease(seen, note) => link.give_lease(seen, note).await?,
                     FromLink::Stranded => {
                         let is_server = matches!(link.framed.peer().holder, Holder::Server(_));
                         if is_server && pleas.is_empty() {
@@ -232,7 +229,6 @@ struct Link<'a> {
     floors_told: Instant,
     /// When its last heartbeats came.
     beats: VecDeque<Instant>,
-    answers: Answers<'a>,
 }
 
 impl Link<'_> {
@@ -277,23 +273,16 @@ impl Link<'_> {
         self.framed.reply(ToLink::Silent(servers)).await
     }
 
-    fn take_note(&mut self, seen: MapMark, note: Note) -> Result<(), Ended> {
+    async fn give_lease(&mut self, seen: MapMark, note: Note) -> Result<(), Ended> {
         let (node, holder) = (self.node, &self.framed.peer().holder);
         let Holder::Server(server) = *holder else {
             return Err(holder.may_not("asking for a server's lease").into());
         };
-        if note.shards.len() > MAX_NOTED {
-            return Err(Ended::Rejected(format!("a note may cover {MAX_NOTED} shards at most")));
+        match notes::lease(node, &Arrival::new(server, seen, note)?) {
+            // It does not count as a keepalive, which also tells a link why nobody leads.
+            Some(promise) => self.framed.reply(ToLink::Promise(promise)).await,
+            None => Ok(()),
         }
-        let size = note.shards.len();
-        if let Some(answer) = notes::take(node, server, seen, &note) {
-            self.answers.push(size, answer.map(Some));
-        }
-        let is_early = notes::is_early(&note, &node.machine.ledger.borrow());
-        if is_early {
-            self.answers.push(size, notes::take_again(node, server, seen, note));
-        }
-        Ok(())
     }
 
     async fn start(

@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::framed::{Ended, Framed};
 use crate::node::Node;
+use crate::note_lanes::NoteLanes;
 use crate::permits::Permits;
 use crate::{Error, calls, links, peers, rights};
 
@@ -31,12 +32,14 @@ pub async fn accept(
     handshakes: Handle,
     peers: Handle,
     callers: Handle,
+    note_lanes: NoteLanes,
     open_files: u64,
 ) -> Result<(), Error> {
     let listener = TcpListener::from_std(listener)?;
     let limit = open_files.saturating_sub(SPARE as u64 + OWN_FILES).clamp(16, MAX_CALLERS) as usize;
     let sockets = Arc::new(Semaphore::new(limit + SPARE));
-    let door = Door { node, peers, callers, permits: Permits::new(limit) };
+    let door =
+        Door { node, peers, callers, note_lanes: note_lanes.into(), permits: Permits::new(limit) };
     let mut strangers = Strangers::<JoinHandle<()>>::default();
     loop {
         let most = if sockets.available_permits() == 0 { 1 } else { MAX_STRANGERS };
@@ -62,6 +65,7 @@ struct Door {
     /// The runtimes that serve other coordinators, and everyone else.
     peers: Handle,
     callers: Handle,
+    note_lanes: Arc<NoteLanes>,
     permits: Arc<Permits>,
 }
 
@@ -73,7 +77,7 @@ impl Door {
             Err(ended) => return framed.finish(Err(ended)).await,
         };
         let runtime = if purpose == Purpose::Peer { self.peers } else { self.callers };
-        let (node, framed) = (self.node, framed.handed_over());
+        let (node, note_lanes, framed) = (self.node, self.note_lanes, framed.handed_over());
         runtime.spawn(async move {
             let _held = socket;
             let Ok(mut framed) = framed.await else { return };
@@ -81,6 +85,7 @@ impl Door {
                 Purpose::Peer => peers::serve(&node, &mut framed).await,
                 Purpose::Link => links::serve(&node, &mut framed).await,
                 Purpose::Call => calls::serve(&node, &mut framed).await,
+                Purpose::Notes => return drop(note_lanes.serve(framed).await),
             };
             framed.finish(result).await;
         });

@@ -1,5 +1,6 @@
 //! One coordinator: what its tasks share, and its life from recovery to a fatal error.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
@@ -12,7 +13,7 @@ use onecopy_protocol::guard::Guard;
 use openraft::alias::SerdeInstantOf;
 use openraft::raft::linearizable_read::LinearizerOption;
 use openraft::rt::WatchReceiver;
-use openraft::{Instant, ReadPolicy};
+use openraft::{Instant, LogIdOptionExt, ReadPolicy};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -250,6 +251,14 @@ impl Node {
     pub fn round_trip(&self) -> Duration {
         let measured = self.round_trips.to_reach(self.majority, 1);
         if measured < LEADER_SILENCE { measured } else { Duration::ZERO }
+    }
+
+    /// If it leads: by id, how many entries each voter has yet to store.
+    pub fn lags(&self) -> Option<BTreeMap<u32, u64>> {
+        let metrics = self.raft().ok()?.metrics();
+        let metrics = metrics.borrow_watched();
+        let (end, stored) = (metrics.last_log_index? + 1, metrics.replication.as_ref()?);
+        Some(stored.iter().map(|(&id, it)| (id, end.saturating_sub(it.next_index()))).collect())
     }
 
     pub fn why_not_leading(&self) -> String {

@@ -300,6 +300,7 @@ impl Recovery<'_> {
     async fn take_positions_over(&self, image: &Image) {
         let witness = &self.node.machine.store.witness;
         self.testimonies.iter().chain([&witness.testify()]).for_each(|it| witness.merge(image, it));
+        *self.node.obstacle.lock() = "it waits for its disk, which may be slow or full".into();
         if Guard::RecoveryFlushesPositions.holds() {
             witness.flush_all().await;
         }

@@ -9,8 +9,11 @@ use onecopy_wire::map::{Change, ClusterMap, Proposal};
 
 pub fn check_purpose(holder: &Holder, purpose: Purpose) -> Result<(), AuthError> {
     match (purpose, holder) {
-        (Purpose::Call | Purpose::Link, _) | (Purpose::Peer, Holder::Coordinator(_)) => Ok(()),
-        _ => Err(holder.may_not("being a coordinator")),
+        (Purpose::Call | Purpose::Link, _)
+        | (Purpose::Peer, Holder::Coordinator(_))
+        | (Purpose::Notes, Holder::Server(_)) => Ok(()),
+        (Purpose::Peer, _) => Err(holder.may_not("being a coordinator")),
+        (Purpose::Notes, _) => Err(holder.may_not("noting a server's positions")),
     }
 }
 

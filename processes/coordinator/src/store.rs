@@ -13,7 +13,7 @@ use std::time::Duration;
 use onecopy_wire::history::MapMark;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
@@ -25,9 +25,12 @@ use crate::ledger::Ledger;
 use crate::log_file::{Change, Done, Found, encode_edit};
 use crate::witness::Witness;
 
+type Editor<'a> = RwLockWriteGuard<'a, Image>;
+
 #[derive(Clone)]
 pub struct Store {
-    image: Arc<Mutex<Image>>,
+    /// Every note reads it, so nothing slow is done under the lock for writing.
+    image: Arc<RwLock<Image>>,
     /// The furthest that the log has reached before Raft removed entries from it.
     reached: Arc<Mutex<Option<LogId>>>,
     writer: mpsc::Sender<(Change, Done)>,
@@ -71,7 +74,7 @@ impl Store {
                 listed: voters.clone(),
             });
         }
-        let (image, reached) = (Arc::new(Mutex::new(image)), Arc::default());
+        let (image, reached) = (Arc::new(RwLock::new(image)), Arc::default());
         let (founders, voter, campaign, electing_until, unfinished) = Default::default();
         Ok(Self {
             image,
@@ -89,13 +92,13 @@ impl Store {
         })
     }
 
-    pub fn image(&self) -> MutexGuard<'_, Image> {
-        self.image.lock()
+    pub fn image(&self) -> RwLockReadGuard<'_, Image> {
+        self.image.read()
     }
 
     /// The image, if its entries after `applied` are all that it has acknowledged since. Raft may
     /// remove some before the snapshot that replaces them has been applied.
-    pub fn whole_after(&self, applied: LogId) -> Option<MutexGuard<'_, Image>> {
+    pub fn whole_after(&self, applied: LogId) -> Option<RwLockReadGuard<'_, Image>> {
         let image = self.image();
         let mut later = image.entries.range(applied.index + 1..).map(|(_, entry)| entry.log_id);
         let has_gap = later.clone().next().is_some_and(|first| first.index > applied.index + 1);
@@ -133,38 +136,39 @@ impl Store {
     pub async fn adopt(&self, mut adopted: Image) -> io::Result<()> {
         adopted.purge(adopted.snapshot.position());
         *self.reached.lock() = None;
-        self.change_durably(|image| {
+        self.change_durably(|mut image| {
             *image = adopted;
-            Change::replace(image)
+            Change::replace(&image)
         })
         .await
     }
 
     pub async fn save_snapshot(&self, snapshot: Ledger) -> io::Result<()> {
-        self.change_durably(|image| {
+        self.change_durably(|mut image| {
             // One that was being built may finish after a newer one has been installed.
             if snapshot.position() > image.snapshot.position() {
                 image.snapshot = snapshot;
             }
-            Change::replace(image)
+            Change::replace(&RwLockWriteGuard::downgrade(image))
         })
         .await
     }
 
-    async fn change(&self, make: impl FnOnce(&mut Image) -> Change, done: Done) -> io::Result<()> {
+    /// Only one thread makes changes at a time, so they reach the writer in their order.
+    async fn change(&self, make: impl FnOnce(Editor<'_>) -> Change, done: Done) -> io::Result<()> {
         let slot = self.writer.reserve().await.map_err(|_| writer_stopped())?;
-        let mut image = self.image();
+        let image = self.image.write();
         let unfinished = Arc::clone(&self.unfinished);
         unfinished.lock().push_back(Instant::now());
         let done: Done = Box::new(move |result| {
             unfinished.lock().pop_front();
             done(result);
         });
-        slot.send((make(&mut image), done));
+        slot.send((make(image), done));
         Ok(())
     }
 
-    async fn change_durably(&self, make: impl FnOnce(&mut Image) -> Change) -> io::Result<()> {
+    async fn change_durably(&self, make: impl FnOnce(Editor<'_>) -> Change) -> io::Result<()> {
         let (done, result) = oneshot::channel();
         self.change(make, Box::new(|result| drop(done.send(result)))).await?;
         result.await.map_err(|_| writer_stopped())?
@@ -181,17 +185,17 @@ fn writer_stopped() -> io::Error {
     io::Error::other("an earlier write to the disk failed")
 }
 
-fn editing(edit: Edit) -> impl FnOnce(&mut Image) -> Change {
+fn editing(edit: Edit) -> impl FnOnce(Editor<'_>) -> Change {
     editing_by(Change::Add, edit)
 }
 
-fn editing_unsynced(edit: Edit) -> impl FnOnce(&mut Image) -> Change {
+fn editing_unsynced(edit: Edit) -> impl FnOnce(Editor<'_>) -> Change {
     editing_by(Change::Note, edit)
 }
 
-fn editing_by(kind: fn(Vec<u8>) -> Change, edit: Edit) -> impl FnOnce(&mut Image) -> Change {
-    move |image| {
-        let change = kind(encode_edit(&edit));
+fn editing_by(kind: fn(Vec<u8>) -> Change, edit: Edit) -> impl FnOnce(Editor<'_>) -> Change {
+    let change = kind(encode_edit(&edit));
+    move |mut image| {
         image.edit(edit);
         change
     }
@@ -246,7 +250,7 @@ impl RaftLogStorage<Types> for Store {
         }
         // The file does not say that the candidate has won.
         if next == last {
-            self.image().vote = *vote;
+            self.image.write().vote = *vote;
             return Ok(());
         }
         let (done, stored) = oneshot::channel();
@@ -286,7 +290,8 @@ impl RaftLogStorage<Types> for Store {
     /// The file sheds them at the next snapshot.
     async fn purge(&mut self, last_purged: LogId) -> io::Result<()> {
         self.note_reach();
-        self.image().purge(last_purged.index);
+        let purged = self.image.write().purge(last_purged.index);
+        drop(purged);
         Ok(())
     }
 }
@@ -313,7 +318,7 @@ mod tests {
         let store = Store::new(Found::Nothing, &[0, 1, 2].into(), writer).unwrap();
         let entries =
             (1..=4).map(|index| Entry { log_id: at(index), payload: EntryPayload::Blank });
-        store.image().edit(Edit::Append(entries.collect()));
+        store.image.write().edit(Edit::Append(entries.collect()));
         assert!(store.whole_after(at(1)).is_some());
         store
     }
@@ -327,7 +332,7 @@ mod tests {
             let (writer, _hung_disk) = mpsc::channel(8);
             let start = || Store::new(on_disk(), &[0, 1, 2].into(), writer.clone()).unwrap();
             let mut store = Store { voter: Some(2), ..start() };
-            store.image().vote = Vote::new(5, 0);
+            store.image.write().vote = Vote::new(5, 0);
             for (count, &(term, id)) in votes.iter().enumerate() {
                 let vote = Vote::new(term, id);
                 let is_saved = timeout(PEER_TIMEOUT, store.save_vote(&vote)).await.is_ok();

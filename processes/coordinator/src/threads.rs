@@ -16,16 +16,19 @@ use tokio::time::timeout;
 use crate::directory::Directory;
 use crate::image::Image;
 use crate::node::Node;
+use crate::note_lanes::NoteLanes;
+use crate::witness::Writer;
 use crate::{Error, leading, listener, recovery, shutdown_images};
 
-/// How many servers' notes one thread serves.
-const SERVERS_PER_LANE: usize = 48;
+/// For so many servers it has one thread that serves links, and one that witnesses writes.
+const SERVERS_PER_LANE: usize = 192;
 
 /// What lasts from one generation to the next.
 pub struct Threads {
     /// None once the process stops.
     socket: Option<TcpListener>,
     open_files: u64,
+    positions: Arc<Writer>,
     /// Apart from `handshakes`, so that a crowd there does not keep the next caller waiting.
     accepts: Runtime,
     handshakes: Runtime,
@@ -36,7 +39,7 @@ pub struct Threads {
 }
 
 impl Threads {
-    pub fn start(socket: TcpListener, open_files: u64) -> io::Result<Self> {
+    pub fn start(socket: TcpListener, open_files: u64, positions: Arc<Writer>) -> io::Result<Self> {
         let (accepts, handshakes) = (thread("accepts")?, thread("handshakes")?);
         let listen = |kind| handshakes.block_on(async { signal(kind) });
         let interrupt = listen(SignalKind::interrupt())?;
@@ -44,6 +47,7 @@ impl Threads {
         Ok(Self {
             socket: Some(socket),
             open_files,
+            positions,
             accepts,
             handshakes,
             interrupt,
@@ -61,8 +65,16 @@ impl Threads {
         let callers = threads("callers", lanes(&node)?)?;
         let runtimes = [&self.handshakes, &raft, &callers];
         let [handshakes, peers, others] = runtimes.map(|it| it.handle().clone());
-        let accept =
-            listener::accept(node.clone(), socket, handshakes, peers, others, self.open_files);
+        let notes = NoteLanes::start(lanes(&node)?, &node, &self.positions)?;
+        let accept = listener::accept(
+            node.clone(),
+            socket,
+            handshakes,
+            peers,
+            others,
+            notes,
+            self.open_files,
+        );
         let mut accepting = self.accepts.spawn(accept);
         let mut watching = self.watches.spawn(watch(directory.clone(), node.clone()));
 

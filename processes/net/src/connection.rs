@@ -1,15 +1,19 @@
 //! A blocking connection to a server or a coordinator, on which no step waits past its deadline.
 
 use std::io::{ErrorKind, Read, Write};
+use std::mem::MaybeUninit;
 use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
 use onecopy_auth::{Channel, Credential, Holder, MAX_RECORD, Pass};
 use onecopy_os::sync::Mutex;
-use rustix::net::{self, SendFlags};
+use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::Errno;
+use rustix::net::{self, RecvFlags, SendFlags};
 use serde::Serialize;
 
-use crate::{Framer, NetError, socket};
+use crate::{Framer, NetError, Waker, socket};
 
 /// An authenticated connection that carries frames. One thread may receive while others send.
 pub struct Connection {
@@ -35,6 +39,11 @@ impl Connection {
             connection.fill(deadline)?;
         }
         Ok(connection)
+    }
+
+    /// Takes over one that has shaken hands.
+    pub fn of(socket: TcpStream, framer: Framer) -> Self {
+        Self { socket, framer: Mutex::new(framer) }
     }
 
     /// Who is at the other end.
@@ -66,6 +75,39 @@ impl Connection {
             }
             self.fill(deadline)?;
         }
+    }
+
+    /// Reads once without waiting, and gives the bodies of the frames that are whole.
+    pub fn receive_now(&self, limit: usize) -> Result<Vec<Vec<u8>>, NetError> {
+        let (mut framer, mut room) = (self.framer.lock(), [MaybeUninit::uninit(); MAX_RECORD]);
+        match net::recv(&self.socket, &mut room, RecvFlags::DONTWAIT) {
+            Ok((_, 0)) => return Err(NetError::HungUp),
+            Ok(((wire, _), _)) => framer.feed(wire)?,
+            Err(Errno::AGAIN) => {}
+            Err(errno) => return Err(errno.into()),
+        }
+        std::iter::from_fn(|| framer.next_body(limit).transpose()).collect()
+    }
+
+    /// Has a poller report `key` for as long as there is something to receive.
+    pub fn watch(&self, poller: &Waker, key: u16) -> Result<(), NetError> {
+        Ok(epoll::add(
+            poller.epoll(),
+            &self.socket,
+            EventData::new_u64(key.into()),
+            EventFlags::IN,
+        )?)
+    }
+
+    /// Ends that.
+    pub fn unwatch(&self, poller: &Waker) {
+        let _ = epoll::delete(poller.epoll(), &self.socket);
+    }
+
+    /// Whether either side hangs up within `span`. Bytes that arrive do not wake this thread.
+    pub fn ends_within(&self, span: Duration) -> bool {
+        let socket = PollFd::new(&self.socket, PollFlags::RDHUP);
+        poll(&mut [socket], span.try_into().ok().as_ref()) == Ok(1)
     }
 
     /// Ends the connection, and any wait for it.

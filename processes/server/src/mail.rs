@@ -72,6 +72,11 @@ impl Mailbox {
         self.letters.try_send(letter).inspect(|()| self.wake()).is_ok()
     }
 
+    /// Leaves a letter for the lane's next round, if there is room. That is a tick away at most.
+    pub fn leave(&self, letter: Letter) {
+        let _ = self.letters.try_send(letter);
+    }
+
     pub fn wake(&self) {
         self.waker.wake();
     }

@@ -3,8 +3,9 @@
 use std::fmt;
 use std::sync::Arc;
 
+use onecopy_cluster::NoteReader;
 use onecopy_copy_log::CopyLog;
-use onecopy_net::{LinkId, Links};
+use onecopy_net::{LinkId, Links, Ready};
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_server_rules::{ConnId, CopyObserver, LaneReport, ServerNet};
 use onecopy_wire::history::Epoch;
@@ -44,7 +45,8 @@ impl fmt::Display for Remote {
 
 /// Everyone whom a lane talks to.
 pub struct Network {
-    pub has_gathered_notes: bool,
+    pub note_reader: Arc<NoteReader>,
+    pub may_release_notes: bool,
     pub lane: LaneId,
     pub links: Links<Remote>,
     pub partners: Partners,
@@ -120,21 +122,31 @@ impl ServerNet for Network {
         self.process.map_ancestry.has_stored(epoch)
     }
 
-    fn send_note(&mut self, note: Note) {
-        self.process.map_link.send_note(note);
+    fn ask_lease(&mut self, note: Note) {
+        self.process.map_link.ask_lease(note);
     }
 
-    fn gather_note(&mut self, note: Note) {
-        self.process.map_link.gather_note(note);
-        self.has_gathered_notes = true;
+    fn gather_note(&mut self, note: Note, is_late: bool) {
+        self.process.map_link.gather_note(&self.note_reader, note, is_late);
+        self.may_release_notes = true;
     }
 }
 
 impl Network {
+    /// Starts a round with what the poller has found. The coordinators' answers become letters.
+    pub fn begin_round(&mut self, ready: &[Ready]) {
+        self.links.begin_round(ready);
+        let read = |ready| self.process.map_link.read_answers(&self.note_reader, ready);
+        for promise in ready.iter().flat_map(read) {
+            self.process.deliver(promise, |lane| lane != self.lane);
+            self.may_release_notes = true;
+        }
+    }
+
     /// Sends the notes of this round as one.
     pub fn release_notes(&mut self) {
-        if std::mem::take(&mut self.has_gathered_notes) {
-            self.process.map_link.release_notes();
+        if std::mem::take(&mut self.may_release_notes) {
+            self.process.map_link.release_notes(&self.note_reader);
         }
     }
 }

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use onecopy_cluster::{MapLink, OwnRun};
 use onecopy_server_rules::RamPool;
-use onecopy_wire::Member;
 use onecopy_wire::lanes::LaneTable;
 use onecopy_wire::notes::Promise;
+use onecopy_wire::{LaneId, Member};
 use parking_lot::Mutex;
 
 use crate::complaints::Complaints;
@@ -52,19 +52,26 @@ pub struct Flags {
 }
 
 impl Process {
-    /// Has each coordinator's promise go straight to the lanes that have its shards.
+    /// A lease is renewed long before its end, so it wakes no lane.
     pub fn route_promises(self: &Arc<Self>) {
         let process = Arc::downgrade(self);
-        self.map_link.on_promise(move |promise: Promise| {
-            let Some(process) = process.upgrade() else { return };
-            let promise = Arc::new(promise);
-            for lane in BTreeSet::from_iter(
-                promise.shards.iter().map(|it| process.table.lane_of(it.taken.shard)),
-            ) {
-                process.mailboxes[usize::from(lane.0)].post(Letter::Promise(Arc::clone(&promise)));
+        self.map_link.on_promise(move |promise| {
+            if let Some(process) = process.upgrade() {
+                process.deliver(promise, |_| false);
             }
-            process.floors.send_taken(&promise);
         });
+    }
+
+    /// Gives a coordinator's promise to the lanes that have its shards.
+    pub fn deliver(&self, promise: Promise, wakes: impl Fn(LaneId) -> bool) {
+        let promise = Arc::new(promise);
+        let lanes = promise.shards.iter().map(|it| self.table.lane_of(it.taken.shard));
+        for lane in BTreeSet::from_iter(lanes) {
+            let mailbox = &self.mailboxes[usize::from(lane.0)];
+            mailbox.leave(Letter::Promise(Arc::clone(&promise)));
+            wakes(lane).then(|| mailbox.wake());
+        }
+        self.floors.send_taken(&promise);
     }
 
     pub fn wake_lanes(&self) {

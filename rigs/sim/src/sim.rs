@@ -151,8 +151,8 @@ impl Sim {
                 let update = self.world.decide(from, &proposals);
                 self.publish(update)
             }
-            Event::Note(from, giver, note) => {
-                self.world.take_note(from, giver, &note);
+            Event::Note(from, giver, note, kind) => {
+                self.world.take_note(from, giver, &note, kind);
                 self.world.copy_positions();
                 Ok(())
             }

@@ -17,6 +17,7 @@ use onecopy_wire::{LaneId, ServerId, Time};
 use slab::Slab;
 
 use crate::faults::Fault;
+use crate::model::givers::NoteKind;
 use crate::model::network::End;
 
 /// A machine with one process on it.
@@ -94,7 +95,7 @@ pub enum Event {
     /// Proposals reach the coordinators.
     Propose(Process, Vec<Proposal>),
     /// A server's note reaches one of them.
-    Note((Process, ServerId), usize, Rc<Note>),
+    Note((Process, ServerId), usize, Rc<Note>, NoteKind),
     /// That one has flushed what its answer waits for.
     NoteFlushed(Process, Box<Promise>),
     /// A burst of calls begins, if the load with this number still runs.

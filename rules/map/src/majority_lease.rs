@@ -20,38 +20,45 @@ fn agree(one: &Giver, other: &Giver) -> bool {
         || !Guard::GiversKnowEachOther.holds()
 }
 
-/// The promises for one term, from the newest set of coordinators that has given any.
+/// The promises for one term, from the newest set of coordinators that has given any. Each grants
+/// all up to some `T`: for a lease the time of its request, and for a witness a position.
 #[derive(Default)]
-pub struct Promises {
+pub struct Promises<T = Time> {
     generation: u64,
-    /// By coordinator, the last request that it has granted, and what it said of itself then.
-    granted: BTreeMap<u32, (Time, Giver)>,
+    /// By coordinator, the most that it has granted, and what it said of itself then.
+    granted: BTreeMap<u32, (T, Giver)>,
 }
 
-impl Promises {
-    /// Counts a promise. Returns the time from which a majority's lease runs, if there is one.
-    pub fn note(&mut self, giver: &Giver, asked: Time) -> Option<Time> {
+impl<T: Copy + Ord> Promises<T> {
+    /// Counts a promise. Returns the most that a majority has granted, if there is one.
+    pub fn note(&mut self, giver: &Giver, grant: T) -> Option<T> {
         if giver.generation < self.generation {
             return None;
         }
         if giver.generation > self.generation {
             *self = Self { generation: giver.generation, granted: BTreeMap::new() };
         }
-        if self.granted.get(&giver.id).is_none_or(|(last, _)| *last <= asked) {
-            self.granted.insert(giver.id, (asked, giver.clone()));
+        match self.granted.get_mut(&giver.id) {
+            Some((last, known)) if *last > grant || known == giver => *last = grant.max(*last),
+            _ => drop(self.granted.insert(giver.id, (grant, giver.clone()))),
         }
-        latest_of_any(giver.voters / 2 + 1, &Vec::from_iter(self.granted.values()))
+        most_of_any(giver.voters / 2 + 1, &Vec::from_iter(self.granted.values()))
+    }
+
+    /// The coordinators that have given one.
+    pub fn ids(&self) -> impl Iterator<Item = u32> {
+        self.granted.keys().copied()
     }
 }
 
-/// The latest request that any `count` givers who all agree have granted.
-fn latest_of_any(count: usize, granted: &[&(Time, Giver)]) -> Option<Time> {
-    if count == 0 {
-        return Some(Time::NEVER);
+/// The most that any `count` givers who all agree have granted.
+fn most_of_any<T: Copy + Ord>(count: usize, granted: &[&(T, Giver)]) -> Option<T> {
+    if count == 1 {
+        return granted.iter().map(|(grant, _)| *grant).max();
     }
-    let led_by = |(at, (asked, first)): (usize, &&(Time, Giver))| {
+    let led_by = |(at, (grant, first)): (usize, &&(T, Giver))| {
         let rest = granted[at + 1..].iter().copied().filter(|(_, it)| agree(it, first));
-        Some(latest_of_any(count - 1, &Vec::from_iter(rest))?.min(*asked))
+        Some(most_of_any(count - 1, &Vec::from_iter(rest))?.min(*grant))
     };
     granted.iter().enumerate().filter_map(led_by).max()
 }

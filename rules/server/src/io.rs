@@ -57,10 +57,11 @@ pub trait ServerNet: CopyObserver {
     fn epoch(&self) -> Epoch;
     /// Whether a restart would find that the process has followed `epoch`.
     fn has_stored(&self, epoch: Epoch) -> bool;
-    /// Tries once to get this to every coordinator. Each may answer with a promise.
-    fn send_note(&mut self, note: Note);
-    /// The same for a note that waits for their disks. It may leave as one with others of this process.
-    fn gather_note(&mut self, note: Note);
+    /// Tries once to get this to every coordinator. Each may answer at once, with a promise.
+    fn ask_lease(&mut self, note: Note);
+    /// The same for a note that they flush first. It may leave as one with others of this process,
+    /// and for only a majority unless it `is_late`.
+    fn gather_note(&mut self, note: Note, is_late: bool);
     /// By when their leader and a majority should next be heard. It is long past if either is missed.
     fn coordinators_due(&self) -> Time;
     /// Whether a majority has just said that it has not heard this server for a few seconds.

@@ -64,7 +64,8 @@ pub struct Promise {
 /// One shard's part of a [`Promise`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardPromise {
-    /// The note's part. It keeps its position only if the giver has taken that, and flushed it.
+    /// The note's part. It has a position only if the giver has taken the note's, and only as far as
+    /// the giver has flushed.
     pub taken: ShardNote,
     /// The highest position that the giver has, of any term.
     pub highest: Version,

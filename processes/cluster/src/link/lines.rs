@@ -13,7 +13,7 @@ use crate::messages::{FromLink, KEEPALIVE, MapMark, Purpose, Reign, ToLink};
 use crate::{ControlError, CoordinatorEntry};
 
 /// A coordinator that has been silent for this long is dialled again.
-const SILENCE: Duration = KEEPALIVE.saturating_mul(3);
+pub(super) const SILENCE: Duration = KEEPALIVE.saturating_mul(3);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 
@@ -85,6 +85,7 @@ impl Shared {
         let (line, own_run) = (Arc::new(line), self.own_run.as_ref());
         self.state.lock().lines.insert(to.id, (Arc::clone(&line), None));
         let (mut next_heartbeat, mut is_trusted) = (Instant::now(), false);
+        let mut has_note_line = false;
         while !self.state.lock().dropped {
             if own_run.is_some() && Instant::now() >= next_heartbeat {
                 line.send_or_hang_up(&FromLink::Heartbeat);
@@ -100,6 +101,10 @@ impl Shared {
             if !is_trusted && !is_harmless {
                 self.roster.trust(to.id, after(KEEPALIVE))?;
                 is_trusted = true;
+            }
+            if is_trusted && !has_note_line && self.on_promise.get().is_some() {
+                self.start_note_line(to, &line)?;
+                has_note_line = true;
             }
             match message {
                 ToLink::Epoch(epoch) => {

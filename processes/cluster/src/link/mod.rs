@@ -4,6 +4,7 @@
 //! leader is known the moment that it is elected, whatever became of the old one.
 
 mod calls;
+mod leases;
 mod lines;
 mod notes;
 mod own_run;
@@ -14,7 +15,6 @@ use std::time::{Duration, Instant};
 
 use onecopy_auth::Credential;
 use onecopy_map_rules::link::{KEEPALIVE, LastAnswers, Proposals, Stranded};
-use onecopy_map_rules::witness::Outbox;
 use onecopy_net::Connection;
 use onecopy_os::clock;
 use onecopy_os::sync::{Condvar, Mutex};
@@ -24,6 +24,7 @@ use onecopy_wire::{ServerId, Time};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::calls::LinkCalls;
+pub use self::notes::NoteReader;
 pub use self::own_run::OwnRun;
 use crate::connection::{Failure, after};
 use crate::messages::{Answer, FromLink, MAX_PROPOSALS, MapMark, Reign};
@@ -64,8 +65,8 @@ struct Shared {
     own_run: Option<OwnRun>,
     /// Apart from `state`, so that a slow owner never delays [`MapLink::propose`].
     on_update: Mutex<OnUpdate>,
-    on_promise: OnceLock<notes::OnPromise>,
-    outbox: Mutex<Outbox>,
+    on_promise: OnceLock<leases::OnPromise>,
+    notes: notes::Notes,
     state: Mutex<State>,
     /// Signalled at the first map, at an answer, at a failure, and when the link is dropped.
     changed: Condvar,
@@ -131,7 +132,7 @@ impl MapLink {
             own_run,
             on_update: Mutex::new(Box::new(on_update)),
             on_promise: OnceLock::new(),
-            outbox: Mutex::new(Outbox::default()),
+            notes: notes::Notes::default(),
             state: Mutex::new(State {
                 first_map: None,
                 mark: seen,

@@ -1,57 +1,180 @@
-//! Carries a server's notes to every coordinator, and their promises back.
+//! Carries the notes that writes wait for, on a second connection to each coordinator.
+//!
+//! No thread stands between a lane and a coordinator: the lane that sends a note also reads the
+//! answers. Each connection's own thread only dials it, and finds out when it has failed.
 
-use onecopy_os::clock;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Instant;
+
+use onecopy_map_rules::witness::{Outbox, Outgoing};
+use onecopy_net::{Connection, NetError, Ready, Waker};
+use onecopy_os::sync::Mutex;
+use onecopy_os::{clock, thread};
+use onecopy_protocol::timing::HEARTBEAT;
+use onecopy_wire::frame;
 use onecopy_wire::notes::{Note, Promise};
 
+use super::lines::SILENCE;
 use super::{MapLink, Shared};
-use crate::messages::FromLink;
+use crate::CoordinatorEntry;
+use crate::connection::{self, Failure, after};
+use crate::messages::{FromWitness, KEEPALIVE, MAX_REPLY, Purpose, Reply, ToWitness, Welcome};
 
-pub(super) type OnPromise = Box<dyn Fn(Promise) + Send + Sync>;
+/// An event loop that sends notes.
+pub struct NoteReader {
+    /// Its poller.
+    pub poller: Waker,
+    /// That reports the connections under [`Self::KEYS`] keys from this one on.
+    pub first_key: u16,
+}
+
+impl NoteReader {
+    /// Coordinators may share one.
+    pub const KEYS: u16 = 8;
+
+    fn key_of(&self, coordinator: u32) -> u16 {
+        self.first_key + coordinator as u16 % Self::KEYS
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Notes {
+    outbox: Mutex<Outbox>,
+    lines: Mutex<Arc<Vec<Arc<Line>>>>,
+}
+
+struct Line {
+    coordinator: u32,
+    connection: Connection,
+    /// The last to send on it, so one that has stopped holds up no other.
+    reader: Mutex<Option<Arc<NoteReader>>>,
+    was_heard: AtomicBool,
+}
 
 impl MapLink {
-    /// Has the link's threads call `deliver` with each promise. It must not block.
-    pub fn on_promise(&self, deliver: impl Fn(Promise) + Send + Sync + 'static) {
-        assert!(self.0.on_promise.set(Box::new(deliver)).is_ok(), "a link has one owner");
-    }
-
-    /// Sends it to every coordinator that it is connected to, on this thread, and never blocks.
-    pub fn send_note(&self, note: Note) {
-        self.0.send_note(note);
-    }
-
-    /// The same, but it may first join other threads' notes. Call [`Self::release_notes`] soon after.
-    pub fn gather_note(&self, note: Note) {
-        let displaced = self.0.outbox.lock().add(note);
-        displaced.into_iter().for_each(|note| self.0.send_note(note));
+    /// Has it join other threads' notes. Call [`Self::release_notes`] soon after. Neither blocks.
+    pub fn gather_note(&self, reader: &Arc<NoteReader>, note: Note, is_late: bool) {
+        let displaced = self.0.notes.outbox.lock().add(note, is_late);
+        displaced.into_iter().for_each(|it| self.send_note(reader, it));
     }
 
     /// Sends what has gathered, unless it is to follow the answer to the last.
-    pub fn release_notes(&self) {
-        self.0.release_notes();
+    pub fn release_notes(&self, reader: &Arc<NoteReader>) {
+        let due = self.0.notes.outbox.lock().take_due(clock::now());
+        due.into_iter().for_each(|it| self.send_note(reader, it));
+    }
+
+    /// The promises on a connection that the reader's poller has found `ready`, if it is one of these.
+    /// They may let the next note go.
+    pub fn read_answers(&self, reader: &NoteReader, ready: &Ready) -> Vec<Promise> {
+        if ready.key.wrapping_sub(reader.first_key.into()) >= NoteReader::KEYS.into() {
+            return Vec::new();
+        }
+        let lines = self.0.notes.lines.lock().clone();
+        let lines = lines.iter().filter(|it| u64::from(reader.key_of(it.coordinator)) == ready.key);
+        lines.flat_map(|line| self.0.notes.read(line)).collect()
+    }
+
+    fn send_note(&self, reader: &Arc<NoteReader>, outgoing: Outgoing) {
+        let lines = self.0.notes.lines.lock().clone();
+        let lines = Vec::from_iter(lines.iter().filter(|it| outgoing.is_for(it.coordinator)));
+        let message = ToWitness::Note(self.mark(), outgoing.note);
+        for line in lines {
+            line.pass_to(Some(reader));
+            line.connection.send_or_hang_up(&message);
+        }
     }
 }
 
 impl Shared {
-    fn release_notes(&self) {
-        let due = self.outbox.lock().take_due(clock::now());
-        due.into_iter().for_each(|note| self.send_note(note));
+    /// Keeps a connection for notes for as long as `link` to the same coordinator lasts.
+    pub(super) fn start_note_line(
+        self: &Arc<Self>,
+        to: &CoordinatorEntry,
+        link: &Arc<Connection>,
+    ) -> Result<(), Failure> {
+        let (shared, to, link) = (Arc::clone(self), to.clone(), Arc::downgrade(link));
+        let keep = move || {
+            while link.strong_count() > 0 {
+                if let Ok(line) = shared.dial_note_line(&to) {
+                    shared.tend(&line, &link);
+                }
+                std::thread::sleep(HEARTBEAT);
+            }
+        };
+        thread::spawn("note-line", keep).map(drop).map_err(Failure::Io)
     }
 
-    fn send_note(&self, note: Note) {
-        let state = self.state.lock();
-        let Some(seen) = state.mark.filter(|it| it.epoch == note.epoch) else { return };
-        let lines = Vec::from_iter(state.lines.values().map(|(line, _)| line.clone()));
-        drop(state);
-        let message = FromLink::Note(seen, note);
-        lines.iter().for_each(|line| line.send_or_hang_up(&message));
+    /// The roster goes by the link's welcome, as only the link is told what changes.
+    fn dial_note_line(&self, to: &CoordinatorEntry) -> Result<Arc<Line>, Failure> {
+        let connection = connection::dial(&self.credential, to, Purpose::Notes, after(SILENCE))?;
+        connection::receive::<Welcome>(&connection, None, after(SILENCE), drop)?;
+        let (reader, was_heard) = (Mutex::default(), AtomicBool::new(true));
+        Ok(Arc::new(Line { coordinator: to.id, connection, reader, was_heard }))
     }
 
-    /// A coordinator speaks only for itself.
-    pub(super) fn note_promise(&self, from: u32, promise: Promise) {
-        if let Some(deliver) = self.on_promise.get().filter(|_| promise.giver.id == from) {
-            self.outbox.lock().note_answer(&promise);
-            deliver(promise);
-            self.release_notes();
+    fn tend(&self, line: &Arc<Line>, link: &Weak<Connection>) {
+        Arc::make_mut(&mut self.notes.lines.lock()).push(Arc::clone(line));
+        let mut heard = Instant::now();
+        while !line.connection.ends_within(KEEPALIVE) && link.strong_count() > 0 {
+            // No lane reads it before its first note.
+            self.notes
+                .read(line)
+                .into_iter()
+                .for_each(|it| self.note_promise(line.coordinator, it));
+            if line.was_heard.swap(false, Relaxed) {
+                heard = Instant::now();
+            } else if heard.elapsed() >= SILENCE - KEEPALIVE {
+                break;
+            }
+            line.connection.send_or_hang_up(&ToWitness::Ping);
         }
+        Arc::make_mut(&mut self.notes.lines.lock()).retain(|it| !Arc::ptr_eq(it, line));
+        line.close();
+    }
+}
+
+impl Notes {
+    fn read(&self, line: &Line) -> Vec<Promise> {
+        let promises = line.receive().inspect_err(|_| line.close()).unwrap_or_default();
+        let mut outbox = self.outbox.lock();
+        promises.iter().for_each(|it| outbox.note_answer(it));
+        promises
+    }
+}
+
+impl Line {
+    /// A coordinator speaks only for itself.
+    fn receive(&self) -> Result<Vec<Promise>, NetError> {
+        let mut promises = Vec::new();
+        for body in self.connection.receive_now(MAX_REPLY)? {
+            if let Reply::<FromWitness>::Message(answer) = frame::decode(&body)? {
+                promises.extend(answer.into_iter().filter(|it| it.giver.id == self.coordinator));
+                self.was_heard.store(true, Relaxed);
+            }
+        }
+        Ok(promises)
+    }
+
+    fn pass_to(&self, next: Option<&Arc<NoteReader>>) {
+        let mut reader = self.reader.lock();
+        if reader.as_ref().map(Arc::as_ptr) == next.map(Arc::as_ptr) {
+            return;
+        }
+        if let Some(last) = std::mem::replace(&mut *reader, next.cloned()) {
+            self.connection.unwatch(&last.poller);
+        }
+        let watch =
+            |it: &Arc<NoteReader>| self.connection.watch(&it.poller, it.key_of(self.coordinator));
+        if let Some(Err(_)) = next.map(watch) {
+            self.connection.hang_up();
+        }
+    }
+
+    fn close(&self) {
+        self.connection.hang_up();
+        self.pass_to(None);
     }
 }

@@ -107,7 +107,12 @@ pub async fn pending_takeover() {
         sleep(SYNC / 2).await;
         let applied = leader.machine.ledger.borrow().position();
         let image = leader.machine.store.image();
-        let ends = |shard| image.commands_after(applied).any(|it| it.may_end(shard, taken.term));
+        let ends = |shard| {
+            image
+                .commands_after(applied)
+                .flat_map(Command::terms)
+                .any(|it| it.0 == shard && it.1 > taken.term)
+        };
         assert_eq!([0, 1, 2].map(ShardId).map(ends), [true, false, false]);
     };
     let proposals = vec![takeover(&taken, 1), next_floor(&written), stale];

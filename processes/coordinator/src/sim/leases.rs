@@ -22,7 +22,7 @@ use super::scheduler::{self, Owner};
 use super::world::with;
 use super::{HEALING, any_size, faults, machine, operators, repeat, start};
 use crate::command::Command;
-use crate::notes;
+use crate::notes::{self, Arrival};
 
 /// Enough for an election, or for every coordinator to hear of the last commit.
 const SETTLING: Duration = Duration::from_secs(3);
@@ -110,7 +110,7 @@ fn ask(holder: &Rc<RefCell<Holder>>) {
         let answer = visit(id, move |node| async move {
             let seen = seen.unwrap_or_else(|| node.machine.ledger.borrow().mark());
             let note = Note { author, epoch: seen.epoch, asked, shards: vec![term] };
-            Some(notes::take(&node, author.server, seen, &note)?.await)
+            notes::lease(&node, &Arrival::new(author.server, seen, note).unwrap())
         });
         scheduler::spawn(Owner::Harness, async move {
             let Ok(Some(promise)) = answer.await else { return };

@@ -184,16 +184,19 @@ async fn process(id: u32) -> Result<std::convert::Infallible, Error> {
 /// A crash is a power cut, which may tear a record.
 async fn flush_positions(id: u32, witness: Arc<Witness>, mut cursor: Cursor) {
     loop {
-        let flush = witness.next_flush(&mut cursor).await;
-        sleep(with(|world| world.machine(id).slow)).await;
-        for count in [host::random() as usize % 32, flush.write.bytes.len()] {
-            with(|world| {
-                let file = &mut world.machine(id).disk.get_or_insert_default().positions;
-                flush.write.apply(Arc::make_mut(file), count);
-            });
-            sleep(with(|world| world.delay())).await;
+        witness.await_request().await;
+        let flush = witness.begin_flush(&mut cursor);
+        if let Some(write) = &flush.write {
+            sleep(with(|world| world.machine(id).slow)).await;
+            for count in [host::random() as usize % 32, write.bytes.len()] {
+                with(|world| {
+                    let file = &mut world.machine(id).disk.get_or_insert_default().positions;
+                    write.apply(Arc::make_mut(file), count);
+                });
+                sleep(with(|world| world.delay())).await;
+            }
+            with(|it| write.apply(&mut it.machine(id).witnessed, write.bytes.len()));
         }
-        with(|it| flush.write.apply(&mut it.machine(id).witnessed, flush.write.bytes.len()));
         witness.finish(flush);
     }
 }

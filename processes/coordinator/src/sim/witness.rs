@@ -28,7 +28,7 @@ use super::restarts::{await_vote, calm, cut, disk, expect, restart_on};
 use super::scheduler::{self, Owner};
 use super::world::with;
 use super::{HEALING, always, any_size, faults, machine, operators, repeat, start};
-use crate::notes;
+use crate::notes::{self, Arrival};
 use crate::witness::file::Cursor;
 
 /// Gives one coordinator a note of the primary of `entry`, in whatever epoch that one is.
@@ -37,7 +37,12 @@ async fn send(entry: ShardEntry, asked: Time, position: Version, to: u32) -> Opt
         let (seen, author) = (node.machine.ledger.borrow().mark(), entry.primary?);
         let part = ShardNote { shard: entry.shard, term: entry.term, position: Some(position) };
         let note = Note { author, epoch: seen.epoch, asked, shards: vec![part] };
-        Some(notes::take(&node, author.server, seen, &note)?.await)
+        let arrival = Arrival::new(author.server, seen, note).unwrap();
+        let taken = notes::take(&node, &[&arrival]).pop()??;
+        if !taken.is_flushed(&node) {
+            node.machine.store.witness.flush().await;
+        }
+        Some(taken.into_promise(&node))
     });
     // One that has yet to apply the term gives a lease, and is no witness.
     timeout(LEASE, answer).await.ok()?.ok()?.filter(|it| it.shards[0].taken.position.is_some())
@@ -50,8 +55,9 @@ async fn note(entry: ShardEntry, position: Version, ids: &[u32]) -> Option<Versi
         FuturesUnordered::from_iter(ids.iter().map(|&id| send(entry, asked, position, id)));
     loop {
         let promise = answers.next().await?;
-        if let Some(highest) = promise.and_then(|it| tally.count(now(), &it, &it.shards[0])) {
-            return Some(highest);
+        if let Some(witnessed) = promise.and_then(|it| tally.count(now(), &it, &it.shards[0])) {
+            assert_eq!(witnessed.position, Some(position), "each answer has waited for its flush");
+            return Some(witnessed.highest);
         }
     }
 }
@@ -193,8 +199,31 @@ async fn write_around(entry: ShardEntry, ids: [u32; 2], event: impl Future) -> V
     promises
         .iter()
         .flatten()
-        .find_map(|it| tally.count(now(), it, &it.shards[0]))
+        .find_map(|it| tally.count(now(), it, &it.shards[0])?.position)
         .unwrap_or_default()
+}
+
+/// Two of five are replaced at once, while their old processes run on, and a server still reaches those.
+async fn replaced_witnesses_take_notes() {
+    calm(5).await;
+    let entry = succeed(everyone).await;
+    sleep(SETTLING).await;
+    let leader = with(|world| world.leader()).expect("a calm cluster has a leader").id;
+    let [old @ .., third, fourth] = [1, 2, 3, 4].map(|step| (leader + step) % 5);
+    for (id, successor) in old.into_iter().zip([5, 6]) {
+        with(|world| {
+            let blank = machine::Machine::new(world.machines[&id].file.clone());
+            world.machines.insert(successor, machine::Machine { plays: Some(id), ..blank });
+            world.routes.extend([leader, fourth, third, 5, 6].map(|from| ((from, id), successor)));
+            world.may_part = true;
+        });
+        [leader, fourth, third, 5, 6].into_iter().for_each(|other| cut(id, other));
+        machine::start(successor);
+    }
+    await_vote(5).await;
+    await_vote(6).await;
+    let written = note(entry, entry.start, &[old[0], old[1], third]).await.unwrap_or_default();
+    expect_floor(written, &[leader, 5, 6]).await;
 }
 
 async fn orderly_stop_beside_a_dead_witness() {
@@ -361,6 +390,7 @@ cases! {
     an_answer_outlasts_a_power_cut: power_cut_after_the_answer, AnswerFollowsFlush, "lost";
     it_flushes_before_it_votes: one_disk_after_the_other, RecoveryFlushesPositions, "lost";
     a_restart_voids_an_open_answer: restart_between_two_answers, GiversKnowEachOther, "lost";
+    replaced_processes_witness_nothing: replaced_witnesses_take_notes, GiversKnowEachOther, "lost";
     a_stop_passes_positions_on: orderly_stop_beside_a_dead_witness, ShutdownImageHasPositions, "lost";
     the_next_set_inherits: writes_while_the_set_changes, NextSetInheritsPositions, "lost";
     a_closed_set_witnesses_nothing: writes_while_the_set_changes, ClosedSetTakesNoNote, "lost";

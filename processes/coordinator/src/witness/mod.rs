@@ -1,7 +1,7 @@
 //! The highest position that this coordinator has heard of for each shard, and how much of that is on
 //! its disk. See [`onecopy_map_rules::witness`].
 //!
-//! Notes raise positions in memory. One writer flushes all that have risen since its last flush.
+//! Notes raise positions in memory. A flush writes all that have risen since the last.
 
 pub mod file;
 mod writer;
@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 
 use self::file::{Contents, Cursor, Write};
-pub use self::writer::{host_note, start_writer};
+pub use self::writer::{Writer, host_note};
 use crate::Error;
 use crate::image::Image;
 use crate::node::fatal;
@@ -27,7 +27,7 @@ use crate::node::fatal;
 pub struct Witness {
     memory: Mutex<Memory>,
     disk: watch::Sender<Disk>,
-    has_work: Notify,
+    requested: Notify,
     /// What its host had noted of the process before it, and how far that one had committed.
     remembered: Option<(MapMark, Positions)>,
 }
@@ -37,8 +37,9 @@ struct Memory {
     history: HistoryId,
     positions: Positions,
     unflushed: Positions,
-    /// How often all the positions have been due for a flush.
-    rewrites: u64,
+    is_whole_due: bool,
+    /// How many flushes have been asked of the writer's own thread.
+    requests: u64,
     /// The history in which its host shows it to have had a file that is gone.
     lost: Option<HistoryId>,
     has_stopped: bool,
@@ -48,7 +49,7 @@ struct Memory {
 struct Disk {
     history: HistoryId,
     positions: Positions,
-    rewrites: u64,
+    requests: u64,
     failure: Option<String>,
 }
 
@@ -62,16 +63,17 @@ pub struct Testimony {
 
 /// One group commit.
 pub struct Flush {
-    pub write: Write,
+    /// `None` if the disk has it all.
+    pub write: Option<Write>,
     history: HistoryId,
     positions: Positions,
-    rewrites: u64,
+    requests: u64,
 }
 
 impl Memory {
     fn enter(&mut self, history: HistoryId) {
         if std::mem::replace(&mut self.history, history) != history {
-            self.rewrites += 1;
+            self.is_whole_due = true;
             if Guard::PositionsOfOwnHistory.holds() {
                 (self.positions, self.unflushed) = Default::default();
             }
@@ -97,7 +99,7 @@ impl Witness {
         self.memory.lock().lost == Some(history) && Guard::LostPositionsCountAsEmpty.holds()
     }
 
-    /// Lets `take` raise positions. Its answer must wait until they are [flushed](Self::flushed).
+    /// Lets `take` raise positions. Only a later flush makes its answer true.
     pub fn take(
         &self,
         history: HistoryId,
@@ -109,19 +111,21 @@ impl Witness {
         }
         memory.enter(history);
         let answer = take(&mut memory.positions);
-        let (disk, mut has_work) = (self.disk.borrow(), false);
-        for part in answer.iter().filter(|&it| !disk.covers(history, std::slice::from_ref(it))) {
+        let disk = self.disk.borrow();
+        for part in answer.iter().filter(|&&it| !disk.of(history).covers(&[it])) {
             memory.unflushed.raise(part.taken.shard, part.highest);
-            has_work = true;
         }
-        drop((disk, memory));
-        has_work.then(|| self.has_work.notify_one());
         answer
     }
 
-    /// Returns once its disk has every position that `answer` says was taken.
-    pub async fn flushed(&self, history: HistoryId, answer: &[ShardPromise]) {
-        self.until(|disk| disk.covers(history, answer)).await;
+    /// Whether its disk has every position that `answer` says was taken.
+    pub fn has_flushed(&self, history: HistoryId, answer: &[ShardPromise]) -> bool {
+        self.disk.borrow().of(history).covers(answer)
+    }
+
+    /// Lowers them to what its disk has.
+    pub fn limit_to_flushed(&self, history: HistoryId, answer: &mut [ShardPromise]) {
+        self.disk.borrow().of(history).limit(answer);
     }
 
     /// Shows its positions in `history` to `look`.
@@ -161,14 +165,18 @@ impl Witness {
 
     /// Returns once all that it has merged is on its disk.
     pub async fn flush_all(&self) {
-        let due = {
-            let mut memory = self.memory.lock();
-            memory.rewrites += 1;
-            memory.rewrites
-        };
-        self.has_work.notify_one();
-        self.until(|disk| disk.rewrites >= due).await;
+        self.memory.lock().is_whole_due = true;
+        self.flush().await;
         self.memory.lock().lost = None;
+    }
+
+    /// Has the writer's thread flush all that has been taken. The future only waits for that.
+    pub fn flush(&self) -> impl Future<Output = ()> {
+        let mut memory = self.memory.lock();
+        memory.requests += 1;
+        let due = memory.requests;
+        self.requested.notify_one();
+        self.until(move |disk| disk.requests >= due)
     }
 
     /// Returns if its disk has failed.
@@ -181,42 +189,41 @@ impl Witness {
         self.disk.subscribe().wait_for(holds).await.map(drop).expect("`self` has the sender");
     }
 
-    /// For the writer: waits for work, and places it in the file.
-    pub async fn next_flush(&self, cursor: &mut Cursor) -> Flush {
-        loop {
-            self.has_work.notified().await;
-            let (mut memory, disk) = (self.memory.lock(), self.disk.borrow());
-            let Memory { history, rewrites, .. } = *memory;
-            let mut positions = std::mem::take(&mut memory.unflushed);
-            let is_whole = rewrites > disk.rewrites || !cursor.has_room_for(&positions);
-            if is_whole {
-                positions = memory.positions.clone();
-            } else if positions.iter().all(|(shard, it)| it <= disk.positions.of(shard)) {
-                continue;
-            }
-            drop((disk, memory));
-            let write = cursor.place(history, &positions, is_whole);
-            return Flush { write, history, positions, rewrites };
-        }
+    /// For the writer's thread: returns when a flush has been asked for.
+    pub async fn await_request(&self) {
+        self.requested.notified().await;
     }
 
-    /// For the writer, once `flush` is durable.
-    pub fn finish(&self, Flush { history, positions, rewrites, .. }: Flush) {
-        self.disk.send_modify(|disk| {
-            if disk.history != history {
+    /// For the writer: places what has risen in the file.
+    pub fn begin_flush(&self, cursor: &mut Cursor) -> Flush {
+        let (mut memory, disk) = (self.memory.lock(), self.disk.borrow());
+        let Memory { history, requests, .. } = *memory;
+        let mut positions = std::mem::take(&mut memory.unflushed);
+        let has_news = positions.iter().any(|(shard, it)| it > disk.of(history).of(shard));
+        let is_whole = std::mem::take(&mut memory.is_whole_due)
+            || has_news && !cursor.has_room_for(&positions);
+        if is_whole {
+            positions = memory.positions.clone();
+        }
+        drop((disk, memory));
+        let write = (is_whole || has_news).then(|| cursor.place(history, &positions, is_whole));
+        Flush { write, history, positions, requests }
+    }
+
+    /// For the writer, once `flush` is durable. It wakes only those that have asked for one.
+    pub fn finish(&self, Flush { history, positions, requests, .. }: Flush) {
+        self.disk.send_if_modified(|disk| {
+            if std::mem::replace(&mut disk.history, history) != history {
                 disk.positions = Positions::default();
             }
             disk.positions.merge(&positions);
-            (disk.history, disk.rewrites) = (history, rewrites);
+            std::mem::replace(&mut disk.requests, requests) != requests
         });
     }
 }
 
 impl Disk {
-    fn covers(&self, history: HistoryId, answer: &[ShardPromise]) -> bool {
-        match self.history == history {
-            true => self.positions.covers(answer),
-            false => Positions::default().covers(answer),
-        }
+    fn of(&self, history: HistoryId) -> &Positions {
+        if self.history == history { &self.positions } else { const { &Positions::NONE } }
     }
 }

@@ -1,8 +1,8 @@
-//! The thread that flushes the positions, and copies them to the host's notes.
+//! Flushes the positions, and copies them to the host's notes.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
@@ -10,6 +10,7 @@ use std::thread;
 use onecopy_cluster::{DataDir, HostNotes};
 use onecopy_os::durable;
 use onecopy_wire::crc32c;
+use parking_lot::Mutex;
 use tokio::runtime::Builder;
 
 use super::Witness;
@@ -23,43 +24,71 @@ pub fn host_note(dir: &DataDir) -> String {
     format!("{:08x}.witnessed", crc32c(path.as_os_str().as_encoded_bytes()))
 }
 
-/// After a failure it stops: a sync cannot be tried again.
-pub fn start_writer(
-    witness: Arc<Witness>,
-    mut cursor: Cursor,
-    dir: Arc<DataDir>,
-    notes: HostNotes,
-) -> io::Result<()> {
-    let runtime = Builder::new_current_thread().build()?;
-    let mut hosts = HostCopy { notes, kind: host_note(&dir), file: None, has_failed: false };
-    let mut writer = Writer { dir, file: None };
-    thread::Builder::new().name("positions".into()).spawn(move || {
-        let cause = loop {
-            let flush = runtime.block_on(witness.next_flush(&mut cursor));
-            if let Err(cause) = writer.flush(&flush.write) {
-                break cause;
-            }
-            hosts.follow(&flush.write);
-            witness.finish(flush);
-        };
-        let failure = format!("{}: {cause}", writer.dir.path().join(NAME).display());
-        witness.disk.send_modify(|disk| disk.failure = Some(failure));
-    })?;
-    Ok(())
+/// A lane flushes on its own thread. The writer's does it for those that must not block.
+pub struct Writer {
+    pub witness: Arc<Witness>,
+    /// `None` after a failure: a sync cannot be tried again.
+    files: Mutex<Option<Files>>,
 }
 
-struct Writer {
-    dir: Arc<DataDir>,
-    /// With its length.
-    file: Option<(File, usize)>,
+struct Files {
+    cursor: Cursor,
+    own: OwnFile,
+    hosts: HostCopy,
 }
 
 impl Writer {
+    pub fn start(
+        witness: Arc<Witness>,
+        cursor: Cursor,
+        dir: Arc<DataDir>,
+        notes: HostNotes,
+    ) -> io::Result<Arc<Self>> {
+        let hosts = HostCopy { notes, kind: host_note(&dir), file: None, has_failed: false };
+        let own = OwnFile { path: dir.path().join(NAME), dir, file: None };
+        let writer =
+            Arc::new(Self { witness, files: Mutex::new(Some(Files { cursor, own, hosts })) });
+        let (runtime, shared) = (Builder::new_current_thread().build()?, Arc::clone(&writer));
+        thread::Builder::new().name("positions".into()).spawn(move || {
+            loop {
+                runtime.block_on(shared.witness.await_request());
+                shared.flush_unless(|| false);
+            }
+        })?;
+        Ok(writer)
+    }
+
+    /// `is_done` is asked once any flush under way has ended, which may have had all that is wanted.
+    pub fn flush_unless(&self, is_done: impl FnOnce() -> bool) {
+        let mut slot = self.files.lock();
+        let Some(files) = slot.as_mut().filter(|_| !is_done()) else { return };
+        let flush = self.witness.begin_flush(&mut files.cursor);
+        if let Some(write) = &flush.write {
+            if let Err(cause) = files.own.flush(write) {
+                let failure = format!("{}: {cause}", files.own.path.display());
+                self.witness.disk.send_modify(|disk| disk.failure = Some(failure));
+                *slot = None;
+                return;
+            }
+            files.hosts.follow(write);
+        }
+        self.witness.finish(flush);
+    }
+}
+
+struct OwnFile {
+    dir: Arc<DataDir>,
+    path: PathBuf,
+    /// With what it was when it was opened.
+    file: Option<(File, Metadata)>,
+}
+
+impl OwnFile {
     fn flush(&mut self, write: &Write) -> io::Result<()> {
         if self.file.is_none() {
             self.open()?;
         }
-        match self.file.as_ref().filter(|(_, length)| *length == write.file_length) {
+        match self.file.as_ref().filter(|(_, opened)| opened.len() == write.file_length as u64) {
             Some((file, _)) => {
                 // Only a file system that copies on write needs room for this.
                 let overwrite = || file.write_all_at(&write.bytes, write.offset as u64);
@@ -72,22 +101,32 @@ impl Writer {
                 self.open()?;
             }
         }
-        // A write to a file that no start would find is not durable.
+        self.check()
+    }
+
+    /// A write to a file that no start would find is not durable. The directory's own check looks at
+    /// every file and waits for a snapshot, so it comes only after a sign of trouble.
+    fn check(&self) -> io::Result<()> {
+        let identify = |it: &Metadata| (it.dev(), it.ino(), it.len());
+        let opened = self.file.as_ref().map(|(_, it)| identify(it));
+        if fs::metadata(&self.path).is_ok_and(|found| Some(identify(&found)) == opened) {
+            return Ok(());
+        }
         self.dir.check().map_err(io::Error::other)
     }
 
     fn open(&mut self) -> io::Result<()> {
-        let file = match durable::open(&self.dir.path().join(NAME), File::options().write(true)) {
+        let file = match durable::open(&self.path, File::options().write(true)) {
             Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(()),
             opened => opened?,
         };
         // A killed process may have left its last turn unsynced, and the one before is about to go.
         file.sync_data()?;
-        let length = file.metadata()?.len();
+        let opened = file.metadata()?;
         self.dir.hold(NAME).map_err(as_io_error)?;
-        self.dir.expect_length(NAME, length);
-        self.file = Some((file, length as usize));
-        Ok(())
+        self.dir.expect_length(NAME, opened.len());
+        self.file = Some((file, opened));
+        self.dir.check().map_err(io::Error::other)
     }
 }
 

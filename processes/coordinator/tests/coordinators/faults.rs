@@ -117,3 +117,16 @@ fn three_coordinators_keep_one_history() {
 fn five_coordinators_keep_one_history() {
     history_stays_single(5);
 }
+
+#[test]
+fn the_leader_tells_how_far_a_follower_lags_that_does_not_answer() {
+    let cluster = Cluster::running(3, 2);
+    let follower = cluster.settle()[1];
+    let lag = || cluster.control.coordinators()[follower as usize].lag;
+    eventually("it has caught up", || lag().filter(|&it| it == 0));
+    cluster.freeze(follower);
+    ["a", "b", "c"].into_iter().for_each(|it| drop(cluster.control.create_volume(it, 1).unwrap()));
+    eventually("it lags", || lag().filter(|&it| it >= 3));
+    cluster.thaw(follower);
+    eventually("it has caught up again", || lag().filter(|&it| it == 0));
+}

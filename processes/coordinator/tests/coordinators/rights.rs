@@ -30,6 +30,13 @@ fn nobody_speaks_in_anothers_name() {
 }
 
 #[test]
+fn only_a_server_may_send_notes() {
+    let cluster = Cluster::running(1, 2);
+    let said = hear_out(&cluster, &cluster.file.client_credential().unwrap(), Purpose::Notes, &[]);
+    assert!(said.contains("does not allow noting"), "{said}");
+}
+
+#[test]
 fn a_server_cannot_raise_the_floor_of_anothers_shard() {
     let cluster = Cluster::running(1, 4);
     let shards = cluster.control.map().unwrap().shards;
@@ -54,7 +61,7 @@ fn a_server_gets_a_lease_for_its_own_shards_alone() {
     let promise = eventually("a promise", || {
         let author = Member { server: ServerId(0), incarnation: Incarnation(1) };
         let (epoch, shards) = (server.link.mark().epoch, shards.iter().map(term_of).collect());
-        server.link.send_note(Note { author, epoch, asked: Time::ZERO, shards });
+        server.link.ask_lease(Note { author, epoch, asked: Time::ZERO, shards });
         promises.try_recv().ok()
     });
     let own = shards.iter().filter(|it| it.involves(ServerId(0)));

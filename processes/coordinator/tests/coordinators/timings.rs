@@ -1,17 +1,19 @@
 //! Measurements, not checks:
 //! `cargo test --release -p onecopy-coordinator timings -- --ignored --nocapture --test-threads 1`
 
+mod notes;
+
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use onecopy_cluster::Interest;
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
-use onecopy_wire::{ServerId, ShardId, Time, Version};
+use onecopy_wire::{ServerId, ShardId, Version};
 
 use crate::changes::prepare;
 use crate::harness::{Cluster, EVENTUALLY, Watcher, start_link, takeover};
-use crate::witness::{Primary, note_of};
+use crate::witness::Primary;
 
 fn timed(work: impl FnOnce()) -> Duration {
     let started = Instant::now();
@@ -27,7 +29,7 @@ fn report(what: &str, times: impl Iterator<Item = Duration>) {
     println!("{what}: median {median:.1?}, p99 {p99:.1?}, worst {worst:.1?} of {count}");
 }
 
-fn report_idle_cpu(cluster: &Cluster) {
+fn report_cpu(cluster: &Cluster) {
     let nanoseconds = |id| -> u64 {
         let tasks = fs::read_dir(format!("/proc/{}/task", cluster.pid(id).as_raw_nonzero()));
         let stats = tasks.unwrap().flat_map(|it| fs::read_to_string(it?.path().join("schedstat")));
@@ -37,7 +39,7 @@ fn report_idle_cpu(cluster: &Cluster) {
     let before: Vec<_> = ids.iter().copied().map(nanoseconds).collect();
     thread::sleep(Duration::from_secs(5));
     let shares = ids.iter().zip(before).map(|(&id, it)| (nanoseconds(id) - it) as f64 / 5e7);
-    println!("idle, % of a core, leader first: {:.2?}", shares.collect::<Vec<_>>());
+    println!("% of a core, leader first: {:.2?}", shares.collect::<Vec<_>>());
 }
 
 #[test]
@@ -57,7 +59,7 @@ fn forming_and_committing() {
     let mut entry = server.first_entry(ShardId(0));
     report("proposal", (0..3000).map(|run| timed(|| entry = server.swap(takeover(&entry, run)))));
     report("read of the volumes", (0..200).map(|_| timed(|| drop(cluster.volume_names()))));
-    report_idle_cpu(&cluster);
+    report_cpu(&cluster);
     cluster.freeze(cluster.settle()[1]);
     report("the same, one frozen", (0..200).map(|_| timed(|| drop(cluster.volume_names()))));
 }
@@ -176,43 +178,17 @@ fn a_thousand_links() {
     let (singles, rest) = map.shards.split_at(100);
     report("one change, to all 250 nodes", singles.chunks(1).map(propose_and_wait));
     println!("5,900 changes at once, to all 250 nodes: {:.1?}", propose_and_wait(rest));
-    report_idle_cpu(&cluster);
+    report_cpu(&cluster);
 }
 
 #[test]
 #[ignore = "a measurement"]
 fn one_note_at_a_time() {
     let cluster = Cluster::running(3, 36);
-    let primary = Primary::take_over(&cluster);
-    let position = |count| Version(primary.entry.start.0 + count);
+    let mut primary = Primary::take_over(&cluster);
+    let start = primary.entry.start;
+    let position = |count| Version(start.0 + count);
     report("a witness", (0..2000).map(|count| timed(|| _ = primary.note(position(count)))));
-}
-
-/// `NOTES` is how many they send in a second, all together. Each raises one position.
-#[test]
-#[ignore = "a measurement"]
-fn notes_of_750_servers() {
-    onecopy_net::socket::raise_open_files_limit().unwrap();
-    let rate = std::env::var("NOTES").map_or(7500, |it| it.parse().unwrap());
-    let (cluster, started) = (Cluster::running(3, 750), Instant::now());
-    let (now, (answered, waits)) = (move || Time::ZERO + started.elapsed(), mpsc::channel());
-    let server = |id| {
-        let (server, answered) =
-            (Watcher::new(&cluster.file, Interest::Server(id)), answered.clone());
-        server.link.on_promise(move |promise| _ = answered.send(now() - promise.asked));
-        let own = server.map().shards.into_iter().find(|it| it.home[0] == id).unwrap();
-        (server.swap(takeover(&own, 1)), server.link)
-    };
-    let servers = Vec::from_iter((0..750).map(ServerId).map(server));
-    thread::scope(|scope| {
-        let (measuring, mut due) = (scope.spawn(|| report_idle_cpu(&cluster)), now());
-        for (entry, link) in servers.iter().cycle().take_while(|_| !measuring.is_finished()) {
-            link.send_note(note_of(link, entry, now(), Version(entry.start.0 + due.0)));
-            due = due + Duration::from_secs(1) / rate;
-            thread::sleep(due - now());
-        }
-    });
-    report("a note, to each answer", waits.try_iter());
 }
 
 /// Run it under `taskset -c 0,1`, and count the elections that `ONECOPY_LOG` shows.

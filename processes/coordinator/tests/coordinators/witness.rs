@@ -1,22 +1,24 @@
 //! Positions on real disks. The leader is frozen for each write, so that the map never has it.
 
 use std::fs;
-use std::sync::mpsc::{self, Receiver};
-use std::time::Instant;
+use std::sync::Arc;
+use std::time::Duration;
 
-use onecopy_cluster::{Interest, MapLink};
+use onecopy_cluster::{Interest, MapLink, NoteReader};
 use onecopy_coordinator::restore::{self, Survey};
 use onecopy_map_rules::restore::ShardCopy;
 use onecopy_map_rules::witness::Tally;
-use onecopy_protocol::timing::LEASE;
+use onecopy_net::Poller;
+use onecopy_os::clock::now;
+use onecopy_protocol::timing::TICK;
 use onecopy_wire::map::ShardEntry;
-use onecopy_wire::notes::{Note, Promise, ShardNote};
+use onecopy_wire::notes::{Note, ShardNote};
 use onecopy_wire::{ShardId, Time, Version};
 
 use crate::changes::prepare;
 use crate::harness::{Cluster, Watcher, eventually, takeover};
 
-pub fn note_of(link: &MapLink, entry: &ShardEntry, asked: Time, position: Version) -> Note {
+fn note_of(link: &MapLink, entry: &ShardEntry, asked: Time, position: Version) -> Note {
     let part = ShardNote { shard: entry.shard, term: entry.term, position: Some(position) };
     Note { author: entry.primary.unwrap(), epoch: link.mark().epoch, asked, shards: vec![part] }
 }
@@ -25,29 +27,43 @@ pub fn note_of(link: &MapLink, entry: &ShardEntry, asked: Time, position: Versio
 pub struct Primary {
     pub entry: ShardEntry,
     link: MapLink,
-    promises: Receiver<Promise>,
-    started: Instant,
+    poller: Poller,
+    reader: Arc<NoteReader>,
 }
 
 impl Primary {
     pub fn take_over(cluster: &Cluster) -> Self {
         let server = Watcher::new(&cluster.file, Interest::Everything);
-        let (sender, promises) = mpsc::channel();
-        server.link.on_promise(move |promise| _ = sender.send(promise));
+        server.link.on_promise(drop);
         let entry = server.swap(takeover(&server.first_entry(ShardId(0)), 1));
-        Self { entry, link: server.link, promises, started: Instant::now() }
+        let poller = Poller::new(Duration::ZERO).unwrap();
+        let reader = Arc::new(NoteReader { poller: poller.waker(), first_key: 0 });
+        Self { entry, link: server.link, poller, reader }
     }
 
     /// The highest answer of a majority.
-    pub fn note(&self, position: Version) -> Version {
-        let now = || Time::ZERO + self.started.elapsed();
+    pub fn note(&mut self, position: Version) -> Version {
+        let Self { entry, link, poller, reader } = self;
+        let (began, mut tally, mut is_late) = (now(), Tally::default(), false);
         eventually("a witness", || {
-            let (asked, mut tally) = (now(), Tally::default());
-            self.link.send_note(note_of(&self.link, &self.entry, asked, position));
-            let promises = std::iter::from_fn(|| self.promises.recv_timeout(LEASE).ok());
-            let mut answers =
-                promises.filter(|it| it.asked == asked && it.shards[0].taken.position.is_some());
-            answers.find_map(|it| tally.count(now(), &it, &it.shards[0]))
+            let asked = now();
+            link.gather_note(reader, note_of(link, entry, asked, position), is_late);
+            // A link sends notes only to those that have answered a request for a lease.
+            if std::mem::replace(&mut is_late, true) {
+                link.ask_lease(note_of(link, entry, asked, Version::ZERO));
+            }
+            while now() < asked + TICK {
+                link.release_notes(reader);
+                let ready = poller.wait(asked + TICK).unwrap();
+                let answers = ready.iter().flat_map(|it| link.read_answers(reader, it));
+                let mut counted = answers.filter_map(|it| {
+                    tally.count(now(), &it, &it.shards[0]).filter(|_| it.asked >= began)
+                });
+                if let Some(witnessed) = counted.find(|it| it.position == Some(position)) {
+                    return Some(witnessed.highest);
+                }
+            }
+            None
         })
     }
 }
@@ -55,7 +71,7 @@ impl Primary {
 /// All three are killed just after two, which it returns, have witnessed the start of the term.
 fn killed_after_a_write() -> (Cluster, Primary, [u32; 2]) {
     let mut cluster = Cluster::running(3, 2);
-    let primary = Primary::take_over(&cluster);
+    let mut primary = Primary::take_over(&cluster);
     let [leader, one, other] = cluster.settle()[..] else { unreachable!() };
     // Each follower must have applied the term.
     for frozen in [one, other] {
@@ -71,7 +87,7 @@ fn killed_after_a_write() -> (Cluster, Primary, [u32; 2]) {
 
 #[test]
 fn a_position_outlasts_a_crash_of_all_and_then_a_change_of_the_set() {
-    let (mut cluster, primary, _) = killed_after_a_write();
+    let (mut cluster, mut primary, _) = killed_after_a_write();
     fs::remove_dir_all(cluster.file.credentials.join("state")).unwrap();
     cluster.ids().for_each(|id| cluster.start(id));
     assert_eq!(primary.note(Version::ZERO), primary.entry.start);

@@ -34,6 +34,7 @@ use crate::process::Process;
 use crate::threads::EventLoop;
 
 const STORE_KEY: u16 = 0;
+pub const FIRST_NOTE_KEY: u16 = 16;
 
 /// The most letters that one round reads.
 const LETTERS_PER_ROUND: usize = 64;
@@ -242,7 +243,7 @@ impl Lane {
         let recording_since = self.process.map_ancestry.writing_since();
         self.machine.server.note_disk(self.machine.store.queueing(), recording_since);
         self.machine.apply(Server::tick);
-        self.process.map_link.release_notes();
+        self.process.map_link.release_notes(&self.machine.net.note_reader);
         for (shard, list) in self.machine.server.take_ram_lists() {
             self.process.ram_lists.save(shard, &list);
         }
@@ -288,14 +289,14 @@ impl EventLoop for Lane {
         let Machine { server, net, store, .. } = &mut self.machine;
         let exactly = store.deadline().unwrap_or(Time::NEVER);
         let ready = self.poller.wait_doing(exactly, roughly, &mut Compression(server))?;
-        net.links.begin_round(ready);
+        net.begin_round(ready);
         self.round(inbox)
     }
 
     fn run_now(&mut self, inbox: &mut Inbox) -> Result<(), ServerError> {
         let deadline = if self.has_chore() { self.deadline() } else { Time::ZERO };
         let Machine { server, net, .. } = &mut self.machine;
-        net.links.begin_round(self.poller.look(deadline, &mut Compression(server))?);
+        net.begin_round(self.poller.look(deadline, &mut Compression(server))?);
         self.round(inbox)
     }
 

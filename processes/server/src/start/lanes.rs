@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
 
-use onecopy_cluster::ClusterFile;
+use onecopy_cluster::{ClusterFile, NoteReader};
 use onecopy_copy_log::CopyLog;
 use onecopy_net::{Links, Poller, Waker};
 use onecopy_os::{LeaseClock, clock};
@@ -12,7 +12,7 @@ use onecopy_store::Tiers;
 use onecopy_wire::map::ClusterMap;
 
 use crate::ServerError;
-use crate::lane::{Lane, Machine};
+use crate::lane::{FIRST_NOTE_KEY, Lane, Machine};
 use crate::mail::{Letter, News, ToFront};
 use crate::network::{Network, Remote};
 use crate::partners::Partners;
@@ -53,7 +53,11 @@ impl Site<'_> {
             partners.file.learn_servers(&self.map.servers);
             let links = self.front_links.sibling(&parts.poller);
             let mut net = Network {
-                has_gathered_notes: false,
+                note_reader: Arc::new(NoteReader {
+                    poller: parts.poller.waker(),
+                    first_key: FIRST_NOTE_KEY,
+                }),
+                may_release_notes: false,
                 lane: id,
                 links,
                 partners,

@@ -5,7 +5,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use onecopy_map_rules::witness::{Positions, floor_of};
+use onecopy_map_rules::witness::{Outgoing, Positions, floor_of};
 use onecopy_wire::map::{ClusterMap, ShardEntry};
 use onecopy_wire::notes::{Giver, Note, Promise};
 use onecopy_wire::{ServerId, Version};
@@ -47,6 +47,13 @@ impl Ailment {
     fn ends_voting(self) -> bool {
         self.stops() || self == Self::Lag
     }
+}
+
+/// Only a write's note waits for a flush.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NoteKind {
+    Heartbeat,
+    Write,
 }
 
 #[derive(Default)]
@@ -140,23 +147,58 @@ impl Givers {
 }
 
 impl World {
-    pub fn send_note(&mut self, (host, sender): (Host, ServerId), note: Note, is_routine: bool) {
-        let detour = self.coordinators.detours.get(&host).filter(|_| !is_routine);
-        let detour = detour.copied().unwrap_or_default();
+    pub fn ask_lease(&mut self, from: (Host, ServerId), mut note: Note) {
+        // No position overtakes its own note.
+        if !self.detour(from.0).is_zero() {
+            note.shards
+                .iter_mut()
+                .for_each(|it| it.position = it.position.and(Some(Version::ZERO)));
+        }
+        self.carry_note(from, note, NoteKind::Heartbeat, 0..GIVERS);
+    }
+
+    pub fn send_note(&mut self, from: (Host, ServerId), outgoing: Outgoing) {
+        let givers = Vec::from_iter((0..GIVERS).filter(|&at| outgoing.is_for(at as u32)));
+        self.carry_note(from, outgoing.note, NoteKind::Write, givers);
+    }
+
+    fn has_majority(&self) -> bool {
+        self.is_awake(Host::Coordinators) || self.coordinators.is_electing
+    }
+
+    fn detour(&self, host: Host) -> Duration {
+        self.coordinators.detours.get(&host).copied().unwrap_or_default()
+    }
+
+    fn carry_note(
+        &mut self,
+        (host, sender): (Host, ServerId),
+        note: Note,
+        kind: NoteKind,
+        givers: impl IntoIterator<Item = usize>,
+    ) {
+        let detour = if kind == NoteKind::Write { self.detour(host) } else { Duration::ZERO };
         self.machine_mut(host).sent += 1;
-        let is_cut = self.network.is_cut(host, Host::Coordinators);
+        // A note travels on a connection, so it reaches no process that starts after its sending.
+        let is_cut = self.network.is_cut(host, Host::Coordinators) || !self.has_majority();
         let Some(process) = self.process(host).filter(|_| !is_cut) else { return };
         let note = Rc::new(note);
-        for at in 0..GIVERS {
+        for at in givers {
             if !self.mishap() {
                 let delay = self.note_delay() + detour;
-                self.timeline.after(delay, Event::Note((process, sender), at, note.clone()));
+                self.timeline.after(delay, Event::Note((process, sender), at, note.clone(), kind));
             }
         }
     }
 
-    pub fn take_note(&mut self, (from, sender): (Process, ServerId), at: usize, note: &Note) {
-        let has_majority = self.is_awake(Host::Coordinators) || self.coordinators.is_electing;
+    pub fn take_note(
+        &mut self,
+        (from, sender): (Process, ServerId),
+        at: usize,
+        note: &Note,
+        kind: NoteKind,
+    ) {
+        let has_majority = self.has_majority();
         let member = &mut self.givers.0[at];
         let hears = member.runs() && member.ailment != Some(Ailment::Deafness);
         let is_ours =
@@ -165,7 +207,10 @@ impl World {
             return;
         }
         let map = member.outdated_map.as_ref().unwrap_or(self.coordinators.map());
-        let shards = member.memory.take((sender, note), map, |_| false);
+        let mut shards = member.memory.take((sender, note), map, |_| false);
+        if kind == NoteKind::Heartbeat {
+            member.disk.limit(&mut shards);
+        }
         let (is_flushed, is_slow) =
             (member.disk.covers(&shards), member.ailment == Some(Ailment::SlowDisk));
         let fellows = Vec::from_iter((0..GIVERS).map(|it| self.givers.run_of(it)));

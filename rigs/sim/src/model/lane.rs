@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use onecopy_map_rules::runs::Reach;
+use onecopy_map_rules::witness::Outbox;
 use onecopy_server_rules::{Arena, LaneReport, Lies, Ruling, Server, ServerIo};
 use onecopy_wire::frame::{Caller, Greeting, PartnerHello};
 use onecopy_wire::lanes::{LaneTable, ServerLane};
@@ -30,6 +31,7 @@ pub struct Shared {
     pub reports: BTreeMap<LaneId, Arc<LaneReport>>,
     /// Its lanes hear nothing of each other.
     pub is_muted: bool,
+    pub outbox: Outbox,
 }
 
 /// All that a lane acts on.
@@ -238,6 +240,10 @@ impl Surroundings<'_> {
         self.disk.lane = lane;
         let now = self.world.clock(self.shared.host);
         let net = &mut ServerWires { world: self.world, shared: self.shared, lane, links };
-        event(&mut ServerIo { now, net, disk: self.disk })
+        let result = event(&mut ServerIo { now, net, disk: self.disk });
+        if let Some(due) = self.shared.outbox.take_due(now) {
+            self.world.send_note((self.shared.host, self.shared.me.server), due);
+        }
+        result
     }
 }

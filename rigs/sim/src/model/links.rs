@@ -240,13 +240,16 @@ impl ServerNet for ServerWires<'_> {
         self.world.machine(self.shared.host).stalled_bookmark.is_none_or(|it| it == epoch)
     }
 
-    fn send_note(&mut self, note: Note) {
-        let is_routine = note.author == self.shared.me;
-        self.world.send_note((self.shared.host, self.shared.me.server), note, is_routine);
+    fn ask_lease(&mut self, note: Note) {
+        self.world.ask_lease((self.shared.host, self.shared.me.server), note);
     }
 
-    fn gather_note(&mut self, note: Note) {
-        self.world.send_note((self.shared.host, self.shared.me.server), note, false);
+    fn gather_note(&mut self, note: Note, is_late: bool) {
+        let Shared { host, me, outbox, .. } = self.shared;
+        outbox
+            .add(note, is_late)
+            .into_iter()
+            .for_each(|it| self.world.send_note((*host, me.server), it));
     }
 }
 

@@ -41,7 +41,8 @@ impl ServerProcess {
         let allocate = |bytes| Ok::<Arena, Infallible>(Box::new(vec![0; bytes]));
         let Ok((mut ram_pool, arenas)) = RamPool::new(world.config.ram_blocks, count, allocate);
         let (ids, reports) = (table.lanes(), BTreeMap::new());
-        let mut shared = Shared { host, me, table, reach, reports, is_muted: false };
+        let mut shared =
+            Shared { host, me, table, reach, reports, is_muted: false, outbox: Default::default() };
         let at = &mut Surroundings { world, disk, shared: &mut shared };
         let mut lanes = Vec::from_iter(ids.zip(arenas).map(|(id, it)| Lane::start(at, id, it)));
         lanes.iter().for_each(|lane| lane.server.claim_ram(&mut ram_pool));
@@ -100,7 +101,10 @@ impl ServerProcess {
                 at.world.trace(at.shared.host, format_args!("lane {id} loaded {read:?}"));
                 lane.drive(at, |it, io| it.on_loaded(io, tag, read.loaded()));
             }
-            LaneInput::Promise(promise) => lane.drive(at, |it, io| it.on_promise(io, &promise)),
+            LaneInput::Promise(promise) => {
+                at.shared.outbox.note_answer(&promise);
+                lane.drive(at, |it, io| it.on_promise(io, &promise));
+            }
             LaneInput::Hello(end, caller) => {
                 lane.on_hello(at, end, *caller);
                 at.world.read_again([end]);

@@ -48,6 +48,20 @@ fn no_write_waits_for_any_one_coordinator_or_for_an_election() -> Verdict {
     })
 }
 
+/// Every note has a new position, and is answered too late to count.
+#[test]
+fn a_busy_shard_commits_though_each_flush_of_the_coordinators_outlasts_a_lease() -> Verdict {
+    let mut sim = Sim::healthy(config())?;
+    sim.inject(&[0, 1, 2].map(|at| Afflict(at, Ailment::SlowDisk)))?;
+    let first = sim.call(0, BLOCK, Op::Write(Uncached))?;
+    for _ in 0..200 {
+        sim.run_for(ms(20))?;
+        sim.call(0, BLOCK, Op::Write(Uncached))?;
+    }
+    assert!(matches!(sim.result(first), Some(Done::Written(_))));
+    sim.finish()
+}
+
 #[test]
 fn a_write_that_one_coordinator_has_heard_of_is_not_acknowledged() {
     needs(Guard::WitnessIsMajority, Fresh, || {

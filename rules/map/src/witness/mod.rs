@@ -13,9 +13,9 @@ use onecopy_protocol::guard::Guard;
 use onecopy_wire::Version;
 use onecopy_wire::map::ShardEntry;
 
-pub use self::outbox::Outbox;
+pub use self::outbox::{Outbox, Outgoing};
 pub use self::positions::Positions;
-pub use self::tally::Tally;
+pub use self::tally::{Tally, Witnessed};
 
 /// The floor of a shard of which coordinators have `highest`. An accepted loss voids what came before.
 pub fn floor_of(entry: &ShardEntry, highest: Version) -> Version {

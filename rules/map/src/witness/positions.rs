@@ -15,6 +15,9 @@ use super::floor_of;
 pub struct Positions(BTreeMap<ShardId, Version>);
 
 impl Positions {
+    /// Of no shard.
+    pub const NONE: Self = Self(BTreeMap::new());
+
     /// Zero for a shard that it has not heard of.
     pub fn of(&self, shard: ShardId) -> Version {
         self.0.get(&shard).copied().unwrap_or_default()
@@ -37,8 +40,8 @@ impl Positions {
         other.iter().for_each(|(shard, position)| self.raise(shard, position));
     }
 
-    /// Takes a note that came from `sender`, and returns the answer, which must wait until the flushed
-    /// positions [cover](Self::covers) it. `map` is the applied one, and `may_end` says whether a
+    /// Takes a note that came from `sender`, and returns the answer, which the flushed positions
+    /// must yet [limit](Self::limit). `map` is the applied one, and `may_end` says whether a
     /// later entry of the log, committed or not, may end a term.
     ///
     /// Read both under the lock that guards `self`. A position is taken only from the primary that
@@ -71,6 +74,13 @@ impl Positions {
     pub fn covers(&self, answer: &[ShardPromise]) -> bool {
         answer.iter().all(|it| it.taken.position <= Some(self.of(it.taken.shard)))
             || !Guard::AnswerFollowsFlush.holds()
+    }
+
+    /// Lowers each position that an answer says was taken to what it has.
+    pub fn limit(&self, answer: &mut [ShardPromise]) {
+        for part in answer.iter_mut().filter(|it| !self.covers(&[**it])) {
+            part.taken.position = Some(self.of(part.taken.shard));
+        }
     }
 
     /// What copies a shard's position into the map, if that would raise its floor.

@@ -1,4 +1,4 @@
-use onecopy_protocol::timing::LEASE;
+use onecopy_protocol::timing::{LEASE, TICK};
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::notes::{Giver, Note, Promise, ShardNote};
@@ -42,7 +42,8 @@ impl Set {
         let count = |&id: &u32| {
             let promise = self.answer(id, note);
             let part = promise.shards.first()?;
-            part.taken.position.and(tally.count(note.asked, &promise, part))
+            let Witnessed { position, highest } = tally.count(note.asked, &promise, part)?;
+            position.and(Some(highest))
         };
         ids.iter().filter_map(count).max().map(|highest| highest.0)
     }
@@ -113,6 +114,18 @@ fn a_heartbeat_that_overtakes_a_note_leaves_it_open() {
     assert_eq!(set.witness(&mut tally, &[1], &note(1, 8, 1)), Some(8));
 }
 
+#[test]
+fn a_note_is_witnessed_as_far_as_a_majority_has_flushed_it() {
+    let (mut set, mut tally) = (Set::in_terms([1; 3]), Tally::default());
+    let witnessed = [(0, 9), (1, 5), (2, 7)].map(|(id, flushed)| {
+        let (mut promise, mut disk) = (set.answer(id, &note(1, 9, 1)), Positions::default());
+        disk.raise(SHARD, Version(flushed));
+        disk.limit(&mut promise.shards);
+        Some(tally.count(Time(1), &promise, &promise.shards[0])?.position?.0)
+    });
+    assert_eq!(witnessed, [None, Some(5), Some(7)]);
+}
+
 /// By then a loss may have been accepted, and its heir may serve without the write.
 #[test]
 fn answers_that_take_a_lease_to_arrive_make_no_witness() {
@@ -126,14 +139,30 @@ fn answers_that_take_a_lease_to_arrive_make_no_witness() {
 #[test]
 fn notes_gather_behind_an_unanswered_one_and_keep_the_earliest_time() {
     let (mut set, mut outbox) = (Set::in_terms([1; 3]), Outbox::default());
-    assert_eq!(outbox.add(note(1, 7, 1)), None);
-    let first = outbox.take_due(Time(1)).expect("nothing holds the first");
-    assert_eq!([note(1, 8, 3), note(1, 9, 2)].map(|it| outbox.add(it)), [None, None]);
+    assert!(outbox.add(note(1, 7, 1), false).is_none());
+    let first = outbox.take_due(Time(1)).expect("nothing holds the first").note;
+    assert!([note(1, 8, 3), note(1, 9, 2)].into_iter().all(|it| outbox.add(it, false).is_none()));
     outbox.note_answer(&set.answer(0, &first));
-    assert_eq!(outbox.take_due(Time(4)), None);
+    assert!(outbox.take_due(Time(4)).is_none());
     outbox.note_answer(&set.answer(2, &first));
-    let second = outbox.take_due(Time(5)).expect("a majority has answered");
-    assert_eq!((second.asked, second.shards.len()), (Time(2), 2));
-    outbox.add(note(1, 10, 6));
+    assert_eq!(outbox.take_due(Time(5)).expect("a majority has answered").note, note(1, 9, 2));
+    outbox.add(note(1, 10, 6), false);
     assert!(outbox.take_due(Time(6)).is_none() && outbox.take_due(Time(2_000_000)).is_some());
+}
+
+#[test]
+fn notes_go_to_the_quickest_majority_until_one_is_late_or_a_tick_has_passed() {
+    let (mut set, mut outbox) = (Set::in_terms([1; 3]), Outbox::default());
+    let mut send = |now: Time, is_late| {
+        outbox.add(note(1, now.0, now.0), is_late);
+        let due = outbox.take_due(now).unwrap();
+        let ids = Vec::from_iter([2, 0, 1].into_iter().filter(|&id| due.is_for(id)));
+        ids.iter().for_each(|&id| outbox.note_answer(&set.answer(id, &due.note)));
+        ids
+    };
+    assert_eq!(send(Time(1), false), [2, 0, 1]);
+    assert_eq!(send(Time(2), false), [2, 0]);
+    assert_eq!(send(Time(3), true), [2, 0, 1]);
+    assert_eq!(send(Time(4), false), [2, 0]);
+    assert_eq!(send(Time(1) + TICK, false), [2, 0, 1]);
 }

@@ -31,12 +31,13 @@ impl MajorityLease {
 }
 
 impl Shards {
-    /// They repeat only what a majority has flushed, so that no lease waits for a disk.
+    /// They repeat the last positions, and are answered at once with as much as has been flushed. So
+    /// a write commits even if its own note waits for longer than a lease.
     pub(crate) fn routine_notes(&self) -> impl Iterator<Item = ShardNote> {
         self.by_id.values().map(|it| ShardNote {
             shard: it.entry.shard,
             term: it.entry.term,
-            position: it.primary().map(|primary| primary.witnessed()),
+            position: it.notes.last_position(),
         })
     }
 
@@ -48,8 +49,11 @@ impl Shards {
         }
         *lease_asked = cx.now;
         let others = siblings.fresh().flat_map(|it| it.notes.iter().copied());
-        let notes = Vec::from_iter(self.routine_notes().chain(others));
-        notes.chunks(MAX_NOTED).for_each(|shards| cx.net.send_note(cx.note_of(shards)));
+        let mut notes = Vec::from_iter(self.routine_notes().chain(others));
+        if !cx.may_give_positions() {
+            notes.iter_mut().for_each(|it| it.position = None);
+        }
+        notes.chunks(MAX_NOTED).for_each(|shards| cx.net.ask_lease(cx.note_of(shards)));
     }
 
     /// What is left of the lease for each shard that the sender of `beat` leads. Coordinators of

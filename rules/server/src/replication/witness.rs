@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use onecopy_map_rules::witness::{Tally, floor_of};
+use onecopy_map_rules::witness::{Tally, Witnessed, floor_of};
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::map::{Change, Proposal};
@@ -37,6 +37,16 @@ pub(crate) struct Notes {
     floor_proposed: Option<Time>,
 }
 
+impl Notes {
+    pub fn last_position(&self) -> Option<Version> {
+        self.sent.map(|(position, _)| position)
+    }
+
+    fn is_late(&self, now: Time) -> bool {
+        self.owed_since.is_some_and(|since| now - since >= TICK)
+    }
+}
+
 impl Server {
     /// A coordinator has answered a note. Every lane with one of its shards needs it.
     pub fn on_promise(&mut self, io: &mut ServerIo<'_>, promise: &Promise) {
@@ -57,6 +67,11 @@ impl Server {
 }
 
 impl Cx<'_> {
+    /// A restore goes by the epoch on the disk, so no write is acknowledged in a later one.
+    pub fn may_give_positions(&self) -> bool {
+        self.net.has_stored(self.host.epoch) || !Guard::NoteFollowsStoredEpoch.holds()
+    }
+
     pub fn note_of(&self, shards: &[ShardNote]) -> Note {
         let (author, epoch) = (self.host.me, self.host.epoch);
         Note { author, epoch, asked: self.now, shards: shards.to_vec() }
@@ -68,7 +83,9 @@ impl Shards {
     pub(crate) fn send_due_notes(&mut self, cx: &mut Cx<'_>) {
         if std::mem::take(&mut cx.host.notes_due) {
             let due = Vec::from_iter(self.all().filter_map(|shard| shard.take_due_note(cx)));
-            due.chunks(MAX_NOTED).for_each(|shards| cx.net.gather_note(cx.note_of(shards)));
+            let is_late = due.iter().any(|it| self.by_id[&it.shard].notes.is_late(cx.now));
+            due.chunks(MAX_NOTED)
+                .for_each(|shards| cx.net.gather_note(cx.note_of(shards), is_late));
             self.all().for_each(|shard| shard.propose_floor(cx));
         }
     }
@@ -79,7 +96,7 @@ impl Shards {
             && note.author == sender
             && self.by_id.get(&shard).is_some_and(|it| it.entry.primary == Some(sender))
         {
-            cx.net.send_note(note);
+            cx.net.gather_note(note, true);
         }
     }
 
@@ -107,13 +124,9 @@ impl Shard {
     }
 
     fn take_due_note(&mut self, cx: &mut Cx<'_>) -> Option<ShardNote> {
-        let position = self.primary()?.unwitnessed()?;
+        let position = self.primary()?.unwitnessed().filter(|_| cx.may_give_positions())?;
         let notes = &mut self.notes;
         if notes.sent.is_some_and(|(sent, at)| sent == position && cx.now - at < TICK) {
-            return None;
-        }
-        // A restore goes by the epoch on the disk, so no write is acknowledged in a later one.
-        if !cx.net.has_stored(cx.host.epoch) && Guard::NoteFollowsStoredEpoch.holds() {
             return None;
         }
         notes.sent = Some((position, cx.now));
@@ -144,11 +157,12 @@ impl Shard {
     fn count_answer(&mut self, cx: &mut Cx<'_>, promise: &Promise, part: &ShardPromise) {
         let reached = floor_of(&self.entry, part.highest);
         self.primary_mut().into_iter().for_each(|it| it.check_not_set_back(reached));
-        let Some(highest) = self.notes.tally.count(cx.now, promise, part) else { return };
+        let witnessed = self.notes.tally.count(cx.now, promise, part);
+        let Some(Witnessed { position, highest }) = witnessed else { return };
         cx.host.review_due |= self.notes.highest.is_none();
         self.notes.highest = self.notes.highest.max(Some(highest));
         let floor = floor_of(&self.entry, highest);
-        if let (Some(primary), Some(position)) = (self.primary_mut(), part.taken.position)
+        if let (Some(primary), Some(position)) = (self.primary_mut(), position)
             && primary.on_witnessed(cx, position, floor)
         {
             self.notes.owed_since = None;

@@ -50,10 +50,6 @@ impl Primary {
         }
     }
 
-    pub fn witnessed(&self) -> Version {
-        self.witnessing.witnessed
-    }
-
     /// The position that a majority has yet to answer. A term's first is zero.
     pub fn unwitnessed(&self) -> Option<Version> {
         let Witnessing { stored, witnessed, floor, .. } = self.witnessing;

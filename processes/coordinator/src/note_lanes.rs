@@ -1,0 +1,188 @@
+//! The threads that witness writes. Each has some of the servers' connections for notes.
+//!
+//! A round reads all that has come, flushes once, and answers each server in one send. So a note
+//! crosses no thread, and the busier a lane is, the less each note costs. Leases go by the links,
+//! as a lane stands still with its disk.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use std::{io, thread};
+
+use onecopy_auth::Holder;
+use onecopy_cluster::messages::{FromWitness, KEEPALIVE, Reply, ToWitness};
+use onecopy_net::{Connection, Poller, Waker};
+use onecopy_os::clock;
+use onecopy_protocol::timing::TICK;
+use onecopy_wire::{ServerId, Time, frame};
+use parking_lot::Mutex;
+use slab::Slab;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use crate::framed::{Ended, Framed, unless_displaced};
+use crate::node::Node;
+use crate::notes::{self, Arrival};
+use crate::witness::Writer;
+
+/// The longest note fits.
+const MAX_FRAME: usize = 16 << 10;
+/// A connection on which nothing has been read for this long is closed.
+const SILENCE: Duration = KEEPALIVE.saturating_mul(5);
+/// A round lasts at least this long for each server after its first. That is more than a note costs,
+/// so rounds grow while many servers write at once, and a lone writer never waits.
+const PACE: Duration = Duration::from_micros(50);
+const LONGEST_PACED_ROUND: Duration = Duration::from_micros(500);
+/// How soon a note is looked at again that has come before its term.
+const EARLY_GAP: Duration = Duration::from_millis(1);
+
+/// Those of one generation. They end with this.
+pub struct NoteLanes(Vec<Arc<Callers>>);
+
+/// One lane's connections, by their keys in its poller.
+struct Callers {
+    poller: Waker,
+    by_key: Mutex<Slab<Arc<Caller>>>,
+}
+
+struct Caller {
+    server: ServerId,
+    connection: Connection,
+    was_heard: AtomicBool,
+    has_failed: Notify,
+}
+
+/// A caller's place in a lane, until it is dropped.
+struct Place<'a>(&'a Callers, usize);
+
+impl NoteLanes {
+    pub fn start(count: usize, node: &Arc<Node>, writer: &Arc<Writer>) -> io::Result<Self> {
+        let start = |_| {
+            let poller = Poller::new(Duration::ZERO)?;
+            let callers = Arc::new(Callers { poller: poller.waker(), by_key: Mutex::default() });
+            let (node, writer) = (Arc::clone(node), Arc::clone(writer));
+            let lane =
+                Lane { node, writer, poller, callers: Arc::downgrade(&callers), early: Vec::new() };
+            thread::Builder::new().name("notes".into()).spawn(|| lane.run())?;
+            Ok(callers)
+        };
+        (0..count).map(start).collect::<io::Result<_>>().map(Self)
+    }
+
+    /// Gives the connection to a lane, and returns when it has ended.
+    pub async fn serve(&self, framed: Framed) -> Result<(), Ended> {
+        let Holder::Server(server) = framed.peer().holder else {
+            unreachable!("only a server is let in for notes")
+        };
+        let (connection, permit) = framed.into_connection()?;
+        let (was_heard, has_failed) = Default::default();
+        let caller = Arc::new(Caller { server, connection, was_heard, has_failed });
+        let lane = &self.0[server.0 as usize % self.0.len()];
+        let place = Place(lane, lane.by_key.lock().insert(Arc::clone(&caller)));
+        caller.connection.watch(&lane.poller, place.1.try_into().expect("callers are fewer"))?;
+        let lasts = async {
+            while timeout(SILENCE, caller.has_failed.notified()).await.is_err()
+                && caller.was_heard.swap(false, Relaxed)
+            {}
+        };
+        unless_displaced(permit.as_ref(), lasts).await
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        let caller = self.0.by_key.lock().remove(self.1);
+        caller.connection.unwatch(&self.0.poller);
+        caller.connection.hang_up();
+    }
+}
+
+impl Drop for Callers {
+    fn drop(&mut self) {
+        self.poller.wake();
+    }
+}
+
+impl Caller {
+    /// `None` if no frame is whole.
+    fn receive(&self) -> Result<Option<Vec<Arrival>>, Ended> {
+        let mut arrivals = None::<Vec<Arrival>>;
+        for body in self.connection.receive_now(MAX_FRAME)? {
+            self.was_heard.store(true, Relaxed);
+            let arrivals = arrivals.get_or_insert_default();
+            if let ToWitness::Note(seen, note) = frame::decode(&body)? {
+                arrivals.push(Arrival::new(self.server, seen, note)?);
+            }
+        }
+        Ok(arrivals)
+    }
+}
+
+/// What one caller has sent, which gets one answer.
+type Batch = (Arc<Caller>, Vec<Arrival>);
+
+struct Lane {
+    node: Arc<Node>,
+    writer: Arc<Writer>,
+    poller: Poller,
+    callers: Weak<Callers>,
+    /// The notes to take again once their terms are applied, until their servers would repeat them.
+    early: Vec<(Time, Arc<Caller>, Arrival)>,
+}
+
+impl Lane {
+    fn run(mut self) {
+        while let Some(mut batches) = self.receive() {
+            let began = clock::now();
+            let others = batches.len().saturating_sub(1) as u32;
+            batches.extend(self.take_timely(began));
+            self.answer(&batches);
+            self.keep_early(began, batches);
+            thread::sleep(began + LONGEST_PACED_ROUND.min(PACE * others) - clock::now());
+        }
+    }
+
+    /// `None` once the generation has ended.
+    fn receive(&mut self) -> Option<Vec<Batch>> {
+        let deadline = if self.early.is_empty() { Time::NEVER } else { clock::now() + EARLY_GAP };
+        let ready = self.poller.wait(deadline).expect("its descriptors are its own");
+        let callers = self.callers.upgrade()?;
+        let batches = ready.iter().filter_map(|ready| {
+            let caller = Arc::clone(callers.by_key.lock().get(ready.key as usize)?);
+            let arrivals = caller.receive().inspect_err(|_| {
+                caller.connection.unwatch(&callers.poller);
+                caller.has_failed.notify_one();
+            });
+            Some((caller, arrivals.ok()??))
+        });
+        Some(batches.collect())
+    }
+
+    fn answer(&self, batches: &[Batch]) {
+        let node = &self.node;
+        let taken = notes::take(node, &Vec::from_iter(batches.iter().flat_map(|(_, it)| it)));
+        self.writer.flush_unless(|| taken.iter().flatten().all(|it| it.is_flushed(node)));
+        let mut taken = taken.into_iter();
+        for (caller, arrivals) in batches {
+            let own = taken.by_ref().take(arrivals.len()).flatten();
+            let promises = FromWitness::from_iter(own.map(|it| it.into_promise(node)));
+            caller.connection.send_or_hang_up(&Reply::Message(promises));
+        }
+    }
+
+    fn keep_early(&mut self, now: Time, batches: Vec<Batch>) {
+        let ledger = self.node.machine.ledger.borrow();
+        for (caller, arrivals) in batches {
+            let early = arrivals.into_iter().filter(|it| it.is_early(&ledger));
+            self.early.extend(early.map(|it| (now + TICK, Arc::clone(&caller), it)));
+        }
+    }
+
+    fn take_timely(&mut self, now: Time) -> Vec<Batch> {
+        let ledger = self.node.machine.ledger.borrow();
+        self.early.retain(|&(until, ..)| now < until);
+        let timely = self.early.extract_if(.., |(.., arrival)| !arrival.is_early(&ledger));
+        timely.map(|(_, caller, arrival)| (caller, vec![arrival])).collect()
+    }
+}
