@@ -132,6 +132,9 @@ impl Sim {
     }
 
     fn step(&mut self, event: Event) -> Verdict {
+        ensure(!self.world.timeline.is_flooded(), Promise::Progress, || {
+            "messages multiply".into()
+        })?;
         match event {
             Event::Input(process, input) => match self.world.admit(process, input) {
                 Some(input) => self.on_input(process.host, input),

@@ -124,6 +124,11 @@ impl Timeline {
         self.due.push(Reverse((self.now + delay, self.scheduled, slot)));
     }
 
+    /// Whether far more is on its way than any sound run has, as when each message causes two.
+    pub fn is_flooded(&self) -> bool {
+        self.due.len() > 1 << 19
+    }
+
     /// Drops the faults that have yet to happen.
     pub fn cancel_faults(&mut self) {
         self.events.retain(|_, event| !matches!(event, Event::Inject(_)));
