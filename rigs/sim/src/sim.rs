@@ -83,6 +83,11 @@ impl Sim {
         self.world.givers.floor(self.map().locate(addr))
     }
 
+    /// The position with which members were last proposed.
+    pub fn claimed(&self) -> Version {
+        self.world.coordinators.claimed
+    }
+
     /// The servers and the nodes.
     pub fn hosts(&self) -> impl Iterator<Item = Host> + use<> {
         self.world.config.hosts()

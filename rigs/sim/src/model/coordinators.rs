@@ -11,7 +11,7 @@ use onecopy_map_rules::link::KEEPALIVE;
 use onecopy_map_rules::{Action, MapState, Order, VolumeEdit, VolumeRef};
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ServerInfo, Servers, ShardEntry};
-use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Time, VolumeId};
+use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Time, Version, VolumeId};
 
 use crate::config::Config;
 use crate::coverage::Path;
@@ -73,6 +73,8 @@ pub struct Coordinators {
     pub calls: u64,
     /// Proposals to change an in-sync set that were sent.
     pub proposed: u64,
+    /// The position in the last of them.
+    pub claimed: Version,
     /// Those that were applied.
     pub applied: u64,
 }
@@ -112,6 +114,7 @@ impl Coordinators {
             orders: 0,
             calls: 0,
             proposed: 0,
+            claimed: Version::ZERO,
             applied: 0,
         };
         for (id, &cached) in (1..).zip(&config.volumes) {
@@ -222,6 +225,11 @@ impl World {
     }
 
     pub fn propose(&mut self, host: Host, proposals: &[Proposal]) {
+        for proposal in proposals {
+            if let Change::Members { position, .. } = proposal.change {
+                self.coordinators.claimed = position;
+            }
+        }
         self.trace(host, format_args!("proposes {proposals:?}"));
         self.machine_mut(host).sent += 1;
         let is_change = |proposal: &&Proposal| matches!(proposal.change, Change::Members { .. });

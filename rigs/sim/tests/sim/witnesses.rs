@@ -191,7 +191,7 @@ fn a_mirror_that_is_set_back_with_its_claim_to_a_head_start_serves_nothing_old()
     let claiming = || {
         let mut sim = busy(config(), Load { burst_gap: ms(2), ..Load::default() })?;
         sim.inject(&[Cut(S1, Host::Coordinators), Cut(Host::Node(0), S0), Cut(Host::Node(1), S0)])?;
-        sim.run_for(ms(2000)).map(|()| sim)
+        sim.run_to(|sim| sim.claimed().0 > sim.floor(BLOCK).0 + 100_000).map(|()| sim)
     };
     let scenario = || {
         let (twin, mut sim) = (claiming()?, claiming()?);
