@@ -80,7 +80,11 @@ impl MapLink {
     fn send_note(&self, reader: &Arc<NoteReader>, outgoing: Outgoing) {
         let lines = self.0.notes.lines.lock().clone();
         let lines = Vec::from_iter(lines.iter().filter(|it| outgoing.is_for(it.coordinator)));
-        let message = ToWitness::Note(self.mark(), outgoing.note);
+        let mut state = self.0.state.lock();
+        // Only the leader's positions reach the map, so a server that writes needs it in reach.
+        state.review_stranding(clock::now());
+        let message = ToWitness::Note(state.mark.unwrap_or_default(), outgoing.note);
+        drop(state);
         for line in lines {
             line.pass_to(Some(reader));
             line.connection.send_or_hang_up(&message);

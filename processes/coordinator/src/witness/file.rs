@@ -22,7 +22,7 @@ use crate::log_file::{record, take_body};
 use crate::{Error, Unreadable};
 
 pub const NAME: &str = "positions";
-const PAGE: usize = 4096;
+pub const PAGE: usize = 4096;
 const LEAST_HALF: usize = 32 * PAGE;
 /// A half is at least this many times its first record, so that few flushes write all positions.
 const SLACK: usize = 8;

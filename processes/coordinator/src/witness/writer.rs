@@ -1,8 +1,8 @@
 //! Flushes the positions, and copies them to the host's notes.
 
-use std::fs::{self, File, Metadata};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
@@ -11,11 +11,15 @@ use onecopy_cluster::{DataDir, HostNotes};
 use onecopy_os::durable;
 use onecopy_wire::crc32c;
 use parking_lot::Mutex;
+use rustix::fs::{AtFlags, CWD, OFlags, Statx, StatxFlags, fcntl_setfl, statx};
 use tokio::runtime::Builder;
 
 use super::Witness;
-use super::file::{Cursor, NAME, Write};
+use super::file::{Cursor, NAME, PAGE, Write};
 use crate::log_file::{as_io_error, until_there_is_room};
+
+/// Without the times: once those have been read, the next write dirties the inode too.
+const IDENTITY: StatxFlags = StatxFlags::INO.union(StatxFlags::SIZE);
 
 /// The kind of the host's copy of the file. It is not synced, so it holds until a reboot.
 /// Each directory has its own, as a copy of the cluster on this host has positions of the same history.
@@ -80,7 +84,7 @@ struct OwnFile {
     dir: Arc<DataDir>,
     path: PathBuf,
     /// With what it was when it was opened.
-    file: Option<(File, Metadata)>,
+    file: Option<(File, Statx)>,
 }
 
 impl OwnFile {
@@ -88,10 +92,14 @@ impl OwnFile {
         if self.file.is_none() {
             self.open()?;
         }
-        match self.file.as_ref().filter(|(_, opened)| opened.len() == write.file_length as u64) {
+        match self.file.as_ref().filter(|(_, opened)| opened.stx_size == write.file_length as u64) {
             Some((file, _)) => {
+                let mut room = vec![0; write.bytes.len() + PAGE];
+                let aligned = room.as_ptr().align_offset(PAGE);
+                let pages = &mut room[aligned..][..write.bytes.len()];
+                pages.copy_from_slice(&write.bytes);
                 // Only a file system that copies on write needs room for this.
-                let overwrite = || file.write_all_at(&write.bytes, write.offset as u64);
+                let overwrite = || file.write_all_at(pages, write.offset as u64);
                 until_there_is_room(NAME, || self.dir.with_reserve(overwrite))?;
                 file.sync_data()?;
             }
@@ -107,9 +115,11 @@ impl OwnFile {
     /// A write to a file that no start would find is not durable. The directory's own check looks at
     /// every file and waits for a snapshot, so it comes only after a sign of trouble.
     fn check(&self) -> io::Result<()> {
-        let identify = |it: &Metadata| (it.dev(), it.ino(), it.len());
+        let identify = |it: &Statx| (it.stx_dev_major, it.stx_dev_minor, it.stx_ino, it.stx_size);
         let opened = self.file.as_ref().map(|(_, it)| identify(it));
-        if fs::metadata(&self.path).is_ok_and(|found| Some(identify(&found)) == opened) {
+        if statx(CWD, &self.path, AtFlags::empty(), IDENTITY)
+            .is_ok_and(|found| Some(identify(&found)) == opened)
+        {
             return Ok(());
         }
         self.dir.check().map_err(io::Error::other)
@@ -120,11 +130,13 @@ impl OwnFile {
             Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(()),
             opened => opened?,
         };
+        // The page cache writes a whole folio back for each page. That only costs time, if this fails.
+        let _ = fcntl_setfl(&file, OFlags::DIRECT);
         // A killed process may have left its last turn unsynced, and the one before is about to go.
         file.sync_data()?;
-        let opened = file.metadata()?;
+        let opened = statx(&file, "", AtFlags::EMPTY_PATH, IDENTITY)?;
         self.dir.hold(NAME).map_err(as_io_error)?;
-        self.dir.expect_length(NAME, opened.len());
+        self.dir.expect_length(NAME, opened.stx_size);
         self.file = Some((file, opened));
         self.dir.check().map_err(io::Error::other)
     }

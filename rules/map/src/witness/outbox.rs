@@ -10,7 +10,7 @@ use onecopy_wire::notes::{MAX_NOTED, Note, Promise};
 use crate::majority_lease::Promises;
 
 /// A note waits no longer for the answer to the one before, which may be far away or never come.
-const LONGEST_HOLD: Duration = Duration::from_millis(1);
+const LONGEST_HOLD: Duration = Duration::from_millis(5);
 
 /// The next note of one process.
 #[derive(Default)]

@@ -147,7 +147,7 @@ fn notes_gather_behind_an_unanswered_one_and_keep_the_earliest_time() {
     outbox.note_answer(&set.answer(2, &first));
     assert_eq!(outbox.take_due(Time(5)).expect("a majority has answered").note, note(1, 9, 2));
     outbox.add(note(1, 10, 6), false);
-    assert!(outbox.take_due(Time(6)).is_none() && outbox.take_due(Time(2_000_000)).is_some());
+    assert!(outbox.take_due(Time(6)).is_none() && outbox.take_due(Time(6_000_000)).is_some());
 }
 
 #[test]

@@ -77,6 +77,7 @@ fn generate(links: &[(ServerId, MapLink)], shards: &[ShardEntry], gap: Duration)
             servers[skewed(count)].write(next_write);
             next_write = next_write + gap;
         }
+        servers.iter().for_each(|it| it.link.release_notes(&it.reader));
         while next_tick <= round {
             servers[turns.next().unwrap()].tick();
             next_tick = next_tick + TICK / count as u32;
@@ -138,20 +139,19 @@ impl<'a> Server<'a> {
         shard.note.position = shard.note.position.map(Version::next);
         shard.waiting.extend(shard.note.position.map(|it| (it, due)));
         let note = shard.note;
-        self.send(vec![note], false);
+        self.gather(vec![note], false);
     }
 
-    fn send(&self, shards: Vec<ShardNote>, is_late: bool) {
+    fn gather(&self, shards: Vec<ShardNote>, is_late: bool) {
         if !shards.is_empty() {
             let note = Note { asked: now(), shards, ..self.heartbeat };
             self.link.gather_note(&self.reader, note, is_late);
         }
-        self.link.release_notes(&self.reader);
     }
 
     fn tick(&mut self) {
         let is_late = |it: &&Shard| it.waiting.front().is_some_and(|&(_, due)| now() - due >= TICK);
-        self.send(self.led.values().filter(is_late).map(|it| it.note).collect(), true);
+        self.gather(self.led.values().filter(is_late).map(|it| it.note).collect(), true);
         if now() - self.heartbeat.asked > HEARTBEAT - TICK / 2 {
             self.heartbeat.asked = now();
             let mut note = self.heartbeat.clone();
@@ -169,6 +169,5 @@ impl<'a> Server<'a> {
                 self.ended.extend(shard.waiting.drain(..done).map(|(_, due)| (due, now)));
             }
         }
-        self.link.release_notes(&self.reader);
     }
 }
