@@ -73,8 +73,6 @@ impl Saver {
     }
 
     fn await_wal(&self) {
-        let wal = self.channel.wal();
-        let written = wal.written.get();
-        while !wal.stored.reaches(written) {}
+        self.channel.wal().await_stored(u64::MAX, || {});
     }
 }
