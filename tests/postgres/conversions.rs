@@ -102,11 +102,15 @@ fn one_command_moves_a_stock_instance_and_a_full_volume_leaves_it_as_it_was() {
     fails(&mut site.command(&line), &["stop the PostgreSQL"]);
     postgres.end(Signal::INT);
 
+    site.sh(&format!("cp -a data-{FIRST} data-{}", FIRST + 1));
     site.cluster.onecopy("volume resize pg --size 4GiB").ok();
     site.sh(&line);
     let libraries = site.sh(&format!("postgres -D data-{FIRST} -C shared_preload_libraries"));
     assert_eq!(libraries, "pg_stat_statements, onecopy");
     assert_is_whole_on_the_volume(&site);
+    site.set(FIRST + 1, "shared_preload_libraries = onecopy\nonecopy.volume = pg");
+    site.sh(&format!("rm data-{}/pg_tblspc/*", FIRST + 1));
+    site.assert_refused(FIRST + 1, &["belongs to another data directory"]);
 }
 
 #[test]

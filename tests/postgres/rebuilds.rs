@@ -152,6 +152,25 @@ fn files_that_are_deleted_or_cut_under_a_running_instance_cost_a_restart_and_no_
     }
 }
 
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn large_slrus_are_stored_once_and_old_wal_gives_its_room_to_new() {
+    let site = Site::new("4GiB");
+    site.initdb(FIRST, QUIET);
+    let members = format!("data-{FIRST}/pg_multixact/members/1");
+    site.sh(&format!("seq 8000000 | split -b 256k -d -a 3 - {members}"));
+    let checksum = || site.sh(&format!("cat {members}* | cksum"));
+    let before = checksum();
+    let postgres = Instance::start(&site, FIRST);
+    let sql = |statements: &str| ok(&mut site.psql(FIRST, "postgres", statements));
+    sql("CREATE EXTENSION onecopy");
+    let at_first = site.stat("wal_bytes");
+    sql(&"SELECT pg_switch_wal(); CHECKPOINT;".repeat(6));
+    assert!(site.stat("wal_bytes") < at_first + (50 << 20));
+    let _postgres = site.lose_host(postgres, Signal::KILL);
+    assert_eq!(checksum(), before);
+}
+
 /// The agent is frozen, and each commit is flushed locally before the lease runs out.
 #[test]
 #[ignore = "needs PostgreSQL"]

@@ -87,7 +87,9 @@ impl Claim {
     pub fn check(&self, label: &Label, blocks: u64) -> Result<()> {
         let found = match label {
             Label::Head(head) => {
-                ensure!(head.instance == self.run.instance, other_directory());
+                // A copy that was made during the conversion has pages, and perhaps a life, of its own.
+                let is_left_behind = !self.run.is_converted && head.runs > 0;
+                ensure!(head.instance == self.run.instance && !is_left_behind, other_directory());
                 ensure!(
                     head.runs >= self.run.runs,
                     "it is older than this data directory; to go back to it, make a directory with \

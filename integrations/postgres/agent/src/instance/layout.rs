@@ -13,18 +13,16 @@ pub const CONTENTS: &str = "PG_17_202406281";
 /// Blocks in each file of a relation but its last.
 pub const FILE_BLOCKS: u32 = 131_072;
 
-/// The directories that have relations.
-pub const DATABASES: [&str; 3] = ["base", "global", TABLESPACES];
+/// The directories that may have very many files. The WAL has all changes since their last checkpoint.
+pub const BULK: [&str; 6] =
+    ["base", "global", TABLESPACES, "pg_commit_ts", "pg_multixact", "pg_xact"];
 /// The other ones. A start needs nothing that is in the last six.
-const STATE: [&str; 14] = [
+const STATE: [&str; 11] = [
     WAL,
-    "pg_commit_ts",
     "pg_logical",
-    "pg_multixact",
     "pg_replslot",
     "pg_stat",
     "pg_twophase",
-    "pg_xact",
     "pg_dynshmem",
     "pg_notify",
     "pg_serial",
@@ -58,7 +56,7 @@ pub fn kind(path: &str) -> Kind {
     match Vec::from_iter(path.split('/'))[..] {
         _ if ending == "tmp" => Kind::Local,
         [super::run::GUARD] | [WAL, "summaries", "temp.summary"] => Kind::Local,
-        [name] if DATABASES.contains(&name) || STATE.contains(&name) => Kind::Directory,
+        [name] if BULK.contains(&name) || STATE.contains(&name) => Kind::Directory,
         ["global", name] => in_database(GLOBAL_TABLESPACE, 0, name),
         ["base", ref rest @ ..] => in_tablespace(DEFAULT_TABLESPACE, rest),
         [TABLESPACES, oid, ref rest @ ..] => match (oid.parse(), rest) {

@@ -7,6 +7,7 @@ mod restore;
 mod scan;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use onecopy_client::BLOCK_SIZE;
@@ -15,7 +16,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::blocks::{Area, Blocks};
-use super::layout::{DATABASES, Kind, children, kind};
+use super::layout::{BULK, Kind, children, kind};
 use super::wal::Segments;
 use scan::{Scan, Seen};
 
@@ -53,16 +54,20 @@ impl Digest {
     }
 }
 
-/// Bytes in these blocks of [`HEAP`].
+/// Bytes in these runs of blocks of [`HEAP`].
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Contents {
     digest: Digest,
-    blocks: Vec<u32>,
+    runs: Vec<Range<u32>>,
 }
 
 impl Contents {
+    fn blocks(&self) -> impl Iterator<Item = u32> {
+        self.runs.iter().cloned().flatten()
+    }
+
     fn read(&self, blocks: &mut Blocks) -> Result<Vec<u8>> {
-        self.digest.unpad(blocks.read_fork(HEAP, self.blocks.iter().copied())?)
+        self.digest.unpad(blocks.read_fork(HEAP, self.blocks())?)
     }
 }
 
@@ -81,10 +86,10 @@ type Listing = BTreeMap<String, Entry>;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Root {
-    /// All but the [`DATABASES`].
+    /// All but the [`BULK`].
     listing: Listing,
-    /// Their listing, which is long and changes only with checkpoints.
-    databases: Contents,
+    /// Its listing, which is long and changes only with checkpoints.
+    bulk: Contents,
     /// The segments of the log's blocks before this one are listed, unless they were removed.
     log_block: u64,
 }
@@ -105,7 +110,7 @@ pub enum Occasion<'a> {
 pub struct Skeleton {
     anchor: Anchor,
     root: Root,
-    databases: Listing,
+    bulk: Listing,
     seen: Seen,
 }
 
@@ -114,8 +119,8 @@ impl Skeleton {
         let fork = Area::Listings.fork(anchor.side.into());
         let root = anchor.digest.unpad(blocks.read_fork(fork, 0..anchor.digest.blocks())?)?;
         let root: Root = postcard::from_bytes(&root).context(DAMAGED)?;
-        let databases = postcard::from_bytes(&root.databases.read(blocks)?).context(DAMAGED)?;
-        Ok(Self { anchor, root, databases, seen: Seen::default() })
+        let bulk = postcard::from_bytes(&root.bulk.read(blocks)?).context(DAMAGED)?;
+        Ok(Self { anchor, root, bulk, seen: Seen::default() })
     }
 
     /// Stores the directory as it is now. The head must take the result before the next call.
@@ -124,13 +129,12 @@ impl Skeleton {
             Occasion::Conversion(_) => (true, 0),
             Occasion::Running { with_relations, log_block, .. } => (with_relations, log_block),
         };
-        let (databases, others) =
-            children("")?.into_iter().partition(|it| DATABASES.contains(&&**it));
+        let (bulk, others) = children("")?.into_iter().partition(|it| BULK.contains(&&**it));
         let mut scan = Scan::new(blocks, occasion, self.used_blocks(), &mut self.seen)?;
         if with_relations {
-            self.databases = scan.list(databases, &self.databases)?;
-            let listing = postcard::to_stdvec(&self.databases)?;
-            self.root.databases = scan.store(&listing, Some(&self.root.databases))?;
+            self.bulk = scan.list(bulk, &self.bulk)?;
+            let listing = postcard::to_stdvec(&self.bulk)?;
+            self.root.bulk = scan.store(&listing, Some(&self.root.bulk))?;
         }
         self.root.listing = scan.list(others, &self.root.listing)?;
         self.root.log_block = log_block;
@@ -162,7 +166,7 @@ impl Skeleton {
     }
 
     pub fn lengths(&self) -> FxHashMap<Fork, u32> {
-        let lengths = self.databases.iter().filter_map(|(path, entry)| match (kind(path), entry) {
+        let lengths = self.bulk.iter().filter_map(|(path, entry)| match (kind(path), entry) {
             (Kind::Relation(fork, _), &Entry::Relation(length)) => Some((fork, length)),
             _ => None,
         });
@@ -181,11 +185,11 @@ impl Skeleton {
     }
 
     fn get(&self, path: &str) -> Option<&Entry> {
-        self.root.listing.get(path).or_else(|| self.databases.get(path))
+        self.root.listing.get(path).or_else(|| self.bulk.get(path))
     }
 
     fn entries(&self) -> impl Iterator<Item = (&String, &Entry)> {
-        self.root.listing.iter().chain(&self.databases)
+        self.root.listing.iter().chain(&self.bulk)
     }
 
     fn used_blocks(&self) -> roaring::RoaringBitmap {
@@ -193,6 +197,6 @@ impl Skeleton {
             Entry::File(contents) => Some(contents),
             _ => None,
         });
-        files.chain([&self.root.databases]).flat_map(|contents| &contents.blocks).collect()
+        files.chain([&self.root.bulk]).flat_map(Contents::blocks).collect()
     }
 }

@@ -82,11 +82,17 @@ impl<'a> Scan<'a> {
             return Ok(same.clone());
         }
         let free = (self.free..).filter(|&block| !self.used.contains(block));
-        let blocks = Vec::from_iter(free.take(digest.blocks() as usize));
-        self.free = blocks.last().map_or(self.free, |last| last + 1);
+        let mut contents = Contents { digest, runs: Vec::new() };
+        for block in free.take(digest.blocks() as usize) {
+            self.free = block + 1;
+            match contents.runs.last_mut() {
+                Some(run) if run.end == block => run.end += 1,
+                _ => contents.runs.push(block..block + 1),
+            }
+        }
         self.blocks.reserve(HEAP, self.free)?;
-        self.blocks.write_fork(HEAP, blocks.iter().copied(), bytes)?;
-        Ok(Contents { digest, blocks })
+        self.blocks.write_fork(HEAP, contents.blocks(), bytes)?;
+        Ok(contents)
     }
 
     fn visit(&mut self, path: String, old: &Listing, new: &mut Listing) -> Result<()> {
