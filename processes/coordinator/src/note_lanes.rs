@@ -14,7 +14,7 @@ use onecopy_auth::Holder;
 use onecopy_cluster::messages::{FromWitness, KEEPALIVE, Reply, ToWitness};
 use onecopy_net::{Connection, Poller, Waker};
 use onecopy_os::clock;
-use onecopy_protocol::timing::TICK;
+use onecopy_protocol::timing::{HEARTBEAT, TICK};
 use onecopy_wire::{ServerId, Time, frame};
 use parking_lot::Mutex;
 use slab::Slab;
@@ -34,6 +34,10 @@ const SILENCE: Duration = KEEPALIVE.saturating_mul(5);
 /// so rounds grow while many servers write at once, and a lone writer never waits.
 const PACE: Duration = Duration::from_micros(100);
 const LONGEST_PACED_ROUND: Duration = Duration::from_millis(2);
+/// On a slow disk a round first waits for this share of a flush. The rest of a burst would otherwise
+/// wait for a whole one more.
+const LINGER_SHARE: u32 = 16;
+const SLOW_FLUSH: Duration = Duration::from_millis(20);
 /// How soon a note is looked at again that has come before its term.
 const EARLY_GAP: Duration = Duration::from_millis(1);
 
@@ -146,7 +150,12 @@ impl Lane {
     /// `None` once the generation has ended.
     fn receive(&mut self) -> Option<Vec<Batch>> {
         let deadline = if self.early.is_empty() { Time::NEVER } else { clock::now() + EARLY_GAP };
-        let ready = self.poller.wait(deadline).expect("its descriptors are its own");
+        let flush = self.writer.flush_time();
+        let mut ready = self.poller.wait(deadline).expect("its descriptors are its own");
+        if flush >= SLOW_FLUSH {
+            thread::sleep(HEARTBEAT.min(flush / LINGER_SHARE));
+            ready = self.poller.wait(Time::ZERO).expect("its descriptors are its own");
+        }
         let callers = self.callers.upgrade()?;
         let batches = ready.iter().filter_map(|ready| {
             let caller = Arc::clone(callers.by_key.lock().get(ready.key as usize)?);

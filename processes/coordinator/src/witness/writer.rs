@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use onecopy_cluster::{DataDir, HostNotes};
 use onecopy_os::durable;
@@ -33,6 +34,7 @@ pub struct Writer {
     pub witness: Arc<Witness>,
     /// `None` after a failure: a sync cannot be tried again.
     files: Mutex<Option<Files>>,
+    last_flushes: Mutex<[Duration; 2]>,
 }
 
 struct Files {
@@ -50,8 +52,11 @@ impl Writer {
     ) -> io::Result<Arc<Self>> {
         let hosts = HostCopy { notes, kind: host_note(&dir), file: None, has_failed: false };
         let own = OwnFile { path: dir.path().join(NAME), dir, file: None };
-        let writer =
-            Arc::new(Self { witness, files: Mutex::new(Some(Files { cursor, own, hosts })) });
+        let writer = Arc::new(Self {
+            witness,
+            files: Mutex::new(Some(Files { cursor, own, hosts })),
+            last_flushes: Mutex::default(),
+        });
         let (runtime, shared) = (Builder::new_current_thread().build()?, Arc::clone(&writer));
         thread::Builder::new().name("positions".into()).spawn(move || {
             loop {
@@ -62,12 +67,19 @@ impl Writer {
         Ok(writer)
     }
 
+    /// How long a flush takes. One stall does not count.
+    pub fn flush_time(&self) -> Duration {
+        let [last, before] = *self.last_flushes.lock();
+        last.min(before)
+    }
+
     /// `is_done` is asked once any flush under way has ended, which may have had all that is wanted.
     pub fn flush_unless(&self, is_done: impl FnOnce() -> bool) {
         let mut slot = self.files.lock();
         let Some(files) = slot.as_mut().filter(|_| !is_done()) else { return };
         let flush = self.witness.begin_flush(&mut files.cursor);
         if let Some(write) = &flush.write {
+            let began = Instant::now();
             if let Err(cause) = files.own.flush(write) {
                 let failure = format!("{}: {cause}", files.own.path.display());
                 self.witness.disk.send_modify(|disk| disk.failure = Some(failure));
@@ -75,6 +87,8 @@ impl Writer {
                 return;
             }
             files.hosts.follow(write);
+            let mut times = self.last_flushes.lock();
+            *times = [began.elapsed(), times[0]];
         }
         self.witness.finish(flush);
     }

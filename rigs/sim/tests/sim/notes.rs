@@ -48,6 +48,21 @@ fn no_write_waits_for_any_one_coordinator_or_for_an_election() -> Verdict {
     })
 }
 
+#[test]
+fn reads_go_on_while_the_only_majority_has_yet_to_flush_the_last_write() -> Verdict {
+    let mut sim = Sim::healthy(config())?;
+    sim.inject(&[Afflict(1, Ailment::SlowDisk)])?;
+    sim.write(0, BLOCK, Uncached)?;
+    sim.inject(&[Afflict(2, Ailment::PowerCut)])?;
+    for _ in 0..40 {
+        let began = sim.now();
+        sim.read(1, BLOCK)?;
+        assert!(sim.now() - began < ms(100), "{:?}", sim.now() - began);
+        sim.run_for(ms(100))?;
+    }
+    sim.finish()
+}
+
 /// Every note has a new position, and is answered too late to count.
 #[test]
 fn a_busy_shard_commits_though_each_flush_of_the_coordinators_outlasts_a_lease() -> Verdict {
