@@ -99,6 +99,8 @@ impl<L: EventLoop> Carrier<'_, L> {
             (self.lanes[lane].took, *now, has_run) = (ended - *now, ended, true);
             if self.lanes[lane].debt.note_round(waited) {
                 let leaving = if lane == self.own { LaneSet::ALL } else { LaneSet::only(lane) };
+                let members = leaving.iter().filter_map(|it| self.group.members.get(it));
+                members.for_each(|it| it.backoff.start());
                 self.group.send_home(self.own, leaving);
                 break;
             }

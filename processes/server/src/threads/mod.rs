@@ -64,6 +64,7 @@ struct Member<L> {
     thread: OnceLock<Thread>,
     /// When a carrier last ended a round of it.
     last_carried: AtomicU64,
+    backoff: Backoff,
 }
 
 /// What the thread of one lane does.
@@ -72,7 +73,6 @@ pub struct LaneThread<L> {
     own: usize,
     /// The thread's and not the lane's, so that it stays in this core's cache.
     inbox: Inbox,
-    backoff: Backoff,
 }
 
 impl<L: EventLoop> LaneThread<L> {
@@ -83,6 +83,7 @@ impl<L: EventLoop> LaneThread<L> {
             let member = |lane: L| Member {
                 waker: lane.poller().waker(),
                 last_carried: AtomicU64::new(0),
+                backoff: Backoff::default(),
                 lane: Some(lane).into(),
                 thread: OnceLock::new(),
             };
@@ -90,9 +91,10 @@ impl<L: EventLoop> LaneThread<L> {
             let (is_ending, first, (roles, stand_ins)) =
                 (Arc::clone(is_ending), threads.len(), Default::default());
             let group = Arc::new(Group { is_ending, poll, first, members, roles, stand_ins });
-            threads.extend((0..group.members.len()).map(|own| {
-                let (inbox, backoff) = Default::default();
-                Self { group: Arc::clone(&group), own, inbox, backoff }
+            threads.extend((0..group.members.len()).map(|own| Self {
+                group: Arc::clone(&group),
+                own,
+                inbox: Inbox::default(),
             }));
         }
         threads
@@ -127,7 +129,7 @@ impl<L: EventLoop> LaneThread<L> {
         let mut offered_after = None;
         while group.roles.of(own) == Role::Alone && !group.is_ending() {
             let last_work = lane.poller().last_work();
-            let offer_at = Some((last_work + group.poll).max(self.backoff.until()))
+            let offer_at = Some(last_work + group.poll)
                 .filter(|&at| at < lane.poller().awake_until() && offered_after != Some(last_work));
             if offer_at.is_some_and(|at| at <= clock::now()) {
                 offered_after = Some(last_work);
@@ -147,11 +149,10 @@ impl<L: EventLoop> LaneThread<L> {
             let last_round = since.max(Time(group.members[own].last_carried.load(Relaxed)));
             if clock::now() - last_round > NEGLECTED_TICKS * TICK {
                 group.roles.release(carrier, LaneSet::only(own));
-                self.backoff.note_stay(since, since);
+                group.members[own].backoff.start();
                 return self.stand_in_for(carrier);
             }
         }
-        self.backoff.note_stay(since, clock::now());
         Ok(())
     }
 
@@ -193,6 +194,9 @@ impl<L: EventLoop> Group<L> {
 
     /// Hands a lane to the carrier or else to any sibling, if that has just polled in vain too.
     fn offer(&self, lane: usize) {
+        if self.members[lane].backoff.skips() {
+            return;
+        }
         let now = clock::now();
         let has_time =
             |other: usize| now - self.members[other].waker.last_idle() < spin::LONGEST_TURN;

@@ -1,6 +1,8 @@
 //! Whether sharing a thread pays for a lane. It goes by the waits that sharing causes, and not by
 //! load: one caller can keep a thread half busy and never wait.
 
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use onecopy_os::spin::LONGEST_TURN;
@@ -9,8 +11,7 @@ use onecopy_wire::Time;
 /// About what a round gains on a core whose caches other lanes keep warm.
 const GAIN: Duration = Duration::from_micros(2);
 const MOST_DEBT: Duration = Duration::from_micros(300);
-const SHORTEST_PAUSE: Duration = Duration::from_millis(8);
-const LONGEST_PAUSE: Duration = Duration::from_millis(512);
+const SKIPPED_CHANCES: u8 = 32;
 
 /// How much more a carried lane has waited for the others than it has gained.
 #[derive(Clone, Copy, Default)]
@@ -24,26 +25,19 @@ impl Debt {
     }
 }
 
-/// When a lane that came back may be handed over again. Each try that fails costs some waits.
+/// Keeps a lane that was sent home from trying again at once, since each try that fails costs some
+/// waits. It counts chances and not time, as those come the sooner the lighter the load is.
 #[derive(Default)]
-pub struct Backoff {
-    pause: Duration,
-    until: Time,
-}
+pub struct Backoff(AtomicU8);
 
 impl Backoff {
-    pub fn until(&self) -> Time {
-        self.until
+    pub fn start(&self) {
+        self.0.store(SKIPPED_CHANCES, Relaxed);
     }
 
-    pub fn note_stay(&mut self, from: Time, to: Time) {
-        let has_paid = to - from > LONGEST_PAUSE;
-        self.pause = if has_paid {
-            Duration::ZERO
-        } else {
-            (2 * self.pause).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
-        };
-        self.until = to + self.pause;
+    /// Says whether to let a chance to hand the lane over go by.
+    pub fn skips(&self) -> bool {
+        self.0.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok()
     }
 }
 
@@ -64,16 +58,5 @@ mod tests {
         assert!(goes_home(every(5, ROUND)));
         assert!(!goes_home(every(20, ROUND)));
         assert!(!goes_home(every(100, Duration::from_secs(1))));
-    }
-
-    #[test]
-    fn tries_that_fail_take_little_of_the_time_and_one_that_pays_ends_the_pause() {
-        let (mut backoff, stay) = (Backoff::default(), Duration::from_millis(5));
-        (0..100).for_each(|_| backoff.note_stay(backoff.until(), backoff.until() + stay));
-        assert!(backoff.until() - Time::ZERO > 50 * 100 * stay);
-
-        let back = backoff.until() + 2 * LONGEST_PAUSE;
-        backoff.note_stay(backoff.until(), back);
-        assert_eq!(backoff.until(), back);
     }
 }
