@@ -202,6 +202,9 @@ fn main() -> ExitCode {
     forbid_core_dumps();
     let is_service = matches!(command, Command::Server(_) | Command::Coordinator(_));
     log::start(if is_service { "warn,onecopy=info,openraft=off" } else { "warn" });
+    if is_service || matches!(command, Command::Nbd(_) | Command::BenchNode) {
+        onecopy_os::code::use_huge_pages();
+    }
     let detached =
         if is_service || matches!(command, Command::Nbd(_)) { log::detach() } else { Ok(()) };
     match detached.context("cannot start a thread").and_then(|()| run(command, &global)) {

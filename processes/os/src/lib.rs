@@ -5,6 +5,7 @@
 
 mod bell;
 pub mod clock;
+pub mod code;
 pub mod durable;
 pub mod file_system;
 pub mod fork;
