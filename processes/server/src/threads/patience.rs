@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use onecopy_os::spin::LONGEST_TURN;
-use onecopy_wire::Time;
 
 /// About what a round gains on a core whose caches other lanes keep warm.
 const GAIN: Duration = Duration::from_micros(2);
