@@ -89,6 +89,7 @@ pub struct Poller {
     last_work: Time,
     /// When the thread last had its core back, after a yield or a sleep.
     turn_began: Time,
+    last_shared: Time,
     allowance: Allowance,
     /// Until then, chores are no reason to stay awake.
     crowded_until: Time,
@@ -116,6 +117,7 @@ impl Poller {
             spin,
             last_work: Time::ZERO,
             turn_began: Time::ZERO,
+            last_shared: Time::ZERO,
             allowance: Allowance::default(),
             crowded_until: Time::ZERO,
             ready: Vec::with_capacity(MAX_READY),
@@ -249,6 +251,27 @@ impl Poller {
         }
     }
 
+    /// Offers the core to other threads, and says whether any had work. [`Self::ready`] may grow.
+    pub fn let_others_work(&mut self) -> io::Result<bool> {
+        let before = self.last_shared;
+        if !self.spin.is_zero() && spin::pays(clock::now()) {
+            self.give_way(clock::now());
+            self.collect(Some(&NO_TIME))?;
+            self.end_wait();
+        }
+        Ok(self.last_shared != before)
+    }
+
+    /// What the last wait found.
+    pub fn ready(&self) -> &[Ready] {
+        &self.ready
+    }
+
+    /// When another thread last did real work while this one gave way.
+    pub fn last_shared(&self) -> Time {
+        self.last_shared
+    }
+
     /// Lets other loops on this core run now, between two pieces of work that can wait.
     pub fn step_aside(&mut self) {
         let now = clock::now();
@@ -260,6 +283,9 @@ impl Poller {
 
     fn give_way(&mut self, now: Time) {
         self.turn_began = spin::give_way(now);
+        if self.turn_began - now > 2 * QUICK_YIELD {
+            self.last_shared = self.turn_began;
+        }
     }
 
     /// When to start spinning. Until then the thread may sleep.

@@ -2,10 +2,12 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use onecopy_cluster::NoteReader;
 use onecopy_copy_log::CopyLog;
 use onecopy_net::{LinkId, Links, Ready};
+use onecopy_os::clock;
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_server_rules::{ConnId, CopyObserver, LaneReport, ServerNet};
 use onecopy_wire::history::Epoch;
@@ -46,6 +48,9 @@ impl fmt::Display for Remote {
 /// Everyone whom a lane talks to.
 pub struct Network {
     pub note_reader: Arc<NoteReader>,
+    /// How long this round's messages to partners may be held.
+    pub partners_wait: Option<Duration>,
+    pub has_held: bool,
     pub may_release_notes: bool,
     pub lane: LaneId,
     pub links: Links<Remote>,
@@ -82,7 +87,8 @@ impl ServerNet for Network {
 
     fn to_peer(&mut self, server: ServerLane, message: &PeerMessage<'_>) {
         if let Some(link) = self.partners.open_link(server) {
-            self.links.send(link, message);
+            self.has_held |= self.partners_wait.is_some();
+            self.links.send_within(link, message, self.partners_wait.unwrap_or_default());
         }
     }
 
@@ -141,6 +147,12 @@ impl Network {
             self.process.deliver(promise, |lane| lane != self.lane);
             self.may_release_notes = true;
         }
+    }
+
+    /// Sends what is due, and all that was held unless partners may still wait.
+    pub fn flush(&mut self) {
+        let ends_hold = self.partners_wait.is_none() && std::mem::take(&mut self.has_held);
+        self.links.flush(if ends_hold { Time::NEVER } else { clock::now() });
     }
 
     /// Sends the notes of this round as one.

@@ -6,7 +6,7 @@ use onecopy_wire::frame::decode;
 use onecopy_wire::inspect::Answer;
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::peer::{PeerMessage, ToMirror};
-use onecopy_wire::session::ToServer;
+use onecopy_wire::session::{Action, ToServer};
 
 use super::{Lane, Machine};
 use crate::network::Remote;
@@ -65,10 +65,20 @@ impl Lane {
             _ => {}
         }
         let is_routine = matches!(message, ToServer::Renew { .. } | ToServer::Witness { .. });
+        let request_is_read = match &message {
+            ToServer::Request(it) => Some(matches!(it.action, Action::Read | Action::Scan)),
+            _ => None,
+        };
         let now = self.machine.apply(|server, io| {
             server.on_node_message(io, ConnId(link.0), message);
             io.now
         });
+        if let Some(is_read) = request_is_read {
+            self.last_request = now;
+            if is_read {
+                self.priority.note_read(now);
+            }
+        }
         if !is_routine {
             self.poller.stay_awake(now);
         }

@@ -4,8 +4,10 @@
 mod connections;
 mod marks;
 mod messages;
+mod priority;
 mod questions;
 mod relays;
+mod rounds;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,35 +15,29 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 
-use onecopy_net::{Chore, Inbox, LinkEvent, LinkId, Poller};
+use onecopy_net::{LinkId, Poller, Ready};
 use onecopy_os::{LeaseClock, clock};
 use onecopy_protocol::timing::TICK;
 use onecopy_server_rules::disk::Ticket;
 use onecopy_server_rules::{Server, ServerIo};
-use onecopy_store::{StoreError, Tiers};
+use onecopy_store::Tiers;
 use onecopy_wire::frame::Caller;
-use onecopy_wire::inspect::Answer;
 use onecopy_wire::map::MapUpdate;
 use onecopy_wire::{BlockAddr, Time};
 
 use self::marks::Marks;
+use self::priority::Priority;
 use self::relays::Relays;
-use crate::ServerError;
 use crate::mail::{Letter, News, ToFront};
 use crate::network::Network;
 use crate::origins::Origins;
 use crate::process::Process;
-use crate::threads::EventLoop;
 
 const STORE_KEY: u16 = 0;
 pub const FIRST_NOTE_KEY: u16 = 16;
 
 /// The most letters that one round reads.
 const LETTERS_PER_ROUND: usize = 64;
-
-/// A resync brings copies from all partners at once, and nobody waits for them. So after this many,
-/// whatever else runs on the core goes first.
-const COPIES_PER_TURN: usize = 4;
 
 /// The state machine and the world that it acts on. On a drop the links close before the store, so
 /// partners take over without waiting for a disk that may hang.
@@ -61,19 +57,6 @@ impl Machine {
             self.lease_clock.accept(jump);
         }
         event(&mut self.server, &mut io)
-    }
-}
-
-/// What a lane does while it waits.
-struct Compression<'a>(&'a mut Server);
-
-impl Chore for Compression<'_> {
-    fn is_due(&self) -> bool {
-        self.0.is_compression_due()
-    }
-
-    fn step(&mut self) {
-        self.0.compress_next();
     }
 }
 
@@ -99,6 +82,13 @@ pub struct Lane {
     /// How many copies a resync has brought since the loop last stepped aside.
     copies_taken: usize,
     next_tick: Time,
+    /// When a node last asked for something.
+    last_request: Time,
+    priority: Priority,
+    /// The ready sources that the present round serves.
+    sources: Vec<Ready>,
+    /// Those that wait for a round with a wider scope.
+    postponed: Vec<Ready>,
 }
 
 impl Lane {
@@ -128,6 +118,10 @@ impl Lane {
             durable: Ticket::default(),
             copies_taken: 0,
             next_tick: Time::ZERO,
+            last_request: Time::ZERO,
+            priority: Priority::default(),
+            sources: Vec::new(),
+            postponed: Vec::new(),
         })
     }
 
@@ -139,44 +133,6 @@ impl Lane {
     pub fn take_first_ram(&mut self) {
         let mut pool = self.process.ram_pool.lock();
         self.machine.apply(|server, io| server.take_first_ram(io, &mut pool));
-    }
-
-    fn rough_deadline(&self) -> Time {
-        self.next_tick.min(self.machine.net.links.deadline())
-    }
-
-    fn round(&mut self, inbox: &mut Inbox) -> Result<(), ServerError> {
-        let woke = clock::now();
-        self.read_letters();
-        let mut store_due = self.machine.store.deadline();
-        while let Some((link, remote, event)) = self.next_event(inbox) {
-            match event {
-                LinkEvent::Frame(body) => self.on_frame(link, remote, body),
-                LinkEvent::Hello(_) => unreachable!("only the front accepts"),
-                LinkEvent::Connected(partner) => self.on_welcome(link, remote, partner),
-                LinkEvent::Closed(error) => self.on_closed(link, remote, &error),
-            }
-            // A long round must not make a read from flash late.
-            if store_due.is_some_and(|due| due <= clock::now()) {
-                self.run_store()?;
-                store_due = self.machine.store.deadline();
-            }
-            if self.copies_taken >= COPIES_PER_TURN {
-                self.copies_taken = 0;
-                self.run_store()?;
-                self.poller.step_aside();
-            }
-        }
-        self.answer_held_hellos();
-        // The mirror's write starts before our own, so that the two overlap.
-        self.machine.net.links.flush(clock::now());
-        self.machine.server.note_hits_sent(|| clock::now() - woke);
-        self.run_store()?;
-        if clock::now() >= self.next_tick {
-            self.tick();
-        }
-        self.review_leaving();
-        Ok(())
     }
 
     fn read_letters(&mut self) {
@@ -201,29 +157,6 @@ impl Lane {
         }
         self.tell_partners_of(&update);
         self.machine.apply(|server, io| server.on_map(io, update));
-    }
-
-    /// Starts the store's new work, and answers whoever waited for the work that it has finished.
-    fn run_store(&mut self) -> Result<(), StoreError> {
-        let machine = &mut self.machine;
-        machine.store.poll(clock::now())?;
-        while let Some(read) = machine.store.next_read(clock::now()) {
-            if read.is_for_operator() {
-                self.to_front.answer(read.tag, Answer::Kept(read.kept()));
-            } else {
-                machine.apply(|server, io| server.on_loaded(io, read.tag, read.loaded()));
-            }
-            machine.store.recycle(read);
-            self.poller.stay_awake(clock::now());
-        }
-        while let Some(durable) = self.next_durable() {
-            self.durable = durable;
-            self.machine.apply(|server, io| server.on_durable(io, durable));
-            self.poller.stay_awake(clock::now());
-        }
-        self.machine.net.links.flush(clock::now());
-        self.machine.net.release_notes();
-        Ok(())
     }
 
     fn tick(&mut self) {
@@ -268,40 +201,5 @@ impl Lane {
             self.has_left = true;
             self.to_front.tell(News::Left);
         }
-    }
-}
-
-impl EventLoop for Lane {
-    fn poller(&self) -> &Poller {
-        &self.poller
-    }
-
-    fn deadline(&self) -> Time {
-        self.rough_deadline().min(self.machine.store.deadline().unwrap_or(Time::NEVER))
-    }
-
-    fn has_chore(&self) -> bool {
-        self.machine.server.is_compression_due()
-    }
-
-    fn wait_and_run(&mut self, inbox: &mut Inbox, limit: Time) -> Result<(), ServerError> {
-        let roughly = self.rough_deadline().min(limit);
-        let Machine { server, net, store, .. } = &mut self.machine;
-        let exactly = store.deadline().unwrap_or(Time::NEVER);
-        let ready = self.poller.wait_doing(exactly, roughly, &mut Compression(server))?;
-        net.begin_round(ready);
-        self.round(inbox)
-    }
-
-    fn run_now(&mut self, inbox: &mut Inbox) -> Result<(), ServerError> {
-        let deadline = if self.has_chore() { self.deadline() } else { Time::ZERO };
-        let Machine { server, net, .. } = &mut self.machine;
-        net.begin_round(self.poller.look(deadline, &mut Compression(server))?);
-        self.round(inbox)
-    }
-
-    fn close(self) -> Result<(), ServerError> {
-        drop(self.machine.net);
-        Ok(self.machine.store.close()?)
     }
 }

@@ -57,6 +57,8 @@ impl Site<'_> {
                     poller: parts.poller.waker(),
                     first_key: FIRST_NOTE_KEY,
                 }),
+                partners_wait: None,
+                has_held: false,
                 may_release_notes: false,
                 lane: id,
                 links,

@@ -93,11 +93,11 @@ impl<L: EventLoop> Carrier<'_, L> {
             }
             // On average, its news came halfway through the last sweep.
             let waited = self.took.saturating_sub(own_part) / 2 + (*now - began);
-            let had_work = self.run(lane)?;
+            let had_request = self.run(lane)?;
             let ended = clock::now();
             self.group.members[lane].last_carried.store(ended.0, Relaxed);
             (self.lanes[lane].took, *now, has_run) = (ended - *now, ended, true);
-            if had_work && self.lanes[lane].debt.note_round(waited) {
+            if had_request && self.lanes[lane].debt.note_round(waited) {
                 let leaving = if lane == self.own { LaneSet::ALL } else { LaneSet::only(lane) };
                 let members = leaving.iter().filter_map(|it| self.group.members.get(it));
                 members.for_each(|it| it.backoff.start());
@@ -109,15 +109,15 @@ impl<L: EventLoop> Carrier<'_, L> {
         Ok(has_run)
     }
 
-    /// Says whether the round had more than ticks and heartbeats, for which nobody waits.
+    /// Says whether the round had a request. Nobody waits for an eviction or a tick.
     fn run(&mut self, number: usize) -> Result<bool, ServerError> {
         let known = &mut self.lanes[number];
         let ran = self.group.with(number, |lane| {
-            let last_work = lane.poller().last_work();
+            let before = lane.last_request();
             lane.run_now(self.inbox)?;
             (known.due, known.has_chore) = (lane.deadline(), lane.has_chore());
             self.awake_until = self.awake_until.max(lane.poller().awake_until());
-            Ok(lane.poller().last_work() != last_work)
+            Ok(lane.last_request() != before)
         });
         Ok(ran? == Some(true))
     }

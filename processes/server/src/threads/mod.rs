@@ -34,6 +34,8 @@ pub trait EventLoop {
     fn poller(&self) -> &Poller;
     /// When it needs a round even if nothing arrives. That is a tick away at most.
     fn deadline(&self) -> Time;
+    /// When it last got something for which a caller waits.
+    fn last_request(&self) -> Time;
     /// Whether it has a use for idle time.
     fn has_chore(&self) -> bool;
     /// Waits for something to do, but not beyond `limit`, and runs a round.

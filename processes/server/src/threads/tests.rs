@@ -25,6 +25,10 @@ impl EventLoop for FakeLane {
         self.next_tick
     }
 
+    fn last_request(&self) -> Time {
+        Time::ZERO
+    }
+
     fn has_chore(&self) -> bool {
         false
     }

@@ -23,13 +23,25 @@ impl Store {
             return self.check();
         }
         self.check()?;
-        self.reads.advance(now, &mut self.buffers, |slot| self.slots.unpin(slot));
+        self.poll_reads(now);
         let has_reaped = self.reap(now);
         self.release_if_due(now);
         if self.wakeup.take() || has_reaped || self.has_news() || self.is_upkeep_due(now) {
             self.exchange_news(now);
         }
         self.check()
+    }
+
+    /// The part of [`Self::poll`] that is for reads.
+    pub fn poll_reads(&mut self, now: Time) {
+        if self.fault != Some(Fault::Hang) && self.failure.is_none() {
+            self.reads.advance(now, &mut self.buffers, |slot| self.slots.unpin(slot));
+        }
+    }
+
+    /// The part of [`Self::deadline`] that is for reads.
+    pub fn read_deadline(&self) -> Option<Time> {
+        self.reads.deadline().filter(|_| self.fault != Some(Fault::Hang))
     }
 
     /// When to call `poll` and `next_read` even if the descriptor stays quiet. May be in the past.

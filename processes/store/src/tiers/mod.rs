@@ -182,6 +182,17 @@ impl Tiers {
         self.flash.recycle(read);
     }
 
+    /// See [`Store::poll_reads`].
+    pub fn poll_reads(&mut self, now: Time) {
+        self.flash.poll_reads(now);
+        self.backing.iter_mut().for_each(|backing| backing.disk.poll_reads(now));
+    }
+
+    /// See [`Store::read_deadline`].
+    pub fn read_deadline(&self) -> Option<Time> {
+        self.stores().filter_map(Store::read_deadline).min()
+    }
+
     /// See [`Store::deadline`].
     pub fn deadline(&self) -> Option<Time> {
         let Some(backing) = &self.backing else { return self.flash.deadline() };
