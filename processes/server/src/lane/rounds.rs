@@ -79,9 +79,14 @@ impl EventLoop for Lane {
 
 impl Lane {
     fn rough_deadline(&self) -> Time {
+        let Machine { server, net, .. } = &self.machine;
         match self.priority.has_postponed() {
             true => Time::ZERO,
-            false => self.next_tick.min(self.machine.net.links.deadline()).min(self.next_note()),
+            false => self
+                .next_tick
+                .min(net.links.deadline())
+                .min(server.deadline())
+                .min(self.next_note()),
         }
     }
 
@@ -99,6 +104,9 @@ impl Lane {
         self.read_letters();
         self.serve_links(inbox)?;
         self.answer_held_hellos();
+        if self.machine.server.deadline() <= woke {
+            self.machine.apply(Server::on_deadline);
+        }
         // The mirror's write starts before our own, so that the two overlap.
         self.machine.net.flush();
         self.machine.server.note_hits_sent(|| clock::now() - woke);
