@@ -133,9 +133,10 @@ impl Ram {
     /// Once RAM or a volume's limit is nearly used up, the whole queue is worked off. Stopping at
     /// some free frames would gain no more than those from each burst.
     pub(super) fn note_arrival(&mut self, addr: BlockAddr) {
-        self.is_short = self.is_short
-            || self.frames.vacant() <= self.capacity() / 128
-            || self.quotas.is_nearly_spent(addr);
+        // Room that only compression has made is kept for the next burst.
+        let vacant = self.frames.vacant().min(self.capacity().saturating_sub(self.occupied()));
+        self.is_short =
+            self.is_short || vacant <= self.capacity() / 128 || self.quotas.is_nearly_spent(addr);
     }
 
     pub(super) fn free_cell(&mut self, cell: Cell) {
