@@ -201,6 +201,11 @@ impl<F: Frames + ?Sized> Node<F> {
         let link = self.link(server);
         let was_up = link.state == State::Up;
         let away = io.now - *link.silent_since.get_or_insert(io.now);
+        if matches!(link.state, State::Dialling(at) if io.now - at > MAX_BACK_OFF) {
+            // At random, or a crowd would come back all at once.
+            let part = f64::from(io.net.nonce()) / f64::from(u32::MAX);
+            link.rests_until = io.now + (8 * away).min(MAX_IDLE_BACK_OFF).mul_f64(part);
+        }
         link.state = State::DownUntil(io.now + away.min(MAX_BACK_OFF));
         if was_up {
             // The next hello tells the server that these sessions are over.
@@ -294,10 +299,7 @@ impl<F: Frames + ?Sized> Node<F> {
                     self.tell_demands(io, server);
                     self.tend_leases(io, server);
                 }
-                State::Dialling(at) if self.stalls.waited(at) > REDIAL => {
-                    self.link(server).rests_until = io.now + (2 * silence).min(MAX_IDLE_BACK_OFF);
-                    self.hang_up(io, server);
-                }
+                State::Dialling(at) if self.stalls.waited(at) > REDIAL => self.hang_up(io, server),
                 State::DownUntil(_) if io.now < link.rests_until && !self.is_in_sync(server) => {}
                 State::DownUntil(at) if io.now >= at => self.dial(io, server),
                 _ => {}
