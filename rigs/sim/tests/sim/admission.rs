@@ -152,3 +152,13 @@ fn writes_that_wait_for_a_frozen_mirror_take_no_credit_from_other_shards() -> Ve
     }
     sim.finish()
 }
+
+#[test]
+fn a_witness_that_turns_slow_is_not_taken_for_a_queue() -> Verdict {
+    let mut sim = Sim::healthy(Config { volumes: vec![true; 2], inspections: 0.0, ..config() })?;
+    keep_writing(&mut sim, &crowd(1, 1), ms(500))?;
+    sim.inject(&[Detour(S0, 300), Detour(S1, 300)])?;
+    let waits = keep_writing(&mut sim, &crowd(1, 64), ms(4000))?.concat();
+    assert!(waits.len() > 200 && mean(&waits) > ms(250), "{} in {:?}", waits.len(), mean(&waits));
+    Ok(())
+}

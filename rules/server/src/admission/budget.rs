@@ -1,7 +1,7 @@
 //! How many requests of one kind a lane lets its nodes keep open: a bounded time of work.
 //!
-//! A write is open until both disks, the link between them and the witness are done with it. So
-//! one measure finds whichever of those, or the processor, is the slowest.
+//! A write is open until both disks have it. So one measure finds whichever is the slowest: a disk,
+//! the link between them, or a processor. The witness takes no longer for more writes, and is left out.
 
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use super::LIGHT;
 const QUEUE_TIME: Duration = Duration::from_millis(200);
 /// At so many times its unloaded wait, a device has most of its top rate. No more is let in while a
 /// light volume would wait behind it, and otherwise at least twice as much.
-const KNEE: u32 = 3;
+const KNEE: u32 = 4;
 /// The least credit that a lane gives out.
 pub(super) const LEAST: f64 = 2.0;
 /// How often a lasting queue is drained, to see whether the unloaded wait has grown.

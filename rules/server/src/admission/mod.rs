@@ -12,6 +12,7 @@ mod shares;
 
 use std::time::Duration;
 
+use onecopy_wire::activity::Waits;
 use onecopy_wire::credit::{Direction, FlowId};
 use onecopy_wire::session::ToNode;
 use onecopy_wire::{Time, VolumeId};
@@ -29,6 +30,18 @@ const VOLUME_SLOTS: usize = 256;
 const LIGHT: f64 = 8.0;
 /// For so long after its last request, a volume or a flow counts as in use.
 const IN_USE: Duration = Duration::from_secs(1);
+/// The most writes that get credit besides their flows' shares.
+const MOST_PARKED: usize = 1024;
+
+/// What an ordered write waits for. Only the first is load.
+pub(crate) enum WriteStage {
+    /// A disk, or the link to one.
+    Storing,
+    /// The witness, or its block's holder.
+    Stored,
+    /// One of those for long, or a silent mirror.
+    Parked,
+}
 
 pub(crate) struct Admission {
     /// Of reads that wait for the disk, and of writes.
@@ -36,6 +49,8 @@ pub(crate) struct Admission {
     last_asked: Box<[Time; VOLUME_SLOTS]>,
     /// How many writes have been ordered, but for those that ended with no commit.
     ordered: u64,
+    /// How long writes took to reach all their disks.
+    stored: Waits,
 }
 
 fn slot_of(volume: VolumeId) -> usize {
@@ -45,7 +60,12 @@ fn slot_of(volume: VolumeId) -> usize {
 impl Admission {
     pub fn new() -> Self {
         let last_asked = Box::new([Time::ZERO; VOLUME_SLOTS]);
-        Self { pools: Direction::ALL.map(Pool::new), last_asked, ordered: 0 }
+        Self {
+            pools: Direction::ALL.map(Pool::new),
+            last_asked,
+            ordered: 0,
+            stored: Waits::default(),
+        }
     }
 
     /// A volume that has only RAM hits is a neighbour too.
@@ -56,6 +76,10 @@ impl Admission {
 
     pub fn note_ordered(&mut self) {
         self.ordered += 1;
+    }
+
+    pub fn note_stored(&mut self, took: Duration) {
+        self.stored.add(took, 1);
     }
 
     /// For the lanes that share its disk.
@@ -102,17 +126,21 @@ impl Shards {
     pub(crate) fn deal_credits(&mut self, cx: &mut Cx<'_>) {
         let key = |caller: Caller| (caller.addr.volume(), caller.sender.conn);
         let (mut reads, mut writes, mut parked) = (Vec::new(), Vec::new(), Vec::new());
+        let mut others = 0;
         for primary in self.primaries() {
             reads.extend(primary.open_reads().map(key));
-            for (caller, is_parked) in primary.open_writes(cx) {
-                let list = if is_parked { &mut parked } else { &mut writes };
-                list.push(key(caller));
+            for (caller, stage) in primary.open_writes(cx) {
+                match stage {
+                    WriteStage::Storing => writes.push(key(caller)),
+                    WriteStage::Parked if parked.len() < MOST_PARKED => parked.push(key(caller)),
+                    WriteStage::Parked | WriteStage::Stored => others += 1,
+                }
             }
         }
         let (now, host) = (cx.now, &mut *cx.host);
-        host.admission.ordered = host.counters.writes + writes.len() as u64;
-        let kinds =
-            [(reads, Vec::new(), &host.activity.flash), (writes, parked, &host.activity.write)];
+        host.admission.ordered = host.counters.writes + writes.len() as u64 + others;
+        let stored = host.admission.stored;
+        let kinds = [(reads, Vec::new(), &host.activity.flash), (writes, parked, &stored)];
         for (direction, (open, parked, waits)) in Direction::ALL.into_iter().zip(kinds) {
             let Admission { pools, last_asked, .. } = &mut host.admission;
             let has_other_user = |volumes: &[VolumeId]| {

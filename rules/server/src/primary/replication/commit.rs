@@ -15,6 +15,7 @@ impl Primary {
     /// Commits whatever has become durable on every disk that it must be on.
     pub fn commit_durable(&mut self, cx: &mut Cx<'_>) {
         if let Some(position) = self.last_stored(cx) {
+            self.time_stored(cx, position);
             self.note_stored(cx, position);
         }
         if let Phase::Marking(ticket) = self.phase

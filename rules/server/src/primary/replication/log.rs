@@ -9,7 +9,7 @@ use onecopy_protocol::versions;
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::WriteId;
 use onecopy_wire::session::Placement;
-use onecopy_wire::{Content, LogicalTime, Version};
+use onecopy_wire::{Content, LogicalTime, Time, Version};
 
 use crate::disk::{Intact, Ticket};
 use crate::sessions::Caller;
@@ -24,6 +24,8 @@ pub(in crate::primary) struct Pending {
     /// Of the attempt that was ordered.
     pub arrival: LogicalTime,
     pub ticket: Ticket,
+    /// When all its disks were first found to have it.
+    pub stored: Option<Time>,
     /// Kept to be sent again or put in RAM.
     pub block: Option<Intact>,
     pub placement: Placement,
@@ -121,6 +123,10 @@ impl Log {
 
     pub fn pending(&self) -> impl Iterator<Item = &Pending> {
         self.entries.iter().flatten()
+    }
+
+    pub fn pending_mut(&mut self) -> impl Iterator<Item = &mut Pending> {
+        self.entries.iter_mut().flatten()
     }
 
     pub fn into_pending(self) -> impl Iterator<Item = Pending> {

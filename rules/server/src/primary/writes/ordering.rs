@@ -148,6 +148,7 @@ impl Primary {
             id,
             arrival,
             ticket: Ticket::default(),
+            stored: None,
             block,
             placement: write.placement,
             caller,

@@ -1,8 +1,10 @@
 //! What a primary has open, and the refusal of a write that credit has not kept away.
 
 use onecopy_protocol::timing::{HEARTBEAT, TICK};
+use onecopy_wire::Version;
 use onecopy_wire::receipts::WriteId;
 
+use crate::admission::WriteStage;
 use crate::lane::host::Cx;
 use crate::primary::Primary;
 use crate::sessions::Caller;
@@ -13,15 +15,27 @@ impl Primary {
         self.transits.readers()
     }
 
-    /// Those that are ordered and have not committed. Each comes with whether it is **parked**: it
-    /// waits for a silent mirror or for its block's holder, and so is no load.
-    pub fn open_writes(&self, cx: &Cx<'_>) -> impl Iterator<Item = (Caller, bool)> {
+    /// Those that are ordered and have not committed.
+    pub fn open_writes(&self, cx: &Cx<'_>) -> impl Iterator<Item = (Caller, WriteStage)> {
         let is_stalled = self.has_silent_follower(cx);
-        self.log.pending().map(move |it| {
-            let awaits_holder =
-                cx.is_durable(it.ticket) && self.holdings.get(it.caller.addr).is_some();
-            (it.caller, is_stalled || awaits_holder)
+        self.log.pending().map(move |write| {
+            let stage = match write.stored {
+                _ if is_stalled => WriteStage::Parked,
+                Some(at) if cx.now - at > HEARTBEAT => WriteStage::Parked,
+                Some(_) => WriteStage::Stored,
+                None => WriteStage::Storing,
+            };
+            (write.caller, stage)
         })
+    }
+
+    /// Every write up to `position` is on all its disks.
+    pub(in crate::primary) fn time_stored(&mut self, cx: &mut Cx<'_>, position: Version) {
+        let stored = self.log.pending_mut().take_while(|it| it.version <= position);
+        for write in stored.filter(|it| it.stored.is_none()) {
+            write.stored = Some(cx.now);
+            cx.host.admission.note_stored(cx.now - write.caller.arrived);
+        }
     }
 
     /// Whether there is no room for a write. If so, its node's credit is cut, so that it sends no
