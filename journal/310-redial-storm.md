@@ -32,3 +32,6 @@ But that was still all that the thread could take, and the cluster was not whole
 from a cut or a frozen one, so it would be slower to find every server again, and its complaints would last as long.
 
 Found by: the review of 317d1f6.
+
+**Since then.** After a dial that fails slowly, a node rests for a random time of up to 30 s, if the server is in sync for none of that link's shards. No call waits for such a server.
+The simulator's test passes. On real processes this is unproven: in two runs on a busy host, the cluster did not settle under its 500 nodes even before the restart.

@@ -24,3 +24,6 @@ only a writer's oldest open write is taken, so 4,096 deep writers displace nobod
 Any bounded table has such a limit, and this one is as large as a frame allows. `so_it_does_after_a_burst_of_more_writers_than_a_shard_remembers` is expected to fail.
 
 Found by: the review of 317d1f6.
+
+**Since then.** A new writer does wait while a shard has 4,096 recent ones, but only if its own credential has brought 16 of them. So none keeps another's writers out.
+A write that is retried over 5 s later, past 5,120 other writers, still ends as unknown.

@@ -22,3 +22,6 @@ Letting a writer keep 64 receipts and not 8, out of half of the room that is kep
 The cause of that was not traced, and the change was left out.
 
 Found by: a tester of the clients' fixes.
+
+**Since then.** Once a table is crowded, both disks drop the receipts of the nodes that said `Goodbye`. A mark already stores a whole table, so that needed no new record, and the test passes.
+Programs that are killed still leave theirs for up to 10 s.

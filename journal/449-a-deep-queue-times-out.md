@@ -35,3 +35,5 @@ Two fixes were tried in the simulator, and left out.
 One line for all of a server's lanes would have to be shared by the node's threads, and tell a hung lane from a busy one. It was not built.
 
 Found by: testers of the fix.
+
+**Since then.** [Admission control](admission-control.md) divides a link and a disk by the lengths of the lines, and that test passes.
