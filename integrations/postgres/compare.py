@@ -102,10 +102,12 @@ class Instance:
         self.sql("CHECKPOINT")
         threads, before = min(clients, max(2, len(CORES) // 8)), self.reads()
         line = f"-n -M prepared {SCRIPTS[script]} -c {clients} -j {threads} -T {self.seconds} postgres"
-        rate = float(re.findall(r"tps = ([\d.]+)", run("pgbench", "-h", self.directory, *line.split()))[0])
+        found = re.search(r"tps = ([\d.]+)", run("pgbench", "-h", self.directory, *line.split()))
+        if not found:
+            sys.exit(f"{clients} clients took the whole run to connect; raise --seconds")
         reads = [now - then for now, then in zip(self.reads(), before)]
         note = f"{sum(reads) / self.seconds:.0f} pages/s, {reads[0] / sum(reads):.0%} from RAM" if any(reads) else ""
-        return rate, note
+        return float(found[1]), note
 
     def bulk(self, preparation: str, statements: str) -> tuple[float, str]:
         """How often it could run in a minute."""
