@@ -34,7 +34,10 @@ impl Sampler {
         drop(self.running);
         let samples = self.thread.join().expect("the sampler panicked");
         if let Some((seconds, used)) = measured(&samples, report.figure("/seconds")?) {
-            report.add("background_cores", used.background() / seconds);
+            // A server of 0.2.0 has no lanes to tell the rest from.
+            if used.lanes > 0.0 {
+                report.add("background_cores", used.background() / seconds);
+            }
             report.add("coordinator_cores", used.coordinators / seconds);
             report.add("written_bytes_per_s", used.written_bytes / seconds);
         }
