@@ -32,8 +32,8 @@ const MAX_FRAME: usize = 16 << 10;
 const SILENCE: Duration = KEEPALIVE.saturating_mul(5);
 /// A round lasts at least this long for each server after its first. That is more than a note costs,
 /// so rounds grow while many servers write at once, and a lone writer never waits.
-const PACE: Duration = Duration::from_micros(100);
-const LONGEST_PACED_ROUND: Duration = Duration::from_millis(2);
+const PACE: Duration = Duration::from_micros(50);
+const LONGEST_PACED_ROUND: Duration = Duration::from_micros(500);
 /// On a slow disk a round first waits for this share of a flush. The rest of a burst would otherwise
 /// wait for a whole one more.
 const LINGER_SHARE: u32 = 16;

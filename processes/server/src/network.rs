@@ -132,8 +132,8 @@ impl ServerNet for Network {
         self.process.map_link.ask_lease(note);
     }
 
-    fn gather_note(&mut self, note: Note, is_late: bool) {
-        self.process.map_link.gather_note(&self.note_reader, note, is_late);
+    fn gather_note(&mut self, note: Note) {
+        self.process.map_link.gather_note(&self.note_reader, note);
         self.may_release_notes = true;
     }
 }

@@ -44,11 +44,6 @@ impl<T: Copy + Ord> Promises<T> {
         }
         most_of_any(giver.voters / 2 + 1, &Vec::from_iter(self.granted.values()))
     }
-
-    /// The coordinators that have given one.
-    pub fn ids(&self) -> impl Iterator<Item = u32> {
-        self.granted.keys().copied()
-    }
 }
 
 /// The most that any `count` givers who all agree have granted.

@@ -59,9 +59,8 @@ pub trait ServerNet: CopyObserver {
     fn has_stored(&self, epoch: Epoch) -> bool;
     /// Tries once to get this to every coordinator. Each may answer at once, with a promise.
     fn ask_lease(&mut self, note: Note);
-    /// The same for a note that they flush first. It may leave as one with others of this process,
-    /// and for only a majority unless it `is_late`.
-    fn gather_note(&mut self, note: Note, is_late: bool);
+    /// The same for a note that they flush first. It may leave as one with others of this process.
+    fn gather_note(&mut self, note: Note);
     /// By when their leader and a majority should next be heard. It is long past if either is missed.
     fn coordinators_due(&self) -> Time;
     /// Whether a majority has just said that it has not heard this server for a few seconds.

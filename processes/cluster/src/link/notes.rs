@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
-use onecopy_map_rules::witness::{Outbox, Outgoing};
+use onecopy_map_rules::witness::Outbox;
 use onecopy_net::{Connection, NetError, Ready, Waker};
 use onecopy_os::sync::Mutex;
 use onecopy_os::{clock, thread};
@@ -55,8 +55,8 @@ struct Line {
 
 impl MapLink {
     /// Has it join other threads' notes. Call [`Self::release_notes`] soon after. Neither blocks.
-    pub fn gather_note(&self, reader: &Arc<NoteReader>, note: Note, is_late: bool) {
-        let displaced = self.0.notes.outbox.lock().add(note, is_late);
+    pub fn gather_note(&self, reader: &Arc<NoteReader>, note: Note) {
+        let displaced = self.0.notes.outbox.lock().add(note);
         displaced.into_iter().for_each(|it| self.send_note(reader, it));
     }
 
@@ -77,15 +77,14 @@ impl MapLink {
         lines.flat_map(|line| self.0.notes.read(line)).collect()
     }
 
-    fn send_note(&self, reader: &Arc<NoteReader>, outgoing: Outgoing) {
+    fn send_note(&self, reader: &Arc<NoteReader>, note: Note) {
         let lines = self.0.notes.lines.lock().clone();
-        let lines = Vec::from_iter(lines.iter().filter(|it| outgoing.is_for(it.coordinator)));
         let mut state = self.0.state.lock();
         // Only the leader's positions reach the map, so a server that writes needs it in reach.
         state.review_stranding(clock::now());
-        let message = ToWitness::Note(state.mark.unwrap_or_default(), outgoing.note);
+        let message = ToWitness::Note(state.mark.unwrap_or_default(), note);
         drop(state);
-        for line in lines {
+        for line in lines.iter() {
             line.pass_to(Some(reader));
             line.connection.send_or_hang_up(&message);
         }

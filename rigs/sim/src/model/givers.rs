@@ -5,7 +5,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use onecopy_map_rules::witness::{Outgoing, Positions, floor_of};
+use onecopy_map_rules::witness::{Positions, floor_of};
 use onecopy_wire::map::{ClusterMap, ShardEntry};
 use onecopy_wire::notes::{Giver, Note, Promise};
 use onecopy_wire::{ServerId, Version};
@@ -154,12 +154,11 @@ impl World {
                 .iter_mut()
                 .for_each(|it| it.position = it.position.and(Some(Version::ZERO)));
         }
-        self.carry_note(from, note, NoteKind::Heartbeat, 0..GIVERS);
+        self.carry_note(from, note, NoteKind::Heartbeat);
     }
 
-    pub fn send_note(&mut self, from: (Host, ServerId), outgoing: Outgoing) {
-        let givers = Vec::from_iter((0..GIVERS).filter(|&at| outgoing.is_for(at as u32)));
-        self.carry_note(from, outgoing.note, NoteKind::Write, givers);
+    pub fn send_note(&mut self, from: (Host, ServerId), note: Note) {
+        self.carry_note(from, note, NoteKind::Write);
     }
 
     fn has_majority(&self) -> bool {
@@ -170,20 +169,14 @@ impl World {
         self.coordinators.detours.get(&host).copied().unwrap_or_default()
     }
 
-    fn carry_note(
-        &mut self,
-        (host, sender): (Host, ServerId),
-        note: Note,
-        kind: NoteKind,
-        givers: impl IntoIterator<Item = usize>,
-    ) {
+    fn carry_note(&mut self, (host, sender): (Host, ServerId), note: Note, kind: NoteKind) {
         let detour = if kind == NoteKind::Write { self.detour(host) } else { Duration::ZERO };
         self.machine_mut(host).sent += 1;
         // A note travels on a connection, so it reaches no process that starts after its sending.
         let is_cut = self.network.is_cut(host, Host::Coordinators) || !self.has_majority();
         let Some(process) = self.process(host).filter(|_| !is_cut) else { return };
         let note = Rc::new(note);
-        for at in givers {
+        for at in 0..GIVERS {
             if !self.mishap() {
                 let delay = self.note_delay() + detour;
                 self.timeline.after(delay, Event::Note((process, sender), at, note.clone(), kind));

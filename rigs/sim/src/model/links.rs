@@ -244,12 +244,9 @@ impl ServerNet for ServerWires<'_> {
         self.world.ask_lease((self.shared.host, self.shared.me.server), note);
     }
 
-    fn gather_note(&mut self, note: Note, is_late: bool) {
+    fn gather_note(&mut self, note: Note) {
         let Shared { host, me, outbox, .. } = self.shared;
-        outbox
-            .add(note, is_late)
-            .into_iter()
-            .for_each(|it| self.world.send_note((*host, me.server), it));
+        outbox.add(note).into_iter().for_each(|it| self.world.send_note((*host, me.server), it));
     }
 }
 

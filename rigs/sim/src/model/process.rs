@@ -73,6 +73,9 @@ impl ServerProcess {
 
     /// Gives every lane an input. The first gets it now, and each other one a little later.
     pub fn tell_all(&mut self, world: &mut World, disk: &mut SimDisk, input: &LaneInput) {
+        if let LaneInput::Promise(promise) = input {
+            self.shared.outbox.note_answer(promise);
+        }
         for lane in self.shared.table.lanes().skip(1) {
             let delay = match input {
                 LaneInput::Tick => TICK / 5 * lane.0.into() + world.dice.up_to(TICK / 10),
@@ -102,7 +105,6 @@ impl ServerProcess {
                 lane.drive(at, |it, io| it.on_loaded(io, tag, read.loaded()));
             }
             LaneInput::Promise(promise) => {
-                at.shared.outbox.note_answer(&promise);
                 lane.drive(at, |it, io| it.on_promise(io, &promise));
             }
             LaneInput::Hello(end, caller) => {

@@ -13,7 +13,7 @@ use onecopy_protocol::guard::Guard;
 use onecopy_wire::Version;
 use onecopy_wire::map::ShardEntry;
 
-pub use self::outbox::{Outbox, Outgoing};
+pub use self::outbox::Outbox;
 pub use self::positions::Positions;
 pub use self::tally::{Tally, Witnessed};
 

@@ -1,4 +1,4 @@
-use onecopy_protocol::timing::{LEASE, TICK};
+use onecopy_protocol::timing::LEASE;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::notes::{Giver, Note, Promise, ShardNote};
@@ -139,30 +139,13 @@ fn answers_that_take_a_lease_to_arrive_make_no_witness() {
 #[test]
 fn notes_gather_behind_an_unanswered_one_and_keep_the_earliest_time() {
     let (mut set, mut outbox) = (Set::in_terms([1; 3]), Outbox::default());
-    assert!(outbox.add(note(1, 7, 1), false).is_none());
-    let first = outbox.take_due(Time(1)).expect("nothing holds the first").note;
-    assert!([note(1, 8, 3), note(1, 9, 2)].into_iter().all(|it| outbox.add(it, false).is_none()));
+    assert!(outbox.add(note(1, 7, 1)).is_none());
+    let first = outbox.take_due(Time(1)).expect("nothing holds the first");
+    assert!([note(1, 8, 3), note(1, 9, 2)].into_iter().all(|it| outbox.add(it).is_none()));
     outbox.note_answer(&set.answer(0, &first));
     assert!(outbox.take_due(Time(4)).is_none());
     outbox.note_answer(&set.answer(2, &first));
-    assert_eq!(outbox.take_due(Time(5)).expect("a majority has answered").note, note(1, 9, 2));
-    outbox.add(note(1, 10, 6), false);
+    assert_eq!(outbox.take_due(Time(5)).expect("a majority has answered"), note(1, 9, 2));
+    outbox.add(note(1, 10, 6));
     assert!(outbox.take_due(Time(6)).is_none() && outbox.take_due(Time(6_000_000)).is_some());
-}
-
-#[test]
-fn notes_go_to_the_quickest_majority_until_one_is_late_or_a_tick_has_passed() {
-    let (mut set, mut outbox) = (Set::in_terms([1; 3]), Outbox::default());
-    let mut send = |now: Time, is_late| {
-        outbox.add(note(1, now.0, now.0), is_late);
-        let due = outbox.take_due(now).unwrap();
-        let ids = Vec::from_iter([2, 0, 1].into_iter().filter(|&id| due.is_for(id)));
-        ids.iter().for_each(|&id| outbox.note_answer(&set.answer(id, &due.note)));
-        ids
-    };
-    assert_eq!(send(Time(1), false), [2, 0, 1]);
-    assert_eq!(send(Time(2), false), [2, 0]);
-    assert_eq!(send(Time(3), true), [2, 0, 1]);
-    assert_eq!(send(Time(4), false), [2, 0]);
-    assert_eq!(send(Time(1) + TICK, false), [2, 0, 1]);
 }

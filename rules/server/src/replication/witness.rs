@@ -41,10 +41,6 @@ impl Notes {
     pub fn last_position(&self) -> Option<Version> {
         self.sent.map(|(position, _)| position)
     }
-
-    fn is_late(&self, now: Time) -> bool {
-        self.owed_since.is_some_and(|since| now - since >= TICK)
-    }
 }
 
 impl Server {
@@ -83,9 +79,7 @@ impl Shards {
     pub(crate) fn send_due_notes(&mut self, cx: &mut Cx<'_>) {
         if std::mem::take(&mut cx.host.notes_due) {
             let due = Vec::from_iter(self.all().filter_map(|shard| shard.take_due_note(cx)));
-            let is_late = due.iter().any(|it| self.by_id[&it.shard].notes.is_late(cx.now));
-            due.chunks(MAX_NOTED)
-                .for_each(|shards| cx.net.gather_note(cx.note_of(shards), is_late));
+            due.chunks(MAX_NOTED).for_each(|shards| cx.net.gather_note(cx.note_of(shards)));
             self.all().for_each(|shard| shard.propose_floor(cx));
         }
     }
@@ -96,7 +90,7 @@ impl Shards {
             && note.author == sender
             && self.by_id.get(&shard).is_some_and(|it| it.entry.primary == Some(sender))
         {
-            cx.net.gather_note(note, true);
+            cx.net.gather_note(note);
         }
     }
 
