@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use onecopy_map_rules::link::KEEPALIVE;
+use onecopy_map_rules::link::{KEEPALIVE, Proposals};
 use onecopy_map_rules::{Action, MapState, Order, VolumeEdit, VolumeRef};
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ServerInfo, Servers, ShardEntry};
@@ -61,6 +61,8 @@ pub struct Coordinators {
     /// Since when each server has heard nothing from them.
     deaf_since: BTreeMap<Host, Time>,
     in_flight: BTreeMap<Host, usize>,
+    /// What each server's link holds while they have no power.
+    pub unsent: BTreeMap<Host, Proposals>,
     /// How much longer than the rest a host's proposals and new positions take.
     pub detours: BTreeMap<Host, Duration>,
     /// The outdated maps that stopped servers will start on.
@@ -107,6 +109,7 @@ impl Coordinators {
             silent_since: BTreeMap::new(),
             deaf_since: BTreeMap::new(),
             in_flight: BTreeMap::new(),
+            unsent: BTreeMap::new(),
             detours: BTreeMap::new(),
             held: BTreeMap::new(),
             is_electing: false,
@@ -191,7 +194,20 @@ impl World {
     pub fn begin_epoch(&mut self) {
         self.coverage.note(Path::NewEpoch, true);
         self.coordinators.epoch.id += 1;
+        for (host, mut held) in std::mem::take(&mut self.coordinators.unsent) {
+            if self.is_awake(host) {
+                self.release_proposals(host, &mut held);
+            }
+        }
         self.coordinators.behind.extend(self.config.hosts().chain([Host::Clone]));
+    }
+
+    /// Sends what a link holds, unless that is of another epoch.
+    pub fn release_proposals(&mut self, host: Host, held: &mut Proposals) {
+        let leaving = held.release(Some(self.coordinators.epoch), self.clock(host));
+        if !self.coverage.note(Path::ProposalOfOldEpoch, leaving.is_empty()) {
+            self.propose(host, &leaving);
+        }
     }
 
     /// Follows every change to who runs and what is cut.

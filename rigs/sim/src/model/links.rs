@@ -216,11 +216,12 @@ impl ServerNet for ServerWires<'_> {
         // Here they leave even if the leader is not heard, as a cut may begin just after it was.
         let (mut held, now) = (Proposals::default(), self.world.clock(self.shared.host));
         held.hold(epoch, proposals, now);
-        let leaving = held.release(Some(self.world.coordinators.epoch()), now);
-        if leaving.is_empty() {
-            self.world.coverage.note(Path::ProposalOfOldEpoch, !proposals.is_empty());
-        } else {
-            self.world.propose(self.shared.host, &leaving);
+        if !proposals.is_empty() {
+            self.world.release_proposals(self.shared.host, &mut held);
+        }
+        if !self.world.machine(Host::Coordinators).powered {
+            let unsent = self.world.coordinators.unsent.entry(self.shared.host).or_default();
+            unsent.hold(epoch, proposals, now);
         }
     }
 
