@@ -46,3 +46,12 @@ Its nodes and servers are processes, not threads, which would share page tables 
   With 12 servers, freezing one put the other shards' p99 at 312 ms, and with 36 at 2.6 ms. The likely cause is that a node's
   4,096 places for requests fill.
 - **`netem` was not in the kernel**, so `nft` drops the packets. Sends are cut to the MTU first, or a whole block would count as one packet.
+
+## Counting every process
+
+Turns that did work left out the coordinators and the store's threads. On a twelfth those took 113 µs for each read in 0.3.0, beside 88 for nodes and lanes. They now count in full.
+
+An old build cannot say when it measures, so `onecopy-compare` samples `/proc` ten times a second, and takes the last stretch of load that is as long as the measurement.
+The bare pattern now drains its warm-up first. Its p99 at the peak had shown as 300 ms, and is 0.6 ms on a Zen 3.
+
+A read that waits behind its own node's write is a class of its own. It still ends an arrival, so that old and new builds get the same accesses. So slow writes lower the rate that the servers see.
