@@ -62,8 +62,17 @@ impl Waker {
         }
     }
 
-    pub(crate) fn last_idle(&self) -> Time {
+    /// When its loop last found nothing to do.
+    pub fn last_idle(&self) -> Time {
         Time(self.0.last_idle.load(Ordering::Relaxed))
+    }
+
+    pub(crate) fn note_idle(&self, now: Time) {
+        self.0.last_idle.store(now.0, Ordering::Relaxed);
+    }
+
+    pub(crate) fn is_woken(&self) -> bool {
+        self.0.state.is_woken()
     }
 
     pub(crate) fn epoll(&self) -> &OwnedFd {
@@ -77,7 +86,7 @@ pub struct Poller {
     timer: OwnedFd,
     timer_set_for: Time,
     spin: Duration,
-    spin_until: Time,
+    last_work: Time,
     /// When the thread last had its core back, after a yield or a sleep.
     turn_began: Time,
     allowance: Allowance,
@@ -105,7 +114,7 @@ impl Poller {
             timer,
             timer_set_for: Time::ZERO,
             spin,
-            spin_until: Time::ZERO,
+            last_work: Time::ZERO,
             turn_began: Time::ZERO,
             allowance: Allowance::default(),
             crowded_until: Time::ZERO,
@@ -127,8 +136,28 @@ impl Poller {
     /// Notes real work, after which more is likely. Heartbeats and timers should not call this, so
     /// that an idle process sleeps.
     pub fn stay_awake(&mut self, now: Time) {
-        self.spin_until = now + self.spin;
+        self.last_work = now;
         work::found();
+    }
+
+    /// When [`Self::stay_awake`] was last called.
+    pub fn last_work(&self) -> Time {
+        self.last_work
+    }
+
+    /// Until when it polls, if no more work comes.
+    pub fn awake_until(&self) -> Time {
+        self.last_work + self.spin
+    }
+
+    /// The sources that are ready now. If there are none, it may take a step of a chore.
+    pub fn look<C: Chore>(&mut self, deadline: Time, chore: &mut C) -> io::Result<&[Ready]> {
+        self.ready.clear();
+        self.collect(Some(&NO_TIME))?;
+        if self.ready.is_empty() && chore.is_due() && clock::now() + C::STEP < deadline {
+            self.try_step(clock::now(), chore)?;
+        }
+        Ok(self.end_wait())
     }
 
     /// Returns once a source is ready, a [`Waker`] was called or `deadline` has come.
@@ -172,11 +201,15 @@ impl Poller {
             }
             self.shared.last_idle.store(self.turn_began.0, Ordering::Relaxed);
         }
+        Ok(self.end_wait())
+    }
+
+    fn end_wait(&self) -> &[Ready] {
         if !self.ready.is_empty() {
             work::found();
         }
         self.shared.state.end_wait();
-        Ok(&self.ready)
+        &self.ready
     }
 
     /// Other threads on this core go first. If any had work, a step comes out of the allowance.
@@ -233,7 +266,7 @@ impl Poller {
     fn spin_from(&self, now: Time, exact: Time) -> Time {
         if !spin::pays(now) {
             exact
-        } else if now < self.spin_until {
+        } else if now < self.awake_until() {
             now
         } else {
             Time(exact.0.saturating_sub(self.spin.as_nanos() as u64))

@@ -30,6 +30,7 @@ mod record;
 pub mod restore;
 mod rights;
 mod start;
+mod threads;
 
 use std::io;
 use std::os::fd::AsFd;

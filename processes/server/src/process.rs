@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use onecopy_cluster::{MapLink, OwnRun};
 use onecopy_server_rules::RamPool;
@@ -22,6 +23,8 @@ pub struct Process {
     pub me: Member,
     pub health_files: Arc<HealthFiles>,
     pub table: LaneTable,
+    /// See [`onecopy_cluster::ClusterFile::poll`].
+    pub poll: Duration,
     pub own_run: OwnRun,
     pub map_ancestry: Arc<MapAncestry>,
     pub map_link: MapLink,

@@ -19,6 +19,7 @@ use crate::ServerError;
 use crate::lane::Lane;
 use crate::mail::{Letter, News};
 use crate::process::Process;
+use crate::threads::LaneThread;
 
 /// A lane that has not ticked for this long has hung. Whoever dialled it has given up by then.
 const HUNG_AFTER: Duration = HANDSHAKE_TIMEOUT;
@@ -47,8 +48,9 @@ impl Lanes {
         news: Receiver<(usize, News)>,
     ) -> io::Result<Self> {
         let mut started = Self { process, news, watches: Vec::new(), stalls: Stalls::default() };
-        for (index, lane) in lanes.into_iter().enumerate() {
-            let to_front = lane.to_front();
+        let to_front = Vec::from_iter(lanes.iter().map(Lane::to_front));
+        let threads = LaneThread::of_lanes(&started.process, lanes);
+        for (index, (lane, to_front)) in threads.into_iter().zip(to_front).enumerate() {
             let run = move || {
                 let ran = panic::catch_unwind(AssertUnwindSafe(|| lane.run()));
                 to_front.tell(News::Ended(ran.unwrap_or(Err(ServerError::LanePanicked(index)))));

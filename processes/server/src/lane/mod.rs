@@ -1,4 +1,4 @@
-//! One of a server's threads, with some of its shards: waits, hands each event to its state machine,
+//! One of a server's event loops, with some of its shards: waits, hands each event to its state machine,
 //! and sends the results.
 
 mod connections;
@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 
-use onecopy_net::{Chore, Inbox, LinkEvent, LinkId, Poller};
+use onecopy_net::{Chore, Inbox, LinkEvent, LinkId, Poller, Waker};
 use onecopy_os::{LeaseClock, clock};
 use onecopy_protocol::timing::TICK;
 use onecopy_server_rules::disk::Ticket;
@@ -139,26 +139,55 @@ impl Lane {
         self.machine.apply(|server, io| server.take_first_ram(io, &mut pool));
     }
 
-    /// Serves until the process ends, or the store fails.
-    pub fn run(mut self) -> Result<(), ServerError> {
-        let mut inbox = Inbox::default();
-        while !self.process.flags.is_ending.load(Relaxed) {
-            self.wait()?;
-            self.round(&mut inbox)?;
-            self.review_leaving();
-        }
-        drop(self.machine.net);
-        Ok(self.machine.store.close()?)
+    pub fn waker(&self) -> Waker {
+        self.poller.waker()
     }
 
-    /// Waits for something to do.
-    fn wait(&mut self) -> io::Result<()> {
+    /// When it last had work after which more is likely.
+    pub fn last_work(&self) -> Time {
+        self.poller.last_work()
+    }
+
+    /// Until when it is worth polling for.
+    pub fn awake_until(&self) -> Time {
+        self.poller.awake_until()
+    }
+
+    /// When it needs a round even if nothing arrives.
+    pub fn deadline(&self) -> Time {
+        let Machine { net, store, .. } = &self.machine;
+        self.next_tick.min(net.links.deadline()).min(store.deadline().unwrap_or(Time::NEVER))
+    }
+
+    /// Whether it has a use for idle time.
+    pub fn has_chore(&self) -> bool {
+        self.machine.server.is_compression_due()
+    }
+
+    /// Waits for something to do, but not beyond `limit`, and runs a round.
+    pub fn wait_and_run(&mut self, inbox: &mut Inbox, limit: Time) -> Result<(), ServerError> {
         let Machine { server, net, store, .. } = &mut self.machine;
-        let roughly = self.next_tick.min(net.links.deadline());
+        let roughly = self.next_tick.min(net.links.deadline()).min(limit);
         let exactly = store.deadline().unwrap_or(Time::NEVER);
-        let ready = self.poller.wait_doing(exactly, roughly, &mut Compression(server))?;
-        net.links.begin_round(ready);
-        Ok(())
+        net.links.begin_round(self.poller.wait_doing(
+            exactly,
+            roughly,
+            &mut Compression(server),
+        )?);
+        self.round(inbox)
+    }
+
+    /// Runs a round with whatever has arrived.
+    pub fn run_now(&mut self, inbox: &mut Inbox) -> Result<(), ServerError> {
+        let deadline = if self.has_chore() { self.deadline() } else { Time::ZERO };
+        let Machine { server, net, .. } = &mut self.machine;
+        net.links.begin_round(self.poller.look(deadline, &mut Compression(server))?);
+        self.round(inbox)
+    }
+
+    pub fn close(self) -> Result<(), ServerError> {
+        drop(self.machine.net);
+        Ok(self.machine.store.close()?)
     }
 
     fn round(&mut self, inbox: &mut Inbox) -> Result<(), ServerError> {
@@ -191,6 +220,7 @@ impl Lane {
         if clock::now() >= self.next_tick {
             self.tick();
         }
+        self.review_leaving();
         Ok(())
     }
 

@@ -117,6 +117,7 @@ pub fn start(
         me,
         health_files: HealthFiles::open(directories, store.health(), file.scrub_period)?,
         table: LaneTable::deal(id, &map.shards, count),
+        poll: file.poll,
         own_run,
         map_ancestry,
         map_link,
