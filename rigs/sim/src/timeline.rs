@@ -78,6 +78,7 @@ pub enum Input {
 #[derive(Clone)]
 pub enum LaneInput {
     Tick,
+    Deadline,
     Map(Rc<MapUpdate>),
     Durable(Ticket),
     Loaded(u64),

@@ -155,8 +155,11 @@ impl Lane {
 
     /// When it needs a round even if nothing arrives.
     pub fn deadline(&self) -> Time {
-        let Machine { net, store, .. } = &self.machine;
-        self.next_tick.min(net.links.deadline()).min(store.deadline().unwrap_or(Time::NEVER))
+        self.rough_deadline().min(self.machine.store.deadline().unwrap_or(Time::NEVER))
+    }
+
+    fn rough_deadline(&self) -> Time {
+        self.next_tick.min(self.machine.net.links.deadline()).min(self.machine.server.deadline())
     }
 
     /// Whether it has a use for idle time.
@@ -166,8 +169,8 @@ impl Lane {
 
     /// Waits for something to do, but not beyond `limit`, and runs a round.
     pub fn wait_and_run(&mut self, inbox: &mut Inbox, limit: Time) -> Result<(), ServerError> {
+        let roughly = self.rough_deadline().min(limit);
         let Machine { server, net, store, .. } = &mut self.machine;
-        let roughly = self.next_tick.min(net.links.deadline()).min(limit);
         let exactly = store.deadline().unwrap_or(Time::NEVER);
         net.links.begin_round(self.poller.wait_doing(
             exactly,
@@ -213,6 +216,9 @@ impl Lane {
             }
         }
         self.answer_held_hellos();
+        if self.machine.server.deadline() <= woke {
+            self.machine.apply(Server::on_deadline);
+        }
         // The mirror's write starts before our own, so that the two overlap.
         self.machine.net.links.flush(clock::now());
         self.machine.server.note_hits_sent(|| clock::now() - woke);

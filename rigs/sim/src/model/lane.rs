@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use onecopy_map_rules::runs::Reach;
 use onecopy_server_rules::{Arena, LaneReport, Lies, Ruling, Server, ServerIo};
@@ -9,16 +10,18 @@ use onecopy_wire::frame::{Caller, Greeting, PartnerHello};
 use onecopy_wire::lanes::{LaneTable, ServerLane};
 use onecopy_wire::proof::Proof;
 use onecopy_wire::session::ToServer;
-use onecopy_wire::{LaneId, Member};
+use onecopy_wire::{LaneId, Member, Time};
 
 use super::credentials::{LIMITED, sign};
 use super::disk::SimDisk;
 use super::links::{Links, Role, ServerWires};
 use super::network::{End, Packet, decode};
 use crate::coverage::Path;
-use crate::timeline::{Host, LaneInput};
+use crate::timeline::{Host, Input, LaneInput};
 use crate::trace::Short;
 use crate::world::World;
+
+const TIMER_SLACK: Duration = Duration::from_micros(10);
 
 /// What the lanes of one process have in common.
 pub struct Shared {
@@ -44,6 +47,8 @@ pub struct Lane {
     pub server: Server,
     pub links: Links,
     held_hellos: BTreeMap<End, Caller>,
+    /// The deadline for which it will be woken.
+    alarm: Time,
     /// While its thread does not run, what waits for it.
     pub backlog: Option<Vec<LaneInput>>,
 }
@@ -55,7 +60,7 @@ impl Lane {
         let (me, table, mut links) = (at.shared.me, at.shared.table.clone(), Links::default());
         let server =
             at.io(id, &mut links, |io| Server::new(io, me, (id, table), &map, settings, arena));
-        Self { id, server, links, held_hellos: BTreeMap::new(), backlog: None }
+        Self { id, server, links, held_hellos: BTreeMap::new(), alarm: Time::NEVER, backlog: None }
     }
 
     pub fn has_end(&self, end: End) -> bool {
@@ -69,7 +74,18 @@ impl Lane {
     ) -> T {
         let result = at.io(self.id, &mut self.links, |io| event(&mut self.server, io));
         self.use_spare_time(at.world);
+        if self.server.deadline() < self.alarm {
+            self.alarm = self.server.deadline();
+            // Its clock may run slow, or stand still.
+            let delay = self.alarm - at.world.clock(at.shared.host) + TIMER_SLACK;
+            at.world.wake(at.shared.host, delay, Input::Lane(self.id, LaneInput::Deadline));
+        }
         result
+    }
+
+    pub fn on_deadline(&mut self, at: &mut Surroundings<'_>) {
+        self.alarm = Time::NEVER;
+        self.drive(at, Server::on_deadline);
     }
 
     fn use_spare_time(&mut self, world: &mut World) {

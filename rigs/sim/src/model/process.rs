@@ -105,6 +105,7 @@ impl ServerProcess {
                 lane.on_hello(at, end, *caller);
                 at.world.read_again([end]);
             }
+            LaneInput::Deadline => lane.on_deadline(at),
             LaneInput::Leave => lane.drive(at, Server::leave),
             LaneInput::Evacuate => lane.drive(at, Server::evacuate),
         }

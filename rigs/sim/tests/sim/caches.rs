@@ -3,7 +3,7 @@
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::settings::{Population, Sharing};
 use onecopy_protocol::timing::LEASE;
-use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Verdict, ms};
+use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Verdict, ms, us};
 use onecopy_sim::{Promise, Sim, ensure};
 use onecopy_wire::session::{Placement, Source};
 
@@ -31,6 +31,19 @@ fn an_evicted_block_lands_in_ram_and_leaves_it_when_read_back() -> Verdict {
         assert_eq!(sim.holders(BLOCK)?, [Host::Node(0)]);
     }
     Ok(())
+}
+
+/// Flash is the faster here, so it answers whenever it is asked.
+#[test]
+fn flash_is_asked_for_a_held_block_only_once_its_holder_is_late() -> Verdict {
+    let mut sim = Sim::healthy(Config { network_delay: us(10), read_delay: us(1), ..config() })?;
+    let version = sim.write(0, BLOCK, Placement::Keep)?;
+    assert_eq!(sim.read(1, BLOCK)?, (version, Source::Peer));
+    sim.inject(&[Fault::Freeze(Host::Node(0))])?;
+    let asked = sim.now();
+    assert_eq!(sim.read(1, BLOCK)?, (version, Source::Flash));
+    assert!(sim.now() - asked < us(500));
+    sim.finish()
 }
 
 #[test]

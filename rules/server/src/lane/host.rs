@@ -20,6 +20,7 @@ use crate::disk::Disk;
 use crate::health::Health;
 use crate::lane::disk_work::DiskWork;
 use crate::lane::siblings::Siblings;
+use crate::primary::Hedges;
 use crate::repair::rereading::Rereading;
 use crate::replication::copy_window::Budget;
 use crate::replication::partner::Partner;
@@ -54,6 +55,7 @@ pub(crate) struct Host {
     pub volumes: Volumes,
     pub presence: Presence,
     pub ram: Ram,
+    pub hedges: Hedges,
     pub work: DiskWork,
     pub health: Health,
     pub rereading: Rereading,
@@ -102,6 +104,7 @@ impl Host {
             volumes: map.volumes.clone(),
             presence: Presence::new(&map.servers),
             ram: Ram::new(arena, &map.volumes, map.shards.len()),
+            hedges: Hedges::default(),
             work: DiskWork::new(),
             health: Health::default(),
             rereading: Rereading::default(),

@@ -19,6 +19,7 @@ use onecopy_wire::session::Reply;
 use onecopy_wire::{BlockAddr, NodeId, ServerId, ShardId, Term, Time, Version};
 use rustc_hash::FxHashMap;
 
+pub(crate) use self::cache::hedges::Hedges;
 pub(super) use self::cache::holdings::Holdings;
 pub use self::cache::sharing::{Contention, Readership};
 use self::cache::transits::Transits;

@@ -1,6 +1,7 @@
 //! The directory: where each block's one cached copy is, and how a read moves it.
 
 pub(super) mod fetches;
+pub(super) mod hedges;
 pub(super) mod holdings;
 pub(super) mod notices;
 pub(super) mod reads;

@@ -84,8 +84,13 @@ impl Primary {
         if let Some(demand) = demand {
             self.recall(cx, addr, demand);
         }
-        // Flash is asked even when a holder is, so that a frozen node delays no read.
-        if self.transits.begin(addr).loading.is_none_or(|loading| loading < since) {
+        self.load_or_hedge(cx, addr, version);
+    }
+
+    /// Loads the block's committed version, unless that is under way.
+    pub(super) fn load_for_readers(&mut self, cx: &mut Cx<'_>, addr: BlockAddr, version: Version) {
+        let is_old = |loading| loading < version && Guard::JoinOnlyCurrentLoad.holds();
+        if self.transits.begin(addr).loading.is_none_or(is_old) {
             self.load(cx, addr, version, Purpose::Read);
         }
     }
@@ -193,7 +198,7 @@ impl Primary {
         self.finish_staging(cx, found, landing.is_some() && !landed);
     }
 
-    fn fail_readers(
+    pub(super) fn fail_readers(
         &mut self,
         cx: &mut Cx<'_>,
         addr: BlockAddr,

@@ -84,6 +84,11 @@ impl Transits {
         self.update(addr, take).unwrap_or_default()
     }
 
+    /// Whether `version` would answer any reader.
+    pub fn has_readers(&self, addr: BlockAddr, version: Version) -> bool {
+        self.0.get(&addr).and_then(|it| it.readers.first()).is_some_and(|it| it.since <= version)
+    }
+
     pub fn has(&self, addr: BlockAddr) -> bool {
         self.0.contains_key(&addr)
     }

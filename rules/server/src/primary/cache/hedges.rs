@@ -1,0 +1,61 @@
+//! A read of a block that another node holds goes to flash only if that node is slow to answer.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use onecopy_wire::session::Demand;
+use onecopy_wire::{BlockAddr, Time, Version};
+
+use crate::lane::host::Cx;
+use crate::primary::Primary;
+use crate::repair::search::LoadFailure;
+use crate::{Server, ServerIo};
+
+/// A node with time to spare answers a recall in half of this. A frozen one delays a read no more.
+const HEDGE_AFTER: Duration = Duration::from_micros(100);
+
+/// When to load which version of a block, unless its readers have their answer by then.
+#[derive(Default)]
+pub(crate) struct Hedges(VecDeque<(Time, BlockAddr, Version)>);
+
+impl Server {
+    /// When to call [`Self::on_deadline`], for what cannot wait for a tick.
+    pub fn deadline(&self) -> Time {
+        self.host.hedges.0.front().map_or(Time::NEVER, |hedge| hedge.0)
+    }
+
+    /// Does what [`Self::deadline`] was for, if that has come.
+    pub fn on_deadline(&mut self, io: &mut ServerIo<'_>) {
+        self.handle(io, |shards, cx| {
+            let now = cx.now;
+            while let Some((_, addr, version)) = cx.host.hedges.0.pop_front_if(|it| it.0 <= now) {
+                if let Some(primary) = shards.primary_of(addr) {
+                    primary.hedge(cx, addr, version);
+                }
+            }
+        });
+    }
+}
+
+impl Primary {
+    /// Loads `version` for a reader that has just come: now, or later if its bytes are on their way.
+    pub(super) fn load_or_hedge(&mut self, cx: &mut Cx<'_>, addr: BlockAddr, version: Version) {
+        match self.transits.begin(addr).recall {
+            Some(it) if it.demand != Demand::Drop && cx.now < it.sent + HEDGE_AFTER => {
+                cx.host.hedges.0.push_back((cx.now + HEDGE_AFTER, addr, version));
+            }
+            _ => self.load_for_readers(cx, addr, version),
+        }
+    }
+
+    fn hedge(&mut self, cx: &mut Cx<'_>, addr: BlockAddr, version: Version) {
+        if !self.transits.has_readers(addr, version) {
+            return;
+        }
+        // The readers were admitted to that version. A deleted volume's blocks read as zeros.
+        match cx.disk.version(self.shard, addr) == version {
+            true => self.load_for_readers(cx, addr, version),
+            false => self.fail_readers(cx, addr, version, LoadFailure::NoAnswer),
+        }
+    }
+}
