@@ -46,7 +46,7 @@ pub struct Flags {
     /// The lanes are to hand their shards over.
     pub is_leaving: AtomicBool,
     /// The lanes are to end now.
-    pub is_ending: AtomicBool,
+    pub is_ending: Arc<AtomicBool>,
 }
 
 impl Process {

@@ -49,7 +49,8 @@ impl Lanes {
     ) -> io::Result<Self> {
         let mut started = Self { process, news, watches: Vec::new(), stalls: Stalls::default() };
         let to_front = Vec::from_iter(lanes.iter().map(Lane::to_front));
-        let threads = LaneThread::of_lanes(&started.process, lanes);
+        let Process { poll, ref flags, .. } = *started.process;
+        let threads = LaneThread::of_lanes(lanes, poll, &flags.is_ending);
         for (index, (lane, to_front)) in threads.into_iter().zip(to_front).enumerate() {
             let run = move || {
                 let ran = panic::catch_unwind(AssertUnwindSafe(|| lane.run()));

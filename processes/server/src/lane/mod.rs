@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 
-use onecopy_net::{Chore, Inbox, LinkEvent, LinkId, Poller, Waker};
+use onecopy_net::{Chore, Inbox, LinkEvent, LinkId, Poller};
 use onecopy_os::{LeaseClock, clock};
 use onecopy_protocol::timing::TICK;
 use onecopy_server_rules::disk::Ticket;
@@ -31,6 +31,7 @@ use crate::mail::{Letter, News, ToFront};
 use crate::network::Network;
 use crate::origins::Origins;
 use crate::process::Process;
+use crate::threads::EventLoop;
 
 const STORE_KEY: u16 = 0;
 
@@ -139,58 +140,8 @@ impl Lane {
         self.machine.apply(|server, io| server.take_first_ram(io, &mut pool));
     }
 
-    pub fn waker(&self) -> Waker {
-        self.poller.waker()
-    }
-
-    /// When it last had work after which more is likely.
-    pub fn last_work(&self) -> Time {
-        self.poller.last_work()
-    }
-
-    /// Until when it is worth polling for.
-    pub fn awake_until(&self) -> Time {
-        self.poller.awake_until()
-    }
-
-    /// When it needs a round even if nothing arrives.
-    pub fn deadline(&self) -> Time {
-        self.rough_deadline().min(self.machine.store.deadline().unwrap_or(Time::NEVER))
-    }
-
     fn rough_deadline(&self) -> Time {
         self.next_tick.min(self.machine.net.links.deadline()).min(self.machine.server.deadline())
-    }
-
-    /// Whether it has a use for idle time.
-    pub fn has_chore(&self) -> bool {
-        self.machine.server.is_compression_due()
-    }
-
-    /// Waits for something to do, but not beyond `limit`, and runs a round.
-    pub fn wait_and_run(&mut self, inbox: &mut Inbox, limit: Time) -> Result<(), ServerError> {
-        let roughly = self.rough_deadline().min(limit);
-        let Machine { server, net, store, .. } = &mut self.machine;
-        let exactly = store.deadline().unwrap_or(Time::NEVER);
-        net.links.begin_round(self.poller.wait_doing(
-            exactly,
-            roughly,
-            &mut Compression(server),
-        )?);
-        self.round(inbox)
-    }
-
-    /// Runs a round with whatever has arrived.
-    pub fn run_now(&mut self, inbox: &mut Inbox) -> Result<(), ServerError> {
-        let deadline = if self.has_chore() { self.deadline() } else { Time::ZERO };
-        let Machine { server, net, .. } = &mut self.machine;
-        net.links.begin_round(self.poller.look(deadline, &mut Compression(server))?);
-        self.round(inbox)
-    }
-
-    pub fn close(self) -> Result<(), ServerError> {
-        drop(self.machine.net);
-        Ok(self.machine.store.close()?)
     }
 
     fn round(&mut self, inbox: &mut Inbox) -> Result<(), ServerError> {
@@ -316,5 +267,40 @@ impl Lane {
             self.has_left = true;
             self.to_front.tell(News::Left);
         }
+    }
+}
+
+impl EventLoop for Lane {
+    fn poller(&self) -> &Poller {
+        &self.poller
+    }
+
+    fn deadline(&self) -> Time {
+        self.rough_deadline().min(self.machine.store.deadline().unwrap_or(Time::NEVER))
+    }
+
+    fn has_chore(&self) -> bool {
+        self.machine.server.is_compression_due()
+    }
+
+    fn wait_and_run(&mut self, inbox: &mut Inbox, limit: Time) -> Result<(), ServerError> {
+        let roughly = self.rough_deadline().min(limit);
+        let Machine { server, net, store, .. } = &mut self.machine;
+        let exactly = store.deadline().unwrap_or(Time::NEVER);
+        let ready = self.poller.wait_doing(exactly, roughly, &mut Compression(server))?;
+        net.links.begin_round(ready);
+        self.round(inbox)
+    }
+
+    fn run_now(&mut self, inbox: &mut Inbox) -> Result<(), ServerError> {
+        let deadline = if self.has_chore() { self.deadline() } else { Time::ZERO };
+        let Machine { server, net, .. } = &mut self.machine;
+        net.links.begin_round(self.poller.look(deadline, &mut Compression(server))?);
+        self.round(inbox)
+    }
+
+    fn close(self) -> Result<(), ServerError> {
+        drop(self.machine.net);
+        Ok(self.machine.store.close()?)
     }
 }

@@ -1,14 +1,15 @@
 //! The loop of a thread that runs several lanes. It never sleeps, and holds no lane while it polls.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use onecopy_net::{Inbox, LoopSet};
 use onecopy_os::{clock, spin, work};
 use onecopy_wire::Time;
 
-use super::Group;
 use super::patience::Debt;
 use super::roles::{GROUP, LaneSet, Role};
+use super::{EventLoop, Group};
 use crate::ServerError;
 
 /// What the carrier knows of a lane from its last round.
@@ -21,8 +22,8 @@ struct Carried {
     took: Duration,
 }
 
-struct Carrier<'a> {
-    group: &'a Group,
+struct Carrier<'a, L> {
+    group: &'a Group<L>,
     own: usize,
     inbox: &'a mut Inbox,
     lanes: [Carried; GROUP],
@@ -32,7 +33,11 @@ struct Carrier<'a> {
 }
 
 /// Runs the lanes that `own` carries, and its own, until it carries none.
-pub(super) fn carry(group: &Group, own: usize, inbox: &mut Inbox) -> Result<(), ServerError> {
+pub(super) fn carry(
+    group: &Group<impl EventLoop>,
+    own: usize,
+    inbox: &mut Inbox,
+) -> Result<(), ServerError> {
     let (lanes, awake_until, took) = Default::default();
     let mut carrier = Carrier { group, own, inbox, lanes, awake_until, took };
     while let Role::Carrier(carried) = group.roles.of(own)
@@ -43,7 +48,7 @@ pub(super) fn carry(group: &Group, own: usize, inbox: &mut Inbox) -> Result<(), 
     Ok(())
 }
 
-impl Carrier<'_> {
+impl<L: EventLoop> Carrier<'_, L> {
     fn poll_while_carrying(&mut self, carried: LaneSet) -> Result<(), ServerError> {
         let (group, all) = (self.group, carried.with(self.own));
         for (lane, it) in self.lanes.iter_mut().enumerate() {
@@ -90,6 +95,7 @@ impl Carrier<'_> {
             let waited = self.took.saturating_sub(own_part) / 2 + (*now - began);
             self.run(lane)?;
             let ended = clock::now();
+            self.group.members[lane].last_carried.store(ended.0, Relaxed);
             (self.lanes[lane].took, *now, has_run) = (ended - *now, ended, true);
             if self.lanes[lane].debt.note_round(waited) {
                 let leaving = if lane == self.own { LaneSet::ALL } else { LaneSet::only(lane) };
@@ -106,7 +112,7 @@ impl Carrier<'_> {
         let ran = self.group.with(number, |lane| {
             lane.run_now(self.inbox)?;
             (known.due, known.has_chore) = (lane.deadline(), lane.has_chore());
-            self.awake_until = self.awake_until.max(lane.awake_until());
+            self.awake_until = self.awake_until.max(lane.poller().awake_until());
             Ok(())
         });
         ran.map(drop)

@@ -8,13 +8,16 @@
 mod carrier;
 mod patience;
 mod roles;
+#[cfg(test)]
+mod tests;
 
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock, TryLockError};
 use std::thread::{self, Thread};
+use std::time::Duration;
 
-use onecopy_net::{Inbox, Waker};
+use onecopy_net::{Inbox, Poller, Waker};
 use onecopy_os::{clock, spin, work};
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::Time;
@@ -22,54 +25,71 @@ use onecopy_wire::Time;
 use self::patience::Backoff;
 use self::roles::{GROUP, LaneSet, Role, Roles};
 use crate::ServerError;
-use crate::lane::Lane;
-use crate::process::Process;
 
 /// A carried lane that has missed so many ticks goes back to its own thread.
 const NEGLECTED_TICKS: u32 = 3;
 
+/// A lane, as the threads see it.
+pub trait EventLoop {
+    fn poller(&self) -> &Poller;
+    /// When it needs a round even if nothing arrives. That is a tick away at most.
+    fn deadline(&self) -> Time;
+    /// Whether it has a use for idle time.
+    fn has_chore(&self) -> bool;
+    /// Waits for something to do, but not beyond `limit`, and runs a round.
+    fn wait_and_run(&mut self, inbox: &mut Inbox, limit: Time) -> Result<(), ServerError>;
+    /// Runs a round with whatever has arrived.
+    fn run_now(&mut self, inbox: &mut Inbox) -> Result<(), ServerError>;
+    fn close(self) -> Result<(), ServerError>;
+}
+
 /// Lanes that may share a thread. They are numbered from zero within it.
-struct Group {
-    process: Arc<Process>,
+struct Group<L> {
+    is_ending: Arc<AtomicBool>,
+    /// How long a thread polls in vain before it hands its lane over.
+    poll: Duration,
     /// The process's number for its first lane.
     first: usize,
-    members: Vec<Member>,
+    members: Vec<Member<L>>,
     roles: Roles,
     /// How many threads run another's lane, as that one has hung in theirs.
     stand_ins: AtomicUsize,
 }
 
 #[repr(align(128))]
-struct Member {
+struct Member<L> {
     /// `None` once it has ended.
-    lane: Mutex<Option<Lane>>,
+    lane: Mutex<Option<L>>,
     waker: Waker,
     thread: OnceLock<Thread>,
+    /// When a carrier last ended a round of it.
+    last_carried: AtomicU64,
 }
 
 /// What the thread of one lane does.
-pub struct LaneThread {
-    group: Arc<Group>,
+pub struct LaneThread<L> {
+    group: Arc<Group<L>>,
     own: usize,
     /// The thread's and not the lane's, so that it stays in this core's cache.
     inbox: Inbox,
     backoff: Backoff,
 }
 
-impl LaneThread {
+impl<L: EventLoop> LaneThread<L> {
     /// One for each lane, in their order.
-    pub fn of_lanes(process: &Arc<Process>, lanes: Vec<Lane>) -> Vec<Self> {
+    pub fn of_lanes(lanes: Vec<L>, poll: Duration, is_ending: &Arc<AtomicBool>) -> Vec<Self> {
         let (mut lanes, mut threads) = (lanes.into_iter(), Vec::new());
         while lanes.len() > 0 {
-            let member = |lane: Lane| Member {
-                waker: lane.waker(),
+            let member = |lane: L| Member {
+                waker: lane.poller().waker(),
+                last_carried: AtomicU64::new(0),
                 lane: Some(lane).into(),
                 thread: OnceLock::new(),
             };
             let members = Vec::from_iter(lanes.by_ref().take(GROUP).map(member));
-            let (process, first, (roles, stand_ins)) =
-                (Arc::clone(process), threads.len(), Default::default());
-            let group = Arc::new(Group { process, first, members, roles, stand_ins });
+            let (is_ending, first, (roles, stand_ins)) =
+                (Arc::clone(is_ending), threads.len(), Default::default());
+            let group = Arc::new(Group { is_ending, poll, first, members, roles, stand_ins });
             threads.extend((0..group.members.len()).map(|own| {
                 let (inbox, backoff) = Default::default();
                 Self { group: Arc::clone(&group), own, inbox, backoff }
@@ -106,9 +126,9 @@ impl LaneThread {
         // Only once after each piece of work, so that an idle thread sleeps.
         let mut offered_after = None;
         while group.roles.of(own) == Role::Alone && !group.is_ending() {
-            let last_work = lane.last_work();
-            let offer_at = Some((last_work + group.process.poll).max(self.backoff.until()))
-                .filter(|&at| at < lane.awake_until() && offered_after != Some(last_work));
+            let last_work = lane.poller().last_work();
+            let offer_at = Some((last_work + group.poll).max(self.backoff.until()))
+                .filter(|&at| at < lane.poller().awake_until() && offered_after != Some(last_work));
             if offer_at.is_some_and(|at| at <= clock::now()) {
                 offered_after = Some(last_work);
                 group.offer(own);
@@ -124,8 +144,8 @@ impl LaneThread {
         work::pause(since);
         while group.roles.of(own) == Role::CarriedBy(carrier) {
             thread::park_timeout(TICK);
-            let last_tick = group.process.mailboxes[group.first + own].last_tick();
-            if clock::now() - last_tick > NEGLECTED_TICKS * TICK {
+            let last_round = since.max(Time(group.members[own].last_carried.load(Relaxed)));
+            if clock::now() - last_round > NEGLECTED_TICKS * TICK {
                 group.roles.release(carrier, LaneSet::only(own));
                 self.backoff.note_stay(since, since);
                 return self.stand_in_for(carrier);
@@ -149,9 +169,9 @@ impl LaneThread {
     }
 }
 
-impl Group {
+impl<L: EventLoop> Group<L> {
     fn is_ending(&self) -> bool {
-        self.process.flags.is_ending.load(Relaxed)
+        self.is_ending.load(Relaxed)
     }
 
     fn panicked(&self, lane: usize) -> ServerError {
@@ -162,7 +182,7 @@ impl Group {
     fn with<T>(
         &self,
         lane: usize,
-        work: impl FnOnce(&mut Lane) -> Result<T, ServerError>,
+        work: impl FnOnce(&mut L) -> Result<T, ServerError>,
     ) -> Result<Option<T>, ServerError> {
         match self.members[lane].lane.try_lock() {
             Ok(mut lane) => lane.as_mut().map(work).transpose(),
