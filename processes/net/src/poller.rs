@@ -16,6 +16,7 @@ use onecopy_os::{Bell, clock, spin, work};
 
 use crate::chores::{Allowance, Chore};
 use crate::wakefulness::Wakefulness;
+use onecopy_os::trial::on;
 
 /// The most sources that one wait reports. The kernel rotates through the rest.
 const MAX_READY: usize = 256;
@@ -194,6 +195,9 @@ impl Poller {
                 self.try_step(now, chore)?;
             } else if now >= spin_from {
                 self.give_way(now);
+                if self.turn_began - now > QUICK_YIELD {
+                    self.crowded_until = self.turn_began + spin::LONGEST_TURN;
+                }
                 self.collect(Some(&NO_TIME))?;
             } else {
                 work::pause(now);
@@ -244,9 +248,25 @@ impl Poller {
         }
         let now = clock::now();
         work::next_turn(now, now);
-        if now - self.turn_began >= spin::LONGEST_TURN && spin::pays(now) {
+        if now - self.turn_began
+            >= spin::LONGEST_TURN
+                * (if on(b'u') {
+                    0
+                } else if on(b'l') {
+                    5
+                } else {
+                    1
+                })
+            && spin::pays(now)
+        {
             self.give_way(now);
         }
+    }
+
+    /// Whether a source is ready. It stays so.
+    pub fn has_news(&self) -> bool {
+        use rustix::event::{PollFd, PollFlags, poll};
+        poll(&mut [PollFd::new(&self.shared.epoll, PollFlags::IN)], Some(&NO_TIME)) == Ok(1)
     }
 
     /// Lets other loops on this core run now, between two pieces of work that can wait.
@@ -264,7 +284,7 @@ impl Poller {
 
     /// When to start spinning. Until then the thread may sleep.
     fn spin_from(&self, now: Time, exact: Time) -> Time {
-        if !spin::pays(now) {
+        if !spin::pays(now) || on(b'z') && now < self.crowded_until {
             exact
         } else if now < self.awake_until() {
             now

@@ -54,7 +54,13 @@ pub struct Network {
 
 impl ServerNet for Network {
     fn to_node(&mut self, conn: ConnId, message: &ToNode<'_>) {
-        self.links.send(LinkId(conn.0), message);
+        let waits = onecopy_os::trial::on(b'w')
+            && matches!(
+                message,
+                ToNode::Reply { reply: onecopy_wire::session::Reply::Written { .. }, .. }
+            );
+        let patience = std::time::Duration::from_micros(if waits { 2000 } else { 0 });
+        self.links.send_within(LinkId(conn.0), message, patience);
     }
 
     fn send_proof(&mut self, conn: ConnId, shard: ShardId, version: Version) {
@@ -80,7 +86,8 @@ impl ServerNet for Network {
 
     fn to_peer(&mut self, server: ServerLane, message: &PeerMessage<'_>) {
         if let Some(link) = self.partners.open_link(server) {
-            self.links.send(link, message);
+            let patience = if onecopy_os::trial::on(b'g') { 2000 } else { 0 };
+            self.links.send_within(link, message, std::time::Duration::from_micros(patience));
         }
     }
 
@@ -133,7 +140,10 @@ impl ServerNet for Network {
 impl Network {
     /// Sends the notes of this round as one.
     pub fn release_notes(&mut self) {
-        if std::mem::take(&mut self.has_gathered_notes) {
+        if std::mem::take(&mut self.has_gathered_notes)
+            || onecopy_os::trial::on(b'k')
+            || onecopy_os::trial::on(b'K')
+        {
             self.process.map_link.release_notes();
         }
     }

@@ -237,7 +237,7 @@ impl RamPolicy {
         }
         self.sweep();
         let gap = (self.evictions_per_step / 4).max(MIN_REVISION_GAP);
-        if self.evictions.is_multiple_of(gap) {
+        if self.evictions.is_multiple_of(gap) && !onecopy_wire::trial::on(b'v') {
             let steps = (gap * LEVELS) as f32 / self.evictions_per_step as f32;
             self.forecast.revise(self.evictions / gap % LEVELS, (-steps / HALF_LIFE).exp2());
         }

@@ -33,7 +33,23 @@ impl MapLink {
 
 impl Shared {
     fn release_notes(&self) {
+        use onecopy_os::trial::on;
+        use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+        static LAST: AtomicU64 = AtomicU64::new(0);
+        let gap = if on(b'K') {
+            12_000_000
+        } else if on(b'k') {
+            4_000_000
+        } else {
+            0
+        };
+        if clock::now().0 < LAST.load(Relaxed) + gap {
+            return;
+        }
         let due = self.outbox.lock().take_due(clock::now());
+        if due.is_some() && gap > 0 {
+            LAST.store(clock::now().0, Relaxed);
+        }
         due.into_iter().for_each(|note| self.send_note(note));
     }
 

@@ -32,6 +32,8 @@ use crate::network::Network;
 use crate::origins::Origins;
 use crate::process::Process;
 use crate::threads::EventLoop;
+use onecopy_os::trial::{self, on};
+use std::time::Duration;
 
 const STORE_KEY: u16 = 0;
 
@@ -98,6 +100,8 @@ pub struct Lane {
     /// How many copies a resync has brought since the loop last stepped aside.
     copies_taken: usize,
     next_tick: Time,
+    store_by: Time,
+    hop_at: Time,
 }
 
 impl Lane {
@@ -127,6 +131,8 @@ impl Lane {
             durable: Ticket::default(),
             copies_taken: 0,
             next_tick: Time::ZERO,
+            store_by: Time::NEVER,
+            hop_at: Time::ZERO,
         })
     }
 
@@ -146,6 +152,18 @@ impl Lane {
 
     fn round(&mut self, inbox: &mut Inbox) -> Result<(), ServerError> {
         let woke = clock::now();
+        trial::update(woke);
+        trial::slice(if on(b'q') { 100_000 } else { 0 });
+        let limit = Duration::from_micros(if on(b'M') { 1000 } else { 3000 });
+        if (on(b'm') || on(b'M'))
+            && woke > self.hop_at
+            && woke - self.machine.net.links.last_idle() > limit
+        {
+            self.hop_at = woke + Duration::from_millis(10);
+            if woke.0 >> 10 & 1 == 0 {
+                trial::hop(woke);
+            }
+        }
         self.read_letters();
         let mut store_due = self.machine.store.deadline();
         while let Some((link, remote, event)) = self.next_event(inbox) {
@@ -173,6 +191,13 @@ impl Lane {
         // The mirror's write starts before our own, so that the two overlap.
         self.machine.net.links.flush(clock::now());
         self.machine.server.note_hits_sent(|| clock::now() - woke);
+        let is_due =
+            self.machine.store.deadline().is_some_and(|it| it <= woke) || self.next_tick <= woke;
+        if on(b'h') && is_due && woke < self.store_by && self.poller.has_news() {
+            self.store_by = self.store_by.min(woke + Duration::from_micros(100));
+            return Ok(());
+        }
+        self.store_by = Time::NEVER;
         self.run_store()?;
         if clock::now() >= self.next_tick {
             self.tick();
@@ -230,7 +255,7 @@ impl Lane {
 
     fn tick(&mut self) {
         let now = clock::now();
-        self.next_tick = now + TICK;
+        self.next_tick = now + TICK * (1 + u32::from(on(b't')));
         self.process.mailboxes[self.to_front.lane].note_tick(now);
         if self.process.flags.was_dialled.load(Relaxed) {
             self.machine.server.note_dialled();

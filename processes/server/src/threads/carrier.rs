@@ -62,7 +62,7 @@ impl<L: EventLoop> Carrier<'_, L> {
             let is_idle = !self.sweep(all.iter().zip(loops.look()?), &mut now)?;
             if is_idle {
                 loops.note_idle(now);
-                if now >= self.awake_until || !spin::pays(now) {
+                if now >= self.awake_until || !spin::pays(now) || onecopy_os::trial::on(b'c') {
                     group.send_home(self.own, LaneSet::ALL);
                 } else if let Some(lane) = all.iter().find(|&it| self.lanes[it].has_chore) {
                     self.run(lane)?;

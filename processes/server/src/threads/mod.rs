@@ -131,7 +131,9 @@ impl<L: EventLoop> LaneThread<L> {
                 .filter(|&at| at < lane.poller().awake_until() && offered_after != Some(last_work));
             if offer_at.is_some_and(|at| at <= clock::now()) {
                 offered_after = Some(last_work);
-                group.offer(own);
+                if !onecopy_os::trial::on(b'c') {
+                    group.offer(own);
+                }
             } else {
                 lane.wait_and_run(&mut self.inbox, offer_at.unwrap_or(Time::NEVER))?;
             }

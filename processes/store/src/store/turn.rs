@@ -14,6 +14,8 @@ use crate::shared::{Job, News, SEAL_DELAY, State, Task};
 const REAPS_PER_TURN: usize = 64;
 const REAP_BELOW_RETIRED: usize = 1 << 16;
 
+thread_local!(static NEXT: std::cell::Cell<Time> = const { std::cell::Cell::new(Time::ZERO) });
+
 impl Store {
     /// Submits what was staged or asked for, and collects completions. Call it once each turn of
     /// the loop, with a fresh time. An error is fatal.
@@ -26,7 +28,12 @@ impl Store {
         self.reads.advance(now, &mut self.buffers, |slot| self.slots.unpin(slot));
         let has_reaped = self.reap(now);
         self.release_if_due(now);
-        if self.wakeup.take() || has_reaped || self.has_news() || self.is_upkeep_due(now) {
+        if self.wakeup.take()
+            || has_reaped
+            || self.has_news() && now >= NEXT.get()
+            || self.is_upkeep_due(now)
+        {
+            NEXT.set(Time(now.0 + if onecopy_os::trial::on(b'b') { 2_000_000 } else { 0 }));
             self.exchange_news(now);
         }
         self.check()
@@ -37,11 +44,12 @@ impl Store {
         if self.fault == Some(Fault::Hang) {
             return None;
         }
-        if self.has_news() || self.wakeup.is_pending() {
+        if self.has_news() && !onecopy_os::trial::on(b'b') || self.wakeup.is_pending() {
             return Some(Time::ZERO);
         }
         let earlier = |first: Time, other: Option<Time>| other.map_or(first, |it| it.min(first));
         let reap = if self.catalog.index.has_dropped() { self.reap_at } else { Time::NEVER };
+        let reap = earlier(reap, self.has_news().then(|| NEXT.get()));
         let own = earlier(earlier(reap, self.reads.deadline()), self.release_deadline());
         Some(earlier(own, self.upkeep_at)).filter(|&deadline| deadline < Time::NEVER)
     }

@@ -41,7 +41,11 @@ impl Primary {
     /// Loads `version` for a reader that has just come: now, or later if its bytes are on their way.
     pub(super) fn load_or_hedge(&mut self, cx: &mut Cx<'_>, addr: BlockAddr, version: Version) {
         match self.transits.begin(addr).recall {
-            Some(it) if it.demand != Demand::Drop && cx.now < it.sent + HEDGE_AFTER => {
+            Some(it)
+                if !onecopy_wire::trial::on(b'p')
+                    && it.demand != Demand::Drop
+                    && cx.now < it.sent + HEDGE_AFTER =>
+            {
                 cx.host.hedges.0.push_back((cx.now + HEDGE_AFTER, addr, version));
             }
             _ => self.load_for_readers(cx, addr, version),
