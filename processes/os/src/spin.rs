@@ -20,9 +20,12 @@ use crate::{clock, work};
 pub const LONGEST_TURN: Duration = Duration::from_micros(100);
 /// Another event loop gives the core back sooner than this. A time slice lasts longer.
 const LONG_YIELD: Duration = Duration::from_millis(1);
-/// The rest after each of a series of long yields, in milliseconds. The first few may be a
-/// neighbour's burst or the hypervisor's, and a needless rest costs more than they do.
-const RESTS: [u64; 7] = [0, 0, 4, 16, 64, 256, 1000];
+/// Long yields must go on for this long before the first rest. Until then they may be a neighbour's
+/// burst or the hypervisor's, and a needless rest costs more than they do.
+const FIRST_REST_AFTER: Duration = Duration::from_millis(20);
+/// A rest is so small a part of the time that they have gone on since.
+const REST_PART: u32 = 2;
+const LONGEST_REST: Duration = Duration::from_secs(1);
 
 /// Of the machine, not of this process, which may be kept to one core of many.
 fn has_one_processor() -> bool {
@@ -45,16 +48,9 @@ pub fn pays(now: Time) -> bool {
 /// Offers the core to other threads between two polls. `now` must be a fresh reading, and so is
 /// the result.
 pub fn give_way(now: Time) -> Time {
-    thread_local!(static NEXT: Cell<Time> = const { Cell::new(Time::ZERO) });
     crate::trial::update(now);
-    let yields = !crate::trial::on(b'y') || now >= NEXT.get();
-    if yields {
-        std::thread::yield_now();
-    }
+    std::thread::yield_now();
     let back = clock::now();
-    if yields && back - now < Duration::from_nanos(1500) {
-        NEXT.set(back + Duration::from_micros(20));
-    }
     REST.set(REST.get().after_yield(now, back));
     work::next_turn(now, back);
     back
@@ -87,22 +83,39 @@ pub fn until<T>(limit: Duration, mut probe: impl FnMut() -> Option<T>) -> Option
 
 #[derive(Clone, Copy)]
 struct Rest {
-    /// Its place in [`RESTS`].
-    step: usize,
+    /// When the series of long yields began.
+    since: Time,
     until: Time,
 }
 
 impl Rest {
-    const NONE: Self = Self { step: 0, until: Time::ZERO };
+    const NONE: Self = Self { since: Time::ZERO, until: Time::ZERO };
 
     fn after_yield(self, from: Time, to: Time) -> Self {
         if to - from < LONG_YIELD {
             return self;
         }
-        // A series lasts while the yields take over a third of the time spent polling.
-        let still_crowded = from - self.until < 2 * (to - from);
-        let step = if still_crowded { (self.step + 1).min(RESTS.len() - 1) } else { 0 };
-        Self { step, until: to + Duration::from_millis(RESTS[step]) }
+        if crate::trial::on(b'r') {
+            let step = if from - self.until < 2 * (to - from) && self.since.0 < 7 {
+                (self.since.0 + 1).min(6)
+            } else {
+                0
+            };
+            let rest = [0, 0, 4, 16, 64, 256, 1000][step as usize];
+            return Self {
+                since: Time(step),
+                until: (to + Duration::from_millis(rest)).min(Time(to.0 | ((1 << 28) - 1))),
+            };
+        }
+        // A thread that computes leaves a poller almost no time. A busy event loop leaves it more.
+        let goes_on = self.since.0 > 7
+            && from - self.until
+                < if crate::trial::on(b'B') { (to - from) / 4 } else { 2 * (to - from) };
+        let since = if goes_on { self.since } else { to };
+        Self {
+            since,
+            until: to + ((to - (since + FIRST_REST_AFTER)) / REST_PART).min(LONGEST_REST),
+        }
     }
 }
 

@@ -186,6 +186,13 @@ impl Ram {
     pub fn prefetch_bytes(&self, addr: BlockAddr) {
         let fetch = |(frame, at)| prefetch(self.frames.memory.block(frame), at);
         match self.find(addr).map(|(slot, _)| self.slots[slot as usize].place) {
+            Some(Place::Plain(frame)) if onecopy_wire::trial::on(b'f') => {
+                (0..128).for_each(|it| fetch((frame, 64 * it)))
+            }
+            Some(Place::Plain(frame)) if onecopy_wire::trial::on(b'g') => (0..8).for_each(|it| {
+                fetch((frame, 64 * it));
+                fetch((frame, 4096 + 64 * it));
+            }),
             Some(Place::Plain(frame)) => [(frame, 0), (frame, 4096)].into_iter().for_each(fetch),
             Some(Place::Compressed(cell)) => self.classes.starts(cell).for_each(fetch),
             None => {}
@@ -202,6 +209,9 @@ impl Ram {
                 &self.expanded
             }
         };
+        if onecopy_wire::trial::on(b'G') {
+            (0..128).for_each(|it| prefetch(block, 64 * it));
+        }
         Content { checksum: resident.checksum, bytes: Bytes(block) }
     }
 
