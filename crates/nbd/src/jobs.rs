@@ -59,7 +59,7 @@ impl Jobs {
         cache_bytes: u64,
         socket: OwnedFd,
     ) -> Result<Self, Error> {
-        let mut queue = volume.client().queue(DEPTH)?;
+        let mut queue = volume.client().queue(1024)?;
         queue.tie_to(socket);
         Ok(Self {
             volume: volume.clone(),
@@ -109,7 +109,7 @@ impl Jobs {
     /// Does what can be done without waiting, and returns whether there was anything.
     pub fn advance(&mut self, replies: &mut Outbound) -> bool {
         let mut progressed = false;
-        while self.pieces.len() < DEPTH
+        while self.pieces.len() < (if onecopy_wire::trial::on(b'Q') { 1024 } else { DEPTH })
             && let Some(job) = self.turns.pop_front()
         {
             self.start_piece(job, replies);

@@ -5,6 +5,7 @@ use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::session::{Demand, Notice, Reason, ToServer};
 use onecopy_wire::{Block, BlockAddr, Bytes, Time, Token, UNREAD, checksum};
 
+use onecopy_wire::trial::on;
 use super::{Frame, Frames, Grant, Io, Node, NodeIo};
 use onecopy_protocol::copies::{CopyEvent, scan_slots};
 use onecopy_protocol::guard::Guard;
@@ -74,7 +75,7 @@ impl<F: Frames + ?Sized> Node<F> {
         let Frame { addr, token, .. } = frame;
         let session = self.shard(frame.lease.shard).session;
         let Some(session) = session.filter(|_| !self.is_hidden(frame)) else { return };
-        let ships = match self.settings.population {
+        let ships = !on(b'L') && match self.settings.population {
             Population::Ship => true,
             Population::Reload => false,
             Population::ByLoad => !self.link(session.server).congestion.is_on(io.now),
@@ -86,7 +87,7 @@ impl<F: Frames + ?Sized> Node<F> {
             return;
         }
         let bytes = bytes.filter(|_| wanted && !shed).map(Bytes);
-        if bytes.is_some() && self.link(session.server).congestion.is_quick() {
+        if bytes.is_some() && (on(b'E') && self.link(session.server).congestion.is_quick() || on(b'F')) {
             self.idle.note_held(session.server);
         }
         let notice = Notice { addr, token, reason, hits, bytes };

@@ -67,6 +67,7 @@ impl<F: Frames + ?Sized> Node<F> {
         // An attached node must not borrow what it means to keep.
         let Some(request) = queue.in_flight.filter(|_| self.generation().is_none()) else { return };
         let action = if (2..=MAX_CHECKS + 1).contains(&count) && queue.readers() == count {
+            if onecopy_wire::trial::on(b'C') { return; }
             Action::Check
         } else if queue.may_glance(io) {
             Action::Glance

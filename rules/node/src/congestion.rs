@@ -35,7 +35,7 @@ pub(super) struct Congestion {
     until: Time,
     saturated_until: Time,
     /// A running mean of how much longer hits take than the quickest.
-    queueing: Duration,
+    pub queueing: Duration,
     last_hit: Time,
 }
 

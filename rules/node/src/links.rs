@@ -136,9 +136,28 @@ impl Link {
         to: ServerLane,
         request: Request<'_>,
     ) {
+        use onecopy_wire::trial::on;
+        let is_write = matches!(request.action, onecopy_wire::session::Action::Write(_));
+        let held = Duration::from_micros(match is_write {
+            _ if self.is_hurried => 0,
+            true if on(b'W') => 2000,
+            true if on(b'X') => 5000,
+            false if on(b'H') => 100,
+            false if on(b'I') => 300,
+            _ => 0,
+        });
+        let part = if on(b'A') { 4 } else if on(b'B') { 2 } else { 0 };
+        let queueing = self.congestion.queueing;
+        let held = match is_write {
+            _ if part == 0 || self.is_hurried || queueing < Duration::from_micros(100) => held,
+            true => (queueing * 16).min(Duration::from_millis(3)),
+            false if queueing / part < Duration::from_micros(75) => held,
+            false => (queueing / part).min(Duration::from_micros(800)),
+        };
         // A caller who asks one thing at a time would wait in vain.
         let may_wait = !std::mem::take(&mut self.is_hurried) && self.requests > 0;
         let patience = if may_wait { self.congestion.patience(io.now) } else { Duration::ZERO };
+        let patience = patience.max(held);
         io.net.send_within(to, &ToServer::Request(request), patience);
         if self.first_lapse.is_some_and(|at| at - io.now < RENEW_ALONG_BELOW) {
             self.renew(io, (to, request.volumes_revision), patience);

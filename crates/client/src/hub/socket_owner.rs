@@ -199,6 +199,20 @@ pub(super) struct Sentry {
 }
 
 impl Sentry {
+    pub fn trial(&self, sockets: &Waker, background: &Waker) {
+        static OFF: [AtomicBool; 2] = [const { AtomicBool::new(false) }; 2];
+        let sets = [(b'N', &self.waker, EventFlags::IN), (b'M', background, EventFlags::empty())];
+        for (off, (letter, set, flags)) in OFF.iter().zip(sets) {
+            let wanted = onecopy_wire::trial::on(letter);
+            if off.load(Relaxed) != wanted && off.swap(wanted, Relaxed) != wanted {
+                let _ = match wanted {
+                    true => epoll::delete(set, sockets),
+                    false => epoll::add(set, sockets, SOCKETS_KEY, flags),
+                };
+            }
+        }
+    }
+
     pub fn new(sockets: &Waker) -> io::Result<Self> {
         let poller = Poller::new(Duration::ZERO)?;
         watch_sockets(poller.waker(), sockets)?;

@@ -16,6 +16,14 @@ use super::{AnyFrames, Asker, Chore, Question, Runtime};
 impl Runtime {
     /// Handles what has arrived, lets time pass, and sends what that led to.
     pub fn turn(&mut self) {
+        thread_local!(static INBOX: std::cell::RefCell<onecopy_net::Inbox> = Default::default());
+        let shares = onecopy_wire::trial::on(b'T');
+        if shares { INBOX.with_borrow_mut(|it| mem::swap(it, &mut self.inbox)); }
+        self.turn_in_inbox();
+        if shares { INBOX.with_borrow_mut(|it| mem::swap(it, &mut self.inbox)); }
+    }
+
+    fn turn_in_inbox(&mut self) {
         self.world.links.begin_round(&self.ready);
         self.ready.clear();
         loop {
