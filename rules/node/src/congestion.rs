@@ -78,6 +78,11 @@ impl Congestion {
         self.quickest.is_some_and(|quickest| quickest + self.queueing < QUICK_HIT)
     }
 
+    /// Whether they have lately queued for longer than they should take in all.
+    pub fn is_crowded(&self) -> bool {
+        self.queueing > QUICK_HIT
+    }
+
     pub fn is_on(&self, now: Time) -> bool {
         now < self.until
     }

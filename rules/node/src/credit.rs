@@ -29,6 +29,10 @@ pub(super) struct WriteTime {
 }
 
 impl WriteTime {
+    pub fn slowest(&self) -> Duration {
+        self.slowest
+    }
+
     /// A pause delays all that is in flight once, so only two slow round trips in turn predict a third.
     pub fn note(&mut self, sent: Time, now: Time) {
         let (came, before) = self.sampled;

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use onecopy_wire::lanes::ServerLane;
-use onecopy_wire::session::{Request, ToNode, ToServer};
+use onecopy_wire::session::{Action, Request, ToNode, ToServer};
 use onecopy_wire::{LogicalTime, ServerId, ShardId, Time};
 
 use super::congestion::Congestion;
 use super::credit::WriteTime;
 use super::flows::Flows;
+use super::traffic::Traffic;
 use super::{Frames, Io, Node, NodeIo, Rank};
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::timing::REDIAL;
@@ -135,13 +136,28 @@ impl Link {
         io: &mut NodeIo<'_, P>,
         to: ServerLane,
         request: Request<'_>,
+        traffic: &Traffic,
     ) {
-        // A caller who asks one thing at a time would wait in vain.
-        let may_wait = !std::mem::take(&mut self.is_hurried) && self.requests > 0;
-        let patience = if may_wait { self.congestion.patience(io.now) } else { Duration::ZERO };
+        let patience = match std::mem::take(&mut self.is_hurried) {
+            true => Duration::ZERO,
+            false => self.patience(io.now, &request.action, traffic),
+        };
         io.net.send_within(to, &ToServer::Request(request), patience);
         if self.first_lapse.is_some_and(|at| at - io.now < RENEW_ALONG_BELOW) {
             self.renew(io, (to, request.volumes_revision), patience);
+        }
+    }
+
+    /// How long a request may wait for others to share its packet.
+    fn patience(&self, now: Time, action: &Action<'_>, traffic: &Traffic) -> Duration {
+        // A caller who asks one thing at a time would wait in vain.
+        let of_any = if self.requests > 0 { self.congestion.patience(now) } else { Duration::ZERO };
+        match action {
+            // A conditional write that waits is likelier to lose.
+            Action::Write(write) if write.if_version.is_none() && self.congestion.is_crowded() => {
+                of_any.max(traffic.write_patience(self.write_time.slowest()))
+            }
+            _ => of_any,
         }
     }
 

@@ -107,6 +107,10 @@ pub(super) struct InFlight {
 }
 
 impl InFlight {
+    pub fn brings_block(&self) -> bool {
+        self.flow.is_some_and(|flow| flow.direction == Direction::In)
+    }
+
     pub fn carries_block(&self) -> bool {
         self.flow.is_some_and(|flow| flow.direction == Direction::Out)
     }

@@ -269,7 +269,11 @@ impl<F: Frames + ?Sized> Node<F> {
         let is_reclaim = matches!(action, Action::Reclaim { .. });
         self.reclaimer.reclaims += usize::from(is_reclaim);
         let is_fetch = matches!(action, Action::Fetch { .. });
-        InFlight { id, server, sent: io.now, covers, is_reclaim, is_fetch, flow }
+        let request = InFlight { id, server, sent: io.now, covers, is_reclaim, is_fetch, flow };
+        if request.brings_block() {
+            self.traffic.note_read_sent();
+        }
+        request
     }
 
     /// Returns the id that the reply will have.
@@ -285,7 +289,7 @@ impl<F: Frames + ?Sized> Node<F> {
         let (volumes_revision, generation) = (self.volumes.revision, self.generation());
         let request = Request { id, addr, term, volumes_revision, generation, action };
         self.traffic.note_request();
-        self.link(server).send_request(io, server, request);
+        self.links.entry(server).or_default().send_request(io, server, request, &self.traffic);
         id
     }
 
@@ -295,6 +299,9 @@ impl<F: Frames + ?Sized> Node<F> {
         link.requests = link.requests.checked_sub(1).expect("a request ends once");
         if let Some(flow) = request.flow {
             link.flows.note_ended(flow);
+        }
+        if request.brings_block() {
+            self.traffic.note_read_ended();
         }
         self.reclaimer.reclaims = self.reclaimer.reclaims.strict_sub(request.is_reclaim.into());
     }
