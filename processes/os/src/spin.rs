@@ -39,14 +39,22 @@ thread_local!(static REST: Cell<Rest> = const { Cell::new(Rest::NONE) });
 
 /// Whether this thread should poll now, or rather sleep.
 pub fn pays(now: Time) -> bool {
-    now >= REST.get().until && !has_one_processor()
+    (now >= REST.get().until || crate::trial::on(b'n')) && !has_one_processor()
 }
 
 /// Offers the core to other threads between two polls. `now` must be a fresh reading, and so is
 /// the result.
 pub fn give_way(now: Time) -> Time {
-    std::thread::yield_now();
+    thread_local!(static NEXT: Cell<Time> = const { Cell::new(Time::ZERO) });
+    crate::trial::update(now);
+    let yields = !crate::trial::on(b'y') || now >= NEXT.get();
+    if yields {
+        std::thread::yield_now();
+    }
     let back = clock::now();
+    if yields && back - now < Duration::from_nanos(1500) {
+        NEXT.set(back + Duration::from_micros(20));
+    }
     REST.set(REST.get().after_yield(now, back));
     work::next_turn(now, back);
     back

@@ -86,7 +86,7 @@ impl<F: Frames + ?Sized> Node<F> {
             return;
         }
         let bytes = bytes.filter(|_| wanted && !shed).map(Bytes);
-        if bytes.is_some() && self.link(session.server).congestion.is_quick() {
+        if bytes.is_some() && !onecopy_wire::trial::on(b'e') && self.link(session.server).congestion.is_quick() {
             self.idle.note_held(session.server);
         }
         let notice = Notice { addr, token, reason, hits, bytes };

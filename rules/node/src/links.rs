@@ -154,7 +154,7 @@ impl Link {
         let of_any = if self.requests > 0 { self.congestion.patience(now) } else { Duration::ZERO };
         match action {
             // A conditional write that waits is likelier to lose.
-            Action::Write(write) if write.if_version.is_none() && self.congestion.is_crowded() => {
+            Action::Write(write) if write.if_version.is_none() && !onecopy_wire::trial::on(b'w') && self.congestion.is_crowded() => {
                 of_any.max(traffic.write_patience(self.write_time.slowest()))
             }
             _ => of_any,

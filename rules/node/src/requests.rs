@@ -342,7 +342,7 @@ impl<F: Frames + ?Sized> Node<F> {
         }
         let caches = self.frames.capacity() > 0
             && readers.iter().any(|waiter| matches!(waiter.operation, Operation::Read));
-        if caches {
+        if caches && !onecopy_wire::trial::on(b'd') {
             self.idle.note_read();
         }
         let action = if caches { Action::Read } else { Action::Scan };

@@ -31,7 +31,7 @@ pub enum FrameError {
 pub fn encode<M: Serialize>(message: &M, out: &mut Vec<u8>) {
     let start = out.len();
     out.extend_from_slice(&[0; PREFIX]);
-    postcard::to_io(message, &mut *out).expect("every message serializes into memory");
+    postcard::to_io(message, crate::trial::Sink(out)).expect("every message serializes into memory");
     let length = (out.len() - start - PREFIX) as u32;
     out[start..start + PREFIX].copy_from_slice(&length.to_le_bytes());
 }

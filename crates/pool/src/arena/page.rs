@@ -27,7 +27,7 @@ impl Page {
     pub(super) unsafe fn fill(header: NonNull<Header>, lane: usize, bytes: &Block) -> Self {
         let page = Self { header, claim: None };
         // SAFETY: the buffer is mapped, and nobody can pin it until it is opened.
-        unsafe { page.header().bytes.copy_from_nonoverlapping(bytes, 1) };
+        unsafe { onecopy_wire::trial::copy(bytes, page.header().bytes.cast()) };
         page.header().pin_first(lane);
         page
     }
