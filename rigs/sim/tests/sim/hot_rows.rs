@@ -162,10 +162,15 @@ fn a_stuck_function_costs_writers_one_turn_and_readers_nothing() {
 }
 
 #[test]
-fn a_function_that_panics_holds_up_nobody() {
-    let mut sim = calm(config()).unwrap();
-    sim.call(0, BLOCK, update(ms(1), Ending::Panic)).unwrap();
-    assert!(time_writes(&mut sim, [(0, QUICK), (1, QUICK)]).unwrap() < ms(20));
+fn a_function_that_panics_holds_up_nobody() -> Verdict {
+    for_each_timing(60, |config| {
+        for (config, limit) in [(with_near_witness(config.clone()), ms(20)), (config, TURN / 2)] {
+            let mut sim = calm(config)?;
+            sim.call(0, BLOCK, update(ms(1), Ending::Panic))?;
+            assert!(time_writes(&mut sim, [(0, QUICK), (1, QUICK)])? < limit);
+        }
+        Ok(())
+    })
 }
 
 /// Each of `nodes` has a caller who writes the block in a loop. Gives each one's successes, and the

@@ -62,8 +62,22 @@ fn run_all(seeds: impl ParallelIterator<Item = u64>) -> Totals {
 
 #[test]
 fn random_runs_keep_every_promise() {
-    let coverage = run_all((0..3000).into_par_iter()).coverage;
+    let coverage = run_all((0..3000).into_par_iter()).coverage + missed_epoch().unwrap();
     assert!(Path::ALL.iter().all(|&path| coverage.count(path) > 0), "{coverage}");
+}
+
+/// A server loses its partner before it hears of a new epoch. Few random runs come to that.
+fn missed_epoch() -> onecopy_sim::Verdict<onecopy_sim::Coverage> {
+    use onecopy_sim::Fault::{Crash, Cut, PowerCut, Start};
+    use onecopy_sim::Host::Coordinators;
+
+    use crate::script::{S0, S1, Script, config};
+
+    let mut sim = onecopy_sim::Sim::healthy(config())?;
+    sim.inject(&[Cut(Coordinators, S0), PowerCut(Coordinators), Start(Coordinators), Crash(S1)])?;
+    sim.run_for(onecopy_sim::ms(3000))?;
+    assert_eq!(sim.in_sync(), [S0, S1]);
+    Ok(sim.totals().coverage)
 }
 
 #[test]
