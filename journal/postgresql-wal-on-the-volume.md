@@ -65,6 +65,22 @@ One path serves `initdb`, a stock instance, a base backup and earlier releases. 
 files of the skeleton, and one write of the head, over the old stamp, ends it. Real instances of 0.2.0 and 0.3.0, each stopped and killed
 under pgbench, converted and were then rebuilt with every acknowledged commit. The tests make those formats by hand, as they have no old build.
 
+## Speed
+
+[The figures](../docs/performance.md#postgresql) miss every goal. On 32 quiet cores 0.3.0 had 0.08 to 0.11 of the local disk's speed, in an earlier
+measurement, and this has 0.20 to 0.46. What is left is the one write: after its local flush of 0.15 ms, a lone commit waits 1.5 to 1.8 ms for the volume,
+and 0.7 allows about 0.5 ms. At 64 clients it waits 6 ms, while it holds one of only 20 branches' rows. We have not traced where that time goes.
+The servers commit the WAL's blocks together with pages, which nobody waits for, so letting it go first is the next thing to try.
+
+0dfd0c00 let WAL that no commit waits for gather for 2 ms, to save the write of a partial block for each group. With `synchronous_commit = local`, in transactions a second:
+
+| clients | 1 | 8 | 64 | 200 |
+|---|--:|--:|--:|--:|
+| gathered, two runs | 624, 538 | 2,857, 2,981 | 5,968, 6,861 | 5,372, 6,002 |
+| sent at once, one run | 575 | 2,928 | 6,706 | 4,851 |
+
+That is no gain that would pay for a time constant and a third watermark, so it was taken out.
+
 ## Wrong guesses
 
 - A restart after a crash was to stay away if another *node* had attached since. An existing test, in which a stand-in attaches, showed

@@ -8,7 +8,6 @@
 #include "pgstat.h"
 #include "storage/bufmgr.h"
 #include "storage/ipc.h"
-#include "storage/proc.h"
 #include "utils/guc.h"
 
 #include "onecopy.h"
@@ -99,17 +98,10 @@ follow_wal(TimeLineID timeline, XLogRecPtr from)
 	onecopy_follow_wal(agent, timeline, from);
 }
 
-static bool
-commits_wait(void)
-{
-	return synchronous_commit > SYNCHRONOUS_COMMIT_LOCAL_FLUSH;
-}
-
 static void
 wrote_wal(XLogRecPtr end)
 {
-	/* A process delays checkpoints while it commits. */
-	onecopy_wrote_wal(agent, end, commits_wait() && MyProc->delayChkptFlags != 0);
+	onecopy_wrote_wal(agent, end);
 }
 
 static XLogRecPtr
@@ -123,7 +115,7 @@ await_wal(XLogRecPtr end)
 static void
 end_transaction(XLogRecPtr record_end)
 {
-	if (commits_wait())
+	if (synchronous_commit > SYNCHRONOUS_COMMIT_LOCAL_FLUSH)
 		WAIT_FOR(WAIT_COMMIT, onecopy_commit(agent, record_end));
 }
 

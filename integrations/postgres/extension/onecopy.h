@@ -38,7 +38,7 @@ extern Failure onecopy_drop_database(Agent *, uint32 tablespace, uint32 database
 extern Failure onecopy_sync(Agent *);
 extern bool onecopy_had_wal(Agent *, uint32 timeline, uint64 end);
 extern void onecopy_follow_wal(Agent *, uint32 timeline, uint64 origin);
-extern void onecopy_wrote_wal(Agent *, uint64 end, bool is_wanted);
+extern void onecopy_wrote_wal(Agent *, uint64 end);
 extern uint64 onecopy_await_wal(Agent *, uint64 end);
 extern void onecopy_commit(Agent *, uint64 end);
 extern Failure onecopy_save_control(Agent *, const void *control, size_t size);

@@ -5,7 +5,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use rustix::thread::futex::{self, Timespec};
+use rustix::thread::futex;
 
 use crate::memory::NAP;
 
@@ -34,17 +34,12 @@ impl Watermark {
 
     /// Tells whether it has reached `target`, after one bounded sleep if it had not.
     pub fn reaches(&self, target: u64) -> bool {
-        self.reaches_within(target, &NAP)
-    }
-
-    /// The same, with a sleep of at most this long.
-    pub fn reaches_within(&self, target: u64, limit: &Timespec) -> bool {
         if self.get() < target {
             self.sleepers.fetch_add(1, SeqCst);
             let rises = self.rises.load(SeqCst);
             if self.get() < target {
                 // A signal, a timeout and a rise all lead to the same check.
-                let _ = futex::wait(&self.rises, futex::Flags::empty(), rises, Some(limit));
+                let _ = futex::wait(&self.rises, futex::Flags::empty(), rises, Some(&NAP));
             }
             self.sleepers.fetch_sub(1, SeqCst);
         }
@@ -58,8 +53,6 @@ pub struct Wal {
     /// Local files have valid WAL up to here. It is raised before that WAL is flushed or replayed,
     /// so no change that the agent hears of rests on later WAL.
     pub written: Watermark,
-    /// Someone waits for it to be stored up to here, or is about to.
-    pub wanted: Watermark,
     /// The volume has all of that up to here.
     pub stored: Watermark,
     timeline: AtomicU32,
@@ -70,16 +63,6 @@ pub struct Wal {
 }
 
 impl Wal {
-    /// Waits until the WAL is stored up to `end`, as far as it was written. Returns how far it is.
-    pub fn await_stored(&self, end: u64, mut after_each_sleep: impl FnMut()) -> u64 {
-        let end = end.min(self.written.get());
-        self.wanted.raise(end);
-        while !self.stored.reaches(end) {
-            after_each_sleep();
-        }
-        self.stored.get()
-    }
-
     /// Says whose files have the WAL from `origin` on. All that was written must be stored.
     pub fn follow(&self, timeline: u32, origin: u64) {
         assert!(self.stored.get() >= self.written.get(), "the agent still reads the last timeline");

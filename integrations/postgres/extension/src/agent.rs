@@ -87,8 +87,14 @@ impl Agent {
         self.exchange(slot)
     }
 
+    /// Waits until the WAL is stored up to `end`, as far as it was written. Returns how far it is.
     pub fn await_wal(&self, end: u64) -> u64 {
-        self.channel.wal().await_stored(end, || self.crash_if_gone())
+        let wal = self.channel.wal();
+        let end = end.min(wal.written.get());
+        while !wal.stored.reaches(end) {
+            self.crash_if_gone();
+        }
+        wal.stored.get()
     }
 
     fn exchange(&self, slot: Slot<'_>) -> Result<(), String> {

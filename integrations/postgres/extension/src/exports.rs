@@ -152,11 +152,8 @@ extern "C" fn onecopy_follow_wal(agent: &Agent, timeline: u32, origin: u64) {
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn onecopy_wrote_wal(agent: &Agent, end: u64, is_wanted: bool) {
+extern "C" fn onecopy_wrote_wal(agent: &Agent, end: u64) {
     agent.channel.wal().written.raise(end);
-    if is_wanted {
-        agent.channel.wal().wanted.raise(end);
-    }
 }
 
 #[unsafe(no_mangle)]

@@ -73,6 +73,8 @@ impl Saver {
     }
 
     fn await_wal(&self) {
-        self.channel.wal().await_stored(u64::MAX, || {});
+        let wal = self.channel.wal();
+        let written = wal.written.get();
+        while !wal.stored.reaches(written) {}
     }
 }

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use onecopy_postgres_channel::{Channel, Wal};
 use parking_lot::{Condvar, Mutex};
-use rustix::event::Timespec;
 
 use super::piece::{CAPACITY, Piece};
 use super::{Anchor, Chunks, Segments, TAILS};
@@ -20,8 +19,6 @@ use crate::instance::blocks::{Blocks, DEPTH};
 /// One thread each. With more, a commit waits less for a free one, and groups are smaller.
 pub const GROUPS_IN_FLIGHT: u64 = 4;
 const GROUP_BYTES: u64 = (CAPACITY * DEPTH / 2) as u64;
-/// WAL that nobody waits for gathers this long, since each group costs one write of a partial block.
-const LINGER: Timespec = Timespec { tv_sec: 0, tv_nsec: 2_000_000 };
 
 // A spare block is written again only once a later group counts.
 const _: () = assert!(GROUPS_IN_FLIGHT < TAILS.end - TAILS.start);
@@ -47,9 +44,6 @@ impl Shipper {
         loop {
             let mut cutter = self.cutter.lock();
             while !wal.written.reaches(cutter.cut + 1) {}
-            if wal.written.get() - cutter.cut < GROUP_BYTES {
-                wal.wanted.reaches_within(cutter.cut + 1, &LINGER);
-            }
             let (group, end) = match cutter.send_group(&mut blocks, wal) {
                 Ok(sent) => sent,
                 Err(error) => {
