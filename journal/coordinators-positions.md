@@ -62,13 +62,11 @@ The largest part of the rest is the link's `select!`, which registers all its wa
 
 ## Left
 
-- Speed: a loop or a connection for notes alone, several answers in one send, and more shards in a note as the load rises. All lanes take the log's lock and the positions', and every flush wakes every waiter.
-- A snapshot holds the log's lock and the directory's, so it stalls notes. All coordinators take theirs at about the same entry. That was not timed, and nor was a change of the set.
+[A loop for notes](a-loop-for-notes.md) has since replaced the writer's thread and the link's `select!`.
+
 - At 750 busy servers each second's copy is 6,000 floors, and the log keeps 1,024 entries.
-- Only the leader's positions reach the map each second. While a server reaches the followers alone, its floors there stand still.
 - A closed set cannot be opened again. If the old set restarts before the last entry, the new one needs every member to start.
 - No test can switch off two clauses, as the simulation has one thread: that a note is tested and taken under one lock, and that an answer's fellows are read after that.
-- With five coordinators only the storm runs. No test has a replaced process that still takes positions, or a full disk under the file.
 
 ## Tests
 

@@ -84,10 +84,26 @@ Its message was lost with the run. It and the other six then passed by themselve
 
 Not run: the rest of `promises`, and `chaos`, `client`, `threads`, `overload`, `engine`, `late_writes`, SQLite, PostgreSQL and the other suites of real processes.
 
+## The attempt to break it
+
+It was read clause by clause against its rules by someone who had not written it. Then three and five real coordinators, under checked writes, got old and empty disks, and files of positions that were deleted, cut or overwritten, while their set changed.
+After each of 18 rounds both servers went back by a moment, as the leader had missed the last writes. Every read was refused, and with the true disks every read was right. Full disks under the file held no call up.
+
+| found | fix |
+|---|---|
+| A copy of the cluster on the same host replaced the host's note of the positions. The original's coordinator merged that at its next start, and every shard refused. | 54972981 keeps a note for each directory. |
+| A note that went by way of the partner waited for the partner's stored epoch, and not the primary's. | The same commit moves that wait into the rules, as `NoteFollowsStoredEpoch`. |
+| By reading: while flushes outlasted a lease, a busy shard committed nothing, as each note had a new position and its answer came too late. And a lease waited for a slow disk once another coordinator was down. | In e5547032 a heartbeat is answered at once with as much as is flushed, and a note counts as far as a majority has it. |
+| A server that reached only followers no longer asked for another leader, so its floors stood still. `a_pair_that_writes_gets_a_witness_in_its_reach` failed. | 96bfa7d8 has notes ask, as proposals do. |
+
+**The failure of `a_server_that_was_replaced_meanwhile_still_supplies_them` did not come back** in 17 runs. Beside four long `promises` tests it took up to 75 s, where it had taken 30, and each of its waits ends at 90.
+Its writes are undone by a resync, and not by the code that moved. So starvation remains the likely cause, and is still not shown.
+
+Three faults of the simulator came to light. A note could reach coordinators that had started after its sending. One set-up waited 2 s for a mirror's claim, and now waits for the claim.
+And with a guard off, messages could multiply until the memory was full.
+
+[A loop for notes](a-loop-for-notes.md) has what was then done for its speed.
+
 ## Left
 
-- Nobody else has tried to break it.
-- **A pair still waits for the seal,** as the store has one kind of ticket. That is the stricter rule, and the next thing to try for the p50. It needs a second kind, a seal before a server proposes to be alone,
-  and unsealed commits that count as durable in the simulator.
-- A release build on idle cores, a write with its mirror down, and the notes of 750 servers are not measured here. Every answer now wakes its lanes, at an idle cost that is not measured either.
-- The simulator does not run the gathering of notes, which has one unit test. The wait for the stored epoch has no guard and no test.
+Real coordinators on old disks run in their own simulator, under a modelled primary. Real servers run in the other, over a modelled recovery. Only real processes join the two.
