@@ -168,6 +168,15 @@ class Cluster:
     def running(self, name: str) -> bool:
         return name in self.processes and self.processes[name].poll() is None
 
+    def carried_lanes(self) -> int:
+        """A lane's own thread is parked while another runs it."""
+        count = 0
+        for name in filter(self.running, self.servers):
+            for task in Path(f"/proc/{self.processes[name].pid}/task").iterdir():
+                with suppress(OSError):  # it has just ended
+                    count += (task / "comm").read_text().startswith("lane") and "futex" in (task / "wchan").read_text()
+        return count
+
     def log(self, name: str) -> str:
         return (self.home / f"{name}.log").read_text(errors="replace")
 

@@ -292,6 +292,7 @@ def majority_cases() -> list[tuple[str, list[Call], list[Call], list[Call], dict
             [call(READ, 99_400, 101_000, volume=cold)],
             during("V10"),
         ),
+        ("V12", [], [call(WRITE, 5, 400, 1, block=1)], [call(WRITE, 5, 600, 1, block=1)], during("V12")),
         ("M9", one, [call(WRITE, 5, 1900, 2)], [call(WRITE, 5, 2100, 2)], during("M9", 2)),
     ]
 

@@ -8,7 +8,8 @@ from contextlib import ExitStack, nullcontext
 
 import record
 from cluster import address
-from stage import DOOMED, HOT_BLOCKS, LONG, NODES, SWEEPER, Skip, Stage, episode
+from record import HOT_BLOCKS
+from stage import DOOMED, LONG, NODES, SWEEPER, Skip, Stage, episode
 
 # ---- No fault
 
@@ -106,6 +107,20 @@ def restart(stage: Stage) -> None:
     stage.insist("ok-to-stop", (name := stage.server())[1:])
     with stage.cluster.killed(name, how=signal.SIGTERM):
         stage.hold(stage.random.choice([0, 1.5]))
+
+
+@episode(4, "F4")
+def warming(stage: Stage) -> None:
+    """Audits follow each other from the moment that one server, or each, starts again."""
+    cluster = stage.cluster
+    names = [stage.server()] if stage.one_of("one", "all") == "one" else cluster.servers
+    time.sleep(1.5)  # for a list of what RAM holds to be saved
+    with cluster.killed(*names, how=signal.Signals[stage.one_of("SIGKILL", "SIGTERM")]):
+        time.sleep(stage.one_of(0, 1.5))
+    until = time.monotonic() + 3
+    while time.monotonic() < until:
+        stage.audit("F4")
+        stage.counts["audits just after a restart"] += 1
 
 
 @episode(3, "P2", "V5")
@@ -450,20 +465,50 @@ def pair_cut_off(stage: Stage) -> None:
         stage.hold_outage(tuple(stage.hit), () if nodes else tuple(block for block in pairs if pairs[block] == pair))
 
 
-@episode(5, "V10", "V10")
+@episode(5, "V10 V12", "V10")
 def one_coordinator(stage: Stage) -> None:
     time.sleep(0.5)  # for the reader to show what it has cached
-    name = (
-        stage.cluster.leader()
-        if stage.one_of("the leader", "any") == "the leader"
-        else stage.one_of(*stage.cluster.coordinators)
-    )
+    name = stage.coordinator()
     with stage.fault(stage.one_of("kill", "kill", "term", "freeze", "cut", "deaf", "mute"), name):
         time.sleep(stage.one_of(0, 0.5, 3))
     time.sleep(2)  # a lease that its return fails to renew must run out within the episode
 
 
-@episode(1, "V8 V10", "V8")
+@episode(5, "V10 V12", "V12")
+def slow_coordinator(stage: Stage) -> None:
+    time.sleep(0.5)
+    with stage.slowed(stage.coordinator()):
+        time.sleep(3)
+    time.sleep(2)  # both as in one_coordinator
+
+
+@episode(3, "P1 S5 S9")
+def pairs_set_back(stage: Stage) -> None:
+    """One coordinator misses writes that every server's disk then loses, and another may lose its own disk.
+    Nothing old may be served until the true disks are back."""
+    cluster, lagging = stage.cluster, stage.coordinator()
+    stage.errors += [record.CORRUPT, record.REFUSED]
+    with ExitStack() as restart:
+        with stage.fault(stage.one_of("kill", "freeze", "cut"), lagging):
+            with cluster.frozen(*cluster.servers):
+                time.sleep(0.05)
+                for name in cluster.servers:
+                    cluster.copy_disk(name, f"{name}.old")
+            time.sleep(4)  # a shard that nobody wrote meanwhile would go on from its old disks
+            restart.enter_context(cluster.killed(*cluster.servers, *cluster.coordinators))
+        for name in cluster.servers:
+            cluster.copy_disk(name, f"{name}.true")
+            cluster.copy_disk(f"{name}.old", name)
+        if stage.one_of("two know", "one knows") == "one knows":
+            stage.swap_disk(stage.one_of(*(name for name in cluster.coordinators if name != lagging)))
+    time.sleep(5)
+    with cluster.killed(*cluster.servers):
+        for name in cluster.servers:
+            cluster.erase(name)
+            (cluster.data / f"{name}.true").rename(cluster.data / name)
+
+
+@episode(1, "V8 V10 V12", "V8")
 def coordinator_disk(stage: Stage) -> None:
     with stage.cluster.killed(name := stage.cluster.leader()):
         if (stage.cluster.data / f"{name}.old").exists():

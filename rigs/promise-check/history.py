@@ -27,8 +27,10 @@ from record import (
     EVICT,
     FLASH,
     HOLD,
+    HOT_BLOCKS,
     KINDS,
     LOCAL,
+    MAIN,
     MISCOUNT,
     NEVER,
     OK,
@@ -37,6 +39,7 @@ from record import (
     OWNED,
     PATIENT,
     PENDING,
+    POOL,
     QUEUE,
     RAM,
     READ,
@@ -68,7 +71,7 @@ Sightings = dict[int, tuple[int, Call]]  # for each version, a time and the call
 STEP = 2**16  # versions are spread by this, to leave room for writes that only an update has seen
 LATE = SECOND // 2  # how far past its deadline a call may end
 LEASE = 5 * SECOND // 4
-UNINTERRUPTED = SECOND // 2  # how long a read may take beside a failed coordinator: half of the shortest election
+UNINTERRUPTED = SECOND // 2  # how long a call may take beside a failed coordinator: half of the shortest election
 
 
 class Latest:
@@ -156,6 +159,8 @@ class Judge:
                 self.no_service(episode.outage)
             if "V10" in episode.data:
                 self.steady_reads(episode)
+            if "V12" in episode.data and episode.timing:
+                self.steady_writes(episode)
         self.attachments()
         self.small_checks()
         return self
@@ -549,6 +554,18 @@ class Judge:
             elif c.block in cached:
                 cached.remove(c.block)
                 self.fail(["V10"], c, f"a cached block stopped being a hit: {c}")
+
+    def steady_writes(self, episode: Episode) -> None:
+        """No write waits, but for those of a hot block, which take turns."""
+        for c in self.calls[bisect_left(self.calls, (episode.start,)) : bisect_left(self.calls, (episode.end,))]:
+            if c.volume != MAIN or c.kind != WRITE or c.via != POOL or c.timeout < PATIENT or c.block in HOT_BLOCKS:
+                continue
+            end = min(c.end or NEVER, episode.end)
+            wait = end - c.start - self.stalled(c, end)
+            self.counts["writes beside a failed coordinator"] += 1
+            self.note_longest("write beside a failed coordinator", wait)
+            if wait > UNINTERRUPTED:
+                self.fail(["V12"], c, f"a write was held up for {wait / SECOND:.2f} s: {c}")
 
     def attachments(self) -> None:
         good = [c for c in self.calls if c.volume == OWNED and c.status == OK and c.kind <= CLAIM and c.via != OPERATOR]

@@ -106,6 +106,7 @@ class Round(Stage):
         self.hit, self.what, self.errors, self.outage = [], [], [], None
         cluster.note(f"==== {name}")
         try:
+            self.counts["lanes on another's thread as an episode began"] += cluster.carried_lanes()
             kind.play(self)
             for process in cluster.servers + cluster.coordinators:
                 if cluster.processes[process] in cluster.stopped:
@@ -173,6 +174,8 @@ class Round(Stage):
         for name in cluster.coordinators + cluster.servers:
             cluster.start(name)
         cluster.settle()
+        self.audit("F4")
+        self.counts["blocks warmed with no node"] += sum(row["ram_blocks"] for row in cluster.status()["servers"])
         self.detach(limit=60)
         self.sweep()
         self.audit()

@@ -30,6 +30,10 @@ PROMISES = {
     ),
     "F2": Promise("A read that races an eviction leaves one copy", ["evictions", "audits"]),
     "F3": Promise("A returning primary serves nothing from its old RAM", ["episode away_for_a_minute", "episodes"]),
+    "F4": Promise(
+        "RAM that is warmed holds no old or second copy",
+        ["blocks warmed with no node", "audits just after a restart", "episodes"],
+    ),
     "S1": Promise("Any number of failed processes costs only time", ["episodes"]),
     "S2": Promise("A retried write applies once", ["acknowledged writes", "servers' failovers"]),
     "S3": Promise("A write that failed changed nothing", ["writes that failed for certain"]),
@@ -38,6 +42,7 @@ PROMISES = {
     "S6": Promise("A full disk fails only writes", ["calls that failed as disk full, as their episode allows"]),
     "S7": Promise("Discarded and unwritten blocks are zeros", ["reads of zeros", "discards"]),
     "S8": Promise("The promises hold with flash in front of a disk", ["servers' disk_reads"]),
+    "S9": Promise("Nothing old is served when both disks go back, though a coordinator lags", ["episodes"]),
     "R1": Promise("No answer is torn or misplaced", ["answers"]),
     "R2": Promise("What was read ahead is fresh", ["reads from read-ahead"]),
     "R3": Promise("What was compressed is whole and fresh", ["servers' expansions"]),
@@ -80,7 +85,7 @@ PROMISES = {
     ),
     "V3": Promise("SIGTERM hands a server's shards over", ["episodes"]),
     "V4": Promise("The cluster settles after each fault, and no process exits", ["episodes in all"]),
-    "V5": Promise("A hung disk or lane fails over", ["episodes"]),
+    "V5": Promise("A hung disk or lane fails over", ["episodes", "lanes on another's thread as an episode began"]),
     "V6": Promise("Load alone causes no failover", ["episodes"]),
     "V7": Promise("An absent server's shards are mirrored again", ["episodes"]),
     "V8": Promise("The map outlasts one coordinator's disk", ["episodes"]),
@@ -92,6 +97,10 @@ PROMISES = {
     "V11": Promise(
         "A pair that is cut off serves nobody, and is back within 5 s of the cut's end",
         ["calls that V11 bars", "episodes"],
+    ),
+    "V12": Promise(
+        "One coordinator that is slow, frozen or dead holds no write up",
+        ["writes beside a failed coordinator", "episodes"],
     ),
     "G1": Promise(
         "A damaged copy is repaired, and never served",

@@ -34,7 +34,6 @@ NODES = {
 }
 DOOMED, SWEEPER, VISITOR = "n8", "n9", "n10"
 MAGIC = struct.pack("<Q", 0x6B636F6C62747365)  # at byte 8 of each page that node.c writes
-HOT_BLOCKS = range(0, 6 * 83, 83)
 LONG = 6.5  # a fault that lasts this long shows whether the cluster goes on by itself within 5 s
 
 
@@ -72,7 +71,7 @@ class Stage:
             "medium": choose(["memory", "disk"]),
             "pace": choose(["4000", "8000", "16000"]),
             "ram": choose(["1MiB", "2MiB", "6MiB"]),
-            "poll": choose(["0s", "0s", "0s", "20us"]),
+            "poll": choose(["0s", "0s", "20us", "500us"]),
             "resync_rate": choose(["8MiB", "64MiB", "64MiB"]),
             "remirror_after": choose(["3s", "10m", "10m"]),
             "scrub_period": choose(["3s", "7days"]),
@@ -178,6 +177,10 @@ class Stage:
         self.what.append(name := self.random.choice(others))
         return name
 
+    def coordinator(self) -> str:
+        is_leader = self.one_of("the leader", "any") == "the leader"
+        return self.cluster.leader() if is_leader else self.one_of(*self.cluster.coordinators)
+
     def victim_node(self, names: tuple[str, ...] = ("n1", "n2", "n3", "n4", "n5", "n6")) -> str:
         self.what.append(name := self.random.choice(names))
         self.hit.append(self.numbers[name])
@@ -205,6 +208,17 @@ class Stage:
             if how == "term"
             else cluster.cut(name, ways={"deaf": "in", "mute": "out"}.get(how, "in out"))
         )
+
+    def slowed(self, coordinator: str) -> AbstractContextManager:
+        match self.one_of("distant", "distant", "lossy", "narrow", "positions", "notes", "map-log"):
+            case "distant":
+                return self.cluster.delayed(coordinator, *self.one_of((100, 100), (300, 300), (700, 0), (0, 700)))
+            case "lossy":
+                return self.cluster.cut(coordinator, percent=self.one_of(10, 40))
+            case "narrow":
+                return self.cluster.narrowed(coordinator, "100kbit")
+            case thread:
+                return self.cluster.thread_frozen(coordinator, thread)
 
     def hold_outage(self, processes: tuple[int, ...] = (), blocks: tuple[int, ...] = ()) -> None:
         start = time.monotonic_ns()
@@ -347,13 +361,15 @@ class Stage:
     def failovers(self) -> int:
         return sum(row.get("failovers", 0) for row in self.cluster.status()["servers"])
 
-    def audit(self) -> None:
+    def audit(self, promise: str = "") -> None:
+        """What it finds breaks `promise` too."""
         code, report, _ = self.cluster.run("audit")
         self.counts.update({"audits": 1, "copies audited": report.get("copies", 0)})
         wrong = {key: report[key] for key in ("duplicates", "stale", "miscounted", "diverged") if report.get(key)}
         if wrong:
             promises = {"duplicates": "P4 F2", "stale": "P4 F1", "miscounted": "P4 F2", "diverged": "P1"}
-            self.fail(" ".join(promises[key] for key in wrong) + " C3", f"audit: {wrong} {report['findings'][:3]}")
+            broken = " ".join(promises[key] for key in wrong)
+            self.fail(f"{broken} C3 {promise}", f"audit: {wrong} {report['findings'][:3]}")
         elif code and report.get("unreachable"):  # a node that has just ended is named for up to 2 s
             self.counts["audits that missed a node"] += 1
         elif code:
