@@ -135,14 +135,14 @@ impl Kind {
         matches!(self, Rot | Damage | DamageInDrain | DamageInOwnDrain | DamageInGrowth)
     }
 
-    /// Whether calls may wait until it ends: no majority of the coordinators is up, or a server fails
-    /// just as their set changes.
-    pub fn may_stop_service(self) -> bool {
-        use Kind::*;
-        matches!(
-            self,
-            Restart | FreezeCoordinators | KillInChange | CutInChange | EmptyDiskInChange
-        )
+    /// Whether every call may wait until it ends, as no majority of the coordinators is up.
+    pub fn stops_service(self) -> bool {
+        matches!(self, Self::Restart | Self::FreezeCoordinators)
+    }
+
+    /// Whether a server fails just as the coordinators' set changes, so that its shards may wait for it.
+    pub fn strands_shards(self) -> bool {
+        matches!(self, Self::KillInChange | Self::CutInChange | Self::EmptyDiskInChange)
     }
 
     pub fn needs_proxies(self) -> bool {

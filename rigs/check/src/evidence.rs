@@ -107,7 +107,8 @@ impl Evidence {
     }
 
     pub(crate) fn excuses(&self, fault: &Fault, event: &Event) -> bool {
-        fault.excused.covers(&self.nodes[event.node as usize], &event.outcome)
+        let shard = self.addr(event.block).shard(self.subject.shards as usize);
+        fault.excused.covers(&self.nodes[event.node as usize], shard, &event.outcome)
     }
 
     /// Until when a copy could answer a read. A deposed primary's cannot once every node refuses it.

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use onecopy_wire::Time;
+use onecopy_wire::{ShardId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -23,15 +23,18 @@ pub enum Excused {
     Writes,
     /// The fault left no server for some blocks.
     Everybody,
+    /// Calls to these shards may wait, but not fail.
+    Shards(Vec<ShardId>),
 }
 
 impl Excused {
-    pub(crate) fn covers(&self, node: &str, outcome: &Outcome) -> bool {
+    pub(crate) fn covers(&self, node: &str, shard: ShardId, outcome: &Outcome) -> bool {
         match self {
             Self::Nobody => false,
             Self::Nodes(names) => names.iter().any(|name| name == node),
             Self::Writes => outcome.is_write(),
             Self::Everybody => true,
+            Self::Shards(shards) => shards.contains(&shard) && !outcome.is_error(),
         }
     }
 }

@@ -122,7 +122,7 @@ impl<'a> Timeline<'a> {
     /// Service has resumed when every shard has answered a new request, and no request of the
     /// fault's time still waits. A fault that may stop service counts from its end.
     fn cost(&self, fault: &Fault, next: Time) -> Option<Cost> {
-        let stops_service = matches!(fault.excused, Excused::Everybody | Excused::Writes);
+        let stops_service = !matches!(fault.excused, Excused::Nobody | Excused::Nodes(_));
         let from = if stops_service { fault.end } else { fault.start };
         let mut cost = Cost { resumed: self.first_answers(from)?, longest_wait: Duration::ZERO };
         // Whoever still waits when the next fault comes is counted there from then on.

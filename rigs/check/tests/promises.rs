@@ -207,6 +207,7 @@ fn an_error_passes_only_if_a_fault_excuses_its_node() {
         (Excused::Nodes(vec!["a".into()]), false),
         (Excused::Writes, true),
         (Excused::Everybody, false),
+        (Excused::Shards(vec![ShardId(0)]), true),
     ] {
         let mut host = Host::good();
         host.fault(19_000, 19_500, excused).did(19_100, 19_200, Outcome::ReadFailed);
@@ -227,6 +228,16 @@ fn resuming_counts_from_the_fault_and_must_be_quick() {
     let mut host = Host::good();
     host.fault(14_000, 25_000, Excused::Nobody).read(14_100, 14_500, 1, Via::Storage);
     assert_eq!(host.broken(), ["P6 failover"]);
+}
+
+#[test]
+fn only_the_shards_that_a_fault_names_may_wait_for_its_end() {
+    for (shard, is_broken) in [(0, false), (1, true)] {
+        let mut host = Host::good();
+        host.fault(13_000, 19_000, Excused::Shards(vec![ShardId(shard)]));
+        host.read(13_100, 19_100, 1, Via::Storage).read(19_200, 19_201, 1, Via::Storage);
+        assert_eq!(host.broken(), Vec::from_iter(is_broken.then_some("P6 failover")));
+    }
 }
 
 #[test]
