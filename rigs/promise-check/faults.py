@@ -465,7 +465,7 @@ def pair_cut_off(stage: Stage) -> None:
         stage.hold_outage(tuple(stage.hit), () if nodes else tuple(block for block in pairs if pairs[block] == pair))
 
 
-@episode(5, "V10 V12", "V10")
+@episode(5, "V10 V12", "V12", 2)
 def one_coordinator(stage: Stage) -> None:
     time.sleep(0.5)  # for the reader to show what it has cached
     name = stage.coordinator()
@@ -474,7 +474,7 @@ def one_coordinator(stage: Stage) -> None:
     time.sleep(2)  # a lease that its return fails to renew must run out within the episode
 
 
-@episode(5, "V10 V12", "V12")
+@episode(5, "V10 V12", "V12", 2)
 def slow_coordinator(stage: Stage) -> None:
     time.sleep(0.5)
     with stage.slowed(stage.coordinator()):
