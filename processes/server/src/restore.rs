@@ -166,21 +166,14 @@ fn read(file: &ClusterFile, id: ServerId, dirs: &Directories) -> Result<Survey, 
     held.extend(store.shards());
     let mut shards = BTreeMap::from_iter(held.into_iter().map(|it| (it, copy_of(&store, it))));
     shards.retain(|&id, copy| copy.position > Version::ZERO || store.shards().any(|it| it == id));
-    let list = read_undone(dirs);
-    let is_list_lost = list.is_err() && before.is_some();
-    let (_, undone) = list.unwrap_or_default().unzip();
     for (&shard, copy) in &mut shards {
         let has_barriers = store.has_barriers();
         let torn =
             if has_barriers { <dyn Disk>::torn_in_doubt(&store, shard) } else { store.torn(shard) };
         copy.torn = torn.iter().map(|it| it.version).collect();
         copy.unreadable = unreadable(&mut store, shard, torn)?;
-        // An earlier release acknowledged a write before it had sealed its commit. One that is torn
-        // by a plan's word may have been acknowledged too.
-        let is_given_up =
-            |it| undone.iter().flatten().any(|of| of.shard == shard && of.versions.contains(it));
-        let is_risk = |&it: &_| !has_barriers || is_list_lost || is_given_up(it);
-        copy.unreadable.extend(copy.torn.iter().filter(is_risk));
+        // A pair acknowledges a write before it has sealed its commit.
+        copy.unreadable.extend(&copy.torn);
     }
     let has_only_blocks = !shards.is_empty() && store.shards().next().is_none();
     let last_volume = store.last_volume().unwrap_or_default();

@@ -64,6 +64,8 @@ pub struct Config {
     pub sync_delay: Duration,
     /// What each of its records adds to that.
     pub record_delay: Duration,
+    /// The time of a commit that only seals the one before.
+    pub seal_delay: Duration,
     /// The typical time to or from the coordinators.
     pub map_delay: Duration,
     /// The chance that a proposal or its answer is lost, or that it or an update is seconds late.
@@ -115,6 +117,7 @@ impl Default for Config {
             read_delay: us(250),
             sync_delay: us(500),
             record_delay: Duration::ZERO,
+            seal_delay: Duration::ZERO,
             map_delay: ms(2),
             map_mishaps: 0.0,
             dirty_evictions: 0.0,

@@ -28,6 +28,8 @@ pub enum Wear {
     Tear,
     /// The same, and so are the writes before it in its commit.
     TearAll,
+    /// The power fails, and a block of the unsealed commit is wrong, so the next start drops it all.
+    SpoilUnsealed,
     /// The power fails, and the store loses these blocks of its index, so no shard is complete.
     LoseIndex(u8),
     /// Every block is as the store's format 1 left it, with only a CRC. The server restarts.
@@ -82,6 +84,7 @@ impl Sim {
             Wear::BadSectors(percent) => self.harm_some(at, chance(percent), Harm::BadSector),
             Wear::Tear => self.tear(at, 1),
             Wear::TearAll => self.tear(at, usize::MAX),
+            Wear::SpoilUnsealed => self.swap_disk(at, self.servers[at].disk.sealed_image()),
             Wear::LoseIndex(percent) => self.lose_index(at, chance(percent)),
             Wear::Cleared => self.clear_suspect(at),
             Wear::Migrate => self.migrate(at),
@@ -90,7 +93,12 @@ impl Sim {
                 for entry in &self.world.coordinators.map().shards {
                     self.servers[at].disk.durable.shard_mut(entry.shard).state.position.0 += count;
                 }
-                self.servers[at].disk.crash(0);
+                let disk = &mut self.servers[at].disk;
+                // The second had a commit of its own, which sealed the writes.
+                if count > 1 {
+                    disk.unnoted.append(&mut disk.torn);
+                }
+                disk.crash(0);
             }
             Wear::LackSeal => {
                 let disk = &mut self.servers[at].disk;
@@ -168,8 +176,7 @@ impl Sim {
 
     fn tear(&mut self, at: usize, most: usize) {
         let disk = &mut self.servers[at].disk;
-        // The store seals a commit before it reports it durable.
-        let is_sealed = disk.unsynced() == 0;
+        let is_sealed = disk.unsynced() == 0 && disk.is_sealed();
         disk.sync(disk.ticket_after(disk.unsynced()));
         let last = Vec::from_iter(disk.last_writes.iter().rev().take(most).copied());
         self.stop(Host::Server(at), false);

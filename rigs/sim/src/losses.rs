@@ -20,6 +20,8 @@ impl Sim {
     }
 
     pub(crate) fn declare_unseen_lost(&mut self, at: usize, accept_loss: bool) -> Verdict {
+        // An operator takes longer than any seal.
+        self.servers.iter_mut().for_each(|it| it.disk.finish_seal());
         let server = ServerId(at as u32);
         let mut successions = self.successions(server, |id| id != server);
         successions.retain(|it| accept_loss || it.is_whole());

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use onecopy_node_rules::OpId;
-use onecopy_server_rules::disk::Ticket;
+use onecopy_server_rules::disk::{Synced, Ticket};
 use onecopy_wire::BlockAddr;
 use onecopy_wire::frame::Caller;
 use onecopy_wire::history::Epoch;
@@ -61,6 +61,8 @@ pub struct Process {
 pub enum Input {
     Tick,
     Synced(Ticket),
+    /// An empty commit has followed the one that ends with this record.
+    Sealed(Ticket),
     /// An update, from a leader of this epoch.
     Map(Epoch, Rc<MapUpdate>),
     Promise(Rc<Promise>),
@@ -81,7 +83,7 @@ pub enum LaneInput {
     Tick,
     Deadline,
     Map(Rc<MapUpdate>),
-    Durable(Ticket),
+    Durable(Synced),
     Loaded(u64),
     Promise(Rc<Promise>),
     Hello(End, Box<Caller>),

@@ -34,6 +34,14 @@ pub enum Guard {
     CommitAfterMirror,
     /// 7: a commit waits for the primary's disk.
     CommitAfterOwnDisk,
+    /// A primary with no mirror waits for each write's seal.
+    LoneServerSeals,
+    /// One of a pair seals what it has flushed before it proposes to be alone.
+    SealsBeforeParting,
+    /// From then on, a primary notes only what is sealed.
+    PartingPrimaryNotesSealed,
+    /// And a mirror reports only that.
+    PartingMirrorReportsSealed,
     /// 8: a retry is looked up in the receipts.
     RetryAppliesOnce,
     /// 8: a first attempt is not.

@@ -18,6 +18,16 @@ pub const SUSPECT_AFTER: u32 = 8;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
 
+/// How far a store has come with the records. Both only rise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Synced {
+    /// A crash keeps these. But if a block of the last commit is spoiled too, a start takes that
+    /// commit for torn, and drops all of it.
+    pub flushed: Ticket,
+    /// A later commit has sealed these, so damage to one block costs only that block.
+    pub durable: Ticket,
+}
+
 /// What a store keeps for a shard besides its blocks. The default is that of an empty disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ShardState {
@@ -225,6 +235,13 @@ pub trait Disk {
     /// version for readers until the ticket is published.
     fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket;
 
+    /// As [`Self::stage`], for a record that need only be [flushed](Synced::flushed). It is sealed
+    /// soon all the same, but that may not be reported.
+    fn stage_unsealed(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket;
+
+    /// Starts to make all staged records durable, and reports that.
+    fn seal(&mut self);
+
     /// Makes a staged write or copy the block's version for `version`, `read`, `list` and `digests`.
     /// Called once for each, in staging order for any one block, before or after it is durable.
     fn publish(&mut self, ticket: Ticket);
@@ -295,7 +312,7 @@ pub trait Disk {
     fn damage(&self, shard: ShardId) -> Damage;
 
     /// The writes of an unsealed commit that the store could not read when it opened. It never
-    /// reported them durable. They outlast further restarts.
+    /// reported them durable, but a pair may have acknowledged them. They outlast further restarts.
     fn torn(&self, shard: ShardId) -> Vec<Torn>;
 
     /// Notes that the next records undo these writes. If a crash leaves only some of those records,

@@ -39,7 +39,7 @@ pub use primary::{Contention, Readership};
 
 use self::lane::host::{Cx, Host};
 use self::lane::shards::Shards;
-use crate::disk::{Loaded, Ticket};
+use crate::disk::{Loaded, Synced};
 
 /// The memory of storage RAM: a whole number of blocks, possibly none.
 pub type Arena = Box<dyn DerefMut<Target = [u8]> + Send>;
@@ -97,10 +97,10 @@ impl Server {
         });
     }
 
-    /// Every record up to `ticket` is durable.
-    pub fn on_durable(&mut self, io: &mut ServerIo<'_>, ticket: Ticket) {
+    /// The disk has flushed or sealed more.
+    pub fn on_durable(&mut self, io: &mut ServerIo<'_>, synced: Synced) {
         self.handle(io, |shards, cx| {
-            cx.host.work.note_durable(cx.now, ticket);
+            cx.host.work.note_synced(cx.now, synced);
             // Partners must stop sending writes before these eat the reserve.
             let is_full = cx.disk.is_full();
             if cx.host.work.note_fullness(is_full) {

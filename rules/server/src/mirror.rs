@@ -23,9 +23,10 @@ use crate::replication::fence::PreviousTerm;
 /// More writes than a primary can commit while one proposal is on its way.
 const HEAD_START: u64 = 1 << 20;
 
-/// What the primary is told once a record is durable.
+/// What the primary is told once a record is stored.
 enum Ack {
-    Position(Version),
+    Write(Version),
+    Mark(Version),
     Copy,
     Complete,
 }
@@ -253,9 +254,13 @@ impl Mirror {
 
     pub fn on_durable(&mut self, cx: &mut Cx<'_>) {
         let (before, mut copies, mut complete) = (self.durable, 0, false);
-        while let Some((_, ack)) = self.acks.pop_front_if(|(ticket, _)| cx.is_durable(*ticket)) {
+        let is_stored = |(ticket, ack): &mut (Ticket, Ack)| match ack {
+            Ack::Write(_) => cx.has_stored(self.shard, *ticket),
+            _ => cx.is_durable(*ticket),
+        };
+        while let Some((_, ack)) = self.acks.pop_front_if(is_stored) {
             match ack {
-                Ack::Position(position) => {
+                Ack::Write(position) | Ack::Mark(position) => {
                     assert!(self.durable < Some(position), "a mirror's durable position rises");
                     self.durable = Some(position);
                 }
@@ -336,11 +341,12 @@ impl Mirror {
         if let (Record::Write { addr, .. }, Some(block)) = (record, block) {
             self.inherited.add((*addr, version), block, ticket);
         }
-        if let Record::Mark { .. } = record {
+        let is_mark = matches!(record, Record::Mark { .. });
+        if is_mark {
             self.last_mark = Some(version);
         }
         self.gap = None;
-        self.acknowledge(ticket, Ack::Position(version));
+        self.acknowledge(ticket, if is_mark { Ack::Mark(version) } else { Ack::Write(version) });
         assert_eq!(cx.disk.state(self.shard).position, version, "a record moves the position");
     }
 

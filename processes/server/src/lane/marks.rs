@@ -9,7 +9,7 @@ use std::time::Duration;
 use onecopy_os::clock;
 use onecopy_protocol::guard::Guard;
 use onecopy_server_rules::ServerNet;
-use onecopy_server_rules::disk::Ticket;
+use onecopy_server_rules::disk::Synced;
 use onecopy_wire::Time;
 use onecopy_wire::history::{Epoch, MapMark};
 use onecopy_wire::lanes::ServerLane;
@@ -28,14 +28,14 @@ pub struct Marks {
     /// The latest mark that a partner of the same epoch has told of.
     awaited: MapMark,
     /// Writes that are durable, and the mark that their acknowledgement waits for.
-    held: Option<(Ticket, MapMark)>,
+    held: Option<(Synced, MapMark)>,
     /// The partners whose mark is of another epoch, and since when.
     foreign: BTreeMap<ServerLane, (MapMark, Time)>,
 }
 
 impl Marks {
     /// A write waits only for the marks that came before it, or a run of them would starve it.
-    fn release(&mut self, stored: Ticket, is_durable: impl Fn(MapMark) -> bool) -> Option<Ticket> {
+    fn release(&mut self, stored: Synced, is_durable: impl Fn(MapMark) -> bool) -> Option<Synced> {
         let (ticket, mark) = *self.held.get_or_insert((stored, self.awaited));
         self.held.take_if(|_| is_durable(mark)).map(|_| ticket)
     }
@@ -50,9 +50,9 @@ impl Lane {
         }
     }
 
-    /// The next ticket that the machine may take as durable.
-    pub(super) fn next_durable(&mut self) -> Option<Ticket> {
-        let stored = Some(self.machine.store.durable()).filter(|&it| it > self.durable)?;
+    /// The next news of the store's progress that the machine may hear.
+    pub(super) fn next_durable(&mut self) -> Option<Synced> {
+        let stored = Some(self.machine.store.synced()).filter(|&it| it > self.durable)?;
         self.marks.release(stored, |mark| self.process.map_ancestry.is_durable(mark))
     }
 
@@ -95,18 +95,21 @@ impl Lane {
 
 #[cfg(test)]
 mod tests {
+    use onecopy_server_rules::disk::Ticket;
+
     use super::*;
 
     #[test]
     fn a_write_waits_for_the_marks_before_it_and_for_no_later_one() {
         let mut marks = Marks::default();
+        let up_to = |it| Synced { flushed: Ticket(it), durable: Ticket(it) };
         let mut release = |awaited, stored, synced| {
             marks.awaited.position = awaited;
-            marks.release(Ticket(stored), |mark| mark.position <= synced)
+            marks.release(up_to(stored), |mark| mark.position <= synced)
         };
         assert_eq!(release(1, 10, 0), None);
-        assert_eq!(release(2, 20, 1), Some(Ticket(10)));
+        assert_eq!(release(2, 20, 1), Some(up_to(10)));
         assert_eq!(release(2, 20, 1), None);
-        assert_eq!(release(3, 30, 2), Some(Ticket(20)));
+        assert_eq!(release(3, 30, 2), Some(up_to(20)));
     }
 }

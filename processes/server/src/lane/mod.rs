@@ -18,7 +18,7 @@ use std::sync::mpsc::Receiver;
 use onecopy_net::{LinkId, Poller, Ready};
 use onecopy_os::{LeaseClock, clock};
 use onecopy_protocol::timing::TICK;
-use onecopy_server_rules::disk::Ticket;
+use onecopy_server_rules::disk::Synced;
 use onecopy_server_rules::{Server, ServerIo};
 use onecopy_store::Tiers;
 use onecopy_wire::frame::Caller;
@@ -77,8 +77,8 @@ pub struct Lane {
     held_hellos: BTreeMap<LinkId, Caller>,
     /// The blocks that the present turn's messages are about.
     upcoming: Vec<BlockAddr>,
-    /// The highest ticket that the machine knows to be durable.
-    durable: Ticket,
+    /// How far the machine knows the store to have come.
+    durable: Synced,
     /// How many copies a resync has brought since the loop last stepped aside.
     copies_taken: usize,
     next_tick: Time,
@@ -115,7 +115,7 @@ impl Lane {
             has_left: false,
             held_hellos: BTreeMap::new(),
             upcoming: Vec::new(),
-            durable: Ticket::default(),
+            durable: Synced::default(),
             copies_taken: 0,
             next_tick: Time::ZERO,
             last_request: Time::ZERO,

@@ -49,8 +49,10 @@ pub struct Journal {
     /// Kept for its memory.
     spare: Option<Box<Commit>>,
     durable_commit: u64,
-    /// The lanes with a change in that commit, which wait for the next to seal it.
-    unsealed_lanes: LaneSet,
+    /// The lanes that wait for a seal. The next commit wakes them, and they ask again if need be.
+    sealing_lanes: LaneSet,
+    /// The last commit whose seal a lane has waited for.
+    awaited_seal: u64,
     /// The last closed commit with a change.
     changed_in: u64,
     /// The last durable heads, by their turn.
@@ -74,7 +76,8 @@ impl Journal {
             open_lanes: LaneSet::default(),
             closed_end: head.end,
             durable_commit: head.commit,
-            unsealed_lanes: LaneSet::default(),
+            sealing_lanes: LaneSet::default(),
+            awaited_seal: 0,
             changed_in: 0,
             durable_pages: head.start.page()..head.end.page(),
             read_back: ReadBack::new(head),
@@ -121,6 +124,19 @@ impl Journal {
     /// Whether a restart could not yet tell damage to some change from a tear.
     pub fn is_unsealed(&self) -> bool {
         self.changed_in + 1 == self.open_commit
+    }
+
+    /// Has `commit` sealed without delay, and `lane` told.
+    pub fn await_seal(&mut self, lane: usize, commit: u64) {
+        if commit > self.sealed_commit() {
+            self.awaited_seal = self.awaited_seal.max(commit);
+            self.sealing_lanes.add(LaneSet::of(lane));
+        }
+    }
+
+    /// Whether a lane waits for the open group, even if that is empty.
+    pub fn is_seal_awaited(&self) -> bool {
+        self.awaited_seal + 1 >= self.open_commit
     }
 
     pub fn durable_pages(&self) -> Range<u64> {
@@ -222,7 +238,7 @@ impl Journal {
         Some(commit)
     }
 
-    /// The commit at the device is durable, with `head`. Returns the lanes whose changes it seals.
+    /// The commit at the device is durable, with `head`. Returns the lanes that waited for it.
     pub fn committed(&mut self, mut commit: Box<Commit>, head: PageRef) -> LaneSet {
         self.durable_commit += 1;
         assert_eq!(commit.head.commit, self.durable_commit, "groups become durable in order");
@@ -231,6 +247,7 @@ impl Journal {
         let (blocks, took) = commit.served;
         self.commits.add(blocks, took);
         self.read_back.finish(mem::take(&mut commit.read_back), self.durable_pages.start);
-        mem::replace(&mut self.unsealed_lanes, self.spare.insert(commit).lanes)
+        self.sealing_lanes.add(self.spare.insert(commit).lanes);
+        mem::take(&mut self.sealing_lanes)
     }
 }

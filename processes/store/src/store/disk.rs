@@ -141,7 +141,7 @@ impl Store {
 
     pub(crate) fn set_needs_rereading(&mut self, is_needed: bool) {
         self.needs_rereading = is_needed;
-        self.change(|state, lane| state.set_needs_rereading(lane, is_needed));
+        self.change_unsealed(|state, lane| state.set_needs_rereading(lane, is_needed));
     }
 
     pub(crate) fn drop_volumes(&mut self, is_deleted: &dyn Fn(VolumeId) -> bool) {

@@ -79,7 +79,10 @@ pub struct Store {
     blank: ShardState,
     needs_rereading: bool,
     staged: Ticket,
+    flushed: Ticket,
     durable: Ticket,
+    /// The last commit that it wants sealed without delay.
+    pub(crate) awaited_seal: u64,
     /// The commits that have its tickets, each with the last.
     awaited: VecDeque<(u64, Ticket)>,
     /// It has added an entry since it last asked for a commit.
@@ -173,6 +176,17 @@ impl Store {
         self.durable
     }
 
+    /// The same, sealed or not.
+    pub fn flushed(&self) -> Ticket {
+        self.flushed
+    }
+
+    pub(crate) fn seal(&mut self) {
+        if let Some(&(commit, _)) = self.awaited.back().filter(|it| it.0 > self.awaited_seal) {
+            (self.awaited_seal, self.has_added) = (commit, true);
+        }
+    }
+
     /// The next read that is due. Give it back with [`Self::recycle`].
     pub fn next_read(&mut self, now: Time) -> Option<FinishedRead> {
         self.reads.take(now).inspect(|read| self.offer_spare(read))
@@ -263,8 +277,15 @@ impl Store {
         self.change(|state, lane| state.add_entry(lane, entry))
     }
 
-    /// Lets `work` add entries for this lane. The next poll asks for their commit.
-    fn change<T>(&mut self, work: impl FnOnce(&mut State, usize) -> T) -> T {
+    /// Lets `work` add entries for this lane, and name their commit. The next poll asks for that,
+    /// and for its seal.
+    fn change(&mut self, work: impl FnOnce(&mut State, usize) -> u64) -> u64 {
+        self.awaited_seal = self.change_unsealed(work);
+        self.awaited_seal
+    }
+
+    /// The same, for entries whose seal nobody waits for.
+    fn change_unsealed<T>(&mut self, work: impl FnOnce(&mut State, usize) -> T) -> T {
         self.has_added = true;
         self.shared.with(|state| work(state, self.lane))
     }

@@ -67,7 +67,8 @@ impl Store {
         while let Some((shard, committed)) = self.releases.due.pop_first() {
             let (from, to) = (committed.start().0, committed.end().0);
             if self.catalog.replaced.release(shard, committed, |slot| freed.push(slot)) {
-                let commit = self.add_entry(&Entry::Committed { shard: shard.into(), from, to });
+                let entry = Entry::Committed { shard: shard.into(), from, to };
+                let commit = self.change_unsealed(|state, lane| state.add_entry(lane, &entry));
                 freed.drain(..).for_each(|slot| self.slots.retire(slot, commit));
                 self.releases.has_released = true;
             }

@@ -45,10 +45,11 @@ impl Store {
         self.taken_in = None;
         // Only an entry starts a commit, and this one's range is empty.
         let entry = Entry::Committed { shard: shard.into(), from: 1, to: 0 };
-        let (slot, commit) = self.change(|state, lane| {
-            let slot = state.space.take();
+        let mut slot = 0;
+        let commit = self.change(|state, lane| {
+            slot = state.space.take();
             state.journal.add_block(slot, buffer);
-            (slot, state.add_entry(lane, &entry))
+            state.add_entry(lane, &entry)
         });
         let location = Location { slot, sum: Sum::Checksum(content.checksum.0) };
         let place = Place::sound(Version::ZERO, Body::At(location));

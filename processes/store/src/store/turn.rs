@@ -74,6 +74,7 @@ impl Store {
             self.slots.retired.drain(..).for_each(|(slot, it)| state.space.retire(slot, it));
             state.compaction.note_catalog(lane, bytes, &mut state.space);
             state.compaction.note_life(lane);
+            state.journal.await_seal(lane, self.awaited_seal);
             state.tend(now);
             state.news(lane, now)
         });
@@ -98,6 +99,7 @@ impl Store {
             };
             news = self.shared.with(|state| {
                 done.into_iter().for_each(|done| state.finish(done));
+                state.journal.await_seal(lane, self.awaited_seal);
                 state.news(lane, now)
             });
         }
@@ -117,6 +119,8 @@ impl Store {
             assert!((self.durable..=self.staged).contains(&ticket), "durable tickets rise");
             self.durable = ticket;
         }
+        let unsealed = self.awaited.front().filter(|(it, _)| *it == commit + 1);
+        self.flushed = unsealed.map_or(self.durable, |&(_, ticket)| ticket);
         self.slots.note_durable(commit, &mut self.buffers);
         self.read_spares(commit);
     }
@@ -126,6 +130,7 @@ impl Store {
         let open_commit = self.shared.with(|state| state.journal.open_commit());
         loop {
             let (job, jobs_ended) = self.shared.with(|state| {
+                state.journal.await_seal(self.lane, self.awaited_seal);
                 state.start_writes(Time::ZERO);
                 // If a later commit is durable, other lanes are still at work.
                 let waits = state.is_writing() && state.journal.durable_commit() < open_commit;

@@ -263,9 +263,9 @@ impl Backing {
         None
     }
 
-    /// Whether the oldest record that has yet to be reported is durable on flash.
+    /// Whether the oldest record that has yet to be reported is flushed on flash.
     pub fn is_holding_back(&self, flash: &Store) -> bool {
-        self.unacknowledged.front().is_some_and(|&ticket| ticket <= flash.durable())
+        self.unacknowledged.front().is_some_and(|&ticket| ticket <= flash.flushed())
     }
 
     /// A full disk sets no pace: writes are refused then, and discards must get through.

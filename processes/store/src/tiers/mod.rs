@@ -21,7 +21,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use onecopy_os::{durable, file_system};
-use onecopy_server_rules::disk::{Disk, Queueing, Ticket};
+use onecopy_server_rules::disk::{Disk, Queueing, Synced, Ticket};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 
@@ -134,9 +134,15 @@ impl Tiers {
         self.backing.as_mut().map_or(Ok(()), |backing| backing.poll(&mut self.flash, now))
     }
 
-    /// See [`Store::durable`]. It is held back while flash is over its limit, which slows writers.
+    /// See [`Store::flushed`]. It is held back while flash is over its limit, which slows writers.
+    pub fn synced(&self) -> Synced {
+        let flushed = self.backing.as_ref().map_or(self.flash.flushed(), |it| it.acknowledged);
+        Synced { flushed, durable: flushed.min(self.flash.durable()) }
+    }
+
+    /// See [`Self::synced`].
     pub fn durable(&self) -> Ticket {
-        self.backing.as_ref().map_or(self.flash.durable(), |backing| backing.acknowledged)
+        self.synced().durable
     }
 
     /// Which waits so far were spent in the store's own queues, behind a device that kept up.

@@ -1,4 +1,5 @@
 //! Whatever a caller has seen is durable on every disk that the committed map calls in sync.
+//! If that is one disk, it is sealed there too.
 //!
 //! That can stop being true only when a caller sees more, the map changes or a disk changes, so it
 //! is checked at those three moments.
@@ -36,6 +37,13 @@ impl Sim {
             ensure(held, Promise::Saved, || {
                 let server = member.server;
                 format!("{addr:?} was seen at {latest:?}, but in-sync s{server} has {cell:?}")
+            })?;
+            let is_sealed = disk.sealed_cell(entry.shard, addr).version >= latest;
+            ensure(is_sealed || entry.mirror.is_some(), Promise::Saved, || {
+                format!(
+                    "{addr:?} was seen at {latest:?}, which lone s{} has not sealed",
+                    member.server
+                )
             })?;
             // A node would report it at the next change of term, and stop the shard for nothing.
             let is_skipped = disk.durable.shard(entry.shard).state.receipts.gaps.contains(latest);

@@ -4,6 +4,7 @@
 mod harm;
 mod reads;
 mod replaced;
+mod unsealed;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -87,6 +88,9 @@ pub struct SimDisk {
     /// The staged states and the published blocks.
     visible: Image,
     unsynced: VecDeque<Staged>,
+    unsealed: Option<unsealed::Unsealed>,
+    /// The last record whose seal the server waits for.
+    pub awaited_seal: Ticket,
     unpublished: BTreeMap<Ticket, (ShardId, BlockAddr, Cell)>,
     last_ticket: Ticket,
     /// As the server last said.
@@ -225,6 +229,7 @@ impl SimDisk {
     ) -> Ticket {
         self.check_owner(shard);
         self.last_ticket.0 += 1;
+        self.seal();
         let may_be_undone = block.is_some_and(|(addr, cell)| self.keep_replaced(shard, addr, cell));
         if let Some((addr, cell)) = block {
             // A write that is undone may be applied again.
@@ -333,6 +338,16 @@ impl Disk for SimDisk {
             }
         };
         self.stage_cell(shard, record, block)
+    }
+
+    fn stage_unsealed(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
+        let (before, ticket) = (self.awaited_seal, self.stage(shard, record));
+        self.awaited_seal = before;
+        ticket
+    }
+
+    fn seal(&mut self) {
+        self.awaited_seal = self.last_ticket;
     }
 
     fn stage_missing(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {

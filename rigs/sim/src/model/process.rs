@@ -98,7 +98,7 @@ impl ServerProcess {
                 lane.server.share_ram(&mut self.ram_pool);
             }
             LaneInput::Map(update) => lane.drive(at, |it, io| it.on_map(io, (*update).clone())),
-            LaneInput::Durable(ticket) => lane.drive(at, |it, io| it.on_durable(io, ticket)),
+            LaneInput::Durable(synced) => lane.drive(at, |it, io| it.on_durable(io, synced)),
             LaneInput::Loaded(tag) => {
                 let read = at.disk.finish_read(&mut at.world.dice, (id, tag));
                 at.world.trace(at.shared.host, format_args!("lane {id} loaded {read:?}"));

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use onecopy_map_rules::runs::Run;
 use onecopy_protocol::guard::Guard;
+use onecopy_server_rules::disk::{Synced, Ticket};
 use onecopy_wire::inspect::{Answer, Query};
-use onecopy_wire::{BlockAddr, Incarnation, Member, ServerId};
+use onecopy_wire::{BlockAddr, Incarnation, Member, ServerId, Time};
 
 use super::disk::SimDisk;
 use super::image::Image;
@@ -17,6 +18,8 @@ use crate::timeline::{Host, Input, LaneInput};
 use crate::world::World;
 
 const SLOW: Duration = Duration::from_millis(900);
+/// How long the store puts off a seal that nobody waits for.
+const LAZY_SEAL: Duration = Duration::from_millis(10);
 
 pub struct ServerHost {
     id: ServerId,
@@ -41,6 +44,9 @@ pub struct ServerHost {
     /// What the disk would have finished, but for a stall.
     stalled: Vec<Input>,
     syncing: bool,
+    /// The last record whose seal the lanes have been told of, or are about to be.
+    sealing: Ticket,
+    seals_unasked_at: Time,
 }
 
 impl ServerHost {
@@ -61,6 +67,8 @@ impl ServerHost {
             is_slow: false,
             stalled: Vec::new(),
             syncing: false,
+            sealing: Ticket::default(),
+            seals_unasked_at: Time::ZERO,
         }
     }
 
@@ -91,7 +99,7 @@ impl ServerHost {
 
     /// Goes on running on `host`, where every connection that it had is reset.
     pub fn resume_on(&mut self, world: &mut World, host: Host) {
-        (self.host, self.syncing) = (host, false);
+        (self.host, self.syncing, self.sealing) = (host, false, Ticket::default());
         if let Some(process) = &mut self.process {
             process.resume_on(world, &mut self.disk, host);
         }
@@ -136,6 +144,7 @@ impl ServerHost {
     pub fn stop(&mut self, world: &mut World) {
         (self.process, self.syncing, self.is_leaving) = (None, false, false);
         self.stalled.clear();
+        self.sealing = Ticket::default();
         self.disk.crash(world.dice.below(self.disk.unsynced() + 1));
     }
 
@@ -160,26 +169,67 @@ impl ServerHost {
     pub fn on_input(&mut self, world: &mut World, input: Input) -> Vec<BlockAddr> {
         match input {
             Input::Synced(_) if self.syncs_stall => self.stalled.push(input),
-            Input::Lane(_, LaneInput::Loaded(_)) if self.reads_stall => self.stalled.push(input),
-            Input::Synced(ticket) => {
-                world.trace(self.host, format_args!("synced {ticket:?}"));
-                let changed = self.disk.sync(ticket);
-                self.syncing = false;
-                self.tell_lanes(world, &LaneInput::Durable(ticket));
-                return changed;
+            Input::Sealed(it) if self.syncs_stall && it > self.disk.synced().durable => {
+                self.stalled.push(input)
             }
+            Input::Lane(_, LaneInput::Loaded(_)) if self.reads_stall => self.stalled.push(input),
+            Input::Synced(ticket) => return self.on_synced(world, ticket),
+            Input::Sealed(ticket) => self.on_sealed(world, ticket),
             Input::Lane(lane, input) => {
                 self.process.as_mut().expect("it runs").tell(world, &mut self.disk, lane, input);
                 self.disk.spare = None;
             }
             Input::Map(_, update) => self.tell_lanes(world, &LaneInput::Map(update)),
             Input::Promise(promise) => self.tell_lanes(world, &LaneInput::Promise(promise)),
-            Input::Tick => self.tell_lanes(world, &LaneInput::Tick),
+            Input::Tick => {
+                if world.timeline.now() >= self.seals_unasked_at
+                    && !self.syncs_stall
+                    && !self.syncing
+                {
+                    self.disk.finish_seal();
+                }
+                self.tell_lanes(world, &LaneInput::Tick);
+            }
             Input::Call | Input::Retry(_) | Input::Updater(_) | Input::Alarm => {
                 unreachable!("only nodes have callers")
             }
         }
         Vec::new()
+    }
+
+    fn on_synced(&mut self, world: &mut World, ticket: Ticket) -> Vec<BlockAddr> {
+        world.trace(self.host, format_args!("synced {ticket:?}"));
+        let changed = self.disk.flush(ticket);
+        self.seals_unasked_at = world.timeline.now() + LAZY_SEAL + world.config.seal_delay;
+        if self.disk.awaited_seal > self.disk.synced().durable && world.config.seal_delay.is_zero()
+        {
+            self.disk.finish_seal();
+        }
+        (self.syncing, self.sealing) = (false, self.disk.synced().durable);
+        self.tell_lanes(world, &LaneInput::Durable(self.disk.synced()));
+        changed
+    }
+
+    /// One that has been made unasked is reported at once.
+    fn start_seal(&mut self, world: &mut World) {
+        let Synced { flushed, durable } = self.disk.synced();
+        if self.disk.awaited_seal > self.sealing && durable > self.sealing {
+            self.sealing = durable;
+            world.wake(self.host, Duration::ZERO, Input::Sealed(durable));
+        } else if self.disk.awaited_seal > self.sealing && !self.syncing {
+            self.sealing = flushed;
+            world.wake(self.host, world.config.seal_delay, Input::Sealed(flushed));
+        }
+    }
+
+    /// Only a seal that was asked for is reported.
+    fn on_sealed(&mut self, world: &mut World, ticket: Ticket) {
+        if ticket == self.disk.synced().flushed {
+            self.disk.finish_seal();
+        }
+        if ticket == self.sealing {
+            self.tell_lanes(world, &LaneInput::Durable(self.disk.synced()));
+        }
     }
 
     pub fn on_packet(&mut self, world: &mut World, end: End, packet: Packet) {
@@ -204,6 +254,7 @@ impl ServerHost {
             let (records, delay) = if self.is_slow { (1, SLOW) } else { (records, delay) };
             world.wake(self.host, delay, Input::Synced(self.disk.ticket_after(records)));
         }
+        self.start_seal(world);
         world.coverage.note(Path::FavouredBlock, std::mem::take(&mut self.disk.was_hinted));
         self.disk.verdict.take().unwrap_or(Ok(()))
     }

@@ -173,6 +173,7 @@ fn run(
 ) -> Verdict<Totals> {
     let dice = &mut Dice::new(seed);
     let mut config = adjust(Config { trace, ..Config::draw(dice) });
+    config.seal_delay = config.sync_delay;
     if Plan::of(seed) == Plan::Attachments {
         config.engines = dice.pick(&[1, 2, 2, 3]);
         config.nodes = config.nodes.max(config.engines);

@@ -45,6 +45,7 @@ mod resync;
 mod riders;
 mod script;
 mod scrub;
+mod seals;
 mod seeds;
 #[cfg(debug_assertions)]
 mod versions;

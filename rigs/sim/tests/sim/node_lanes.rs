@@ -73,8 +73,8 @@ fn lanes_that_complain_on_links_that_are_deaf_do_not_keep_each_other_out() {
 
 #[test]
 fn a_copy_of_a_node_cannot_tell_a_new_primary_that_the_original_has_moved_on() {
-    needs(Guard::NodeVouchesForLanes, Fresh, || {
-        let mut config = config_of([[0, 1], [1, 0]]);
+    let scenario = |Config { seed, .. }| {
+        let mut config = Config { seed, ..config_of([[0, 1], [1, 0]]) };
         config.server.fence = Fence::Fast;
         let mut sim = Sim::healthy(config)?;
         sim.run_for(ms(300))?;
@@ -91,7 +91,8 @@ fn a_copy_of_a_node_cannot_tell_a_new_primary_that_the_original_has_moved_on() {
         sim.run_to(|sim| !sim.is_running(N1))?;
         sim.inject(&[Rejoin(N0)])?;
         sim.finish()
-    });
+    };
+    needs(Guard::NodeVouchesForLanes, Fresh, || for_each_timing(20, scenario));
 }
 
 #[test]

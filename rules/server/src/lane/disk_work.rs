@@ -8,7 +8,7 @@ use onecopy_wire::peer::Record;
 use onecopy_wire::{BlockAddr, Content, ShardId, Time, Version, ZERO_BLOCK};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::disk::{Intact, ShardState, Ticket};
+use crate::disk::{Intact, ShardState, Synced, Ticket};
 use crate::health::Device;
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
@@ -39,7 +39,11 @@ pub(crate) struct Progress {
 #[derive(Default)]
 pub(crate) struct DiskWork {
     staged: Ticket,
-    durable: Ticket,
+    synced: Synced,
+    /// The last record whose seal something waits for.
+    awaited_seal: Ticket,
+    /// The shards whose writes need only be flushed.
+    paired: FxHashSet<ShardId>,
     /// With when each began.
     loads: FxHashMap<u64, (Load, Time)>,
     last_tag: u64,
@@ -60,9 +64,23 @@ impl DiskWork {
         Self { purge_due: true, ..Self::default() }
     }
 
-    pub fn note_durable(&mut self, now: Time, ticket: Ticket) {
-        if ticket > self.durable {
-            (self.durable, self.writes_moved) = (ticket, now);
+    pub fn note_synced(&mut self, now: Time, synced: Synced) {
+        // A seal may be reported long after it was made, so it does not show that the disk works.
+        if synced.flushed > self.synced.flushed {
+            self.writes_moved = now;
+        }
+        self.synced = self.synced.max(synced);
+    }
+
+    /// Nothing waits for the records up to here.
+    fn finished(&self) -> Ticket {
+        let Synced { flushed, durable } = self.synced;
+        if self.awaited_seal > durable { durable } else { flushed }
+    }
+
+    fn begin_writing(&mut self, now: Time) {
+        if self.staged <= self.finished() {
+            self.writes_moved = now;
         }
     }
 
@@ -130,32 +148,54 @@ impl DiskWork {
     }
 
     pub fn progress(&self) -> Progress {
-        let Self { staged, durable, writes_moved, loads_moved, .. } = *self;
+        let Self { staged, writes_moved, loads_moved, .. } = *self;
         let oldest_load = self.loads.values().map(|&(_, began)| began).min();
-        Progress { staged, durable, oldest_load, writes_moved, loads_moved }
+        Progress { staged, durable: self.finished(), oldest_load, writes_moved, loads_moved }
     }
 }
 
 impl Cx<'_> {
     /// Starts to make a record durable, without showing it to readers.
     pub fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
+        if matches!(record, Record::Write { .. }) && self.host.work.paired.contains(&shard) {
+            let ticket = self.disk.stage_unsealed(shard, record);
+            return self.note_staged(ticket);
+        }
         let ticket = self.disk.stage(shard, record);
-        self.note_staged(ticket)
+        self.host.work.awaited_seal = self.note_staged(ticket);
+        ticket
+    }
+
+    /// Starts to seal all that is staged. Returns the last record that is flushed.
+    pub fn seal(&mut self) -> Ticket {
+        self.disk.seal();
+        let work = &mut self.host.work;
+        work.begin_writing(self.now);
+        work.awaited_seal = work.staged;
+        work.synced.flushed
+    }
+
+    /// Says whether the shard's writes need only be flushed.
+    pub fn set_paired(&mut self, shard: ShardId, is_paired: bool) {
+        if is_paired {
+            self.host.work.paired.insert(shard);
+        } else if self.host.work.paired.remove(&shard) {
+            self.seal();
+        }
     }
 
     /// Stages a missing version and publishes it at once.
     pub fn apply_missing(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
         let ticket = self.disk.stage_missing(shard, addr, version);
         self.publish(ticket, addr);
-        self.note_staged(ticket)
+        self.host.work.awaited_seal = self.note_staged(ticket);
+        ticket
     }
 
     fn note_staged(&mut self, ticket: Ticket) -> Ticket {
         let work = &mut self.host.work;
         assert!(ticket > work.staged, "tickets rise");
-        if work.staged <= work.durable {
-            work.writes_moved = self.now;
-        }
+        work.begin_writing(self.now);
         work.staged = ticket;
         ticket
     }
@@ -204,7 +244,13 @@ impl Cx<'_> {
     }
 
     pub fn is_durable(&self, ticket: Ticket) -> bool {
-        ticket <= self.host.work.durable
+        ticket <= self.host.work.synced.durable
+    }
+
+    /// Whether a write of the shard waits for this disk no more.
+    pub fn has_stored(&self, shard: ShardId, ticket: Ticket) -> bool {
+        let work = &self.host.work;
+        self.is_durable(ticket) || ticket <= work.synced.flushed && work.paired.contains(&shard)
     }
 
     pub fn load(&mut self, shard: ShardId, load: Load) {

@@ -287,10 +287,13 @@ impl State {
         if !self.journal.is_caught_up() {
             return None;
         }
-        if self.journal.change_bytes() > 0 || self.journal.is_unsealed() {
+        if self.journal.change_bytes() > 0 || self.journal.is_seal_awaited() {
             return Some(Time::ZERO);
         }
         let last_commit = self.last_commit.unwrap_or(self.now);
+        if self.journal.is_unsealed() {
+            return Some(last_commit + SEAL_DELAY);
+        }
         let compacts = self.compaction.is_due(&self.journal, &self.space);
         if self.journal.read_back.wants_commit() && !compacts {
             return Some(last_commit + RETRY_PAUSE);

@@ -53,7 +53,7 @@ impl State {
         if self.failure.is_some() || self.journal.is_committing() {
             return;
         }
-        let needs_seal = self.journal.is_unsealed();
+        let needs_seal = self.journal.is_seal_awaited();
         if self.is_memory && !(needs_seal && self.journal.next_lanes().is_empty()) {
             return self.to_wake.add(self.journal.next_lanes());
         }

@@ -76,7 +76,10 @@ impl Primary {
             .followers
             .iter()
             .all(|it| it.durable >= version || !it.takes_writes() || is_excused(it));
-        (cx.is_durable(ticket) || !Guard::CommitAfterOwnDisk.holds())
+        let is_mark = version == self.start;
+        let is_here =
+            if is_mark { cx.is_durable(ticket) } else { cx.has_stored(self.shard, ticket) };
+        (is_here || !Guard::CommitAfterOwnDisk.holds())
             && (is_mirrored || !Guard::CommitAfterMirror.holds())
     }
 
