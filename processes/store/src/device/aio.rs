@@ -21,7 +21,7 @@ use slab::Slab;
 use super::{Buffer, Slot, Write, byte_offset};
 
 /// The most requests in flight in one context. All processes on a machine share 65,536.
-pub const DEPTH: usize = 64;
+const DEPTH: usize = 64;
 /// The most slots in one write.
 const LONGEST_RUN: usize = 256;
 /// The wait before a write that the kernel had no room for is submitted again.
@@ -219,24 +219,22 @@ pub type Ended<T> = (T, Arc<Buffer>, io::Result<()>);
 pub struct Reader<T> {
     context: Context,
     file: Arc<File>,
-    depth: usize,
-    /// Unless the file is in memory, where a read has ended once it is submitted.
-    bell: Option<Arc<Bell>>,
+    bell: Arc<Bell>,
     reads: Slab<(T, Arc<Buffer>)>,
     unsent: Vec<libc::iocb>,
     refused: Vec<(usize, io::Error)>,
 }
 
 impl<T> Reader<T> {
-    /// With a bell, each read rings that as it ends, and one that would make its submitter wait for
+    /// Each read rings `bell` as it ends, and one that would make its submitter wait for
     /// a lock or a full queue fails with `WouldBlock`.
-    pub fn new(file: Arc<File>, depth: usize, bell: Option<Arc<Bell>>) -> io::Result<Self> {
+    pub fn new(file: Arc<File>, bell: Arc<Bell>) -> io::Result<Self> {
         let (reads, unsent, refused) = Default::default();
-        Ok(Self { context: Context::new(depth)?, file, depth, bell, reads, unsent, refused })
+        Ok(Self { context: Context::new(DEPTH)?, file, bell, reads, unsent, refused })
     }
 
     pub fn has_room(&self) -> bool {
-        self.reads.len() < self.depth
+        self.reads.len() < DEPTH
     }
 
     /// Adds a read to the next submission. Nothing else may refer to `buffer`.
@@ -245,11 +243,9 @@ impl<T> Reader<T> {
         let into = Arc::get_mut(&mut buffer).expect("a read has its buffer to itself");
         (request.aio_buf, request.aio_nbytes) = (ptr::from_mut(into) as u64, BLOCK_SIZE as u64);
         request.aio_data = self.reads.insert((purpose, buffer)) as u64;
-        if let Some(bell) = &self.bell {
-            request.aio_flags = IOCB_FLAG_RESFD;
-            request.aio_resfd = bell.as_fd().as_raw_fd() as u32;
-            request.aio_rw_flags = libc::RWF_NOWAIT;
-        }
+        request.aio_flags = IOCB_FLAG_RESFD;
+        request.aio_resfd = self.bell.as_fd().as_raw_fd() as u32;
+        request.aio_rw_flags = libc::RWF_NOWAIT;
         self.unsent.push(request);
     }
 
@@ -341,7 +337,7 @@ mod tests {
     fn a_read_that_is_short_or_finds_no_room_is_left_to_one_that_may_wait() {
         let file = Arc::new(tempfile::tempfile().unwrap());
         file.set_len(BLOCK_SIZE as u64 / 2).unwrap();
-        let mut reader = Reader::new(file, DEPTH, None).unwrap();
+        let mut reader = Reader::new(file, Bell::new().unwrap().into()).unwrap();
         REFUSALS.set(PASSING.into());
         for _ in 0..=PASSING.len() {
             reader.add(0, Arc::new(Buffer::ZERO), ());

@@ -11,10 +11,10 @@ use std::time::Duration;
 use onecopy_os::{Bell, durable, file_system};
 use onecopy_wire::BLOCK_SIZE;
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
+use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_getfl, fcntl_setfl, fstatvfs};
 use rustix::io::Errno;
 
-use super::aio::{self, Reader, Writer};
+use super::aio::{Reader, Writer};
 use super::{Buffer, Device, Slot, Write, byte_offset, extents};
 use crate::error::Unusable;
 use crate::fault;
@@ -26,9 +26,6 @@ pub const FILE_NAME: &str = "blocks";
 /// What the file leaves of its file system. A coordinator may share that, and without it no
 /// volume could be deleted to make room.
 const LEFT_FOR_OTHERS: u64 = 4 << 20;
-
-/// Reads of memory end as they are submitted, so a lane needs few in flight.
-const READS_IN_MEMORY: usize = 8;
 
 /// A file that bypasses the page cache, unless the page cache is all there is (tmpfs).
 pub struct FileDevice {
@@ -51,6 +48,9 @@ impl FileDevice {
         let is_memory = file_system::is_memory(kind);
         let flags = if is_memory { 0 } else { libc::O_DIRECT };
         let file = OpenOptions::new().read(true).write(true).custom_flags(flags).open(path)?;
+        // Otherwise a read after a write changes the inode, and waits for the file system's journal.
+        // Only the file's owner may ask.
+        _ = fcntl_setfl(&file, fcntl_getfl(&file)? | OFlags::NOATIME);
         // Whoever made the file may have died before its name was durable.
         File::open(path.with_file_name("."))?.sync_all()?;
         let aio = (!is_memory).then(|| or_warn(Writer::new(poll))).flatten().map(Mutex::new);
@@ -148,10 +148,7 @@ impl Device for FileDevice {
     }
 
     fn reader(&self, bell: &Arc<Bell>) -> Option<Reader<FinishedRead>> {
-        or_warn(match self.is_memory() {
-            true => Reader::new(Arc::clone(&self.file), READS_IN_MEMORY, None),
-            false => Reader::new(Arc::clone(&self.file), aio::DEPTH, Some(Arc::clone(bell))),
-        })
+        or_warn(Reader::new(Arc::clone(&self.file), Arc::clone(bell)))
     }
 
     fn write(&self, writes: &[Write]) -> io::Result<()> {

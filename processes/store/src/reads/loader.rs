@@ -1,5 +1,6 @@
 //! Takes a lane's reads to the device and back, without ever waiting for it.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
@@ -13,7 +14,7 @@ use crate::shared::Shared;
 use crate::workers::Workers;
 
 /// The lane submits and collects its reads itself. Those that the kernel would not take without
-/// making it wait go to the store's threads.
+/// making it wait go to the store's threads. A device that is memory is read on the spot.
 pub struct Loader {
     /// Made for the first read, as each counts against a limit of the machine.
     reader: Option<Reader<FinishedRead>>,
@@ -25,12 +26,22 @@ pub struct Loader {
     /// How many reads are with the threads, or on their way back.
     handed_over: usize,
     returns: (Sender<FinishedRead>, Receiver<FinishedRead>),
+    from_memory: VecDeque<FinishedRead>,
 }
 
 impl Loader {
     pub fn new(shared: Arc<Shared>, workers: Arc<Workers>, bell: Arc<Bell>) -> Self {
-        let (reader, is_refused, handed_over) = Default::default();
-        Self { reader, is_refused, shared, workers, bell, handed_over, returns: unbounded() }
+        let (reader, is_refused, handed_over, from_memory) = Default::default();
+        Self {
+            reader,
+            is_refused,
+            shared,
+            workers,
+            bell,
+            handed_over,
+            returns: unbounded(),
+            from_memory,
+        }
     }
 
     pub fn has_room(&self) -> bool {
@@ -38,7 +49,11 @@ impl Loader {
     }
 
     /// Adds a read to the next submission.
-    pub fn add(&mut self, read: FinishedRead, slot: Slot, buffer: Arc<Buffer>) {
+    pub fn add(&mut self, read: FinishedRead, slot: Slot, mut buffer: Arc<Buffer>) {
+        if self.shared.device.is_memory() {
+            let outcome = self.shared.device.read(slot, Arc::make_mut(&mut buffer));
+            return self.from_memory.push_back(read.filled(buffer, outcome));
+        }
         if self.reader.is_none() && !self.is_refused {
             self.reader = self.shared.device.reader(&self.bell);
             self.is_refused = self.reader.is_none();
@@ -69,7 +84,10 @@ impl Loader {
             }
             self.hand_over(read, slot, buffer);
         }
-        let read = (self.handed_over > 0).then(|| self.returns.1.try_recv().ok())??;
+        if self.handed_over == 0 {
+            return self.from_memory.pop_front();
+        }
+        let read = self.returns.1.try_recv().ok()?;
         self.handed_over -= 1;
         Some(read)
     }
@@ -79,7 +97,7 @@ impl Loader {
         let (returns, bell) = (self.returns.0.clone(), Arc::clone(&self.bell));
         self.workers.read(move |shared| {
             let outcome = shared.device.read(slot, Arc::make_mut(&mut buffer));
-            if returns.send(read.filled(buffer, outcome)).is_ok() && !shared.device.is_memory() {
+            if returns.send(read.filled(buffer, outcome)).is_ok() {
                 bell.ring();
             }
         });
