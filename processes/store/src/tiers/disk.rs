@@ -44,7 +44,9 @@ impl Disk for Tiers {
     fn stage_unsealed(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
         let before = self.flash.awaited_seal;
         let ticket = self.stage(shard, record);
-        self.flash.awaited_seal = before;
+        if !crate::tries('s') {
+            self.flash.awaited_seal = before;
+        }
         ticket
     }
 
