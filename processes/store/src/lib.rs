@@ -53,10 +53,3 @@ pub use reads::FinishedRead;
 pub use store::{Store, StoreOptions};
 pub use tiers::{DISK_DIR, Health, TierOptions, Tiers};
 pub use watch::Watch;
-
-/// Whether `ONECOPY_TRY` names that variant.
-fn tries(variant: char) -> bool {
-    static NAMED: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("ONECOPY_TRY").unwrap_or_default());
-    NAMED.contains(variant)
-}

@@ -26,7 +26,6 @@ pub struct Workers {
 impl Workers {
     /// The writer polls for `poll` after each job.
     pub fn start(shared: &Arc<Shared>, poll: Duration) -> io::Result<Self> {
-        let poll = if crate::tries('j') { Duration::ZERO } else { poll };
         let (reads, readers, writer) = Default::default();
         let mut workers = Self { shared: Arc::clone(shared), reads, readers, writer };
         if shared.device.is_memory() {

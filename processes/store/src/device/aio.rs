@@ -153,9 +153,6 @@ pub struct Writer {
 
 impl Writer {
     pub fn new(poll: Duration) -> io::Result<Self> {
-        if crate::tries('t') {
-            std::sync::LazyLock::force(&SUBMITTER);
-        }
         Ok(Self { context: Context::new(DEPTH)?, poll })
     }
 
@@ -171,7 +168,6 @@ impl Writer {
             let mut request = request(IOCB_CMD_PWRITEV, file, run[0].0);
             request.aio_buf = rest.split_off(..run.len()).expect("one for each").as_ptr() as u64;
             request.aio_nbytes = run.len() as u64;
-            request.aio_rw_flags = if crate::tries('d') { libc::RWF_DSYNC } else { 0 };
             request.aio_data = (run.len() * BLOCK_SIZE) as u64;
             request
         }));
@@ -216,21 +212,6 @@ impl Writer {
     }
 }
 
-/// A thread that polls for the lanes' reads, and submits them.
-static SUBMITTER: std::sync::LazyLock<crossbeam_channel::Sender<(c_ulong, libc::iocb)>> =
-    std::sync::LazyLock::new(|| {
-        let (sender, reads) = crossbeam_channel::unbounded();
-        thread::spawn(move || {
-            let poll = || spin::until(Duration::from_millis(2), || reads.try_recv().ok());
-            while let Some((id, read)) = poll().or_else(|| reads.recv().ok()) {
-                // SAFETY: the lane keeps the buffer until its event has come.
-                unsafe { mem::ManuallyDrop::new(Context(id)).submit(&mut [read]) }
-                    .expect("a trial");
-            }
-        });
-        sender
-    });
-
 /// A read that has ended, with what its caller gave.
 pub type Ended<T> = (T, Arc<Buffer>, io::Result<()>);
 
@@ -269,9 +250,6 @@ impl<T> Reader<T> {
     }
 
     pub fn submit(&mut self) {
-        if crate::tries('t') {
-            return self.unsent.drain(..).for_each(|it| _ = SUBMITTER.send((self.context.0, it)));
-        }
         while let Some(first) = self.unsent.first().map(|request| request.aio_data as usize) {
             // SAFETY: `reads` keeps each buffer until its event has come.
             let sent = unsafe { self.context.submit(&mut self.unsent) }.unwrap_or_else(|cause| {

@@ -50,10 +50,7 @@ impl FileDevice {
         let file = OpenOptions::new().read(true).write(true).custom_flags(flags).open(path)?;
         // Otherwise a read after a write changes the inode, and waits for the file system's journal.
         // Only the file's owner may ask.
-        if !crate::tries('a') {
-            _ = fcntl_setfl(&file, fcntl_getfl(&file)? | OFlags::NOATIME);
-        }
-        let poll = if crate::tries('n') { Duration::ZERO } else { poll };
+        _ = fcntl_setfl(&file, fcntl_getfl(&file)? | OFlags::NOATIME);
         // Whoever made the file may have died before its name was durable.
         File::open(path.with_file_name("."))?.sync_all()?;
         let aio = (!is_memory).then(|| or_warn(Writer::new(poll))).flatten().map(Mutex::new);
@@ -164,8 +161,6 @@ impl Device for FileDevice {
 
     fn sync(&self) -> io::Result<()> {
         match &self.aio {
-            Some(_) if crate::tries('d') => Ok(()),
-            Some(_) if crate::tries('f') => self.file.sync_data(),
             Some(aio) => aio.lock().sync(&self.file),
             None => self.file.sync_data(),
         }

@@ -44,9 +44,7 @@ impl Disk for Tiers {
     fn stage_unsealed(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
         let before = self.flash.awaited_seal;
         let ticket = self.stage(shard, record);
-        if !crate::tries('s') {
-            self.flash.awaited_seal = before;
-        }
+        self.flash.awaited_seal = before;
         ticket
     }
 

@@ -137,7 +137,6 @@ impl Tiers {
     /// See [`Store::flushed`]. It is held back while flash is over its limit, which slows writers.
     pub fn synced(&self) -> Synced {
         let flushed = self.backing.as_ref().map_or(self.flash.flushed(), |it| it.acknowledged);
-        let flushed = if crate::tries('w') { self.flash.durable() } else { flushed };
         Synced { flushed, durable: flushed.min(self.flash.durable()) }
     }
 
