@@ -18,8 +18,6 @@ type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
 const SHARDS: usize = 16;
 const BLOCKS: u64 = 16_384;
-/// As a server's default.
-const POLL: Duration = Duration::from_micros(500);
 
 #[repr(align(4096))]
 struct Aligned(Block);
@@ -32,7 +30,7 @@ struct Bench {
 
 impl Bench {
     fn open(dir: &Path, read_latency: Duration) -> Result<Self> {
-        let flash = StoreOptions { read_latency, poll: POLL, ..StoreOptions::default() };
+        let flash = StoreOptions { read_latency, ..StoreOptions::default() };
         let store = Tiers::open(dir, TierOptions { flash, ..TierOptions::default() })?;
         Ok(Self { store, started: Instant::now(), version: Version::ZERO })
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use onecopy_os::clock::now;
 use onecopy_server_rules::disk::{Disk, Loaded};
-use onecopy_store::{StoreOptions, TierOptions, Tiers};
+use onecopy_store::{TierOptions, Tiers};
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::{Fingerprint, WriteId};
 use onecopy_wire::{BLOCK_SIZE, BlockAddr, Content, NodeId, ShardId, Time, Version, VolumeId};
@@ -130,8 +130,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let share = f64::from(READS + WRITES) / 100.0;
     let rate = rate.first().map(|rate| rate.parse::<f64>()).transpose()?;
     let gap = rate.map(|rate| Duration::from_secs_f64(count as f64 / (rate * share)));
-    let flash = StoreOptions { poll: Duration::from_micros(500), ..StoreOptions::default() };
-    let store = Tiers::open(dir.path(), TierOptions { flash, ..TierOptions::default() })?;
+    let store = Tiers::open(dir.path(), TierOptions::default())?;
     let (stores, filled) = (store.into_lanes(count, |it| it.0 as usize)?, Barrier::new(count));
     let results: Vec<_> = thread::scope(|scope| {
         let each = BLOCKS / count as u64;

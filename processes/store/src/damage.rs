@@ -3,7 +3,6 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::time::Duration;
 use std::{io, thread};
 
 use onecopy_wire::{BLOCK_SIZE, BlockAddr};
@@ -124,7 +123,7 @@ fn with_device<T>(
     work: impl FnOnce(&FileDevice) -> Result<T, Unusable>,
 ) -> Result<T, StoreError> {
     let path = dir.join(FILE_NAME);
-    let device = FileDevice::open(&path, Duration::ZERO).map_err(Unusable::Io);
+    let device = FileDevice::open(&path).map_err(Unusable::Io);
     device.and_then(|device| work(&device)).map_err(|why| why.at(&path))
 }
 

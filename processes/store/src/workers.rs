@@ -3,7 +3,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use crossbeam_channel::{Sender, unbounded};
 
@@ -24,8 +23,7 @@ pub struct Workers {
 }
 
 impl Workers {
-    /// The writer polls for `poll` after each job.
-    pub fn start(shared: &Arc<Shared>, poll: Duration) -> io::Result<Self> {
+    pub fn start(shared: &Arc<Shared>) -> io::Result<Self> {
         let (reads, readers, writer) = Default::default();
         let mut workers = Self { shared: Arc::clone(shared), reads, readers, writer };
         if shared.device.is_memory() {
@@ -40,7 +38,7 @@ impl Workers {
         }
         let (shared, writer) = (Arc::clone(shared), thread::Builder::new());
         workers.writer = Some(writer.name("store-write".to_owned()).spawn(move || {
-            while let Some(job) = shared.wait_for_job(poll) {
+            while let Some(job) = shared.wait_for_job() {
                 let done = job.run(&shared);
                 shared.with(|state| state.finish(done));
             }

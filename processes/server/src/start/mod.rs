@@ -194,7 +194,6 @@ pub fn tier_options(
         flash: StoreOptions {
             label: Some(label(&directories.data)?),
             read_latency: file.flash_latency,
-            poll: file.poll,
             scrub_period: file.scrub_period,
             ..StoreOptions::default()
         },
@@ -203,7 +202,6 @@ pub fn tier_options(
             read_latency: file.disk_latency,
             queue_depth: DISK_QUEUE,
             scrub_period: file.scrub_period,
-            ..StoreOptions::default()
         },
         flash_blocks: (file.flash_cache > 0).then_some(file.flash_cache as usize / BLOCK_SIZE),
     })

@@ -13,7 +13,7 @@ use std::time::Duration;
 use std::{io, mem, ptr, thread};
 
 use libc::{c_long, c_ulong};
-use onecopy_os::{Bell, spin};
+use onecopy_os::Bell;
 use onecopy_wire::BLOCK_SIZE;
 
 use slab::Slab;
@@ -27,7 +27,6 @@ const LONGEST_RUN: usize = 256;
 /// The wait before a write that the kernel had no room for is submitted again.
 const RETRY_PAUSE: Duration = Duration::from_millis(1);
 const IOCB_CMD_PREAD: u16 = 0;
-const IOCB_CMD_FDSYNC: u16 = 3;
 const IOCB_CMD_PWRITEV: u16 = 8;
 const IOCB_FLAG_RESFD: u32 = 1;
 const RING_MAGIC: u32 = 0xa10a_10a1;
@@ -147,13 +146,11 @@ impl Drop for Context {
 /// A context with nothing in flight between calls.
 pub struct Writer {
     context: Context,
-    /// How long a wait polls before it sleeps.
-    poll: Duration,
 }
 
 impl Writer {
-    pub fn new(poll: Duration) -> io::Result<Self> {
-        Ok(Self { context: Context::new(DEPTH)?, poll })
+    pub fn new() -> io::Result<Self> {
+        Ok(Self { context: Context::new(DEPTH)? })
     }
 
     /// Writes each buffer to its slot, neighbours in one request, and waits for all.
@@ -172,11 +169,6 @@ impl Writer {
             request
         }));
         self.run(&mut requests)
-    }
-
-    /// As `fdatasync`, which could not be polled for.
-    pub fn sync(&mut self, file: &File) -> io::Result<()> {
-        self.run(&mut [request(IOCB_CMD_FDSYNC, file, 0)])
     }
 
     fn run(&mut self, mut unsent: &mut [libc::iocb]) -> io::Result<()> {
@@ -199,12 +191,6 @@ impl Writer {
     fn wait(&mut self, count: usize) -> io::Result<()> {
         let mut events = [Event::default(); DEPTH];
         let mut ended = 0;
-        spin::until(self.poll, || {
-            while let Some(event) = self.context.next_event() {
-                (events[ended], ended) = (event, ended + 1);
-            }
-            (ended == count).then_some(())
-        });
         while ended < count {
             ended += self.context.collect(count - ended, &mut events[ended..count]);
         }
@@ -319,18 +305,15 @@ mod tests {
     const PASSING: [i32; 3] = [libc::EAGAIN, libc::ENOMEM, libc::EINTR];
 
     #[test]
-    fn a_write_or_sync_that_the_kernel_has_no_room_for_is_submitted_again() {
-        let (file, mut writer) =
-            (tempfile::tempfile().unwrap(), Writer::new(Duration::ZERO).unwrap());
+    fn a_write_that_the_kernel_has_no_room_for_is_submitted_again() {
+        let (file, mut writer) = (tempfile::tempfile().unwrap(), Writer::new().unwrap());
         REFUSALS.set(PASSING.into());
         writer.write(&file, &[(1, Arc::new(Buffer([7; BLOCK_SIZE])))]).unwrap();
-        REFUSALS.set(PASSING.into());
-        writer.sync(&file).unwrap();
         let mut found = [0; BLOCK_SIZE];
         file.read_exact_at(&mut found, byte_offset(1)).unwrap();
         assert_eq!(found, [7; BLOCK_SIZE]);
         REFUSALS.set(vec![libc::EIO]);
-        assert!(writer.sync(&file).is_err());
+        assert!(writer.write(&file, &[(1, Arc::new(Buffer::ZERO))]).is_err());
     }
 
     #[test]

@@ -6,7 +6,6 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use onecopy_os::{Bell, durable, file_system};
 use onecopy_wire::BLOCK_SIZE;
@@ -42,8 +41,7 @@ impl FileDevice {
         durable::replace(path, &Vec::from_iter(buffers.iter().flat_map(|buffer| buffer.0)), 0o600)
     }
 
-    /// Writes and syncs poll for `poll` before they sleep.
-    pub fn open(path: &Path, poll: Duration) -> io::Result<Self> {
+    pub fn open(path: &Path) -> io::Result<Self> {
         let kind = file_system::name_of(path)?;
         let is_memory = file_system::is_memory(kind);
         let flags = if is_memory { 0 } else { libc::O_DIRECT };
@@ -53,7 +51,7 @@ impl FileDevice {
         _ = fcntl_setfl(&file, fcntl_getfl(&file)? | OFlags::NOATIME);
         // Whoever made the file may have died before its name was durable.
         File::open(path.with_file_name("."))?.sync_all()?;
-        let aio = (!is_memory).then(|| or_warn(Writer::new(poll))).flatten().map(Mutex::new);
+        let aio = (!is_memory).then(|| or_warn(Writer::new())).flatten().map(Mutex::new);
         Ok(Self { file: Arc::new(file), kind, aio, fault_file: fault::file_beside(path) })
     }
 
@@ -160,10 +158,7 @@ impl Device for FileDevice {
     }
 
     fn sync(&self) -> io::Result<()> {
-        match &self.aio {
-            Some(aio) => aio.lock().sync(&self.file),
-            None => self.file.sync_data(),
-        }
+        self.file.sync_data()
     }
 }
 

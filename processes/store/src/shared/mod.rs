@@ -10,11 +10,9 @@ mod state;
 use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 pub use jobs::Job;
-use onecopy_os::spin;
 use onecopy_wire::ShardId;
 pub use state::{News, RETRY_PAUSE, SEAL_DELAY, State, Task};
 
@@ -53,7 +51,6 @@ pub struct Shared {
     pub fault_file: PathBuf,
     pub is_full: Flag,
     pub has_room: Flag,
-    has_job: Flag,
     state: CachePadded<Mutex<State>>,
     /// For the writer, and for lanes that block to open or close the store.
     changed: Condvar,
@@ -68,7 +65,6 @@ impl Shared {
             path,
             is_full: Flag::default(),
             has_room: Flag::default(),
-            has_job: Flag::default(),
             state: Mutex::new(state).into(),
             changed: Condvar::new(),
             wakeups: [const { OnceLock::new() }; MAX_LANES],
@@ -94,7 +90,6 @@ impl Shared {
         let result = work(&mut state);
         self.is_full.set(state.is_full());
         self.has_room.set(state.has_room());
-        self.has_job.set(state.has_job_for_writer());
         let (lanes, wakes_sleepers) = state.take_wakeups();
         let warning = state.warning.take();
         drop(state);
@@ -115,14 +110,11 @@ impl Shared {
         }
     }
 
-    /// The writer's next job, or `None` once the store is dropped. It polls for `poll` first, as a
-    /// sleeper would start late.
-    pub fn wait_for_job(&self, poll: Duration) -> Option<Job> {
-        spin::until(poll, || self.has_job.get().then_some(()));
+    /// The writer's next job, or `None` once the store is dropped.
+    pub fn wait_for_job(&self) -> Option<Job> {
         let mut state = self.lock();
         while !state.is_dropped {
             if let Some(job) = state.take_job() {
-                self.has_job.set(state.has_job_for_writer());
                 return Some(job);
             }
             state.is_writer_asleep = true;

@@ -47,8 +47,6 @@ pub struct StoreOptions {
     pub read_latency: Duration,
     /// How many reads are served at once, for all lanes together.
     pub queue_depth: usize,
-    /// How long the writer polls, for the device or its next commit, before it sleeps.
-    pub poll: Duration,
     /// Every head and journal page is read at least this often. Zero is never.
     pub scrub_period: Duration,
     /// Replaces the label that it has.
@@ -57,8 +55,8 @@ pub struct StoreOptions {
 
 impl Default for StoreOptions {
     fn default() -> Self {
-        let [read_latency, poll, scrub_period] = [Duration::ZERO; 3];
-        Self { read_latency, queue_depth: 128, poll, scrub_period, label: None }
+        let [read_latency, scrub_period] = [Duration::ZERO; 2];
+        Self { read_latency, queue_depth: 128, scrub_period, label: None }
     }
 }
 
@@ -108,7 +106,7 @@ impl Store {
             if !path.try_exists()? {
                 Self::create(&path, options.label)?;
             }
-            let device = FileDevice::open(&path, options.poll)?;
+            let device = FileDevice::open(&path)?;
             device.lock()?;
             Self::on(Arc::new(device), path.clone(), options)
         };
@@ -142,7 +140,7 @@ impl Store {
             if !path.try_exists()? {
                 return Ok(None);
             }
-            let device = FileDevice::open(&path, Duration::ZERO)?;
+            let device = FileDevice::open(&path)?;
             look(&device, recovery::read_heads(&device)?).map(Some)
         };
         read().map_err(|why| why.at(&path))
@@ -159,7 +157,7 @@ impl Store {
         let state =
             State::new(journal, space, scrub, mem::take(&mut catalog.facts), device.is_memory());
         let shared = Arc::new(Shared::new(device, path, state));
-        let workers = Arc::new(Workers::start(&shared, options.poll)?);
+        let workers = Arc::new(Workers::start(&shared)?);
         let slow_tier = Arc::new(SlowTier::new(options.read_latency, options.queue_depth));
         let mut store = Self::new_lane((shared, workers), slow_tier, catalog)?;
         let torn = store.catalog.repeat_torn();

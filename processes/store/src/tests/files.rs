@@ -158,7 +158,7 @@ fn space_that_is_set_aside_and_never_written_is_no_hole() {
     let [dir, _] = directories();
     let path = dir.path().join("blocks");
     Store::create(&path, None).unwrap();
-    let device = FileDevice::open(&path, Default::default()).unwrap();
+    let device = FileDevice::open(&path).unwrap();
     if !["ext4", "xfs"].contains(&device.kind()) {
         return eprintln!("skipped: {} may not list a file's extents", device.kind());
     }

@@ -13,13 +13,10 @@ use crate::StoreOptions;
 
 fn behaves_as_a_map(dir: &TempDir, empty: Model) {
     // Reads wait long in this queue, while their blocks are overwritten.
-    // Short, so that some waits end while polling and others asleep.
-    let poll = Duration::from_micros(50);
     let options = StoreOptions {
         label: None,
         read_latency: Duration::from_millis(6),
         queue_depth: 3,
-        poll,
         scrub_period: Duration::from_secs(1),
     };
     let mut rng = SmallRng::seed_from_u64(1);

@@ -260,7 +260,7 @@ impl State {
         self.jobs.pop_front()
     }
 
-    pub(super) fn has_job_for_writer(&self) -> bool {
+    fn has_job_for_writer(&self) -> bool {
         !self.is_memory && !self.jobs.is_empty()
     }
 
