@@ -19,3 +19,5 @@ The golden bytes and the count of calls differ by the seals. The test of paused 
 It has its bound on calls again, and `rounds_pause_while_the_disk_loses_every_block` fails without the pause.
 
 Found by: the review of 317d1f6.
+
+A pair [no longer waits](a-pair-does-not-wait-for-the-seal.md) for the seal.
