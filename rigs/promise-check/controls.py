@@ -277,6 +277,7 @@ def majority_cases() -> list[tuple[str, list[Call], list[Call], list[Call], dict
     return [
         ("V2", one, [call(WRITE, 9, 12, 2)], [call(WRITE, 11, 12, 2)], everyone),
         ("V2", one, [call(DISCARD, 11, 8001)], [call(DISCARD, 11, 12)], everyone),
+        ("V2", [], [call(DISCARD, 11, 12)], [call(DISCARD, 1270, 1271)], everyone),
         ("V2", one, [call(READ, 1250, 1251, 1, source=LOCAL)], [call(READ, 1270, 1271, 1, source=LOCAL)], everyone),
         ("V2", one, [call(READ, 9, 1200, 1)], [call(READ, 9, 2000, 1)], everyone),
         ("V2", one, [call(READ, 2000, 12900, 1)], [call(READ, 2000, 13100, 1)], everyone),

@@ -517,13 +517,19 @@ class Judge:
                     f"{episode.name}: {'an error after' if failed else 'a wait of'} {wait / SECOND:.1f} s: {c}",
                 )
 
+    def needs_commit(self, c: Call) -> bool:
+        """A conflict changes nothing, and nor does a discard of a block that nobody has tried to write."""
+        if c.kind == DISCARD:
+            return any(WRITE <= w.kind <= UPDATE and w.start < c.start for w in self.blocks[c.volume, c.block])
+        return WRITE <= c.kind <= UPDATE and c.status != CONFLICT
+
     def no_service(self, outage: Outage) -> None:
         """No write that began in an outage is acknowledged in it, and nothing is answered once a lease has passed."""
         promise, lapse = "V11" if outage.processes or outage.blocks else "V2", outage.start + LEASE
         for c in self.calls[: bisect_left(self.calls, (outage.end,))]:
             if 0 < c.end < outage.start or c.kind > CLAIM or c.via == OPERATOR or not outage.covers(c):
                 continue
-            barred = c.start > (outage.start if WRITE <= c.kind <= DISCARD and c.status != CONFLICT else lapse)
+            barred = c.start > (outage.start if self.needs_commit(c) else lapse)
             self.counts[f"calls that {promise} bars"] += barred
             if c.status not in (OK, CONFLICT) or c.end >= outage.end:
                 continue
