@@ -22,7 +22,7 @@ use onecopy_os::{clock, spin, work};
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::Time;
 
-use self::patience::Backoff;
+use self::patience::{Backoff, ROUNDS_PER_CHANCE};
 use self::roles::{GROUP, LaneSet, Role, Roles};
 use crate::ServerError;
 
@@ -129,6 +129,7 @@ impl<L: EventLoop> LaneThread<L> {
         let lane = lane.as_mut().expect("only its own thread ends a lane");
         // Only once after each piece of work, so that an idle thread sleeps.
         let mut offered_after = None;
+        let mut rounds = 0;
         while group.roles.of(own) == Role::Alone && !group.is_ending() {
             let last_work = lane.poller().last_work();
             let offer_at = Some(last_work + group.poll)
@@ -138,6 +139,11 @@ impl<L: EventLoop> LaneThread<L> {
                 group.offer(own);
             } else {
                 lane.wait_and_run(&mut self.inbox, offer_at.unwrap_or(Time::NEVER))?;
+                rounds += u32::from(lane.poller().last_work() != last_work);
+            }
+            if rounds == ROUNDS_PER_CHANCE {
+                rounds = 0;
+                group.members[own].backoff.prolong();
             }
         }
         Ok(())

@@ -11,6 +11,8 @@ use onecopy_os::spin::LONGEST_TURN;
 const GAIN: Duration = Duration::from_micros(2);
 const MOST_DEBT: Duration = Duration::from_micros(300);
 const SKIPPED_CHANCES: u8 = 32;
+/// A lane with more rounds of work than this for each chance is too busy ever to try.
+pub const ROUNDS_PER_CHANCE: u32 = 64;
 
 /// How much more a carried lane has waited for the others than it has gained.
 #[derive(Clone, Copy, Default)]
@@ -34,6 +36,11 @@ impl Backoff {
         self.0.store(SKIPPED_CHANCES, Relaxed);
     }
 
+    /// The lane has had [`ROUNDS_PER_CHANCE`] more rounds of work.
+    pub fn prolong(&self) {
+        self.0.store(SKIPPED_CHANCES.min(self.0.load(Relaxed) + 1), Relaxed);
+    }
+
     /// Says whether to let a chance to hand the lane over go by.
     pub fn skips(&self) -> bool {
         self.0.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok()
@@ -49,6 +56,17 @@ mod tests {
     fn goes_home(waits: impl Fn(u32) -> Duration) -> bool {
         let mut debt = Debt::default();
         (0..10_000).any(|round| debt.note_round(waits(round)))
+    }
+
+    #[test]
+    fn a_lane_tries_again_only_once_its_chances_outrun_its_work() {
+        let backoff = Backoff::default();
+        backoff.start();
+        for _ in 0..1000 {
+            assert!(backoff.skips());
+            backoff.prolong();
+        }
+        assert_eq!((0..1000).take_while(|_| backoff.skips()).count(), usize::from(SKIPPED_CHANCES));
     }
 
     #[test]
