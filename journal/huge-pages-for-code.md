@@ -22,3 +22,5 @@ is refused under the units' `MemoryDenyWriteExecute`. A kernel without huge page
 **A database that links the library gets none of this,** so `bench`'s nodes are flattered by as much.
 
 **Not built:** the heap. glibc grows a thread's arena in steps that are too small for huge pages, so it would take another allocator, and the bounds on memory would need measuring again.
+
+All of this was on Linux 7.3. Whether the 6.18 of the [final figures](../docs/performance.md#goals) granted the pages was not checked.

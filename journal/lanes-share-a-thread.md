@@ -37,6 +37,9 @@ We blamed the back-off, and then the ticks. It was mostly evictions: one follows
 
 By itself, in slices of one run on the Zen 3, sharing took the median from 38.7, 39.4 and 35.7 µs to 34.2, 30.0 and 30.8. On a twelfth, where the lanes stay apart, it cost nothing: 69, 64 and 60 against 69, 64 and 57.
 
+A later run had two bad p99s of three on a twelfth: 365, 176 and 268 µs, against 0.3.0's 173, 198 and 197. One suspect was that its lanes still tried to share now and then.
+So a lane with over 64 rounds of work for each chance never tries. That change has not been timed on a quiet host, and the cause is not confirmed.
+
 ## A carrier that hangs
 
 A hung lane must take no other with it, as those may hold last copies. So the carrier locks one lane at a time, and none while it polls. A resting thread takes its lane back after three missed ticks.
