@@ -120,8 +120,8 @@ pub enum Guard {
     CopyYieldsToWrite,
     /// 16: a resync ends only once each write that took a copy's place has committed.
     OvertakingWriteCommitsFirst,
-    /// 16: a newcomer that has passed over a write for want of room is not complete.
-    CompleteHasNoGap,
+    /// 16: and only once commits wait for the newcomer, and it has flushed every write before those.
+    NewcomerCatchesUpFirst,
     /// 16: resync also undoes writes that only the newcomer holds.
     ResyncUndoesExtras,
     /// 17: a hand-over ends every session first.

@@ -201,10 +201,6 @@ impl Mirror {
             }
             ToMirror::Scrub(addr, version, sample) => self.scrub(cx, addr, version, sample),
             ToMirror::Lost(_) => {}
-            // The primary copied no block that a write on the stream would replace.
-            ToMirror::SyncEnd(_) if self.gap.is_some() && Guard::CompleteHasNoGap.holds() => {
-                self.tell(cx, ToPrimary::Diverged);
-            }
             ToMirror::SyncEnd(_) if self.lacks_a_copy => self.tell(cx, ToPrimary::Diverged),
             ToMirror::SyncEnd(volumes) => {
                 cx.adopt_volumes(volumes);

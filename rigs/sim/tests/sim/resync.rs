@@ -77,10 +77,37 @@ fn a_newcomer_that_had_no_room_for_a_write_does_not_join_without_its_block() {
         sim.finish()
     };
     let scenario = || for_each_timing(30, scenario);
-    scenario().unwrap();
-    // Otherwise the resync waits for that write's commit, and so for the newcomer to store it.
-    Guard::OvertakingWriteCommitsFirst
-        .without(|| crate::guards::needs(Guard::CompleteHasNoGap, Promise::Saved, scenario));
+    crate::guards::needs(Guard::NewcomerCatchesUpFirst, Promise::Saved, scenario);
+}
+
+#[test]
+fn writes_do_not_wait_for_a_server_that_is_only_catching_up() -> Verdict {
+    let mut sim = returning(throttled(config()), EmptyDisk(1), 1)?;
+    sim.run_to(|sim| sim.counters(0).resync_copies > 50)?;
+    sim.inject(&[StallSyncs(1)])?;
+    let began = sim.now();
+    write_blocks(&mut sim, 20)?;
+    assert!(sim.now() - began < ms(500), "they took {:?}", sim.now() - began);
+    assert_eq!(sim.duty(1), Duty::CatchingUp);
+    sim.finish()
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn a_newcomer_joins_with_every_write_that_committed_without_it() {
+    use onecopy_protocol::guard::Guard;
+
+    crate::guards::needs(Guard::NewcomerCatchesUpFirst, onecopy_sim::Promise::Saved, || {
+        for_each_timing(30, |config| {
+            let mut sim = returning(config, Crash(S1), 3)?;
+            sim.inject(&[Delay(S1, 20)])?;
+            sim.set_load(Some(writes()));
+            sim.run_to(|sim| sim.in_sync().len() == 2)?;
+            sim.inject(&[PowerCut(S0)])?;
+            sim.run_for(ms(3000))?;
+            sim.finish()
+        })
+    });
 }
 
 #[test]

@@ -11,6 +11,7 @@
 mod device;
 mod failed_reads;
 mod lies;
+mod link;
 mod reach;
 mod suspicion;
 
@@ -20,6 +21,7 @@ use onecopy_wire::Time;
 
 pub(crate) use self::device::{Device, WriteComparison};
 pub use self::lies::Lies;
+pub(crate) use self::link::LinkLag;
 use self::reach::Echoes;
 pub(crate) use self::reach::Reach;
 use crate::ConnId;

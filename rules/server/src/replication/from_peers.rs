@@ -98,6 +98,7 @@ impl Shards {
             PeerMessage::Leased { asked, roster_revision, shards, from_majority } => {
                 let partner = cx.host.partners.link_mut(peer);
                 partner.answered = partner.answered.max(asked);
+                partner.lag.note_answer(cx.now, asked);
                 partner.pace.note_round_trip(cx.now - asked);
                 self.on_passed_leases(cx, asked, &from_majority);
                 for (shard, term) in shards {

@@ -10,6 +10,7 @@ use onecopy_wire::peer::{Beat, DiskSpeed, ReadTimes, ReportedRole, WriteTimes};
 use onecopy_wire::{Member, NodeId, ServerId, ShardId, Time};
 use rustc_hash::FxHashMap;
 
+use crate::health::LinkLag;
 use crate::lane::siblings::LinkHearing;
 use crate::replication::copy_window::CopyWindow;
 
@@ -41,6 +42,7 @@ pub(crate) struct Partner {
     pub last_beat: Time,
     /// When the last heartbeat that it has answered was sent.
     pub answered: Time,
+    pub lag: LinkLag,
     /// That of its last heartbeat, on any link.
     pub epoch: Option<Epoch>,
     /// The shards for which it then awaited a nominee.

@@ -75,7 +75,7 @@ impl Primary {
         let is_mirrored = self
             .followers
             .iter()
-            .all(|it| it.durable >= version || !it.takes_writes() || is_excused(it));
+            .all(|it| it.durable >= version || !it.is_awaited() || is_excused(it));
         let is_mark = version == self.start;
         let is_here =
             if is_mark { cx.is_durable(ticket) } else { cx.has_stored(self.shard, ticket) };

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::HEARTBEAT;
 use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{PeerMessage, Record, ReportedRole, ToMirror, ToPrimary};
 use onecopy_wire::{Member, ServerId, ShardId, Time, Version};
@@ -16,6 +17,9 @@ use crate::replication::partner::ReportedRoles;
 
 /// How long after a failed resync the next may begin.
 const RESYNC_BACK_OFF: Duration = Duration::from_millis(500);
+/// Writers are pushed back once a newcomer lacks this many writes, or the fewer if its link has a queue.
+const MAX_TRAIL: usize = 512;
+const QUEUED_TRAIL: usize = 8;
 
 pub(in crate::primary) enum SyncState {
     Copying(Resync),
@@ -24,7 +28,7 @@ pub(in crate::primary) enum SyncState {
     InSync,
 }
 
-/// Every write waits for it, in sync or not, unless it is only being relieved.
+/// It is sent every write, unless it is only being relieved.
 pub(in crate::primary) struct Follower {
     pub member: Member,
     pub sync_state: SyncState,
@@ -54,6 +58,11 @@ impl Follower {
 
     pub fn takes_writes(&self) -> bool {
         !matches!(&self.sync_state, SyncState::Copying(resync) if resync.is_relief)
+    }
+
+    /// Whether commits wait for its disk. They begin to just before its resync ends.
+    pub fn is_awaited(&self) -> bool {
+        !matches!(&self.sync_state, SyncState::Copying(resync) if resync.awaited_after.is_none())
     }
 
     /// Whether it has no space for the writes that it takes.
@@ -135,7 +144,11 @@ impl Primary {
         match message {
             ToPrimary::Durable(position) => {
                 follower.durable = follower.durable.max(position);
+                let is_copying = !follower.may_be_in_map();
                 self.commit_durable(cx);
+                if is_copying {
+                    self.pump_resyncs(cx);
+                }
             }
             ToPrimary::Diverged => (follower.has_diverged, cx.host.review_due) = (true, true),
             ToPrimary::Resend => (follower.needs_resend, cx.host.review_due) = (true, true),
@@ -228,14 +241,28 @@ impl Primary {
         }
     }
 
-    /// Whether the link to some follower has more than it can soon carry.
+    /// Whether some follower's link has more than it can soon carry, or its disk trails far behind.
+    /// A newcomer counts too, or steady writes could keep it out for ever.
     pub(in crate::primary) fn is_backed_up(&self, cx: &Cx<'_>) -> bool {
         let link = |it: &Follower| cx.host.partners.lanes.locate(it.member.server, self.shard);
-        self.followers.iter().any(|it| it.takes_writes() && cx.net.is_backed_up(link(it)))
+        let mut takers = self.followers.iter().filter(|it| it.takes_writes());
+        takers.any(|it| self.trails_far(cx, it) || cx.net.is_backed_up(link(it)))
+    }
+
+    /// No commit waits for a newcomer, so credit does not bound what is on its way there.
+    fn trails_far(&self, cx: &Cx<'_>, follower: &Follower) -> bool {
+        let queue = || cx.host.partners.of(self.shard, follower.member.server).lag.queue();
+        let trail = self.log.count_after(follower.durable);
+        !follower.is_awaited()
+            && (trail >= MAX_TRAIL || trail >= QUEUED_TRAIL && queue() > HEARTBEAT)
     }
 
     /// Repeats the unacknowledged records for each follower that may have missed some.
     pub(in crate::primary) fn resend(&mut self, cx: &mut Cx<'_>) {
+        // The log forgets the writes that have committed without a newcomer.
+        for it in self.followers.iter_mut().filter(|it| it.needs_resend && !it.may_be_in_map()) {
+            it.has_diverged |= !self.log.has_all_after(it.durable);
+        }
         for follower in self.followers.iter().filter(|it| it.needs_resend) {
             if matches!(self.phase, Phase::Marking(_)) {
                 self.append_to(cx, follower, self.inherited, self.mark());

@@ -82,6 +82,16 @@ impl Log {
         self.pending >= MAX_PENDING
     }
 
+    /// Whether no write after this one has committed.
+    pub fn has_all_after(&self, version: Version) -> bool {
+        self.pending().filter(|it| it.version > version).count() == self.count_after(version)
+    }
+
+    /// How many writes have been ordered after this one.
+    pub fn count_after(&self, version: Version) -> usize {
+        self.next_version().0.saturating_sub(version.next().0) as usize
+    }
+
     pub fn push(&mut self, write: Pending) {
         assert_eq!(write.version, self.next_version(), "versions rise by one");
         assert!(!self.is_full(), "a full log takes no write");

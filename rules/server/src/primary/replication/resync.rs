@@ -3,6 +3,9 @@
 //! From the first message every write reaches the newcomer on the same stream, so only blocks that
 //! nobody has written since need comparing: first by region digests, then by listings.
 //!
+//! Commits do not wait for the newcomer until every copy is stored. From then on they do, and the
+//! resync ends once it has also flushed every write that was ordered before.
+//!
 //! A full disk gets only a *relief*: the discards that it missed, and no writes. It stays incomplete.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -52,6 +55,8 @@ pub(in crate::primary) struct Resync {
     /// The last write that the newcomer may have stored over another version than the primary did.
     /// Undoing it there would bring that version back, so it must commit before the resync ends.
     last_overtaking: Version,
+    /// The last write that may have committed without the newcomer, once no more can.
+    pub awaited_after: Option<Version>,
     /// The regions that differ and are not done, the current one last.
     regions: Vec<Region>,
     awaited: Option<Awaited>,
@@ -153,7 +158,6 @@ impl Primary {
     /// Takes as many steps as the window and the budget allow.
     fn pump_resync(&mut self, cx: &mut Cx<'_>, attempt: u64) {
         let (shard, term, partner) = (self.shard, self.term, self.partner);
-        let committed = self.log.committed();
         while let Some(resync) = self.resync(attempt).filter(|it| it.awaited.is_none()) {
             let to = resync.progress.server;
             if resync.is_compared() {
@@ -161,9 +165,8 @@ impl Primary {
                 assert_eq!(regions_done, regions, "every region that differed is done");
                 if resync.in_flight == 0 && resync.is_relief {
                     self.dismiss_follower(cx, to);
-                } else if resync.in_flight == 0 && resync.last_overtaking <= committed {
-                    resync.awaited = Some(Awaited::Completion);
-                    self.tell(cx, to, ToMirror::SyncEnd(cx.host.volumes.clone()));
+                } else if resync.in_flight == 0 {
+                    self.end_resync(cx, to);
                 }
                 return;
             }
@@ -182,6 +185,22 @@ impl Primary {
             } else {
                 self.compare_page(cx, attempt, Vec::new());
             }
+        }
+    }
+
+    /// Makes commits wait for a newcomer that has every copy, and tells it once it lacks no write.
+    fn end_resync(&mut self, cx: &mut Cx<'_>, to: ServerId) {
+        let (committed, position) = (self.log.committed(), cx.disk.state(self.shard).position);
+        let Some(Follower { sync_state: SyncState::Copying(resync), durable, .. }) =
+            self.follower(to)
+        else {
+            unreachable!("it is copying");
+        };
+        let has_caught_up = !Guard::NewcomerCatchesUpFirst.holds()
+            || *durable >= *resync.awaited_after.get_or_insert(position);
+        if has_caught_up && resync.last_overtaking <= committed {
+            resync.awaited = Some(Awaited::Completion);
+            self.tell(cx, to, ToMirror::SyncEnd(cx.host.volumes.clone()));
         }
     }
 
