@@ -46,6 +46,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The disk of server {{ $labels.server }} has stopped answering.
+      - alert: OnecopyServerSick
+        expr: onecopy_sick_server == 1
+        labels: { severity: warning }
+        annotations:
+          summary: Server {{ $labels.server }} was put out ({{ $labels.cause }}). `onecopy status` has the evidence and the next step.
       - alert: OnecopyFilesGone
         expr: onecopy_files_gone == 1
         labels: { severity: critical }

@@ -9,6 +9,7 @@ use std::time::Duration;
 pub use onecopy_map_rules::link::KEEPALIVE;
 use onecopy_map_rules::runs::Run;
 use onecopy_map_rules::{Action, Order, Outcome, Refusal};
+use onecopy_wire::health::{Finding, Judgement, Report};
 use onecopy_wire::history::Epoch;
 pub use onecopy_wire::history::MapMark;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, Volumes};
@@ -110,6 +111,8 @@ pub enum Answer {
         refusers: Vec<ServerId>,
         /// From a leader: by id, how many entries of its log each voter has yet to store.
         lags: BTreeMap<u32, u64>,
+        /// From a leader: its verdicts on the servers that are not up.
+        findings: Vec<Finding>,
     },
     /// The whole map.
     Map(ClusterMap),
@@ -167,6 +170,8 @@ pub enum FromLink {
     AskLease(MapMark, Note),
     /// A server has proposals and hears no leader, so it asks this coordinator to lead.
     Stranded,
+    /// A lane tells the leader of partners that seem unwell.
+    Health(Report),
 }
 
 /// To a [`crate::MapLink`].
@@ -196,8 +201,10 @@ pub enum ToLink {
     Answer(u64, Answer),
     /// Answers a [`FromLink::AskLease`]. One that is refused gets no answer.
     Promise(Promise),
-    /// A voter's answer to a [`FromLink::Heartbeat`]: the servers whose own have ceased.
-    Silent(Vec<ServerId>),
+    /// A voter's answer to a [`FromLink::Heartbeat`].
+    Heard,
+    /// The leader's answer to a [`FromLink::Health`].
+    Judgement(Judgement),
 }
 
 /// From a server, on its connection for notes.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use onecopy_wire::health::Finding;
 use onecopy_wire::{Serial, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +52,8 @@ pub struct CoordinatorStatus {
     pub lag: Option<u64>,
     /// The servers that have lately refused its map, as not descending from one that they have seen.
     pub refused_by: Vec<ServerId>,
+    /// If it leads, its verdicts on the servers that are not up.
+    pub findings: Vec<Finding>,
     /// It answered, but will not talk to this caller.
     #[serde(skip)]
     pub refuses: bool,
@@ -128,10 +131,10 @@ impl Control {
             connection::call(&it, &self.racers.roster, entry, &Call::Status, deadline)
         });
         let refuses = answer.as_ref().is_err_and(Failure::needs_operator);
-        let mut others = BTreeMap::new();
+        let (mut others, mut findings) = Default::default();
         let (pid, state, problem, refused_by) = match answer {
-            Ok((Answer::Status { pid, state, problem, refusers, lags }, _)) => {
-                others = lags;
+            Ok((Answer::Status { pid, state, problem, refusers, lags, findings: found }, _)) => {
+                (others, findings) = (lags, found);
                 (Some(pid), state, problem, refusers)
             }
             Ok(_) => unreachable(wrong_answer().to_string()),
@@ -147,6 +150,7 @@ impl Control {
             problem,
             lag: None,
             refused_by,
+            findings,
             refuses,
         };
         (status, others)

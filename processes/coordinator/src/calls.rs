@@ -50,11 +50,17 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
     match call {
         Call::Status => {
             let (state, problem) = node.shown_state();
+            let leads = node.reign.borrow().is_some();
+            let findings = leads.then(|| {
+                let ledger = node.machine.ledger.borrow();
+                node.judge.lock().findings(node.uptime(), ledger.state.map())
+            });
             Ok(Answer::Status {
                 pid: std::process::id(),
                 state,
                 problem,
                 refusers: node.refusers.list(),
+                findings: findings.unwrap_or_default(),
                 lags: node.lags().unwrap_or_default(),
             })
         }

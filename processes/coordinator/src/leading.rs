@@ -49,6 +49,7 @@ pub async fn announce_reigns(node: &Node, raft: &Raft) -> Result<Infallible, Err
         let changed = node.reign.send_if_modified(|old| std::mem::replace(old, reign) != reign);
         if changed && let Some((term, id)) = reign {
             *node.lead_moved.lock() = Instant::now();
+            *node.judge.lock() = Default::default();
             tracing::info!("coordinator {id} leads in term {term}");
         }
         metrics.changed().await.map_err(fatal)?;

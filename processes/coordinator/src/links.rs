@@ -1,7 +1,7 @@
 //! Serves one process's map link: says when we lead, pushes changes, gives leases, and takes
 //! proposals and calls.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
@@ -12,6 +12,7 @@ use onecopy_cluster::messages::{
     Answer, FromLink, KEEPALIVE, MAX_PROPOSALS, MAX_REQUEST, MapMark, ToLink,
 };
 use onecopy_map_rules::runs::Run;
+use onecopy_wire::health::Report;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{Change, MapUpdate, Proposal, ShardEntry};
 use onecopy_wire::notes::Note;
@@ -39,9 +40,6 @@ const FLOOR_PERIOD: Duration = Duration::from_millis(500);
 const FLOOR_STEP: u64 = 256;
 /// How long `status` tells of a server that refused the map. One that is restarted asks again.
 const REFUSAL_LIFE: Duration = Duration::from_secs(60);
-/// How many heartbeats in a row a server's link brings before one that sent none counts as silent.
-/// They are counted and not timed, so that a pause of this process makes nobody silent.
-const SILENT_BEATS: usize = 5;
 
 /// The servers that have refused this coordinator's map, and have not taken it since.
 #[derive(Default)]
@@ -88,10 +86,6 @@ impl Heartbeats {
         self.0.lock().get(&server).map(Instant::elapsed)
     }
 
-    fn is_silent_since(&self, server: ServerId, since: Instant) -> bool {
-        self.0.lock().get(&server).is_none_or(|&heard| heard < since)
-    }
-
     fn note(&self, holder: &Holder) {
         if let Holder::Server(id) = *holder {
             self.0.lock().insert(id, Instant::now());
@@ -110,7 +104,6 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
         last_sent: Instant::now(),
         floors: BTreeMap::new(),
         floors_told: Instant::now(),
-        beats: VecDeque::new(),
     };
     let mut reign = node.reign.subscribe();
     let mut ledger = node.machine.ledger.subscribe();
@@ -174,6 +167,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                             pleas.push(leading::ask_for_lead(node));
                         }
                     }
+                    FromLink::Health(report) => link.judge(&report).await?,
                     FromLink::Ping => link.keep_alive().await?,
                     FromLink::Propose(proposals) if proposals.len() > MAX_PROPOSALS => {
                         let reason = format!("a frame may hold {MAX_PROPOSALS} proposals at most");
@@ -227,8 +221,6 @@ struct Link<'a> {
     /// Those that a node has been told for their own sake.
     floors: BTreeMap<ShardId, Version>,
     floors_told: Instant,
-    /// When its last heartbeats came.
-    beats: VecDeque<Instant>,
 }
 
 impl Link<'_> {
@@ -256,21 +248,30 @@ impl Link<'_> {
         if leading { self.send(ToLink::StillHere).await } else { self.announce().await }
     }
 
-    /// A server that hears nobody cannot tell by itself whether it is deaf or its partner is dead.
     /// One that gives no lease yet does not answer, as a server counts on those that do.
     async fn answer_heartbeat(&mut self) -> Result<(), Ended> {
         let (node, holder) = (self.node, &self.framed.peer().holder);
-        self.beats.push_back(Instant::now());
         node.heartbeats.note(holder);
-        let oldest = (self.beats.len() == SILENT_BEATS).then(|| self.beats.pop_front()).flatten();
         if !matches!(holder, Holder::Server(_)) || node.raft().is_err() {
             return Ok(());
         }
-        let mut servers =
-            Vec::from_iter(node.machine.ledger.borrow().state.map().servers.by_id.keys().copied());
-        servers
-            .retain(|&id| oldest.is_some_and(|since| node.heartbeats.is_silent_since(id, since)));
-        self.framed.reply(ToLink::Silent(servers)).await
+        self.framed.reply(ToLink::Heard).await
+    }
+
+    /// Only a server that follows this leader's map is heard.
+    async fn judge(&mut self, report: &Report) -> Result<(), Ended> {
+        let (node, holder) = (self.node, &self.framed.peer().holder);
+        if *holder != Holder::Server(report.author.server) {
+            return Err(holder.may_not("reporting on a server's partners").into());
+        }
+        if self.watch.is_none() {
+            return Ok(());
+        }
+        let judgement = {
+            let ledger = node.machine.ledger.borrow();
+            node.judge.lock().hear(node.uptime(), report, &ledger.state.map().servers)
+        };
+        self.send(ToLink::Judgement(judgement)).await
     }
 
     async fn give_lease(&mut self, seen: MapMark, note: Note) -> Result<(), Ended> {

@@ -9,7 +9,9 @@ use std::time::Duration;
 use onecopy_auth::Credential;
 use onecopy_cluster::messages::Reign;
 use onecopy_cluster::{ClusterFile, CoordinatorEntry, CoordinatorState, VoterSet};
+use onecopy_map_rules::health::Judge;
 use onecopy_protocol::guard::Guard;
+use onecopy_wire::Time;
 use openraft::alias::SerdeInstantOf;
 use openraft::raft::linearizable_read::LinearizerOption;
 use openraft::rt::WatchReceiver;
@@ -65,6 +67,8 @@ pub struct Node {
     pub shutdown_images: ShutdownImages,
     pub refusers: Refusers,
     pub heartbeats: Heartbeats,
+    pub judge: Mutex<Judge>,
+    born: tokio::time::Instant,
     pub round_trips: RoundTrips,
     /// Where the log ended when the coordinators last started with none voting, if it took part.
     pub cold_start: OnceLock<u64>,
@@ -76,6 +80,11 @@ pub struct Node {
 }
 
 impl Node {
+    /// The judge's clock.
+    pub fn uptime(&self) -> Time {
+        Time::ZERO + self.born.elapsed()
+    }
+
     pub fn new(file: ClusterFile, id: u32, credential: Credential, store: Store) -> Self {
         let ledger = watch::Sender::new(store.image().snapshot.clone());
         credential.note_revoked(&store.image().revoked());
@@ -111,6 +120,8 @@ impl Node {
             shutdown_images: ShutdownImages::default(),
             refusers: Refusers::default(),
             heartbeats: Heartbeats::default(),
+            judge: Mutex::default(),
+            born: tokio::time::Instant::now(),
             round_trips: RoundTrips::default(),
             cold_start: OnceLock::new(),
             is_outdated: AtomicBool::new(false),

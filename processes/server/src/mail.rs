@@ -12,6 +12,7 @@ use onecopy_os::clock;
 use onecopy_server_rules::LaneReport;
 use onecopy_wire::Time;
 use onecopy_wire::frame::Caller;
+use onecopy_wire::health::Judgement;
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::map::MapUpdate;
 use onecopy_wire::notes::Promise;
@@ -31,6 +32,7 @@ pub enum Letter {
     /// The question with this number needs no answer any more.
     Withdrawal(u64),
     Promise(Arc<Promise>),
+    Judgement(Box<Judgement>),
 }
 
 /// A lane's part of a tool's query.

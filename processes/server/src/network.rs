@@ -10,6 +10,7 @@ use onecopy_net::{LinkId, Links, Ready};
 use onecopy_os::clock;
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_server_rules::{ConnId, CopyObserver, LaneReport, ServerNet};
+use onecopy_wire::health::Report;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
@@ -17,7 +18,7 @@ use onecopy_wire::notes::Note;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::proof::Proof;
 use onecopy_wire::session::ToNode;
-use onecopy_wire::{LaneId, ServerId, ShardId, Time, Version};
+use onecopy_wire::{LaneId, ShardId, Time, Version};
 
 use crate::partners::Partners;
 use crate::process::Process;
@@ -120,8 +121,8 @@ impl ServerNet for Network {
         self.process.map_link.coordinators_due()
     }
 
-    fn is_silent_to_majority(&self, server: ServerId) -> bool {
-        self.process.map_link.is_silent(server)
+    fn report_health(&mut self, report: Report) {
+        self.process.map_link.report_health(report);
     }
 
     fn has_stored(&self, epoch: Epoch) -> bool {

@@ -62,6 +62,20 @@ impl Process {
         });
     }
 
+    /// A failover may be waiting for a verdict, so only that wakes its lane.
+    pub fn route_judgements(self: &Arc<Self>) {
+        let process = Arc::downgrade(self);
+        self.map_link.on_judgement(move |judgement| {
+            if let Some(process) = process.upgrade()
+                && let Some(mailbox) = process.mailboxes.get(usize::from(judgement.lane.0))
+            {
+                let is_urgent = !judgement.verdicts.is_empty();
+                mailbox.leave(Letter::Judgement(Box::new(judgement)));
+                is_urgent.then(|| mailbox.wake());
+            }
+        });
+    }
+
     /// Gives a coordinator's promise to the lanes that have its shards.
     pub fn deliver(&self, promise: Promise, wakes: impl Fn(LaneId) -> bool) {
         let promise = Arc::new(promise);

@@ -94,7 +94,6 @@ pub fn screen(
         | ToServer::Present(_)
         | ToServer::Pass(_)
         | ToServer::Echo(..)
-        | ToServer::Unanswered
         | ToServer::Queued
         | ToServer::Demand(..)
         | ToServer::Sibling(_)

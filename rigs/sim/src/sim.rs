@@ -164,6 +164,10 @@ impl Sim {
                 self.world.copy_positions();
                 Ok(())
             }
+            Event::Report(from, report) => {
+                self.world.judge(from, &report);
+                Ok(())
+            }
             Event::NoteFlushed(from, promise) => {
                 self.world.flush_note(from, promise);
                 Ok(())

@@ -10,6 +10,7 @@ use onecopy_node_rules::OpId;
 use onecopy_server_rules::disk::{Synced, Ticket};
 use onecopy_wire::BlockAddr;
 use onecopy_wire::frame::Caller;
+use onecopy_wire::health::{Judgement, Report};
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{MapUpdate, Proposal};
 use onecopy_wire::notes::{Note, Promise};
@@ -86,6 +87,7 @@ pub enum LaneInput {
     Durable(Synced),
     Loaded(u64),
     Promise(Rc<Promise>),
+    Judgement(Rc<Judgement>),
     Hello(End, Box<Caller>),
     Leave,
     Evacuate,
@@ -97,6 +99,8 @@ pub enum Event {
     Arrive(End),
     /// Proposals reach the coordinators.
     Propose(Process, Vec<Proposal>),
+    /// A lane's evidence reaches their leader.
+    Report(Process, Box<Report>),
     /// A server's note reaches one of them.
     Note((Process, ServerId), usize, Rc<Note>, NoteKind),
     /// That one has flushed what its answer waits for.

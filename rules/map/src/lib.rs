@@ -5,6 +5,7 @@
 
 pub mod ancestry;
 mod edits;
+pub mod health;
 pub mod last_known;
 pub mod link;
 mod loss;

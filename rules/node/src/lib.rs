@@ -212,10 +212,6 @@ impl<F: Frames + ?Sized> Node<F> {
                 io.net.send(server, &ToServer::Sibling(call));
             }
             ToNode::SiblingCall(call, _) => io.net.send(server, &ToServer::Present(call)),
-            ToNode::Probe => {
-                let (asked, volumes_revision) = (io.now, self.volumes.revision);
-                io.net.send(server, &ToServer::Renew { asked, volumes_revision });
-            }
             ToNode::Echo(bytes) => io.net.send(server, &ToServer::Echo(self.distance(), bytes)),
             ToNode::Entries(shards) => {
                 self.on_map(io, MapUpdate { shards, ..MapUpdate::default() })

@@ -75,6 +75,8 @@ pub(super) struct Link {
     quickest: Option<Duration>,
     /// The time that the last took.
     pub round_trip: Duration,
+    /// How long its last welcome took.
+    dial_took: Duration,
     complained: Time,
 }
 
@@ -173,11 +175,9 @@ impl Link {
         self.requests > 0 && is_quiet || self.flows.has_waiters()
     }
 
-    /// The server cannot see either wait, as the node goes on speaking.
+    /// The server cannot see a wait for credit.
     fn tell_of_waits<P>(&self, io: &mut NodeIo<'_, P>, server: ServerLane) {
-        if self.silent_since.is_some_and(|since| since <= self.renewed) {
-            io.net.send(server, &ToServer::Unanswered);
-        } else if self.flows.longest_wait(io.now) > Some(LONG_QUEUE) {
+        if self.flows.longest_wait(io.now) > Some(LONG_QUEUE) {
             io.net.send(server, &ToServer::Queued);
         }
     }
@@ -200,6 +200,7 @@ impl<F: Frames + ?Sized> Node<F> {
         let link = self.link(server);
         if let State::Dialling(at) = link.state {
             link.note_round_trip(io.now - at);
+            link.dial_took = io.now - at;
         }
         (link.state, link.time) = (State::Up, LogicalTime::default());
         link.heard();
@@ -309,19 +310,24 @@ impl<F: Frames + ?Sized> Node<F> {
         for server in wanted.map(|(&server, _)| server).collect::<Vec<_>>() {
             let link = &self.links[&server];
             let silence = link.silent_since.map_or(Duration::ZERO, |at| self.stalls.waited(at));
+            let dial_time = (silence > UNREACHABLE).then(|| self.dial_time()).flatten();
+            // A node that reaches nobody may be far from all.
+            let patience = REDIAL + dial_time.unwrap_or(2 * REDIAL);
             match link.state {
-                State::Up if silence > REDIAL => self.hang_up(io, server),
+                State::Up if silence > patience => self.hang_up(io, server),
                 State::Up => {
                     self.tell_demands(io, server);
                     self.tend_leases(io, server);
                 }
-                State::Dialling(at) if self.stalls.waited(at) > REDIAL => self.hang_up(io, server),
+                State::Dialling(at) if self.stalls.waited(at) > patience => {
+                    self.hang_up(io, server)
+                }
                 State::DownUntil(_) if io.now < link.rests_until && !self.is_in_sync(server) => {}
                 State::DownUntil(at) if io.now >= at => self.dial(io, server),
                 _ => {}
             }
             self.send_deferred(io, server);
-            if silence > UNREACHABLE {
+            if silence > UNREACHABLE + dial_time.unwrap_or_default() {
                 self.complain(io, server);
             }
         }
@@ -332,6 +338,11 @@ impl<F: Frames + ?Sized> Node<F> {
         for (&server, _) in self.links.iter().filter(|(_, link)| link.state == State::Up) {
             io.net.send(server, &ToServer::Goodbye);
         }
+    }
+
+    /// The quickest dial of its open connections. So much of a silence is the node's own distance.
+    fn dial_time(&self) -> Option<Duration> {
+        self.links.values().filter(|it| it.state == State::Up).map(|it| it.dial_took).min()
     }
 
     /// Its round trip to the nearest server, with no queue on the way.

@@ -104,13 +104,17 @@ pub enum Guard {
     NomineeIsDurable,
     /// While a primary awaits a nominee, its mirror does not take over.
     DoubtReachesMirror,
-    /// 14: a server that hears nobody gives no silent partner up.
-    DeafServerProposesNothing,
-    /// 14: one whose nodes echo no block waits for its partner to go first.
-    BadLinkDefers,
+    /// 14: the leader votes against the end of a failed link that does not answer it.
+    LeaderVotes,
+    /// 14: a node votes against the end to which it lags.
+    NodesVote,
+    /// 14: if they do not decide, the end whose links with more partners have failed is out.
+    PartnersVote,
+    /// 14: some heartbeats follow a block.
+    ProbesCarryBlocks,
     /// 14: a partner that answers too late for a lease has failed.
     LatePartnerFails,
-    /// 14: only a server whose own link is prompt says so.
+    /// 14: in a tie, only a server that some node finds prompt drops its mirror.
     OnlyPromptServerJudges,
     /// 14: a node that cannot reach a primary hears from its successor.
     ComplaintGetsEntry,
@@ -366,8 +370,6 @@ pub enum Guard {
     MissingFilledFromElsewhere,
     /// 55: a server lets in only callers who go by its own table of lanes.
     CallerKnowsLanes,
-    /// 56: a lane judges who is deaf by what all the lanes of its process hear.
-    LanesShareHearing,
     /// 56: a disk that hangs for one lane takes every lane out of service.
     LanesShareDiskHealth,
     /// 58: a lane refuses a process of a partner while any lane hears another.

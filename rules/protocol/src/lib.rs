@@ -8,6 +8,7 @@
 pub mod ahead;
 pub mod copies;
 pub mod guard;
+pub mod health;
 pub mod known_map;
 pub mod meter;
 pub mod places;

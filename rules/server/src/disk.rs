@@ -9,7 +9,7 @@ use onecopy_wire::inspect::Damage;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::{Receipts, WriteId};
-use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Term, Time, Version, VolumeId};
+use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Term, Version, VolumeId};
 
 /// After this many failed reads a disk is suspect.
 pub const SUSPECT_AFTER: u32 = 8;
@@ -178,13 +178,9 @@ impl<'a> Loaded<'a> {
     }
 }
 
-/// Up to these times, work has waited in a queue, behind a device that was getting through it.
+/// What the store's devices have done.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Queueing {
-    /// For reads.
-    pub reads_until: Time,
-    /// For records, while a flash cache makes room for them.
-    pub writes_until: Time,
     /// Of flash, and of the disk behind it.
     pub service: [Service; 2],
     /// Of the device that takes new records.
@@ -198,8 +194,6 @@ pub struct Commits {
     pub blocks: u64,
     /// How long they took.
     pub busy: std::time::Duration,
-    /// The same, with each counted once for every block in it.
-    pub block_time: std::time::Duration,
 }
 
 impl Commits {
@@ -207,7 +201,6 @@ impl Commits {
     pub fn add(&mut self, blocks: u32, took: std::time::Duration) {
         self.blocks += u64::from(blocks);
         self.busy += took;
-        self.block_time += took * blocks;
     }
 }
 

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use onecopy_protocol::copies::CopyEvent;
+use onecopy_wire::health::Report;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
 use onecopy_wire::notes::Note;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::ToNode;
-use onecopy_wire::{ServerId, ShardId, Time, Version};
+use onecopy_wire::{ShardId, Time, Version};
 
 use crate::disk::Disk;
 use crate::lane::siblings::LaneReport;
@@ -63,8 +64,8 @@ pub trait ServerNet: CopyObserver {
     fn gather_note(&mut self, note: Note);
     /// By when their leader and a majority should next be heard. It is long past if either is missed.
     fn coordinators_due(&self) -> Time;
-    /// Whether a majority has just said that it has not heard this server for a few seconds.
-    fn is_silent_to_majority(&self, server: ServerId) -> bool;
+    /// Tries once to get this to the leading coordinator, which answers with a judgement.
+    fn report_health(&mut self, report: Report);
 }
 
 /// The world, for the length of one event.

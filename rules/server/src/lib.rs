@@ -141,6 +141,7 @@ impl Server {
             cx.tell_of_saturation();
             shards.leftovers.tick(cx);
             shards.tend_links(cx);
+            shards.report_disputes(cx);
             shards.tend_repairs(cx);
             let favoured = cx.disk.take_favoured();
             for primary in shards.primaries() {

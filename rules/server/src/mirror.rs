@@ -16,6 +16,7 @@ use onecopy_wire::{Content, ServerId, ShardId, Term, Time, Version, block::REGIO
 
 use crate::cache::WarmList;
 use crate::disk::{Loaded, Ticket};
+use crate::health::Part;
 use crate::lane::host::Cx;
 use crate::repair::search::Wanted;
 use crate::replication::fence::PreviousTerm;
@@ -108,7 +109,7 @@ impl Mirror {
         let primary = entry.primary.filter(|_| entry.mirror == Some(cx.host.me))?;
         assert_eq!(entry.term, self.term, "a mirror lasts one term");
         let is_shunned = cx.host.partners.of(self.shard, self.primary).is_shunned();
-        let has_failed = is_shunned || cx.host.has_failed(self.shard, primary);
+        let has_failed = is_shunned || cx.host.has_failed(self.shard, primary, Part::Primary);
         if !has_failed && primary_reported_role != Some(ReportedRole::Yielded) {
             self.first_claim = None;
             return None;

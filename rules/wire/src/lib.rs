@@ -13,6 +13,7 @@ mod failure;
 pub mod former;
 pub mod frame;
 pub mod gaps;
+pub mod health;
 pub mod history;
 pub mod ids;
 pub mod inspect;

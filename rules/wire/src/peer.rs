@@ -2,12 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::health::Rates;
 use crate::history::{Epoch, MapMark};
 use crate::inspect::Damage;
 use crate::map::{ShardEntry, Volumes};
 use crate::notes::{Note, Promise};
 use crate::receipts::{Receipts, WriteId};
-use crate::{BlockAddr, Checksum, Content, NodeId, ShardId, Term, Time, Version};
+use crate::{BlockAddr, Bytes, Checksum, Content, NodeId, ShardId, Term, Time, Version};
 
 /// A message between partners.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +42,8 @@ pub enum PeerMessage<'a> {
     Note(Note),
     /// One's answer to that.
     Promise(Box<Promise>),
+    /// A block for the next heartbeat to follow, as a link may carry only small messages.
+    Ballast(#[serde(borrow)] Bytes<'a>),
 }
 
 /// Between a shard's heir and its partner, after an accepted loss.
@@ -92,20 +95,12 @@ pub enum Supply<'a> {
 pub struct Beat {
     /// The sender's clock.
     pub sent: Time,
-    /// The `sent` of the last heartbeat that this link has brought it.
-    pub answers: Time,
     /// That of the coordinators whose map it has accepted.
     pub epoch: Epoch,
     /// The shards for which it awaits a nominee in that epoch.
     pub in_doubt: Vec<ShardId>,
     /// How many database nodes it has heard lately.
     pub nodes_heard: u32,
-    /// It has missed the receiver's last heartbeats.
-    pub misses_you: bool,
-    /// Its links with several servers are bad, so the fault is likely its own.
-    pub misses_several: bool,
-    /// The least time in which a node has lately echoed a block for it.
-    pub quickest_echo: Option<std::time::Duration>,
     /// A node tells it that it cannot reach the receiver.
     pub node_misses_you: bool,
     /// Rises whenever the roster changes.
@@ -118,44 +113,16 @@ pub struct Beat {
     pub fails_reads: bool,
     /// Its disk is suspect or has yet to be read in full, so it may have damage that nobody has met.
     pub may_hide_damage: bool,
-    /// Whether its disk keeps up.
-    pub disk_speed: DiskSpeed,
-    /// How quickly its disk has read lately.
-    pub read_times: ReadTimes,
-    /// Reads queue for its disk, so the receiver should show how quick its own can be.
-    pub reads_queue: bool,
-    /// How quickly its disk has written lately, if it has.
-    pub write_times: Option<WriteTimes>,
+    /// How quickly its disk works.
+    pub rates: Rates,
+    /// Some of its disk's work is late.
+    pub is_disk_late: bool,
     /// It has caught up on all that it can, and is willing to lead.
     pub fit_to_lead: bool,
     /// It has been asked to stop.
     pub is_leaving: bool,
     /// The shards that the two share.
     pub shards: Vec<ShardBeat>,
-}
-
-/// The time per read of flash, and of the disk behind it, while each had reads. None if it has had too few.
-pub type ReadTimes = [Option<std::time::Duration>; 2];
-
-/// How long a disk takes to make blocks durable, without their wait for a turn.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WriteTimes {
-    /// The time for which it was busy, for each block.
-    pub per_block: std::time::Duration,
-    /// How long a block's commit took, as a mean over the blocks.
-    pub per_commit: std::time::Duration,
-}
-
-/// Whether a disk keeps up with its work.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum DiskSpeed {
-    /// It does.
-    #[default]
-    Normal,
-    /// Some work has waited as long as it would at a hung disk.
-    Slow,
-    /// It was slow a moment ago.
-    OnProbation,
 }
 
 /// One shard's part of a heartbeat.

@@ -91,8 +91,6 @@ pub enum ToServer<'a> {
     Echo(Duration, #[serde(borrow)] Bytes<'a>),
     /// The last message of a node that has hidden every frame, and takes no grant that is on its way.
     Goodbye,
-    /// Comes with a renewal, if the one before has had no answer.
-    Unanswered,
     /// Comes with a renewal, if calls have waited for seconds for their turn on this connection.
     Queued,
     /// How many of a flow's requests are open or wait. Told from when it lacks credit until it is idle.
@@ -302,8 +300,6 @@ pub enum ToNode<'a> {
     Resume(ShardId, LogicalTime),
     /// A tool asks, through this server, what the node's frames hold.
     Inspect(u64, Scope),
-    /// The server wonders whether it is cut off. Answered by [`ToServer::Renew`].
-    Probe,
     /// Answers [`ToServer::Attend`].
     Attended(Attended),
     /// Somebody dials in the node's name. Answered by [`ToServer::Present`], with this number.

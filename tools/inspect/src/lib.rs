@@ -26,6 +26,7 @@ mod plan;
 mod revocation;
 mod scanner;
 mod server_report;
+mod sickness;
 mod status;
 mod suspect;
 mod trial;

@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::census::Census;
 use crate::words::{count, name_some, printable};
-use crate::{ServerState, Status, damage, fileless, placement};
+use crate::{ServerState, Status, damage, fileless, placement, sickness};
 
 /// Something that needs attention. Processes with the same trouble share one warning.
 #[derive(Clone, Debug, Serialize)]
@@ -124,6 +124,7 @@ pub(crate) fn warnings(status: &Status, census: &Census) -> Vec<Warning> {
     all.extend(not_serving(status));
     all.extend(damage::lost_warning(status));
     all.extend(unprotected(status));
+    all.extend(sickness::warnings(status));
     all.extend(damage::damaged_warning(status));
     all.extend(damage::suspect_warning(status));
     all.extend(damage::rereading_warning(status));

@@ -6,7 +6,7 @@ use onecopy_cluster::{ClusterFile, Control, CoordinatorEntry, CoordinatorState, 
 use onecopy_wire::BLOCK_SIZE;
 use onecopy_wire::map::{ClusterMap, ShardEntry};
 
-use crate::metrics::Metrics;
+use crate::metrics::{Figure, Metrics};
 use crate::{Health, Reading};
 
 const READING_TIMEOUT: Duration = Duration::from_secs(1);
@@ -35,6 +35,10 @@ fn ask(itself: &Control, entry: &CoordinatorEntry, metrics: &mut Metrics) -> Hea
         "Whether it leads a majority of the coordinators",
         status.leader.into(),
     );
+    let sick = status.findings.iter().map(|it| {
+        (vec![("server", it.server.0.to_string()), ("cause", it.code().into())], Figure::Gauge(1))
+    });
+    metrics.add_labelled("sick_server", "A server that the leader has put out", sick.collect());
     if let Some(Ok(map)) = status.leader.then(|| itself.map()) {
         add_map(metrics, &map);
     }

@@ -13,6 +13,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
 type Text = &'static str;
+type Labels = Vec<(Text, String)>;
 
 #[derive(Clone, Debug)]
 pub enum Figure {
@@ -54,7 +55,7 @@ impl Figure {
 struct Family {
     name: Text,
     help: Text,
-    figures: Vec<(Option<(Text, Text)>, Figure)>,
+    figures: Vec<(Labels, Figure)>,
 }
 
 /// Every figure of one process.
@@ -73,7 +74,7 @@ impl Metrics {
     }
 
     pub fn add(&mut self, name: Text, help: Text, figure: Figure) {
-        self.families.push(Family { name, help, figures: vec![(None, figure)] });
+        self.families.push(Family { name, help, figures: vec![(Labels::new(), figure)] });
     }
 
     pub fn gauge(&mut self, name: Text, help: Text, level: u64) {
@@ -87,8 +88,14 @@ impl Metrics {
         help: Text,
         figures: impl IntoIterator<Item = (Text, Figure)>,
     ) {
-        let figures = figures.into_iter().map(|(value, figure)| (Some((label, value)), figure));
-        self.families.push(Family { name, help, figures: figures.collect() });
+        let figures = figures.into_iter().map(|(value, it)| (vec![(label, value.into())], it));
+        self.add_labelled(name, help, figures.collect());
+    }
+
+    pub fn add_labelled(&mut self, name: Text, help: Text, figures: Vec<(Labels, Figure)>) {
+        if !figures.is_empty() {
+            self.families.push(Family { name, help, figures });
+        }
     }
 
     pub fn text(&self) -> String {
@@ -107,7 +114,7 @@ impl Collector for Metrics {
         for Family { name, help, figures } in &self.families {
             let mut family = encoder.encode_descriptor(name, help, None, figures[0].1.kind())?;
             match figures.as_slice() {
-                [(None, figure)] => figure.encode(family)?,
+                [(labels, figure)] if labels.is_empty() => figure.encode(family)?,
                 _ => figures.iter().try_for_each(|(label, figure)| {
                     figure.encode(family.encode_family(&label.as_slice())?)
                 })?,

@@ -97,7 +97,7 @@ impl Shared {
                 })?;
             // These change nothing on one coordinator's word.
             let is_harmless =
-                matches!(message, ToLink::Epoch(_) | ToLink::NotLeading(_) | ToLink::Silent(_));
+                matches!(message, ToLink::Epoch(_) | ToLink::NotLeading(_) | ToLink::Heard);
             if !is_trusted && !is_harmless {
                 self.roster.trust(to.id, after(KEEPALIVE))?;
                 is_trusted = true;
@@ -120,9 +120,8 @@ impl Shared {
                 ToLink::Answer(number, answer) => self.note_answer(number, answer),
                 ToLink::Promise(promise) => self.note_promise(to.id, promise),
                 ToLink::StillHere => {}
-                ToLink::Silent(servers) => {
-                    self.state.lock().hearing.note(clock::now(), to.id, servers)
-                }
+                ToLink::Heard => self.state.lock().hearing.note(clock::now(), to.id),
+                ToLink::Judgement(judgement) => self.note_judgement(judgement),
                 ToLink::Challenge => {
                     own_run.inspect(|own| line.send_or_hang_up(&FromLink::Alive(own.run())));
                 }

@@ -4,6 +4,7 @@
 //! leader is known the moment that it is elected, whatever became of the old one.
 
 mod calls;
+mod health;
 mod leases;
 mod lines;
 mod notes;
@@ -65,6 +66,7 @@ struct Shared {
     own_run: Option<OwnRun>,
     /// Apart from `state`, so that a slow owner never delays [`MapLink::propose`].
     on_update: Mutex<OnUpdate>,
+    on_judgement: OnceLock<health::OnJudgement>,
     on_promise: OnceLock<leases::OnPromise>,
     notes: notes::Notes,
     state: Mutex<State>,
@@ -131,6 +133,7 @@ impl MapLink {
             interest,
             own_run,
             on_update: Mutex::new(Box::new(on_update)),
+            on_judgement: OnceLock::new(),
             on_promise: OnceLock::new(),
             notes: notes::Notes::default(),
             state: Mutex::new(State {
@@ -221,12 +224,6 @@ impl MapLink {
         let voters = self.0.roster.voter_set().ids();
         let state = self.0.state.lock();
         state.hearing.majority_heard(&voters).min(state.leader_heard) + KEEPALIVE
-    }
-
-    /// Whether a majority has just said that it does not hear this server.
-    pub fn is_silent(&self, server: ServerId) -> bool {
-        let voters = self.0.roster.voter_set().ids();
-        self.0.state.lock().hearing.is_silent(clock::now(), &voters, server)
     }
 }
 

@@ -142,6 +142,9 @@ impl Lane {
                 Ok(Letter::Map(update)) => self.on_map(*update),
                 Ok(Letter::Question(question)) => self.on_question(*question),
                 Ok(Letter::Withdrawal(number)) => self.relays.withdraw(number),
+                Ok(Letter::Judgement(judgement)) => {
+                    self.machine.apply(|server, io| server.on_judgement(io, &judgement));
+                }
                 Ok(Letter::Promise(promise)) => {
                     self.machine.apply(|server, io| server.on_promise(io, &promise));
                 }

@@ -44,6 +44,7 @@ impl Site<'_> {
         unwitnessed: &Positions,
     ) -> Result<Vec<Lane>, ServerError> {
         self.process.route_promises();
+        self.process.route_judgements();
         let table = &self.process.table;
         let stores = store.into_lanes(table.count(), |shard| table.lane_of(shard).0.into())?;
         let mut lanes = Vec::new();

@@ -18,16 +18,14 @@ pub struct Reads {
     /// As many as the lane has requests in flight. Most hold no buffer yet.
     waiting: FairQueue<FinishedRead>,
     in_service: usize,
-    /// When each read that the device has is due.
-    at_device: VecDeque<Time>,
     /// By the time they are due.
     loaded: VecDeque<FinishedRead>,
 }
 
 impl Reads {
     pub fn new(slow_tier: Arc<SlowTier>, loader: Loader) -> Self {
-        let (waiting, at_device, loaded) = Default::default();
-        Self { slow_tier, loader, waiting, in_service: 0, at_device, loaded }
+        let (waiting, loaded) = Default::default();
+        Self { slow_tier, loader, waiting, in_service: 0, loaded }
     }
 
     /// Queues a read that needs no device. `buffer` has the bytes of a block that has any.
@@ -51,8 +49,6 @@ impl Reads {
         loop {
             while let Some(read) = self.loader.next_loaded() {
                 read.pinned.into_iter().for_each(&mut unpin);
-                let at = self.at_device.iter().position(|&due| due == read.due);
-                self.at_device.remove(at.expect("it went to the device"));
                 self.hold(read);
             }
             if !self.can_admit() {
@@ -62,7 +58,6 @@ impl Reads {
                 (read.due, self.in_service) = (self.slow_tier.enter(now), self.in_service + 1);
                 match read.pinned {
                     Some(slot) => {
-                        self.at_device.push_back(read.due);
                         self.loader.add(read, slot, buffers.take());
                     }
                     None => self.hold(read),
@@ -93,11 +88,6 @@ impl Reads {
 
     pub fn deadline(&self) -> Option<Time> {
         if self.can_admit() { Some(Time::ZERO) } else { self.loaded.front().map(|read| read.due) }
-    }
-
-    /// Until when the device has kept up: it was getting through its reads, and held none of this lane's.
-    pub fn kept_up_until(&self) -> Time {
-        self.at_device.iter().copied().fold(self.slow_tier.throughput.since(), Time::min)
     }
 
     /// `holds_up_writes` says that records wait for its reads.

@@ -2,16 +2,12 @@
 
 use std::time::Duration;
 
-use onecopy_protocol::timing::DISK_PATIENCE;
-use onecopy_server_rules::disk::Queueing;
-use onecopy_wire::{Time, Version};
+use onecopy_wire::Time;
 
 use super::directories;
 use super::driver::{Driver, block};
-use super::model::{Change, Model};
-use super::tier_rig::{self, Rig};
+use crate::StoreOptions;
 use crate::reads::SlowTier;
-use crate::{StoreOptions, TierOptions, Tiers};
 
 const FLOOR: Duration = Duration::from_micros(250);
 const INSTANT: Duration = Duration::from_nanos(1);
@@ -72,46 +68,5 @@ fn commits_count_their_blocks_and_their_time() {
     driver.idle();
     let commits = driver.store.queueing().commits;
     assert_eq!(commits.blocks, 600);
-    assert!(commits.busy > Duration::ZERO && commits.block_time > Duration::ZERO);
-}
-
-/// The most lag that is left of 5 s of waiting, while a disk tier that takes `latency` for 4 reads has `work`.
-fn lag_behind(latency: Duration, work: fn(&mut Rig), until: fn(Queueing) -> Time) -> Duration {
-    let [_, dir] = directories();
-    let disk = StoreOptions { read_latency: latency, queue_depth: 4, ..Default::default() };
-    let options = TierOptions { disk, flash_blocks: Some(1024), ..tier_rig::options() };
-    let mut rig = Rig::of(Tiers::open(dir.path(), options).unwrap(), Model::default(), 0);
-    rig.fill(4096);
-    let began = rig.now;
-    work(&mut rig);
-    let mut lag = Duration::ZERO;
-    while rig.now - began < Duration::from_secs(5) {
-        rig.poll(Duration::from_millis(1));
-        lag = lag.max(rig.now - until(rig.tiers.queueing()).max(began));
-    }
-    lag
-}
-
-/// 400 and 40 reads a second.
-const SOUND: Duration = Duration::from_millis(10);
-const SLOW: Duration = Duration::from_millis(100);
-
-#[test]
-fn reads_that_queue_for_a_disk_are_its_lag_only_if_it_does_few() {
-    let burst = |rig: &mut Rig| (0..3000).for_each(|number| rig.read(block(number)));
-    assert!(lag_behind(SOUND, burst, |it| it.reads_until) < DISK_PATIENCE);
-    assert!(lag_behind(SLOW, burst, |it| it.reads_until) > DISK_PATIENCE);
-}
-
-#[test]
-fn writes_that_queue_for_room_on_flash_are_lag_only_if_the_disk_does_little() {
-    let burst = |rig: &mut Rig| {
-        for number in 4096..8192 {
-            rig.counter += 1;
-            rig.stage(Change::Write(block(number), (Version(rig.counter), Some(rig.counter))));
-            rig.publish_oldest();
-        }
-    };
-    assert!(lag_behind(SOUND, burst, |it| it.writes_until) < DISK_PATIENCE);
-    assert!(lag_behind(SLOW, burst, |it| it.writes_until) > DISK_PATIENCE);
+    assert!(commits.busy > Duration::ZERO);
 }

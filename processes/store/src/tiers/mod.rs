@@ -29,7 +29,7 @@ use self::backing::Backing;
 pub use self::health::Health;
 use self::share::{Cache, Share};
 use crate::device::FILE_NAME;
-use crate::reads::{Owner, Reads};
+use crate::reads::Owner;
 use crate::sync::thread;
 use crate::{FinishedRead, Store, StoreError, StoreOptions, Watch};
 
@@ -147,15 +147,11 @@ impl Tiers {
 
     /// Which waits so far were spent in the store's own queues, behind a device that kept up.
     pub fn queueing(&self) -> Queueing {
-        let reading = self.stores().map(|store| &store.reads).filter(|reads| reads.is_busy());
         let held_back = self.backing.as_ref().filter(|it| it.is_holding_back(&self.flash));
         let disk = self.backing.as_ref().map(|it| it.disk.reads.service(held_back.is_some()));
         Queueing {
             service: [self.flash.reads.service(false), disk.unwrap_or_default()],
             commits: self.flash.commit_totals(),
-            reads_until: reading.map(Reads::kept_up_until).min().unwrap_or(Time::ZERO),
-            // Each block that leaves flash is read back from the disk.
-            writes_until: held_back.map_or(Time::ZERO, |it| it.disk.reads.kept_up_until()),
         }
     }
 

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
+use onecopy_map_rules::health::Judge;
 use onecopy_map_rules::link::{KEEPALIVE, Proposals};
 use onecopy_map_rules::{Action, MapState, Order, VolumeEdit, VolumeRef};
 use onecopy_wire::history::Epoch;
@@ -21,8 +22,6 @@ use crate::trace::Short;
 use crate::world::World;
 
 const LATEST: Duration = ms(4000);
-/// How long a server sends no heartbeat before the others are told.
-const SILENCE: Duration = ms(3000);
 /// How often the leader copies its positions into the map.
 const COPY_GAP: Duration = ms(1000);
 
@@ -69,6 +68,8 @@ pub struct Coordinators {
     held: BTreeMap<Host, ClusterMap>,
     /// They are stopped only for want of a leader.
     pub is_electing: bool,
+    /// Their leader's, which goes with it.
+    pub judge: Judge,
     copied: Time,
     orders: u64,
     /// Calls that have reached them.
@@ -113,6 +114,7 @@ impl Coordinators {
             detours: BTreeMap::new(),
             held: BTreeMap::new(),
             is_electing: false,
+            judge: Judge::default(),
             copied: Time::ZERO,
             orders: 0,
             calls: 0,
@@ -212,6 +214,9 @@ impl World {
 
     /// Follows every change to who runs and what is cut.
     pub fn review_heartbeats(&mut self) {
+        if !self.is_awake(Host::Coordinators) {
+            self.coordinators.judge = Judge::default();
+        }
         let now = self.timeline.now();
         for host in (0..self.config.servers).map(Host::Server).chain([Host::Clone]) {
             let is_heard = self.is_awake(host) && !self.network.is_cut(host, Host::Coordinators);
@@ -233,11 +238,6 @@ impl World {
         let broken = silent_since.get(&host).into_iter().chain(deaf_since.get(&host)).min();
         let ago = broken.map_or(Duration::ZERO, |&at| self.timeline.now() - at);
         Time((self.clock(host) + KEEPALIVE).0.saturating_sub(ago.as_nanos() as u64))
-    }
-
-    pub fn is_silent(&self, server: Host) -> bool {
-        let since = self.coordinators.silent_since.get(&server);
-        since.is_some_and(|&since| self.timeline.now() - since > SILENCE)
     }
 
     pub fn propose(&mut self, host: Host, proposals: &[Proposal]) {

@@ -80,6 +80,7 @@ pub struct SimDisk {
     pub favoured: Option<Vec<(LaneId, BlockAddr)>>,
     /// For the host to take: a partner has named a block for that cache.
     pub was_hinted: bool,
+    pub commits: onecopy_server_rules::disk::Commits,
     /// The lane that is using it.
     pub lane: LaneId,
     table: LaneTable,

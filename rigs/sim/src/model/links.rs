@@ -8,6 +8,7 @@ use onecopy_map_rules::link::Proposals;
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_server_rules::{ConnId, CopyObserver, LaneReport, ServerNet};
 use onecopy_wire::frame::{Caller, PartnerHello};
+use onecopy_wire::health::Report;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
@@ -233,8 +234,8 @@ impl ServerNet for ServerWires<'_> {
         self.world.coordinators_due(self.shared.host)
     }
 
-    fn is_silent_to_majority(&self, server: ServerId) -> bool {
-        self.world.reaches_map(self.shared.host) && self.world.is_silent(server.into())
+    fn report_health(&mut self, report: Report) {
+        self.world.report_health(self.shared.host, report);
     }
 
     fn has_stored(&self, epoch: Epoch) -> bool {

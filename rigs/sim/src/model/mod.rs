@@ -8,6 +8,7 @@ pub mod disk;
 pub mod engine;
 pub mod givers;
 pub mod image;
+mod judge;
 pub mod lane;
 pub mod links;
 pub mod network;

@@ -107,6 +107,9 @@ impl ServerProcess {
             LaneInput::Promise(promise) => {
                 lane.drive(at, |it, io| it.on_promise(io, &promise));
             }
+            LaneInput::Judgement(judgement) => {
+                lane.drive(at, |it, io| it.on_judgement(io, &judgement))
+            }
             LaneInput::Hello(end, caller) => {
                 lane.on_hello(at, end, *caller);
                 at.world.read_again([end]);

@@ -41,6 +41,8 @@ pub struct ServerHost {
     pub syncs_stall: bool,
     /// It syncs one record at a time, slowly.
     pub is_slow: bool,
+    /// How many records the last sync to begin has, and how long it takes.
+    last_sync: (u32, Duration),
     /// What the disk would have finished, but for a stall.
     stalled: Vec<Input>,
     syncing: bool,
@@ -65,6 +67,7 @@ impl ServerHost {
             reads_stall: false,
             syncs_stall: false,
             is_slow: false,
+            last_sync: Default::default(),
             stalled: Vec::new(),
             syncing: false,
             sealing: Ticket::default(),
@@ -198,6 +201,7 @@ impl ServerHost {
     }
 
     fn on_synced(&mut self, world: &mut World, ticket: Ticket) -> Vec<BlockAddr> {
+        self.disk.commits.add(self.last_sync.0, self.last_sync.1);
         world.trace(self.host, format_args!("synced {ticket:?}"));
         let changed = self.disk.flush(ticket);
         self.seals_unasked_at = world.timeline.now() + LAZY_SEAL + world.config.seal_delay;
@@ -252,6 +256,7 @@ impl ServerHost {
             let delay = world.dice.around(world.config.sync_delay)
                 + world.config.record_delay * records as u32;
             let (records, delay) = if self.is_slow { (1, SLOW) } else { (records, delay) };
+            self.last_sync = (records as u32, delay);
             world.wake(self.host, delay, Input::Synced(self.disk.ticket_after(records)));
         }
         self.start_seal(world);

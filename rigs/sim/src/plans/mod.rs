@@ -116,6 +116,8 @@ pub struct Totals {
     pub faults: u64,
     /// Changes to in-sync sets.
     pub map_changes: u64,
+    /// How many changes of an in-sync set were proposed.
+    pub proposals: u64,
     /// The longest wait for a call while P6 applied.
     pub longest_wait: Duration,
     /// A hash of every message and its time.
@@ -134,6 +136,7 @@ impl Add for Totals {
             calls: self.calls + other.calls,
             faults: self.faults + other.faults,
             map_changes: self.map_changes + other.map_changes,
+            proposals: self.proposals + other.proposals,
             longest_wait: self.longest_wait.max(other.longest_wait),
             fingerprint: self.fingerprint ^ other.fingerprint,
             coverage: self.coverage + other.coverage,
@@ -284,6 +287,7 @@ impl Sim {
             calls: self.callers.calls(),
             faults: self.faults,
             map_changes: self.world.coordinators.applied,
+            proposals: self.world.coordinators.proposed,
             longest_wait: self.callers.longest_wait,
             fingerprint: self.world.network.fingerprint,
             coverage: self.world.coverage.clone(),

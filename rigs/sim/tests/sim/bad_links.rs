@@ -64,11 +64,8 @@ fn outlast_with_election(config: Config, faults: impl Fn(&Sim, Host) -> Vec<Faul
 }
 
 #[test]
-fn a_deaf_server_does_not_win_after_an_election() {
-    let scenario = || for_each_timing(4 * TIMINGS, |config| outlast_with_election(config, cuts_to));
-    scenario().unwrap();
-    // As for a server whose nodes fell silent before it could try one.
-    Guard::BadLinkDefers.without(|| needs(Guard::DeafServerProposesNothing, Progress, scenario));
+fn a_deaf_server_does_not_win_after_an_election() -> Verdict {
+    for_each_timing(4 * TIMINGS, |config| outlast_with_election(config, cuts_to))
 }
 
 #[test]
@@ -78,7 +75,7 @@ fn a_mute_server_does_not_win_after_an_election() -> Verdict {
 
 #[test]
 fn a_server_that_drops_large_packets_does_not_win_after_an_election() {
-    needs(Guard::BadLinkDefers, Progress, || {
+    needs(Guard::NodesVote, Progress, || {
         for_each_timing(4 * TIMINGS, |it| outlast_with_election(it, |_, bad| vec![DropLarge(bad)]))
     });
 }
@@ -90,7 +87,7 @@ fn of_two_partners_that_lose_each_other_the_one_that_a_node_has_lost_too_leaves(
         let sim = busy(config, Load::default())?;
         outlast(sim, bad, &[Cut(S0, S1), Cut(S1, S0), Cut(Host::Node(5), bad)])
     };
-    needs(Guard::BadLinkDefers, Progress, || for_each_timing(2 * TIMINGS, scenario));
+    needs(Guard::NodesVote, Progress, || for_each_timing(2 * TIMINGS, scenario));
 }
 
 #[test]
@@ -133,12 +130,12 @@ fn neither_a_deaf_nor_a_mute_server_of_two_wins_while_no_node_runs() {
         sim.set_load(Some(Load::default()));
         outlast(sim, bad, &[])
     };
-    needs(Guard::DeafServerProposesNothing, Progress, || for_each_timing(TIMINGS, scenario));
+    needs(Guard::OnlyPromptServerJudges, Progress, || for_each_timing(TIMINGS, scenario));
 }
 
 #[test]
-fn a_dead_server_of_two_leaves_the_map_while_no_node_runs() -> Verdict {
-    for_each_timing(TIMINGS, |config| {
+fn a_dead_server_of_two_leaves_the_map_while_no_node_runs() {
+    let scenario = |config: Config| {
         let fault = [PowerCut, Freeze][config.seed as usize / 2 % 2];
         let (config, dead) = pair(Config { nodes: 1, ..config });
         let survivor = if dead == S0 { S1 } else { S0 };
@@ -151,7 +148,8 @@ fn a_dead_server_of_two_leaves_the_map_while_no_node_runs() -> Verdict {
         sim.inject(&[Crash(survivor), Start(survivor), Start(N0)])?;
         sim.set_load(Some(Load::default()));
         sim.run_for(ms(6000))
-    })
+    };
+    needs(Guard::LeaderVotes, Progress, || for_each_timing(TIMINGS, scenario));
 }
 
 #[test]
@@ -328,19 +326,17 @@ fn writes_do_not_wait_for_a_server_that_is_refilled_through_a_narrow_link() {
 }
 
 #[test]
-fn two_servers_whose_links_are_equally_slow_throw_nobody_out() {
-    needs(Guard::OnlyPromptServerJudges, Progress, || {
-        for_each_timing(TIMINGS, |config| {
-            let mut sim = busy(pair(config).0, Load::default())?;
-            allow_waits_but_no_failure(&mut sim);
-            // By degrees, as a sudden delay is a silence.
-            for millis in [100, 200, 300] {
-                sim.inject(&[Delay(S0, millis), Delay(S1, millis)])?;
-                sim.run_without_failover(ms(4000))?;
-            }
-            sim.finish()
-        })
-    });
+fn two_servers_whose_links_are_equally_slow_throw_nobody_out() -> Verdict {
+    for_each_timing(TIMINGS, |config| {
+        let mut sim = busy(pair(config).0, Load::default())?;
+        allow_waits_but_no_failure(&mut sim);
+        // By degrees, as a sudden delay is a silence.
+        for millis in [100, 200, 300] {
+            sim.inject(&[Delay(S0, millis), Delay(S1, millis)])?;
+            sim.run_without_failover(ms(4000))?;
+        }
+        sim.finish()
+    })
 }
 
 /// Panics with a known issue's words only if time is all that was lost.
@@ -408,39 +404,16 @@ fn a_server_with_a_narrow_link_leaves_although_the_nodes_are_30_ms_away() -> Ver
     })
 }
 
-/// Returns the run as it is after 15 s, or when a server was thrown out.
-fn on_equally_narrow_links(config: Config) -> Verdict<(Sim, Verdict)> {
-    let callers = [32, 128][config.seed as usize % 2];
-    let mut sim = busy(pair(config).0, Load { callers, ..heavy() })?;
-    allow_waits_but_no_failure(&mut sim);
-    sim.inject(&[S0, S1].map(|server| Narrow(server, Some(250_000))))?;
-    let verdict = sim.run_without_failover(ms(15_000));
-    Ok((sim, verdict))
-}
-
 #[test]
 fn two_servers_whose_links_are_equally_narrow_blame_nobody_for_lateness() -> Verdict {
-    let silences = std::cell::Cell::new(0);
     for_each_timing(12 * TIMINGS, |config| {
-        let (mut sim, verdict) = on_equally_narrow_links(config.clone())?;
-        if let Err(broken) = verdict {
-            let (unblamed, _) =
-                Guard::LatePartnerFails.without(|| on_equally_narrow_links(config))?;
-            if !broken.detail.contains("thrown out") || unblamed.now() != sim.now() {
-                return Err(broken);
-            }
-            silences.set(silences.get() + 1);
-        }
+        let callers = [32, 128][config.seed as usize % 2];
+        let mut sim = busy(pair(config).0, Load { callers, ..heavy() })?;
+        allow_waits_but_no_failure(&mut sim);
+        sim.inject(&[S0, S1].map(|server| Narrow(server, Some(250_000))))?;
+        sim.run_without_failover(ms(15_000))?;
         sim.finish()
-    })?;
-    ensure(silences.get() <= 4, Progress, || format!("{silences:?} were thrown out for silence"))
-}
-
-/// A known issue: in one timing of a hundred, a queue holds the heartbeats up as long as a cut would.
-#[test]
-#[should_panic(expected = "a healthy server was thrown out")]
-fn nor_is_either_thrown_out_for_silence() {
-    for_each_timing(1000, |config| on_equally_narrow_links(config)?.1).unwrap();
+    })
 }
 
 /// A known issue: both copies of each write, and the echoes, go over links that are full already.
@@ -453,9 +426,7 @@ fn calls_do_not_queue_when_every_servers_link_is_narrow() {
     expect_no_wait(sim.run_for(ms(35_000)));
 }
 
-/// A known issue: each dial is given up after 2 s. One takes a single round trip here, and several on a real network.
 #[test]
-#[should_panic(expected = "the read ended with Failed")]
 fn a_distant_node_can_dial_again() {
     let mut sim = Sim::healthy(config()).unwrap();
     sim.excuse(&OUTAGE);
@@ -473,14 +444,14 @@ fn two_nodes_that_are_each_cut_from_another_server_of_a_pair_are_both_served() {
     expect_no_wait(sim.run_for(ms(35_000)));
 }
 
-/// A known issue: nothing shows that its link still drops large packets.
 #[test]
-#[should_panic(expected = "it held the write up")]
 fn a_server_that_is_taken_back_with_nothing_to_copy_holds_no_write_up() {
-    let mut sim = Sim::healthy(config()).unwrap();
-    sim.inject(&[Crash(S1), Start(S1), DropLarge(S1)]).unwrap();
-    sim.run_for(ms(3000)).unwrap();
-    let began = sim.now();
-    sim.write(0, BLOCK, Placement::Uncached).unwrap();
-    assert!(sim.now() - began < ms(500), "it held the write up");
+    needs(Guard::ProbesCarryBlocks, Progress, || {
+        let mut sim = Sim::healthy(config())?;
+        sim.inject(&[Crash(S1), Start(S1), DropLarge(S1)])?;
+        sim.run_for(ms(3000))?;
+        let began = sim.now();
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        ensure(sim.now() - began < ms(500), Progress, || "it held the write up".into())
+    });
 }

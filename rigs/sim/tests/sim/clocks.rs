@@ -7,7 +7,6 @@ use onecopy_sim::Promise::Fresh;
 use onecopy_sim::{Config, Host, Load, Sim, Verdict, ms};
 use onecopy_wire::session::Placement;
 
-use crate::bad_links::expect_no_wait;
 use crate::guards::needs;
 use crate::script::*;
 
@@ -125,18 +124,18 @@ fn a_server_that_keeps_stalling_still_gives_a_frozen_partner_up() -> Verdict {
     Ok(())
 }
 
-/// A known issue: only the time in which it runs counts as its partner's silence.
 #[test]
-#[should_panic(expected = "a call waited")]
 fn a_server_that_mostly_stalls_gives_a_frozen_partner_up_in_time() {
     let mut sim = busy(config(), Load::default()).unwrap();
     sim.inject(&[Freeze(S1)]).unwrap();
-    expect_no_wait((0..10).try_for_each(|_| {
-        sim.run_for(ms(300))?;
-        sim.inject(&[Freeze(S0)])?;
-        sim.run_for(ms(1000))?;
-        sim.inject(&[Thaw(S0)])
-    }));
+    (0..10)
+        .try_for_each(|_| {
+            sim.run_for(ms(300))?;
+            sim.inject(&[Freeze(S0)])?;
+            sim.run_for(ms(1000))?;
+            sim.inject(&[Thaw(S0)])
+        })
+        .unwrap();
 }
 
 #[test]

@@ -90,7 +90,7 @@ fn read_if_running(sim: &mut Sim, node: usize) -> Verdict {
 
 /// A mirror that has lost a node would put the takeover off until the old leases have nearly run out.
 fn run(order: &(Pairing, Vec<Step>)) -> Verdict {
-    Guard::BadLinkDefers.without(|| take_over(order))
+    take_over(order)
 }
 
 fn take_over((pairing, steps): &(Pairing, Vec<Step>)) -> Verdict {

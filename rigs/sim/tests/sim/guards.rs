@@ -164,7 +164,7 @@ fn a_primary_answers_only_nodes_that_its_mirror_knows() {
     };
     scenario().unwrap();
     // Otherwise the mirror, which has lost the stranger too, happens to wait out its lease.
-    Guard::BadLinkDefers.without(|| needs(Guard::ServesOnlyRoster, Fresh, scenario));
+    needs(Guard::ServesOnlyRoster, Fresh, scenario);
 }
 
 #[test]

@@ -112,8 +112,10 @@ fn a_pair_answers_nothing_while_a_copy_of_one_of_them_may_lead_alone() {
             let mut sim = Sim::healthy(config())?;
             sim.excuse(&OUTAGE);
             sim.write(0, BLOCK, Placement::Uncached)?;
-            sim.inject(&[S0, S1, N0].map(|host| Cut(Host::Coordinators, host)))?;
+            let before = sim.totals().proposals;
             sim.inject(&[Freeze(other)])?;
+            sim.run_to(|sim| sim.totals().proposals > before)?;
+            sim.inject(&[S0, S1, N0].map(|host| Cut(Host::Coordinators, host)))?;
             sim.run_to(|sim| sim.in_sync() == [alone])?;
             sim.inject(&apart(&[S0, S1, N0], &OUTSIDE))?;
             sim.inject(&[Thaw(other)])?;

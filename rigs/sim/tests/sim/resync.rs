@@ -189,7 +189,7 @@ fn a_newcomer_that_missed_a_deletion_never_serves_the_volumes_old_blocks() -> Ve
     sim.await_health()?;
     assert_eq!(sim.counters(0).resync_copies, 0);
     // The new entry reaches both through the old primary, which tells nodes nothing of volumes.
-    sim.inject(&[Cut(S0, S1), Cut(S0, Host::Coordinators)])?;
+    sim.inject(&[Cut(S0, Host::Coordinators), HangUp(S0, S1)])?;
     sim.run_to(|sim| sim.in_sync() == [S1])?;
     sim.run_for(ms(100))?;
     sim.inject(&[Rejoin(S0)])?;

@@ -1,23 +1,20 @@
 //! Whether a disk still does its work, and how quickly.
 
 mod gauge;
-mod pace;
-#[cfg(test)]
-mod tests;
-mod write_pace;
+mod rates;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::timing::{DISK_PATIENCE, Stalls};
+use onecopy_protocol::health::{DISK_PATIENCE, SUSPECT};
+use onecopy_protocol::meter::Work;
+use onecopy_protocol::timing::Stalls;
 use onecopy_wire::Time;
-use onecopy_wire::peer::{DiskSpeed, ReadTimes, WriteTimes};
+use onecopy_wire::health::{Rates, Resource, Shortfall};
 
 use self::gauge::Gauge;
-use self::pace::ReadPace;
-pub(crate) use self::write_pace::WriteComparison;
-use self::write_pace::WritePace;
+use self::rates::Throughput;
 use crate::Server;
 use crate::disk::{Queueing, Ticket};
 use crate::health::failed_reads::FailedReads;
@@ -27,12 +24,6 @@ use crate::lane::siblings::DiskHealth;
 
 /// While the oldest work has waited this long, nothing is read ahead.
 const READ_AHEAD_LAG: Duration = Duration::from_millis(100);
-/// A disk with less lag is prompt.
-const PROMPT: Duration = DISK_PATIENCE.checked_div(4).expect("4 is not zero");
-/// How long a disk that was slow is given no resync, since writes would wait for it again.
-const PROBATION: Duration = Duration::from_secs(5);
-/// For this long after it was slow, a disk leads only once it has been prompt for as long as a probation.
-const DISTRUST: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Device {
@@ -45,20 +36,11 @@ pub(crate) struct Device {
     pub(super) failed_reads: FailedReads,
     /// The last ticket at each tick that saw a new one, until it is durable.
     unsynced: VecDeque<(Ticket, Time)>,
-    /// How long its oldest work had waited at the last tick.
-    own_wait: Duration,
-    /// The same, of any lane.
+    /// How long its oldest read and its oldest write had waited at the last tick.
+    own_waits: [Duration; 2],
+    /// The longest of those, of any lane.
     wait: Duration,
-    /// These leave out the time in the server's own queues, which load alone makes as long as it likes,
-    /// unless a partner's disk is far quicker.
-    own_lag: Duration,
-    own_queue_lag: Duration,
-    lag: Duration,
-    paces: [ReadPace; 2],
-    is_outpaced: bool,
-    write_pace: WritePace,
-    /// With this lane's partners.
-    write_comparison: WriteComparison,
+    throughputs: [Throughput; Resource::ALL.len()],
     gauge: Gauge,
     /// Since when the server has been writing its record of the map, behind which all changes wait.
     recording_since: Option<Time>,
@@ -66,13 +48,9 @@ pub(crate) struct Device {
     /// The map counts on this lane for a copy.
     is_in_sync: bool,
     /// That of the last tick.
-    now: Time,
-    probation_ends: Time,
-    /// Until then, it may only have got through its share of a burst first.
-    judges_from: Time,
-    distrust_ends: Time,
-    /// It asks for no hand-back before this.
-    leads_from: Time,
+    pub(super) now: Time,
+    /// The record of the map is late, which counts as writes that do not end.
+    is_record_late: bool,
     pub(super) liar: Liar,
 }
 
@@ -94,41 +72,13 @@ impl Device {
         &self.failed_reads
     }
 
-    /// Takes the store's account of its queues, and what the partners say of their disks.
-    fn compare_pace(
-        &mut self,
-        now: Time,
-        queueing: Queueing,
-        mut partners: impl Iterator<Item = ReadTimes>,
-    ) {
-        self.queueing = queueing;
-        self.paces.iter_mut().zip(queueing.service).for_each(|(pace, it)| pace.note(now, it));
-        self.is_outpaced = partners
-            .any(|times| self.paces.iter().zip(times).any(|(pace, it)| pace.is_outpaced_by(it)));
-    }
-
-    /// Call it after [`Self::compare_pace`].
-    fn compare_writes(&mut self, now: Time, partners: impl Iterator<Item = WriteTimes> + Clone) {
-        self.write_pace.note(now, self.queueing.commits);
-        self.write_comparison = self.write_pace.compare(partners);
-    }
-
-    pub fn write_times(&self) -> Option<WriteTimes> {
-        self.write_pace.times()
-    }
-
-    pub fn read_times(&self) -> ReadTimes {
-        self.paces.each_ref().map(ReadPace::time_per_read)
-    }
-
     /// Whether work queues for the disk, and some has waited for longer than `limit`.
     pub fn has_queue_over(&self, limit: Duration) -> bool {
         self.wait > limit && self.queueing.service.iter().any(|it| it.has_queue)
     }
 
-    /// Whether its partners should show how quickly their own disks can read.
-    pub fn wants_comparing(&self) -> bool {
-        self.has_queue_over(PROMPT)
+    pub fn wait(&self) -> Duration {
+        self.wait
     }
 
     /// Notes how far behind the disk is. It may be far behind and still make progress.
@@ -137,64 +87,46 @@ impl Device {
             self.unsynced.push_back((self.work.staged, now));
         }
         while self.unsynced.pop_front_if(|(ticket, _)| *ticket <= self.work.durable).is_some() {}
-        let read = self.work.oldest_load;
-        let write = self.unsynced.front().map(|&(_, staged)| staged);
-        let waited = |since: Option<Time>, not_before: Time| {
-            since.map_or(Duration::ZERO, |since| stalls.waited(since.max(not_before)))
-        };
-        self.own_wait = waited(read, Time::ZERO).max(waited(write, Time::ZERO));
-        let excused = if self.is_outpaced { Queueing::default() } else { self.queueing };
-        let queued_write = write.filter(|_| self.queueing.writes_until > Time::ZERO);
-        self.own_queue_lag =
-            waited(read, excused.reads_until).max(waited(queued_write, excused.writes_until));
-        let keeps_pace = self.write_comparison.and(elsewhere.writes).keeps_pace();
-        let is_load = queued_write.is_none() && keeps_pace && !self.is_outpaced;
-        // All lanes' writes are in one line, so this lane's may wait for the whole of it.
-        if is_load && self.write_pace.has_moved() {
-            self.work.writes_moved = now;
-        }
-        let writes_until = if is_load { self.work.writes_moved } else { excused.writes_until };
-        self.own_lag = waited(write, writes_until)
-            .max(self.own_queue_lag)
-            .max(waited(self.recording_since, Time::ZERO));
-        (self.wait, self.lag) =
-            (self.own_wait.max(elsewhere.wait), self.own_lag.max(elsewhere.lag));
+        let oldest = [self.work.oldest_load, self.unsynced.front().map(|&(_, staged)| staged)];
+        self.own_waits = oldest.map(|since| since.map_or(Duration::ZERO, |it| stalls.waited(it)));
+        let [read, write] = [0, 1].map(|at| self.own_waits[at].max(elsewhere.waits[at]));
+        self.wait = read.max(write);
+        self.measure_rates((now, stalls.waited(self.now)), [read, write]);
+        self.is_record_late = self.recording_since.is_some_and(|it| stalls.waited(it) > SUSPECT);
         self.now = now;
         self.liar.tick(now);
-        if self.own_queue_lag.max(elsewhere.queue_lag) > DISK_PATIENCE {
-            self.judges_from = now + PROBATION;
-        }
-        if self.lag > DISK_PATIENCE {
-            self.probation_ends = now + PROBATION;
-        }
-        if self.lag > DISK_PATIENCE || self.lag >= PROMPT && now < self.distrust_ends {
-            // On probation it has no work, so that time proves nothing.
-            self.leads_from = self.probation_ends.max(now) + PROBATION;
-            self.distrust_ends = now + DISTRUST;
-        }
     }
 
-    pub fn speed(&self, now: Time) -> DiskSpeed {
-        let is_slow = self.lag > DISK_PATIENCE && Guard::HungDiskFails.holds();
-        match self.liar.answer(Question::DiskIsSlow, None, is_slow) {
-            true => DiskSpeed::Slow,
-            false if now < self.probation_ends => DiskSpeed::OnProbation,
-            false => DiskSpeed::Normal,
+    fn measure_rates(&mut self, tick: (Time, Duration), [read_wait, write_wait]: [Duration; 2]) {
+        let (Queueing { service, commits, .. }, [tiers @ .., writes]) =
+            (self.queueing, &mut self.throughputs);
+        // A read's wait does not show its tier, so it is put down to the last, and to any with a queue.
+        let last = service.iter().rposition(|it| it.reads > 0);
+        for (at, (tier, service)) in tiers.iter_mut().zip(service).enumerate() {
+            let wait = match service.has_queue {
+                true => self.wait,
+                false if last == Some(at) => read_wait,
+                false => Duration::ZERO,
+            };
+            tier.note(tick, Work { done: service.reads, busy: service.busy }, wait);
         }
+        writes.note(tick, Work { done: commits.blocks, busy: commits.busy }, write_wait);
     }
 
-    /// Whether it is so much quicker than a partner's slow disk that load alone cannot be the cause.
-    pub fn may_judge(&self, partner: ReadTimes) -> bool {
-        // Two flash caches say nothing of the disks behind them, so the last tier counts.
-        let last_tier = self.paces.iter().zip(partner).rfind(|(_, time)| time.is_some());
-        let is_quicker = last_tier.is_some_and(|(pace, time)| pace.outpaces(time));
-        self.lag < PROMPT && (self.now >= self.judges_from || is_quicker)
+    /// What its partners are told.
+    pub fn rates(&self) -> Rates {
+        let mut rates = self.throughputs.map(|it| it.report());
+        if self.liar.answer(Question::DiskIsSlow, None, self.is_record_late) {
+            rates[Resource::Writes as usize].saturated = Some(0);
+        }
+        rates
     }
 
-    /// Whether its shards may come back. Their calls would wait for the hand-over, and then for the
-    /// disk to crawl again.
-    pub fn is_fit_to_lead(&self) -> bool {
-        self.liar.answer(Question::DiskMayLead, None, self.now >= self.leads_from)
+    /// The first of a partner's devices that is sick, where this disk's is not.
+    pub fn shortfall_of(&self, partner: &Rates) -> Option<Shortfall> {
+        let of =
+            |it: Resource| self.throughputs[it as usize].shortfall_of(it, partner[it as usize]);
+        Resource::ALL.into_iter().find_map(of).filter(|_| Guard::HungDiskFails.holds())
     }
 
     /// Looks at the disk's progress. Says whether it has begun or ceased to hang.
@@ -216,9 +148,7 @@ impl Device {
     /// What this lane itself sees, so that no two lanes keep each other's verdict alive.
     pub fn health(&self) -> DiskHealth {
         let fails_reads = self.failed_reads.fails_now();
-        let (wait, lag, queue_lag) = (self.own_wait, self.own_lag, self.own_queue_lag);
-        let (writes, is_stuck) = (self.write_comparison, self.is_stuck);
-        DiskHealth { wait, lag, queue_lag, writes, is_stuck, fails_reads }
+        DiskHealth { waits: self.own_waits, is_stuck: self.is_stuck, fails_reads }
     }
 }
 
@@ -227,11 +157,11 @@ impl Server {
     /// writing its record of the map, if it is. Say so before each tick.
     pub fn note_disk(&mut self, queueing: Queueing, recording_since: Option<Time>) {
         let (me, device) = (self.host.me.server, &mut self.host.health.device);
-        let linked = self.host.partners.links.values().filter(|it| it.link.is_some());
-        device.compare_pace(device.now, queueing, linked.clone().map(|it| it.read_times));
-        let speakers = linked.filter(|it| it.speaker(&self.host.stalls).is_some());
-        device.compare_writes(device.now, speakers.filter_map(|it| it.write_times));
-        device.recording_since = recording_since;
+        // All lanes' writes are in one line, so this lane's may wait for the whole of it.
+        if queueing.commits.blocks > device.queueing.commits.blocks {
+            device.work.writes_moved = device.now;
+        }
+        (device.queueing, device.recording_since) = (queueing, recording_since);
         device.is_in_sync = self.shards.by_id.values().any(|it| it.entry.has_in_sync(me));
     }
 }

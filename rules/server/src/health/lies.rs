@@ -14,12 +14,10 @@ use crate::Server;
 pub(super) enum Question {
     HasFailed,
     IsLive,
-    IsLate,
     IsWithinReach,
     HasStayedAway,
     DiskHangs,
     DiskIsSlow,
-    DiskMayLead,
 }
 
 /// How a lane's detectors lie. By default they do not.

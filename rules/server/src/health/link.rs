@@ -1,27 +1,103 @@
-//! The lag of a link with a partner. Each heartbeat is a probe.
+//! The lag of a link with a partner, and the leader's verdict on its far end.
+//!
+//! Each heartbeat is a probe. Small messages may pass where blocks do not, so some follow a block.
 
 use std::time::Duration;
 
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::health::{FIRST_BACK_OFF, HEARTBEAT};
+use onecopy_protocol::timing::{LEASE, Stalls, after_drift};
 use onecopy_wire::Time;
+use onecopy_wire::health::Verdict;
 
-/// What each answer adds to the best round trip, so that a longer route comes to count as distance.
-const FORGETTING: Duration = Duration::from_micros(500);
+/// The best round trip grows by this part of the time, so that a longer route comes to be distance.
+const FORGETTING: u32 = 200;
+/// One in so many heartbeats follows a block.
+const BALLASTED: u32 = 10;
 
+/// It lasts for as long as the partner's process, across connections.
 #[derive(Clone, Default)]
-pub(crate) struct LinkLag {
+pub(crate) struct LinkHealth {
+    /// When the last answered probe was sent, or the process was first linked.
+    answered: Time,
     best_round_trip: Option<Duration>,
     /// How much longer than that the last answer took.
     queue: Duration,
+    next_ballast: Time,
+    /// When the present dispute began, and the last verdict in it.
+    pub(super) dispute: Option<(Time, Option<Verdict>)>,
+    /// Since when the partner's disk has had a shortfall.
+    pub(super) short_since: Option<Time>,
+    out_until: Time,
+    leads_from: Time,
 }
 
-impl LinkLag {
+impl LinkHealth {
+    pub fn new(now: Time) -> Self {
+        Self { answered: now, ..Self::default() }
+    }
+
+    /// A connection's first probe follows a block, so an answer shows that it carries them.
+    pub fn note_connection(&mut self) {
+        self.next_ballast = Time::ZERO;
+    }
+
+    /// Whether the probe that is about to leave is to follow a block.
+    pub fn take_ballast(&mut self, now: Time) -> bool {
+        let is_due = now >= self.next_ballast && Guard::ProbesCarryBlocks.holds();
+        if is_due {
+            self.next_ballast = now + HEARTBEAT * BALLASTED;
+        }
+        is_due
+    }
+
     pub fn note_answer(&mut self, now: Time, asked: Time) {
-        let took = now - asked;
-        let best = self.best_round_trip.map_or(took, |best| took.min(best + FORGETTING));
+        let (took, forgotten) = (now - asked, (asked - self.answered) / FORGETTING);
+        let best = self.best_round_trip.map_or(took, |best| took.min(best + forgotten));
         (self.best_round_trip, self.queue) = (Some(best), took - best);
+        self.answered = self.answered.max(asked);
+    }
+
+    pub fn has_answered_since(&self, since: Time) -> bool {
+        self.best_round_trip.is_some() && self.answered >= since
     }
 
     pub fn queue(&self) -> Duration {
         self.queue
+    }
+
+    pub fn lag(&self, stalls: &Stalls) -> Duration {
+        stalls.waited(self.answered).saturating_sub(self.best_round_trip.unwrap_or_default())
+    }
+
+    /// Whether no primary on this link has a lease.
+    pub fn is_too_late(&self, stalls: &Stalls) -> bool {
+        stalls.waited(self.answered) > after_drift(LEASE) && Guard::LatePartnerFails.holds()
+    }
+
+    pub fn verdict(&self) -> Option<Verdict> {
+        self.dispute?.1
+    }
+
+    pub(super) fn keep_out(&mut self, now: Time, back_off: Duration) {
+        if !back_off.is_zero() {
+            self.out_until = self.out_until.max(now + back_off);
+            self.leads_from = self.out_until + FIRST_BACK_OFF;
+        }
+    }
+
+    pub fn is_out(&self, now: Time) -> bool {
+        now < self.out_until
+    }
+
+    /// A server that was out leads again only after a while without a late disk.
+    pub fn prolong_probation(&mut self, now: Time) {
+        if now < self.leads_from {
+            self.leads_from = self.leads_from.max(now + FIRST_BACK_OFF);
+        }
+    }
+
+    pub fn may_lead(&self, now: Time) -> bool {
+        self.dispute.is_none() && now >= self.leads_from
     }
 }

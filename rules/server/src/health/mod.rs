@@ -9,28 +9,34 @@
 //! no record, grants nothing and proposes nothing.
 
 mod device;
+mod disputes;
 mod failed_reads;
 mod lies;
 mod link;
+mod observers;
 mod reach;
-mod suspicion;
-
-use std::time::Duration;
+mod verdicts;
 
 use onecopy_wire::Time;
+use rustc_hash::FxHashMap;
 
-pub(crate) use self::device::{Device, WriteComparison};
+pub(crate) use self::device::Device;
 pub use self::lies::Lies;
-pub(crate) use self::link::LinkLag;
-use self::reach::Echoes;
-pub(crate) use self::reach::Reach;
+pub(crate) use self::link::LinkHealth;
+use self::observers::Observers;
+use self::reach::Complainant;
+pub(crate) use self::verdicts::Part;
 use crate::ConnId;
 use crate::lane::host::Host;
 
 #[derive(Default)]
 pub(crate) struct Health {
     device: Device,
-    echoes: Echoes,
+    observers: Observers,
+    complainants: FxHashMap<ConnId, Complainant>,
+    has_dispute: bool,
+    /// When the last judgement was made, by the leader's clock.
+    judged: Time,
 }
 
 impl Health {
@@ -38,28 +44,19 @@ impl Health {
         &self.device
     }
 
-    /// How well the server's link carries blocks, as this lane alone has found.
-    pub fn own_reach(&self) -> Reach {
-        self.echoes.reach
-    }
-
-    pub fn own_quickest_echo(&self) -> Option<Duration> {
-        self.echoes.quickest()
-    }
-
-    /// A node has renewed its leases, which is also how it answers a probe.
-    pub fn note_renewal(&mut self, now: Time, conn: ConnId) {
-        self.echoes.note_renewal(now, conn);
+    pub fn has_dispute(&self) -> bool {
+        self.has_dispute
     }
 }
 
 impl Host {
     /// Call it at each tick.
     pub fn review_health(&mut self, now: Time) {
-        let Health { device, echoes } = &mut self.health;
+        let Health { device, observers, complainants, .. } = &mut self.health;
         device.note_work(self.work.progress());
         device.measure_lag(now, &self.stalls, self.siblings.disk());
-        echoes.tick(now, &self.stalls, |conn| self.nodes.is_open(conn));
+        observers.tick(now, |conn| self.nodes.is_open(conn));
+        complainants.retain(|&conn, _| self.nodes.is_open(conn));
     }
 
     /// Says whether the disk has begun or ceased to hang.

@@ -27,10 +27,13 @@ impl Shards {
             was_dialled: host.was_dialled,
             nodes_heard: host.nodes.heard_lately(),
             nodes_heard_until: host.nodes.heard_until(),
-            has_stalled_node: host.nodes.has_stalled(),
-            reach: host.health.own_reach(),
-            quickest_echo: host.health.own_quickest_echo(),
-            partners: host.own_hearing().collect(),
+            has_dispute: host.health.has_dispute(),
+            speakers: host
+                .partners
+                .links
+                .values()
+                .filter_map(|it| it.speaker(&host.stalls))
+                .collect(),
             disk: host.health.disk().health(),
             rereading: host.rereading.progress(),
             is_catching_up: self.by_id.values().any(|shard| shard.is_catching_up(cx)),

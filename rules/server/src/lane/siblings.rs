@@ -9,11 +9,9 @@ use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::notes::ShardNote;
-use onecopy_wire::{LaneId, Member, ServerId, Time};
+use onecopy_wire::{LaneId, Member, Time};
 
 use crate::admission::LaneLoad;
-use crate::health::Reach;
-use crate::health::WriteComparison;
 use crate::repair::rereading::RereadingProgress;
 
 /// An older report says nothing of the present.
@@ -28,10 +26,9 @@ pub struct LaneReport {
     pub(crate) nodes_heard: u32,
     /// From then on none of them has spoken lately, as far as this report knows.
     pub(crate) nodes_heard_until: Time,
-    pub(crate) has_stalled_node: bool,
-    pub(crate) reach: Reach,
-    pub(crate) quickest_echo: Option<Duration>,
-    pub(crate) partners: Vec<LinkHearing>,
+    pub(crate) has_dispute: bool,
+    /// The processes that speak on its links.
+    pub(crate) speakers: Vec<Member>,
     pub(crate) disk: DiskHealth,
     pub(crate) rereading: RereadingProgress,
     pub(crate) is_catching_up: bool,
@@ -43,30 +40,11 @@ pub struct LaneReport {
     pub(crate) notes: Vec<ShardNote>,
 }
 
-/// How a lane hears one of its links.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct LinkHearing {
-    pub server: ServerId,
-    /// The process that speaks on it.
-    pub speaker: Option<Member>,
-    /// Its last heartbeats have not come, or its answers have lately been slow.
-    pub is_missed: bool,
-    /// One side has ceased to hear the other, as opposed to hanging up, however long ago.
-    pub has_faded: bool,
-    /// One side misses the other, or the link has just ended.
-    pub is_in_doubt: bool,
-}
-
 /// How the disk does one lane's work.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct DiskHealth {
-    /// How long its oldest work has waited.
-    pub wait: Duration,
-    /// The same, without the time in the server's own queues.
-    pub lag: Duration,
-    /// That of the work which queues, and so depends on load.
-    pub queue_lag: Duration,
-    pub writes: WriteComparison,
+    /// How long its oldest read and its oldest write have waited.
+    pub waits: [Duration; 2],
     pub is_stuck: bool,
     pub fails_reads: bool,
 }
@@ -118,14 +96,11 @@ impl Siblings {
         self.fresh().count() == self.reports.len()
     }
 
-    /// The worst that any of them sees of the disk, and what all their partners show of it.
+    /// The worst that any of them sees of the disk.
     pub fn disk(&self) -> DiskHealth {
         let reports = self.fresh().filter(|_| Guard::LanesShareDiskHealth.holds());
         reports.fold(DiskHealth::default(), |worst, report| DiskHealth {
-            wait: worst.wait.max(report.disk.wait),
-            lag: worst.lag.max(report.disk.lag),
-            queue_lag: worst.queue_lag.max(report.disk.queue_lag),
-            writes: worst.writes.and(report.disk.writes),
+            waits: [0, 1].map(|at| worst.waits[at].max(report.disk.waits[at])),
             is_stuck: worst.is_stuck || report.disk.is_stuck,
             fails_reads: worst.fails_reads || report.disk.fails_reads,
         })

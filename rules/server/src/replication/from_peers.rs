@@ -1,9 +1,9 @@
 //! What partners say: heartbeats, leases, and routing what concerns one shard.
 
-use onecopy_protocol::timing::SUSPECT;
+use onecopy_protocol::health::{LATE, SUSPECT};
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::peer::{Beat, MergeStep, PeerMessage, ShardBeat, ToMirror};
-use onecopy_wire::{Member, ShardId};
+use onecopy_wire::{Bytes, Member, ShardId, ZERO_BLOCK};
 
 use crate::lane::host::Cx;
 use crate::repair::cursor::Cursor;
@@ -34,6 +34,9 @@ impl Shards {
     pub(crate) fn send_due_beats(&mut self, cx: &mut Cx<'_>) {
         let is_due = |partner: &Partner| partner.beat_due && partner.link.is_some();
         while let Some((&peer, _)) = cx.host.partners.links.iter().find(|(_, it)| is_due(it)) {
+            if cx.host.partners.link_mut(peer).health.take_ballast(cx.now) {
+                cx.tell_peer(peer, &PeerMessage::Ballast(Bytes(&ZERO_BLOCK)));
+            }
             let beat = self.beat_for(cx, peer);
             cx.tell_peer(peer, &PeerMessage::Beat(beat));
         }
@@ -45,11 +48,9 @@ impl Shards {
         (partner.beat_due, partner.beat_sent) = (false, cx.now);
         let is_news = partner.roster_sent.replace(roster_revision) != Some(roster_revision);
         let (disk_full, is_leaving) = (cx.disk.is_full(), cx.host.leaving_since.is_some());
-        let disk_speed = cx.host.health.disk().speed(cx.now);
         // A new process may not yet have met the partners that it must catch up with.
         let fit_to_lead = !disk_full
             && !is_leaving
-            && cx.host.health.disk().is_fit_to_lead()
             && cx.now - cx.host.started > SUSPECT
             && !self.by_id.values().any(|shard| shard.is_catching_up(cx))
             && !cx.host.siblings.fresh().any(|report| report.is_catching_up);
@@ -64,23 +65,17 @@ impl Shards {
         Beat {
             shards: shards.collect(),
             sent: cx.now,
-            answers: partner.last_beat,
             epoch: cx.host.epoch,
             in_doubt: in_doubt.map(|it| it.entry.shard).collect(),
             nodes_heard: cx.host.nodes_heard(),
-            misses_you: partner.is_missed(&cx.host.stalls),
-            misses_several: cx.host.has_several_bad_links(),
-            quickest_echo: cx.host.quickest_echo(),
             node_misses_you: partner.has_complaints(),
             roster_revision,
             roster: is_news.then(|| cx.host.nodes.ids()),
             disk_full,
             fails_reads: cx.host.health.disk().reads().is_failing(),
             may_hide_damage: cx.may_hide_damage(),
-            disk_speed,
-            read_times: cx.host.health.disk().read_times(),
-            reads_queue: cx.host.health.disk().wants_comparing(),
-            write_times: cx.host.health.disk().write_times(),
+            rates: cx.host.health.disk().rates(),
+            is_disk_late: cx.host.health.disk().wait() > LATE,
             fit_to_lead,
             is_leaving,
         }
@@ -97,8 +92,7 @@ impl Shards {
             PeerMessage::Beat(beat) => self.on_beat(cx, peer, sender, beat),
             PeerMessage::Leased { asked, roster_revision, shards, from_majority } => {
                 let partner = cx.host.partners.link_mut(peer);
-                partner.answered = partner.answered.max(asked);
-                partner.lag.note_answer(cx.now, asked);
+                partner.health.note_answer(cx.now, asked);
                 partner.pace.note_round_trip(cx.now - asked);
                 self.on_passed_leases(cx, asked, &from_majority);
                 for (shard, term) in shards {
@@ -109,7 +103,7 @@ impl Shards {
                 }
             }
             // Only the process around these rules knows the map's history.
-            PeerMessage::Seen(_) => {}
+            PeerMessage::Seen(_) | PeerMessage::Ballast(_) => {}
             PeerMessage::Note(note) => self.relay_note(cx, sender, note),
             PeerMessage::Promise(promise) => self.on_promise(cx, &promise),
             PeerMessage::ToMirror(shard, term, message) => {
@@ -179,10 +173,8 @@ impl Shards {
             }
         }
         let from_majority = self.leases_to_pass(cx, sender, &beat);
-        if !shards.is_empty() || !from_majority.is_empty() {
-            let (asked, roster_revision) = (beat.sent, beat.roster_revision);
-            let leased = PeerMessage::Leased { asked, roster_revision, shards, from_majority };
-            cx.tell_peer(peer, &leased);
-        }
+        let (asked, roster_revision) = (beat.sent, beat.roster_revision);
+        let leased = PeerMessage::Leased { asked, roster_revision, shards, from_majority };
+        cx.tell_peer(peer, &leased);
     }
 }

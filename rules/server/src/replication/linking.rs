@@ -39,9 +39,8 @@ impl Server {
         let host = &self.host;
         let is_other = |it: Member| it != peer && Guard::LanesKeepOnePartner.holds();
         let is_taken = host.speakers(peer.server).any(|(at, it)| at == lane || is_other(it));
-        let mut elsewhere = host.siblings.fresh().flat_map(|report| &report.partners);
-        !is_taken
-            && !elsewhere.any(|it| it.server == peer.server && it.speaker.is_some_and(is_other))
+        let mut elsewhere = host.siblings.fresh().flat_map(|report| &report.speakers);
+        !is_taken && !elsewhere.any(|&it| it.server == peer.server && is_other(it))
     }
 
     /// A link's handshake is done. It replaces any older link, of which no event may follow.
@@ -74,25 +73,13 @@ impl Shards {
         if hang_changed && host.health.disk().is_hung() {
             tracing::warn!("the disk has stopped answering; leaving the shards to the partners");
         }
-        let late =
-            host.partners.links.iter().filter(|(at, it)| host.blames_for_lateness(at.server, it));
-        let (blamed, mut useless) = (Vec::from_iter(late.map(|(&peer, _)| peer)), Vec::new());
+        let mut useless = Vec::new();
         for (&peer, partner) in &mut host.partners.links {
             partner.expire_complaints(cx.now);
-            partner.measure_lag(cx.now, &host.stalls, blamed.contains(&peer));
-            partner.is_silent_to_majority =
-                partner.live(&host.stalls).is_none() && cx.net.is_silent_to_majority(peer.server);
             partner.beat_due |= cx.now - partner.beat_sent >= HEARTBEAT;
             if partner.link.is_some() && (hang_changed || partner.silence(&host.stalls) > REDIAL) {
                 useless.push(peer);
             }
-        }
-        if host.hearing().any(|it| it.is_in_doubt) {
-            cx.probe_nodes();
-        }
-        // A partner that has hung up says nothing of this server's link.
-        if cx.host.hearing().any(|it| it.is_missed || it.is_in_doubt && it.speaker.is_some()) {
-            cx.try_reach();
         }
         for peer in useless {
             cx.net.close_peer(peer);
@@ -131,7 +118,7 @@ impl Shards {
 
     fn set_link(&mut self, cx: &mut Cx<'_>, peer: ServerLane, link: Option<Member>) {
         let Some(partner) = cx.host.partners.links.get_mut(&peer) else { return };
-        partner.set_link(cx.now, link);
+        partner.set_link(cx.now, link, &cx.host.stalls);
         cx.host.review_due = true;
         for shard in self.all() {
             if shard.travels_to(cx, peer) {

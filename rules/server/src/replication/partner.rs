@@ -4,26 +4,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onecopy_protocol::timing::{LEASE, REDIAL, SUSPECT, Stalls, after_drift};
+use onecopy_protocol::health::{FIRST_BACK_OFF, LAGGING};
+use onecopy_protocol::timing::{REDIAL, SUSPECT, Stalls};
+use onecopy_wire::health::Rates;
 use onecopy_wire::history::Epoch;
-use onecopy_wire::peer::{Beat, DiskSpeed, ReadTimes, ReportedRole, WriteTimes};
+use onecopy_wire::peer::{Beat, ReportedRole};
 use onecopy_wire::{Member, NodeId, ServerId, ShardId, Time};
 use rustc_hash::FxHashMap;
 
-use crate::health::LinkLag;
-use crate::lane::siblings::LinkHearing;
+use crate::health::LinkHealth;
 use crate::replication::copy_window::CopyWindow;
 
-/// After this much silence, both sides start to find out which of them is cut off.
-const DOUBT: Duration = Duration::from_millis(250);
 /// How long a node's complaint counts. It must lapse before the node ceases to count as heard
 /// lately, or one that has got through and gone quiet would still depose the server.
 const COMPLAINT_LIFE: Duration = Duration::from_millis(500);
-/// A link is slow once the last heartbeat that it has answered is this old, and for a while after.
-const SLOW: Duration = Duration::from_millis(500);
-const SLOW_MEMORY: Duration = Duration::from_secs(2);
-/// How long a partner gets no resync after it was too late, and no shard after a node has missed it.
-const PROBATION: Duration = Duration::from_secs(5);
 
 /// What each peer last said of a shard on the present link, knowing the present entry.
 pub(crate) type ReportedRoles = BTreeMap<ServerId, ReportedRole>;
@@ -38,19 +32,15 @@ pub(crate) struct Partner {
     pub link_changed: Time,
     /// When its last message arrived.
     pub heard: Time,
-    /// When the last heartbeat on the present link left it, by its clock.
-    pub last_beat: Time,
-    /// When the last heartbeat that it has answered was sent.
-    pub answered: Time,
-    pub lag: LinkLag,
+    /// The process that was last at the other end.
+    last_linked: Option<Member>,
+    /// The link ended while it was prompt, as when a process ends.
+    was_reset: bool,
+    pub health: LinkHealth,
     /// That of its last heartbeat, on any link.
     pub epoch: Option<Epoch>,
     /// The shards for which it then awaited a nominee.
     pub in_doubt: Vec<ShardId>,
-    pub is_slow: bool,
-    slow_until: Time,
-    /// Until when it gets no resync.
-    late_until: Time,
     pub beat_sent: Time,
     pub beat_due: bool,
     /// The revision of this server's roster that the link has carried.
@@ -58,22 +48,12 @@ pub(crate) struct Partner {
     /// The nodes that it could answer.
     pub roster: Arc<[NodeId]>,
     pub nodes_heard: u32,
-    /// Since when it has said that it does not hear this server.
-    pub missed_since: Option<Time>,
-    /// Its last word, on any link, was that it misses this server and no other.
-    blames_me: bool,
-    /// A majority of the coordinators does not hear it either.
-    pub is_silent_to_majority: bool,
     /// It hears from a node that cannot reach this server.
     pub passes_on_complaint: bool,
     pub disk_full: bool,
     pub fails_reads: bool,
     pub may_hide_damage: bool,
-    pub disk_speed: DiskSpeed,
-    pub read_times: ReadTimes,
-    pub reads_queue: bool,
-    pub write_times: Option<WriteTimes>,
-    pub quickest_echo: Option<Duration>,
+    pub rates: Rates,
     pub fit_to_lead: bool,
     /// Since when it has said that it is stopping.
     pub leaving_since: Option<Time>,
@@ -90,11 +70,16 @@ impl Partner {
     }
 
     /// The link has come up, with this process at its other end, or gone down.
-    pub fn set_link(&mut self, now: Time, link: Option<Member>) {
+    pub fn set_link(&mut self, now: Time, link: Option<Member>, stalls: &Stalls) {
+        self.was_reset = link.is_none() && self.is_proven() && self.health.lag(stalls) <= LAGGING;
+        if link.is_some() && std::mem::replace(&mut self.last_linked, link) != link {
+            self.health = LinkHealth::new(now);
+        }
         (self.link, self.link_changed, self.beat_due) = (link, now, true);
-        (self.last_beat, self.passes_on_complaint) = (Time::ZERO, false);
-        (self.roster_sent, self.missed_since, self.fit_to_lead) = (None, None, false);
-        (self.leaving_since, self.quickest_echo) = (None, None);
+        (self.roster_sent, self.leaving_since) = (None, None);
+        (self.passes_on_complaint, self.fit_to_lead) = (false, false);
+        self.rates = Rates::default();
+        self.health.note_connection();
     }
 
     /// Its process, if it is linked and speaks.
@@ -112,16 +97,14 @@ impl Partner {
     }
 
     pub fn note_beat(&mut self, now: Time, beat: &mut Beat) {
-        let has_confessed = beat.misses_several || self.missed_since.is_some() && !self.blames_me;
-        self.blames_me = beat.misses_you && !has_confessed;
-        self.missed_since = beat.misses_you.then(|| self.missed_since.unwrap_or(now));
         (self.nodes_heard, self.disk_full) = (beat.nodes_heard, beat.disk_full);
-        (self.fit_to_lead, self.disk_speed) = (beat.fit_to_lead, beat.disk_speed);
-        (self.read_times, self.reads_queue) = (beat.read_times, beat.reads_queue);
-        (self.write_times, self.quickest_echo) = (beat.write_times, beat.quickest_echo);
+        (self.fit_to_lead, self.rates) = (beat.fit_to_lead, beat.rates);
+        if beat.is_disk_late {
+            self.health.prolong_probation(now);
+        }
         self.may_hide_damage = beat.may_hide_damage;
         (self.fails_reads, self.passes_on_complaint) = (beat.fails_reads, beat.node_misses_you);
-        (self.last_beat, self.answered) = (beat.sent, self.answered.max(beat.answers));
+
         (self.epoch, self.in_doubt) = (Some(beat.epoch), std::mem::take(&mut beat.in_doubt));
         self.leaving_since = beat.is_leaving.then(|| self.leaving_since.unwrap_or(now));
         if let Some(roster) = beat.roster.take() {
@@ -134,13 +117,13 @@ impl Partner {
     }
 
     pub fn can_take_resync(&self, now: Time) -> bool {
-        self.disk_speed == DiskSpeed::Normal && !self.is_leaving() && now >= self.late_until
+        !self.is_leaving() && self.is_proven() && !self.health.is_out(now)
     }
 
     pub fn note_complaint(&mut self, now: Time, node: NodeId) {
         self.complaints.insert(node, now);
         if self.is_established() {
-            self.avoided_until = now + PROBATION;
+            self.avoided_until = now + FIRST_BACK_OFF;
         }
     }
 
@@ -177,48 +160,19 @@ impl Partner {
         self.link.map_or(Duration::ZERO, |_| stalls.waited(self.heard.max(self.link_changed)))
     }
 
-    pub fn is_missed(&self, stalls: &Stalls) -> bool {
-        self.silence(stalls) > DOUBT
+    /// Whether the present connection has carried a block each way.
+    fn is_proven(&self) -> bool {
+        self.health.has_answered_since(self.link_changed)
     }
 
-    /// The age of the last heartbeat that it has answered on the present link.
-    fn lag(&self, stalls: &Stalls) -> Duration {
-        self.link.map_or(Duration::ZERO, |_| stalls.waited(self.answered.max(self.link_changed)))
+    /// Whether the link is down, silent or too late for a lease. Either end may be at fault.
+    pub fn has_failed(&self, stalls: &Stalls) -> bool {
+        self.live(stalls).is_none() || self.health.is_too_late(stalls)
     }
 
-    /// Whether it speaks, but answers so late that no primary on this link has a lease.
-    pub fn is_too_late(&self, stalls: &Stalls) -> bool {
-        self.live(stalls).is_some() && self.lag(stalls) > after_drift(LEASE)
-    }
-
-    /// `is_blamed`: it is too late, and its own link is the cause.
-    pub fn measure_lag(&mut self, now: Time, stalls: &Stalls, is_blamed: bool) {
-        if self.lag(stalls) > SLOW && !self.is_missed(stalls) {
-            self.slow_until = now + SLOW_MEMORY;
-        }
-        if is_blamed || now < self.late_until && self.is_too_late(stalls) {
-            self.late_until = now + PROBATION;
-        }
-        self.is_slow = now < self.slow_until;
-    }
-
-    pub fn hearing(&self, server: ServerId, stalls: &Stalls) -> LinkHearing {
-        let is_missed = self.is_missed(stalls);
-        let has_just_gone = self.link.is_none() && stalls.waited(self.link_changed) < SUSPECT;
-        let had_faded = self.blames_me || self.link_changed - self.heard > SUSPECT;
-        LinkHearing {
-            server,
-            speaker: self.speaker(stalls),
-            is_missed: is_missed || self.is_slow,
-            has_faded: is_missed || had_faded && self.heard <= self.link_changed,
-            is_in_doubt: is_missed || self.is_slow || has_just_gone || self.missed_since.is_some(),
-        }
-    }
-
-    /// Whether it hears neither this server nor any node.
-    pub fn is_deaf(&self, stalls: &Stalls) -> bool {
-        self.nodes_heard == 0
-            && self.missed_since.is_some_and(|since| DOUBT + stalls.waited(since) > SUSPECT)
+    /// Whether this process has hung up or been replaced, which needs no judge.
+    pub fn has_ended(&self, member: Member) -> bool {
+        self.was_reset || self.last_linked.is_some_and(|linked| linked != member)
     }
 
     /// Whether most of the nodes that want it cannot reach it.

@@ -105,7 +105,6 @@ impl Shards {
                 }
             }
             ToServer::Renew { asked, volumes_revision } => {
-                cx.host.health.note_renewal(cx.now, sender.conn);
                 cx.tell_of_deletions(sender.conn, volumes_revision);
                 self.on_renew(cx, sender, asked);
             }
@@ -136,7 +135,6 @@ impl Shards {
                 self.tell_of_takeovers(cx, sender.conn, &shards);
             }
             ToServer::Echo(distance, _) => cx.hear_echo(sender.conn, distance),
-            ToServer::Unanswered => cx.host.nodes.note_unanswered(cx.now),
             ToServer::Demand(flow, demand) => cx.on_demand(sender.conn, flow, demand),
             ToServer::Queued => cx.host.nodes.note_queue(cx.now),
             // The process around this machine passes these on to the tool that asked.

@@ -1,10 +1,10 @@
 //! The database nodes that a server knows: its roster.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
+use onecopy_wire::health::MAX_OBSERVERS;
 use onecopy_wire::inspect::NodeStatus;
 use onecopy_wire::map::Volumes;
 use onecopy_wire::session::{LeasedGrant, Reply, ToNode};
@@ -17,11 +17,7 @@ use crate::lane::host::Cx;
 
 /// A node that holds frames speaks at least this often.
 const LATELY: Duration = Duration::from_millis(600);
-/// How often quiet nodes are probed while a partner is silent.
-const PROBE_GAP: Duration = Duration::from_millis(250);
-/// A probe that has had no answer for so long shows a stalled connection. Later its node may be dead.
-const STALLED: Range<Duration> = Duration::from_millis(100)..Duration::from_millis(2500);
-/// How long a node's word counts that it has had no answer, or that its calls queue. It repeats both.
+/// How long a node's word counts that its calls queue. It repeats that.
 const WORD_LIFE: Duration = Duration::from_millis(500);
 /// How often quiet nodes are told the logical time, while it moves.
 const TELL_GAP: Duration = Duration::from_millis(500);
@@ -83,10 +79,6 @@ struct Connection {
     sender: Sender,
     /// When it last spoke.
     heard: Time,
-    /// When it was first probed since then.
-    probed: Option<Time>,
-    /// When it was last asked for an echo.
-    tried: Time,
     /// What it was last told for being quiet.
     told: LogicalTime,
     /// The revision of the last deletion that it was told of.
@@ -141,12 +133,9 @@ pub(crate) struct Nodes {
     revision: u64,
     heard_lately: u32,
     heard_until: Time,
-    has_stalled: bool,
-    unanswered_until: Time,
     /// Until when some node's calls are known to have waited for seconds for their turn.
     queue_until: Time,
     recent: FxHashSet<NodeId>,
-    probed: Time,
     /// Who was asked to come back. They do so at their next tick, unless told sooner.
     turned_away: FxHashSet<(ShardId, ConnId)>,
 }
@@ -159,9 +148,6 @@ impl Nodes {
         self.heard_lately = self.recent.len() as u32;
         let last = self.connections.values().map(|it| it.heard + LATELY).max();
         self.heard_until = last.unwrap_or_default();
-        let mut probes = self.connections.values().filter_map(|it| it.probed);
-        self.has_stalled =
-            now < self.unanswered_until || probes.any(|sent| STALLED.contains(&(now - sent)));
         self.turned_away.retain(|(_, conn)| self.connections.contains_key(conn));
     }
 
@@ -185,11 +171,6 @@ impl Nodes {
         self.heard_until
     }
 
-    /// Some connection has lately failed to answer a probe, or to carry an answer.
-    pub fn has_stalled(&self) -> bool {
-        self.has_stalled
-    }
-
     /// Whether some node's calls have lately waited for seconds for their turn.
     pub fn has_long_queue(&self, now: Time) -> bool {
         now < self.queue_until
@@ -203,10 +184,6 @@ impl Nodes {
     pub fn next_session(&mut self) -> SessionId {
         self.last_session.0 += 1;
         self.last_session
-    }
-
-    pub(super) fn note_unanswered(&mut self, now: Time) {
-        self.unanswered_until = now + WORD_LIFE;
     }
 
     pub(super) fn note_queue(&mut self, now: Time) {
@@ -245,14 +222,12 @@ impl Nodes {
             self.last_of_others = before;
         }
         let sender = Sender { node, lane, conn, listed, connected: self.time, account: None };
-        let (heard, tried, told) = (now, Time::ZERO, self.time);
+        let (heard, told) = (now, self.time);
         self.connections.insert(
             conn,
             Connection {
                 sender,
                 heard,
-                probed: None,
-                tried,
                 told,
                 told_deletion: 0,
                 told_saturated: Time::ZERO,
@@ -287,9 +262,8 @@ impl Nodes {
 
     /// Notes that a connection spoke, and says whose it is.
     pub(super) fn hear(&mut self, now: Time, conn: ConnId, asks: bool) -> Option<Sender> {
-        let Connection { sender, heard, probed, has_asked, .. } =
-            self.connections.get_mut(&conn)?;
-        (*heard, *probed) = (now, None);
+        let Connection { sender, heard, has_asked, .. } = self.connections.get_mut(&conn)?;
+        *heard = now;
         if asks && !std::mem::replace(has_asked, true) {
             self.roster.get_mut(&sender.node).expect("a connected node is listed").has_asked = true;
         }
@@ -350,14 +324,13 @@ impl Nodes {
         Some(self.connections.get(&conn)?.heard)
     }
 
-    /// Takes the free connections that spoke lately in turn, those with a limited credential last.
-    pub fn next_to_try(&mut self, now: Time, is_free: impl Fn(ConnId) -> bool) -> Option<ConnId> {
-        let all = self.connections.iter_mut();
-        let free = all.filter(|(conn, it)| now - it.heard < LATELY && is_free(**conn));
-        let (&conn, it) =
-            free.min_by_key(|(conn, it)| (it.sender.account.is_some(), it.tried, **conn))?;
-        it.tried = now;
-        Some(conn)
+    /// A connection of each node that is to observe this server. Its partners choose the same nodes.
+    /// Those with a limited credential come last.
+    pub fn observers(&self) -> Vec<(NodeId, ConnId)> {
+        let all = self.roster.iter().filter_map(|(&id, it)| Some((id, it.connections().next()?)));
+        let is_limited = |it: &(NodeId, ConnId)| self.connections[&it.1].sender.account.is_some();
+        let trusted = all.clone().filter(|it| !is_limited(it));
+        trusted.chain(all.filter(is_limited)).take(MAX_OBSERVERS).collect()
     }
 
     pub fn ids(&self) -> Vec<NodeId> {
@@ -403,20 +376,6 @@ impl Cx<'_> {
         self.host.nodes.turned_away.insert((shard, caller.sender.conn));
         self.host.counters.busy += u64::from(reply == Reply::Busy);
         self.reply(caller, None, reply);
-    }
-
-    /// Makes the quiet nodes speak, since hearing none is taken as being cut off.
-    pub fn probe_nodes(&mut self) {
-        let nodes = &mut self.host.nodes;
-        if self.now - nodes.probed >= PROBE_GAP {
-            nodes.probed = self.now;
-            for (&conn, it) in
-                nodes.connections.iter_mut().filter(|(_, it)| self.now - it.heard >= PROBE_GAP)
-            {
-                it.probed.get_or_insert(self.now);
-                self.net.to_node(conn, &ToNode::Probe);
-            }
-        }
     }
 
     /// Keeps the logical time of quiet nodes fresh. Replies and renewals do that for the others.

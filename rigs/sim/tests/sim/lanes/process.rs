@@ -21,7 +21,7 @@ fn a_deaf_server_takes_nothing_over_though_each_lane_misses_only_one_partner() {
         ensure(has_lost, Progress, || "a shard is left with the deaf server".into())?;
         sim.finish()
     };
-    needs(Guard::LanesShareHearing, Progress, || for_each_timing(20, scenario));
+    needs(Guard::PartnersVote, Progress, || for_each_timing(20, scenario));
 }
 
 #[test]
@@ -46,7 +46,7 @@ fn a_lane_that_had_no_work_for_a_hung_disk_leaves_with_the_others() {
         sim.inject(&[StallSyncs(0)])?;
         sim.write(0, block_of(&sim, 0), Placement::Uncached)?;
         sim.write(0, idle, Placement::Uncached)?;
-        ensure(sim.now() - failed < ms(5000), Progress, || "the second lane took too long".into())?;
+        ensure(sim.now() - failed < ms(4000), Progress, || "the second lane took too long".into())?;
         sim.finish()
     });
 }

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use onecopy_wire::block::{REGIONS, STRIPE_BLOCKS, mix};
+use onecopy_wire::health::{Rates, Resource};
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{BlockAddr, ShardId, Time};
 
@@ -76,10 +77,11 @@ impl Cx<'_> {
         let (device, work, stalls) = (&self.host.health.device, &self.host.work, &self.host.stalls);
         let mut partners = self.host.partners.links.values();
         // Reads of a disk behind flash would fill the flash with blocks that nobody wants.
-        let is_wanted = device.read_times()[1].is_none()
-            && partners.any(|it| {
-                it.reads_queue && it.read_times[1].is_none() && it.live(stalls).is_some()
-            });
+        let has_one_tier = |rates: &Rates| rates[Resource::DiskReads as usize].baseline == 0;
+        let is_wanted = partners.any(|it| {
+            let has_queue = it.rates[Resource::FlashReads as usize].saturated.is_some();
+            has_queue && has_one_tier(&it.rates) && it.live(stalls).is_some()
+        }) && has_one_tier(&device.rates());
         if !is_wanted
             || !work.has_time_ahead(device)
             || work.is_loading(|load| load.purpose == Purpose::Trial)

@@ -10,6 +10,7 @@ use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{PeerMessage, Record, ReportedRole, ToMirror, ToPrimary};
 use onecopy_wire::{Member, ServerId, ShardId, Time, Version};
 
+use crate::health::Part;
 use crate::lane::host::Cx;
 use crate::primary::replication::resync::Resync;
 use crate::primary::{Phase, Primary};
@@ -71,9 +72,10 @@ impl Follower {
     }
 
     fn has_failed(&self, cx: &Cx<'_>, shard: ShardId) -> bool {
+        let part = if self.is_in_sync() { Part::Mirror } else { Part::Newcomer };
         self.has_diverged
             || !self.is_in_sync() && self.is_full(cx, shard)
-            || cx.host.has_failed(shard, self.member)
+            || cx.host.has_failed(shard, self.member, part)
             || cx.is_left_by(shard, self.member.server)
     }
 }
@@ -251,7 +253,7 @@ impl Primary {
 
     /// No commit waits for a newcomer, so credit does not bound what is on its way there.
     fn trails_far(&self, cx: &Cx<'_>, follower: &Follower) -> bool {
-        let queue = || cx.host.partners.of(self.shard, follower.member.server).lag.queue();
+        let queue = || cx.host.partners.of(self.shard, follower.member.server).health.queue();
         let trail = self.log.count_after(follower.durable);
         !follower.is_awaited()
             && (trail >= MAX_TRAIL || trail >= QUEUED_TRAIL && queue() > HEARTBEAT)

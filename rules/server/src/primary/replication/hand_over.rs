@@ -76,7 +76,7 @@ impl Primary {
     pub(in crate::primary) fn review_hand_over(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
         let partner = cx.host.partners.of(self.shard, self.partner);
         let is_found = partner.is_found(|| cx.host.nodes_heard());
-        let is_fit = partner.fit_to_lead && !partner.is_slow && is_found;
+        let is_fit = partner.fit_to_lead && partner.health.may_lead(cx.now) && is_found;
         let is_wanted = (is_fit && self.should_partner_lead(cx, entry)
             || cx.leaves_to(self.shard, self.partner))
             && !partner.is_shunned()

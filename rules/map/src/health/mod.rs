@@ -1,0 +1,142 @@
+//! Decides which of two partners is the sick one. All observe, the leader decides, the pair acts.
+//!
+//! A [`Judge`] lives in the leader's memory, and a new leader starts with none of its past. It reads
+//! the map and never changes it: a verdict only permits a partner's proposal. Only a server with an
+//! in-sync copy can propose, so no verdict drops a last copy.
+
+mod records;
+#[cfg(test)]
+mod tests;
+mod votes;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use onecopy_protocol::health::LATE;
+use onecopy_wire::health::{Dispute, Finding, Judgement, MAX_OBSERVERS, Report};
+use onecopy_wire::lanes::ServerLane;
+use onecopy_wire::map::{ClusterMap, Servers};
+use onecopy_wire::{NodeId, ServerId, Time};
+
+use self::records::Records;
+use self::votes::{Case, Lags};
+
+/// How many of the leader's probes one end must answer while the other answers none. They are
+/// counted, so that a pause of the leader silences nobody.
+const PROBES: u32 = 3;
+
+/// The leader's view of the servers' health.
+#[derive(Default)]
+pub struct Judge {
+    lanes: BTreeMap<ServerLane, Testimony>,
+    records: Records,
+}
+
+/// What is kept of a lane's last report.
+#[derive(Default)]
+struct Testimony {
+    sent: Time,
+    arrived: Time,
+    /// The last of the leader's probes that it has answered, and when that answer came.
+    answered: (Time, Time),
+    observers: Vec<(NodeId, Duration)>,
+    /// The servers with which its links have failed.
+    failed: Vec<ServerId>,
+    /// By the far end and the beginning of each of its disputes.
+    silences: BTreeMap<(ServerLane, Time), Silence>,
+}
+
+/// Since when the far end has answered no probe, and how many the near end has.
+#[derive(Clone, Copy)]
+struct Silence {
+    since: Time,
+    probes: u32,
+}
+
+impl Judge {
+    /// Takes a lane's evidence, and decides its disputes. The cost does not grow with the cluster.
+    pub fn hear(&mut self, now: Time, report: &Report, servers: &Servers) -> Judgement {
+        let near = ServerLane { server: report.author.server, lane: report.lane };
+        self.note(now, near, report);
+        let verdict = |dispute: &Dispute| {
+            let evidence = self.case(now, near, dispute).decide()?;
+            let verdict =
+                self.records.rule(now, report.author, dispute.partner, evidence, servers)?;
+            Some((dispute.peer(), verdict))
+        };
+        let known =
+            report.disputes.iter().filter(|it| servers.by_id.contains_key(&it.partner.server));
+        let verdicts = known.filter_map(verdict).collect();
+        Judgement { lane: report.lane, answers: report.sent, made: now, verdicts }
+    }
+
+    /// The servers that are not up, and why.
+    pub fn findings(&self, now: Time, map: &ClusterMap) -> Vec<Finding> {
+        self.records.findings(now, map)
+    }
+
+    fn note(&mut self, now: Time, near: ServerLane, report: &Report) {
+        let last = self.lanes.remove(&near).unwrap_or_default();
+        let has_answered = report.answers != last.answered.0 && report.sent != last.sent;
+        let silence = |dispute: &Dispute| {
+            let key = (dispute.peer(), dispute.began);
+            let far_answer = self.lanes.get(&key.0).map_or(Time::ZERO, |it| it.answered.1);
+            let silence = match last.silences.get(&key) {
+                None => Silence { since: now, probes: 0 },
+                Some(it) if far_answer > it.since => Silence { since: far_answer, probes: 0 },
+                Some(&it) => {
+                    Silence { probes: it.probes.saturating_add(has_answered.into()), ..it }
+                }
+            };
+            (key, silence)
+        };
+        let testimony = Testimony {
+            sent: report.sent,
+            arrived: now,
+            answered: if has_answered { (report.answers, now) } else { last.answered },
+            observers: report.observers.iter().copied().take(MAX_OBSERVERS).collect(),
+            failed: report
+                .disputes
+                .iter()
+                .filter(|it| it.has_failed)
+                .map(|it| it.partner.server)
+                .collect(),
+            silences: report.disputes.iter().map(silence).collect(),
+        };
+        self.lanes.insert(near, testimony);
+    }
+
+    fn case(&self, now: Time, near: ServerLane, dispute: &Dispute) -> Case {
+        let silence = self.lanes[&near].silences[&(dispute.peer(), dispute.began)];
+        Case {
+            dispute: *dispute,
+            far_silence: if silence.probes >= PROBES {
+                now - silence.since
+            } else {
+                Duration::ZERO
+            },
+            failed_partners: [near.server, dispute.partner.server].map(|server| {
+                BTreeSet::from_iter(self.recent(now, server).flat_map(|it| &it.failed)).len()
+            }),
+            near: self.lags(now, near.server),
+            far_is_out_for: self.records.keeps_out(now, dispute.partner),
+            far: self.lags(now, dispute.partner.server),
+        }
+    }
+
+    fn recent(&self, now: Time, server: ServerId) -> impl Iterator<Item = &Testimony> {
+        let lanes = self.lanes.range(ServerLane::first_of(server)..);
+        let lanes = lanes.take_while(move |(lane, _)| lane.server == server).map(|(_, it)| it);
+        lanes.filter(move |it| now - it.arrived < LATE)
+    }
+
+    /// Each observer's worst lag to any lane of a server.
+    fn lags(&self, now: Time, server: ServerId) -> Lags {
+        let mut lags = Lags::new();
+        for &(node, lag) in self.recent(now, server).flat_map(|it| &it.observers) {
+            let worst = lags.entry(node).or_default();
+            *worst = lag.max(*worst);
+        }
+        lags
+    }
+}

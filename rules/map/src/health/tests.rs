@@ -1,0 +1,73 @@
+use onecopy_protocol::health::FIRST_BACK_OFF;
+use onecopy_protocol::timing::TICK;
+use onecopy_wire::health::{Resource, Shortfall, Verdict};
+use onecopy_wire::map::ServerInfo;
+use onecopy_wire::{Incarnation, LaneId, Member};
+
+use super::*;
+
+const SLOW: Shortfall = Shortfall { resource: Resource::Writes, rate: 1, baseline: 100 };
+
+/// Six servers, two in each domain.
+#[derive(Default)]
+struct Court {
+    judge: Judge,
+    now: Time,
+}
+
+impl Court {
+    /// With no shortfall, the link has failed.
+    fn ask(&mut self, asker: u32, accused: u32, shortfall: Option<Shortfall>) -> Option<Verdict> {
+        let member = |id| Member { server: ServerId(id), incarnation: Incarnation(1) };
+        let info =
+            |id: u32| ServerInfo { domain: Some((id / 2).to_string()), ..Default::default() };
+        let by_id = (0..6).map(|id| (ServerId(id), info(id))).collect();
+        let (lane, answers, has_failed) = (LaneId(0), self.now, shortfall.is_none());
+        self.now = self.now + TICK;
+        let dispute = Dispute {
+            partner: member(accused),
+            lane,
+            began: Time::ZERO,
+            lag: LATE,
+            has_failed,
+            shortfall,
+        };
+        let report = Report {
+            author: member(asker),
+            lane,
+            sent: self.now,
+            answers,
+            disputes: vec![dispute],
+            observers: Vec::new(),
+        };
+        let judgement = self.judge.hear(self.now, &report, &Servers { revision: 1, by_id });
+        judgement.verdicts.first().map(|it| it.1)
+    }
+}
+
+#[test]
+fn only_one_domain_is_out_for_slowness() {
+    let mut court = Court::default();
+    let verdicts = [0, 1, 2].map(|accused| court.ask(4, accused, Some(SLOW)).is_some());
+    assert_eq!(verdicts, [true, true, false]);
+}
+
+#[test]
+fn each_relapse_doubles_the_back_off_up_to_ten_minutes() {
+    let mut court = Court::default();
+    let back_offs = [(); 9].map(|()| {
+        let Some(Verdict::Out(back_off)) = court.ask(4, 0, Some(SLOW)) else { panic!("it stays") };
+        court.now = court.now + back_off + FIRST_BACK_OFF;
+        back_off.as_secs()
+    });
+    assert_eq!(back_offs, [5, 10, 20, 40, 80, 160, 320, 600, 600]);
+}
+
+#[test]
+fn a_silent_end_is_out_with_no_back_off_but_not_for_a_pause_of_the_leader() {
+    let mut court = Court::default();
+    assert_eq!(court.ask(0, 2, None), None);
+    court.now = court.now + FIRST_BACK_OFF;
+    let verdicts = [(); 3].map(|()| court.ask(0, 2, None));
+    assert_eq!(verdicts, [None, None, Some(Verdict::Out(Duration::ZERO))]);
+}

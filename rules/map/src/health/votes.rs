@@ -1,0 +1,75 @@
+//! The one function that decides a dispute.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::health::{FIRST_BACK_OFF, LAGGING, LASTING, LATE, PROMPT};
+use onecopy_wire::NodeId;
+use onecopy_wire::health::{Dispute, Evidence};
+
+/// Each observer's lag to one server.
+pub(super) type Lags = BTreeMap<NodeId, Duration>;
+
+/// All that is known of a dispute. The near end is the one that asks.
+pub(super) struct Case {
+    pub dispute: Dispute,
+    /// For how long the near end has answered the leader, and the far end has not.
+    pub far_silence: Duration,
+    /// With how many servers the links of the near end have failed, and those of the far end.
+    pub failed_partners: [usize; 2],
+    /// What another dispute has shown.
+    pub far_is_out_for: Option<Evidence>,
+    pub near: Lags,
+    pub far: Lags,
+}
+
+impl Case {
+    /// What speaks against the far end, if that is enough.
+    pub fn decide(&self) -> Option<Evidence> {
+        if !self.dispute.has_failed {
+            return self.dispute.shortfall.map(Evidence::Slow);
+        }
+        // An end that all its nodes find slow may be the sick one, but they may have died with the other.
+        let seems_well = self.serves_within(LAGGING) || self.near.is_empty();
+        let patience = if seems_well { LATE } else { LASTING };
+        let (against_near, against_far) =
+            (votes(&self.near, &self.far), votes(&self.far, &self.near));
+        if against_near.len() > against_far.len() {
+            None
+        } else if against_far.len() > against_near.len() {
+            Some(Evidence::Lags(against_far.len() as u32, against_far.into_iter().max()?))
+        } else if self.far_silence > patience && Guard::LeaderVotes.holds() {
+            Some(Evidence::Silent)
+        } else {
+            self.far_is_out_for.or_else(|| self.break_tie())
+        }
+    }
+
+    fn break_tie(&self) -> Option<Evidence> {
+        let (lag, [near, far]) = (self.dispute.lag, self.failed_partners);
+        // If both ends are slow, load may be the cause, which ends by itself.
+        let is_prompt = self.serves_within(if lag > FIRST_BACK_OFF { LATE } else { PROMPT })
+            || !Guard::OnlyPromptServerJudges.holds();
+        match near.cmp(&far) {
+            _ if lag <= LASTING => None,
+            Ordering::Less if Guard::PartnersVote.holds() => {
+                (is_prompt || self.near.is_empty()).then_some(Evidence::Lags(far as u32, lag))
+            }
+            Ordering::Greater if far > 0 && lag <= FIRST_BACK_OFF => None,
+            _ => is_prompt.then_some(Evidence::Cut),
+        }
+    }
+
+    fn serves_within(&self, limit: Duration) -> bool {
+        self.near.values().any(|&lag| lag < limit)
+    }
+}
+
+/// The lags of the observers who find `one` late and the `other` prompt. So slow ones abstain.
+fn votes(one: &Lags, other: &Lags) -> Vec<Duration> {
+    let late = one.iter().filter(|&(_, &lag)| lag > LATE && Guard::NodesVote.holds());
+    let voters = late.filter(|(node, _)| other.get(node).is_some_and(|&lag| lag < PROMPT));
+    voters.map(|(_, &lag)| lag).collect()
+}

@@ -1,0 +1,110 @@
+//! A device's rate while work queues for it, against the best that it or a partner's has done.
+//!
+//! Saturated near that baseline it is loaded, however long its queue. Far below it, it is sick.
+
+use std::time::Duration;
+
+use onecopy_protocol::health::{LONGEST_BACK_OFF, PROMPT};
+use onecopy_protocol::meter::{Meter, Work};
+use onecopy_wire::Time;
+use onecopy_wire::health::{Rate, Resource, Shortfall};
+
+/// A sick device is this many times slower than its baseline.
+const SICK: u32 = 4;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Throughput {
+    device: Meter,
+    /// Busy while some work has waited for longer than is prompt.
+    queue: Meter,
+    queued: Duration,
+    is_saturated: bool,
+    baseline: f64,
+}
+
+impl Throughput {
+    /// Takes the device's totals and the age of its oldest work, after this process has `run` a while.
+    pub fn note(&mut self, (now, run): (Time, Duration), work: Work, wait: Duration) {
+        self.device.note(now, work);
+        self.queued += if wait >= PROMPT { run } else { Duration::ZERO };
+        self.queue.note(now, Work { done: 0, busy: self.queued });
+        // A device that ends its work in batches has a moment with none that is old.
+        self.is_saturated = self.queue.is_saturated() || self.is_saturated && self.has_queue();
+        let remembered = self.baseline * (1.0 - run.div_duration_f64(LONGEST_BACK_OFF));
+        self.baseline = remembered.max(self.rate().into());
+    }
+
+    pub fn report(&self) -> Rate {
+        let saturated = self.device.rate().filter(|_| self.is_saturated);
+        Rate { baseline: self.baseline as u32, saturated: saturated.map(|it| it as u32) }
+    }
+
+    /// Whether a partner's device is sick, and this one would do better.
+    pub fn shortfall_of(&self, resource: Resource, partner: Rate) -> Option<Shortfall> {
+        let rate = partner.saturated?;
+        // With little work a device shows less than it can do. With a queue, it has no such excuse.
+        let baseline = match self.has_queue() {
+            true => self.rate(),
+            false => partner.baseline.max(self.baseline as u32).max(1),
+        };
+        (rate.saturating_mul(SICK) < baseline).then_some(Shortfall { resource, rate, baseline })
+    }
+
+    fn has_queue(&self) -> bool {
+        self.queue.utilization() > 0.25
+    }
+
+    fn rate(&self) -> u32 {
+        self.device.rate().unwrap_or_default() as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use onecopy_protocol::timing::TICK;
+
+    use super::*;
+
+    const QUEUE: Duration = Duration::from_secs(3);
+    const NONE: Duration = Duration::ZERO;
+
+    /// After three seconds at each of these rates and waits.
+    fn after(phases: &[(u64, Duration)]) -> Throughput {
+        let (mut it, mut now, mut work) = (Throughput::default(), Time::ZERO, Work::default());
+        for &(rate, wait) in phases.iter().flat_map(|phase| [phase; 120]) {
+            (now, work) =
+                (now + TICK, Work { done: work.done + rate / 40, busy: work.busy + TICK });
+            it.note((now, TICK), work, wait);
+        }
+        it
+    }
+
+    fn is_sick(it: Throughput, partner: Throughput) -> bool {
+        partner.shortfall_of(Resource::Writes, it.report()).is_some()
+    }
+
+    #[test]
+    fn a_disk_with_far_more_writes_than_each_of_its_equals_is_not_dropped() {
+        assert!(!is_sick(after(&[(600, QUEUE)]), after(&[(500, NONE)])));
+        assert!(!is_sick(after(&[(600, QUEUE)]), Throughput::default()));
+    }
+
+    #[test]
+    fn the_slow_syncs_of_a_partner_with_many_other_writes_excuse_no_slow_disk() {
+        let partners = [after(&[(400, QUEUE)]), after(&[(3000, NONE)])];
+        assert_eq!(partners.map(|it| is_sick(after(&[(200, QUEUE)]), it)), [false, true]);
+    }
+
+    #[test]
+    fn a_disk_that_falls_far_below_its_own_baseline_is_sick_only_with_a_queue() {
+        let slowed = [NONE, QUEUE].map(|wait| after(&[(4000, NONE), (400, wait)]));
+        assert_eq!(slowed.map(|it| is_sick(it, Throughput::default())), [false, true]);
+    }
+
+    #[test]
+    fn disks_that_slow_down_together_are_not_sick() {
+        let slowed = after(&[(4000, NONE), (400, QUEUE)]);
+        assert!(!is_sick(slowed, slowed));
+        assert!(is_sick(slowed, after(&[(4000, QUEUE)])));
+    }
+}

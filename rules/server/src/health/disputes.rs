@@ -1,0 +1,91 @@
+//! Reports lagging links and slow partners to the leading coordinator, and takes its verdicts.
+
+use onecopy_protocol::health::{FIRST_BACK_OFF, LAGGING, LASTING};
+use onecopy_wire::Member;
+use onecopy_wire::health::{Dispute, Judgement, Report, Shortfall, Verdict};
+use onecopy_wire::lanes::ServerLane;
+
+use crate::lane::host::Cx;
+use crate::lane::shards::Shards;
+use crate::{Server, ServerIo};
+
+impl Shards {
+    /// Call it at each tick.
+    pub(crate) fn report_disputes(&self, cx: &mut Cx<'_>) {
+        let peers = Vec::from_iter(cx.host.partners.links.keys().copied());
+        let disputes = Vec::from_iter(peers.into_iter().filter_map(|it| self.review_link(cx, it)));
+        cx.host.health.has_dispute = !disputes.is_empty();
+        // The lane with the dispute may have no node.
+        let is_asked = cx.host.siblings.fresh().any(|it| it.has_dispute);
+        if (disputes.is_empty() && !is_asked) || cx.host.health.disk().is_hung() {
+            return;
+        }
+        cx.probe_observers();
+        let host = &*cx.host;
+        cx.net.report_health(Report {
+            author: host.me,
+            lane: host.lane,
+            sent: cx.now,
+            answers: host.health.judged,
+            disputes,
+            observers: host.health.observers.lags(&host.stalls),
+        });
+    }
+
+    fn review_link(&self, cx: &mut Cx<'_>, peer: ServerLane) -> Option<Dispute> {
+        let (link, stalls) = (&cx.host.partners.links[&peer], &cx.host.stalls);
+        let (lag, has_failed) = (link.health.lag(stalls), link.has_failed(stalls));
+        let is_late = has_failed && link.speaker(stalls).is_some() && link.health.queue() > LAGGING;
+        let shortfall = cx.lasting_shortfall(peer);
+        let is_unwell = lag > LAGGING || has_failed || shortfall.is_some();
+        let partner = is_unwell.then(|| self.partner_in_sync(cx, peer)).flatten();
+        let health = &mut cx.host.partners.link_mut(peer).health;
+        let Some(partner) = partner else {
+            // A newcomer is dropped with no verdict.
+            if is_late || shortfall.is_some() {
+                health.keep_out(cx.now, FIRST_BACK_OFF);
+            }
+            health.dispute = None;
+            return None;
+        };
+        let (began, _) = *health.dispute.get_or_insert((cx.now, None));
+        Some(Dispute { partner, lane: peer.lane, began, lag, has_failed, shortfall })
+    }
+
+    /// The process at the far end of a link, if it shares an in-sync set with this one.
+    fn partner_in_sync(&self, cx: &Cx<'_>, peer: ServerLane) -> Option<Member> {
+        let shared = self.by_id.values().filter(|it| it.travels_to(cx, peer)).map(|it| &it.entry);
+        let paired = shared.filter(|entry| entry.in_sync().any(|it| it == cx.host.me));
+        paired.flat_map(|entry| entry.in_sync()).find(|it| it.server == peer.server)
+    }
+}
+
+impl Cx<'_> {
+    fn lasting_shortfall(&mut self, peer: ServerLane) -> Option<Shortfall> {
+        let link = self.host.partners.link_mut(peer);
+        let shortfall = self.host.health.disk().shortfall_of(&link.rates);
+        link.health.short_since = shortfall.map(|_| link.health.short_since.unwrap_or(self.now));
+        let lasted = self.host.stalls.waited(link.health.short_since?);
+        shortfall.filter(|_| lasted > LASTING)
+    }
+}
+
+impl Server {
+    /// The leading coordinator has answered one of this lane's reports.
+    pub fn on_judgement(&mut self, io: &mut ServerIo<'_>, judgement: &Judgement) {
+        self.handle(io, |_, cx| {
+            cx.host.health.judged = judgement.made;
+            for (peer, link) in &mut cx.host.partners.links {
+                let dispute = link.health.dispute.as_mut();
+                let Some((_, verdict)) = dispute.filter(|it| it.0 <= judgement.answers) else {
+                    continue;
+                };
+                *verdict = judgement.verdicts.iter().find(|it| it.0 == *peer).map(|it| it.1);
+                cx.host.review_due |= verdict.is_some();
+                if let Some(Verdict::Out(back_off)) = *verdict {
+                    link.health.keep_out(cx.now, back_off);
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,79 @@
+//! The lag between this lane and a few nodes, which send a block back while there is a dispute.
+//!
+//! Two partners with a bad link between them both see the same. The nodes tell them apart.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use onecopy_protocol::health::{LAGGING, LASTING, PROMPT};
+use onecopy_protocol::timing::Stalls;
+use onecopy_wire::session::ToNode;
+use onecopy_wire::{Bytes, NodeId, Time, ZERO_BLOCK};
+
+use crate::ConnId;
+use crate::lane::host::Cx;
+
+#[derive(Default)]
+pub(super) struct Observers(BTreeMap<NodeId, Observer>);
+
+struct Observer {
+    conn: ConnId,
+    /// When its last probe left. A new connection gets another, with the same time.
+    probed: Time,
+    owes_echo: bool,
+    /// That of its last echo.
+    lag: Option<Duration>,
+    /// When it was last wanted, and connected.
+    seen: Time,
+}
+
+impl Observers {
+    /// A node hangs up on a server that does not answer, so its evidence outlasts its connection.
+    pub fn tick(&mut self, now: Time, is_open: impl Fn(ConnId) -> bool) {
+        self.0.retain(|_, it| now - it.seen < LASTING || it.owes_echo && is_open(it.conn));
+    }
+
+    pub fn is_owed_by(&self, conn: ConnId) -> bool {
+        self.0.values().any(|it| it.conn == conn && it.owes_echo)
+    }
+
+    /// Leaves out a node whose first probe has only just left.
+    pub fn lags(&self, stalls: &Stalls) -> Vec<(NodeId, Duration)> {
+        let lag = |it: &Observer| {
+            let owed = it.owes_echo.then(|| stalls.waited(it.probed));
+            it.lag.max(owed.filter(|&owed| owed > LAGGING))
+        };
+        self.0.iter().filter_map(|(&node, it)| Some((node, lag(it)?))).collect()
+    }
+}
+
+impl Cx<'_> {
+    /// `distance` is the node's best round trip, which may have had a queue in it.
+    pub fn hear_echo(&mut self, conn: ConnId, distance: Duration) {
+        let mut observers = self.host.health.observers.0.values_mut();
+        if let Some(it) = observers.find(|it| it.conn == conn && it.owes_echo) {
+            (it.owes_echo, it.lag) =
+                (false, Some((self.now - it.probed).saturating_sub(distance.min(2 * PROMPT))));
+        }
+        self.believe_complainant(conn);
+    }
+
+    pub(super) fn probe_observers(&mut self) {
+        let now = self.now;
+        for (node, conn) in self.host.nodes.observers() {
+            let new = Observer { conn, probed: Time::ZERO, owes_echo: false, lag: None, seen: now };
+            let it = self.host.health.observers.0.entry(node).or_insert(new);
+            let is_due = !it.owes_echo && now - it.probed >= LAGGING;
+            // A second echo on one connection would take the first one's answer for its own.
+            let on_its_way =
+                self.host.health.complainants.get(&conn).and_then(|it| it.owes_echo_since());
+            if (is_due || it.owes_echo && it.conn != conn) && on_its_way.is_none() {
+                self.net.to_node(conn, &ToNode::Echo(Bytes(&ZERO_BLOCK)));
+            }
+            if is_due {
+                (it.probed, it.owes_echo) = (on_its_way.unwrap_or(now), true);
+            }
+            (it.conn, it.seen) = (conn, now);
+        }
+    }
+}

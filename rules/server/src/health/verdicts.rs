@@ -1,0 +1,65 @@
+//! What the rest of a lane may ask about a partner.
+
+use onecopy_protocol::timing::{REDIAL, SUSPECT};
+use onecopy_wire::health::Verdict;
+use onecopy_wire::{Member, ServerId, ShardId, Time};
+
+use crate::health::lies::Question;
+use crate::lane::host::Host;
+
+/// What a partner is to a shard.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Part {
+    Primary,
+    Mirror,
+    Newcomer,
+}
+
+impl Host {
+    /// The process of a shard's other server, if it is linked and speaks.
+    pub fn live_partner(&self, shard: ShardId, id: ServerId) -> Option<Member> {
+        let partner = self.partners.of(shard, id);
+        let speaks = partner.live(&self.stalls).is_some();
+        partner.link.filter(|_| self.verdict(Question::IsLive, id, speaks))
+    }
+
+    /// Whether it spoke so lately that only a link may be broken, and about to be dialled again.
+    pub fn is_within_reach(&self, shard: ShardId, id: ServerId, now: Time) -> bool {
+        let heard = self.partners.of(shard, id).heard;
+        let spoke_lately = heard > Time::ZERO && now - heard < REDIAL + SUSPECT;
+        self.live_partner(shard, id).is_some()
+            || self.verdict(Question::IsWithinReach, id, spoke_lately)
+    }
+
+    /// Whether it has been silent for so long that nothing waits for it any more.
+    pub fn has_stayed_away(&self, shard: ShardId, id: ServerId, now: Time) -> bool {
+        let is_overdue =
+            now - self.partners.of(shard, id).away_since() > self.settings.remirror_after;
+        self.live_partner(shard, id).is_none()
+            && self.verdict(Question::HasStayedAway, id, is_overdue)
+    }
+
+    /// How many nodes spoke lately to the lane that heard the most.
+    pub fn nodes_heard(&self) -> u32 {
+        let elsewhere = self.siblings.fresh().map(|report| self.siblings.nodes_heard(report));
+        elsewhere.fold(self.nodes.heard_lately(), u32::max)
+    }
+
+    /// Whether to carry on without this process. A wrong yes costs a resync, and nothing else.
+    pub fn has_failed(&self, shard: ShardId, member: Member, part: Part) -> bool {
+        let partner = self.partners.of(shard, member.server);
+        let is_out = match partner.health.verdict() {
+            _ if part == Part::Newcomer => {
+                partner.has_failed(&self.stalls) || partner.health.is_out(self.health.device.now)
+            }
+            Some(Verdict::Out(_)) => true,
+            Some(Verdict::Tie) => part == Part::Mirror,
+            None => false,
+        };
+        self.verdict(Question::HasFailed, member.server, is_out || partner.has_ended(member))
+    }
+
+    fn verdict(&self, question: Question, of: ServerId, truth: bool) -> bool {
+        self.health.device.liar.answer(question, Some(of), truth)
+    }
+}

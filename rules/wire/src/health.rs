@@ -1,0 +1,169 @@
+//! What a lane tells the leading coordinator while a partner seems unwell, and what it is told.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::lanes::ServerLane;
+use crate::{LaneId, Member, NodeId, ServerId, Time};
+
+/// The most nodes that observe a server.
+pub const MAX_OBSERVERS: usize = 8;
+
+/// One lane's evidence. A calm lane sends none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// Its process.
+    pub author: Member,
+    /// The lane.
+    pub lane: LaneId,
+    /// By the author's clock.
+    pub sent: Time,
+    /// The `made` of the last judgement that it got. That is the leader's probe.
+    pub answers: Time,
+    /// Only those with partners that share an in-sync set with it.
+    pub disputes: Vec<Dispute>,
+    /// The lag of a block to each of some nodes and back.
+    pub observers: Vec<(NodeId, Duration)>,
+}
+
+/// The evidence on one link between partners.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dispute {
+    /// The process at the far end.
+    pub partner: Member,
+    /// Its lane.
+    pub lane: LaneId,
+    /// When it began, by the author's clock, which tells it from an earlier one.
+    pub began: Time,
+    /// The age of the last answered probe, less the best round trip and the author's own stalls.
+    pub lag: Duration,
+    /// The link is silent, or answers too late for a lease.
+    pub has_failed: bool,
+    /// The partner is saturated at a small part of its baseline, and the author is not.
+    pub shortfall: Option<Shortfall>,
+}
+
+impl Dispute {
+    /// The far end.
+    pub fn peer(&self) -> ServerLane {
+        ServerLane { server: self.partner.server, lane: self.lane }
+    }
+}
+
+/// What can be saturated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Resource {
+    /// Reads of flash.
+    FlashReads,
+    /// Reads of the disk behind it.
+    DiskReads,
+    /// The device that takes new writes.
+    Writes,
+}
+
+impl Resource {
+    /// Every one.
+    pub const ALL: [Self; 3] = [Self::FlashReads, Self::DiskReads, Self::Writes];
+}
+
+/// How quickly a resource works, in blocks a second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rate {
+    /// The most that it has lately kept up.
+    pub baseline: u32,
+    /// What it does now, if work has been queueing for it.
+    pub saturated: Option<u32>,
+}
+
+/// One for each [`Resource`].
+pub type Rates = [Rate; Resource::ALL.len()];
+
+/// A saturated resource that is far slower than it should be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shortfall {
+    /// Which.
+    pub resource: Resource,
+    /// Its blocks a second.
+    pub rate: u32,
+    /// What it or a partner's has done.
+    pub baseline: u32,
+}
+
+/// The leader's answer to a [`Report`]. It only permits proposals.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Judgement {
+    /// The report's.
+    pub lane: LaneId,
+    /// The report's `sent`.
+    pub answers: Time,
+    /// By the leader's clock.
+    pub made: Time,
+    /// On the disputes that are decided in the author's favour.
+    pub verdicts: Vec<(ServerLane, Verdict)>,
+}
+
+/// What a lane may do about a partner, for as long as their dispute lasts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// Nothing tells the two apart, so each drops the other from the shards that it leads.
+    Tie,
+    /// Go on without it, and do not take it back for this long.
+    Out(Duration),
+}
+
+/// Where a server stands with the leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum State {
+    /// Nothing is held against it.
+    Up,
+    /// It mirrors again, and gets no shard to lead yet.
+    NotToLead,
+    /// Its partners go on without it.
+    Out,
+    /// It may be resynced, once its links carry blocks.
+    Rejoining,
+}
+
+/// Why a server was put out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Evidence {
+    /// It answered neither its partner nor the leader.
+    Silent,
+    /// Its link with the partner failed, and so many observers lagged to it alone, by up to this much.
+    Lags(u32, Duration),
+    /// It was slow.
+    Slow(Shortfall),
+    /// Only its link with the partner failed.
+    Cut,
+}
+
+/// The last verdict on a server that is not up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finding {
+    /// The server.
+    pub server: ServerId,
+    /// Where it stands now.
+    pub state: State,
+    /// Who reported it.
+    pub partner: ServerId,
+    /// What decided.
+    pub evidence: Evidence,
+    /// How much longer it stays out.
+    pub back_off: Duration,
+}
+
+impl Finding {
+    /// The name of its warning and its alert.
+    pub fn code(&self) -> &'static str {
+        match self.evidence {
+            Evidence::Silent => "server-unheard",
+            Evidence::Lags(..) => "link-sick",
+            Evidence::Slow(_) => "disk-slow",
+            Evidence::Cut => "partners-cut",
+        }
+    }
+}
