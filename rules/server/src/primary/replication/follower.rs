@@ -18,8 +18,9 @@ use crate::replication::partner::ReportedRoles;
 
 /// How long after a failed resync the next may begin.
 const RESYNC_BACK_OFF: Duration = Duration::from_millis(500);
-/// Writers are pushed back once a newcomer lacks this many writes, or the fewer if its link has a queue.
-const MAX_TRAIL: usize = 512;
+/// A newcomer may lack so many writes for each copy of its link's window, before writers are pushed back.
+const TRAIL_PER_COPY: usize = 16;
+/// And only so many in all while its link has a queue.
 const QUEUED_TRAIL: usize = 8;
 
 pub(in crate::primary) enum SyncState {
@@ -253,10 +254,15 @@ impl Primary {
 
     /// No commit waits for a newcomer, so credit does not bound what is on its way there.
     fn trails_far(&self, cx: &Cx<'_>, follower: &Follower) -> bool {
-        let queue = || cx.host.partners.of(self.shard, follower.member.server).health.queue();
-        let trail = self.log.count_after(follower.durable);
-        !follower.is_awaited()
-            && (trail >= MAX_TRAIL || trail >= QUEUED_TRAIL && queue() > HEARTBEAT)
+        if follower.is_awaited() {
+            return false;
+        }
+        let link = cx.host.partners.of(self.shard, follower.member.server);
+        let limit = match link.health.queue() > HEARTBEAT {
+            true => QUEUED_TRAIL,
+            false => TRAIL_PER_COPY * link.pace.window as usize,
+        };
+        self.log.count_after(follower.durable) >= limit
     }
 
     /// Repeats the unacknowledged records for each follower that may have missed some.
