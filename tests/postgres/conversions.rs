@@ -115,6 +115,25 @@ fn one_command_moves_a_stock_instance_and_a_full_volume_leaves_it_as_it_was() {
 
 #[test]
 #[ignore = "needs PostgreSQL"]
+fn a_directory_that_ran_on_its_files_after_the_move_keeps_them() {
+    let site = Site::new("4GiB");
+    run_on_files(&site, Signal::INT);
+    let line = |to| format!("{AGENT} move --cluster cluster.toml --volume {to} data-{FIRST}");
+    site.sh(&format!("{0}; {0}; rm data-{FIRST}/recovery.conf", line("pg")));
+    site.set(FIRST, "shared_preload_libraries = ''");
+    let postgres = Instance::start(&site, FIRST);
+    site.sql("CREATE TABLE later AS SELECT 7");
+    postgres.end(Signal::INT);
+
+    fails(&mut site.command(&line("pg")), &["has run on its own files"]);
+    site.cluster.onecopy("volume create used --size 4GiB").ok();
+    site.sh(&line("used"));
+    let _postgres = Instance::start(&site, FIRST);
+    assert_eq!(site.sql("TABLE later"), "7");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
 fn a_stopped_instance_of_format_1_converts_and_its_copy_then_stays_away() {
     let site = Site::new("4GiB");
     run_an_earlier_release(&site, 1, Signal::INT);

@@ -12,6 +12,7 @@ mod conversions;
 mod faults;
 mod instance;
 mod lanes;
+mod lost_files;
 mod lost_hosts;
 mod outages;
 mod patroni;

@@ -13,10 +13,10 @@ use crate::instance::{AGENT, FIRST, Instance};
 use crate::outages::{NO_ERROR, session};
 use crate::site::{Site, fails, ok, run};
 
-const ROWS: &str = "SELECT n, repeat('x', 100) AS filler FROM generate_series(1, 10000) AS n";
-const SUM: &str = "50005000";
+pub const ROWS: &str = "SELECT n, repeat('x', 100) AS filler FROM generate_series(1, 10000) AS n";
+pub const SUM: &str = "50005000";
 /// With no checkpoint but those that a test asks for, recovery has to make all the rest.
-const QUIET: &str = "autovacuum = off\ncheckpoint_timeout = 1d\nshared_buffers = 4MB";
+pub const QUIET: &str = "autovacuum = off\ncheckpoint_timeout = 1d\nshared_buffers = 4MB";
 
 #[test]
 #[ignore = "needs PostgreSQL"]
@@ -133,23 +133,30 @@ fn an_old_copy_of_the_directory_gets_every_commit_and_keeps_its_own_edits() {
 
 #[test]
 #[ignore = "needs PostgreSQL"]
-fn files_that_are_deleted_or_cut_under_a_running_instance_cost_a_restart_and_no_row() {
+fn half_a_prepared_transactions_file_does_not_reach_the_volume() {
     let site = Site::new("4GiB");
-    let postgres = site.set_up(QUIET);
-    site.sql(&format!("CREATE TABLE t AS {ROWS}; CHECKPOINT"));
-    let file = site.sql("SELECT pg_relation_filepath('t')");
-    let grow = format!("BEGIN; INSERT INTO t {ROWS}; ROLLBACK");
-    for (damage, statement) in [
-        (format!("rm {file}"), "CHECKPOINT"),
-        ("rm pg_xact/0000".into(), "CHECKPOINT"),
-        (format!("truncate -s 8192 {file}"), &grow),
-    ] {
-        let restarts = postgres.log().matches("ready to accept").count();
-        site.sh(&format!("cd data-{FIRST}; {damage}"));
-        run(&mut site.psql(FIRST, "db", statement)).expect_err(&damage);
-        eventually("it is back", || postgres.log().matches("ready to accept").count() > restarts);
-        assert_eq!(site.sql("SELECT sum(n) FROM t; CHECKPOINT"), SUM, "{damage}");
-    }
+    let postgres = site.set_up(&format!("{QUIET}\nmax_prepared_transactions = 1"));
+    site.sql(&format!("BEGIN; CREATE TABLE t AS {ROWS}; CHECKPOINT; PREPARE TRANSACTION 'p'"));
+    let id: u32 = site.sql("SELECT transaction FROM pg_prepared_xacts").parse().unwrap();
+    // A checkpoint has just made the file, when something else stores a skeleton.
+    site.sh(&format!("touch data-{FIRST}/pg_twophase/{id:016X}"));
+    site.sql("ALTER SYSTEM SET work_mem = '5MB'");
+    let _postgres = site.lose_host(postgres, Signal::KILL);
+    assert_eq!(site.sql("COMMIT PREPARED 'p'; SELECT sum(n) FROM t"), SUM);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn a_rebuild_that_cannot_read_the_settings_drops_no_library() {
+    let site = Site::new("4GiB");
+    site.sh("touch host.conf");
+    let libraries = "pg_stat_statements, onecopy";
+    let settings = format!("include '../host.conf'\nshared_preload_libraries = '{libraries}'");
+    site.set_up(&settings).end(Signal::KILL);
+    site.sh("rm host.conf");
+    site.rebuild(FIRST, "pg");
+    let ask = format!("touch host.conf; postgres -D data-{FIRST} -C shared_preload_libraries");
+    assert_eq!(site.sh(&ask), libraries);
 }
 
 #[test]

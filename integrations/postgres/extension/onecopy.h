@@ -34,6 +34,7 @@ extern void onecopy_claim(Agent *, PageId, uint32 buffer);
 extern bool onecopy_forget(Agent *, uint32 buffer);
 extern void onecopy_evict(Agent *, uint32 buffer, const void *bytes, bool from_ring);
 extern Failure onecopy_resize(Agent *, Fork, uint32 keep, uint32 size);
+extern uint32 onecopy_length(Agent *, Fork, uint32 of_file);
 extern Failure onecopy_drop_database(Agent *, uint32 tablespace, uint32 database);
 extern Failure onecopy_sync(Agent *);
 extern bool onecopy_had_wal(Agent *, uint32 timeline, uint64 end);

@@ -1,6 +1,6 @@
 /*
- * The storage manager.  A fork's sparse file says how long it is, and the
- * agent has its pages.  Space is placed before a file grows and freed after it
+ * The storage manager.  The agent has a fork's pages and its length, which a
+ * sparse file follows.  Space is placed before a file grows and freed after it
  * shrinks, so every block of a file has a place.
  */
 #include "postgres.h"
@@ -33,6 +33,15 @@ static void
 resize(RelFileLocator at, ForkNumber fork, BlockNumber keep, BlockNumber size)
 {
 	WAIT_FOR(WAIT_SPACE, check(ERROR, onecopy_resize(agent, fork_at(at, fork), keep, size)));
+}
+
+static BlockNumber
+volume_nblocks(SMgrRelation rel, ForkNumber fork)
+{
+	BlockNumber size = mdnblocks(rel, fork);
+
+	WAIT_FOR(WAIT_SPACE, size = onecopy_length(agent, fork_at(rel->smgr_rlocator.locator, fork), size));
+	return size;
 }
 
 static void
@@ -140,6 +149,7 @@ const VolumeSmgr onecopy_smgr = {
 	.readv = volume_readv,
 	.writev = volume_writev,
 	.writeback = volume_writeback,
+	.nblocks = volume_nblocks,
 	.truncate = volume_truncate,
 	.immedsync = volume_immedsync,
 	.write_buffer = write_buffer,

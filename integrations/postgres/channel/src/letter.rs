@@ -56,6 +56,8 @@ pub enum Request {
     Record { path_length: u32 },
     /// Is answered once every earlier write, and every earlier change of a fork's size, is durable.
     Sync,
+    /// Asks for a fork's length, after every earlier change of it.
+    Measure { fork: Fork },
     /// Frees a fork.
     Unlink { fork: Fork },
     /// Keeps a fork's first `keep` blocks, and follows them with zeros up to `size`.
@@ -92,6 +94,8 @@ pub enum Reply {
     FromAhead,
     /// A read was answered by a write of its page that was still under way.
     FromWrite,
+    /// The fork has this many blocks.
+    Length(u32),
     /// The letter's bytes start with a message of this length.
     Failed(u32),
 }

@@ -9,6 +9,7 @@
 
 mod census;
 mod counters;
+mod lengths;
 mod letter;
 mod memory;
 mod removals;
@@ -16,6 +17,7 @@ mod sleepers;
 mod wal;
 
 pub use counters::{Counter, Counters};
+pub use lengths::Lengths;
 pub use letter::{Fork, Letter, PageId, Reply, Request};
 pub use memory::{Channel, Inbox, Posted, SLOTS, Slot};
 pub use removals::Removals;

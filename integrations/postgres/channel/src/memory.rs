@@ -18,7 +18,7 @@ use rustix::thread::futex;
 
 use crate::census::Census;
 use crate::sleepers::Sleepers;
-use crate::{Counters, Letter, Removals, Reply, Request, Wal};
+use crate::{Counters, Lengths, Letter, Removals, Reply, Request, Wal};
 
 /// Reads, writes, hints and other requests each have a pool of this many slots. So whatever a
 /// stalled shard holds up, it leaves room for the other kinds.
@@ -59,6 +59,7 @@ struct Shared {
     wal: Wal,
     counters: Counters,
     removals: Removals,
+    lengths: Lengths,
     /// The index plus one of the slot that was posted last, or zero. A post is one atomic step, so
     /// a process that loses its core holds up no other's letters.
     newest: OwnLine<AtomicU32>,
@@ -143,6 +144,11 @@ impl Channel {
     /// What PostgreSQL has removed from its data directory.
     pub fn removals(&self) -> &Removals {
         &self.shared().removals
+    }
+
+    /// How long forks are on the volume.
+    pub fn lengths(&self) -> &Lengths {
+        &self.shared().lengths
     }
 
     /// The instance's statistics.

@@ -8,7 +8,7 @@ use std::process::{Child, Command};
 use std::time::Duration;
 use std::{io, thread};
 
-use onecopy_postgres_channel::{Channel, Posted, REFUSED, Request, Slot};
+use onecopy_postgres_channel::{Channel, Fork, Posted, REFUSED, Reply, Request, Slot};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
@@ -72,6 +72,17 @@ impl Agent {
     /// Makes a request and waits for its end.
     pub fn call(&self, request: Request) -> Result<(), String> {
         self.exchange(self.slot(request))
+    }
+
+    /// A fork's length on the volume.
+    pub fn length(&self, fork: Fork, of_file: u32) -> u32 {
+        self.channel.lengths().confirm(fork, of_file, || {
+            let posted = self.slot(Request::Measure { fork }).post();
+            match self.wait_unless(posted, never).map(|letter| letter.reply) {
+                Some(Reply::Length(length)) => length,
+                other => unreachable!("{other:?} is no length"),
+            }
+        })
     }
 
     /// Ends any trace, and starts one unless the path is empty.

@@ -128,7 +128,13 @@ extern "C" fn onecopy_evict(agent: &Agent, buffer: u32, bytes: &Block, from_ring
 
 #[unsafe(no_mangle)]
 extern "C" fn onecopy_resize(agent: &Agent, fork: Fork, keep: u32, size: u32) -> Failure {
-    report(agent.call(Request::Resize { fork, keep, size }))
+    let resized = agent.call(Request::Resize { fork, keep, size });
+    report(resized.map(|()| agent.channel.lengths().note(fork, size)))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_length(agent: &Agent, fork: Fork, of_file: u32) -> u32 {
+    agent.length(fork, of_file)
 }
 
 #[unsafe(no_mangle)]

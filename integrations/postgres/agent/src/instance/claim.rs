@@ -14,6 +14,8 @@ use super::marks::Outside;
 use super::run::{self, Run};
 
 const SUPERSEDED: &str = "another data directory has taken it over since this one was started";
+const OUTRUN: &str = "this data directory has run on its own files since it was copied there; move \
+                      it to a new volume";
 const SHRUNK: &str = "it is smaller than when it was last used, and may lack pages; restore a whole \
                       image. If only unused space was cut off, grow it back";
 
@@ -90,6 +92,7 @@ impl Claim {
                 // A copy that was made during the conversion has pages, and perhaps a life, of its own.
                 let is_left_behind = !self.run.is_converted && head.runs > 0;
                 ensure!(head.instance == self.run.instance && !is_left_behind, other_directory());
+                ensure!(self.run.is_converted || head.control == convert::read_control()?, OUTRUN);
                 ensure!(
                     head.runs >= self.run.runs,
                     "it is older than this data directory; to go back to it, make a directory with \

@@ -98,7 +98,8 @@ fn point_at(cluster: &Path, file: &ClusterFile, name: &str) -> Result<()> {
     if setting("onecopy.volume")?.as_deref() != Some(name) {
         set("onecopy.volume", name)?;
     }
-    let libraries = setting(LIBRARIES)?.unwrap_or_default();
+    // A rebuilt directory may include files that this host has yet to get. Its list is right already.
+    let Some(libraries) = setting(LIBRARIES)? else { return Ok(()) };
     let listed = || libraries.split(',').map(str::trim).filter(|it| !it.is_empty());
     if !listed().any(|it| it == "onecopy") {
         set(LIBRARIES, &Vec::from_iter(listed().chain(["onecopy"])).join(", "))?;

@@ -13,16 +13,18 @@ pub const CONTENTS: &str = "PG_17_202406281";
 /// Blocks in each file of a relation but its last.
 pub const FILE_BLOCKS: u32 = 131_072;
 
-/// The directories that may have very many files. The WAL has all changes since their last checkpoint.
-pub const BULK: [&str; 6] =
-    ["base", "global", TABLESPACES, "pg_commit_ts", "pg_multixact", "pg_xact"];
+/// The directories that are stored only at checkpoints, as the WAL has all changes since. They may
+/// have very many files, or half-written ones in between.
+pub const BULK: [&str; 7] =
+    ["base", "global", TABLESPACES, "pg_twophase", SLRUS[0], SLRUS[1], SLRUS[2]];
+/// PostgreSQL writes these a page at a time, and makes a file anew if it is missing.
+pub const SLRUS: [&str; 3] = ["pg_commit_ts", "pg_multixact", "pg_xact"];
 /// The other ones. A start needs nothing that is in the last six.
-const STATE: [&str; 11] = [
+const STATE: [&str; 10] = [
     WAL,
     "pg_logical",
     "pg_replslot",
     "pg_stat",
-    "pg_twophase",
     "pg_dynshmem",
     "pg_notify",
     "pg_serial",
@@ -30,6 +32,7 @@ const STATE: [&str; 11] = [
     "pg_stat_tmp",
     "pg_subtrans",
 ];
+const FORKS: [&str; 4] = ["", "fsm", "vm", "init"];
 const DEFAULT_TABLESPACE: u32 = 1663;
 const GLOBAL_TABLESPACE: u32 = 1664;
 
@@ -98,7 +101,7 @@ fn in_tablespace(tablespace: u32, path: &[&str]) -> Kind {
 fn in_database(tablespace: u32, database: u32, name: &str) -> Kind {
     let (stem, index) = name.split_once('.').unwrap_or((name, "0"));
     let (relation, fork) = stem.split_once('_').unwrap_or((stem, ""));
-    let number = ["", "fsm", "vm", "init"].iter().position(|&it| it == fork);
+    let number = FORKS.iter().position(|&it| it == fork);
     match (relation.parse(), number, index.parse()) {
         (Ok(relation), Some(number), Ok(index)) => {
             Kind::Relation(Fork { tablespace, database, relation, number: number as u32 }, index)
@@ -109,6 +112,16 @@ fn in_database(tablespace: u32, database: u32, name: &str) -> Kind {
         }
         _ => Kind::Local,
     }
+}
+
+/// The path of a fork's first file.
+pub fn first_file(Fork { tablespace, database, relation, number }: Fork) -> String {
+    let path = match tablespace {
+        GLOBAL_TABLESPACE => format!("global/{relation}"),
+        DEFAULT_TABLESPACE => format!("base/{database}/{relation}"),
+        _ => format!("{TABLESPACES}/{tablespace}/{CONTENTS}/{database}/{relation}"),
+    };
+    if number == 0 { path } else { format!("{path}_{}", FORKS[number as usize]) }
 }
 
 /// The path of a fork's file with this index, given that of its first.

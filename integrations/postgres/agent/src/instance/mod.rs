@@ -75,7 +75,7 @@ impl Instance {
         convert::Stamp::retire(&volume)?;
         space.reset(&skeleton.lengths())?;
         let log = wal::restore(&mut blocks, &head.wal, &skeleton, random::number())?;
-        skeleton.forget_missing_segments();
+        skeleton.take_stock(&blocks);
         channel.wal().set_found(log.found.0, log.found.1);
         begin_run(&volume, &mut head, &mut run, log.anchor)?;
 

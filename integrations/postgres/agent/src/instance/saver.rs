@@ -48,7 +48,8 @@ impl Saver {
     fn save_files(&mut self, with_relations: bool) -> Result<()> {
         self.await_wal();
         let (removals, log_block) = (self.channel.removals(), self.chunks.last());
-        let occasion = Occasion::Running { with_relations, removals, log_block };
+        let new_segments = &self.chunks.segments_since(self.skeleton.log_block());
+        let occasion = Occasion::Running { with_relations, removals, log_block, new_segments };
         self.head.skeleton = self.skeleton.save(&mut self.blocks, occasion)?;
         if with_relations {
             removals.age();

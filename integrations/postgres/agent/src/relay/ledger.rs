@@ -167,7 +167,13 @@ impl Ledger {
                 self.evict(slot, buffer, if from_ring { Eviction::Ring } else { Eviction::Normal });
             }
             Request::Prefetch { first, count } => self.prefetch(first, count, placement),
-            Request::Sync | Request::DropDatabase { .. } => self.hold(slot),
+            Request::Measure { fork } if !placement.is_queued(fork) => {
+                let length = Reply::Length(placement.length(fork) as u32);
+                self.tasks.push(Task::Reply(slot, Ok(length)));
+            }
+            Request::Sync | Request::DropDatabase { .. } | Request::Measure { .. } => {
+                self.hold(slot);
+            }
             request if request.resized_fork().is_some() => self.resize(slot, placement),
             _ => self.tasks.push(Task::Route(slot)),
         }

@@ -23,8 +23,8 @@ pub fn run(
         let outcome = serve(space, slot.request);
         slot.request.resized_fork().into_iter().for_each(|it| space.placement().note_served(it));
         match outcome {
-            Ok(()) if matches!(slot.request, Request::Unlink { .. }) => {}
-            Ok(()) => slot.reply(anyhow::Ok(Reply::Done)),
+            Ok(_) if matches!(slot.request, Request::Unlink { .. }) => {}
+            Ok(reply) => slot.reply(anyhow::Ok(reply)),
             Err(error) if error.is::<Full>() => slot.reply(Err(error)),
             Err(fatal) => {
                 // Its process waits until the agent is gone. An error would end a recovery for good.
@@ -35,8 +35,9 @@ pub fn run(
     }
 }
 
-fn serve(space: &Space, request: Request) -> Result<()> {
+fn serve(space: &Space, request: Request) -> Result<Reply> {
     match request {
+        Request::Measure { fork } => return Ok(Reply::Length(space.length(fork))),
         Request::Resize { fork, keep, size } => {
             // Whoever extends a file that was cut short must not free the pages that it lacks.
             let length = space.length(fork);
@@ -56,5 +57,5 @@ fn serve(space: &Space, request: Request) -> Result<()> {
         Request::Sync => space.save()?,
         other => unreachable!("{other:?} is not the keeper's"),
     }
-    Ok(())
+    Ok(Reply::Done)
 }

@@ -19,8 +19,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 
 use self::extents::{Extents, Use, first_block};
-pub use self::placement::Placement;
-use self::placement::is_own;
+pub use self::placement::{Placement, is_own};
 use crate::attachment::STORAGE_TIMEOUT;
 
 /// So many extents are kept spare, and the stock is filled up when half are gone.

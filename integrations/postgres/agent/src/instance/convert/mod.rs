@@ -72,8 +72,7 @@ pub fn convert(blocks: &mut Blocks, run: &Run, stamp: Option<&Stamp>) -> Result<
         copy(blocks, relation).with_context(|| format!("cannot copy {}", relation.path))?;
     }
 
-    let mut control = fs::read(CONTROL).context(CONTROL)?;
-    control.resize(CONTROL_BYTES, 0);
+    let control = read_control()?;
     let size = u32::from_ne_bytes(*control[SEGMENT_SIZE..].first_chunk().expect("it is longer"));
     ensure!(size.is_power_of_two(), "{CONTROL} is damaged");
     let segments = Segments(size.into());
@@ -84,6 +83,13 @@ pub fn convert(blocks: &mut Blocks, run: &Run, stamp: Option<&Stamp>) -> Result<
     marks::write(&blocks.volume)?;
     head.write(&blocks.volume)?;
     Ok(head)
+}
+
+/// Every start and stop of PostgreSQL changes it.
+pub fn read_control() -> Result<Vec<u8>> {
+    let mut control = fs::read(CONTROL).context(CONTROL)?;
+    control.resize(CONTROL_BYTES, 0);
+    Ok(control)
 }
 
 /// PostgreSQL would do this at its start, which is too late.

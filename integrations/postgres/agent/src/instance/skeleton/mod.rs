@@ -3,10 +3,11 @@
 //! It is read file by file while PostgreSQL runs, as a base backup is, and recovery makes it whole.
 //! A new one overwrites nothing of the last, and shares the files that have not changed.
 
+mod losses;
 mod restore;
 mod scan;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::blocks::{Area, Blocks};
 use super::layout::{BULK, Kind, children, kind};
 use super::wal::Segments;
+use losses::Inventory;
 use scan::{Scan, Seen};
 
 const HEAP: Fork = Area::Contents.fork(0);
@@ -103,6 +105,8 @@ pub enum Occasion<'a> {
         with_relations: bool,
         removals: &'a Removals,
         log_block: u64,
+        /// Those of the log's blocks since the last scan's `log_block`.
+        new_segments: &'a BTreeSet<String>,
     },
 }
 
@@ -112,6 +116,7 @@ pub struct Skeleton {
     root: Root,
     bulk: Listing,
     seen: Seen,
+    inventory: Inventory,
 }
 
 impl Skeleton {
@@ -120,7 +125,7 @@ impl Skeleton {
         let root = anchor.digest.unpad(blocks.read_fork(fork, 0..anchor.digest.blocks())?)?;
         let root: Root = postcard::from_bytes(&root).context(DAMAGED)?;
         let bulk = postcard::from_bytes(&root.bulk.read(blocks)?).context(DAMAGED)?;
-        Ok(Self { anchor, root, bulk, seen: Seen::default() })
+        Ok(Self { anchor, root, bulk, ..Self::default() })
     }
 
     /// Stores the directory as it is now. The head must take the result before the next call.
@@ -138,6 +143,14 @@ impl Skeleton {
         }
         self.root.listing = scan.list(others, &self.root.listing)?;
         self.root.log_block = log_block;
+        if let Occasion::Running { removals, new_segments, .. } = occasion {
+            losses::check_exist(new_segments, removals)?;
+            if with_relations {
+                let next = Inventory::take(&blocks.space, &self.bulk);
+                self.inventory.check(&next, removals)?;
+                self.inventory = next;
+            }
+        }
 
         let root = postcard::to_stdvec(&self.root)?;
         let digest = Digest::of(&root);

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
+use super::losses::GONE;
 use super::{Contents, Digest, Entry, HEAP, Listing, Occasion};
 use crate::instance::blocks::Blocks;
 use crate::instance::layout::{Kind, WAL, children, kind, unless_missing};
@@ -67,10 +68,7 @@ impl<'a> Scan<'a> {
             }
             let is_free_to_go = matches!(kind(path), Kind::Settings | Kind::SettingsDirectory)
                 || path.starts_with(ARCHIVE_STATUS);
-            ensure!(
-                is_free_to_go || removals.covers(path),
-                "{path} is gone from the data directory, which will be made again from the volume"
-            );
+            ensure!(is_free_to_go || removals.covers(path), "{path} {GONE}");
         }
         Ok(new)
     }

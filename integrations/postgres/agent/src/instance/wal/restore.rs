@@ -31,7 +31,7 @@ pub fn restore(
     skeleton: &Skeleton,
     new_run: u64,
 ) -> Result<Restored> {
-    let chunks = Chunks::load(blocks, anchor.first)?;
+    let chunks = Chunks::load(blocks, anchor)?;
     let (segments, written) = (anchor.segments, BTreeSet::new());
     let mut files = Files { segments, skeleton, open: None, written, found: (0, 0..0) };
     'log: while let Some(fork) = chunks.fork(chunks.last()) {
