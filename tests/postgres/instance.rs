@@ -187,7 +187,11 @@ impl Instance {
 
     /// The child whose title contains `name`.
     pub fn child(&self, name: &str) -> Pid {
-        self.children().into_iter().find(|&child| title(child).contains(name)).unwrap()
+        self.find_child(name).unwrap()
+    }
+
+    pub fn find_child(&self, name: &str) -> Option<Pid> {
+        self.children().into_iter().find(|&child| title(child).contains(name))
     }
 
     fn children(&self) -> Vec<Pid> {

@@ -207,7 +207,10 @@ fn crash_on_full_disks(site: &Site, postgres: &mut Instance) -> [PathBuf; 3] {
         (0..64).all(|stripe| volume.write(stripe * 16, &[1; 8192]).is_err())
     });
     let tries = postgres.log().matches("trying again").count();
-    kill_process(postgres.child("onecopy-postgres-agent"), Signal::KILL).unwrap();
+    // A write of WAL in the background may have ended it already.
+    if let Some(agent) = postgres.find_child("onecopy-postgres-agent") {
+        let _ = kill_process(agent, Signal::KILL);
+    }
     eventually("a restart fails", || {
         postgres.has_ended() || postgres.log().matches("trying again").count() > tries
     });
