@@ -2,6 +2,7 @@
 
 use std::process::Stdio;
 use std::thread;
+use std::time::Duration;
 
 use onecopy_launch::spawn_tied;
 
@@ -48,6 +49,8 @@ fn in_an_outage_waits_are_named_and_end_with_a_cancel_or_with_their_clients() {
     eventually("both wait", || watch(WAITS) == "OnecopyLease OnecopyRead");
     login.kill().and_then(|()| login.wait()).unwrap();
     eventually("the session has gone with its client", || watch(WAITS) == "OnecopyRead");
+    // The name must outlast the checks of its client.
+    thread::sleep(Duration::from_millis(300));
     assert_eq!(watch(cancel), "t");
     let (error, mut reader) = reading.join().unwrap();
     assert!(error.contains("canceling statement"), "{error}");

@@ -35,10 +35,14 @@ begin_wait(Wait wait)
 bool
 is_interrupted(void)
 {
+	uint32		wait = *my_wait_event_info;
+
 	if (!INTERRUPTS_CAN_BE_PROCESSED())
 		return false;
 	if (MyProcPort && !onecopy_lease_is_live(agent) && !pq_check_connection())
 		ClientConnectionLost = InterruptPending = true;
+	/* The check counts as a wait of its own, and clears the name of ours. */
+	pgstat_report_wait_start(wait);
 	return InterruptPending;
 }
 
