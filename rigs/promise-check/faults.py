@@ -119,7 +119,7 @@ def warming(stage: Stage) -> None:
         time.sleep(stage.one_of(0, 1.5))
     until = time.monotonic() + 3
     while time.monotonic() < until:
-        stage.audit("F4")
+        stage.audit(after_restart=True)
         stage.counts["audits just after a restart"] += 1
 
 
@@ -502,6 +502,9 @@ def pairs_set_back(stage: Stage) -> None:
         if stage.one_of("two know", "one knows") == "one knows":
             stage.swap_disk(stage.one_of(*(name for name in cluster.coordinators if name != lagging)))
     time.sleep(5)
+    states = [row["state"] for row in cluster.status().get("servers", [])]
+    cluster.note(f"the servers are {states}")
+    stage.counts["servers that knew themselves behind"] += states.count("behind")
     with cluster.killed(*cluster.servers):
         for name in cluster.servers:
             cluster.erase(name)

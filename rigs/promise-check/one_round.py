@@ -174,7 +174,7 @@ class Round(Stage):
         for name in cluster.coordinators + cluster.servers:
             cluster.start(name)
         cluster.settle()
-        self.audit("F4")
+        self.audit(after_restart=True)
         self.counts["blocks warmed with no node"] += sum(row["ram_blocks"] for row in cluster.status()["servers"])
         self.detach(limit=60)
         self.sweep()

@@ -42,7 +42,10 @@ PROMISES = {
     "S6": Promise("A full disk fails only writes", ["calls that failed as disk full, as their episode allows"]),
     "S7": Promise("Discarded and unwritten blocks are zeros", ["reads of zeros", "discards"]),
     "S8": Promise("The promises hold with flash in front of a disk", ["servers' disk_reads"]),
-    "S9": Promise("Nothing old is served when both disks go back, though a coordinator lags", ["episodes"]),
+    "S9": Promise(
+        "Nothing old is served when both disks go back, though a coordinator lags",
+        ["episodes", "servers that knew themselves behind"],
+    ),
     "R1": Promise("No answer is torn or misplaced", ["answers"]),
     "R2": Promise("What was read ahead is fresh", ["reads from read-ahead"]),
     "R3": Promise("What was compressed is whole and fresh", ["servers' expansions"]),

@@ -361,16 +361,19 @@ class Stage:
     def failovers(self) -> int:
         return sum(row.get("failovers", 0) for row in self.cluster.status()["servers"])
 
-    def audit(self, promise: str = "") -> None:
-        """What it finds breaks `promise` too."""
+    def audit(self, after_restart: bool = False) -> None:
+        """After a crash it exits 1 until the disks have been reread, which is no alarm."""
         code, report, _ = self.cluster.run("audit")
         self.counts.update({"audits": 1, "copies audited": report.get("copies", 0)})
         wrong = {key: report[key] for key in ("duplicates", "stale", "miscounted", "diverged") if report.get(key)}
+        damage = report.get("damage", {})
         if wrong:
             promises = {"duplicates": "P4 F2", "stale": "P4 F1", "miscounted": "P4 F2", "diverged": "P1"}
-            broken = " ".join(promises[key] for key in wrong)
-            self.fail(f"{broken} C3 {promise}", f"audit: {wrong} {report['findings'][:3]}")
+            broken = " ".join(promises[key] for key in wrong) + " C3" + " F4" * after_restart
+            self.fail(broken, f"audit: {wrong} {report['findings'][:3]}")
         elif code and report.get("unreachable"):  # a node that has just ended is named for up to 2 s
             self.counts["audits that missed a node"] += 1
+        elif after_restart and {key for key, found in damage.items() if found} == {"rereading", "shards"}:
+            self.counts["audits during a rereading"] += 1
         elif code:
             self.fail("C3", f"audit: {report}")
