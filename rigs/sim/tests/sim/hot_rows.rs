@@ -330,7 +330,11 @@ fn so_do_its_updates() -> Verdict {
 
 #[test]
 fn a_contender_gives_the_turn_back_though_its_race_ends_while_it_waits() -> Verdict {
-    let mut sim = calm(with_near_witness(Config { sync_delay: ms(10), ..config() }))?;
+    for_each_timing(60, race_ends_in_line)
+}
+
+fn race_ends_in_line(config: Config) -> Verdict {
+    let mut sim = calm(with_near_witness(Config { sync_delay: ms(10), ..config }))?;
     let old = Op::WriteIf(sim.write(1, BLOCK, Keep)?);
     sim.write(1, BLOCK, Keep)?;
     for _ in 0..3 {
@@ -344,8 +348,10 @@ fn a_contender_gives_the_turn_back_though_its_race_ends_while_it_waits() -> Verd
     sim.run_for(ms(100))?;
     sim.inject(&[ResumeDisk(0)])?;
     assert!(matches!(sim.wait(contender)?, Done::Conflict(_)));
-    assert!(time_writes(&mut sim, [(1, Op::Write(Keep))])? < TURN * 3 / 4);
-    Ok(())
+    // Only the line is timed, as a commit alone may meet a slow flush that outlasts a turn.
+    sim.call(1, BLOCK, QUICK)?;
+    assert!(sim.run_until(TURN / 4, |sim| sim.function_runs() == 1)?);
+    sim.finish()
 }
 
 /// A cluster whose nodes are all `round_trip` milliseconds from the servers.
