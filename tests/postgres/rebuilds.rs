@@ -228,6 +228,14 @@ fn only_local_commits_are_seen_while_the_wal_has_no_server() {
     let tail = site.cluster.onecopy("where pg 8").json();
     let servers = ["primary", "mirror"].map(|it| server(tail[it].as_u64().unwrap() as _));
     site.cluster.freeze_together(servers).unwrap();
+    // Groups that wait for a failover would merge, and might never come round to that block.
+    let control = onecopy_cluster::Control::new(site.cluster.file());
+    eventually("the shards that can have failed over", || {
+        let is_frozen = |it: onecopy_wire::Member| servers.contains(&server(it.server.0));
+        let mut shards = control.map().unwrap().shards.into_iter();
+        shards
+            .all(|it| it.primary.zip(it.mirror).is_none_or(|it| is_frozen(it.0) && is_frozen(it.1)))
+    });
     for _ in 0..20 {
         assert_eq!(local("SET synchronous_commit = local; INSERT INTO t VALUES (10);"), NO_ERROR);
         thread::sleep(Duration::from_millis(20));
