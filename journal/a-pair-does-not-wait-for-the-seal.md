@@ -57,3 +57,17 @@ The simulator's disk keeps what it held before its unsealed commit, and a storm'
   and the sick server threw its partner out. Now only a flush counts.
 - **A lost wake-up** on tmpfs: a lane that ran a commit itself did not ask again for its seal, which another lane then made. The store's threaded test hung on it.
 - The mirror's clause shows only with a write that is staged before the proposal and flushed after it. Any later one raises the floor, which voids the proposal.
+
+## What a review found
+
+One disk drops acknowledged write 6 over a spoiled block. In the same power cut, the other tears write 7 of that block, which nobody was told of.
+Rule 48 undid nothing beside a disk that is behind the floor. So 7 committed and could not be read, though 6 was intact under it.
+While every write waited for its seal, those two faults cost nothing.
+
+| option | result |
+|---|---|
+| list it as a limit | a block is lost that a disk still holds |
+| always go by the floor, as a lone server does | with coordinators from a backup and a mirror set back further, an acknowledged write that has rotted is undone in silence |
+| go by the floor if the leader's disk has noted no commit past it | chosen: the backup would have to be from the last 100 ms of writes |
+
+`tests/damage/unsealed.rs` kills both servers under writes and spoils one disk. That disk dropped its last commit in 26 of 26 runs, and no write was lost.

@@ -14,6 +14,7 @@ mod scrub;
 mod suspect;
 #[cfg(debug_assertions)]
 mod undone;
+mod unsealed;
 mod upgrade;
 
 use std::fs::{self, File};

@@ -111,6 +111,24 @@ fn an_acknowledged_write_is_not_undone_as_torn_though_the_other_disk_has_dropped
     Ok(())
 }
 
+#[test]
+fn a_later_write_that_is_torn_gives_way_to_one_that_the_other_disk_has_dropped() -> Verdict {
+    for torn in [0, 1] {
+        let mut sim = unsealed()?;
+        sim.inject(&[StallSyncs(0), StallSyncs(1)])?;
+        sim.call(0, BLOCK, Op::Write(Uncached))?;
+        sim.run_for(ms(10))?;
+        sim.inject(&NODES_DIE)?;
+        sim.inject(&[Wear(torn, Tear), Wear(1 - torn, SpoilUnsealed)])?;
+        sim.repair()?;
+        sim.run_for(ms(10_000))?;
+        sim.read(1, BLOCK)?;
+        assert_eq!(sim.lost_blocks(), []);
+        sim.finish()?;
+    }
+    Ok(())
+}
+
 /// It would take its disk for well again, and throw its partner out of the other shards.
 #[test]
 fn a_seal_that_is_reported_late_does_not_hide_a_hung_disk() -> Verdict {

@@ -47,8 +47,10 @@ impl Unmirrored {
         node_reports: &NodeReports,
     ) -> bool {
         let known = entry.floor.max(node_reports.highest_seen());
+        // A partner that has dropped its last commit is behind the floor, and tells nothing.
+        let partner = self.partner.filter(|&it| it >= known || !bears_out(cx, entry, known));
         // Past this, a write with no barriers after it was never acknowledged.
-        let mirrored = self.partner.unwrap_or(known.max(entry.loss_accepted_below));
+        let mirrored = partner.unwrap_or(known.max(entry.loss_accepted_below));
         let Some(unreadable) = self.unreadable(cx, entry, mirrored) else { return false };
         let torn = undoable(cx, entry, unreadable, mirrored);
         if torn.is_empty() || mirrored < known && Guard::UndoSparesAcknowledged.holds() {
@@ -88,6 +90,12 @@ impl Unmirrored {
     pub fn note_read(&mut self, wanted: Wanted, is_readable: bool) {
         self.reads.entry(wanted).and_modify(|it| *it = Some(is_readable));
     }
+}
+
+/// Whether this disk, too, has seen no write past `floor` commit. The coordinators may be a backup.
+fn bears_out(cx: &Cx<'_>, entry: &ShardEntry, floor: Version) -> bool {
+    cx.disk.has_barriers()
+        && cx.disk.uncommitted(entry.shard).iter().any(|it| it.version == floor.next())
 }
 
 /// Returns the outcome, if that takes no read.
