@@ -62,12 +62,13 @@ fn run_all(seeds: impl ParallelIterator<Item = u64>) -> Totals {
 
 #[test]
 fn random_runs_keep_every_promise() {
-    let coverage = run_all((0..3000).into_par_iter()).coverage + missed_epoch().unwrap();
+    let coverage = run_all((0..3000).into_par_iter()).coverage;
     assert!(Path::ALL.iter().all(|&path| coverage.count(path) > 0), "{coverage}");
 }
 
-/// A server loses its partner before it hears of a new epoch. Few random runs come to that.
-fn missed_epoch() -> onecopy_sim::Verdict<onecopy_sim::Coverage> {
+/// Few random runs come to that.
+#[test]
+fn a_server_that_has_missed_a_new_epoch_drops_no_partner() -> onecopy_sim::Verdict {
     use onecopy_sim::Fault::{Crash, Cut, PowerCut, Start};
     use onecopy_sim::Host::Coordinators;
 
@@ -77,7 +78,8 @@ fn missed_epoch() -> onecopy_sim::Verdict<onecopy_sim::Coverage> {
     sim.inject(&[Cut(Coordinators, S0), PowerCut(Coordinators), Start(Coordinators), Crash(S1)])?;
     sim.run_for(onecopy_sim::ms(3000))?;
     assert_eq!(sim.in_sync(), [S0, S1]);
-    Ok(sim.totals().coverage)
+    assert!(sim.totals().coverage.count(Path::ProposalOfOldEpoch) > 0);
+    Ok(())
 }
 
 #[test]
