@@ -386,10 +386,17 @@ impl<F: Frames + ?Sized> Node<F> {
         if io.now - link.renewed < RENEW_GAP {
             return;
         }
-        let is_suspect = link.is_in_doubt || link.wants_testing(io.now);
+        let mut is_suspect = link.is_in_doubt || link.wants_testing(io.now);
         let (mut lapsed, mut first_lapse, mut first_end) = (Vec::new(), Time::NEVER, Time::NEVER);
         for &id in &link.shards {
             let shard = &self.shards[id.0 as usize];
+            // A mirror gets its shard back only once it hears a node, and an idle connection may be dead.
+            if shard.entry.mirror.is_some_and(|it| it.server == server.server)
+                && shard.entry.home[0] == server.server
+            {
+                is_suspect |= io.now - link.renewed >= REDIAL;
+                first_end = first_end.min(link.renewed + REDIAL);
+            }
             if let Some(session) = shard.session.filter(|session| session.server == server) {
                 if shard.held > 0 {
                     first_lapse = first_lapse.min(session.until);

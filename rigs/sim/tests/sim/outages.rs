@@ -377,3 +377,19 @@ fn nodes_that_have_just_closed_do_not_hold_a_deep_writer() {
     let tenths = tenths_until_done(&mut sim, &calls).unwrap();
     assert!(tenths < 50, "their receipts held it for {tenths} tenths of a second");
 }
+
+#[test]
+fn a_shard_goes_back_though_a_nodes_idle_connection_to_its_first_server_has_died() -> Verdict {
+    let mut sim = Sim::healthy(Config { nodes: 1, ..config() })?;
+    sim.write(0, BLOCK, Placement::Keep)?;
+    sim.inject(&[Crash(S0), Start(S0)])?;
+    sim.run_to(|sim| sim.in_sync() == [S1, S0])?;
+    sim.inject(&[Cut(S0, Host::Coordinators)])?;
+    sim.run_for(ms(400))?;
+    sim.inject(&[HangUp(Host::Node(0), S0)])?;
+    sim.write(0, BLOCK, Placement::Keep)?;
+    sim.run_for(ms(3000))?;
+    sim.inject(&[Rejoin(S0)])?;
+    sim.run_to(|sim| sim.in_sync() == [S0, S1])?;
+    sim.finish()
+}
