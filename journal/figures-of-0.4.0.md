@@ -1,0 +1,150 @@
+# Every run behind the goals of 0.4.0
+
+The changes since 0.3.0 were timed one by one, on different hosts. These runs time them together: 0a347079 ("new") beside 7c9d4db (0.3.0) and the bare messages.
+[Performance](../docs/performance.md#goals) has the medians.
+
+```sh
+onecopy-compare goal GOAL --duration 2s NEW/onecopy OLD/onecopy    # the peak with --ram 26MiB
+```
+
+The host had 32 virtual cores of an AMD EPYC of family 25 (Zen 3), and Linux 6.18. Other tenants took 0.7% of its CPU time during `two-servers`, and 0.1% or less otherwise.
+Both builds had thin LTO and 16 codegen units. The new `onecopy-compare` ran both, each with its own `bench`. Each round had a new seed, and the new build always ran first.
+Rows are in the order of the runs. Times are µs, and CPU is µs for a read.
+
+## What they show
+
+- Writes wait less than half as long, at every load.
+- At the peak the mean miss is a quarter shorter, at 11% more reads. A RAM hit is no faster: its mean and p99 lie within 0.3.0's ranges, and the bare messages' mean is a ninth of it.
+- On the twelfth a hit's p99 was lower than 0.3.0's in all five rounds. At [783883b5](#before-the-cheaper-commit) it was higher. No run says which change mended it, or whether the host did.
+- With a mirror down, hits were slower than 0.3.0's in one round of three.
+- Two goals that 783883b5 met are missed here: a write with a mirror down, and one hit's p50. Both limits are times from other hosts.
+  0.3.0's one hit was a fifth slower here too, and all three contenders slowed in the twelfth's last round, just before `mirror-down`. So the host may be the cause. The two commits did not run side by side.
+
+## `peak`
+
+| | k reads/s | hit mean | p50 | p99 | miss mean | write p50 | hit % | check % | node CPU | server CPU | other CPU | all CPU | node cores | server cores |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| new | 437 | 1004 | 404 | 8040 | 1184 | 6287 | 67.4 | 6.3 | 25.1 | 42.9 | 3.2 | 71.2 | 12.0 | 18.8 |
+| 0.3.0 | 393 | 1133 | 530 | 7889 | 1634 | 14713 | 66.2 | 6.4 | 27.1 | 45.1 | 5.9 | 78.2 | 11.9 | 18.7 |
+| bare | 500 | 129 | 69.9 | 909 |  |  |  |  | 17.4 | 20.4 | 0.0 | 37.7 | 12.0 | 20.0 |
+| new | 435 | 1014 | 440 | 8528 | 1224 | 6304 | 67.3 | 6.1 | 25.4 | 42.9 | 3.3 | 71.6 | 11.9 | 18.7 |
+| 0.3.0 | 394 | 1083 | 530 | 7574 | 1577 | 14393 | 66.2 | 5.9 | 27.6 | 45.6 | 5.8 | 79.0 | 11.9 | 18.7 |
+| bare | 500 | 109 | 75.6 | 409 |  |  |  |  | 17.8 | 21.4 | 0.0 | 39.2 | 12.0 | 20.0 |
+| new | 440 | 780 | 391 | 6357 | 1001 | 6201 | 67.3 | 4.2 | 25.5 | 41.9 | 3.3 | 70.7 | 11.9 | 18.7 |
+| 0.3.0 | 394 | 1001 | 465 | 7504 | 1574 | 14434 | 66.0 | 5.6 | 27.6 | 44.0 | 5.7 | 77.3 | 11.9 | 18.7 |
+| bare | 501 | 123 | 72.4 | 458 |  |  |  |  | 17.9 | 20.0 | 0.0 | 38.0 | 12.0 | 19.9 |
+| new | 436 | 969 | 422 | 8024 | 1151 | 6250 | 67.4 | 5.9 | 25.4 | 42.4 | 3.1 | 70.9 | 12.0 | 18.8 |
+| 0.3.0 | 397 | 746 | 327 | 6078 | 1259 | 13369 | 66.1 | 4.2 | 26.0 | 42.6 | 5.5 | 74.1 | 11.9 | 18.7 |
+| bare | 500 | 117 | 64.4 | 329 |  |  |  |  | 16.4 | 20.5 | 0.0 | 36.9 | 12.0 | 20.0 |
+| new | 435 | 1013 | 377 | 9347 | 1266 | 6287 | 67.3 | 4.9 | 24.8 | 41.5 | 3.1 | 69.4 | 11.9 | 18.8 |
+| 0.3.0 | 401 | 1189 | 541 | 9019 | 1661 | 12345 | 66.4 | 6.6 | 26.1 | 44.9 | 6.6 | 77.6 | 11.9 | 18.5 |
+| bare | 501 | 106 | 67.5 | 397 |  |  |  |  | 17.1 | 20.4 | 0.0 | 37.4 | 12.0 | 20.0 |
+
+## `twelfth`
+
+| | k reads/s | hit mean | p50 | p99 | miss mean | write p50 | hit % | check % | node CPU | server CPU | other CPU | all CPU | node cores | server cores |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| new | 41.2 | 55.0 | 45.7 | 164 | 111 | 1966 | 67.5 | 0.2 | 31.2 | 53.4 | 33.3 | 118 | 4.0 | 6.5 |
+| 0.3.0 | 40.3 | 68.1 | 56.8 | 199 | 127 | 5218 | 67.3 | 0.3 | 30.4 | 50.5 | 113 | 194 | 4.0 | 8.9 |
+| bare | 41.6 | 37.2 | 35.7 | 85.6 |  |  |  |  | 18.6 | 22.1 | 0.0 | 40.7 | 4.0 | 6.0 |
+| new | 41.1 | 64.2 | 53.8 | 188 | 120 | 2480 | 67.6 | 0.3 | 34.5 | 55.8 | 28.7 | 119 | 4.0 | 6.4 |
+| 0.3.0 | 40.2 | 68.3 | 56.4 | 205 | 129 | 5837 | 67.4 | 0.3 | 29.8 | 50.7 | 111 | 192 | 4.0 | 8.9 |
+| bare | 41.4 | 38.0 | 35.6 | 89.4 |  |  |  |  | 18.5 | 22.6 | 0.0 | 41.1 | 4.0 | 6.0 |
+| new | 41.2 | 53.7 | 44.2 | 167 | 109 | 1945 | 67.5 | 0.3 | 30.4 | 51.4 | 32.2 | 114 | 4.0 | 6.5 |
+| 0.3.0 | 40.2 | 70.2 | 57.3 | 226 | 132 | 5345 | 67.5 | 0.3 | 32.5 | 48.6 | 112 | 193 | 4.0 | 8.9 |
+| bare | 41.7 | 38.2 | 36.6 | 88.5 |  |  |  |  | 18.7 | 22.7 | 0.0 | 41.4 | 4.0 | 6.0 |
+| new | 41.1 | 54.9 | 45.7 | 164 | 110 | 2150 | 67.8 | 0.3 | 32.7 | 49.7 | 29.1 | 111 | 4.0 | 6.4 |
+| 0.3.0 | 40.1 | 70.4 | 58.5 | 208 | 130 | 5714 | 67.4 | 0.3 | 31.8 | 51.0 | 113 | 196 | 4.0 | 8.9 |
+| bare | 41.8 | 37.8 | 35.4 | 93.8 |  |  |  |  | 18.6 | 22.3 | 0.0 | 40.9 | 4.0 | 6.0 |
+| new | 40.8 | 73.4 | 62.1 | 213 | 131 | 2851 | 67.9 | 0.4 | 40.0 | 57.3 | 28.7 | 126 | 4.0 | 6.4 |
+| 0.3.0 | 39.9 | 81.5 | 66.5 | 245 | 144 | 6353 | 67.5 | 0.4 | 35.2 | 54.3 | 112 | 201 | 4.0 | 8.9 |
+| bare | 41.6 | 44.1 | 39.9 | 110 |  |  |  |  | 20.5 | 26.0 | 0.0 | 46.4 | 4.0 | 6.0 |
+
+## `mirror-down`
+
+| | k reads/s | hit mean | p50 | p99 | miss mean | write p50 | hit % | check % | node CPU | server CPU | other CPU | all CPU | node cores | server cores |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| new | 40.7 | 71.4 | 60.6 | 208 | 129 | 2472 | 67.8 | 0.4 | 36.7 | 50.5 | 27.1 | 114 | 4.0 | 4.3 |
+| 0.3.0 | 39.7 | 88.1 | 70.7 | 299 | 153 | 5284 | 67.1 | 0.4 | 34.7 | 48.8 | 91.4 | 175 | 4.0 | 6.0 |
+| new | 40.5 | 72.6 | 60.8 | 218 | 129 | 2552 | 68.3 | 0.3 | 39.5 | 47.2 | 25.5 | 112 | 4.0 | 4.3 |
+| 0.3.0 | 39.6 | 96.3 | 76.7 | 317 | 160 | 5263 | 67.8 | 0.5 | 35.5 | 50.6 | 91.9 | 178 | 4.0 | 6.0 |
+| new | 40.9 | 91.6 | 71.9 | 323 | 153 | 2839 | 67.5 | 0.4 | 41.7 | 53.4 | 26.4 | 121 | 4.0 | 4.3 |
+| 0.3.0 | 39.9 | 84.3 | 68.5 | 277 | 148 | 5407 | 67.6 | 0.4 | 33.7 | 47.3 | 91.1 | 172 | 4.0 | 6.0 |
+
+## `two-servers`
+
+| | k reads/s | hit mean | hit % | check % | node CPU | server CPU | other CPU | all CPU | node cores | server cores |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| new | 624 | 662 | 67.9 | 7.3 | 19.0 | 24.6 | 0.6 | 44.2 | 12.1 | 15.9 |
+| 0.3.0 | 569 | 873 | 67.9 | 8.6 | 20.4 | 27.3 | 4.7 | 52.4 | 12.1 | 15.6 |
+| new | 657 | 713 | 68.3 | 7.8 | 18.1 | 23.1 | 0.6 | 41.8 | 12.1 | 15.9 |
+| 0.3.0 | 515 | 864 | 67.8 | 8.2 | 21.8 | 29.8 | 4.4 | 56.0 | 12.0 | 15.2 |
+| new | 604 | 721 | 68.0 | 7.7 | 19.6 | 25.0 | 0.7 | 45.3 | 12.1 | 15.8 |
+| 0.3.0 | 528 | 836 | 67.8 | 8.2 | 21.4 | 29.0 | 4.4 | 54.7 | 12.1 | 15.2 |
+
+## `one-hit`
+
+| | hit mean | p50 | p99 | server cores |
+|---|--:|--:|--:|--:|
+| new | 27.8 | 25.9 | 70.3 | 2.3 |
+| 0.3.0 | 36.3 | 33.7 | 83.8 | 16.0 |
+| new | 28.4 | 26.5 | 73.9 | 2.1 |
+| 0.3.0 | 37.0 | 34.3 | 87.2 | 16.0 |
+| new | 30.9 | 28.3 | 77.5 | 2.3 |
+| 0.3.0 | 39.6 | 38.1 | 91.6 | 16.0 |
+
+## `one-write`
+
+| | write p50 | p99 | disk bytes for a byte | server cores | coordinator cores |
+|---|--:|--:|--:|--:|--:|
+| new | 1066 | 1555 | 7.6 | 2.7 | 0.4 |
+| 0.3.0 | 2161 | 2894 | 11.6 | 2.4 | 0.9 |
+| new | 956 | 1371 | 7.6 | 2.7 | 0.4 |
+| 0.3.0 | 2152 | 2941 | 11.6 | 2.4 | 0.9 |
+| new | 994 | 1442 | 7.6 | 2.7 | 0.4 |
+| 0.3.0 | 2222 | 2996 | 11.6 | 2.4 | 0.9 |
+
+## `write-if`
+
+The new build made 1,023, 993 and 966 updates a second, and 0.3.0 made 425, 433 and 421.
+
+## `coordinator`
+
+A time limit ended this goal in the second of its three rounds. These are the runs that had reported by then. None had a failover.
+
+| | the leader | k reads/s | longest read (ms) | longest write (ms) | write p50 |
+|---|--:|--:|--:|--:|--:|
+| new | calm | 41.3 | 4.4 | 7.3 | 2812 |
+| 0.3.0 | calm | 40.7 | 5.7 | 9.9 | 4944 |
+| new | killed | 41.4 | 3.2 | 6.0 | 2218 |
+| 0.3.0 | killed | 34.1 | 1032 | 1031 | 8618 |
+| new | frozen | 41.2 | 4.4 | 5.8 | 2980 |
+| 0.3.0 | frozen | 34.0 | 1034 | 1046 | 8049 |
+| new | slowed | 41.4 | 3.6 | 5.8 | 2300 |
+| 0.3.0 | slowed | 28.4 | 370 | 370 | 117899 |
+| new | calm | 41.1 | 2.2 | 5.6 | 2059 |
+| 0.3.0 | calm | 40.1 | 8.1 | 14.3 | 5951 |
+| new | killed | 41.1 | 2.0 | 8.2 | 1907 |
+
+## Before the cheaper commit
+
+These are the medians and ranges of three runs of 783883b5, by the same method, on another such host.
+
+| `goal` | figure | 783883b5 | 0.3.0 | wanted | |
+|---|---|--:|--:|---|---|
+| `twelfth` | RAM hit, p50 | 50 (50 to 50) | 54 (48 to 56) | | |
+| | p99 | 268 (176 to 365) | 197 (173 to 198) | 1.2 times bare TCP's 93 | **missed, and worse** |
+| | any miss, mean | 124 (115 to 125) | 125 (115 to 125) | a quarter less | **missed** |
+| | write, p50 | 2,347 (2,275 to 2,615) | 5,145 (4,485 to 5,194) | 2,100 | **missed** |
+| `mirror-down` | write, p50 | 1,863 (1,806 to 1,932) | | 2,100 | met |
+| `peak` | thousands of reads a second | 437 (430 to 444) | 397 (385 to 408) | 500 | **missed** |
+| | RAM hit, mean | 986 (817 to 1,344) | 1,119 (770 to 1,178) | half of 0.2.0's, which was 430 on another such host | **missed** |
+| | p99, ms | 8.7 (8.2 to 14) | 8.6 (7.1 to 12) | half of its 2.2 | **missed** |
+| | any miss, mean | 1,168 (1,059 to 1,603) | 1,599 (1,165 to 1,858) | | |
+| | misses that storage RAM answers | 67.2% | 66.1% | no fewer | met |
+| | CPU for a read | 71 (67 to 74) | 77 (68 to 79) | 1.25 times bare TCP's 36 | **missed** |
+| `two-servers` | thousands of reads a second | 659 (649 to 660) | 577 (569 to 587) | twice as many | **missed** |
+| `one-server` | thousands of hits a second, 8 lanes | 693 (667 to 732) | | 3 times memcached's 358 | **missed** |
+| | one lane | 132 (129 to 140) | | 2.5 times its 121 | **missed** |
+| `one-hit` | p50 | 26.0 (25.6 to 29.7) | 28.6 (28.1 to 29.6) | 26 | met |
+| | servers' cores | 2.2 (2.2 to 2.3) | 16 | 3 | met |
