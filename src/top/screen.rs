@@ -57,8 +57,9 @@ fn head(status: &Status) -> Vec<Line<'_>> {
     let aside = format!("   {} database nodes   q quits", status.database_nodes);
     let verdict = Line::from(vec![status::verdict(status).fg(colour).bold(), aside.dim()]);
     let warnings = status.warnings.iter().take(MAX_WARNINGS);
-    let warnings =
-        warnings.map(|it| Line::from(vec![it.code.yellow(), format!(": {}", it.cause).into()]));
+    let warnings = warnings.map(|it| {
+        Line::from(vec![it.code.yellow(), format!(": {}; next: {}", it.cause, it.remedy).into()])
+    });
     [verdict].into_iter().chain(warnings).collect()
 }
 

@@ -31,9 +31,9 @@ impl Case {
         if !self.dispute.has_failed {
             return self.dispute.shortfall.map(Evidence::Slow);
         }
-        // An end that all its nodes find slow may be the sick one, but they may have died with the other.
-        let seems_well = self.serves_within(LAGGING) || self.near.is_empty();
-        let patience = if seems_well { LATE } else { LASTING };
+        // An end that serves no node may be the sick one. The other gets time to have the lead moved,
+        // in case it is cut only from this coordinator.
+        let patience = if self.serves_within(LAGGING) { LATE } else { 2 * LASTING };
         let (against_near, against_far) =
             (votes(&self.near, &self.far), votes(&self.far, &self.near));
         if against_near.len() > against_far.len() {

@@ -126,7 +126,10 @@ impl Device {
     pub fn shortfall_of(&self, partner: &Rates) -> Option<Shortfall> {
         let of =
             |it: Resource| self.throughputs[it as usize].shortfall_of(it, partner[it as usize]);
-        Resource::ALL.into_iter().find_map(of).filter(|_| Guard::HungDiskFails.holds())
+        Resource::ALL
+            .into_iter()
+            .find_map(of)
+            .filter(|_| !self.is_record_late && Guard::HungDiskFails.holds())
     }
 
     /// Looks at the disk's progress. Says whether it has begun or ceased to hang.
@@ -163,5 +166,25 @@ impl Server {
         }
         (device.queueing, device.recording_since) = (queueing, recording_since);
         device.is_in_sync = self.shards.by_id.values().any(|it| it.entry.has_in_sync(me));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use onecopy_protocol::timing::TICK;
+
+    use super::*;
+
+    #[test]
+    fn a_record_of_the_map_that_hangs_silences_no_lane_that_is_in_sync_and_judges_nobody() {
+        let (recording_since, mut stalls) = (Some(Time::ZERO), Stalls::default());
+        let mut device = Device { recording_since, is_in_sync: true, ..Device::default() };
+        for now in (1..200).map(|tick| Time::ZERO + TICK * tick) {
+            stalls.tick(now);
+            device.measure_lag(now, &stalls, DiskHealth::default());
+            device.check_progress(&stalls, DiskHealth::default());
+        }
+        assert!(!device.is_hung() && device.shortfall_of(&device.rates()).is_none());
+        assert!(Device::default().shortfall_of(&device.rates()).is_some());
     }
 }

@@ -5,8 +5,8 @@
 //!
 //! Its state is [`Health`], which only this folder changes. The rest of the lane passes evidence in,
 //! and reads verdicts: on its disk from [`Device`], and on a partner from `Host::has_failed` and
-//! `Host::live_partner`. To gather evidence, this folder reads blocks and sends echoes. It writes
-//! no record, grants nothing and proposes nothing.
+//! `Host::live_partner`. This folder reads blocks and sends echoes to gather evidence, and reports
+//! it to the leading coordinator. It writes no record, grants nothing and proposes nothing.
 
 mod device;
 mod disputes;
