@@ -406,8 +406,10 @@ fn a_server_with_a_narrow_link_leaves_although_the_nodes_are_30_ms_away() -> Ver
 
 #[test]
 fn two_servers_whose_links_are_equally_narrow_blame_nobody_for_lateness() -> Verdict {
-    for_each_timing(12 * TIMINGS, |config| {
-        let callers = [32, 128][config.seed as usize % 2];
+    use rayon::prelude::*;
+
+    (0..1000).into_par_iter().try_for_each(|seed| {
+        let (config, callers) = (Config { seed, ..config() }, [32, 128][seed as usize % 2]);
         let mut sim = busy(pair(config).0, Load { callers, ..heavy() })?;
         allow_waits_but_no_failure(&mut sim);
         sim.inject(&[S0, S1].map(|server| Narrow(server, Some(250_000))))?;

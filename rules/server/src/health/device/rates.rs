@@ -95,6 +95,19 @@ mod tests {
         assert_eq!(partners.map(|it| is_sick(after(&[(200, QUEUE)]), it)), [false, true]);
     }
 
+    /// A known issue: only a rate under a quarter of another's counts, however long calls wait.
+    #[test]
+    #[should_panic(expected = "it stays")]
+    fn nor_do_those_of_its_only_partner() {
+        assert!(is_sick(after(&[(200, QUEUE)]), after(&[(400, QUEUE)])), "it stays");
+    }
+
+    #[test]
+    #[should_panic(expected = "it stays")]
+    fn a_disk_that_is_nearly_four_times_slower_than_its_partner_is_dropped() {
+        assert!(is_sick(after(&[(160, QUEUE)]), after(&[(600, NONE)])), "it stays");
+    }
+
     #[test]
     fn a_disk_that_falls_far_below_its_own_baseline_is_sick_only_with_a_queue() {
         let slowed = [NONE, QUEUE].map(|wait| after(&[(4000, NONE), (400, wait)]));
