@@ -27,11 +27,13 @@ fn answer(listener: &TcpListener, credential: &Credential) -> Wire {
     wire
 }
 
-/// A link opens with the sender's mark, and then a heartbeat.
+/// A link opens with the sender's mark, a block of ballast, and then a heartbeat.
 #[track_caller]
 fn expect_heartbeat(wire: &mut Wire) {
     let body = wire.next_body().unwrap();
     assert!(matches!(frame::decode(&body).unwrap(), PeerMessage::Seen(_)));
+    let body = wire.next_body().unwrap();
+    assert!(matches!(frame::decode(&body).unwrap(), PeerMessage::Ballast(_)));
     let body = wire.next_body().unwrap();
     assert!(matches!(frame::decode(&body).unwrap(), PeerMessage::Beat(_)));
 }
