@@ -148,3 +148,16 @@ These are the medians and ranges of three runs of 783883b5, by the same method, 
 | | one lane | 132 (129 to 140) | | 2.5 times its 121 | **missed** |
 | `one-hit` | p50 | 26.0 (25.6 to 29.7) | 28.6 (28.1 to 29.6) | 26 | met |
 | | servers' cores | 2.2 (2.2 to 2.3) | 16 | 3 | met |
+
+## PostgreSQL and the coordinators, at 2aa7518f
+
+Three runs each, on 32 cores of a Zen 3. PostgreSQL's figures are its speed over the local disk's: the median, and the worst run.
+
+| clients | 1 | 8 | 64 | 200 |
+|---|--:|--:|--:|--:|
+| read-only | 1.21, 1.21 | 1.45, 1.34 | 1.09, 0.96 | 0.99, 0.95 |
+| read-write | 0.51, 0.42 | 0.40, 0.35 | 0.22, 0.17 | 0.34, 0.32 |
+| `synchronous_commit = local` | 0.68, 0.67 | 0.84, 0.51 | 0.50, 0.48 | 0.64, 0.59 |
+
+The longest call was 15, 16 and 20 ms with a coordinator killed, frozen and slowed. That is more than the single runs above had.
+The notes of 750 servers at a million writes a second took 2.0 to 2.3 cores of each coordinator. Their p99 was 184 to 195 ms, but the host withheld 9% of the CPU then.

@@ -138,3 +138,8 @@ Counts are of run 316. "Held" speaks only for its records. The promises that [ne
 | E4 | Changed bytes and repeated notices do no harm | held | 3,945 evictions of changed bytes, 3,837 repeated notices |
 | E5 | An attachment outlasts its engine's crash | held | 6,288 calls refused as attached |
 | E6 | The library never ends its host | held | 2,581,424 calls |
+
+## Beside the check
+
+Seed 5000000130 never became healthy. A node tested its connection to a new mirror once, and that connection died unnoticed just afterwards. The mirror then heard no node,
+so its shard was never handed back. A node now goes on testing a mirror that is due to lead (81e904bc). The first guess, the new back-off of dials, was wrong: taking that out only shifted the dice.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use onecopy_cluster::{ClusterFile, Control, CoordinatorEntry, CoordinatorState, Role};
-use onecopy_wire::BLOCK_SIZE;
 use onecopy_wire::map::{ClusterMap, ShardEntry};
+use onecopy_wire::{BLOCK_SIZE, ServerId};
 
 use crate::metrics::{Figure, Metrics};
 use crate::{Health, Reading};
@@ -35,11 +35,16 @@ fn ask(itself: &Control, entry: &CoordinatorEntry, metrics: &mut Metrics) -> Hea
         "Whether it leads a majority of the coordinators",
         status.leader.into(),
     );
-    let sick = status.findings.iter().map(|it| {
-        (vec![("server", it.server.0.to_string()), ("cause", it.code().into())], Figure::Gauge(1))
-    });
-    metrics.add_labelled("sick_server", "A server that the leader has put out", sick.collect());
-    if let Some(Ok(map)) = status.leader.then(|| itself.map()) {
+    let map = status.leader.then(|| itself.map().ok()).flatten();
+    let row = |id: ServerId, cause: &str, level| {
+        (vec![("server", id.0.to_string()), ("cause", cause.into())], Figure::Gauge(level))
+    };
+    let sick = status.findings.iter().map(|it| row(it.server, it.code(), 1));
+    let servers = map.iter().flat_map(|map| map.servers.by_id.keys().copied());
+    let up = servers.filter(|&id| status.findings.iter().all(|it| it.server != id));
+    let rows = sick.chain(up.map(|id| row(id, "none", 0))).collect();
+    metrics.add_labelled("sick_server", "Whether the leader has put a server out", rows);
+    if let Some(map) = map {
         add_map(metrics, &map);
     }
     match status.state {
