@@ -24,6 +24,9 @@ pub struct Options {
     /// The 1, 3 or 5 coordinators [default: five of the servers' hosts, or else three, far apart]
     #[arg(long, value_name = "HOST[:PORT],..", value_delimiter = ',')]
     coordinators: Vec<String>,
+    /// How many shards, for good. Each server should lead five or more [default: enough to grow 16 times]
+    #[arg(long, value_name = "N")]
+    shards: Option<u32>,
     /// Serve metrics to other machines too, and not only on loopback
     // Lets one Prometheus scrape every host; no gain was measured. Off, as the token travels in the
     // clear. Turn it on inside a trusted network. See journal/metrics.md.
@@ -55,6 +58,7 @@ pub fn run(options: Options, global: &Global) -> Result<()> {
         file.credentials.set_extension(file.id.to_string());
     }
     file.validate()?;
+    file.shards = Some(shards(&file, options.shards)?);
     file.create_credentials()?;
     file.metrics_tokens.push(file.issue_metrics_token()?.1);
     file.save(path)?;
@@ -74,6 +78,17 @@ pub fn run(options: Options, global: &Global) -> Result<()> {
          {table}\n\nPrometheus needs {keys}/metrics.token."
     );
     global.print(&file, text)
+}
+
+fn shards(file: &ClusterFile, wanted: Option<u32>) -> Result<u32> {
+    let (fewest, most) = (file.initial_map()?.shards.len() as u32, file.most_shards());
+    let shards = wanted.unwrap_or(file.shards_for_growth().max(fewest));
+    ensure!(
+        (fewest..=most).contains(&shards),
+        "--shards is {shards}, and must be from {fewest} to {most} for these servers; leave it out \
+         for enough to grow 16 times"
+    );
+    Ok(shards)
 }
 
 fn parse_all(arguments: &[String]) -> Result<Vec<Host>> {

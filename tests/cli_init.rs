@@ -2,10 +2,12 @@
 
 mod common;
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use common::{Onecopy, scratch};
 use onecopy_cluster::ClusterFile;
+use onecopy_wire::lanes::LaneTable;
 
 fn addresses(file: &ClusterFile) -> (Vec<&str>, Vec<&str>) {
     let coordinators = file.coordinators.iter().map(|entry| entry.address.as_str());
@@ -27,6 +29,35 @@ fn servers_on_one_host_get_their_own_ports_and_never_mirror_each_other() {
     assert_eq!(file.metrics_tokens, [onecopy_auth::TokenDigest::of(&token)]);
     for shard in file.initial_map().unwrap().shards {
         assert_ne!(shard.home[0].0 / 2, shard.home[1].0 / 2);
+    }
+}
+
+#[test]
+fn a_new_cluster_has_the_shards_to_grow_16_times_and_no_more_links_for_them() {
+    let dir = scratch();
+    let init = |name: &str, servers: usize, flags: &str| {
+        let hosts = Vec::from_iter((0..servers).map(|id| format!("s{id}"))).join(",");
+        Onecopy::new(&format!("init {hosts} {flags}")).cluster(&dir.path().join(name))
+    };
+    let shards_and_links = |name: &str, servers, flags| {
+        init(name, servers, flags).ok();
+        let file = ClusterFile::load(dir.path().join(name)).unwrap();
+        let shards = file.initial_map().unwrap().shards;
+        let lanes =
+            Vec::from_iter(file.servers.iter().map(|it| LaneTable::deal(it.id, &shards, 4)));
+        let links = BTreeSet::from_iter(shards.iter().map(|entry| {
+            BTreeSet::from(entry.home.map(|id| (id, lanes[id.0 as usize].lane_of(entry.shard))))
+        }));
+        (shards.len(), links.len())
+    };
+    let (_, links) = shards_and_links("a", 3, "--shards 24");
+    assert_eq!(shards_and_links("b", 3, ""), (256, links));
+    assert_eq!(shards_and_links("c", 3, "--shards 1000").0, 1000);
+    let (_, links) = shards_and_links("d", 36, "--shards 288");
+    assert_eq!(shards_and_links("e", 36, ""), (36 * 16 * 5, links));
+    for flags in ["--shards 23", "--shards 6145"] {
+        init("f", 3, flags).fails("must be from 24 to 6144");
+        assert!(!dir.path().join("f").exists());
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use onecopy_auth::{Encryption, TokenDigest};
 use onecopy_os::random;
 use onecopy_protocol::settings::{Fence, Population, ReadAhead, ServerSettings, Sharing};
-use onecopy_wire::map::{ClusterMap, ServerInfo, Servers};
+use onecopy_wire::map::{ClusterMap, Servers};
 use onecopy_wire::{BLOCK_SIZE, ClusterId, Serial, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,8 @@ pub struct ClusterFile {
     // if the data does not matter. See journal/704-data-in-memory.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub trial: bool,
+    /// How many shards the cluster forms with, if that is more than 8 for each server.
+    pub shards: Option<u32>,
     /// Each server's cache RAM, in bytes.
     #[serde(default = "default_ram", with = "size_text")]
     pub ram: u64,
@@ -144,6 +146,7 @@ impl ClusterFile {
             metrics_tokens: Vec::new(),
             open_metrics: false,
             trial: false,
+            shards: None,
             ram: default_ram(),
             threads: None,
             flash_latency: Duration::ZERO,
@@ -200,18 +203,6 @@ impl ClusterFile {
         let credentials = beside.map_or(self.credentials.clone(), Path::to_owned);
         replace_file(path, Self { credentials, ..self.clone() }.to_toml().as_bytes())
             .map_err(|cause| FileError::Write { path: path.into(), cause })
-    }
-
-    /// The map that a new cluster of these servers starts with.
-    pub fn initial_map(&self) -> Result<ClusterMap, FileError> {
-        let mut map = onecopy_map_rules::initial_map(&self.failure_domains()?)?;
-        for entry in &self.servers {
-            let (address, domain) = (entry.address.to_string(), entry.plain_domain());
-            map.servers
-                .by_id
-                .insert(entry.id, ServerInfo { address, domain, ..ServerInfo::default() });
-        }
-        Ok(map)
     }
 
     /// Adds the servers that have joined since it was written. Its own addresses stand, unless the

@@ -21,6 +21,7 @@ mod relocation;
 mod reserve;
 mod roll_call;
 mod roster;
+mod shards;
 mod spares;
 mod threads;
 mod trial;

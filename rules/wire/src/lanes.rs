@@ -18,6 +18,8 @@ use crate::{LaneId, ServerId, ShardId};
 pub const MAX_LANES: usize = 64;
 /// How many shards of each role a table lists, so that it fits a hello. More even out by themselves.
 const MAX_DEALT: usize = 128;
+/// The shards of each role are dealt in about so many runs, unless there are more lanes.
+const RUNS: usize = 8;
 
 /// The far end of a node's or a partner's connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -71,7 +73,8 @@ impl LaneTable {
     /// Deals the shards that `me` should lead round its lanes, and then the others that it stores.
     ///
     /// Both go in the order of their partners. So a partner's shards are spread, and those that two
-    /// servers lead for each other tend to share one link.
+    /// servers lead for each other tend to share one link. Many shards go in runs, which both partners
+    /// cut alike, so that they need no more links than few.
     pub fn deal(me: ServerId, entries: &[ShardEntry], count: usize) -> Self {
         assert!((1..=MAX_LANES).contains(&count), "a server has 1 to {MAX_LANES} lanes");
         if count == 1 {
@@ -83,8 +86,9 @@ impl LaneTable {
             stored.into_iter().partition(|it| it.home[0] == me);
         let first_spare = if led.len() < count { led.len() } else { 0 };
         let dealt = [(led, 0), (mirrored, first_spare)].into_iter().flat_map(|(entries, first)| {
-            let lanes = (first..).map(|turn| LaneId((turn % count) as u8));
-            entries.into_iter().take(MAX_DEALT).map(|entry| entry.shard).zip(lanes)
+            let lane = move |run| LaneId(((first + run) % count) as u8);
+            let runs = runs_of(me, &entries, RUNS.next_multiple_of(count));
+            runs.into_iter().take(MAX_DEALT).map(move |(shard, run)| (shard, lane(run)))
         });
         let count = NonZeroU8::new(count as u8).expect("it is in range");
         Self { count, dealt: dealt.collect() }
@@ -123,6 +127,20 @@ impl LaneTable {
         (route.lane.0 < self.count.get() && route == self.route_to(route.lane))
             .then_some(route.lane)
     }
+}
+
+/// Cuts each partner's shards into its share of about so many `runs`, and numbers those.
+fn runs_of(me: ServerId, entries: &[&ShardEntry], runs: usize) -> Vec<(ShardId, usize)> {
+    let (mut numbered, mut first) = (Vec::new(), 0);
+    for shared in entries.chunk_by(|one, next| one.partner_of(me) == next.partner_of(me)) {
+        let share = (shared.len() * runs + entries.len() / 2) / entries.len();
+        let share = share.clamp(1, shared.len());
+        let run_of =
+            |(at, it): (usize, &&ShardEntry)| (it.shard, first + at * share / shared.len());
+        numbered.extend(shared.iter().enumerate().map(run_of));
+        first += share;
+    }
+    numbered
 }
 
 /// The lane that a caller wants. The default is the only lane of a server.
