@@ -1,6 +1,7 @@
 //! One running PostgreSQL.
 
 use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::{Child, Command};
 
@@ -19,6 +20,8 @@ pub struct Instance {
 }
 
 pub const FIRST: u16 = 5432;
+/// Past the highest id that Linux gives.
+const NO_PROCESS: u32 = 1 << 22;
 pub const AGENT: &str = "onecopy-postgres-agent";
 
 impl Site {
@@ -168,11 +171,26 @@ impl Instance {
 
     /// Ends the postmaster with this signal, and waits until its children are gone too.
     pub fn end(mut self, signal: Signal) {
-        let children = self.children();
+        // An open file stays that of its process, though another soon has the same id.
+        let open = |child| File::open(title_path(child)).ok();
+        let titles = Vec::from_iter(self.children().into_iter().filter_map(open));
         self.signal(signal);
         eventually("PostgreSQL has ended", || {
-            self.has_ended() && children.iter().all(|&child| title(child).is_empty())
+            self.has_ended() && titles.iter().all(|it| it.read_at(&mut [0], 0).unwrap_or(0) == 0)
         });
+    }
+
+    /// Keeps the locks that it has left stale. PostgreSQL takes one for live once any process has its
+    /// id, and the tests go through all ids in seconds.
+    fn retire_id(&self) {
+        let own = format!("{}\n", self.postmaster.id());
+        let port = self.port;
+        for name in [format!(".s.PGSQL.{port}.lock"), format!("data-{port}/postmaster.pid")] {
+            let lock = self.log.with_file_name(name);
+            if let Some(rest) = fs::read_to_string(&lock).unwrap_or_default().strip_prefix(&own) {
+                let _ = fs::write(&lock, format!("{NO_PROCESS}\n{rest}"));
+            }
+        }
     }
 
     /// Kills a child, which makes the postmaster restart all and recover.
@@ -208,7 +226,11 @@ impl Instance {
 
 /// Empty once the process has ended.
 fn title(process: Pid) -> String {
-    fs::read_to_string(format!("/proc/{}/cmdline", process.as_raw_nonzero())).unwrap_or_default()
+    fs::read_to_string(title_path(process)).unwrap_or_default()
+}
+
+fn title_path(process: Pid) -> String {
+    format!("/proc/{}/cmdline", process.as_raw_nonzero())
 }
 
 impl Drop for Instance {
@@ -217,6 +239,7 @@ impl Drop for Instance {
             let _ = kill_process(self.postmaster(), Signal::QUIT);
             let _ = self.postmaster.wait();
         }
+        self.retire_id();
         if std::thread::panicking() {
             let log = self.log();
             eprintln!("{}", &log[log.floor_char_boundary(log.len().saturating_sub(4000))..]);
