@@ -68,6 +68,10 @@ While every write waited for its seal, those two faults cost nothing.
 |---|---|
 | list it as a limit | a block is lost that a disk still holds |
 | always go by the floor, as a lone server does | with coordinators from a backup and a mirror set back further, an acknowledged write that has rotted is undone in silence |
-| go by the floor if the leader's disk has noted no commit past it | chosen: the backup would have to be from the last 100 ms of writes |
+| go by the floor if the leader's disk has noted no commit past it | 9aa3f343, and a mistake. It only made that rarer: the backup had to be from the last 100 ms of writes. The simulator then served the old block |
+| **the partner says how far the commit that it left out had reached** | chosen. That tells a spoiled commit from a disk that was set back, which no guess from the leader's own disk can |
+
+The store notes the left-out versions in its journal, so they outlast another restart. If that disk has lost both copies of the commit's own entries, it has nothing to show.
+The unreadable write then stays, and its block fails with `Corrupt` until it is written again.
 
 `tests/damage/unsealed.rs` kills both servers under writes and spoils one disk. That disk dropped its last commit in 26 of 26 runs, and no write was lost.

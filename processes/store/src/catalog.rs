@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use crate::device::Slot;
 use crate::format::{Entry, Place, STRIPE, Stamp, StampKind};
 use crate::index::{Cursor, Index, addresses};
+use crate::recovery::LeftOut;
 use crate::replaced::Replaced;
 
 /// A block that is staged but not published.
@@ -37,6 +38,7 @@ pub struct Facts {
     pub needs_rereading: bool,
     /// See [`Entry::Barriers`].
     pub has_barriers: bool,
+    pub left_out: LeftOut,
 }
 
 impl Facts {
@@ -47,7 +49,12 @@ impl Facts {
         let stamps = self.stamps.iter().filter(|(_, stamp)| **stamp != Stamp::default());
         let stamps = stamps.map(|(&kind, &stamp)| Entry::Stamp(kind, stamp));
         let barriers = self.has_barriers.then_some(Entry::Barriers);
-        salvaged.into_iter().chain(rereading).chain(barriers).chain(stamps)
+        salvaged
+            .into_iter()
+            .chain(rereading)
+            .chain(barriers)
+            .chain(stamps)
+            .chain(self.left_out.entries())
     }
 }
 
@@ -117,6 +124,9 @@ impl Catalog {
             Entry::Salvaged(is_salvaged) => self.facts.is_salvaged = is_salvaged,
             Entry::Rereading(is_needed) => self.facts.needs_rereading = is_needed,
             Entry::Barriers => self.facts.has_barriers = true,
+            Entry::LeftOut { shard, from, to } => {
+                self.facts.left_out.insert(shard.id(), Version(from)..=Version(to));
+            }
             Entry::Committed { shard, from, to } => {
                 self.replaced.release(shard.id(), Version(from)..=Version(to), drop);
             }

@@ -306,6 +306,8 @@ pub enum Guard {
     InheritedIsKept,
     /// 48: a torn write stays if the mirror that lacks it has been set back.
     UndoSparesAcknowledged,
+    /// 48: a mirror that has only left out a spoiled commit has not been set back.
+    LeftOutCommitCounts,
     /// 21: a primary refuses every node but the attached one.
     AttachedRefusesOthers,
     /// 21: a new primary answers nothing until it knows the newest attachment.

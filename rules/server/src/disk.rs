@@ -308,6 +308,10 @@ pub trait Disk {
     /// reported them durable, but a pair may have acknowledged them. They outlast further restarts.
     fn torn(&self, shard: ShardId) -> Vec<Torn>;
 
+    /// The last write of a spoiled commit that a start left out, until the shard's position changes.
+    /// It outlasts further restarts.
+    fn left_out(&self, shard: ShardId) -> Option<Version>;
+
     /// Notes that the next records undo these writes. If a crash leaves only some of those records,
     /// the remaining writes count as [torn](Self::torn).
     fn note_undoing(&mut self, shard: ShardId, writes: &[Torn]);

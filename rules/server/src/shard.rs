@@ -121,6 +121,7 @@ impl Shard {
             Role::Mirror(_) => ReportedRole::Following,
             Role::Outside(_) => ReportedRole::Outside {
                 position: cx.disk.state(self.entry.shard).complete_position(),
+                left_out: cx.disk.left_out(self.entry.shard),
             },
         }
     }
@@ -132,7 +133,8 @@ impl Shard {
         if !cx.is_fileless_beside_restarted(&self.entry) {
             return Some(false);
         }
-        let ReportedRole::Outside { position } = *self.reported_roles.get(&self.partner())? else {
+        let ReportedRole::Outside { position, .. } = *self.reported_roles.get(&self.partner())?
+        else {
             return Some(false);
         };
         let acknowledged = match &self.role {
@@ -265,7 +267,7 @@ impl Shard {
     /// Before one of a restarted pair goes on alone, the floor must cover what both disks hold.
     /// Releases up to 0.3.0 acknowledged such writes with no witness.
     fn floor_before(&self, cx: &Cx<'_>, change: Change) -> Option<Version> {
-        let (Role::Outside(_), &ReportedRole::Outside { position }) =
+        let (Role::Outside(_), &ReportedRole::Outside { position, .. }) =
             (&self.role, self.reported_roles.get(&self.partner())?)
         else {
             return None;

@@ -154,6 +154,8 @@ pub enum ReportedRole {
     Outside {
         /// How far its disk has got, if that holds a complete copy.
         position: Option<Version>,
+        /// How far it had got, if a start has left out its last commit.
+        left_out: Option<Version>,
     },
     /// It is in sync, but its files have gone. Its restarted partner has every acknowledged write,
     /// and should lead.

@@ -125,6 +125,12 @@ pub enum Entry {
         gone: Option<Vec<u64>>,
         nominees: Box<StoredNominees>,
     },
+    /// A start left out the commits of the writes with these versions.
+    LeftOut {
+        shard: ShardKey,
+        from: u64,
+        to: u64,
+    },
 }
 
 impl Entry {
@@ -178,6 +184,7 @@ impl Entry {
             | Self::Stamp(..)
             | Self::Salvaged(_)
             | Self::Rereading(_)
+            | Self::LeftOut { .. }
             | Self::Barriers => None,
         }
     }

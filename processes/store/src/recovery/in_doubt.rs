@@ -2,6 +2,7 @@
 
 use onecopy_wire::{BlockAddr, Version};
 
+use super::LeftOut;
 use super::heads::Heads;
 use crate::device::{Device, Slot, read_any};
 use crate::error::Unusable;
@@ -46,6 +47,8 @@ pub struct Verdict {
     pub head: Head,
     /// Its blocks in doubt that cannot be read.
     pub unreadable: Vec<(BlockAddr, Version)>,
+    /// The writes of every commit in doubt, this one included.
+    pub left_out: LeftOut,
     /// It is known to include all that was durable.
     pub is_sure: bool,
 }
@@ -65,9 +68,15 @@ pub fn last_whole_commit(device: &dyn Device, heads: &Heads) -> Result<Verdict, 
     let durable = heads.newest().durable;
     let candidates =
         heads.all.iter().filter(|it| (it.start.offset..=it.end.offset).contains(&durable));
+    let mut left_out = LeftOut::default();
     for head in candidates {
         let mut blocks = InDoubt::default();
-        let mut note = |bytes: &[u8]| decode(bytes, &mut |entry| blocks.note(&entry));
+        let mut note = |bytes: &[u8]| {
+            decode(bytes, &mut |entry| {
+                blocks.note(&entry);
+                left_out.note(&entry);
+            })
+        };
         let pages = Reader { device, head }.read_surviving(durable, &mut note)?;
         if pages.lost == 0
             && let Some(unreadable) = blocks.check(device)
@@ -75,10 +84,11 @@ pub fn last_whole_commit(device: &dyn Device, heads: &Heads) -> Result<Verdict, 
             return Ok(Verdict {
                 head: head.clone(),
                 unreadable,
+                left_out,
                 is_sure: !heads.may_lack_commits(),
             });
         }
         tracing::info!(head.commit, "leaving out a commit that a crash tore");
     }
-    Ok(Verdict { head: heads.newest().clone(), unreadable: Vec::new(), is_sure: false })
+    Ok(Verdict { head: heads.newest().clone(), unreadable: Vec::new(), left_out, is_sure: false })
 }

@@ -97,7 +97,8 @@ pub fn migrate(device: &dyn Device, heads: Heads) -> Result<Recovered, Unusable>
         device.sync()?;
     }
     let next_commit = head.commit + 1;
-    Ok(Recovered { next_commit, head, pages, catalog, has_lost: false, damaged_heads: 0 })
+    let left_out = Default::default();
+    Ok(Recovered { next_commit, head, pages, catalog, left_out, has_lost: false, damaged_heads: 0 })
 }
 
 /// Copies the blocks that lie in the ring's slots elsewhere.

@@ -2,6 +2,7 @@
 
 mod heads;
 mod in_doubt;
+mod left_out;
 mod migration;
 mod replay;
 mod rewrite;
@@ -10,9 +11,12 @@ mod salvage;
 use std::collections::VecDeque;
 use std::io;
 
+use onecopy_wire::Version;
+
 pub use heads::{Found, Heads, read as read_heads};
 pub use in_doubt::InDoubt;
 use in_doubt::{Verdict, check_last_commit, last_whole_commit};
+pub use left_out::LeftOut;
 pub use replay::replay;
 
 use crate::catalog::Catalog;
@@ -34,6 +38,7 @@ pub struct Recovered {
     /// Those that were found.
     pub pages: VecDeque<PageRef>,
     pub catalog: Catalog,
+    left_out: LeftOut,
     /// Entries that were durable may be missing from it.
     has_lost: bool,
     damaged_heads: u64,
@@ -42,6 +47,8 @@ pub struct Recovered {
 /// A store that is ready for its next commit.
 pub struct Opened {
     pub catalog: Catalog,
+    /// By this start. The catalog has them too, and the journal does not yet.
+    pub left_out: LeftOut,
     pub journal: Journal,
     pub space: Space,
     /// How many copies of heads were damaged, and have been written again.
@@ -81,12 +88,20 @@ pub fn open(device: &dyn Device, label: Option<Label>) -> Result<Opened, Unusabl
              still knows, and serves no shard until that has been compared with its mirror"
         );
     }
-    let Recovered { mut head, next_commit, pages, catalog, damaged_heads, .. } = found;
+    let Recovered { mut head, next_commit, pages, mut catalog, left_out, damaged_heads, .. } =
+        found;
+    left_out.entries().for_each(|entry| catalog.replay(entry, &[]));
     head.label = label;
     unshare_next_writes(device, &head)?;
     let heads = heads::settle(device, &mut head, next_commit)?;
     let journal = Journal::new(Chain::new(head, pages), heads, !device.is_memory());
-    Ok(Opened { catalog, journal, space: Space::of(device, used)?, mended: damaged_heads })
+    Ok(Opened {
+        catalog,
+        left_out,
+        journal,
+        space: Space::of(device, used)?,
+        mended: damaged_heads,
+    })
 }
 
 /// The heads and the journal's next page are written where they are, so those need space of their own.
@@ -100,7 +115,7 @@ fn unshare_next_writes(device: &dyn Device, head: &Head) -> io::Result<()> {
 impl Recovered {
     /// Only reads.
     pub fn read(device: &dyn Device, heads: &Heads) -> Result<Self, Unusable> {
-        let Verdict { head, unreadable, is_sure } = last_whole_commit(device, heads)?;
+        let Verdict { head, unreadable, mut left_out, is_sure } = last_whole_commit(device, heads)?;
         let reader = Reader { device, head: &head };
         let (catalog, pages) = match replay(decode, &unreadable, |visit| reader.read_all(visit)) {
             Err(Unusable::Damaged(_)) => replay(decode, &unreadable, |visit| {
@@ -108,8 +123,10 @@ impl Recovered {
             })?,
             other => other?,
         };
+        left_out.keep_past(|it| catalog.states.get(&it).map_or(Version::ZERO, |it| it.position));
         Ok(Self {
             head,
+            left_out,
             next_commit: heads.next_commit(),
             pages: pages.found,
             catalog,

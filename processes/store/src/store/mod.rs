@@ -151,7 +151,7 @@ impl Store {
         path: PathBuf,
         options: StoreOptions,
     ) -> Result<Self, Unusable> {
-        let Opened { mut catalog, journal, space, mended } =
+        let Opened { mut catalog, left_out, journal, space, mended } =
             recovery::open(&*device, options.label)?;
         let scrub = Scrub::new(options.scrub_period, mended);
         let state =
@@ -160,9 +160,10 @@ impl Store {
         let workers = Arc::new(Workers::start(&shared)?);
         let slow_tier = Arc::new(SlowTier::new(options.read_latency, options.queue_depth));
         let mut store = Self::new_lane((shared, workers), slow_tier, catalog)?;
-        let torn = store.catalog.repeat_torn();
-        torn.iter().for_each(|entry| _ = store.add_entry(entry));
-        if !torn.is_empty() {
+        let mut findings = store.catalog.repeat_torn();
+        findings.extend(left_out.entries());
+        findings.iter().for_each(|entry| _ = store.add_entry(entry));
+        if !findings.is_empty() {
             store.shared.with(State::close_group);
         }
         store.finish_writing();

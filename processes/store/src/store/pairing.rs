@@ -1,7 +1,7 @@
 //! What a store keeps so that it can be paired with another tier.
 
 use onecopy_server_rules::disk::{Ticket, Torn};
-use onecopy_wire::ShardId;
+use onecopy_wire::{ShardId, Version};
 
 use super::Store;
 use crate::format::{Entry, Stamp, StampKind};
@@ -37,6 +37,10 @@ impl Store {
 
     pub(crate) fn torn(&self) -> &[(ShardId, Torn)] {
         &self.catalog.torn
+    }
+
+    pub(crate) fn left_out(&self, shard: ShardId, position: Version) -> Option<Version> {
+        self.shared.with(|state| state.facts.left_out.after(shard, position))
     }
 
     /// Whether it has lost entries since [`Self::clear_salvaged`].

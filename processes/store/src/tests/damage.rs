@@ -165,6 +165,27 @@ fn an_unreadable_write_of_the_last_commit_is_reported_as_torn_until_it_is_sealed
 }
 
 #[test]
+fn a_commit_that_is_left_out_shows_how_far_it_reached_until_the_shard_moves() {
+    let (medium, mut rng) = (Medium::of(Image::default()), SmallRng::seed_from_u64(1));
+    let (mut driver, addr) = (Driver::on(&medium), block(1));
+    driver.write(0..2);
+    let before = driver.model.clone();
+    driver.write(0..2);
+    let (shard, mut image) = (addr.shard(SHARDS), medium.image().unsealed());
+    assert_eq!(Medium::of(image.clone()).open().unwrap().left_out(shard), None);
+    let slot = image.slots_of(Target::Block(addr))[0];
+    SPOILS[0](&mut image, slot, &mut rng);
+    let (medium, reached) = (Medium::of(image), driver.model.blocks[&addr].0);
+    for _ in 0..3 {
+        let store = medium.open().unwrap();
+        assert_eq!(store.state(shard).position, before.blocks[&addr].0);
+        assert_eq!(store.left_out(shard), Some(reached));
+    }
+    Driver::new(medium.open().unwrap(), before).write(0..1);
+    assert_eq!(medium.open().unwrap().left_out(shard), None);
+}
+
+#[test]
 fn a_torn_write_names_the_version_that_it_replaced_even_if_its_commit_ends_a_compaction() {
     let medium = Medium::of(Image::default());
     let (mut driver, addr) = (Driver::on(&medium), block(0));

@@ -173,6 +173,10 @@ impl Disk for Tiers {
         }
     }
 
+    fn left_out(&self, shard: ShardId) -> Option<Version> {
+        self.flash.left_out(shard, self.state(shard).position)
+    }
+
     fn note_undoing(&mut self, shard: ShardId, writes: &[Torn]) {
         self.flash.note_undoing(shard, writes);
     }

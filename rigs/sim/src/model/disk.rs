@@ -464,6 +464,11 @@ impl Disk for SimDisk {
         Vec::from_iter(self.torn.iter().filter(|it| it.0 == shard).map(|it| it.1))
     }
 
+    fn left_out(&self, shard: ShardId) -> Option<Version> {
+        let (kept, reached) = self.durable.shard(shard).left_out?;
+        (kept == self.state(shard).position).then_some(reached)
+    }
+
     fn note_undoing(&mut self, shard: ShardId, writes: &[Torn]) {
         let next = Ticket(self.last_ticket.0 + 1);
         self.undoing.extend(writes.iter().map(|&write| (next, shard, write)));

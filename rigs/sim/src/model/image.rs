@@ -95,6 +95,8 @@ pub struct Replaced {
 pub struct ShardImage {
     pub state: ShardState,
     pub replaced: Vec<Replaced>,
+    /// Its position without the last commit that a start left out, and with it.
+    pub left_out: Option<(Version, Version)>,
     blocks: BTreeMap<BlockAddr, Cell>,
     damaged: BTreeSet<BlockAddr>,
     unconfirmed: u64,

@@ -2,7 +2,7 @@
 
 use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
-use onecopy_sim::Promise::Saved;
+use onecopy_sim::Promise::{Progress, Saved};
 use onecopy_sim::Wear::{SpoilUnsealed, Tear};
 use onecopy_sim::{Config, Done, Host, Op, Sim, Verdict, ms};
 use onecopy_wire::ServerId;
@@ -112,8 +112,8 @@ fn an_acknowledged_write_is_not_undone_as_torn_though_the_other_disk_has_dropped
 }
 
 #[test]
-fn a_later_write_that_is_torn_gives_way_to_one_that_the_other_disk_has_dropped() -> Verdict {
-    for torn in [0, 1] {
+fn a_later_write_that_is_torn_gives_way_to_one_that_the_other_disk_has_dropped() {
+    let scenario = |torn: usize| {
         let mut sim = unsealed()?;
         sim.inject(&[StallSyncs(0), StallSyncs(1)])?;
         sim.call(0, BLOCK, Op::Write(Uncached))?;
@@ -124,9 +124,11 @@ fn a_later_write_that_is_torn_gives_way_to_one_that_the_other_disk_has_dropped()
         sim.run_for(ms(10_000))?;
         sim.read(1, BLOCK)?;
         assert_eq!(sim.lost_blocks(), []);
-        sim.finish()?;
+        sim.finish()
+    };
+    for torn in [0, 1] {
+        needs(Guard::LeftOutCommitCounts, Progress, || scenario(torn));
     }
-    Ok(())
 }
 
 /// It would take its disk for well again, and throw its partner out of the other shards.

@@ -24,18 +24,22 @@ use crate::replication::fence::NodeReports;
 pub(crate) struct Unmirrored {
     /// The position of the other member's complete disk, unless this server was alone.
     partner: Option<Version>,
+    /// How far that disk had got, if it has left out its last commit.
+    partner_left_out: Option<Version>,
     reads: BTreeMap<Wanted, Option<bool>>,
 }
 
 impl Unmirrored {
     /// For a server that is about to lead. `None` if nothing can tell what was never acknowledged.
     pub fn of(cx: &Cx<'_>, entry: &ShardEntry, partner_role: Option<ReportedRole>) -> Option<Self> {
-        let partner = match (entry.mirror, partner_role) {
-            (Some(_), Some(ReportedRole::Outside { position })) => Some(position?),
-            (None, _) if cx.disk.has_barriers() => None,
+        let (partner, partner_left_out) = match (entry.mirror, partner_role) {
+            (Some(_), Some(ReportedRole::Outside { position, left_out })) => {
+                (Some(position?), left_out)
+            }
+            (None, _) if cx.disk.has_barriers() => (None, None),
             _ => return None,
         };
-        Some(Self { partner, reads: BTreeMap::new() })
+        Some(Self { partner, partner_left_out, reads: BTreeMap::new() })
     }
 
     /// Takes the next step, and says whether it was the last. `entry` must have a majority's answer
@@ -47,8 +51,10 @@ impl Unmirrored {
         node_reports: &NodeReports,
     ) -> bool {
         let known = entry.floor.max(node_reports.highest_seen());
-        // A partner that has dropped its last commit is behind the floor, and tells nothing.
-        let partner = self.partner.filter(|&it| it >= known || !bears_out(cx, entry, known));
+        // Any other partner that is behind the floor was set back, and the floor may have been too.
+        let had_reached =
+            self.partner_left_out >= Some(known) && Guard::LeftOutCommitCounts.holds();
+        let partner = self.partner.map(|it| if had_reached { it.max(known) } else { it });
         // Past this, a write with no barriers after it was never acknowledged.
         let mirrored = partner.unwrap_or(known.max(entry.loss_accepted_below));
         let Some(unreadable) = self.unreadable(cx, entry, mirrored) else { return false };
@@ -90,12 +96,6 @@ impl Unmirrored {
     pub fn note_read(&mut self, wanted: Wanted, is_readable: bool) {
         self.reads.entry(wanted).and_modify(|it| *it = Some(is_readable));
     }
-}
-
-/// Whether this disk, too, has seen no write past `floor` commit. The coordinators may be a backup.
-fn bears_out(cx: &Cx<'_>, entry: &ShardEntry, floor: Version) -> bool {
-    cx.disk.has_barriers()
-        && cx.disk.uncommitted(entry.shard).iter().any(|it| it.version == floor.next())
 }
 
 /// Returns the outcome, if that takes no read.

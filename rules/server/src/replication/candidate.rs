@@ -148,7 +148,7 @@ fn has_turn(cx: &Cx<'_>, entry: &ShardEntry, partner_reported_role: Option<Repor
     }
     let has_restarted =
         cx.host.live_partner(entry.shard, other.server).is_some_and(|live| live != other);
-    let Some(ReportedRole::Outside { position: theirs }) =
+    let Some(ReportedRole::Outside { position: theirs, .. }) =
         partner_reported_role.filter(|_| has_restarted)
     else {
         return false;

@@ -57,6 +57,9 @@ impl SimDisk {
         let Some(before) = &self.unsealed else { return image };
         for (&shard, parts) in &before.shards {
             let shard = image.shard_mut(shard);
+            if parts.0.position < shard.state.position {
+                shard.left_out = Some((parts.0.position, shard.state.position));
+            }
             (shard.state, shard.replaced) = parts.clone();
         }
         for (&(shard, addr), &cell) in &before.cells {

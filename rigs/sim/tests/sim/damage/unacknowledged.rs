@@ -189,6 +189,31 @@ fn an_acknowledged_write_is_not_undone_though_its_writer_is_idle() -> Verdict {
     for_each_timing(20, |config| spoil_an_acknowledged_write(config, 1, &[]))
 }
 
+/// The floor is then just below the write, and only the mirror's position casts doubt on it.
+#[test]
+fn nor_is_one_that_the_coordinators_backup_and_an_older_mirror_lack() {
+    let scenario = |config| {
+        let mut sim = Sim::healthy(config)?;
+        sim.excuse(&[Failure::Corrupt, Failure::DiskBehind, Failure::Unavailable]);
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.run_for(ms(200))?;
+        sim.inject(&[BackUp(1)])?;
+        sim.write(0, block(1), Placement::Uncached)?;
+        sim.run_for(ms(2000))?;
+        sim.inject(&[BackUpMap])?;
+        let version = sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.run_for(ms(50))?;
+        sim.inject(&crate::witnesses::NODES_DIE)?;
+        sim.inject(&[Wear(0, Tear), OldDisk(1), OldMap])?;
+        sim.repair()?;
+        sim.run_for(ms(10_000))?;
+        let done = scan(&mut sim, BLOCK)?;
+        let is_refused = done == Done::Failed(Failure::Corrupt);
+        ensure(is_refused, Promise::Saved, || format!("{version:?} was acknowledged: {done:?}"))
+    };
+    needs(Guard::UndoSparesAcknowledged, Promise::Saved, || for_each_timing(20, scenario));
+}
+
 #[test]
 fn nor_is_one_that_an_earlier_release_covered_with_barriers() {
     needs(Guard::UndoSparesAcknowledged, Promise::Saved, || {
