@@ -29,6 +29,7 @@ mod suspect;
 
 mod top;
 mod up;
+mod upgrade;
 mod volume;
 
 use std::path::PathBuf;
@@ -108,6 +109,9 @@ enum Command {
     DrainCoordinator(coordinators::DrainOptions),
     /// Fail if stopping these servers now would take down a shard's last copy
     OkToStop(servers::Servers),
+    /// End a rolling upgrade. `status` shows how far it has come
+    #[command(subcommand)]
+    Upgrade(upgrade::Command),
     /// Trust a suspect disk again, if its failed reads were not its own fault
     ///
     /// The server reads every block again before the disk counts as a copy. Eight more failed reads
@@ -188,6 +192,7 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::AddCoordinator(options) => coordinators::add(options, global),
         Command::DrainCoordinator(options) => coordinators::drain(options, global),
         Command::OkToStop(servers) => servers::ok_to_stop(servers, global),
+        Command::Upgrade(command) => upgrade::run(command, global),
         Command::ClearSuspect(options) => suspect::clear(options, global),
         Command::DeclareLost(options) => loss::declare_lost(options, global),
         Command::AcceptLoss(options) => loss::accept_loss(options, global),

@@ -110,6 +110,7 @@ fn step(command: Command, global: &Global) -> Result<()> {
         Command::Plan(options) => plan(&file, options, global),
         Command::Apply { process, data, plan } => {
             let plan: Plan = load(&file, &plan, "plan")?;
+            onecopy_cluster::check_version(&data, plan.version())?;
             if let Some(id) = process.server.map(ServerId) {
                 let disks = (&plan.surveys[..], &plan.findings.undone[..]);
                 onecopy_server::restore::apply(&file, id, &data, disks, plan.mark)?;

@@ -166,7 +166,7 @@ fn a_credential_that_has_every_place_at_a_server_gives_way_to_others() {
     for caller in callers {
         let admitted = |id| {
             let mut wire = Wire::greet(&greedy, FIRST, caller(id));
-            matches!(wire.receive(), Greeting::Welcome(_)).then_some(wire)
+            matches!(wire.receive(), Greeting::Welcome(..)).then_some(wire)
         };
         let mut places = Vec::from_iter((0..).map_while(admitted));
         let _other = Wire::open(&other, FIRST, caller(0));

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use onecopy_auth::Holder;
 use onecopy_client::{Client, Options};
 use onecopy_wire::ServerId;
-use onecopy_wire::frame::{Caller, Hello, WIRE_VERSION};
+use onecopy_wire::frame::{Caller, Hello};
+use onecopy_wire::version::Build;
 
 use crate::common::{Onecopy, TestCluster, assert_holds, eventually, pattern, scratch, server};
 use crate::wire::Wire;
@@ -185,12 +186,7 @@ fn an_expired_credential_is_refused_at_both_ends() {
     Wire::open(&file, ServerId(0), Caller::Admin).expect_dismissal("has expired");
 
     let mut late = Wire::dial(&file, ServerId(0), &credential);
-    late.send(&Hello {
-        version: WIRE_VERSION,
-        cluster: file.id,
-        epoch: None,
-        caller: Caller::Admin,
-    });
+    late.send(&Hello { build: Build::THIS, cluster: file.id, epoch: None, caller: Caller::Admin });
     assert!(late.next_body().unwrap_err().to_string().contains("has expired"));
     command_for(&cluster, &path, "volume list").fails("has expired; replace it");
 }

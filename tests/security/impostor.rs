@@ -16,6 +16,7 @@ use onecopy_wire::ServerId;
 use onecopy_wire::frame::{Greeting, decode, framed};
 use onecopy_wire::inspect::{self, Query};
 use onecopy_wire::map::{MapUpdate, Volumes};
+use onecopy_wire::version::Build;
 
 use crate::cluster_with_volumes;
 use crate::common::{PATIENCE, TestCluster, eventually, server};
@@ -44,7 +45,7 @@ impl Impostor {
         let link =
             MapLink::start(&file, file.client_credential().unwrap(), Interest::Everything, drop);
         link.first_map(PATIENCE).unwrap();
-        let welcome = Welcome { voter_set, epoch: link.mark().epoch, leads };
+        let welcome = Welcome { build: Build::THIS, voter_set, epoch: link.mark().epoch, leads };
         let accused = TRUE_ONES.map(|role| serial_of(cluster, role.into()));
         let opening =
             [framed(&Reply::<()>::Revoked(accused.into())), framed(&Reply::Message(welcome))];
@@ -139,7 +140,7 @@ fn a_command_that_reaches_only_a_revoked_server_refuses_it() {
     let tool = ServerClient::connect(file.servers[0].address.as_str(), id, &admin, PATIENCE);
     let answer = tool.unwrap().ask(&Query::Status).unwrap();
     let inspect::Answer::Status(status) = &answer else { panic!("{answer:?}") };
-    let script = [framed(&Greeting::Welcome(status.member)), framed(&answer)];
+    let script = [framed(&Greeting::Welcome(status.member, Build::THIS)), framed(&answer)];
     revoke_elsewhere(&cluster, key.serial());
     cluster.processes().into_iter().for_each(|role| cluster.kill(role));
 

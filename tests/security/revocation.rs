@@ -197,7 +197,7 @@ fn lie_with_a_servers_key(cluster: &mut TestCluster) {
     eventually("server 1 takes it for its partner", || {
         let caller = Caller::Server(PartnerHello::of(member));
         let wire = link.insert(Wire::greet(cluster.file(), ServerId(1), caller));
-        matches!(wire.receive(), Greeting::Welcome(_))
+        matches!(wire.receive(), Greeting::Welcome(..))
     });
     let mut liar = link.unwrap();
     let serials = BTreeSet::from_iter(others.map(|pass| pass.serial));

@@ -7,6 +7,7 @@ use onecopy_cluster::Control;
 use onecopy_wire::frame::{self, Caller, PartnerHello};
 use onecopy_wire::inspect::{Answer, Query, Scope};
 use onecopy_wire::session::{Action, Failure, ToServer, Write};
+use onecopy_wire::version::Build;
 use onecopy_wire::{
     BLOCK_SIZE, Content, Incarnation, LogicalTime, Member, NodeId, ServerId, ShardId, Time, UNREAD,
     Version, ZERO_BLOCK,
@@ -87,23 +88,13 @@ fn only_an_administrator_changes_or_inspects_the_cluster() {
         server: ServerId(0),
         incarnation: Incarnation(1),
     }));
-    wire.send(&frame::Hello {
-        version: frame::WIRE_VERSION,
-        cluster: file.id,
-        epoch: None,
-        caller,
-    });
+    wire.send(&frame::Hello { build: Build::THIS, cluster: file.id, epoch: None, caller });
     wire.expect_refusal("does not allow being server 0");
 
     // Nor can server 0's inspect server 1.
     let mut wire = Wire::dial(&file, ServerId(1), &file.credential_of(server(0)).unwrap());
     let caller = Caller::Admin;
-    wire.send(&frame::Hello {
-        version: frame::WIRE_VERSION,
-        cluster: file.id,
-        epoch: None,
-        caller,
-    });
+    wire.send(&frame::Hello { build: Build::THIS, cluster: file.id, epoch: None, caller });
     wire.expect_refusal("does not allow inspecting");
 }
 

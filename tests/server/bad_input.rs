@@ -3,9 +3,10 @@
 use std::io::{Read, Write};
 
 use onecopy_server::{MAX_STRANGERS, MAX_TOOLS};
-use onecopy_wire::frame::{Caller, Greeting, Hello, MAX_FRAME, PartnerHello, WIRE_VERSION, framed};
+use onecopy_wire::frame::{Caller, Greeting, Hello, MAX_FRAME, PartnerHello, framed};
 use onecopy_wire::inspect::{Answer, PAGE, Query, Scope};
 use onecopy_wire::session::{Action, Request, ToServer};
+use onecopy_wire::version::{Build, ClusterVersion};
 use onecopy_wire::{
     BLOCK_SIZE, BlockAddr, Bytes, ClusterId, Incarnation, Member, NodeId, ServerId, SessionId,
     ShardId, Term, Time, Token, UNREAD, Version, VolumeId, ZERO_BLOCK,
@@ -16,18 +17,29 @@ use crate::wire::{Wire, node};
 use crate::{FIRST, SECOND, assert_serves, status};
 
 #[test]
+fn a_later_release_may_add_to_its_hello() {
+    let cluster = TestCluster::start(2);
+    let file = cluster.file();
+    let build = Build { newest: ClusterVersion(99), ..Build::THIS };
+    let mut wire = Wire::dial(file, FIRST, &file.client_credential().unwrap());
+    wire.send(&(Hello { build, cluster: file.id, epoch: None, caller: Caller::Admin }, "more"));
+    assert!(matches!(wire.receive(), Greeting::Welcome(_, Build::THIS)));
+}
+
+#[test]
 fn a_wrong_hello_is_refused_by_its_cause() {
     let cluster = TestCluster::start(2);
     let file = cluster.file();
     let hello =
-        |cluster, caller| framed(&Hello { version: WIRE_VERSION, cluster, epoch: None, caller });
+        |cluster, caller| framed(&Hello { build: Build::THIS, cluster, epoch: None, caller });
     let server =
         |id| Caller::Server(PartnerHello::of(Member { server: id, incarnation: Incarnation(1) }));
     let cases = [
         (b"GET / HTTP/1.1\r\n\r\n".to_vec(), "is over the limit"),
         (framed(&()), "malformed frame"),
-        (framed(&(WIRE_VERSION, file.id, 9u8)), "malformed frame"),
-        (framed(&(WIRE_VERSION + 1, "anything")), "the caller speaks wire version"),
+        (framed(&(Build::THIS, file.id, 9u8)), "malformed frame"),
+        (framed(&(4u16, "anything")), "one end speaks version 4"),
+        (framed(&(99u16, 98u16, 98u16, [9u16; 3], "anything")), "one end speaks version 99"),
         (hello(ClusterId(!file.id.0), Caller::Admin), "the caller wants cluster"),
         (hello(file.id, server(SECOND)), "does not allow being server 1"),
     ];
@@ -155,6 +167,6 @@ fn a_crowd_of_one_kind_keeps_no_other_kind_out() {
 
     drop((strangers, tools));
     eventually("a tool has room again", || {
-        matches!(Wire::greet(file, FIRST, Caller::Admin).receive(), Greeting::Welcome(_))
+        matches!(Wire::greet(file, FIRST, Caller::Admin).receive(), Greeting::Welcome(..))
     });
 }

@@ -6,6 +6,7 @@ use std::thread;
 use onecopy_auth::{Credential, Stream};
 use onecopy_wire::frame::{self, Caller, Greeting, Hello, PartnerHello};
 use onecopy_wire::peer::PeerMessage;
+use onecopy_wire::version::Build;
 use onecopy_wire::{Incarnation, Member};
 
 use crate::common::{TestCluster, eventually, server};
@@ -22,7 +23,10 @@ fn answer(listener: &TcpListener, credential: &Credential) -> Wire {
     let mut wire = Wire::new(Stream::accept(accepted.unwrap().0, credential).unwrap());
     let hello: Hello = wire.receive();
     assert!(matches!(hello.caller, Caller::Server(it) if it.member.server == FIRST));
-    wire.send(&Greeting::Welcome(Member { server: SECOND, incarnation: Incarnation(1) }));
+    wire.send(&Greeting::Welcome(
+        Member { server: SECOND, incarnation: Incarnation(1) },
+        Build::THIS,
+    ));
     expect_heartbeat(&mut wire);
     wire
 }
@@ -74,12 +78,7 @@ fn a_new_link_replaces_the_old_but_a_late_hello_does_not() {
 
     let mut late = Wire::dial(file, SECOND, &file.credential_of(server(0)).unwrap());
     let mut old = Wire::open(file, SECOND, caller());
-    late.send(&Hello {
-        version: frame::WIRE_VERSION,
-        cluster: file.id,
-        epoch: None,
-        caller: caller(),
-    });
+    late.send(&Hello { build: Build::THIS, cluster: file.id, epoch: None, caller: caller() });
     late.expect_refusal("has replaced this one");
 
     let mut new = Wire::open(file, SECOND, caller());

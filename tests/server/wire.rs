@@ -6,8 +6,9 @@ use std::time::Instant;
 
 use onecopy_auth::{Credential, Holder, Stream};
 use onecopy_cluster::{ClusterFile, Role};
-use onecopy_wire::frame::{self, Caller, Greeting, Hello, PartnerHello, WIRE_VERSION, framed};
+use onecopy_wire::frame::{self, Caller, Greeting, Hello, PartnerHello, framed};
 use onecopy_wire::lanes::LaneTable;
+use onecopy_wire::version::Build;
 use onecopy_wire::{LaneId, NodeId, ServerId, ShardId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -74,7 +75,7 @@ impl Wire {
             _ => file.client_credential(),
         };
         let mut wire = Self::dial(file, server, &credential.unwrap());
-        wire.send(&Hello { version: WIRE_VERSION, cluster: file.id, epoch: None, caller });
+        wire.send(&Hello { build: Build::THIS, cluster: file.id, epoch: None, caller });
         wire
     }
 
@@ -103,7 +104,7 @@ impl Wire {
     #[track_caller]
     fn expect_welcome(mut self, server: ServerId) -> Self {
         match self.receive() {
-            Greeting::Welcome(member) => assert_eq!(member.server, server),
+            Greeting::Welcome(member, _) => assert_eq!(member.server, server),
             refusal => panic!("{refusal:?}"),
         }
         self

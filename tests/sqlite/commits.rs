@@ -9,9 +9,10 @@ use std::{fs, thread};
 use onecopy_client::Options;
 use onecopy_cluster::Control;
 use onecopy_launch::Process;
-use onecopy_wire::frame::{Caller, Greeting, Hello, WIRE_VERSION};
+use onecopy_wire::frame::{Caller, Greeting, Hello};
 use onecopy_wire::receipts::Receipts;
 use onecopy_wire::session::{self, Action, Placement};
+use onecopy_wire::version::Build;
 use onecopy_wire::{BlockAddr, Content, NodeId};
 use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 
@@ -124,8 +125,8 @@ fn displace_receipts(cluster: &TestCluster) {
         let mut wire = Wire::dial(file, primary, &credential);
         let caller =
             Caller::Node { node: NodeId(rand::random()), dial: 1, label: String::new(), route };
-        wire.send(&Hello { version: WIRE_VERSION, cluster: file.id, epoch: None, caller });
-        assert!(matches!(wire.receive(), Greeting::Welcome(_)));
+        wire.send(&Hello { build: Build::THIS, cluster: file.id, epoch: None, caller });
+        assert!(matches!(wire.receive(), Greeting::Welcome(..)));
         RawNode { wire, map: map.clone(), addr }.ask(write).unwrap();
     };
     let each = Receipts::MAX_WRITERS / THREADS + 1;

@@ -1,4 +1,4 @@
-//! A process's own credential, and what it knows of revoked ones and of its cluster's epoch.
+//! A process's own credential, and what it knows of revoked ones and of its cluster's epoch and version.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -7,6 +7,7 @@ use std::net::IpAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
@@ -14,6 +15,7 @@ use onecopy_os::durable;
 use onecopy_os::sync::RwLock;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::proof::Attestation;
+use onecopy_wire::version::{Build, ClusterVersion, Mismatch};
 use onecopy_wire::{ClusterId, Serial};
 use rustls::{ClientConfig, ServerConfig};
 use serde::{Deserialize, Serialize};
@@ -54,6 +56,7 @@ struct Shared {
     settings: RwLock<Settings>,
     revoked: RwLock<Revocations>,
     epoch: RwLock<Option<Epoch>>,
+    version: AtomicU16,
 }
 
 impl Credential {
@@ -64,10 +67,10 @@ impl Credential {
         encryption: Encryption,
     ) -> Result<Self, CredentialError> {
         let (settings, revoked) = (read_current(path, cluster)?.into(), RwLock::default());
-        let epoch = RwLock::default();
+        let (epoch, version) = (RwLock::default(), ClusterVersion::FIRST.0.into());
         // It is read again later, when the process may have changed its directory.
         let path = std::path::absolute(path).unwrap_or_else(|_| path.into());
-        Ok(Self(Arc::new(Shared { path, cluster, encryption, settings, revoked, epoch })))
+        Ok(Self(Arc::new(Shared { path, cluster, encryption, settings, revoked, epoch, version })))
     }
 
     /// From now on, new connections use whatever credential of the same name the file holds.
@@ -169,6 +172,25 @@ impl Credential {
     /// The process follows a map of this epoch from now on.
     pub fn note_epoch(&self, epoch: Epoch) {
         *self.0.epoch.write() = Some(epoch);
+    }
+
+    /// The version that the process knows its cluster to have reached.
+    pub fn version(&self) -> ClusterVersion {
+        ClusterVersion(self.0.version.load(Ordering::Acquire))
+    }
+
+    /// The cluster has reached this version, or is about to.
+    pub fn note_version(&self, version: ClusterVersion) {
+        self.0.version.fetch_max(version.0, Ordering::AcqRel);
+    }
+
+    /// Whether the `build` at a connection's other end is still new enough for the cluster.
+    pub fn check_build(&self, peer: &Holder, build: Build) -> Result<(), Mismatch> {
+        let needed = match peer {
+            Holder::Server(_) | Holder::Coordinator(_) => self.version(),
+            Holder::Admin(_) | Holder::Node(..) => self.version().oldest_client(),
+        };
+        if build.newest < needed { Err(Mismatch::TooOld(build, needed)) } else { Ok(()) }
     }
 
     /// Whether a pass that was shown in a handshake still holds.

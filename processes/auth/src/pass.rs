@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::net::IpAddr;
 use std::time::{Duration, SystemTime};
 
 use aws_lc_rs::digest::{Context, SHA256};
+use onecopy_wire::version::Party;
 use onecopy_wire::{ClusterId, NodeId, Serial, ServerId};
 use serde::{Deserialize, Serialize};
 use x509_parser::certificate::{X509Certificate, X509CertificateParser};
@@ -69,6 +71,15 @@ impl Holder {
             Self::Admin(_) if *self == Self::first_admin() => "admin.pem".into(),
             Self::Admin(name) => format!("admin-{name}.pem"),
             Self::Node(name, _) => format!("node-{name}.pem"),
+        }
+    }
+
+    /// Its process on `host`.
+    pub fn party(&self, host: IpAddr) -> Party {
+        match *self {
+            Self::Server(id) => Party::Server(id),
+            Self::Coordinator(id) => Party::Coordinator(id),
+            Self::Admin(_) | Self::Node(..) => Party::Client(self.to_string(), host.to_canonical()),
         }
     }
 

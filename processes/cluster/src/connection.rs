@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use onecopy_auth::{AuthError, Credential, Holder};
 use onecopy_net::{Connection, NetError, handshake};
 use onecopy_wire::Serial;
-use onecopy_wire::frame::{self, FrameError};
+use onecopy_wire::frame::FrameError;
 use serde::de::DeserializeOwned;
 
 use crate::CoordinatorEntry;
@@ -86,8 +86,9 @@ pub(crate) fn open(
 ) -> Result<(Connection, bool), Failure> {
     let connection = dial(credential, to, purpose, deadline)?;
     let mut revoked = BTreeSet::new();
-    let Welcome { voter_set, epoch, leads } =
+    let Welcome { build, voter_set, epoch, leads } =
         receive(&connection, Some(credential), deadline, |it| revoked = it)?;
+    connection.agree_with(build)?;
     let report = Report { pass: connection.peer(), voter_set, epoch, revoked };
     roster.note_welcome(credential, to.id, report);
     Ok((connection, leads))
@@ -115,7 +116,8 @@ pub(crate) fn call(
     deadline: Instant,
 ) -> Result<(Answer, Connection), Failure> {
     let (connection, leads) = open(credential, roster, to, Purpose::Call, deadline)?;
-    let is_for_leader = !matches!(call, Call::Status | Call::LastHeard(_) | Call::Refuse(_));
+    let is_for_leader =
+        !matches!(call, Call::Status | Call::Builds | Call::LastHeard(_) | Call::Refuse(_));
     let confirm = || roster.confirm(to.id, deadline.min(after(CONFIRMATION)));
     if leads && is_for_leader {
         confirm()?;
@@ -148,7 +150,7 @@ pub(crate) fn receive<T: DeserializeOwned>(
     mut on_revoked: impl FnMut(BTreeSet<Serial>),
 ) -> Result<T, Failure> {
     loop {
-        match frame::decode(&connection.receive(MAX_REPLY, deadline)?)? {
+        match connection.version().decode(&connection.receive(MAX_REPLY, deadline)?)? {
             Reply::Message(message) => return Ok(message),
             Reply::Rejected(reason) => return Err(Failure::Rejected(reason)),
             Reply::Revoked(serials) => on_revoked(serials),

@@ -14,6 +14,7 @@ use onecopy_os::random;
 use onecopy_os::sync::Mutex;
 use onecopy_protocol::timing::LEASE;
 use onecopy_wire::map::ClusterMap;
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{Serial, ServerId, ShardId};
 
 use crate::messages::{Answer, Call};
@@ -183,6 +184,11 @@ impl Control {
         self.order(Action::Revoke(serial)).map(drop)
     }
 
+    /// Raises the cluster's version for good, unless some process holds that back.
+    pub fn finalize(&self, version: ClusterVersion) -> Result<(), ControlError> {
+        self.order(Action::Finalize(version)).map(drop)
+    }
+
     /// The set of coordinators that is at work.
     pub fn voter_set(&self) -> Result<VoterSet, ControlError> {
         self.racers.race(Call::Volumes, self.deadline()).map(|_| self.racers.roster.voter_set())
@@ -264,6 +270,6 @@ fn as_loss(outcome: Outcome) -> Result<LossReport, ControlError> {
 
 pub(crate) fn wrong_answer() -> ControlError {
     ControlError::Rejected(
-        "a coordinator's answer does not fit the call; run one release everywhere".into(),
+        "a coordinator's answer does not fit the call; use the release that it runs".into(),
     )
 }

@@ -10,6 +10,7 @@ use std::{fmt, thread};
 use onecopy_os::sync::Mutex;
 use onecopy_os::{durable, random};
 use onecopy_wire::history::HistoryId;
+use onecopy_wire::version::{Build, ClusterVersion, Mismatch};
 use onecopy_wire::{ClusterId, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +70,8 @@ pub enum DataDirError {
          the rest; the next start writes it again"
     )]
     Damaged { path: PathBuf, cause: String, role: Role },
+    #[error("cannot use {path}: {cause}")]
+    Version { path: PathBuf, cause: Mismatch },
     #[error(transparent)]
     Gone(#[from] Gone),
 }
@@ -145,6 +148,13 @@ impl DataDir {
     /// says, so a full disk is no error.
     pub fn bind(&self, history: HistoryId, epoch: Option<u64>) -> Result<(), DataDirError> {
         self.amend(|it| (it.history, it.epoch) = (Some(history.0), epoch))
+    }
+
+    /// Shuts out the builds that lack `version`, so that its files may take that one's formats. They
+    /// go by [`Identity::version`], which a full disk leaves as it is.
+    pub fn raise_version(&self, version: ClusterVersion) -> Result<(), DataDirError> {
+        check_version(&self.path, version)?;
+        self.amend(|it| it.version = version.max(it.version))
     }
 
     /// Durably changes what `identity.toml` says. On a full disk it stays as it is.
@@ -287,6 +297,7 @@ fn check_identity(
     cluster: ClusterId,
     role: Role,
 ) -> Result<Identity, DataDirError> {
+    Identity::version_in(text).map_or(Ok(()), |version| check_version(dir, version))?;
     let damaged = |cause| DataDirError::Damaged { role, path: dir.join(IDENTITY), cause };
     let found = Identity::decode(text).map_err(damaged)?;
     let path = dir.to_owned();
@@ -297,6 +308,11 @@ fn check_identity(
         return Err(DataDirError::OtherRole { path, found: found.role, wanted: role });
     }
     Ok(found)
+}
+
+/// Fails unless this build knows the `version` that the data in `dir` is in.
+pub fn check_version(dir: &Path, version: ClusterVersion) -> Result<(), DataDirError> {
+    Build::THIS.check(version).map_err(|cause| DataDirError::Version { path: dir.into(), cause })
 }
 
 /// Replaces the file at `path`, so that a crash leaves either the old contents or the new.

@@ -1,5 +1,6 @@
 //! The text of `identity.toml`. Its first line has the CRC-32C of the rest.
 
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{ClusterId, crc32c};
 use serde::{Deserialize, Serialize};
 
@@ -21,12 +22,16 @@ pub struct Identity {
     /// A server's last starts here, oldest first. Its block store is labelled with one of them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub starts: Vec<i64>,
+    /// The version that the directory's files may be in. It rises before any takes a new format.
+    #[serde(default, skip_serializing_if = "ClusterVersion::is_first")]
+    pub version: ClusterVersion,
     pub(crate) role: Role,
 }
 
 impl Identity {
     pub(crate) fn new(cluster: ClusterId, role: Role) -> Self {
-        Self { cluster, history: None, epoch: None, starts: Vec::new(), role }
+        let version = ClusterVersion::FIRST;
+        Self { cluster, history: None, epoch: None, starts: Vec::new(), version, role }
     }
 
     pub(crate) fn encode(&self) -> String {
@@ -34,11 +39,15 @@ impl Identity {
         checksum_line(fields.as_bytes()) + &fields
     }
 
+    /// The version that a whole text names, whatever else a later release has put there.
+    pub(crate) fn version_in(text: &[u8]) -> Option<ClusterVersion> {
+        let mut fields: toml::Table = toml::from_slice(checked_fields(text)?).ok()?;
+        fields.remove("version")?.try_into().ok()
+    }
+
     /// The error says how the text is damaged.
     pub(crate) fn decode(text: &[u8]) -> Result<Self, String> {
-        let first_line = text.split_inclusive(|&byte| byte == b'\n').next().unwrap_or_default();
-        let fields = &text[first_line.len()..];
-        if first_line == checksum_line(fields).as_bytes() {
+        if let Some(fields) = checked_fields(text) {
             return toml::from_slice(fields).map_err(|error| error.message().to_owned());
         }
         // Release 0.2.0 wrote no checksum, and only the cluster and the role.
@@ -46,6 +55,12 @@ impl Identity {
             toml::from_slice(text).ok().filter(|it: &Self| *it == Self::new(it.cluster, it.role));
         old.ok_or_else(|| "it fails its checksum".to_owned())
     }
+}
+
+fn checked_fields(text: &[u8]) -> Option<&[u8]> {
+    let first_line = text.split_inclusive(|&byte| byte == b'\n').next()?;
+    let fields = &text[first_line.len()..];
+    (first_line == checksum_line(fields).as_bytes()).then_some(fields)
 }
 
 fn checksum_line(fields: &[u8]) -> String {
@@ -76,8 +91,13 @@ mod tests {
     #[test]
     fn no_flipped_bit_and_no_cut_passes_for_another_identity() {
         let bare = Identity::new(ClusterId(0x1234_5678_9abc_def0), Role::Server(ServerId(3)));
-        let full =
-            Identity { history: Some(7), epoch: Some(9), starts: vec![-5, 6], ..bare.clone() };
+        let full = Identity {
+            history: Some(7),
+            epoch: Some(9),
+            starts: vec![-5, 6],
+            version: ClusterVersion(6),
+            ..bare.clone()
+        };
         for identity in [bare, full] {
             let text = identity.encode().into_bytes();
             assert_eq!(Identity::decode(&text), Ok(identity.clone()));

@@ -33,7 +33,7 @@ pub use onecopy_map_rules::{Holding, LossReport, Refusal, Source, Succession, ch
 pub use self::address::Address;
 pub use self::control::{Control, ControlError};
 pub use self::credentials::CREDENTIALS_DIR;
-pub use self::data_dir::{DataDir, DataDirError, Role, replace_file};
+pub use self::data_dir::{DataDir, DataDirError, Role, check_version, replace_file};
 pub use self::entries::{CoordinatorEntry, ServerEntry};
 pub use self::file::ClusterFile;
 pub use self::held::Gone;

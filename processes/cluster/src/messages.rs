@@ -15,6 +15,7 @@ pub use onecopy_wire::history::MapMark;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, Volumes};
 use onecopy_wire::notes::{Note, Promise};
 use onecopy_wire::proof::Attestation;
+use onecopy_wire::version::{Build, Builds};
 use onecopy_wire::{Serial, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,8 @@ pub struct Caller {
 /// The answer to a [`Hello`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Welcome {
+    /// What the coordinator runs.
+    pub build: Build,
     /// The set that the coordinator takes to be at work.
     pub voter_set: VoterSet,
     /// The epoch of its map.
@@ -78,7 +81,7 @@ pub enum Reply<T> {
 }
 
 /// An operator's question or order. Only a leader that a majority confirms answers, except to
-/// [`Call::Status`], [`Call::LastHeard`] and [`Call::Refuse`].
+/// [`Call::Status`], [`Call::Builds`], [`Call::LastHeard`] and [`Call::Refuse`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each is named after its answer")]
 pub enum Call {
@@ -92,6 +95,7 @@ pub enum Call {
     Refuse(Serial),
     HighestId,
     WitnessedMap,
+    Builds,
 }
 
 /// The answer to a [`Call`].
@@ -133,6 +137,8 @@ pub enum Answer {
     },
     /// The highest id that a coordinator has had.
     HighestId(u32),
+    /// This coordinator's build, and those of the processes that have a link to it.
+    Builds(Builds),
 }
 
 /// Names a coordinator's time as leader. A later one is greater.

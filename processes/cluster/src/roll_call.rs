@@ -5,6 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use onecopy_wire::health::Finding;
+use onecopy_wire::version::Builds;
 use onecopy_wire::{Serial, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -115,6 +116,21 @@ impl Control {
         let members = roster.voter_set().ids();
         let answered = answers.iter().filter(|(id, _)| members.contains(id)).count();
         (answered > members.len() / 2).then(|| heard.collect())
+    }
+
+    /// The builds of the coordinators that have answered, and of all that have a link to one of them.
+    pub fn builds(&self, coordinators: &[CoordinatorStatus]) -> Builds {
+        let (roster, deadline) = (&self.racers.roster, Instant::now() + STATUS_TIMEOUT);
+        let ask = |entry: &CoordinatorEntry| {
+            let credential = self.racers.credential().ok()?;
+            match connection::call(&credential, roster, entry, &Call::Builds, deadline) {
+                Ok((Answer::Builds(builds), _)) => roster.has_report(entry.id).then_some(builds),
+                _ => None,
+            }
+        };
+        let mut present = roster.to_dial();
+        present.retain(|entry| coordinators.iter().any(|it| it.id == entry.id && it.pid.is_some()));
+        ask_all(&present, ask).into_iter().flatten().flatten().collect()
     }
 
     /// Asks one coordinator how it is, whether or not it is a member.

@@ -3,7 +3,7 @@
 use futures_util::FutureExt;
 use onecopy_auth::{AuthError, Holder};
 use onecopy_cluster::messages::{Answer, Call, MAX_REQUEST};
-use onecopy_map_rules::Order;
+use onecopy_map_rules::{Action, Order, Refusal};
 use onecopy_protocol::guard::Guard;
 use tokio::time::timeout;
 
@@ -11,7 +11,7 @@ use crate::consensus::PEER_TIMEOUT;
 use crate::framed::{Ended, Framed};
 use crate::ledger::Ledger;
 use crate::node::Node;
-use crate::{deciding, floors, rights, succession};
+use crate::{builds, deciding, floors, rights, succession};
 
 /// Answers calls until the caller has none.
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
@@ -42,6 +42,7 @@ fn check(holder: &Holder, call: &Call) -> Result<(), AuthError> {
             rights::check_action(holder, action)
         }
         Call::ChangeVoters(_) | Call::Refuse(_) => rights::check_admin(holder),
+        Call::Builds => holder.check_inspector(),
         _ => Ok(()),
     }
 }
@@ -64,6 +65,7 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
                 lags: node.lags().unwrap_or_default(),
             })
         }
+        Call::Builds => Ok(Answer::Builds(builds::seen_by(node))),
         Call::LastHeard(server) => Ok(Answer::LastHeard(node.heartbeats.age(server))),
         Call::Refuse(serial) => {
             node.credential.note_revoked(&[serial].into());
@@ -89,6 +91,12 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
         Call::Execute(order) => {
             if deciding::judges_disks(&order) {
                 ask_witnesses(node).await?;
+            }
+            if let Action::Finalize(version) = order.action {
+                let holdouts = builds::holdouts(node, version).await;
+                if !holdouts.is_empty() {
+                    return Ok(Answer::Executed(Err(Refusal::HeldBack(holdouts))));
+                }
             }
             let verdict = node.proposals.execute(order).await;
             verdict.map(Answer::Executed).ok_or_else(|| node.why_not_leading())

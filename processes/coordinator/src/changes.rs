@@ -21,6 +21,7 @@ pub struct Changes {
     /// The shards, oldest change first.
     by_position: BTreeSet<(Position, ShardId)>,
     volumes: Position,
+    /// The servers, or the cluster's version.
     servers: Position,
     revoked: Position,
 }
@@ -65,7 +66,7 @@ impl Changes {
                 assert_eq!(self.by_position.len(), map.shards.len(), "each shard is listed once");
             }
             MapEdit::Volumes { .. } => self.volumes = now,
-            MapEdit::Servers { .. } => self.servers = now,
+            MapEdit::Servers { .. } | MapEdit::Version(_) => self.servers = now,
             MapEdit::Revoked(_) => self.revoked = now,
             // Watchers hear of these with a shard's next change.
             MapEdit::Floor { .. } | MapEdit::Generation(_) => {}
@@ -83,6 +84,7 @@ impl Changes {
             shards: entries.filter(|entry| interest.covers(entry) || has_moved(entry)).collect(),
             volumes: (self.volumes > since).then(|| map.volumes.clone()),
             servers: (self.servers > since).then(|| map.servers.clone()),
+            version: (self.servers > since).then_some(map.version),
             revoked: map.revoked.iter().copied().take_while(|_| self.revoked > since).collect(),
         }
     }

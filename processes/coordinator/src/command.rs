@@ -11,6 +11,7 @@ use onecopy_map_rules::MapEdit;
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::map::ClusterMap;
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{ShardId, Term};
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +56,15 @@ impl Command {
 
     pub fn edits(&self) -> &[MapEdit] {
         if let Self::Decide(decision) = self { &decision.edits } else { &[] }
+    }
+
+    /// The version that it gives the cluster.
+    pub fn version(&self) -> Option<ClusterVersion> {
+        let raised = |edit: &_| if let MapEdit::Version(it) = *edit { Some(it) } else { None };
+        match self {
+            Self::Form(_, map) => Some(map.version),
+            _ => self.edits().iter().find_map(raised),
+        }
     }
 
     /// The terms that shards may be in once this has committed.

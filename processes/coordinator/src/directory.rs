@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use onecopy_cluster::{ClusterFile, DataDir, Gone, HostNotes, Role, replace_file};
+use onecopy_cluster::{ClusterFile, DataDir, Gone, HostNotes, Role, check_version, replace_file};
 use onecopy_wire::history::{HistoryId, MapMark};
 
 use crate::Error;
@@ -61,6 +61,9 @@ impl Directory {
             if let Some((path, image)) = saved.and_then(|it| better_than(&found, it)) {
                 (rescued, found) = (Some(path), Found::Image(image));
             }
+        }
+        if let Found::Image(image) = &found {
+            image.version().map_or(Ok(()), |version| check_version(data.path(), version))?;
         }
         Ok((Self { data, notes, rescued, has_parted: Arc::default() }, found))
     }

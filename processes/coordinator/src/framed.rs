@@ -6,7 +6,8 @@ use std::time::Duration;
 use onecopy_auth::{AuthError, Channel, Credential, Holder, Pass};
 use onecopy_cluster::messages::Reply;
 use onecopy_net::{Connection, FRAME_PATIENCE, Framer, NetError, socket};
-use onecopy_wire::frame::{self, FrameError};
+use onecopy_wire::frame::FrameError;
+use onecopy_wire::version::{Build, Mismatch, Party};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncWriteExt;
@@ -44,6 +45,12 @@ impl From<FrameError> for Ended {
 
 impl From<NetError> for Ended {
     fn from(error: NetError) -> Self {
+        Self::Rejected(error.to_string())
+    }
+}
+
+impl From<Mismatch> for Ended {
+    fn from(error: Mismatch) -> Self {
         Self::Rejected(error.to_string())
     }
 }
@@ -110,6 +117,17 @@ impl Framed {
         self.framer.channel().peer().expect("the handshake comes first")
     }
 
+    /// See [`Framer::agree_with`].
+    pub fn agree_with(&mut self, build: Build) -> Result<(), Ended> {
+        Ok(self.framer.agree_with(build)?)
+    }
+
+    /// The process at the other end, and what it runs.
+    pub fn caller(&self) -> io::Result<(Party, Build)> {
+        let party = self.peer().holder.party(self.stream.peer_addr()?.ip());
+        Ok((party, self.framer.build().expect("the welcome comes first")))
+    }
+
     /// Takes it off this runtime. The future puts it on the one that polls it.
     pub fn handed_over(self) -> impl Future<Output = io::Result<Self>> {
         let Self { stream, framer, permit, frame_due, revocations_told } = self;
@@ -148,10 +166,11 @@ impl Framed {
     }
 
     pub async fn receive<T: DeserializeOwned>(&mut self, limit: usize) -> Result<T, Ended> {
-        Ok(frame::decode(&self.body(limit).await?)?)
+        Ok(self.framer.version().decode(&self.body(limit).await?)?)
     }
 
     pub async fn send(&mut self, message: impl Serialize) -> Result<(), Ended> {
+        self.framer.check_build()?;
         let wire = self.framer.encode(message);
         self.write(wire).await
     }
@@ -162,6 +181,7 @@ impl Framed {
         let Some(revoked) = own.and_then(|it| it.revoked_beyond(self.revocations_told)) else {
             return self.send(Reply::Message(message)).await;
         };
+        self.framer.check_build()?;
         self.revocations_told = revoked.len();
         let channel = self.framer.channel();
         let is_server = channel.peer().is_some_and(|it| matches!(it.holder, Holder::Server(_)));
@@ -206,7 +226,8 @@ impl Framed {
         let Err(Ended::Rejected(reason)) = result else { return };
         tracing::debug!("rejected {:?}: {reason}", self.stream.peer_addr());
         let explain = async {
-            self.send(Reply::<()>::Rejected(reason)).await?;
+            let wire = self.framer.encode(Reply::<()>::Rejected(reason));
+            self.write(wire).await?;
             self.stream.shutdown().await?;
             // Closing with bytes unread would reset the connection, and lose the reason.
             Ok::<_, Ended>(tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await?)

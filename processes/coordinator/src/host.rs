@@ -39,7 +39,8 @@ impl Line {
             credential,
             Caller { coordinator: to.id, purpose: Purpose::Peer },
         );
-        timeout(PEER_TIMEOUT, line.exchange::<Welcome>(hello)).await??;
+        let welcome: Welcome = timeout(PEER_TIMEOUT, line.exchange(hello)).await??;
+        line.0.agree_with(welcome.build)?;
         Ok(line)
     }
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use onecopy_map_rules::MapEdit;
 use onecopy_wire::Serial;
 use onecopy_wire::history::{HistoryId, MapMark};
+use onecopy_wire::version::ClusterVersion;
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
@@ -124,12 +125,22 @@ impl Image {
         revoked
     }
 
+    /// The cluster's version, even if the entry may not be committed. None until it is founded.
+    pub fn version(&self) -> Option<ClusterVersion> {
+        self.snapshot.version().max(highest_version(self.entries.values()))
+    }
+
     /// Those after the snapshot, up to and with `last`.
     fn commands(&self, last: u64) -> impl DoubleEndedIterator<Item = (u64, &Stamped)> {
         let first = self.snapshot.position() + 1;
         let entries = (first <= last).then(|| self.entries.range(first..=last));
         entries.into_iter().flatten().filter_map(|(&index, entry)| Some((index, stamped(entry)?)))
     }
+}
+
+/// Of those that `entries` give the cluster.
+pub fn highest_version<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Option<ClusterVersion> {
+    entries.into_iter().filter_map(|entry| stamped(entry)?.command.version()).max()
 }
 
 pub fn stamped(entry: &Entry) -> Option<&Stamped> {

@@ -8,6 +8,7 @@ use onecopy_protocol::guard::Guard;
 use onecopy_wire::VolumeId;
 use onecopy_wire::history::{Epoch, HistoryId, MapMark};
 use onecopy_wire::map::MapUpdate;
+use onecopy_wire::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 use crate::changes::{Changes, Position};
@@ -84,6 +85,10 @@ impl Ledger {
 
     pub fn is_formed(&self) -> bool {
         self.history.is_some()
+    }
+
+    pub fn version(&self) -> Option<ClusterVersion> {
+        self.is_formed().then(|| self.state.map().version)
     }
 
     pub fn position(&self) -> Position {

@@ -7,6 +7,7 @@
 //! When the set of coordinators changes, the old and the new never both commit (see `succession`).
 //! Writes are witnessed outside Raft, by each coordinator for itself (see `note_lanes` and `witness`).
 
+mod builds;
 mod calls;
 mod changes;
 mod command;
@@ -71,6 +72,7 @@ pub fn run(file: &ClusterFile, id: u32, data: &Path) -> Result<(), Error> {
     let (directory, found) = Directory::open(file, id, data)?;
     let credential = file.credential_of(Role::Coordinator(id))?;
     credential.follow_file()?;
+    credential.note_version(directory.data.identity().version);
     let listener = ClosedPort::claim(address.to_bind())
         .and_then(ClosedPort::listen)
         .map_err(|cause| Error::Listen { address: address.clone(), cause })?;

@@ -94,6 +94,7 @@ impl Heartbeats {
 }
 
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
+    let _listing = node.linked.list(framed.caller()?);
     let mut link = Link {
         node,
         framed,

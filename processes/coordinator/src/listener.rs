@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use onecopy_cluster::messages::{Caller, Purpose, Welcome};
 use onecopy_net::{Strangers, handshake};
+use onecopy_wire::version::Build;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -96,19 +97,22 @@ impl Door {
             framed.shake_hands().await?;
             framed.body(handshake::MAX_FRAME).await
         };
-        let purpose = self.check(&timeout(HELLO_PATIENCE, hello).await??)?;
+        let (purpose, build) = self.check(&timeout(HELLO_PATIENCE, hello).await??)?;
         rights::check_purpose(&framed.peer().holder, purpose)?;
+        self.node.credential.check_build(&framed.peer().holder, build)?;
         if purpose != Purpose::Peer {
             framed.permit(self.permits.take(&framed.peer().holder)?)?;
         }
         // In this order, since a reign begins after its epoch.
         let leads = self.node.reign.borrow().is_some();
         let epoch = *self.node.machine.epoch.borrow();
-        framed.reply(Welcome { voter_set: self.node.voter_set.clone(), epoch, leads }).await?;
+        let voter_set = self.node.voter_set.clone();
+        framed.reply(Welcome { build: Build::THIS, voter_set, epoch, leads }).await?;
+        framed.agree_with(build)?;
         Ok(purpose)
     }
 
-    fn check(&self, hello: &[u8]) -> Result<Purpose, Ended> {
+    fn check(&self, hello: &[u8]) -> Result<(Purpose, Build), Ended> {
         let hello = handshake::decode_hello(hello, &self.node.credential)?;
         let (Caller { coordinator, purpose }, our_id) = (hello.caller, self.node.id);
         if coordinator != our_id {
@@ -116,6 +120,6 @@ impl Door {
                 "coordinator {our_id} answers there, not {coordinator}; check the cluster file"
             )));
         }
-        Ok(purpose)
+        Ok((purpose, hello.build))
     }
 }

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::builds::Linked;
 use crate::command::{Command, Stamped};
 use crate::consensus::{self, LEADER_SILENCE, PEER_TIMEOUT, Raft, Types};
 use crate::deciding::Proposals;
@@ -66,6 +67,7 @@ pub struct Node {
     pub vetted: Arc<Vetted>,
     pub shutdown_images: ShutdownImages,
     pub refusers: Refusers,
+    pub linked: Linked,
     pub heartbeats: Heartbeats,
     pub judge: Mutex<Judge>,
     born: tokio::time::Instant,
@@ -85,7 +87,8 @@ impl Node {
         Time::ZERO + self.born.elapsed()
     }
 
-    pub fn new(file: ClusterFile, id: u32, credential: Credential, store: Store) -> Self {
+    pub fn new(file: ClusterFile, id: u32, credential: Credential, mut store: Store) -> Self {
+        store.tell_versions_to(credential.clone());
         let ledger = watch::Sender::new(store.image().snapshot.clone());
         credential.note_revoked(&store.image().revoked());
         let (voter_set, majority) =
@@ -119,6 +122,7 @@ impl Node {
             vetted: Arc::default(),
             shutdown_images: ShutdownImages::default(),
             refusers: Refusers::default(),
+            linked: Linked::default(),
             heartbeats: Heartbeats::default(),
             judge: Mutex::default(),
             born: tokio::time::Instant::now(),

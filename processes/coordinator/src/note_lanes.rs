@@ -15,7 +15,7 @@ use onecopy_cluster::messages::{FromWitness, KEEPALIVE, Reply, ToWitness};
 use onecopy_net::{Connection, Poller, Waker};
 use onecopy_os::clock;
 use onecopy_protocol::timing::{HEARTBEAT, TICK};
-use onecopy_wire::{ServerId, Time, frame};
+use onecopy_wire::{ServerId, Time};
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::sync::Notify;
@@ -115,7 +115,7 @@ impl Caller {
         for body in self.connection.receive_now(MAX_FRAME)? {
             self.was_heard.store(true, Relaxed);
             let arrivals = arrivals.get_or_insert_default();
-            if let ToWitness::Note(seen, note) = frame::decode(&body)? {
+            if let ToWitness::Note(seen, note) = self.connection.version().decode(&body)? {
                 arrivals.push(Arrival::new(self.server, seen, note)?);
             }
         }

@@ -10,6 +10,7 @@ use onecopy_cluster::CoordinatorEntry;
 use onecopy_cluster::messages::MAX_REPLY;
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::history::MapMark;
+use onecopy_wire::version::Builds;
 use openraft::alias::SnapshotOf;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -36,7 +37,7 @@ use crate::recovery::{self, Progress};
 use crate::shutdown_images::{ShutdownImage, ShutdownPermit};
 use crate::spares::Spares;
 use crate::vetting::Vetted;
-use crate::{leading, vetting};
+use crate::{builds, leading, vetting};
 
 pub const REPLACED: &str = "the process there has been replaced";
 /// A connection that has been idle for longer is not left as a spare. It may have died unnoticed.
@@ -90,6 +91,8 @@ pub enum Request {
     Probe,
     /// A [`Report`]. If the set `is_closed`, only once the receiver knows that.
     Positions { is_closed: bool },
+    /// The [`Builds`] that the receiver sees.
+    Builds,
 }
 
 impl Request {
@@ -106,7 +109,7 @@ impl Request {
             | PassLead
             | Positions { .. } => true,
             Progress(_) | Vet | Image | ConfirmedImage | Withdraw | Dismiss(_) | Introduce(_)
-            | RunIn(_) | Probe => false,
+            | RunIn(_) | Probe | Builds => false,
         }
     }
 }
@@ -137,6 +140,7 @@ pub enum Response {
     Withdrawn(Option<Box<ShutdownImage>>),
     Probed(Fitness),
     Report(Box<Report>),
+    Builds(Builds),
 }
 
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
@@ -231,6 +235,7 @@ pub async fn answer(node: &Node, sender: Sender, request: Request) -> Result<Res
         Request::Positions { is_closed: true } => {
             Response::Report(Report::last_of(node).await.map_err(rejected)?.into())
         }
+        Request::Builds => Response::Builds(builds::seen_by(node)),
         Request::Probe => Response::Probed(Fitness::of(node)),
         Request::Image => Response::Image(node.machine.store.image().clone().into()),
         Request::ConfirmedImage => {

@@ -7,7 +7,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use onecopy_cluster::{ClusterFile, DataDir, DataDirError, FileError, Role};
+use onecopy_cluster::{ClusterFile, DataDir, DataDirError, FileError, Role, check_version};
 pub use onecopy_map_rules::restore::{Findings, Survey};
 use onecopy_map_rules::restore::{learn, rebuild};
 use onecopy_map_rules::witness::{Positions, floor_of};
@@ -15,6 +15,7 @@ use onecopy_map_rules::{MapEdit, MapState};
 use onecopy_os::random;
 use onecopy_wire::history::{Epoch, HistoryId, MapMark};
 use onecopy_wire::map::{ClusterMap, ServerInfo};
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{Serial, ServerId, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -80,12 +81,12 @@ pub fn plan(
     surveys: Vec<Survey>,
     is_vouched: bool,
 ) -> Result<Plan, RestoreError> {
-    let (Replayed { ledger, mut doubted }, positions, revoked) = read_backup(backup, &surveys)?;
+    let (Replayed { ledger, mut doubted }, positions, lasting) = read_backup(backup, &surveys)?;
     DataDir::check_unused(backup, file.id, Role::Coordinator(id))?;
     let disks = Vec::from_iter(surveys.iter().map(|it| it.seen_from(ledger.history)));
     let same_cluster = SameCluster::check(&ledger, &disks, is_vouched)?;
     let (mut map, last_proven) = last_known_map(&ledger, positions, &same_cluster);
-    map.revoked = revoked;
+    (map.revoked, map.version) = lasting;
     if same_cluster.kin().any(|it| it.known.volumes.as_ref() == Some(&map.volumes)) {
         doubted.clear();
     }
@@ -106,6 +107,7 @@ pub fn plan(
         ..Findings::default()
     };
     rebuild(&mut map, &disks, last_proven, &doubted, &mut findings);
+    check_version(backup, map.version)?;
 
     let author = random::number();
     let epoch = Epoch { id: author, last_volume: map.volumes.last_id };
@@ -140,6 +142,11 @@ pub fn apply(file: &ClusterFile, id: u32, data: &Path, plan: &Plan) -> Result<()
 }
 
 impl Plan {
+    /// That of the restored cluster. A build that lacks it would drop a part of the map.
+    pub fn version(&self) -> ClusterVersion {
+        self.map.version
+    }
+
     fn image(&self) -> Image {
         let MapMark { position, author, history, epoch } = self.mark;
         let applied = LogId { index: position, ..Ledger::origin() };
@@ -151,17 +158,21 @@ impl Plan {
     }
 }
 
-/// The backup's ledger in the surveys' history, its positions, and all that it knows to be revoked.
+/// The revoked credentials, and the cluster's version.
+type Lasting = (BTreeSet<Serial>, ClusterVersion);
+
+/// The backup's ledger in the surveys' history, its positions, and what nothing may undo.
 /// If earlier plans were applied to it, that is the map which they set aside.
 fn read_backup(
     dir: &Path,
     surveys: &[Survey],
-) -> Result<(Replayed, Positions, BTreeSet<Serial>), RestoreError> {
-    let mut revoked = BTreeSet::new();
+) -> Result<(Replayed, Positions, Lasting), RestoreError> {
+    let (mut revoked, mut version) = Lasting::default();
     let mut read =
         |suffix: &str| match log_file::read(&dir.join(log_file::NAME.to_owned() + suffix))? {
             Found::Image(image) => {
                 revoked.extend(image.revoked());
+                version = version.max(image.version().unwrap_or_default());
                 Ok(Some(replay(*image, surveys)).filter(|it| it.ledger.is_formed()))
             }
             Found::Nothing | Found::Damaged => Ok::<_, RestoreError>(None),
@@ -177,7 +188,7 @@ fn read_backup(
     }
     let file = witness::file::read(&dir.join(witness::file::NAME.to_owned() + &suffix))?;
     let positions = (backup.ledger.history == Some(file.history)).then_some(file.positions);
-    Ok((backup, positions.unwrap_or_default(), revoked))
+    Ok((backup, positions.unwrap_or_default(), (revoked, version)))
 }
 
 /// What is added to the names of the files that a restore to `history` replaces.

@@ -10,7 +10,9 @@ use std::ops::RangeBounds;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use onecopy_auth::Credential;
 use onecopy_wire::history::MapMark;
+use onecopy_wire::version::{Build, ClusterVersion};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -20,7 +22,7 @@ use tokio::time::Instant;
 use crate::Error;
 use crate::consensus::{EDITS_AT_ONCE, Entry, LogId, PEER_TIMEOUT, Types, Vote};
 use crate::founders::Founders;
-use crate::image::{Edit, Image, stamped};
+use crate::image::{Edit, Image, highest_version, stamped};
 use crate::ledger::Ledger;
 use crate::log_file::{Change, Done, Found, encode_edit};
 use crate::witness::Witness;
@@ -44,6 +46,7 @@ pub struct Store {
     pub witness: Arc<Witness>,
     /// The id that Raft votes under.
     pub voter: Option<u32>,
+    credential: Option<Credential>,
     /// When each change that the writer has yet to finish was made.
     unfinished: Arc<Mutex<VecDeque<Instant>>>,
     electing_until: Arc<Mutex<Option<Instant>>>,
@@ -86,6 +89,7 @@ impl Store {
             founders,
             witness: Arc::default(),
             voter,
+            credential: None,
             campaign,
             electing_until,
             unfinished,
@@ -134,6 +138,7 @@ impl Store {
 
     /// Replaces everything, before Raft starts.
     pub async fn adopt(&self, mut adopted: Image) -> io::Result<()> {
+        self.admit_version(adopted.version())?;
         adopted.purge(adopted.snapshot.position());
         *self.reached.lock() = None;
         self.change_durably(|mut image| {
@@ -144,6 +149,7 @@ impl Store {
     }
 
     pub async fn save_snapshot(&self, snapshot: Ledger) -> io::Result<()> {
+        self.admit_version(snapshot.version())?;
         self.change_durably(|mut image| {
             // One that was being built may finish after a newer one has been installed.
             if snapshot.position() > image.snapshot.position() {
@@ -152,6 +158,20 @@ impl Store {
             Change::replace(&RwLockWriteGuard::downgrade(image))
         })
         .await
+    }
+
+    pub fn tell_versions_to(&mut self, credential: Credential) {
+        self.image().version().inspect(|&version| credential.note_version(version));
+        self.credential = Some(credential);
+    }
+
+    /// Older builds are shut out as soon as the log names a version, committed or not. The entries
+    /// after that one may have fields that a connection to such a build would drop.
+    fn admit_version(&self, version: Option<ClusterVersion>) -> io::Result<()> {
+        let Some(version) = version else { return Ok(()) };
+        Build::THIS.check(version).map_err(io::Error::other)?;
+        self.credential.iter().for_each(|it| it.note_version(version));
+        Ok(())
     }
 
     /// Only one thread makes changes at a time, so they reach the writer in their order.
@@ -276,7 +296,9 @@ impl RaftLogStorage<Types> for Store {
     where
         I: IntoIterator<Item = Entry> + Send,
     {
-        let edit = Edit::Append(entries.into_iter().collect());
+        let entries = Vec::from_iter(entries);
+        self.admit_version(highest_version(&entries))?;
+        let edit = Edit::Append(entries);
         self.change(editing(edit), Box::new(|result| flushed.io_completed(result))).await
     }
 

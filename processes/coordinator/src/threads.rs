@@ -126,10 +126,16 @@ impl Threads {
 
 /// Returns when the directory has gone. Until then, it keeps the host's notes.
 async fn watch(mut directory: Directory, node: Arc<Node>) {
-    let mut memory = None;
+    let (mut memory, mut noted) = (None, None);
     while directory.data.check().is_ok() {
         recovery::has_parted(&node).then(|| directory.note_parted());
         if let Some(mark) = voted_to(&node) {
+            let version = node.machine.ledger.borrow().state.map().version;
+            if noted.replace(version) != Some(version)
+                && let Err(error) = directory.data.raise_version(version)
+            {
+                tracing::warn!("{error}");
+            }
             let memory = memory.get_or_insert_with(|| {
                 directory.note_history(mark.history);
                 directory.remember(mark).ok()

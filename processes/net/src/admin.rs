@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use onecopy_auth::{Credential, Holder, Pass};
-use onecopy_wire::frame::{self, Caller, PartnerHello};
+use onecopy_wire::frame::{Caller, PartnerHello};
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::{Member, ServerId};
 
@@ -44,7 +44,7 @@ impl ServerClient {
         // Otherwise a late answer could pass for that of the next query.
         let answer = answer.inspect_err(|_| connection.hang_up())?;
         handshake::check_not_dismissed(&answer)?;
-        Ok(frame::decode(&answer)?)
+        Ok(connection.version().decode(&answer)?)
     }
 }
 
@@ -67,6 +67,7 @@ fn dial(
         (Instant::now() + timeout, (socket::resolve(address)?, Holder::Server(server)));
     let connection = Connection::dial(to, credential, timeout, deadline)?;
     connection.send(&handshake::hello(credential, caller))?;
-    handshake::read_greeting(&connection.receive(handshake::MAX_FRAME, deadline)?, server)?;
+    let greeting = connection.receive(handshake::MAX_FRAME, deadline)?;
+    connection.agree_with(handshake::read_greeting(&greeting, server)?.1)?;
     Ok(connection)
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use onecopy_auth::{Channel, Credential, Holder, MAX_RECORD, Pass};
 use onecopy_os::sync::Mutex;
+use onecopy_wire::version::{Build, ClusterVersion};
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
@@ -49,6 +50,16 @@ impl Connection {
     /// Who is at the other end.
     pub fn peer(&self) -> Pass {
         self.framer.lock().channel().peer().expect("the dial shook hands").clone()
+    }
+
+    /// See [`Framer::agree_with`].
+    pub fn agree_with(&self, build: Build) -> Result<(), NetError> {
+        Ok(self.framer.lock().agree_with(build)?)
+    }
+
+    /// What its frames are to be decoded by.
+    pub fn version(&self) -> ClusterVersion {
+        self.framer.lock().version()
     }
 
     /// Sends a message.

@@ -4,8 +4,9 @@ use std::io;
 
 use onecopy_auth::{AuthError, CredentialError};
 use onecopy_wire::ClusterId;
-use onecopy_wire::frame::{FrameError, WIRE_VERSION};
+use onecopy_wire::frame::FrameError;
 use onecopy_wire::lanes::LaneTable;
+use onecopy_wire::version::Mismatch;
 
 /// Why a connection could not be made, or ended.
 #[derive(Debug, thiserror::Error)]
@@ -48,12 +49,9 @@ pub enum NetError {
     /// The other side closed an open link, for this reason.
     #[error("the other side closed the connection: {}", .0.escape_debug())]
     Dismissed(String),
-    /// The dialler speaks another version.
-    #[error(
-        "the caller speaks wire version {0} and this process {WIRE_VERSION}; \
-         run the same onecopy release on both"
-    )]
-    WrongVersion(u16),
+    /// One end is too old for the other, or for the cluster.
+    #[error(transparent)]
+    WrongVersion(#[from] Mismatch),
     /// The dialler means another cluster.
     #[error(
         "the caller wants cluster {wanted} and this process belongs to {actual}; \
@@ -121,19 +119,5 @@ impl From<io::Error> for NetError {
 impl From<rustix::io::Errno> for NetError {
     fn from(errno: rustix::io::Errno) -> Self {
         Self::Io(errno.into())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn another_release_is_told_what_to_do_in_one_line() {
-        let expected = format!(
-            "the caller speaks wire version 1 and this process {WIRE_VERSION}; run the same \
-             onecopy release on both"
-        );
-        assert_eq!(NetError::WrongVersion(1).to_string(), expected);
     }
 }

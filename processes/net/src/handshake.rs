@@ -3,7 +3,8 @@
 
 use onecopy_auth::{AuthError, Credential, Holder};
 use onecopy_protocol::guard::Guard;
-use onecopy_wire::frame::{self, Caller, Greeting, Hello, WIRE_VERSION};
+use onecopy_wire::frame::{self, Caller, Greeting, Hello};
+use onecopy_wire::version::{Build, ClusterVersion, Mismatch};
 use onecopy_wire::{Member, ServerId};
 use serde::de::DeserializeOwned;
 
@@ -30,19 +31,21 @@ pub(crate) fn check_not_dismissed(body: &[u8]) -> Result<(), NetError> {
 
 /// The hello of a caller that names no epoch.
 pub fn plain_hello<C>(own: &Credential, caller: C) -> Hello<C> {
-    Hello { version: WIRE_VERSION, cluster: own.cluster(), epoch: None, caller }
+    Hello { build: Build::THIS, cluster: own.cluster(), epoch: None, caller }
 }
 
-/// The hello in `body`, if it speaks our version and means our cluster.
+/// The hello in `body`, if it shares a version with us and means our cluster.
 pub fn decode_hello<C: DeserializeOwned>(
     body: &[u8],
     own: &Credential,
 ) -> Result<Hello<C>, NetError> {
-    let version = frame::version_of(body)?;
-    if version != WIRE_VERSION {
-        return Err(NetError::WrongVersion(version));
+    // The rest of an earlier release's may not decode.
+    let newest = frame::decode_start(body)?;
+    if newest < ClusterVersion::OLDEST {
+        return Err(Mismatch::Apart(Build::THIS, newest).into());
     }
-    let hello: Hello<C> = frame::decode(body)?;
+    Build::THIS.agree_with(frame::decode_start(body)?)?;
+    let hello: Hello<C> = frame::decode_start(body)?;
     if hello.cluster != own.cluster() {
         return Err(NetError::WrongCluster { wanted: hello.cluster, actual: own.cluster() });
     }
@@ -54,13 +57,12 @@ pub(crate) fn hello(own: &Credential, caller: Caller) -> Hello {
     Hello { epoch, ..plain_hello(own, caller) }
 }
 
-/// Who calls, if it speaks our version, means our cluster, and is what `holder` may be.
-pub(crate) fn read_hello(
-    body: &[u8],
+/// Who calls, if it follows our epoch and is what `holder` may be.
+pub(crate) fn caller_of(
+    hello: Hello,
     own: &Credential,
     holder: &Holder,
 ) -> Result<Caller, NetError> {
-    let hello: Hello = decode_hello(body, own)?;
     let is_itself = *holder == own.holder();
     if hello.epoch.is_some_and(|epoch| Some(epoch) != own.epoch())
         && !is_itself
@@ -88,10 +90,10 @@ pub(crate) fn read_hello(
 }
 
 /// Who answered, if it let us in.
-pub(crate) fn read_greeting(body: &[u8], wanted: ServerId) -> Result<Member, NetError> {
+pub(crate) fn read_greeting(body: &[u8], wanted: ServerId) -> Result<(Member, Build), NetError> {
     match frame::decode(body)? {
-        Greeting::Welcome(member) if member.server == wanted => Ok(member),
-        Greeting::Welcome(member) => {
+        Greeting::Welcome(member, build) if member.server == wanted => Ok((member, build)),
+        Greeting::Welcome(member, _) => {
             let [wanted, actual] = [wanted, member.server].map(Holder::Server);
             Err(AuthError::WrongPeer { wanted, actual }.into())
         }

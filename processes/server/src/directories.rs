@@ -8,6 +8,7 @@ use onecopy_cluster::{ClusterFile, DataDir, DataDirError, Gone, HostNotes, Role}
 use onecopy_store::{Tiers, Watch};
 use onecopy_wire::ServerId;
 use onecopy_wire::history::{HistoryId, MapMark};
+use onecopy_wire::version::ClusterVersion;
 use parking_lot::Mutex;
 
 use crate::ServerError;
@@ -84,6 +85,15 @@ impl Directories {
         }
         let mut disk_first = self.disk.iter().chain([&self.data]);
         disk_first.try_for_each(|dir| dir.bind(mark.history, Some(mark.epoch.id)))
+    }
+
+    /// The version that any of their files may be in.
+    pub fn version(&self) -> ClusterVersion {
+        self.each().map(|dir| dir.identity().version).max().unwrap_or_default()
+    }
+
+    pub fn raise_version(&self, version: ClusterVersion) -> Result<(), DataDirError> {
+        self.each().try_for_each(|dir| dir.raise_version(version))
     }
 
     /// What the last check found missing. It never blocks.

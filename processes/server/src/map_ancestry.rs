@@ -14,6 +14,7 @@ use onecopy_os::clock;
 use onecopy_store::{Label, Store, Tiers};
 use onecopy_wire::history::{Epoch, HistoryId, MapMark};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{Serial, ServerId, Time};
 use parking_lot::Mutex;
 
@@ -77,6 +78,7 @@ impl MapAncestry {
         self.known.lock().0.note(&map.clone().into());
         let past = Past {
             found: self.found,
+            version: self.directories.version(),
             epoch: self.directories.data.identity().epoch,
             disk_tier_epoch: self.directories.disk.as_ref().and_then(|it| it.identity().epoch),
             has_shards: store.shards().next().is_some(),
@@ -121,9 +123,21 @@ impl MapAncestry {
         let durably = needs_sync(me, &self.known.lock().0, update);
         self.write(mark, durably);
         self.remember(Some(mark), update, durably);
+        update.version.inspect(|&version| self.raise_version(version));
         let is_stored = self.failure.get().is_none();
         *self.epoch.lock() = is_stored.then_some(mark.epoch);
         is_stored
+    }
+
+    /// Does nothing until the first map is accepted.
+    fn raise_version(&self, version: ClusterVersion) {
+        let has_begun = self.bookmark.lock().is_some();
+        if has_begun
+            && let Err(error) = self.timed(|| self.directories.raise_version(version))
+            && self.directories.check().is_ok()
+        {
+            self.failure.get_or_init(|| error.to_string());
+        }
     }
 
     /// Whether a restart would find this epoch. It never waits for the disk.

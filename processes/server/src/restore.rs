@@ -189,6 +189,7 @@ fn read(file: &ClusterFile, id: ServerId, dirs: &Directories) -> Result<Survey, 
         has_only_blocks,
         plans,
         noted: BTreeMap::new(),
+        version: dirs.version(),
     })
 }
 

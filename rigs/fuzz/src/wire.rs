@@ -6,6 +6,7 @@ use onecopy_wire::frame::{self, Caller, Greeting, Hello, PREFIX};
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::{self, ToNode, ToServer};
+use onecopy_wire::version::Build;
 use onecopy_wire::{
     BlockAddr, Bytes, ClusterId, Content, LogicalTime, NodeId, Token, Version, ZERO_BLOCK,
 };
@@ -32,7 +33,7 @@ fn samples() -> Vec<Vec<u8>> {
     let map = ClusterFile::parse(files::CLUSTER).ok().and_then(|file| file.initial_map().ok());
     let map = map.expect("the sample is valid");
     vec![
-        body(&Hello { version: 1, cluster: ClusterId(7), epoch: None, caller }),
+        body(&Hello { build: Build::THIS, cluster: ClusterId(7), epoch: None, caller }),
         body(&ToServer::Lend { addr, token, hits: 1, bytes: Some(Bytes(&ZERO_BLOCK)) }),
         body(&ToNode::Reply { id: 1, addr, time: LogicalTime(1), grant: None, reply }),
         body(&Query::Versions(vec![addr; 8])),

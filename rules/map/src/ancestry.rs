@@ -8,6 +8,7 @@ use onecopy_protocol::guard::Guard;
 use onecopy_wire::ServerId;
 use onecopy_wire::history::{Epoch, HistoryId, MapMark};
 use onecopy_wire::map::{ClusterMap, MapUpdate, ShardEntry};
+use onecopy_wire::version::ClusterVersion;
 
 use crate::last_known::LastKnown;
 
@@ -31,7 +32,7 @@ pub enum Objection {
     BookmarkDamaged,
     /// It has shards and no bookmark.
     BookmarkMissing,
-    /// Its store has a volume or a term that the map never gave it.
+    /// Its store has a volume, a term or a version that the map never gave it.
     MapLost,
 }
 
@@ -40,6 +41,8 @@ pub enum Objection {
 pub struct Past {
     /// Its bookmark.
     pub found: Found,
+    /// The version that its files may be in.
+    pub version: ClusterVersion,
     /// The id of the epoch in which its data directory last ran.
     pub epoch: Option<u64>,
     /// The same for the disk behind that, if there is one.
@@ -69,6 +72,9 @@ impl Past {
         epoch: Epoch,
         is_store_ahead_of: impl FnOnce(&ClusterMap) -> bool,
     ) -> Result<(), Objection> {
+        if map.version < self.version && Guard::MapKeepsVersion.holds() {
+            return Err(Objection::MapLost);
+        }
         let mut is_unknown = false;
         match self.found {
             Found::Mark(mark) if mark.epoch != Epoch::default() => {}

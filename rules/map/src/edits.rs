@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use onecopy_wire::map::{Change, Proposal, ServerInfo, Servers, ShardEntry, Volume, Volumes};
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{Member, Serial, ServerId, ShardId, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +56,8 @@ pub enum MapEdit {
     Receipt(u64, Box<Outcome>),
     /// Drops this many of the oldest receipts.
     ExpiredReceipts(usize),
+    /// Raises the cluster's version.
+    Version(ClusterVersion),
 }
 
 impl MapState {
@@ -105,12 +108,12 @@ impl MapState {
         edits
     }
 
-    /// The edits that make it of [`Self::new`] with its map.
+    /// The edits that make it of [`Self::new`] with its [`crate::stored::ClusterMap`].
     pub fn edits_beyond_map(&self) -> impl Iterator<Item = MapEdit> {
         Self::default().bookkeeping_edits(self).into_iter()
     }
 
-    fn bookkeeping_edits(&self, Self { map: _, lost, receipts }: &Self) -> Vec<MapEdit> {
+    fn bookkeeping_edits(&self, Self { map, lost, receipts }: &Self) -> Vec<MapEdit> {
         let lost = (self.lost != *lost).then(|| MapEdit::Lost(lost.clone()));
         let last = self.receipts.back().map(|(id, _)| id);
         let kept = receipts.iter().rposition(|(id, _)| Some(id) == last);
@@ -121,6 +124,7 @@ impl MapState {
         added
             .chain((expired > 0).then_some(MapEdit::ExpiredReceipts(expired)))
             .chain(lost)
+            .chain((map.version != self.map.version).then_some(MapEdit::Version(map.version)))
             .collect()
     }
 
@@ -152,6 +156,7 @@ impl MapState {
                 map.servers.by_id.extend(changed);
             }
             MapEdit::Revoked(serial) => _ = map.revoked.insert(serial),
+            MapEdit::Version(version) => map.version = version,
             MapEdit::Lost(lost) => self.lost = lost,
             MapEdit::Receipt(id, outcome) => self.receipts.push_back((id, *outcome)),
             MapEdit::ExpiredReceipts(count) => drop(self.receipts.drain(..count)),
@@ -175,6 +180,7 @@ fn assert_follows(before: &MapState, after: &MapState) {
     assert!(after.servers.revision > before.servers.revision || after.servers == before.servers);
     assert!(after.volumes.last_id >= before.volumes.last_id, "no volume's id is used again");
     assert!(after.revoked.is_superset(&before.revoked), "no credential is restored");
+    assert!(after.version >= before.version, "no upgrade is undone");
 }
 
 fn with_floor(entry: &ShardEntry, floor: Version, ends_merge: bool) -> ShardEntry {

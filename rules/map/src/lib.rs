@@ -20,6 +20,7 @@ pub mod runs;
 mod servers;
 pub mod stored;
 mod succession;
+pub mod upgrade;
 mod volumes;
 pub mod witness;
 
@@ -124,6 +125,7 @@ impl MapState {
                 homed.map(|entry| entry.changes()).sum()
             }
             Action::Servers { .. } | Action::Relocate(_) => self.map.servers.revision,
+            Action::Finalize(_) => self.map.version.0.into(),
             Action::Revoke(_) => self.map.revoked.len() as u64,
         }
     }
@@ -174,6 +176,11 @@ impl MapState {
                 self.map.revoked.insert(serial);
                 update.revoked.insert(serial);
                 Outcome::Revoked
+            }
+            Action::Finalize(version) => {
+                self.map.version = version.max(self.map.version);
+                update.version = Some(self.map.version);
+                Outcome::Finalized
             }
         };
         if self.receipts.len() == RECEIPTS {

@@ -1,6 +1,7 @@
 //! What an operator can ask of the map, and the answers.
 
 use onecopy_wire::map::Volume;
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{Serial, ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +63,8 @@ pub enum Action {
         /// Whether it stays closed until [`VolumeEdit::FinishImport`].
         importing: bool,
     },
+    /// Raises the cluster's version to this one. The leader first looks for [`crate::upgrade::holdouts`].
+    Finalize(ClusterVersion),
 }
 
 /// An action that applies at most once, however often it is sent.
@@ -86,4 +89,6 @@ pub enum Outcome {
     Moving(Vec<ShardId>),
     /// The credential is revoked.
     Revoked,
+    /// The cluster's version has risen.
+    Finalized,
 }

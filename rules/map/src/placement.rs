@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use onecopy_wire::block::mix;
 use onecopy_wire::map::{ClusterMap, ShardEntry};
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{ServerId, ShardId};
 
 /// How many shards each server leads, and so how many partners it has at most.
@@ -53,7 +54,7 @@ pub fn initial_map<D: Ord>(servers: &[(ServerId, D)]) -> Result<ClusterMap, Plac
             shards.push(ShardEntry::unformed(ShardId(shards.len() as u32), home));
         }
     }
-    Ok(ClusterMap { shards, ..ClusterMap::default() })
+    Ok(ClusterMap { shards, version: ClusterVersion::NEWEST, ..ClusterMap::default() })
 }
 
 /// Checks that [`initial_map`] can place shards on these servers, without the work of doing it.

@@ -3,6 +3,8 @@
 use onecopy_wire::ServerId;
 use serde::{Deserialize, Serialize};
 
+use crate::upgrade::{Holdout, describe};
+
 /// Why an order changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants")]
@@ -57,4 +59,6 @@ pub enum Refusal {
          or if it has crashed for good, run `onecopy volume detach {0}`"
     )]
     Attached(String),
+    #[error("the upgrade cannot be finalized yet: {}", describe(.0))]
+    HeldBack(Vec<Holdout>),
 }

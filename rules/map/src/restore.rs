@@ -7,8 +7,10 @@ mod volumes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::history::{HistoryId, MapMark};
 use onecopy_wire::map::{ClusterMap, ShardEntry, Standing};
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{ServerId, ShardId, Term, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +45,9 @@ pub struct Survey {
     /// How far its host has noted that each shard got. An older copy of a disk is behind that.
     #[serde(default)]
     pub noted: BTreeMap<ShardId, Version>,
+    /// The version that its files may be in.
+    #[serde(default)]
+    pub version: ClusterVersion,
 }
 
 impl Survey {
@@ -189,6 +194,9 @@ pub fn rebuild(
     let generations = map.shards.iter().map(|it| it.generation);
     map.volumes.revision = generations.fold(map.volumes.revision, u64::max) + 1;
     map.revoked.extend(surveys.iter().flat_map(|it| &it.known.revoked));
+    if Guard::RestoreKeepsVersion.holds() {
+        map.version = surveys.iter().map(|it| it.version).fold(map.version, ClusterVersion::max);
+    }
 }
 
 /// Whether the server may hold blocks on a disk that no survey shows. The entries alone cannot say,

@@ -232,6 +232,10 @@ pub enum Guard {
     NoteFollowsStoredEpoch,
     /// 36: a server with no mark takes its volumes for older than any that the epoch has made.
     UnmarkedServerPredatesEpoch,
+    /// A server takes no map whose version is below that of its directory.
+    MapKeepsVersion,
+    /// A restored map has the highest version that the backup or a survey shows.
+    RestoreKeepsVersion,
     /// 37: a mirror takes no map that lacks what its primary had seen.
     MirrorTakesMark,
     /// 38: a server whose files have gone acknowledges no write, and stays for its last copies.

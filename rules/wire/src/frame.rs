@@ -1,16 +1,16 @@
 //! Framing, and the handshake that opens every connection.
 //!
 //! A frame is a little-endian `u32` length and that many bytes of postcard. The dialler sends a
-//! [`Hello`], and nothing more until it has the [`Greeting`].
+//! [`Hello`], and nothing more until it has the [`Greeting`]. The functions here speak the first
+//! version, as those two and files do. Later frames go through [`crate::version::ClusterVersion`].
 
 use serde::{Deserialize, Serialize};
 
 use crate::history::Epoch;
 use crate::lanes::{LaneTable, Route, ServerLane};
+use crate::version::Build;
 use crate::{ClusterId, LaneId, Member, NodeId, NodeLane};
 
-/// The version of every message format, the coordinators' too.
-pub const WIRE_VERSION: u16 = 5;
 /// The longest frame that a storage server or a database node accepts.
 pub const MAX_FRAME: usize = 1 << 20;
 /// The length prefix, in bytes.
@@ -62,16 +62,16 @@ pub fn decode<'a, M: Deserialize<'a>>(body: &'a [u8]) -> Result<M, FrameError> {
     }
 }
 
-/// The version with which a hello starts. The rest of another version's may not decode.
-pub fn version_of(hello: &[u8]) -> Result<u16, FrameError> {
-    Ok(postcard::take_from_bytes(hello)?.0)
+/// Reads the start of a hello. A later release may add to its end.
+pub fn decode_start<'a, M: Deserialize<'a>>(hello: &'a [u8]) -> Result<M, FrameError> {
+    Ok(postcard::from_bytes(hello)?)
 }
 
 /// The first frame of a connection. Coordinators have their own kinds of caller.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello<C = Caller> {
-    /// The dialler's [`WIRE_VERSION`]. It comes first in every version.
-    pub version: u16,
+    /// The dialler's. It comes first in every version.
+    pub build: Build,
     /// The cluster that the dialler means.
     pub cluster: ClusterId,
     /// The epoch of the map that the dialler follows. A tool follows none.
@@ -147,7 +147,7 @@ pub enum Greeting {
     /// Why not, for a person to read. It keeps this encoding in every version.
     Refused(String),
     /// Who answered.
-    Welcome(Member),
+    Welcome(Member, Build),
     /// Another process with the dialling node's id is connected, and has just answered.
     Copy,
     /// The dialler goes by other lanes than these, and should dial again.

@@ -2,7 +2,7 @@
 //!
 //! Nothing here does I/O. Decoding never panics and never trusts a length, and a block travels as a
 //! borrowed slice, so the read path allocates nothing. Any change to a message's encoding raises
-//! [`frame::WIRE_VERSION`].
+//! [`version::ClusterVersion::NEWEST`].
 
 pub mod activity;
 pub mod attachment;
@@ -27,6 +27,7 @@ pub mod receipts;
 pub mod sequence;
 pub mod session;
 pub mod time;
+pub mod version;
 
 pub use block::{BLOCK_SIZE, Block, BlockAddr, Bytes, Content, ZERO_BLOCK};
 pub use checksum::{Checksum, UNREAD, checksum, crc32c};

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::attachment::Attachment;
 use crate::former::Former;
+use crate::version::ClusterVersion;
 use crate::{BlockAddr, Member, Serial, ServerId, ShardId, Term, Version, VolumeId};
 
 /// A revision's upper half is its [`membership`], and its lower half counts the other changes.
@@ -369,6 +370,9 @@ pub struct ClusterMap {
     pub servers: Servers,
     /// The credentials that nobody accepts any more.
     pub revoked: BTreeSet<Serial>,
+    /// What every server and coordinator speaks, and may store. It never falls.
+    #[serde(default)]
+    pub version: ClusterVersion,
 }
 
 impl ClusterMap {
@@ -399,11 +403,19 @@ pub struct MapUpdate {
     pub servers: Option<Servers>,
     /// Some revoked credentials. None is ever restored.
     pub revoked: BTreeSet<Serial>,
+    /// The cluster's version, if it may have changed.
+    pub version: Option<ClusterVersion>,
 }
 
 impl From<ClusterMap> for MapUpdate {
-    fn from(ClusterMap { shards, volumes, servers, revoked }: ClusterMap) -> Self {
-        Self { shards, volumes: Some(volumes), servers: Some(servers), revoked }
+    fn from(ClusterMap { shards, volumes, servers, revoked, version }: ClusterMap) -> Self {
+        Self {
+            shards,
+            volumes: Some(volumes),
+            servers: Some(servers),
+            revoked,
+            version: Some(version),
+        }
     }
 }
 

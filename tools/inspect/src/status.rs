@@ -15,6 +15,7 @@ use crate::census::Census;
 use crate::damage::Damage;
 use crate::placement::Placement;
 use crate::server_report::{ServerReport, ServerState};
+use crate::upgrade::Upgrade;
 use crate::warnings::{Warning, warnings};
 use crate::words::printable;
 
@@ -60,6 +61,8 @@ pub struct Status {
     pub database_nodes: usize,
     /// The volumes, if the coordinators have a leader.
     pub volumes: Option<Vec<Volume>>,
+    /// The cluster's version and its processes' releases, likewise.
+    pub upgrade: Option<Upgrade>,
 }
 
 /// The state of the worst shard.
@@ -123,7 +126,12 @@ pub fn status(file: &ClusterFile) -> Status {
             census = Census::take(&current, ANSWER_TIMEOUT);
         }
         let entries = map.as_ref().map_or(&[][..], |map| &map.shards);
-        Status::of(&current, catch_up(&current, census, entries), coordinators, map)
+        let upgrade =
+            map.as_ref().map(|map| Upgrade::survey(&control, map, &coordinators, &census));
+        Status {
+            upgrade,
+            ..Status::of(&current, catch_up(&current, census, entries), coordinators, map)
+        }
     })
 }
 
@@ -169,6 +177,7 @@ impl Status {
             verdict,
             reported,
             verified: map.is_some(),
+            upgrade: None,
             healthy: verdict == Verdict::Healthy,
             settled: verdict == Verdict::Healthy
                 && coordinated

@@ -81,7 +81,7 @@ const SERVER_TROUBLES: &[Trouble<ServerState>] = &[
         ServerState::Mismatch,
         "server-mismatch",
         "something else answers at the address",
-        "check the cluster file, and that every process runs the same release",
+        "check the cluster file, and that this program is of the release that the cluster runs",
     ),
     (
         ServerState::Waiting,

@@ -6,7 +6,6 @@ use onecopy_net::{LinkEvent, LinkId, NetError};
 use onecopy_node_rules::{Node, NodeNet};
 use onecopy_os::clock;
 use onecopy_protocol::timing::TICK;
-use onecopy_wire::frame;
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::session::ToNode;
 
@@ -64,7 +63,7 @@ fn on_event(
     event: LinkEvent<'_>,
 ) {
     let error = match event {
-        LinkEvent::Frame(body) => match frame::decode(body) {
+        LinkEvent::Frame(body) => match world.links.version(link).decode(body) {
             Ok(message) => {
                 note_message(world, Asker { lane: node.lane().0.into(), link }, &message);
                 return node.on_message(&mut world.io(), server, message);

@@ -164,14 +164,16 @@ impl Shared {
 
     fn deliver(&self, mark: MapMark, update: MapUpdate) {
         self.credential.note_revoked(&update.revoked);
+        update.version.inspect(|&version| self.credential.note_version(version));
         let mut state = self.state.lock();
         (state.mark, state.refusal) = (state.mark.max(Some(mark)), None);
         state.mark.inspect(|mark| self.credential.note_epoch(mark.epoch));
         if state.first_map.is_none() {
             self.own_run.as_ref().inspect(|own| own.note_first_map(mark.position));
-            let MapUpdate { shards, volumes, servers, revoked } = update;
+            let MapUpdate { shards, volumes, servers, revoked, version } = update;
+            let version = version.unwrap_or_default();
             let (volumes, servers) = (volumes.unwrap_or_default(), servers.unwrap_or_default());
-            state.first_map = Some(ClusterMap { shards, volumes, servers, revoked });
+            state.first_map = Some(ClusterMap { shards, volumes, servers, revoked, version });
             self.changed.notify_all();
         } else {
             drop(state);

@@ -13,7 +13,6 @@ use onecopy_net::{Connection, NetError, Ready, Waker};
 use onecopy_os::sync::Mutex;
 use onecopy_os::{clock, thread};
 use onecopy_protocol::timing::HEARTBEAT;
-use onecopy_wire::frame;
 use onecopy_wire::notes::{Note, Promise};
 
 use super::lines::SILENCE;
@@ -113,7 +112,8 @@ impl Shared {
     /// The roster goes by the link's welcome, as only the link is told what changes.
     fn dial_note_line(&self, to: &CoordinatorEntry) -> Result<Arc<Line>, Failure> {
         let connection = connection::dial(&self.credential, to, Purpose::Notes, after(SILENCE))?;
-        connection::receive::<Welcome>(&connection, None, after(SILENCE), drop)?;
+        let welcome: Welcome = connection::receive(&connection, None, after(SILENCE), drop)?;
+        connection.agree_with(welcome.build)?;
         let (reader, was_heard) = (Mutex::default(), AtomicBool::new(true));
         Ok(Arc::new(Line { coordinator: to.id, connection, reader, was_heard }))
     }
@@ -153,7 +153,9 @@ impl Line {
     fn receive(&self) -> Result<Vec<Promise>, NetError> {
         let mut promises = Vec::new();
         for body in self.connection.receive_now(MAX_REPLY)? {
-            if let Reply::<FromWitness>::Message(answer) = frame::decode(&body)? {
+            if let Reply::<FromWitness>::Message(answer) =
+                self.connection.version().decode(&body)?
+            {
                 promises.extend(answer.into_iter().filter(|it| it.giver.id == self.coordinator));
                 self.was_heard.store(true, Relaxed);
             }

@@ -74,6 +74,11 @@ impl From<stored::Command> for Command {
                 let edits = edits.into_iter().map(Into::into).collect();
                 Self::Decide(Decision { read_at, has_proposals, edits })
             }
+            FormWith(history, map, edits) => {
+                let mut state = MapState::new(map.into());
+                edits.into_iter().for_each(|edit| state.edit(edit.into()));
+                Self::Form(history, state.map().clone())
+            }
             Barrier => Self::Barrier,
             BeginEpoch => Self::BeginEpoch,
             HandOver(set, runs) => Self::HandOver(set.into(), runs),
@@ -103,6 +108,7 @@ impl From<stored::MapEdit> for MapEdit {
             Lost(lost) => Self::Lost(lost.into_iter().map(Into::into).collect()),
             Receipt(id, outcome) => Self::Receipt(id, Box::new(outcome.into())),
             ExpiredReceipts(count) => Self::ExpiredReceipts(count),
+            Version(version) => Self::Version(version),
         }
     }
 }
@@ -115,6 +121,7 @@ impl From<stored::Outcome> for Outcome {
             Loss { survived, at_risk } => Self::Loss(LossReport { survived, at_risk }),
             Moving(shards) => Self::Moving(shards),
             Revoked => Self::Revoked,
+            Finalized => Self::Finalized,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! From the coordinator's types to the stored ones.
 
 use onecopy_cluster::{CoordinatorEntry, VoterSet};
-use onecopy_map_rules::{LossReport, MapEdit, Outcome};
+use onecopy_map_rules::{LossReport, MapEdit, MapState, Outcome};
 use onecopy_wire::history::Epoch;
 
 use super::stored::{self, Part};
@@ -77,7 +77,13 @@ impl From<&Entry> for stored::Entry {
 impl From<&Command> for stored::Command {
     fn from(command: &Command) -> Self {
         match *command {
-            Command::Form(history, ref map) => Self::Form(history, map.into()),
+            Command::Form(history, ref map) => {
+                let state = MapState::new(map.clone());
+                match Vec::from_iter(state.edits_beyond_map().map(|edit| (&edit).into())) {
+                    edits if edits.is_empty() => Self::Form(history, map.into()),
+                    edits => Self::FormWith(history, map.into(), edits),
+                }
+            }
             Command::Decide(Decision { read_at, has_proposals, ref edits }) => {
                 let edits = edits.iter().map(Into::into).collect();
                 Self::Decide { read_at, has_proposals, edits }
@@ -110,6 +116,7 @@ impl From<&MapEdit> for stored::MapEdit {
             MapEdit::Lost(ref lost) => Self::Lost(lost.iter().map(Into::into).collect()),
             MapEdit::Receipt(id, ref outcome) => Self::Receipt(id, outcome.as_ref().into()),
             MapEdit::ExpiredReceipts(count) => Self::ExpiredReceipts(count),
+            MapEdit::Version(version) => Self::Version(version),
         }
     }
 }
@@ -121,6 +128,7 @@ impl From<&Outcome> for stored::Outcome {
             Outcome::Loss(LossReport { survived, at_risk }) => Self::Loss { survived, at_risk },
             Outcome::Moving(shards) => Self::Moving(shards),
             Outcome::Revoked => Self::Revoked,
+            Outcome::Finalized => Self::Finalized,
         }
     }
 }

@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use onecopy_cluster::Address;
 use onecopy_map_rules::stored::{ClusterMap, Member, ServerInfo, ShardEntry, Volume};
 use onecopy_wire::history::HistoryId;
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{Serial, ServerId, ShardId, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -73,11 +74,17 @@ pub struct Entry {
 #[derive(Serialize, Deserialize)]
 pub enum Command {
     Form(HistoryId, ClusterMap),
-    Decide { read_at: u64, has_proposals: bool, edits: Vec<MapEdit> },
+    Decide {
+        read_at: u64,
+        has_proposals: bool,
+        edits: Vec<MapEdit>,
+    },
     Barrier,
     BeginEpoch,
     HandOver(VoterSet, BTreeSet<u64>),
     Close(VoterSet, BTreeSet<u64>),
+    /// A founding, with what its map has beyond the stored one.
+    FormWith(HistoryId, ClusterMap, Vec<MapEdit>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -91,6 +98,7 @@ pub enum MapEdit {
     Lost(Vec<Member>),
     Receipt(u64, Outcome),
     ExpiredReceipts(usize),
+    Version(ClusterVersion),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -99,6 +107,7 @@ pub enum Outcome {
     Loss { survived: Vec<ShardId>, at_risk: Vec<ShardId> },
     Moving(Vec<ShardId>),
     Revoked,
+    Finalized,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -125,7 +125,7 @@ fn the_sample_is_read_and_written_as_it_always_was() {
 #[test]
 fn the_samples_entries_make_the_map_that_they_always_made() {
     let ledger = written().0.snapshot;
-    let ClusterMap { shards, volumes, servers, revoked } = ledger.state.map();
+    let ClusterMap { shards, volumes, servers, revoked, .. } = ledger.state.map();
     let raised = ShardEntry { floor: Version(41), awaits_merge: false, generation: 42, ..shard() };
     assert_eq!((&shards[..], revoked), (&[raised][..], &[Serial(46)].into()));
     assert_eq!((volumes.revision, volumes.named("db")), (43, Some(&volume())));

@@ -7,7 +7,8 @@ use std::time::Instant;
 use onecopy_auth::{Holder, Stream};
 use onecopy_cluster::messages::{Caller, FromLink, Hello, MAX_REPLY, Purpose, Reply};
 use onecopy_cluster::{ClusterFile, Control, ControlError, Interest, Role};
-use onecopy_wire::frame::{WIRE_VERSION, framed};
+use onecopy_wire::frame::framed;
+use onecopy_wire::version::Build;
 use onecopy_wire::{ClusterId, ServerId, ShardId, frame};
 
 use crate::harness::{Cluster, EVENTUALLY, Watcher, eventually, start_link, takeover};
@@ -33,7 +34,7 @@ fn rejection(cluster: &Cluster, bytes: &[u8]) -> String {
 fn bad_frames_are_told_why_and_harm_nothing() {
     let cluster = Cluster::running(1, 2);
     let caller = Caller { coordinator: 0, purpose: Purpose::Call };
-    let hello = Hello { version: WIRE_VERSION, cluster: cluster.file.id, epoch: None, caller };
+    let hello = Hello { build: Build::THIS, cluster: cluster.file.id, epoch: None, caller };
     let hello_of = |caller| framed(&Hello { caller, ..hello });
     let after_hello =
         |purpose, bytes: &[u8]| [&hello_of(Caller { purpose, ..caller }), bytes].concat();
@@ -41,7 +42,7 @@ fn bad_frames_are_told_why_and_harm_nothing() {
     let cases = [
         (b"GET / HTTP/1.1\r\n\r\n".to_vec(), "over the limit"),
         (framed(&()), "malformed"),
-        (framed(&(WIRE_VERSION + 1, "a later release's hello")), "same onecopy release"),
+        (framed(&(4u16, "an earlier release's hello")), "upgrade the older of the two"),
         (hello_of(Caller { coordinator: 4, ..caller }), "coordinator 0 answers there"),
         (framed(&Hello { cluster: ClusterId(7), ..hello }), "wants cluster"),
         (after_hello(Purpose::Call, &framed(&[200u8; 9])), "malformed"),

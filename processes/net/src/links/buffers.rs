@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use onecopy_auth::{Channel, MAX_RECORD};
 use onecopy_wire::frame::{self, FrameError, MAX_FRAME, PREFIX};
+use onecopy_wire::version::ClusterVersion;
 use rustix::io::Errno;
 use serde::Serialize;
 
@@ -75,10 +76,16 @@ impl Outbox {
         self.unsealed.shrink_to_fit();
     }
 
-    pub fn push(&mut self, message: &impl Serialize, to_seal: bool, spares: &mut Spares) {
+    pub fn push(
+        &mut self,
+        message: &impl Serialize,
+        version: ClusterVersion,
+        to_seal: bool,
+        spares: &mut Spares,
+    ) {
         let bytes = if to_seal { &mut self.unsealed } else { &mut self.bytes };
         spares.lend(bytes);
-        frame::encode(message, bytes);
+        version.encode(message, bytes);
     }
 
     /// Readies what the channel has to say and, if it takes them yet, the frames.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use onecopy_auth::{Channel, Pass};
 use onecopy_wire::frame::{self, MAX_FRAME};
+use onecopy_wire::version::{Build, ClusterVersion};
 use onecopy_wire::{ServerId, Time};
 use rustix::io::Errno;
 
@@ -47,6 +48,10 @@ pub(super) struct Link<T> {
     pub channel: Option<Box<Channel>>,
     /// Who is at the other end, once it is open.
     pub peer: Option<Box<Pass>>,
+    /// What that runs.
+    pub build: Option<Build>,
+    /// What the two speak after the greeting.
+    pub version: ClusterVersion,
     /// The other side is a node or a tool that dialled us. Only such a link is ever paused. Its
     /// other end never is, so two processes cannot wait for each other.
     pub is_caller: bool,
@@ -96,6 +101,8 @@ impl<T> Link<T> {
             socket: None,
             channel: None,
             peer: None,
+            build: None,
+            version: ClusterVersion::FIRST,
             is_caller: false,
             account: None,
             charged: 0,
@@ -137,6 +144,11 @@ impl<T> Link<T> {
 
     pub fn is_open(&self) -> bool {
         matches!(self.phase, Phase::Open)
+    }
+
+    /// That of the next frame that it sends.
+    pub fn sending_version(&self) -> ClusterVersion {
+        if self.awaits_greeting { ClusterVersion::FIRST } else { self.version }
     }
 
     pub fn frame_limit(&self) -> usize {

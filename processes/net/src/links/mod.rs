@@ -14,6 +14,7 @@ mod resolver;
 mod revocations;
 mod send;
 mod tcp;
+mod versions;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -75,7 +76,7 @@ pub enum LinkEvent<'a> {
     /// An accepted link said a hello that its credential allows. Answer with
     /// [`Links::welcome`] or [`Links::refuse`].
     Hello(Caller),
-    /// The body of a frame, for [`onecopy_wire::frame::decode`].
+    /// The body of a frame, in the link's [`Links::version`].
     Frame(&'a [u8]),
     /// The link is gone, whether or not it was ever open.
     Closed(NetError),

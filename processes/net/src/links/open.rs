@@ -6,6 +6,7 @@ use std::time::Duration;
 use onecopy_auth::{Channel, Credential, Holder};
 use onecopy_os::clock;
 use onecopy_wire::frame::{Caller, Greeting};
+use onecopy_wire::version::{Build, ClusterVersion};
 use onecopy_wire::{Member, ServerId, Time};
 
 use super::budget::Accounts;
@@ -23,7 +24,7 @@ impl<T: Copy> Links<T> {
     pub fn dial(&mut self, address: &str, server: ServerId, caller: Caller, tag: T) -> LinkId {
         let id = self.add(tag, Phase::Resolving(address.to_owned(), server));
         let hello = handshake::hello(&self.credential, caller);
-        self.table.0[id.slot()].outbox.push(&hello, true, &mut self.spares);
+        self.table.0[id.slot()].outbox.push(&hello, ClusterVersion::FIRST, true, &mut self.spares);
         let started = match address.parse() {
             Ok(address) => self.connect(id, server, address),
             Err(_) => self.resolver.look_up(address, &self.waker).map_err(NetError::from),
@@ -50,9 +51,9 @@ impl<T: Copy> Links<T> {
 
     /// Lets a caller in, and gives its link a new tag.
     pub fn welcome(&mut self, id: LinkId, me: Member, tag: T) {
+        self.send(id, &Greeting::Welcome(me, Build::THIS));
         if let Some(link) = self.table.0.get_mut(id.slot()).filter(|link| link.id == id) {
             (link.tag, link.awaits_greeting) = (tag, false);
-            self.send(id, &Greeting::Welcome(me));
         }
     }
 
@@ -122,22 +123,27 @@ impl<T: Copy> Links<T> {
         let peer = link.channel.as_ref().and_then(|channel| channel.peer());
         let peer = peer.expect("a channel yields no frame before it knows its peer");
         credential.check(peer)?;
-        let event = match link.phase {
+        let (event, build) = match link.phase {
             Phase::AwaitingHello => {
-                let caller = handshake::read_hello(body, credential, &peer.holder)?;
+                let hello = handshake::decode_hello(body, credential)?;
+                let (build, caller) =
+                    (hello.build, handshake::caller_of(hello, credential, &peer.holder)?);
                 link.is_caller = !matches!(caller, Caller::Server(_));
                 link.account = link.is_caller.then(|| accounts.of(&peer.holder));
                 if caller == Caller::Admin {
                     // One query may scan a whole page of blocks.
                     link.turn_frames = 1;
                 }
-                LinkEvent::Hello(caller)
+                (LinkEvent::Hello(caller), build)
             }
             Phase::AwaitingGreeting(wanted) => {
-                LinkEvent::Connected(handshake::read_greeting(body, wanted)?)
+                let (member, build) = handshake::read_greeting(body, wanted)?;
+                (LinkEvent::Connected(member), build)
             }
             _ => unreachable!("only a link in its handshake has a socket and is not open"),
         };
+        (link.build, link.version) = (Some(build), Build::THIS.agree_with(build)?);
+        credential.check_build(&peer.holder, build)?;
         let socket = link.socket.as_mut().expect("it has just been read");
         match credential.holder() {
             Holder::Server(_) => {
@@ -178,6 +184,7 @@ impl<T: Copy> Links<T> {
             link.socket.iter_mut().for_each(Tcp::tend);
         }
         self.dismiss_revoked();
+        self.dismiss_outdated();
         self.follow_own_rights();
         self.tell_revocations();
         self.expire_stalls();

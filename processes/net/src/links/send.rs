@@ -25,7 +25,7 @@ impl<T: Copy> Links<T> {
     /// As [`Self::send`] and in order with it, but the message may wait for others to go with it.
     pub fn send_within(&mut self, id: LinkId, message: &impl Serialize, patience: Duration) {
         let Some(link) = self.table.live(id) else { return };
-        link.outbox.push(message, link.channel.is_some(), &mut self.spares);
+        link.outbox.push(message, link.sending_version(), link.channel.is_some(), &mut self.spares);
         let is_blocked = link.blocked;
         if link.is_stalled() {
             let waiting = link.outbox.len();

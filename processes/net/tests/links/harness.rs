@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use onecopy_auth::{Authority, Credential, Encryption, Holder, Stream};
 use onecopy_net::{Inbox, LinkEvent, LinkId, Links, NetError, Poller};
 use onecopy_os::clock;
-use onecopy_wire::frame::{self, Caller, Greeting, Hello, PartnerHello, WIRE_VERSION, framed};
+use onecopy_wire::frame::{self, Caller, Greeting, Hello, PartnerHello, framed};
+use onecopy_wire::version::Build;
 use onecopy_wire::{ClusterId, Incarnation, Member, NodeId, ServerId};
 
 const CLUSTER: ClusterId = ClusterId(7);
@@ -127,13 +128,13 @@ impl Loop {
                 route: Default::default(),
             };
             stream.send(&framed(&Hello {
-                version: WIRE_VERSION,
+                build: Build::THIS,
                 cluster: CLUSTER,
                 epoch: None,
                 caller,
             }))?;
             let mut greeting = Vec::new();
-            while greeting != framed(&Greeting::Welcome(SERVER)) {
+            while greeting != framed(&Greeting::Welcome(SERVER, Build::THIS)) {
                 stream.receive(&mut greeting, deadline)?;
             }
             stream.socket().try_clone()

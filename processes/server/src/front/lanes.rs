@@ -150,7 +150,7 @@ impl Drop for Lanes {
 
 /// Keeps the newer of each part.
 pub fn add_update(sum: &mut MapUpdate, update: &MapUpdate) {
-    let MapUpdate { shards, volumes, servers, revoked } = update;
+    let MapUpdate { shards, volumes, servers, revoked, version } = update;
     let earlier = sum.shards.len();
     for entry in shards {
         match sum.shards[..earlier].iter_mut().find(|it| it.shard == entry.shard) {
@@ -164,6 +164,7 @@ pub fn add_update(sum: &mut MapUpdate, update: &MapUpdate) {
     sum.servers =
         sum.servers.take().into_iter().chain(servers.clone()).max_by_key(|it| it.revision);
     sum.revoked.extend(revoked);
+    sum.version = sum.version.max(*version);
 }
 
 #[cfg(test)]

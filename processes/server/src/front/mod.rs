@@ -17,7 +17,6 @@ use std::time::Duration;
 use onecopy_net::{Inbox, LinkEvent, LinkId, Links, Poller};
 use onecopy_os::clock;
 use onecopy_wire::Time;
-use onecopy_wire::frame::decode;
 use onecopy_wire::map::MapUpdate;
 
 use self::gate::Gate;
@@ -131,7 +130,7 @@ impl Front {
     fn on_event(&mut self, link: LinkId, remote: Remote, event: LinkEvent<'_>) {
         match event {
             LinkEvent::Hello(caller) => self.on_hello(link, caller),
-            LinkEvent::Frame(body) => match decode(body) {
+            LinkEvent::Frame(body) => match self.links.version(link).decode(body) {
                 Ok(query) => self.on_query(link, query),
                 Err(malformed) => self.refuse(link, &malformed),
             },

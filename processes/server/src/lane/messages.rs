@@ -2,7 +2,6 @@
 
 use onecopy_net::{Inbox, LinkEvent, LinkId};
 use onecopy_server_rules::ConnId;
-use onecopy_wire::frame::decode;
 use onecopy_wire::inspect::Answer;
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::peer::{PeerMessage, ToMirror};
@@ -29,9 +28,12 @@ impl Lane {
     }
 
     pub(super) fn on_frame(&mut self, link: LinkId, remote: Remote, body: &[u8]) {
+        let version = self.machine.net.links.version(link);
         let handled = match remote {
-            Remote::Node => decode(body).map(|message| self.on_node_message(link, message)),
-            Remote::Partner(partner) => decode(body).map(|it| self.on_peer_message(partner, it)),
+            Remote::Node => version.decode(body).map(|message| self.on_node_message(link, message)),
+            Remote::Partner(partner) => {
+                version.decode(body).map(|it| self.on_peer_message(partner, it))
+            }
             Remote::Tool | Remote::Lister => unreachable!("tools stay with the front"),
             Remote::Stranger => return self.refuse(link, &"a message came before the greeting"),
         };

@@ -158,6 +158,9 @@ impl Lane {
         if let Some(servers) = &update.servers {
             self.machine.net.partners.file.learn_servers(servers);
         }
+        if update.version.is_some() {
+            self.machine.net.links.dismiss_outdated();
+        }
         self.tell_partners_of(&update);
         self.machine.apply(|server, io| server.on_map(io, update));
     }

@@ -4,6 +4,7 @@ use onecopy_net::LinkId;
 use onecopy_os::clock;
 use onecopy_wire::inspect::{Answer, Query, ServerStatus};
 use onecopy_wire::session::ToNode;
+use onecopy_wire::version::{Build, Party};
 
 use super::Lane;
 use crate::mail::Question;
@@ -56,6 +57,8 @@ impl Lane {
         status.device = self.machine.store.device_kind().to_owned();
         status.counters.disk_reads = self.machine.store.disk_reads();
         status.counters.bookkeeping_repairs = self.machine.store.bookkeeping_repairs();
+        status.builds = self.machine.net.links.older_callers();
+        status.builds.insert((Party::Server(status.member.server), Build::THIS));
         status
     }
 }

@@ -59,6 +59,7 @@ pub fn start(
     credential.follow_file()?;
     // Before it dials anyone, as a revoked key may answer.
     credential.note_revoked(&known::read(directories.data.path())?.unwrap_or_default().revoked);
+    credential.note_version(directories.version());
     let cannot_listen = |cause| ServerError::Listen { address, cause };
     let port = socket::ClosedPort::claim(address).map_err(cannot_listen)?;
     let open_files = socket::raise_open_files_limit()?;
@@ -106,6 +107,7 @@ pub fn start(
     }
     check_domain(file, id, &map)?;
     map_ancestry.begin(|| map_link.mark(), parts.iter().map(|it| it.poller.waker()).collect())?;
+    map_ancestry.directories.raise_version(credential.version())?;
     let history = map_link.mark().history;
     let unwitnessed = positions::unwitnessed(&map_ancestry.directories, history)?;
     floor_writer.start(&map_ancestry.directories, history, &map.shards)?;

@@ -12,6 +12,7 @@ use onecopy_wire::frame::{Caller, Greeting, PartnerHello};
 use onecopy_wire::lanes::{LaneTable, ServerLane};
 use onecopy_wire::proof::Proof;
 use onecopy_wire::session::ToServer;
+use onecopy_wire::version::Build;
 use onecopy_wire::{LaneId, Member, Time};
 
 use super::credentials::{LIMITED, sign};
@@ -199,7 +200,7 @@ impl Lane {
 
     fn on_greeting(&mut self, at: &mut Surroundings<'_>, end: End, peer: ServerLane, it: Greeting) {
         match it {
-            Greeting::Welcome(member) if self.server.may_link(member, peer.lane) => {
+            Greeting::Welcome(member, _) if self.server.may_link(member, peer.lane) => {
                 self.link_up(at, end, peer, member);
             }
             Greeting::Lanes(table) => {
@@ -218,7 +219,7 @@ impl Lane {
         }
         let is_node = matches!(caller, Caller::Node { .. });
         self.note_reach(at.shared, if is_node { Reach::Nodes } else { Reach::Others });
-        at.world.send(end, &Greeting::Welcome(at.shared.me));
+        at.world.send(end, &Greeting::Welcome(at.shared.me, Build::THIS));
         match caller {
             Caller::Server(hello) => self.link_up(at, end, hello.origin(), hello.member),
             Caller::Node { node, dial, label, .. } => {

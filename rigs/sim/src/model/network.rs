@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use onecopy_wire::block::mix;
 use onecopy_wire::crc32c;
-use onecopy_wire::frame::{self, Caller, Hello, WIRE_VERSION};
+use onecopy_wire::frame::{self, Caller, Hello};
+use onecopy_wire::version::{Build, ClusterVersion};
 use onecopy_wire::{BLOCK_SIZE, ClusterId, Time};
 use serde::{Deserialize, Serialize};
 
@@ -36,7 +37,9 @@ pub enum Packet {
 /// Reads the message in a [`Packet::Frame`].
 pub fn decode<'a, M: Deserialize<'a>>(bytes: &'a [u8]) -> M {
     let body = frame::body(bytes, frame::MAX_FRAME).expect("a message fits a frame");
-    frame::decode(body.expect("frames travel whole")).expect("both sides agree on the protocol")
+    ClusterVersion::NEWEST
+        .decode(body.expect("frames travel whole"))
+        .expect("both sides agree on the protocol")
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -136,7 +139,7 @@ impl World {
     /// Opens a connection and sends its first message.
     pub fn dial(&mut self, from: Host, to: Host, caller: Caller) -> End {
         let epoch = Some(self.machine(from).epoch);
-        let hello = &Hello { version: WIRE_VERSION, cluster: ClusterId(0), epoch, caller };
+        let hello = &Hello { build: Build::THIS, cluster: ClusterId(0), epoch, caller };
         let end = End(self.network.sockets.len());
         self.network.sockets.extend([from, to].map(|host| Socket {
             host,
@@ -156,7 +159,7 @@ impl World {
 
     pub fn send_after(&mut self, hold: Duration, from: End, message: &impl Serialize) {
         self.network.scratch.clear();
-        frame::encode(message, &mut self.network.scratch);
+        ClusterVersion::NEWEST.encode(message, &mut self.network.scratch);
         let mut bytes = self.network.scratch.clone();
         let garbling = self.machine(self.network.host_of(from)).garbling;
         // A message that has a block ends with it.

@@ -139,7 +139,7 @@ impl NodeHost {
                 world.trace(self.host, format_args!("<- {from:?} {message:?}"));
                 self.drive_lane(world, lane, |node, io| node.on_message(io, server, message));
             }
-            Packet::Frame(bytes) if matches!(decode(&bytes), Greeting::Welcome(_)) => {
+            Packet::Frame(bytes) if matches!(decode(&bytes), Greeting::Welcome(..)) => {
                 world.trace(self.host, format_args!("connected to {from:?}"));
                 connection.welcomed = true;
                 self.drive_lane(world, lane, |node, io| node.on_connected(io, server));

@@ -35,6 +35,8 @@ impl From<ClusterMap> for map::ClusterMap {
             volumes: it.volumes.into(),
             servers: it.servers.into(),
             revoked: it.revoked,
+            // A later one is stored beside it.
+            version: Default::default(),
         }
     }
 }

@@ -134,6 +134,7 @@ impl Server {
             activity: activity.clone(),
         };
         ServerStatus {
+            builds: Default::default(),
             member: host.me,
             shard_count: host.shard_count as u32,
             volumes_revision: host.volumes.revision,

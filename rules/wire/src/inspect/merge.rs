@@ -35,6 +35,7 @@ impl ServerStatus {
         self.counters.add_lane(&lane.counters);
         self.activity.add_lane(&lane.activity);
         self.lanes.extend(lane.lanes);
+        self.builds.extend(lane.builds);
         self.shards.extend(lane.shards);
         self.shards.sort_by_key(|it| it.entry.shard);
         self.nodes.extend(lane.nodes);

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::Damage;
 use crate::activity::Activity;
 use crate::map::ShardEntry;
+use crate::version::Builds;
 use crate::{Member, NodeId, ServerId, Version};
 
 /// A server's state.
@@ -64,6 +65,8 @@ pub struct ServerStatus {
     pub shards: Vec<ShardStatus>,
     /// The nodes that are connected, or still hold a lease.
     pub nodes: Vec<NodeStatus>,
+    /// Its own build, and those of its nodes that are older.
+    pub builds: Builds,
 }
 
 /// One of a server's lanes.

@@ -13,6 +13,7 @@ use onecopy_cluster::{Address, ClusterFile, Role, VoterSet};
 use onecopy_wire::frame::{self, Greeting};
 use onecopy_wire::inspect::*;
 use onecopy_wire::map::{ClusterMap, ShardEntry};
+use onecopy_wire::version::Build;
 use onecopy_wire::*;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -131,7 +132,7 @@ fn serve(stream: Stream, server: ServerId, world: &Mutex<World>) -> io::Result<(
     if world.lock().unwrap().frozen.contains(&Place::Ram(server)) {
         return read_frame(&stream).map(drop);
     }
-    frame::encode(&Greeting::Welcome(member(server)), &mut reply);
+    frame::encode(&Greeting::Welcome(member(server), Build::THIS), &mut reply);
     loop {
         stream.send(&std::mem::take(&mut reply))?;
         let query = frame::decode(&read_frame(&stream)?).unwrap();
@@ -148,7 +149,7 @@ fn serve(stream: Stream, server: ServerId, world: &Mutex<World>) -> io::Result<(
 fn give_maps(stream: &Stream, world: &Mutex<World>) -> io::Result<()> {
     let voter_set = VoterSet { generation: 0, members: Vec::new() };
     let mut reply = Vec::new();
-    let welcome = Welcome { voter_set, epoch: Default::default(), leads: true };
+    let welcome = Welcome { build: Build::THIS, voter_set, epoch: Default::default(), leads: true };
     frame::encode(&Reply::Message(welcome), &mut reply);
     loop {
         read_frame(stream)?;
@@ -293,6 +294,7 @@ impl World {
             has_asked: true,
         };
         ServerStatus {
+            builds: Default::default(),
             member: member(server),
             shard_count: self.map.shards.len() as u32,
             pid: 1,
