@@ -68,6 +68,8 @@ pub struct Config {
     pub seal_delay: Duration,
     /// The typical time to or from the coordinators.
     pub map_delay: Duration,
+    /// Each message costs a coordinator time, and the others wait for it.
+    pub busy_coordinators: bool,
     /// The chance that a proposal or its answer is lost, or that it or an update is seconds late.
     pub map_mishaps: f64,
     /// The chance that the bytes of a shipped eviction differ from those granted.
@@ -119,6 +121,7 @@ impl Default for Config {
             record_delay: Duration::ZERO,
             seal_delay: Duration::ZERO,
             map_delay: ms(2),
+            busy_coordinators: false,
             map_mishaps: 0.0,
             dirty_evictions: 0.0,
             spare_time: 0.0,
@@ -209,6 +212,7 @@ impl Config {
             read_delay: dice.any_scale(us(20)..=ms(10)),
             sync_delay: dice.any_scale(us(20)..=ms(10)),
             map_delay: dice.any_scale(us(200)..=ms(10)),
+            busy_coordinators: false,
             map_mishaps: 0.0,
             dirty_evictions: dice.pick(&[0.0, 0.0, 0.1]),
             spare_time: 0.0,

@@ -90,11 +90,21 @@ fn search(from: Option<u64>, count: u64) -> Result<Totals> {
 }
 
 fn print_phases(phases: &[scale::Phase]) {
-    println!("phase                seconds  per node/s  per server/s  map calls  map updates");
-    for scale::Phase { name, time, per_node, per_server, map_calls, map_updates } in phases {
+    println!("{:28}messages a second of a       the leader's", "");
+    println!(
+        "phase             seconds    node  server  leader    MB/s  busy  queue  changes   wait"
+    );
+    for scale::Phase { name, time, per_node, per_server, leader, map_changes, longest_wait } in
+        phases
+    {
         let seconds = time.as_secs_f64();
+        let [messages, megabytes, busy] =
+            [leader.messages as f64, leader.bytes as f64 / 1e6, 100.0 * leader.busy.as_secs_f64()]
+                .map(|sum| sum / seconds);
+        let [queue, wait] = [leader.longest_queue, *longest_wait].map(|it| it.as_secs_f64());
         println!(
-            "{name:20}{seconds:8.1}{per_node:12.0}{per_server:14.0}{map_calls:11}{map_updates:13}"
+            "{name:18}{seconds:7.1}{per_node:8.0}{per_server:8.0}{messages:8.0}{megabytes:8.1}\
+             {busy:5.0}%{queue:7.2}{map_changes:9}{wait:7.2}"
         );
     }
 }

@@ -17,6 +17,7 @@ use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Time, Version, VolumeId};
 use crate::config::Config;
 use crate::coverage::Path;
 use crate::dice::ms;
+use crate::model::workload::Cores;
 use crate::timeline::{Event, Host, Input, Process};
 use crate::trace::Short;
 use crate::world::World;
@@ -70,6 +71,7 @@ pub struct Coordinators {
     pub is_electing: bool,
     /// Their leader's, which goes with it.
     pub judge: Judge,
+    pub cores: Cores,
     copied: Time,
     orders: u64,
     /// Calls that have reached them.
@@ -115,6 +117,7 @@ impl Coordinators {
             held: BTreeMap::new(),
             is_electing: false,
             judge: Judge::default(),
+            cores: Cores::default(),
             copied: Time::ZERO,
             orders: 0,
             calls: 0,
@@ -256,7 +259,7 @@ impl World {
         if let (Some(process), false) = (self.process(host), lost) {
             *self.coordinators.in_flight.entry(host).or_default() += changes(proposals);
             let detour = self.coordinators.detours.get(&host).copied().unwrap_or_default();
-            let delay = self.map_delay() + detour;
+            let delay = self.map_delay() + detour + self.work_at_leader(&proposals);
             self.timeline.after(delay, Event::Propose(process, proposals.to_vec()));
         }
     }
@@ -339,8 +342,20 @@ impl World {
         } else if self.machine(host).running {
             self.machine_mut(Host::Coordinators).sent += 1;
             self.coordinators.told.insert(host, self.coordinators.past.len());
-            let delay = self.map_delay();
+            let delay = self.map_delay() + self.work_of_telling(host, update);
             self.wake(host, delay, Input::Map(self.coordinators.epoch, Rc::clone(update)));
+        }
+    }
+
+    /// A server is told all here, but a real one only what concerns it.
+    fn work_of_telling(&mut self, host: Host, update: &MapUpdate) -> Duration {
+        match host {
+            Host::Server(id) if update.volumes.is_none() && update.servers.is_none() => {
+                let own = update.shards.iter().filter(|it| it.involves(ServerId(id as u32)));
+                let own = Vec::from_iter(own);
+                if own.is_empty() { Duration::ZERO } else { self.work_at_leader(&own) }
+            }
+            _ => self.work_at_leader(update),
         }
     }
 

@@ -122,9 +122,13 @@ impl Givers {
     }
 
     /// The first that votes leads.
+    pub fn leader(&self) -> usize {
+        let votes = |it: &Member| !it.ailment.is_some_and(Ailment::ends_voting);
+        self.0.iter().position(votes).expect("a majority votes")
+    }
+
     pub fn of_leader(&self) -> &Positions {
-        let votes = |it: &&Member| !it.ailment.is_some_and(Ailment::ends_voting);
-        &self.0.iter().find(votes).expect("a majority votes").memory
+        &self.0[self.leader()].memory
     }
 
     /// What a command finds that asks a majority, which leaves the leader out if it can.
@@ -178,7 +182,7 @@ impl World {
         let note = Rc::new(note);
         for at in 0..GIVERS {
             if !self.mishap() {
-                let delay = self.note_delay() + detour;
+                let delay = self.note_delay() + detour + self.work_at(at, &*note);
                 self.timeline.after(delay, Event::Note((process, sender), at, note.clone(), kind));
             }
         }
@@ -229,7 +233,7 @@ impl World {
 
     fn answer_note(&mut self, to: Process, promise: Box<Promise>) {
         if self.would_hear_map(to.host) {
-            let delay = self.note_delay();
+            let delay = self.note_delay() + self.work_at(promise.giver.id as usize, &promise);
             self.timeline.after(delay, Event::Input(to, Input::Promise(promise.into())));
         }
     }

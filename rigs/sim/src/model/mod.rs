@@ -16,3 +16,4 @@ pub mod node;
 mod node_wires;
 pub mod process;
 pub mod server;
+pub mod workload;

@@ -5,12 +5,17 @@ use std::time::Duration;
 use onecopy_map_rules::initial_map;
 use onecopy_wire::ServerId;
 
-use crate::check::Verdict;
+use crate::check::{Promise, Verdict, ensure};
 use crate::dice::ms;
+pub use crate::model::workload::Workload;
 use crate::{Config, Fault, Host, Load, Sim, Totals};
 
 /// The calls that each node makes in a second.
 pub const CALLS_PER_NODE: usize = 400;
+/// The servers take turns in so many failure domains.
+const DOMAINS: usize = 20;
+/// Longer than any call may wait.
+const OUTAGE: Duration = ms(6000);
 
 /// The traffic in one part of the run.
 #[derive(Clone, Debug)]
@@ -23,19 +28,17 @@ pub struct Phase {
     pub per_node: f64,
     /// Messages a second from the average server.
     pub per_server: f64,
-    /// Calls that the coordinators got.
-    pub map_calls: u64,
-    /// Updates that the coordinators sent.
-    pub map_updates: u64,
+    /// The leading coordinator's work.
+    pub leader: Workload,
+    /// How many entries of the map changed.
+    pub map_changes: u64,
+    /// The longest that a call took.
+    pub longest_wait: Duration,
 }
 
-/// Forms a cluster of at least two servers, loads it, and kills and freezes a server.
+/// Forms a cluster of at least two servers, and loads it. One server is killed, and then a whole
+/// domain is frozen. No call may fail or take over 5 s, and no other server may be thrown out.
 pub fn run(nodes: usize, servers: usize, lanes: usize) -> Verdict<(Vec<Phase>, Totals)> {
-    let domains: Vec<_> = (0..servers as u32).map(|id| (ServerId(id), id)).collect();
-    let map = initial_map(&domains).expect("there are two servers");
-    let homes = map.shards.iter().map(|entry| entry.home).collect();
-    let config =
-        Config { nodes, servers, homes, cache_blocks: 256, inspections: 1e-4, ..<_>::default() };
     let load = Load {
         blocks: nodes * 400,
         burst: nodes * CALLS_PER_NODE / 100,
@@ -45,32 +48,65 @@ pub fn run(nodes: usize, servers: usize, lanes: usize) -> Verdict<(Vec<Phase>, T
         callers: 64,
         ..Load::default()
     };
-    let fail =
-        |fault| move |sim: &mut Sim| sim.inject(&[fault]).and_then(|()| sim.run_for(ms(3000)));
-    let sim = &mut Sim::boot(Config { ram_blocks: 256, ..config })?;
+    let sim = &mut boot(nodes, servers, lanes)?;
+    let calm = |span| move |sim: &mut Sim| sim.run_without_failover(span);
+    let mend = |sim: &mut Sim| sim.repair().and_then(|()| sim.await_health());
+    let domain = Vec::from_iter((1..servers).step_by(DOMAINS));
+    let mut phases = vec![measure(sim, "forming", Sim::await_health)?];
+    sim.set_load(Some(load));
+    phases.push(measure(sim, "nodes connecting", calm(ms(5000)))?);
+    phases.push(measure(sim, "under load", calm(ms(5000)))?);
+    phases.push(measure(sim, "a server killed", |sim| lose(sim, &[0], Fault::Crash))?);
+    phases.push(measure(sim, "its return", mend)?);
+    phases.push(measure(sim, "a domain frozen", |sim| lose(sim, &domain, Fault::Freeze))?);
+    phases.push(measure(sim, "its return", mend)?);
+    sim.finish()?;
+    phases.push(measure(sim, "idle", calm(ms(2000)))?);
+    Ok((phases, sim.totals()))
+}
+
+fn boot(nodes: usize, servers: usize, lanes: usize) -> Verdict<Sim> {
+    let domains = Vec::from_iter((0..servers).map(|id| (ServerId(id as u32), id % DOMAINS)));
+    let map = initial_map(&domains).expect("there are two servers");
+    let mut sim = Sim::boot(Config {
+        nodes,
+        servers,
+        homes: map.shards.iter().map(|entry| entry.home).collect(),
+        cache_blocks: 256,
+        ram_blocks: 256,
+        inspections: 1e-4,
+        busy_coordinators: true,
+        ..Config::default()
+    })?;
     for host in (0..servers).filter(|_| lanes > 1) {
         let restart = [Fault::Crash(Host::Server(host)), Fault::Start(Host::Server(host))];
         sim.inject(&[&[Fault::SetLanes(host, lanes)], &restart[..]].concat())?;
     }
-    let mut phases = vec![measure(sim, "forming", Sim::await_health)?];
-    sim.set_load(Some(load));
-    phases.push(measure(sim, "nodes connecting", |sim| sim.run_without_failover(ms(5000)))?);
-    phases.push(measure(sim, "under load", |sim| sim.run_without_failover(ms(5000)))?);
-    phases.push(measure(sim, "a server killed", fail(Fault::Crash(Host::Server(0))))?);
-    phases.push(measure(sim, "its return", |sim| sim.repair().and_then(|()| sim.await_health()))?);
-    phases.push(measure(sim, "a server frozen", fail(Fault::Freeze(Host::Server(1))))?);
-    sim.finish()?;
-    phases.push(measure(sim, "idle", |sim| sim.run_without_failover(ms(2000)))?);
-    Ok((phases, sim.totals()))
+    Ok(sim)
+}
+
+fn lose(sim: &mut Sim, lost: &[usize], fault: fn(Host) -> Fault) -> Verdict {
+    let before = sim.map().shards.clone();
+    sim.inject(&Vec::from_iter(lost.iter().map(|&id| fault(Host::Server(id)))))?;
+    sim.run_for(OUTAGE)?;
+    before.iter().zip(&sim.map().shards).try_for_each(|(old, new)| {
+        let is_hit = old.home.iter().any(|id| lost.contains(&(id.0 as usize)));
+        ensure(is_hit == (old.revision != new.revision), Promise::Progress, || {
+            format!("{old:?} became {new:?} when {lost:?} failed")
+        })
+    })
 }
 
 fn measure(sim: &mut Sim, name: &'static str, run: impl Fn(&mut Sim) -> Verdict) -> Verdict<Phase> {
-    for host in sim.hosts().chain([Host::Coordinators]) {
+    for host in sim.hosts() {
         sim.world.machine_mut(host).sent = 0;
     }
-    let (began, calls) = (sim.now(), sim.world.coordinators.calls);
+    sim.world.coordinators.cores[0].workload = Workload::default();
+    let (began, applied) = (sim.now(), sim.world.coordinators.applied);
+    let longest_before = std::mem::take(&mut sim.callers.longest_wait);
     run(sim)?;
-    let time = sim.now() - began;
+    let (time, longest_wait) = (sim.now() - began, sim.callers.longest_wait);
+    sim.callers.longest_wait = longest_wait.max(longest_before);
     let rate = |host: fn(usize) -> Host, count: usize| {
         let sent: u64 = (0..count).map(|index| sim.world.machine(host(index)).sent).sum();
         sent as f64 / count as f64 / time.as_secs_f64()
@@ -80,7 +116,8 @@ fn measure(sim: &mut Sim, name: &'static str, run: impl Fn(&mut Sim) -> Verdict)
         time,
         per_node: rate(Host::Node, sim.nodes.len()),
         per_server: rate(Host::Server, sim.servers.len()),
-        map_calls: sim.world.coordinators.calls - calls,
-        map_updates: sim.world.machine(Host::Coordinators).sent,
+        leader: sim.world.coordinators.cores[0].workload,
+        map_changes: sim.world.coordinators.applied - applied,
+        longest_wait,
     })
 }
