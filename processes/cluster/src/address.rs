@@ -29,6 +29,11 @@ impl Address {
         &self.0
     }
 
+    /// Its name or IP address.
+    pub fn host(&self) -> &str {
+        split(&self.0).expect("checked when it was parsed").0
+    }
+
     /// Looks the host up, which may block.
     pub fn resolve(&self) -> io::Result<SocketAddr> {
         socket::look_up(&self.0)
@@ -46,7 +51,7 @@ impl Address {
         }
     }
 
-    /// What its owner binds: [`Self::listen_on`], with IPv6 too unless the name has another address.
+    /// What its owner binds: [`Self::listen_on`], with IPv6 too unless others find IPv4 under the name.
     /// It looks the host up, which may block for a second.
     pub fn to_bind(&self) -> SocketAddr {
         match self.0.parse::<SocketAddr>() {
@@ -63,11 +68,9 @@ impl Address {
 
     fn to_bind_if_at(&self, found: Option<SocketAddr>) -> SocketAddr {
         let usual = self.listen_on();
-        let may_be_dialled_over_ipv6 = match found {
-            // A machine may map its own name to `::1` even with IPv6 switched off.
-            Some(at) => at.is_ipv6() && !at.ip().is_loopback(),
-            None => socket::has_ipv6(),
-        };
+        // Debian maps a machine's own name to `127.0.1.1`, which says nothing of what others dial.
+        let public = found.filter(|at| !at.ip().is_loopback());
+        let may_be_dialled_over_ipv6 = public.map_or_else(socket::has_ipv6, |at| at.is_ipv6());
         if usual.ip().is_unspecified() && may_be_dialled_over_ipv6 {
             return (Ipv6Addr::UNSPECIFIED, usual.port()).into();
         }
@@ -81,8 +84,7 @@ impl Address {
 
     /// Whether both name one machine, as far as can be told without a look-up.
     pub fn shares_host(&self, other: &Self) -> bool {
-        let [own, others] = [self, other].map(|it| split(&it.0).map(|(host, _)| host));
-        own == others || self.is_loopback() && other.is_loopback()
+        self.host() == other.host() || self.is_loopback() && other.is_loopback()
     }
 
     /// The usual address for its owner's metrics: 2,000 ports up, on its host or on loopback.
@@ -168,15 +170,13 @@ mod tests {
 
     #[test]
     fn only_a_name_that_others_may_dial_over_ipv6_listens_on_it() {
+        let both = if socket::has_ipv6() { "[::]:7400" } else { "0.0.0.0:7400" };
         for (address, found, bound) in [
             ("store:7400", "[fd00::1]:7400", "[::]:7400"),
             ("store:7400", "10.0.0.5:7400", "0.0.0.0:7400"),
-            ("store:7400", "[::1]:7400", "0.0.0.0:7400"),
-            (
-                "store:7400",
-                "unknown",
-                if socket::has_ipv6() { "[::]:7400" } else { "0.0.0.0:7400" },
-            ),
+            ("store:7400", "[::1]:7400", both),
+            ("store:7400", "127.0.1.1:7400", both),
+            ("store:7400", "unknown", both),
             ("localhost:7400", "unknown", "127.0.0.1:7400"),
             ("localhost:7400", "[fd00::1]:7400", "127.0.0.1:7400"),
         ] {
