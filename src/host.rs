@@ -5,10 +5,12 @@ use std::net::IpAddr;
 use std::str::FromStr;
 
 use anyhow::{Context, Error, Result, bail, ensure};
-use onecopy_cluster::Address;
+use onecopy_cluster::{Address, ClusterFile, ServerEntry};
 
 pub const SERVER_PORT: u16 = 7400;
 pub const COORDINATOR_PORT: u16 = 7300;
+/// More would reach the ports of other programs.
+pub const MAX_DISKS: i64 = 100;
 /// What the first column of a table of hosts is called.
 const HEADINGS: [&str; 9] =
     ["host", "hosts", "hostname", "name", "server", "servers", "address", "ip", "node"];
@@ -38,6 +40,13 @@ impl Host {
         })?;
         let domain = Some(domain.to_lowercase()).filter(|it| !it.is_empty());
         Ok(Self { name: name.into(), port, domain })
+    }
+
+    /// One for each of its disks. A port that was typed is the first of as many.
+    pub fn for_disks(&self, disks: u16) -> Result<Vec<Self>> {
+        let Self { name, port, .. } = self;
+        ensure!(port.is_none_or(|it| u16::MAX - it >= disks - 1), "{name} has no port left");
+        Ok((0..disks).map(|disk| Self { port: port.map(|it| it + disk), ..self.clone() }).collect())
     }
 
     /// At the port that was typed, or else at `usual`.
@@ -130,6 +139,36 @@ fn columns(line: &str) -> Result<Vec<&str>> {
         rest = after.trim_start_matches(is_gap);
     }
     Ok(columns)
+}
+
+/// The domain of a new server's host, if the cluster shows it.
+pub fn domain_of(address: &Address, file: &ClusterFile) -> Option<String> {
+    let is_its_host = |it: &ServerEntry| it.plain_domain().as_deref() == Some(it.address.host());
+    match neighbours(address, file).next() {
+        Some(neighbour) => neighbour.domain.clone(),
+        None => file.servers.iter().all(is_its_host).then(|| address.host().into()),
+    }
+}
+
+/// Fails if the server's host has another in a different domain, which could be its mirror.
+pub fn check_neighbours(server: &ServerEntry, file: &ClusterFile) -> Result<()> {
+    let mut others = neighbours(&server.address, file);
+    let Some(other) = others.find(|it| it.plain_domain() != server.plain_domain()) else {
+        return Ok(());
+    };
+    bail!(
+        "{} would be in two domains, and could hold both copies of a block; put all its servers in {:?}",
+        server.address.host(),
+        other.domain.as_deref().unwrap_or_default()
+    )
+}
+
+/// The servers on the same host. On loopback, each stands for a host of its own.
+fn neighbours<'a>(
+    address: &Address,
+    file: &'a ClusterFile,
+) -> impl Iterator<Item = &'a ServerEntry> {
+    file.servers.iter().filter(|it| !address.is_loopback() && it.address.shares_host(address))
 }
 
 /// Fails if two domains, such as "rack1" and "rack-01", are probably one.

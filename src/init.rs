@@ -5,11 +5,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Error, Result, ensure};
-use onecopy_cluster::{Address, ClusterFile};
+use onecopy_cluster::{Address, ClusterFile, LANES_IN_CLUSTER};
 
 use crate::global::Global;
 use crate::host::{self, COORDINATOR_PORT, Host, SERVER_PORT};
-use crate::output::{or_dash, table};
+use crate::output::{or_dash, remark, table};
 use crate::up::Settings;
 
 #[derive(clap::Args)]
@@ -21,6 +21,10 @@ pub struct Options {
     /// Read them from a file instead, one a line
     #[arg(long, value_name = "FILE")]
     hosts: Option<PathBuf>,
+    /// How many disks each host has. Each gets a server, with its own --ram
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=host::MAX_DISKS))]
+    disks: u16,
     /// The 1, 3 or 5 coordinators [default: five of the servers' hosts, or else three, far apart]
     #[arg(long, value_name = "HOST[:PORT],..", value_delimiter = ',')]
     coordinators: Vec<String>,
@@ -47,6 +51,8 @@ pub fn run(options: Options, global: &Global) -> Result<()> {
         None => parse_all(&options.servers)?,
     };
     host::check_spellings(servers.iter().filter_map(|host| host.domain.as_deref()))?;
+    let servers = servers.iter().map(|host| host.for_disks(options.disks));
+    let servers = servers.collect::<Result<Vec<_>>>()?.concat();
     let mut file = plan(&servers, parse_all(&options.coordinators)?)?;
     options.settings.spec().apply(&mut file);
     for (address, metrics) in file.addresses_mut() {
@@ -58,10 +64,23 @@ pub fn run(options: Options, global: &Global) -> Result<()> {
         file.credentials.set_extension(file.id.to_string());
     }
     file.validate()?;
+    file.servers.iter().rev().try_for_each(|it| host::check_neighbours(it, &file))?;
     file.shards = Some(shards(&file, options.shards)?);
     file.create_credentials()?;
     file.metrics_tokens.push(file.issue_metrics_token()?.1);
     file.save(path)?;
+    if options.disks > 1 && file.servers.len() > LANES_IN_CLUSTER {
+        remark(format!(
+            "Every node keeps a lease with each of the {} servers, and fewer of its requests share \
+             a packet. To stay within {LANES_IN_CLUSTER}, stripe some disks together.",
+            file.servers.len()
+        ));
+    }
+    global.print(&file, next_steps(&file, path))
+}
+
+fn next_steps(file: &ClusterFile, path: &Path) -> String {
+    let shown = path.display();
     let start = |role, id| format!("onecopy {role} --id {id} --data DIR");
     let coordinators = file.coordinators.iter();
     let coordinators =
@@ -72,12 +91,11 @@ pub fn run(options: Options, global: &Global) -> Result<()> {
     });
     let table = table(["address", "domain", "command"], 3, coordinators.chain(servers));
     let keys = file.credentials.file_name().unwrap_or_default().display();
-    let text = format!(
+    format!(
         "Wrote {shown}, and {keys}/ beside it. Give each host that file and, in {keys}/, only its \
          own\nserver-K.pem or coordinator-K.pem. Set ONECOPY_CLUSTER to the file there, and run:\n\n\
          {table}\n\nPrometheus needs {keys}/metrics.token."
-    );
-    global.print(&file, text)
+    )
 }
 
 fn shards(file: &ClusterFile, wanted: Option<u32>) -> Result<u32> {

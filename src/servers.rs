@@ -1,20 +1,20 @@
 //! `add-server`, `drain`, `update-servers` and `ok-to-stop`: changing the servers of a live cluster.
 
 use std::time::{Duration, Instant};
-use std::{fs, thread};
+use std::{fs, iter, thread};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use onecopy_auth::Pass;
 use onecopy_cluster::{ClusterFile, Control, ControlError, Refusal, Role, ServerEntry};
 use onecopy_inspect::{count, name_some};
 use onecopy_os::durable;
-use onecopy_wire::ServerId;
 use onecopy_wire::map::{ClusterMap, ServerInfo, ShardEntry, Standing};
+use onecopy_wire::{ServerId, ShardId};
 use serde_json::json;
 
 use crate::file_lock;
 use crate::global::Global;
-use crate::host::{Host, SERVER_PORT, check_spellings};
+use crate::host::{self, Host, SERVER_PORT, check_spellings};
 use crate::output::{confirm, or_dash, remark};
 
 const POLL: Duration = Duration::from_millis(200);
@@ -29,6 +29,10 @@ pub struct AddOptions {
     /// Another way to give its failure domain
     #[arg(long, value_name = "NAME")]
     domain: Option<String>,
+    /// How many disks the host has. Each that has no server yet gets one, on the next port
+    #[arg(long, value_name = "N", conflicts_with = "replaces")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=host::MAX_DISKS))]
+    disks: Option<u16>,
     /// Drain this server in the same step, so that its shards go to the new one
     #[arg(long, value_name = "K")]
     replaces: Option<u32>,
@@ -62,14 +66,43 @@ pub struct UpdateOptions {
 pub fn add(options: AddOptions, global: &Global) -> Result<()> {
     global.cluster_file()?;
     let _turn = file_lock::lock(global.cluster_path()?)?;
-    while !try_add(&options, global)? {}
-    Ok(())
+    let AddOptions { host, domain, disks, replaces } = options;
+    ensure!(host.domain.is_none() || domain.is_none(), "give the domain once: =DOMAIN or --domain");
+    let host =
+        Host { port: host.port.or(Some(SERVER_PORT)), domain: domain.or(host.domain), ..host };
+    let (mut ids, mut moving, mut exists) = (Vec::new(), Vec::new(), None);
+    for disk in host.for_disks(disks.unwrap_or(1))? {
+        let mut tries = iter::repeat_with(|| try_add(&disk, replaces, global).transpose());
+        match tries.find_map(|it| it).expect("it tries for ever")? {
+            Addition::Made(id, shards) => {
+                ids.push(id);
+                moving = shards;
+            }
+            Addition::Exists(refusal) => exists = Some(refusal),
+        }
+    }
+    let Some(first) = ids.first() else { return Err(exists.expect("a host has a disk")) };
+    let steps = ids.iter().map(|id| {
+        format!(
+            "\nnext: give its host the cluster file and its server-{id}.pem, and run \
+             `onecopy server --id {id} --data DIR`"
+        )
+    });
+    let (_, names) = Servers { ids: ids.iter().map(|id| id.0).collect() }.named();
+    let (shards, steps) = (count(moving.len(), "shard"), String::from_iter(steps));
+    let text = format!("added {names}, with {shards} to move{steps}");
+    global.print(&json!({ "id": first, "ids": ids, "moving": moving }), text)
 }
 
-/// Returns false if a command with another copy of the cluster file took the id first.
-fn try_add(AddOptions { host, domain, replaces }: &AddOptions, global: &Global) -> Result<bool> {
-    ensure!(host.domain.is_none() || domain.is_none(), "give the domain once: =DOMAIN or --domain");
-    let (address, domain) = (host.address(SERVER_PORT)?, domain.clone().or(host.domain.clone()));
+enum Addition {
+    /// With all the shards that are moving.
+    Made(ServerId, Vec<ShardId>),
+    Exists(Error),
+}
+
+/// Returns `None` if a command with another copy of the cluster file took the id first.
+fn try_add(host: &Host, replaces: Option<u32>, global: &Global) -> Result<Option<Addition>> {
+    let (address, domain) = (host.address(SERVER_PORT)?, host.domain.clone());
     let (path, mut file) = (global.cluster_path()?, global.cluster_file()?);
     let (control, listed) = (Control::new(&file), file.servers.len());
     let map = control.map()?;
@@ -82,10 +115,12 @@ fn try_add(AddOptions { host, domain, replaces }: &AddOptions, global: &Global) 
         it.address == address && (domain.is_none() || it.plain_domain() == asked.plain_domain())
     };
     file.servers.extract_if(listed.., |it| map.has_retired(it.id) && !returns(it)).for_each(drop);
+    let in_use = file.as_of(&map);
     let ClusterMap { servers: members, revoked, .. } = map;
     let known = file.servers.iter().position(|entry| entry.address == address);
     let id = known.map_or(ServerId(next_id.unwrap_or_default()), |index| file.servers[index].id);
     let domain = domain.or_else(|| file.servers[known?].domain.clone());
+    let domain = domain.or_else(|| host::domain_of(&address, &in_use));
     let first = &file.servers[0];
     let metrics = address.for_metrics_like(&first.address, &first.metrics);
     // A guess could put both copies of a shard in one rack.
@@ -97,6 +132,7 @@ fn try_add(AddOptions { host, domain, replaces }: &AddOptions, global: &Global) 
     if known.is_none() {
         file.servers.push(entry.clone());
         file.validate()?;
+        host::check_neighbours(&entry, &in_use)?;
         if let Some(new) = entry.plain_domain() {
             let others =
                 Vec::from_iter(members.by_id.values().filter_map(|it| it.domain.as_deref()));
@@ -121,15 +157,17 @@ fn try_add(AddOptions { host, domain, replaces }: &AddOptions, global: &Global) 
     };
     // The credential and the file come last, so a server that lacks one was left by an interrupted run.
     let is_in_map = (!is_listed || issuer.is_some())
-        && *replaces != Some(id.0)
+        && replaces != Some(id.0)
         && info.is_some_and(|it| !it.is_draining && it.domain == entry.plain_domain());
     let added = (!is_in_map).then_some(&entry);
     let moving = match control.change_servers(added, replaces.map(ServerId).as_slice()) {
-        Err(ControlError::Refused(Refusal::ServerExists(_))) if info.is_none() => return Ok(false),
+        Err(ControlError::Refused(Refusal::ServerExists(_))) if info.is_none() => return Ok(None),
         // A key that was never written looks like one that has been taken to its host.
-        Err(refusal @ ControlError::Refused(Refusal::ServerExists(_))) => bail!(
-            "{refusal}; if it lacks a key that works, run `onecopy credential issue server {id}`"
-        ),
+        Err(refusal @ ControlError::Refused(Refusal::ServerExists(_))) => {
+            return Ok(Some(Addition::Exists(anyhow!(
+                "{refusal}; if it lacks a key that works, run `onecopy credential issue server {id}`"
+            ))));
+        }
         moving => moving?,
     };
     if let Some(authority) = issuer {
@@ -142,13 +180,7 @@ fn try_add(AddOptions { host, domain, replaces }: &AddOptions, global: &Global) 
             format!("server {id} was added, but not to {path:?}; run the command again")
         })?;
     }
-    let text = format!(
-        "added server {id}, with {} to move\n\
-         next: give its host the cluster file and its server-{id}.pem, and run \
-         `onecopy server --id {id} --data DIR`",
-        count(moving.len(), "shard")
-    );
-    global.print(&json!({ "id": id, "moving": moving }), text).map(|()| true)
+    Ok(Some(Addition::Made(id, moving)))
 }
 
 pub fn drain(DrainOptions { servers, wait }: DrainOptions, global: &Global) -> Result<()> {

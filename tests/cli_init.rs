@@ -62,6 +62,22 @@ fn a_new_cluster_has_the_shards_to_grow_16_times_and_no_more_links_for_them() {
 }
 
 #[test]
+fn each_disk_gets_a_server_and_no_host_is_in_two_domains() {
+    let dir = scratch();
+    let path = dir.path().join("cluster.toml");
+    let init = |line: &str| Onecopy::new(&format!("init {line}")).cluster(&path);
+    init("a=one a=two b=three c=four").fails("a would be in two domains");
+    init("a:65535 b c --disks 2").fails("a has no port left");
+    init("a b:8000 c --disks 2").ok();
+    let file = ClusterFile::load(&path).unwrap();
+    let (coordinators, servers) = addresses(&file);
+    assert_eq!(coordinators, ["a:7300", "b:7300", "c:7300"]);
+    assert_eq!(servers, ["a:7400", "a:7401", "b:8000", "b:8001", "c:7400", "c:7401"]);
+    let shards = file.initial_map().unwrap().shards;
+    assert!(shards.iter().all(|shard| shard.home[0].0 / 2 != shard.home[1].0 / 2));
+}
+
+#[test]
 fn a_list_saved_on_windows_spreads_the_coordinators_over_its_racks() {
     let dir = scratch();
     let (list, path) = (dir.path().join("my hosts.txt"), dir.path().join("cluster.toml"));

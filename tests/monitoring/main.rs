@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod hosts;
 mod ipv6;
 mod prometheus;
 mod side_services;

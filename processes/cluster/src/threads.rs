@@ -7,7 +7,7 @@ use crate::{ClusterFile, ServerEntry};
 /// The most that `threads` may be.
 pub const MAX_THREADS: u32 = 64;
 /// Every node keeps a connection and a lease with every lane, so a cluster has about this many.
-const LANES_IN_CLUSTER: usize = 256;
+pub const LANES_IN_CLUSTER: usize = 256;
 /// With less RAM, chance decides too much of what a lane's blocks need.
 const LEAST_LANE_RAM: u64 = 4 << 20;
 
