@@ -1,9 +1,9 @@
 //! A server that reaches everything but the coordinators.
 
+use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::time::{Duration, Instant};
-use std::{fs, thread};
+use std::time::Duration;
 
 use onecopy_client::{Client, Options};
 use onecopy_inspect::status;
@@ -117,59 +117,6 @@ fn a_pair_goes_on_after_a_short_return_of_the_coordinators_that_one_server_misse
 }
 
 #[test]
-fn status_says_why_shards_stay_away_from_a_server_that_a_node_cannot_reach() {
-    let cluster = filled(TestCluster::start(2));
-    let (route, mut file) = (Route::new(), cluster.file().clone());
-    file.servers[0].address = route.to(file.servers[0].address.clone());
-    let options = Options { cache: 0, ..Options::default() };
-    let volume = Client::connect(&file, options).unwrap().volume("v").unwrap();
-    volume.read_many(BLOCKS).unwrap();
-    route.cut();
-    volume.read_many(BLOCKS).unwrap();
-    expect_warning(&cluster, "node-cut-off", "server 0");
-}
-
-#[test]
-fn the_partner_of_a_server_that_a_node_cannot_reach_may_not_be_stopped() {
-    let cluster = filled(TestCluster::start(2));
-    let (route, mut file) = (Route::new(), cluster.file().clone());
-    file.servers[0].address = route.to(file.servers[0].address.clone());
-    let options = Options { cache: 0, ..Options::default() };
-    let volume = Client::connect(&file, options).unwrap().volume("v").unwrap();
-    volume.read_many(BLOCKS).unwrap();
-    route.cut();
-    volume.read_many(BLOCKS).unwrap();
-    let may_stop = |id| cluster.onecopy(&format!("ok-to-stop {id}")).output().status.success();
-    eventually("the pair is whole, and only server 0 may stop", || {
-        let status = status(cluster.file());
-        status.healthy && status.servers[0].leads == 0 && !may_stop(1) && may_stop(0)
-    });
-    drop(volume);
-    eventually("no node misses server 0", || may_stop(1));
-}
-
-/// A known issue: the complaint of a node that may only read names no server.
-#[test]
-#[should_panic(expected = "the reader would have no server")]
-fn nor_may_the_partner_of_one_that_a_read_only_node_cannot_reach() {
-    let cluster = filled(TestCluster::start(2));
-    let issued = cluster.onecopy("credential issue node reports --volumes v --read-only").json();
-    let (route, mut file) = (Route::new(), cluster.file().clone());
-    file.credential = issued["file"].as_str().map(Into::into);
-    file.servers[0].address = route.to(file.servers[0].address.clone());
-    let options = Options { cache: 0, ..Options::default() };
-    let volume = Client::connect(&file, options).unwrap().volume("v").unwrap();
-    volume.read_many(BLOCKS).unwrap();
-    route.cut();
-    let began = Instant::now();
-    _ = volume.with_deadline(began + Duration::from_secs(3)).read_many(BLOCKS);
-    while began.elapsed() < PATIENCE {
-        let may_stop = cluster.onecopy("ok-to-stop 1").output().status.success();
-        assert!(!may_stop, "the reader would have no server");
-    }
-}
-
-#[test]
 fn a_rolling_restart_stops_at_a_server_that_returns_out_of_reach_and_goes_on_once_none_misses_it() {
     let mut cluster = filled(TestCluster::start(2));
     let (route, mut file) = (Route::new(), cluster.file().clone());
@@ -180,8 +127,6 @@ fn a_rolling_restart_stops_at_a_server_that_returns_out_of_reach_and_goes_on_onc
     route.cut();
     volume.read_many(BLOCKS).unwrap();
     cluster.terminate(server(0)).unwrap();
-    // The partner forgets the complaints that it had before the restart.
-    thread::sleep(Duration::from_secs(5));
     cluster.restart(server(0)).unwrap();
     cluster.onecopy("status --wait 90s").ok();
     cluster.onecopy("ok-to-stop 1").fails("do not stop");

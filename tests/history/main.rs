@@ -21,6 +21,7 @@ mod losses;
 mod pauses;
 #[cfg(debug_assertions)]
 mod random_restores;
+mod relays;
 mod restored;
 mod strays;
 

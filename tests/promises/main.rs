@@ -130,7 +130,6 @@ fn promises_hold_through_faults_of_lanes() {
 }
 
 #[test]
-#[ignore = "fails by chance on known issue 425, so tests/known_issues runs it"]
 fn promises_hold_while_some_links_stall() {
     succession::play_if_asked();
     check(Rig::start(SERVERS), vec![LaneFault::CutSomeLinks; 3], LaneFault::inject);

@@ -86,7 +86,7 @@ fn a_readers_claims_neither_depose_a_server_nor_discredit_a_disk() {
     let before = Control::new(&file).map().unwrap().shards;
     let mut readers =
         Vec::from_iter((0..4).flat_map(|id| Wire::open_all(&file, ServerId(0), &node(id, 1))));
-    let complaint = ToServer::CannotReach(ServerId(1), before.iter().map(|it| it.shard).collect());
+    let complaint = ToServer::NoWay(onecopy_wire::lanes::ServerLane::first_of(ServerId(1)));
     for _ in 0..20 {
         for wire in &mut readers {
             wire.send(&complaint);
@@ -124,7 +124,7 @@ fn a_reader_that_cannot_reach_a_server_is_told_what_its_partner_leads() {
     let file = file_for(&cluster, &issue(&cluster, "node reports --volumes db --read-only").0);
     let entry = Control::new(&file).map().unwrap().shards[0];
     let mut reader = Wire::open_for(&file, entry.primary.unwrap().server, entry.shard, node(1, 1));
-    reader.send(&ToServer::CannotReach(entry.mirror.unwrap().server, vec![entry.shard]));
+    reader.send(&ToServer::WhoLeads(vec![entry.shard]));
     reader.send(&ToServer::Renew { asked: Time(1), volumes_revision: 0 });
     loop {
         match onecopy_wire::frame::decode(&reader.next_body().unwrap()).unwrap() {

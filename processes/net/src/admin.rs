@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use onecopy_auth::{Credential, Holder, Pass};
 use onecopy_wire::frame::{Caller, PartnerHello};
 use onecopy_wire::inspect::{Answer, Query};
+use onecopy_wire::lanes::Route;
 use onecopy_wire::{Member, ServerId};
 
 use crate::{Connection, NetError, handshake, socket};
@@ -30,6 +31,37 @@ impl ServerClient {
         timeout: Duration,
     ) -> Result<Self, NetError> {
         Ok(Self { connection: dial(address, server, Caller::Admin, credential, timeout)?, timeout })
+    }
+
+    /// The same, on a connection that has carried a block each way. If a `relay` is named, the
+    /// address is its own.
+    pub fn connect_probed(
+        (address, relay): (&str, Option<ServerId>),
+        server: ServerId,
+        credential: &Credential,
+        timeout: Duration,
+    ) -> Result<Self, NetError> {
+        let (deadline, wanted) = (Instant::now() + timeout, Holder::Server(server));
+        let connection = match relay {
+            Some(relay) => dial(address, relay, Caller::Relay(server), credential, timeout)?
+                .enter_tunnel(wanted, deadline)?,
+            None => Connection::dial(
+                (socket::resolve(address)?, wanted),
+                credential,
+                timeout,
+                deadline,
+            )?,
+        };
+        connection.send(&handshake::hello(credential, Caller::Probe(Route::NOWHERE)))?;
+        // After a refusal these may fail, and the reason is still to be read.
+        _ = connection.send(&handshake::ballast());
+        _ = connection.send(&handshake::hello(credential, Caller::Admin));
+        let answer = connection.receive(handshake::MAX_BALLAST_FRAME, deadline)?;
+        if handshake::read_echo(&answer).is_none() {
+            handshake::read_greeting(&answer, server)?;
+        }
+        await_welcome(&connection, server, deadline)?;
+        Ok(Self { connection, timeout })
     }
 
     /// What the server has shown.
@@ -67,7 +99,15 @@ fn dial(
         (Instant::now() + timeout, (socket::resolve(address)?, Holder::Server(server)));
     let connection = Connection::dial(to, credential, timeout, deadline)?;
     connection.send(&handshake::hello(credential, caller))?;
-    let greeting = connection.receive(handshake::MAX_FRAME, deadline)?;
-    connection.agree_with(handshake::read_greeting(&greeting, server)?.1)?;
+    await_welcome(&connection, server, deadline)?;
     Ok(connection)
+}
+
+fn await_welcome(
+    connection: &Connection,
+    server: ServerId,
+    deadline: Instant,
+) -> Result<(), NetError> {
+    let greeting = connection.receive(handshake::MAX_FRAME, deadline)?;
+    connection.agree_with(handshake::read_greeting(&greeting, server)?.1)
 }

@@ -33,7 +33,17 @@ impl Connection {
     ) -> Result<Self, NetError> {
         let socket = socket::connect(address, left(deadline)?.min(patience))?;
         socket.set_write_timeout(Some(left(deadline)?))?;
-        let mut framer = Framer::new(Channel::dial(credential, address.ip(), wanted));
+        Self::shake_hands(socket, Channel::dial(credential, address.ip(), wanted), deadline)
+    }
+
+    /// Shakes hands anew, with the server behind a relay that has just said its welcome.
+    pub fn enter_tunnel(self, wanted: Holder, deadline: Instant) -> Result<Self, NetError> {
+        let channel = Channel::dial_relayed(self.framer.lock().channel().credential(), wanted);
+        Self::shake_hands(self.socket, channel, deadline)
+    }
+
+    fn shake_hands(socket: TcpStream, tls: Channel, deadline: Instant) -> Result<Self, NetError> {
+        let mut framer = Framer::new(tls);
         (&socket).write_all(&framer.pending())?;
         let connection = Self { socket, framer: Mutex::new(framer) };
         while connection.framer.lock().channel().peer().is_none() {

@@ -3,15 +3,17 @@
 
 use onecopy_auth::{AuthError, Credential, Holder};
 use onecopy_protocol::guard::Guard;
-use onecopy_wire::frame::{self, Caller, Greeting, Hello};
+use onecopy_wire::frame::{self, Ballast, Caller, Greeting, Hello};
 use onecopy_wire::version::{Build, ClusterVersion, Mismatch};
-use onecopy_wire::{Member, ServerId};
+use onecopy_wire::{BLOCK_SIZE, Member, ServerId};
 use serde::de::DeserializeOwned;
 
 use crate::NetError;
 
 /// The longest hello or greeting, so that a stranger cannot make a server hold more.
 pub const MAX_FRAME: usize = 4096;
+/// The same for the two frames of a probe that carry a block.
+pub(crate) const MAX_BALLAST_FRAME: usize = MAX_FRAME + BLOCK_SIZE;
 
 /// Starts the last frame of an open link, which says why it is closed. Every message starts with
 /// the number of its variant, and none has this many.
@@ -26,6 +28,19 @@ pub(crate) fn check_not_dismissed(body: &[u8]) -> Result<(), NetError> {
     match body {
         [DISMISSAL, reason @ ..] => Err(NetError::Dismissed(frame::decode(reason)?)),
         _ => Ok(()),
+    }
+}
+
+/// It fills even a jumbo packet.
+pub(crate) fn ballast() -> Ballast {
+    vec![0; BLOCK_SIZE + 1024]
+}
+
+/// Who has answered a probe, if this greeting is such an answer.
+pub(crate) fn read_echo(body: &[u8]) -> Option<Member> {
+    match frame::decode(body) {
+        Ok(Greeting::Echo(member, _)) => Some(member),
+        _ => None,
     }
 }
 
@@ -53,7 +68,7 @@ pub fn decode_hello<C: DeserializeOwned>(
 }
 
 pub(crate) fn hello(own: &Credential, caller: Caller) -> Hello {
-    let epoch = own.epoch().filter(|_| caller != Caller::Admin);
+    let epoch = own.epoch().filter(|_| matches!(caller, Caller::Node { .. } | Caller::Server(_)));
     Hello { epoch, ..plain_hello(own, caller) }
 }
 
@@ -81,11 +96,12 @@ pub(crate) fn caller_of(
         (Caller::Server(it), _) => {
             Err(holder.may_not(format!("being server {}", it.member.server)).into())
         }
+        (caller @ (Caller::Relay(_) | Caller::Probe(_)), Holder::Node(..)) => Ok(caller),
         // The server lets it only list its own volumes.
         (Caller::Admin, Holder::Node(..)) => Ok(Caller::Admin),
         // A server asks itself for its metrics.
         (Caller::Admin, _) if is_itself => Ok(Caller::Admin),
-        (Caller::Admin, _) => Ok(holder.check_inspector().map(|()| Caller::Admin)?),
+        (tool, _) => Ok(holder.check_inspector().map(|()| tool)?),
     }
 }
 
@@ -97,6 +113,7 @@ pub(crate) fn read_greeting(body: &[u8], wanted: ServerId) -> Result<(Member, Bu
             let [wanted, actual] = [wanted, member.server].map(Holder::Server);
             Err(AuthError::WrongPeer { wanted, actual }.into())
         }
+        Greeting::Echo(..) => Err(NetError::Refused("it took the hello for a probe".into())),
         Greeting::Lanes(table) => Err(NetError::OtherLanes(table)),
         Greeting::OtherEpoch => Err(NetError::OtherEpoch),
         Greeting::Copy => Err(NetError::Copy),

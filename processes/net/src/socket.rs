@@ -49,9 +49,7 @@ impl ClosedPort {
     /// Fails if another process listens on `address`.
     pub fn claim(address: SocketAddr) -> io::Result<Self> {
         let socket = open(address)?;
-        sockopt::set_socket_keepalive(&socket, true)?;
-        sockopt::set_tcp_keepidle(&socket, KEEPALIVE)?;
-        sockopt::set_tcp_keepintvl(&socket, KEEPALIVE)?;
+        keep_alive(&socket)?;
         if address.is_ipv6() {
             // Whatever the host's default, as the owner of a name dials itself over IPv4.
             sockopt::set_ipv6_v6only(&socket, false)?;
@@ -107,6 +105,18 @@ pub fn limit_unsent(socket: &impl AsFd) -> io::Result<()> {
     socket2::SockRef::from(socket).set_tcp_notsent_lowat(UNSENT_BYTES)
 }
 
+fn keep_alive(socket: &impl AsFd) -> io::Result<()> {
+    sockopt::set_socket_keepalive(socket, true)?;
+    sockopt::set_tcp_keepidle(socket, KEEPALIVE)?;
+    Ok(sockopt::set_tcp_keepintvl(socket, KEEPALIVE)?)
+}
+
+/// For a connection whose messages nobody here reads. It ends once the other side takes no bytes.
+pub fn end_when_dead(socket: &impl AsFd) -> io::Result<()> {
+    keep_alive(socket)?;
+    Ok(sockopt::set_tcp_user_timeout(socket, (3 * KEEPALIVE).as_millis() as u32)?)
+}
+
 /// Lets this process open as many files as its hard limit allows, and returns that number.
 pub fn raise_open_files_limit() -> io::Result<u64> {
     let maximum = getrlimit(Resource::Nofile).maximum;
@@ -132,7 +142,7 @@ pub fn connect(address: SocketAddr, patience: Duration) -> io::Result<TcpStream>
 }
 
 /// Starts to connect. The first send reports how that went. No forked child shares the socket.
-pub(crate) fn dial(address: SocketAddr) -> io::Result<TcpStream> {
+pub fn dial(address: SocketAddr) -> io::Result<TcpStream> {
     let socket = fork::private_socket(|| open(address))?;
     match net::connect(&socket, &address) {
         Ok(()) | Err(Errno::INPROGRESS) => Ok(socket.into()),

@@ -15,6 +15,8 @@ pub const MAX_TOOLS: usize = 128;
 pub const MAX_LISTERS: usize = 64;
 /// The most connections that have yet to say hello. Each further one displaces another.
 pub const MAX_STRANGERS: usize = 512;
+/// The most tunnels that a server relays. Each takes two files, and 64 KiB.
+const MAX_TUNNELS: usize = 2048;
 /// The open files kept for each lane's part of the store, its partners and the coordinators.
 const OWN_FILES: usize = 128;
 
@@ -32,12 +34,17 @@ pub struct Full {
 impl Full {
     pub const OF_STRANGERS: Self =
         Self { limit: MAX_STRANGERS, kind: "connections that have not said hello" };
+
+    pub fn of_tunnels(limit: usize) -> Self {
+        Self { limit, kind: "connections that it relays" }
+    }
 }
 
 /// Every node dials every lane, so each lane gets an equal part of the process's open files.
 pub struct Places {
     nodes: usize,
     held_hellos: usize,
+    pub tunnels: usize,
 }
 
 impl Places {
@@ -53,11 +60,13 @@ impl Places {
 
     /// For a process that may have `open_files` open.
     pub fn new(open_files: u64, lanes: usize) -> Self {
-        let nodes = (spare_files(open_files, lanes) / lanes).clamp(1, MAX_NODES);
+        let spare = spare_files(open_files, lanes);
+        let tunnels = (spare.saturating_sub(LEAST_NODES * lanes) / 16).min(MAX_TUNNELS);
+        let nodes = ((spare - 2 * tunnels) / lanes).clamp(1, MAX_NODES);
         if nodes < MAX_NODES {
             tracing::info!("the limit on open files leaves room for {nodes} database nodes");
         }
-        Self { nodes, held_hellos: MAX_STRANGERS.div_ceil(lanes) }
+        Self { nodes, held_hellos: MAX_STRANGERS.div_ceil(lanes), tunnels }
     }
 
     /// Finds a place of this kind for `link`, which may be that of another that must then go. A

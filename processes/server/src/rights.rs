@@ -11,7 +11,7 @@ use onecopy_wire::credit::Direction;
 use onecopy_wire::inspect::Query;
 use onecopy_wire::proof::Proof;
 use onecopy_wire::session::{Action, Failure, Reply, ToNode, ToServer};
-use onecopy_wire::{LogicalTime, ServerId, VolumeId};
+use onecopy_wire::{LogicalTime, VolumeId};
 
 use crate::network::Remote;
 
@@ -74,8 +74,8 @@ pub fn screen(
             return Decision::Ignore;
         }
         ToServer::Attend(attend) if !may_write(attend.volume) => return Decision::Ignore,
-        // A reader must not be able to depose a server, so it names none. It still hears who leads.
-        ToServer::CannotReach(accused, _) if access.read_only => *accused = ServerId(u32::MAX),
+        // A reader must not be able to depose a server.
+        ToServer::NoWay(_) if access.read_only => return Decision::Ignore,
         ToServer::Witness { shard, seen, proof, .. } => {
             let is_signed = |Proof { version, signature }: &Proof, signer| {
                 let statement = Proof::statement(*shard, *version);
@@ -97,7 +97,10 @@ pub fn screen(
         | ToServer::Queued
         | ToServer::Demand(..)
         | ToServer::Sibling(_)
-        | ToServer::CannotReach(..)
+        | ToServer::WhoLeads(_)
+        | ToServer::Relayed(_)
+        | ToServer::Parting
+        | ToServer::NoWay(_)
         | ToServer::Renew { .. }
         | ToServer::Used { .. }
         | ToServer::Left(..)

@@ -23,11 +23,13 @@ pub enum Path {
     UnwantedTurn,
     /// A mirror was told which blocks its flash cache should have.
     FavouredBlock,
+    /// A node said hello through a relay.
+    RelayedLink,
 }
 
 impl Path {
     /// Every one.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::NewEpoch,
         Self::ProposalOfOldEpoch,
         Self::PeerOfOtherEpoch,
@@ -36,6 +38,7 @@ impl Path {
         Self::CheckedProof,
         Self::UnwantedTurn,
         Self::FavouredBlock,
+        Self::RelayedLink,
     ];
 }
 

@@ -62,8 +62,16 @@ pub enum Fault {
     /// A server's failure detectors leave this many verdicts in a hundred to chance, for this many
     /// milliseconds each. So do its later processes.
     Lie(usize, u8, u64),
+    /// A server takes its partners for failed, though they work.
+    Distrust(usize),
     /// Holds back all that the first sends to the second.
     Cut(Host, Host),
+    /// The same for large packets, and so for all that is behind one on its connection.
+    CutLarge(Host, Host),
+    /// Whatever the first sends to the second is answered by a reset, and never arrives.
+    Refuse(Host, Host),
+    /// A host accepts no new connection, until it rejoins.
+    CloseGate(Host),
     /// Cuts every path to and from a host.
     Isolate(Host),
     /// Ends every cut to and from a host.
@@ -265,6 +273,9 @@ impl Sim {
                 self.servers[at].process.iter_mut().for_each(|it| it.resume_lanes(world));
             }
             Fault::SetLanes(at, count) => self.servers[at].next_lanes = Some(count),
+            Fault::Distrust(server) => {
+                world.machine_mut(Host::Server(server)).lies = Lies::of_failed_partners();
+            }
             Fault::Lie(at, percent, millis) => {
                 let seed = world.dice.any();
                 // With every kind at once, a pair would seldom stay together long enough to part.
@@ -273,6 +284,9 @@ impl Sim {
                     Lies { seed, kinds, percent, span: ms(millis) };
             }
             Fault::Cut(from, to) => world.network.cut(from, to),
+            Fault::CutLarge(from, to) => world.network.cut_large(from, to),
+            Fault::Refuse(from, to) => world.network.refuse(from, to),
+            Fault::CloseGate(host) => world.network.close_gate(host),
             Fault::Isolate(host) => world.isolate(host),
             Fault::Rejoin(host) => world.rejoin(host),
             Fault::Detain(host) => world.network.detain(host),

@@ -35,12 +35,7 @@ pub(super) fn set_members(
         entry.start = versions::next_start(entry, position);
     }
     if let Some(arrived) = entry.newcomer.take_if(|id| mirror.is_some_and(|it| it.server == *id)) {
-        if primary.server == entry.home[0] {
-            entry.former.push_front(std::mem::replace(&mut entry.home[1], arrived));
-        } else {
-            // The leaver has made the copy. The same move goes on, with the other two exchanged.
-            entry.newcomer = Some(std::mem::replace(&mut entry.home[0], arrived));
-        }
+        entry.former.push_front(std::mem::replace(&mut entry.home[1], arrived));
     }
     entry.primary = Some(primary);
     entry.mirror = mirror;

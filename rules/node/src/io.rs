@@ -6,7 +6,7 @@ use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::session::{Failure, Placement, Source, ToServer};
 use onecopy_wire::{Time, Version};
 
-use super::{Grant, Update};
+use super::{Grant, Update, Way};
 use onecopy_protocol::copies::CopyEvent;
 
 /// The caller's name for an operation. Unique among those not yet completed.
@@ -89,6 +89,13 @@ pub trait NodeNet<P> {
     /// `on_connected`, its table of lanes as `on_lanes`, and any failure, then or later, as
     /// `on_disconnected`.
     fn connect(&mut self, server: ServerLane, dial: u64, route: Route);
+    /// Opens a probe. If it comes back within a handshake's time, that is reported as `on_probed`.
+    /// A failure is not reported, as a relay's word is not the server's.
+    fn probe(&mut self, server: ServerLane, way: Way, route: Route);
+    /// As [`Self::connect`], on a probe that has come back.
+    fn connect_by(&mut self, way: Way, server: ServerLane, dial: u64, route: Route);
+    /// Closes the probes on which no hello was said.
+    fn drop_probes(&mut self, server: ServerLane);
     /// Whether any of the node's lanes has made this dial, and has not given it up.
     fn is_dialling(&self, server: ServerLane, dial: u64) -> bool;
     /// Closes a connection or gives up a dial. No event of it may follow, not even its end.

@@ -31,6 +31,7 @@ mod shard;
 mod shares;
 mod traffic;
 mod updates;
+mod ways;
 mod window;
 
 use std::time::Duration;
@@ -45,6 +46,7 @@ use onecopy_wire::{Block, BlockAddr, NodeLane, ShardId, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 pub use shares::{MAX_NODE_LANES, Rank, Shares};
 pub use updates::Update;
+pub use ways::Way;
 
 use self::ahead::Ahead;
 use self::attachment::Attaching;
@@ -57,6 +59,7 @@ use self::races::Races;
 use self::reclaim::Reclaimer;
 use self::shard::Shard;
 use self::traffic::Traffic;
+use self::ways::Relays;
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::known_map::{merge_entry, merge_volumes};
 use onecopy_protocol::settings::Population;
@@ -87,6 +90,7 @@ pub struct Node<F: Frames + ?Sized> {
     shards: Vec<Shard>,
     links: FxHashMap<ServerLane, Link>,
     lanes: KnownLanes,
+    relays: Relays,
     shares: Shares,
     lane: NodeLane,
     /// The servers' lanes that should lead a shard, of any lane. Empty from a change until a tick.
@@ -135,6 +139,7 @@ impl<F: Frames + ?Sized> Node<F> {
             shards: map.shards.into_iter().map(Shard::new).collect(),
             links: FxHashMap::default(),
             lanes,
+            relays: Relays::default(),
             shares,
             lane,
             leaders: FxHashSet::default(),
@@ -154,6 +159,7 @@ impl<F: Frames + ?Sized> Node<F> {
             last_number: 0,
             last_place: 0,
         };
+        node.relays.learn(&map.servers);
         entries.iter().for_each(|entry| node.link_shard(entry));
         node
     }
@@ -175,7 +181,11 @@ impl<F: Frames + ?Sized> Node<F> {
 
     /// A server sent a message.
     pub fn on_message(&mut self, io: &mut Io<'_, F>, server: ServerLane, message: ToNode<'_>) {
-        self.link(server).hear(&message);
+        let link = self.link(server);
+        if link.is_parting() {
+            return;
+        }
+        link.hear(&message);
         match message {
             ToNode::Reply { id, addr, grant, reply, .. } => {
                 self.on_reply(io, server, (id, addr), grant, reply);
@@ -231,6 +241,7 @@ impl<F: Frames + ?Sized> Node<F> {
 
     /// The coordinators sent part of the map.
     pub fn on_map(&mut self, io: &mut Io<'_, F>, update: MapUpdate) {
+        update.servers.iter().for_each(|servers| self.relays.learn(servers));
         if update.volumes.and_then(|heard| merge_volumes(&mut self.volumes, heard)).is_some() {
             self.reclaimer.visit_all(self.frames.slots());
             self.drop_fetched_of_deleted_volumes(io);

@@ -11,6 +11,7 @@ use super::congestion::Congestion;
 use super::credit::WriteTime;
 use super::flows::Flows;
 use super::traffic::Traffic;
+use super::ways::{Way, Ways};
 use super::{Frames, Io, Node, NodeIo, Rank};
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::timing::REDIAL;
@@ -24,15 +25,15 @@ const RENEW_ALONG_BELOW: Duration = Duration::from_millis(800);
 const RENEW_GAP: Duration = Duration::from_millis(150);
 /// A session is left once its lease has been out for this long.
 const LAPSE_PATIENCE: Duration = Duration::from_secs(1);
-/// A server's partners are told after it has been silent for this long.
+/// A server's partners are asked who leads after it has been silent for this long.
 const UNREACHABLE: Duration = Duration::from_secs(1);
-const COMPLAINT_GAP: Duration = Duration::from_millis(250);
+const ASKING_GAP: Duration = Duration::from_millis(250);
 /// A server is told when calls have waited this long to be sent.
 const LONG_QUEUE: Duration = Duration::from_secs(2);
 const MAX_BACK_OFF: Duration = Duration::from_millis(250);
 /// The same after a dial that had no answer, if the server is in sync for none of the link's shards.
 /// No call waits for it, and a crowd's dials could keep it from ever catching up.
-const MAX_IDLE_BACK_OFF: Duration = Duration::from_secs(30);
+pub(super) const MAX_IDLE_BACK_OFF: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum State {
@@ -40,6 +41,8 @@ enum State {
     Unwanted,
     Dialling(Time),
     Up,
+    /// It has said its last word to leave a relay, and waits for the server to hang up.
+    Parting,
     DownUntil(Time),
 }
 
@@ -53,7 +56,8 @@ pub(super) struct Link {
     /// It was dialled for a purpose, not just to know it.
     is_needed: bool,
     /// Since when it owes an answer, or a welcome.
-    silent_since: Option<Time>,
+    pub silent_since: Option<Time>,
+    pub ways: Ways,
     /// How many requests are in flight.
     pub requests: usize,
     /// The last that the server has told on this connection.
@@ -77,12 +81,20 @@ pub(super) struct Link {
     pub round_trip: Duration,
     /// How long its last welcome took.
     dial_took: Duration,
-    complained: Time,
+    asked_partners: Time,
 }
 
 impl Link {
     pub fn is_wanted(&self) -> bool {
         self.state != State::Unwanted
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.state == State::Up
+    }
+
+    pub fn is_parting(&self) -> bool {
+        self.state == State::Parting
     }
 
     pub fn hear(&mut self, message: &ToNode<'_>) {
@@ -166,7 +178,11 @@ impl Link {
     /// Whether a tick can pass it by, as it does most links of a large cluster.
     fn is_calm(&self, now: Time) -> bool {
         let is_idle = self.silent_since.is_none() && self.requests == 0 && !self.is_in_doubt;
-        self.state == State::Up && is_idle && now < self.calm_until && self.flows.is_calm()
+        self.state == State::Up
+            && is_idle
+            && now < self.calm_until
+            && self.flows.is_calm()
+            && self.ways.is_calm()
     }
 
     /// Whether a renewal should show that the link works, or measure it for the calls that wait.
@@ -205,6 +221,10 @@ impl<F: Frames + ?Sized> Node<F> {
         (link.state, link.time) = (State::Up, LogicalTime::default());
         link.heard();
         link.flows.note_connected();
+        link.ways.note_connected(io.now);
+        if let Way::Relay(relay) = link.ways.in_use {
+            io.net.send(server, &ToServer::Relayed(relay));
+        }
         for shard in self.led_by(server) {
             let entry = &self.shard(shard).entry;
             io.net.observe(CopyEvent::Accepts(shard, entry.term, entry.primary));
@@ -227,6 +247,9 @@ impl<F: Frames + ?Sized> Node<F> {
         if was_up {
             // The next hello tells the server that these sessions are over.
             self.forget_primary(io, &self.led_by(server));
+        }
+        if self.link(server).ways.has_found(io.now) {
+            self.dial(io, server);
         }
     }
 
@@ -314,7 +337,7 @@ impl<F: Frames + ?Sized> Node<F> {
             // A node that reaches nobody may be far from all.
             let patience = REDIAL + dial_time.unwrap_or(2 * REDIAL);
             match link.state {
-                State::Up if silence > patience => self.hang_up(io, server),
+                State::Up | State::Parting if silence > patience => self.hang_up(io, server),
                 State::Up => {
                     self.tell_demands(io, server);
                     self.tend_leases(io, server);
@@ -326,9 +349,10 @@ impl<F: Frames + ?Sized> Node<F> {
                 State::DownUntil(at) if io.now >= at => self.dial(io, server),
                 _ => {}
             }
+            self.tend_ways(io, server, silence);
             self.send_deferred(io, server);
             if silence > UNREACHABLE + dial_time.unwrap_or_default() {
-                self.complain(io, server);
+                self.ask_partners(io, server);
             }
         }
     }
@@ -341,7 +365,7 @@ impl<F: Frames + ?Sized> Node<F> {
     }
 
     /// The quickest dial of its open connections. So much of a silence is the node's own distance.
-    fn dial_time(&self) -> Option<Duration> {
+    pub(super) fn dial_time(&self) -> Option<Duration> {
         self.links.values().filter(|it| it.state == State::Up).map(|it| it.dial_took).min()
     }
 
@@ -363,7 +387,7 @@ impl<F: Frames + ?Sized> Node<F> {
         stored.filter(|shard| self.shards[shard.0 as usize].primary() == Some(server)).collect()
     }
 
-    fn is_in_sync(&self, server: ServerLane) -> bool {
+    pub(super) fn is_in_sync(&self, server: ServerLane) -> bool {
         let mut shards = self.links[&server].shards.iter();
         shards.any(|shard| self.shards[shard.0 as usize].entry.has_in_sync(server.server))
     }
@@ -373,10 +397,22 @@ impl<F: Frames + ?Sized> Node<F> {
         let link = self.link(server);
         link.state = State::Dialling(io.now);
         link.asked(io.now);
-        io.net.connect(server, dial, self.lanes.route_to(server));
+        let (probed, route) = (link.ways.note_dial(io.now), self.lanes.route_to(server));
+        let Some(way) = probed else { return io.net.connect(server, dial, route) };
+        io.net.connect_by(way, server, dial, route);
+        io.net.drop_probes(server);
     }
 
-    fn hang_up(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
+    /// Leaves a relay. Without the node's own word, the server would wait out its lease.
+    pub(super) fn part(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
+        self.forget_primary(io, &self.led_by(server));
+        io.net.send(server, &ToServer::Parting);
+        let link = self.link(server);
+        link.state = State::Parting;
+        link.asked(io.now);
+    }
+
+    pub(super) fn hang_up(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
         io.net.disconnect(server);
         self.on_disconnected(io, server);
     }
@@ -420,12 +456,12 @@ impl<F: Frames + ?Sized> Node<F> {
         }
     }
 
-    fn complain(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
+    fn ask_partners(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
         let link = self.link(server);
-        if !link.is_needed || io.now - link.complained < COMPLAINT_GAP {
+        if !link.is_needed || io.now - link.asked_partners < ASKING_GAP {
             return;
         }
-        link.complained = io.now;
+        link.asked_partners = io.now;
         let mut partners = BTreeMap::<ServerLane, Vec<ShardId>>::new();
         for &shard in &self.links[&server].shards {
             let partner = self.shards[shard.0 as usize].entry.partner_of(server.server);
@@ -433,7 +469,10 @@ impl<F: Frames + ?Sized> Node<F> {
         }
         for (partner, shards) in partners {
             if self.reach(io, partner) {
-                io.net.send(partner, &ToServer::CannotReach(server.server, shards));
+                io.net.send(partner, &ToServer::WhoLeads(shards));
+                if self.finds_no_way(server) {
+                    io.net.send(partner, &ToServer::NoWay(server));
+                }
                 // A link that speaks and does not hear would keep out the dials of other lanes.
                 self.link(partner).is_in_doubt = true;
             }

@@ -116,8 +116,14 @@ pub enum Guard {
     LatePartnerFails,
     /// 14: in a tie, only a server that some node finds prompt drops its mirror.
     OnlyPromptServerJudges,
+    /// 14: a server that the nodes reach by no way is out, whatever its partners hear.
+    UnreachedServerIsOut,
     /// 14: a node that cannot reach a primary hears from its successor.
-    ComplaintGetsEntry,
+    PartnerTellsWhoLeads,
+    /// 78: a node that is cut from a server finds another way to it.
+    CutNodeIsRelayed,
+    /// 79: the end of a relayed connection counts as its node's silence.
+    RelayedCloseIsSilence,
     /// 15: a deposed primary voids what it has in RAM.
     DeposedEmptiesRam,
     /// 16: a resync copy never overwrites a live write.
@@ -130,8 +136,6 @@ pub enum Guard {
     ResyncUndoesExtras,
     /// 17: a hand-over ends every session first.
     HandOverEndsSessions,
-    /// 17: the lead goes to the server that every node reaches.
-    LeadFollowsNodes,
     /// 18: after a restart of both, the disk that is further ahead leads.
     FurthestDiskLeads,
     /// 18: a disk that is behind the floor or a node's memory does not lead.

@@ -151,6 +151,7 @@ impl Server {
             shards.warm_up(cx);
             shards.take_census(cx);
             cx.close_silent_holders();
+            cx.forget_severed();
             shards.forget_departed_nodes(cx);
             shards.deal_credits(cx);
             shards.report(cx);

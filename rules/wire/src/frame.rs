@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::history::Epoch;
 use crate::lanes::{LaneTable, Route, ServerLane};
 use crate::version::Build;
-use crate::{ClusterId, LaneId, Member, NodeId, NodeLane};
+use crate::{ClusterId, LaneId, Member, NodeId, NodeLane, ServerId};
 
 /// The longest frame that a storage server or a database node accepts.
 pub const MAX_FRAME: usize = 1 << 20;
@@ -99,7 +99,16 @@ pub enum Caller {
     Server(PartnerHello),
     /// A tool, speaking [`crate::inspect`].
     Admin,
+    /// A node or a tool that is cut from this other server. After the welcome both ends leave TLS,
+    /// and the connection carries the bytes of a new one to that server.
+    Relay(ServerId),
+    /// One that tries the connection first. A frame of [`Ballast`] follows at once, and is answered
+    /// by [`Greeting::Echo`] if this lane runs. Its real hello may then follow.
+    Probe(Route),
 }
+
+/// A block's worth of bytes, which shows that a connection carries large packets.
+pub type Ballast = Vec<u8>;
 
 impl NodeLane {
     const DIAL_BITS: u32 = 56;
@@ -154,4 +163,6 @@ pub enum Greeting {
     Lanes(LaneTable),
     /// The dialler follows another start of the coordinators. Unlike a refusal, that may pass.
     OtherEpoch,
+    /// Answers [`Caller::Probe`].
+    Echo(Member, Ballast),
 }

@@ -40,6 +40,8 @@ pub struct Dispute {
     pub lag: Duration,
     /// The link is silent, or answers too late for a lease.
     pub has_failed: bool,
+    /// How many nodes echo a block here and reach the partner by no way, if it hears fewer.
+    pub missed_by: u32,
     /// The partner is saturated at a small part of its baseline, and the author is not.
     pub shortfall: Option<Shortfall>,
 }
@@ -139,6 +141,8 @@ pub enum Evidence {
     Slow(Shortfall),
     /// Only its link with the partner failed.
     Cut,
+    /// So many nodes reached its partner, and reached it by no way. It heard fewer.
+    Unreached(u32),
 }
 
 /// The last verdict on a server that is not up.
@@ -161,7 +165,7 @@ impl Finding {
     pub fn code(&self) -> &'static str {
         match self.evidence {
             Evidence::Silent => "server-unheard",
-            Evidence::Lags(..) => "link-sick",
+            Evidence::Lags(..) | Evidence::Unreached(_) => "link-sick",
             Evidence::Slow(_) => "disk-slow",
             Evidence::Cut => "partners-cut",
         }

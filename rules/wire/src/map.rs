@@ -35,7 +35,6 @@ pub struct ShardEntry {
     /// The servers that store it. The first leads when both are well.
     pub home: [ServerId; 2],
     /// The server that is to take the place of `home[1]`, once `home[0]` has brought it in sync.
-    /// If `home[1]` does that, the newcomer and `home[0]` change places instead.
     pub newcomer: Option<ServerId>,
     /// The servers that have left it, and keep its blocks for now.
     pub former: Former,
@@ -111,16 +110,8 @@ impl ShardEntry {
 
     /// The servers that an involved `server` keeps a link with for it.
     pub fn peers_of(&self, server: ServerId) -> impl Iterator<Item = ServerId> + use<> {
-        let leaver = self.leading_leaver();
-        let newcomer = self.newcomer.filter(|_| self.home[0] == server || leaver == Some(server));
-        let leaver = leaver.filter(|_| self.newcomer == Some(server));
-        std::iter::once(self.partner_of(server)).chain(newcomer).chain(leaver)
-    }
-
-    /// The server that is to leave it, if that leads with the other as its mirror.
-    fn leading_leaver(&self) -> Option<ServerId> {
-        let primary = self.primary.filter(|_| self.mirror.is_some())?;
-        Some(self.home[1]).filter(|&id| id == primary.server)
+        let newcomer = self.newcomer.filter(|_| self.home[0] == server);
+        std::iter::once(self.partner_of(server)).chain(newcomer)
     }
 
     /// Whether `server` may have its blocks though it is not named, as the list had no room.

@@ -101,8 +101,6 @@ pub struct Beat {
     pub in_doubt: Vec<ShardId>,
     /// How many database nodes it has heard lately.
     pub nodes_heard: u32,
-    /// A node tells it that it cannot reach the receiver.
-    pub node_misses_you: bool,
     /// Rises whenever the roster changes.
     pub roster_revision: u64,
     /// Every node that it could answer or that holds its grants, if this link has not had them yet.

@@ -8,6 +8,7 @@ use crate::attachment::{Attend, Attended};
 use crate::credit::{Credit, FlowId};
 pub use crate::failure::Failure;
 use crate::inspect::{FramePage, Scope};
+use crate::lanes::ServerLane;
 use crate::map::{ShardEntry, Volumes};
 use crate::proof::Proof;
 use crate::sequence::{Predecessor, Purpose, Sequence};
@@ -55,8 +56,8 @@ pub enum ToServer<'a> {
         /// It stands for `seen` if the node's credential is limited.
         proof: Option<Proof>,
     },
-    /// The node gets no answer from this partner of the server, on the lane that has these shards.
-    CannotReach(ServerId, Vec<ShardId>),
+    /// The node gets no answer from the other server of these shards.
+    WhoLeads(Vec<ShardId>),
     /// Answers [`ToNode::Inspect`].
     Inspected(u64, FramePage),
     /// Answered by [`ToNode::Attended`].
@@ -95,6 +96,13 @@ pub enum ToServer<'a> {
     Queued,
     /// How many of a flow's requests are open or wait. Told from when it lacks credit until it is idle.
     Demand(FlowId, u16),
+    /// The first message of a connection that goes through this other server.
+    Relayed(ServerId),
+    /// The last of such a connection. The node has hidden its frames, and dials again once the
+    /// server has hung up.
+    Parting,
+    /// The node has probed this lane of a partner for seconds, and no way leads there. It repeats that.
+    NoWay(ServerLane),
 }
 
 impl ToServer<'_> {
@@ -322,7 +330,7 @@ pub enum ToNode<'a> {
     SiblingCall(u64, u64),
     /// The server wonders whether its link carries blocks. Answered by [`ToServer::Echo`].
     Echo(#[serde(borrow)] Bytes<'a>),
-    /// Answers [`ToServer::CannotReach`], with those of the shards that this server leads.
+    /// Answers [`ToServer::WhoLeads`], with those of the shards that this server leads.
     Entries(Vec<ShardEntry>),
     /// Comes before a reply that shows a limited node a later version of the shard than any before.
     Proof(ShardId, Proof),

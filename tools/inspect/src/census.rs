@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use onecopy_cluster::{ClusterFile, ServerEntry};
 use onecopy_net::NetError;
-use onecopy_net::admin::ServerClient;
 use onecopy_wire::inspect::{Answer, Duty, Query, ServerStatus, ShardStatus};
 use onecopy_wire::map::{ClusterMap, ShardEntry};
 use onecopy_wire::{Member, NodeId, ServerId, ShardId};
 
 use crate::damage::is_sound;
+pub use crate::dialling::dial;
 use crate::findings::Cache;
 use crate::parallel;
 
@@ -45,6 +45,8 @@ pub struct KnownNode {
     pub has_asked: bool,
     /// The servers that can pass a question on to it.
     pub routes: Vec<ServerId>,
+    /// The servers that it is cut from, each with the relay that it uses.
+    pub relays: BTreeMap<ServerId, ServerId>,
 }
 
 #[derive(Debug)]
@@ -88,6 +90,7 @@ impl Census {
                 known.label.clone_from(&node.label);
                 known.has_asked |= node.has_asked;
                 known.routes.extend(node.connected.then_some(status.member.server));
+                known.relays.extend(node.relay.map(|relay| (status.member.server, relay)));
             }
         }
         census.learn(entries);
@@ -177,13 +180,30 @@ impl Census {
     }
 
     /// Whether `member` itself says that it could take no shard over.
-    pub fn is_stuck(&self, member: Member) -> bool {
+    fn is_stuck(&self, member: Member) -> bool {
         self.present().any(|it| it.member == member && (it.disk_hung || it.misses_coordinators))
     }
 
-    /// Whether a node complains of `member` now, though it may only have yet to find it.
-    pub fn is_sought(&self, member: Member) -> bool {
-        self.present().any(|it| it.sought_partners.contains(&member.server))
+    /// Whether some node needs a relay for every server that is not `stopping`.
+    pub fn strands_a_node(&self, stopping: &[ServerId]) -> bool {
+        self.has_node_without(stopping, |node, it| node.relays.contains_key(&it.member.server))
+    }
+
+    /// The same, or it has yet to find some of them, as after their restart.
+    pub fn may_strand_a_node(&self, stopping: &[ServerId]) -> bool {
+        self.has_node_without(stopping, |node, it| {
+            let id = it.member.server;
+            node.relays.contains_key(&id) || !it.shards.is_empty() && !node.routes.contains(&id)
+        })
+    }
+
+    fn has_node_without(
+        &self,
+        stopping: &[ServerId],
+        lacks: impl Fn(&KnownNode, &ServerStatus) -> bool,
+    ) -> bool {
+        let left = || self.present().filter(|it| !stopping.contains(&it.member.server));
+        self.nodes.values().any(|node| !node.routes.is_empty() && left().all(|it| lacks(node, it)))
     }
 
     /// The primary and the mirror of a shard, if it has both, and both answered and have their files.
@@ -193,13 +213,4 @@ impl Census {
         let answered = |member| self.account(member, entry.shard).and(member).filter(has_files);
         Some([answered(entry.primary)?.server, answered(entry.mirror)?.server])
     }
-}
-
-/// Connects to a server as an administrator.
-pub fn dial(
-    file: &ClusterFile,
-    server: &ServerEntry,
-    patience: Duration,
-) -> Result<ServerClient, NetError> {
-    ServerClient::connect(server.address.as_str(), server.id, &file.client_credential()?, patience)
 }

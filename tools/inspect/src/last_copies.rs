@@ -10,13 +10,12 @@ use onecopy_wire::{Member, ServerId, ShardId};
 use crate::census::Census;
 use crate::status::{ANSWER_TIMEOUT, catch_up};
 
-/// A node takes up to 3 s to find a server again, and its last complaint counts for 5 s more.
-const COMPLAINT_PATIENCE: Duration = Duration::from_secs(10);
+/// By then a running node has found a server that has come back, by some way.
+const NODE_PATIENCE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(200);
 
-/// The shards that rest on `stopping`: no other server that answers, hears the coordinators and is
-/// in the nodes' reach has them in sync and undamaged. If only nodes' complaints stand in the way,
-/// it gives them time to end.
+/// The shards that rest on `stopping`: no other server that answers, hears the coordinators and
+/// stays in the nodes' reach has them in sync and undamaged. Nodes get time to find one.
 ///
 /// It fails without a majority of the coordinators, as then no shard could be handed over.
 pub fn last_copies(
@@ -28,12 +27,12 @@ pub fn last_copies(
         let map = Control::new(file).map()?;
         let current = file.as_of(&map);
         let census = catch_up(&current, Census::take(&current, ANSWER_TIMEOUT), &map.shards);
-        let last = resting_on(&census, stopping, |member| {
-            census.can_go_on_alone(member) && !census.is_sought(member)
-        });
-        let may_pass = resting_on(&census, stopping, |member| !census.is_stuck(member)).is_empty();
-        if last.is_empty() || !may_pass || started.elapsed() >= COMPLAINT_PATIENCE {
+        let last = resting_on(&census, stopping, |it| census.can_go_on_alone(it));
+        if !last.is_empty() || !census.may_strand_a_node(stopping) {
             return Ok(last);
+        } else if started.elapsed() >= NODE_PATIENCE {
+            let is_reached = !census.strands_a_node(stopping);
+            return Ok(resting_on(&census, stopping, |_| is_reached));
         }
         thread::sleep(POLL);
     }

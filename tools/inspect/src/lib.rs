@@ -11,6 +11,7 @@ mod census;
 mod contents;
 mod damage;
 mod deletion;
+mod dialling;
 mod fileless;
 mod findings;
 mod kept;

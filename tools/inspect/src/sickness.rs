@@ -24,6 +24,9 @@ fn evidence(&Finding { partner, evidence, .. }: &Finding) -> String {
             format!("answered neither server {partner} nor the coordinators' leader")
         }
         Evidence::Cut => format!("its link with server {partner} failed, though nodes reach both"),
+        Evidence::Unreached(nodes) => {
+            format!("{nodes} of the nodes could not reach it, even through server {partner}")
+        }
         Evidence::Lags(observers, lag) => format!(
             "its link with server {partner} failed, and {observers} of its links lagged by up to {} ms",
             lag.as_millis()
@@ -51,6 +54,9 @@ fn remedy(evidence: Evidence) -> &'static str {
     match evidence {
         Evidence::Silent => "check its host for pauses, and its link for lost packets",
         Evidence::Cut => "check the route and any firewall between the two",
+        Evidence::Unreached(_) => {
+            "check that its port takes new connections: its log, its CPU and any firewall"
+        }
         Evidence::Lags(..) => "check its link's speed, losses and MTU; drain it if that takes long",
         Evidence::Slow(_) => {
             "check the device and what else uses it; drain the server if it stays slow"

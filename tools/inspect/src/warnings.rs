@@ -137,7 +137,7 @@ pub(crate) fn warnings(status: &Status, census: &Census) -> Vec<Warning> {
         all.extend(cut_off(status));
     }
     all.extend(long_queue(status));
-    all.extend(unreached(status));
+    all.extend(unreached(status).or_else(|| relayed(census)));
     all.extend(refused_map(status));
     all.extend(copied(status));
     all.extend(placement::warnings(status));
@@ -228,8 +228,24 @@ fn unreached(status: &Status) -> Option<Warning> {
     let names = name_some("server", unreached)?;
     Some(Warning {
         code: "node-cut-off",
-        cause: format!("{names}: out of some database node's reach, so partners lead instead"),
+        cause: format!("{names}: out of some database node's reach, even through other servers"),
         remedy: "check the network between the nodes and that server; moves of its shards may wait",
+    })
+}
+
+fn relayed(census: &Census) -> Option<Warning> {
+    let cuts = census.nodes.iter().flat_map(|(node, known)| {
+        known.relays.iter().map(move |(server, relay)| {
+            let label = known.label.escape_debug();
+            format!(
+                "from database node {node} ({label}) to server {server} (server {relay} relays)"
+            )
+        })
+    });
+    Some(Warning {
+        code: "node-cut-off",
+        cause: format!("cut: the {}", name_some("link", cuts)?),
+        remedy: "calls are served; check the network between the two, and the node's cluster file",
     })
 }
 

@@ -26,7 +26,7 @@ impl Runtime {
                 on_event(&mut self.node, &mut self.world, (link, server), event);
                 // Before the next message, which may extend a lease.
                 self.show_volumes();
-            } else if matches!(event, LinkEvent::Closed(_)) {
+            } else if matches!(event, LinkEvent::Closed(_)) && !self.world.probes.note_end(link) {
                 self.world.disconnect(server);
             }
         }
@@ -70,6 +70,10 @@ fn on_event(
             }
             Err(error) => NetError::from(error),
         },
+        LinkEvent::Connected(_) if let Some(way) = world.probes.note_answer(link) => {
+            return node.on_probed(&mut world.io(), server, way);
+        }
+        LinkEvent::Closed(_) if world.probes.note_end(link) => return,
         LinkEvent::Connected(_) => {
             world.common.refusals.lock().note_connected(server.server);
             return node.on_connected(&mut world.io(), server);

@@ -4,6 +4,7 @@
 mod calls;
 mod common;
 mod events;
+mod probes;
 mod refusals;
 mod world;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use onecopy_cluster::ClusterFile;
 use onecopy_copy_log::CopyLog;
 use onecopy_net::{LinkId, Links, NetError};
-use onecopy_node_rules::{Grant, NodeIo, NodeNet, OpId, Outcome};
+use onecopy_node_rules::{Grant, NodeIo, NodeNet, OpId, Outcome, Way};
 use onecopy_os::random;
 use onecopy_pool::Page;
 use onecopy_protocol::copies::CopyEvent;
@@ -18,12 +18,14 @@ use rustc_hash::FxHashMap;
 
 use super::Common;
 use super::calls::{self, Calls};
+use super::probes::Probes;
 use crate::Counters;
 
 pub(super) struct World {
     pub common: Arc<Common>,
     pub links: Links<ServerLane>,
     pub calls: Calls,
+    pub probes: Probes,
     pub counters: Counters,
     pub closed: bool,
     /// Read since the operations at hand were called, or the bytes at hand arrived.
@@ -48,6 +50,7 @@ impl World {
             common,
             links,
             calls: Calls::default(),
+            probes: Probes::default(),
             counters: Counters::default(),
             closed: false,
             now: Time::ZERO,
@@ -91,6 +94,19 @@ impl World {
         !self.link_to.is_empty()
     }
 
+    fn caller(&self, dial: u64, route: Route) -> Caller {
+        let Common { seed, label, .. } = &*self.common;
+        Caller::Node { node: *seed, dial, label: label.clone(), route }
+    }
+
+    /// Its hello leaves with a later flush or turn.
+    fn note_dial(&mut self, server: ServerLane, dial: u64, link: Option<LinkId>) {
+        let Some(link) = link else { return self.undialled.push(server) };
+        self.common.dials.lock().insert((server, dial));
+        self.dials.insert(server, dial);
+        self.link_to.insert(server, link);
+    }
+
     /// Counts a message that is about to be sent, and finds its link.
     fn route(&mut self, server: ServerLane, message: &ToServer<'_>) -> Option<LinkId> {
         if let ToServer::Notice(Notice {
@@ -107,16 +123,33 @@ impl World {
 impl NodeNet<Page> for World {
     fn connect(&mut self, server: ServerLane, dial: u64, route: Route) {
         self.disconnect(server);
-        if let Ok(entry) = self.file.server(server.server) {
-            let Common { seed, label, .. } = &*self.common;
-            let caller = Caller::Node { node: *seed, dial, label: label.clone(), route };
-            self.common.dials.lock().insert((server, dial));
-            self.dials.insert(server, dial);
-            let link = self.links.dial(entry.address.as_str(), server.server, caller, server);
-            self.link_to.insert(server, link);
-        } else {
-            self.undialled.push(server);
+        let (caller, entry) = (self.caller(dial, route), self.file.server(server.server).ok());
+        let link = entry.map(|it| self.links.dial(it.address.as_str(), it.id, caller, server));
+        self.note_dial(server, dial, link);
+    }
+
+    fn probe(&mut self, server: ServerLane, way: Way, route: Route) {
+        let first = if let Way::Relay(relay) = way { relay } else { server.server };
+        let Ok(entry) = self.file.server(first) else { return };
+        let (address, end) = (entry.address.as_str(), (server.server, route));
+        let link = match way {
+            Way::Direct => self.links.probe(address, end, server),
+            Way::Relay(relay) => self.links.probe_through((address, relay), end, server),
+        };
+        self.probes.add(link, server, way);
+    }
+
+    fn connect_by(&mut self, way: Way, server: ServerLane, dial: u64, route: Route) {
+        if let Way::Relay(relay) = way {
+            tracing::info!("server {} answers only through server {relay}", server.server);
         }
+        let link = self.probes.take(server, way);
+        self.note_dial(server, dial, link);
+        link.inspect(|&link| self.links.say_hello(link, self.caller(dial, route)));
+    }
+
+    fn drop_probes(&mut self, server: ServerLane) {
+        self.probes.take_all(server).for_each(|link| self.links.close(link));
     }
 
     fn is_dialling(&self, server: ServerLane, dial: u64) -> bool {

@@ -8,7 +8,7 @@ mod split;
 mod tests;
 
 use std::mem;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 
 use handshake::Handshake;
 use records::Records;
@@ -48,6 +48,11 @@ impl Channel {
         let mut unsent = Vec::new();
         let handshake = Handshake::dial(credential.dialling(remote), &mut unsent);
         Self { unsent, ..Self::new(handshake, credential, Some(wanted)) }
+    }
+
+    /// The same, through a relay. Even one on this host is a third party, and so counts as remote.
+    pub fn dial_relayed(credential: &Credential, wanted: Holder) -> Self {
+        Self::dial(credential, Ipv4Addr::UNSPECIFIED.into(), wanted)
     }
 
     /// For a connection from `remote`. The caller may hold a revoked credential: look with

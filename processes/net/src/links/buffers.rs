@@ -203,6 +203,10 @@ impl Inbox {
         &self.bytes[at]
     }
 
+    pub(super) fn discard(&mut self) {
+        self.unread = 0..0;
+    }
+
     /// Hands what was not read back to the link.
     pub(super) fn leave(&mut self, left: &mut Vec<u8>, spares: &mut Spares) {
         if !self.unread.is_empty() {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use onecopy_auth::{Channel, Pass};
 use onecopy_wire::frame::{self, MAX_FRAME};
+use onecopy_wire::lanes::Route;
 use onecopy_wire::version::{Build, ClusterVersion};
 use onecopy_wire::{ServerId, Time};
 use rustix::io::Errno;
@@ -34,6 +35,8 @@ pub(super) enum Phase {
     AwaitingGreeting(ServerId),
     /// Accepted by a server.
     AwaitingHello,
+    /// The same, and it has said that it probes this lane.
+    AwaitingBallast(Route),
     Open,
     /// Ended, and its owner has yet to hear of it.
     Failed(NetError),
@@ -52,6 +55,10 @@ pub(super) struct Link<T> {
     pub build: Option<Build>,
     /// What the two speak after the greeting.
     pub version: ClusterVersion,
+    /// What it is to probe, while it shakes hands with a relay.
+    pub onward: Option<(ServerId, Route)>,
+    /// It was dialled through a relay.
+    pub is_relayed: bool,
     /// The other side is a node or a tool that dialled us. Only such a link is ever paused. Its
     /// other end never is, so two processes cannot wait for each other.
     pub is_caller: bool,
@@ -103,6 +110,8 @@ impl<T> Link<T> {
             peer: None,
             build: None,
             version: ClusterVersion::FIRST,
+            onward: None,
+            is_relayed: false,
             is_caller: false,
             account: None,
             charged: 0,
@@ -152,7 +161,11 @@ impl<T> Link<T> {
     }
 
     pub fn frame_limit(&self) -> usize {
-        if self.is_open() { MAX_FRAME } else { handshake::MAX_FRAME }
+        match self.phase {
+            Phase::Open => MAX_FRAME,
+            Phase::AwaitingBallast(_) | Phase::AwaitingGreeting(_) => handshake::MAX_BALLAST_FRAME,
+            _ => handshake::MAX_FRAME,
+        }
     }
 
     pub fn read_limit(&self) -> usize {

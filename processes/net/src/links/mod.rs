@@ -9,6 +9,7 @@ mod buffers;
 mod link;
 mod moves;
 mod open;
+mod probes;
 mod receive;
 mod resolver;
 mod revocations;

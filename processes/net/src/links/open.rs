@@ -113,13 +113,13 @@ impl<T: Copy> Links<T> {
         }
     }
 
-    /// Reads a link's first frame.
+    /// Reads a frame of a link's handshake.
     pub(super) fn shake_hands(
         link: &mut Link<T>,
         credential: &Credential,
         accounts: &mut Accounts,
         body: &[u8],
-    ) -> Result<LinkEvent<'static>, NetError> {
+    ) -> Result<Option<LinkEvent<'static>>, NetError> {
         let peer = link.channel.as_ref().and_then(|channel| channel.peer());
         let peer = peer.expect("a channel yields no frame before it knows its peer");
         credential.check(peer)?;
@@ -128,6 +128,10 @@ impl<T: Copy> Links<T> {
                 let hello = handshake::decode_hello(body, credential)?;
                 let (build, caller) =
                     (hello.build, handshake::caller_of(hello, credential, &peer.holder)?);
+                if let Caller::Probe(route) = caller {
+                    link.phase = Phase::AwaitingBallast(route);
+                    return Ok(None);
+                }
                 link.is_caller = !matches!(caller, Caller::Server(_));
                 link.account = link.is_caller.then(|| accounts.of(&peer.holder));
                 if caller == Caller::Admin {
@@ -135,6 +139,13 @@ impl<T: Copy> Links<T> {
                     link.turn_frames = 1;
                 }
                 (LinkEvent::Hello(caller), build)
+            }
+            Phase::AwaitingBallast(route) => {
+                link.phase = Phase::AwaitingHello;
+                return Ok(Some(LinkEvent::Hello(Caller::Probe(route))));
+            }
+            Phase::AwaitingGreeting(_) if let Some(member) = handshake::read_echo(body) => {
+                return Ok(Some(LinkEvent::Connected(member)));
             }
             Phase::AwaitingGreeting(wanted) => {
                 let (member, build) = handshake::read_greeting(body, wanted)?;
@@ -154,7 +165,7 @@ impl<T: Copy> Links<T> {
             _ => socket.set_up_for_node(),
         }
         (link.peer, link.phase) = (Some(peer.clone().into()), Phase::Open);
-        Ok(event)
+        Ok(Some(event))
     }
 
     /// Fails a link over what it sent. If that was wrong, the other side is told why.

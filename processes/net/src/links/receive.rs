@@ -122,7 +122,15 @@ impl<T: Copy> Links<T> {
             }
             _ => {
                 let (credential, accounts) = (&self.credential, &mut self.accounts);
-                Step::Handshake(Self::shake_hands(link, credential, accounts, inbox.body(at))?)
+                let event = Self::shake_hands(link, credential, accounts, inbox.body(at))?;
+                if link.onward.is_some() {
+                    let tag = link.tag;
+                    // Anything more that the relay has said would pass for the server's words.
+                    inbox.discard();
+                    self.enter_tunnel(id);
+                    return Ok(Some((tag, Step::Taken)));
+                }
+                event.map_or(Step::Taken, Step::Handshake)
             }
         };
         Ok(Some((link.tag, step)))

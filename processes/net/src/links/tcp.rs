@@ -122,6 +122,12 @@ impl Tcp {
     }
 }
 
+impl From<Tcp> for TcpStream {
+    fn from(tcp: Tcp) -> Self {
+        tcp.socket
+    }
+}
+
 fn interest(reads: bool, writes: bool) -> EventFlags {
     let mut flags = EventFlags::ET;
     flags.set(EventFlags::IN | EventFlags::RDHUP, reads);

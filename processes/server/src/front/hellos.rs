@@ -6,8 +6,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use onecopy_auth::Holder;
 use onecopy_map_rules::runs::Reach;
 use onecopy_net::LinkId;
+use onecopy_os::clock;
+use onecopy_protocol::health::LAGGING;
 use onecopy_server_rules::lane_for;
+use onecopy_wire::ServerId;
 use onecopy_wire::frame::{Caller, Greeting, PartnerHello};
+use onecopy_wire::lanes::Route;
 
 use super::Front;
 use crate::mail::Letter;
@@ -18,6 +22,8 @@ impl Front {
     pub(super) fn on_hello(&mut self, link: LinkId, caller: Caller) {
         match caller {
             Caller::Admin => self.admit_tool(link),
+            Caller::Relay(to) => self.open_tunnel(link, to),
+            Caller::Probe(route) => self.answer_probe(link, route),
             Caller::Server(copy) if copy.member.server == self.process.me.server => {
                 self.refuse_copy(link)
             }
@@ -45,6 +51,24 @@ impl Front {
         }
         if let Some(released) = self.links.release(link) {
             self.process.mailboxes[lane].post(Letter::Arrival((released, caller).into()));
+        }
+    }
+
+    fn open_tunnel(&mut self, link: LinkId, to: ServerId) {
+        let Some(holder) = self.links.peer(link).map(|it| it.holder.clone()) else { return };
+        let welcome = || self.links.open_tunnel(link, self.process.me);
+        if let Err(refusal) = self.relay.open((&holder, to), welcome) {
+            self.refuse(link, &refusal);
+        }
+    }
+
+    /// An echo tells the caller that its link is at fault, so a lane that is late sends none.
+    fn answer_probe(&mut self, link: LinkId, route: Route) {
+        let lane = self.process.table.admit(route);
+        let ticked = lane.map(|lane| self.process.mailboxes[usize::from(lane.0)].last_tick());
+        match ticked.is_some_and(|at| clock::now() - at > LAGGING) {
+            true => self.links.close(link),
+            false => self.links.echo(link, self.process.me),
         }
     }
 

@@ -5,6 +5,7 @@ mod gate;
 mod hellos;
 mod inquiries;
 mod lanes;
+mod relay;
 
 use std::io;
 use std::net::TcpListener;
@@ -23,6 +24,7 @@ use self::gate::Gate;
 use self::inquiries::Inquiries;
 use self::lanes::Lanes;
 pub use self::lanes::add_update;
+pub use self::relay::Relay;
 use crate::lane::Lane;
 use crate::mail::News;
 use crate::network::Remote;
@@ -36,6 +38,7 @@ const TICK: Duration = Duration::from_millis(100);
 /// A running server.
 pub struct Front {
     gate: Gate,
+    relay: Relay,
     links: Links<Remote>,
     poller: Poller,
     map_updates: Receiver<MapUpdate>,
@@ -52,7 +55,7 @@ impl Front {
         mut lanes: Vec<Lane>,
         news: Receiver<(usize, News)>,
         (poller, links): (Poller, Links<Remote>),
-        listener: TcpListener,
+        (listener, relay): (TcpListener, Relay),
         map_updates: Receiver<MapUpdate>,
         stop: BorrowedFd<'_>,
     ) -> io::Result<Self> {
@@ -61,6 +64,7 @@ impl Front {
         poller.watch(&gate, GATE_KEY)?;
         Ok(Self {
             gate,
+            relay,
             links,
             poller,
             map_updates,
@@ -79,7 +83,7 @@ impl Front {
             self.wait()?;
             self.round(&mut inbox)?;
         }
-        drop((self.gate, self.links));
+        drop((self.gate, self.links, self.relay));
         let ended = self.lanes.end();
         self.process.map_ancestry.directories.check().map_err(ServerError::Gone)?;
         ended?;
@@ -105,6 +109,7 @@ impl Front {
 
     fn round(&mut self, inbox: &mut Inbox) -> Result<(), ServerError> {
         while let Ok(update) = self.map_updates.try_recv() {
+            update.servers.iter().for_each(|servers| self.relay.learn(servers));
             self.lanes.pass_on(&update);
         }
         while let Some((lane, news)) = self.lanes.next_news() {

@@ -41,7 +41,7 @@ impl Lane {
         match caller {
             Caller::Node { node, dial, label, .. } => self.admit_node(link, node, dial, &label),
             Caller::Server(partner) => self.admit_partner(link, &partner),
-            Caller::Admin => unreachable!("tools stay with the front"),
+            _ => unreachable!("the others stay with the front"),
         }
     }
 

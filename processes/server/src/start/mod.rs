@@ -29,7 +29,7 @@ use self::lanes::{Parts, Site};
 use self::map_feed::follow_map;
 use crate::complaints::Complaints;
 use crate::directories::Directories;
-use crate::front::Front;
+use crate::front::{Front, Relay};
 use crate::health_files::HealthFiles;
 use crate::mail::Mailbox;
 use crate::map_ancestry::MapAncestry;
@@ -141,7 +141,16 @@ pub fn start(
         "server {id} listens on {address} with {count} lanes, as incarnation {}",
         me.incarnation
     );
-    Ok(Some(Front::new(process, lanes, news, (poller, links), listener, map_updates, stop)?))
+    let relay = Relay::new(id, file, &map.servers, process.places.tunnels);
+    Ok(Some(Front::new(
+        process,
+        lanes,
+        news,
+        (poller, links),
+        (listener, relay),
+        map_updates,
+        stop,
+    )?))
 }
 
 fn count_lanes(file: &ClusterFile, id: ServerId, open_files: u64) -> Result<usize, ServerError> {

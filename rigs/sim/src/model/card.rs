@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use onecopy_wire::Time;
 
-const LARGE: usize = 1400;
+pub const LARGE: usize = 1400;
 
 /// The default has no limit.
 #[derive(Default)]

@@ -13,7 +13,7 @@ pub const LIMITED: usize = 0;
 impl World {
     /// That of the node which a server has at `end`.
     pub fn credential_at(&self, end: End) -> Option<usize> {
-        let Host::Node(node) = self.network.host_of(end.far()) else { return None };
+        let Host::Node(node) = self.network.caller_at(end) else { return None };
         Some(if node < self.config.limited_nodes { LIMITED } else { 1 + node })
     }
 }

@@ -67,6 +67,11 @@ impl Sim {
         self.nodes[node].attachment_state()
     }
 
+    /// Has an engine find out whether the volume has a living holder.
+    pub fn look(&mut self, node: usize) {
+        self.nodes[node].drive_all(&mut self.world, |it, io| it.look_at(io, VOLUME));
+    }
+
     /// Has the coordinators name an engine as the volume's attachment, whoever has it now.
     pub fn attach(&mut self, node: usize) -> Verdict {
         let id = self.nodes[node].id().expect("it runs");
@@ -100,9 +105,7 @@ impl Sim {
         let (has_whim, hears_map) =
             (self.world.dice.chance(WHIM), self.world.reaches_map(Host::Node(node)));
         match self.attachment_state(node) {
-            None if has_whim => {
-                self.nodes[node].drive_all(&mut self.world, |it, io| it.look_at(io, VOLUME))
-            }
+            None if has_whim => self.look(node),
             Some(AttachmentState::Vacant) if hears_map => return self.attach(node),
             Some(AttachmentState::Looking | AttachmentState::Occupied) if has_whim && hears_map => {
                 return self.attach(node);

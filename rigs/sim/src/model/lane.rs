@@ -230,7 +230,7 @@ impl Lane {
                     self.server.limit_grants(end.into(), LIMITED as u32);
                 }
             }
-            Caller::Admin => unreachable!("tools ask the machine directly"),
+            _ => unreachable!("no other caller gets to a lane"),
         }
     }
 

@@ -156,7 +156,7 @@ impl ServerNet for ServerWires<'_> {
             self.world.ledger.note_served(
                 self.shared.host,
                 end,
-                self.world.network.host_of(end.far()),
+                self.world.network.caller_at(end),
                 shard,
             );
         }

@@ -16,4 +16,5 @@ pub mod node;
 mod node_wires;
 pub mod process;
 pub mod server;
+mod tunnels;
 pub mod workload;

@@ -13,7 +13,7 @@ use onecopy_wire::version::{Build, ClusterVersion};
 use onecopy_wire::{BLOCK_SIZE, ClusterId, Time};
 use serde::{Deserialize, Serialize};
 
-use super::card::Card;
+use super::card::{Card, LARGE};
 use crate::dice::{ms, us};
 use crate::timeline::{Event, Host, Process};
 use crate::world::World;
@@ -52,6 +52,8 @@ enum State {
 
 struct Socket {
     host: Host,
+    /// Whose bytes it sends, which for a relay's are not its own.
+    origin: Host,
     state: State,
     /// What is on its way here, and when it is due.
     incoming: VecDeque<(Time, Packet)>,
@@ -66,6 +68,12 @@ pub struct Network {
     open: BTreeSet<(Host, End)>,
     /// Packets from the first to the second wait.
     cuts: BTreeSet<(Host, Host)>,
+    /// The same, but only for large packets and what is behind them.
+    large_cuts: BTreeSet<(Host, Host)>,
+    /// A packet from the first to the second resets its connection, for the sender alone.
+    refusals: BTreeSet<(Host, Host)>,
+    /// New connections to these wait.
+    closed_gates: BTreeSet<Host>,
     /// What is on its way to these ends waits, and is not lost.
     detained: BTreeSet<End>,
     /// The lanes that have these ends are paused.
@@ -82,6 +90,11 @@ impl Network {
         self.sockets[end.0].host
     }
 
+    /// Who speaks to `end`, through any relay.
+    pub fn caller_at(&self, end: End) -> Host {
+        self.sockets[end.far().0].origin
+    }
+
     /// The bytes that `end` has sent and that have not arrived.
     pub fn backlog(&self, end: End) -> usize {
         self.sockets[end.far().0].incoming_bytes
@@ -95,6 +108,18 @@ impl Network {
         self.cuts.insert((from, to));
     }
 
+    pub fn cut_large(&mut self, from: Host, to: Host) {
+        self.large_cuts.insert((from, to));
+    }
+
+    pub fn refuse(&mut self, from: Host, to: Host) {
+        self.refusals.insert((from, to));
+    }
+
+    pub fn close_gate(&mut self, host: Host) {
+        self.closed_gates.insert(host);
+    }
+
     pub fn detain(&mut self, host: Host) {
         self.detained.extend(self.ends_of(host).into_iter().map(End::far));
     }
@@ -106,12 +131,20 @@ impl Network {
 
     /// Ends the cuts that `chosen` picks. Call [`World::retransmit`] next.
     pub fn mend(&mut self, chosen: impl Fn(Host, Host) -> bool) {
-        self.cuts.retain(|&(from, to)| !chosen(from, to));
+        self.closed_gates.retain(|&host| !chosen(host, host));
+        for cuts in [&mut self.cuts, &mut self.large_cuts, &mut self.refusals] {
+            cuts.retain(|&(from, to)| !chosen(from, to));
+        }
     }
 
     /// The ends that a host's process has open.
     pub fn ends_of(&self, host: Host) -> Vec<End> {
         self.open.range((host, End(0))..=(host, End(usize::MAX))).map(|&(_, end)| end).collect()
+    }
+
+    fn is_at_closed_gate(&self, end: End) -> bool {
+        let Socket { state, host, .. } = self.sockets[end.0];
+        state == State::Unaccepted && self.closed_gates.contains(&host)
     }
 
     /// Loses all that is on its way to `end`, and all that will be.
@@ -138,18 +171,51 @@ impl Network {
 impl World {
     /// Opens a connection and sends its first message.
     pub fn dial(&mut self, from: Host, to: Host, caller: Caller) -> End {
-        let epoch = Some(self.machine(from).epoch);
-        let hello = &Hello { build: Build::THIS, cluster: ClusterId(0), epoch, caller };
+        let end = self.open(from, to);
+        self.say_hello(self.config.network_delay * 2, end, caller);
+        end
+    }
+
+    /// A probe's ballast travels in the same packet.
+    pub fn say_hello(&mut self, hold: Duration, from: End, caller: Caller) {
+        let epoch = Some(self.machine(self.network.host_of(from)).epoch);
+        let hello = Hello { build: Build::THIS, cluster: ClusterId(0), epoch, caller };
+        let Caller::Probe(_) = hello.caller else { return self.send_after(hold, from, &hello) };
+        let bytes = [frame::framed(&hello), vec![0; BLOCK_SIZE]].concat();
+        self.transmit(hold, from.far(), Packet::Frame(bytes));
+    }
+
+    /// Gives a connection that ends at once.
+    pub fn fail_to_dial(&mut self, from: Host) -> End {
+        let end = self.open(from, from);
+        self.network.deafen(end.far());
+        self.reset(end, Duration::ZERO);
+        end
+    }
+
+    /// Opens a relay's connection for the caller at one of its ends.
+    pub fn dial_for(&mut self, caller: End, to: Host) -> End {
+        let end = self.open(self.network.host_of(caller), to);
+        self.network.sockets[end.0].origin = self.network.caller_at(caller);
+        end
+    }
+
+    /// Sends what a relay has received. It cannot change a bit unnoticed.
+    pub fn pass_on(&mut self, from: End, bytes: Vec<u8>) {
+        self.transmit(Duration::ZERO, from.far(), Packet::Frame(bytes));
+    }
+
+    fn open(&mut self, from: Host, to: Host) -> End {
         let end = End(self.network.sockets.len());
         self.network.sockets.extend([from, to].map(|host| Socket {
             host,
+            origin: host,
             state: State::Unaccepted,
             incoming: VecDeque::new(),
             incoming_bytes: 0,
             deaf: false,
         }));
         self.network.accept(end);
-        self.send_after(self.config.network_delay * 2, end, hello);
         end
     }
 
@@ -306,10 +372,18 @@ impl World {
         let now = self.timeline.now();
         let (from, to) = (self.network.host_of(end.far()), self.network.host_of(end));
         let (_, next) = self.network.sockets[end.0].incoming.front().filter(|it| it.0 <= now)?;
-        let is_dropped = [from, to].iter().any(|&host| self.machine(host).card.drops(size(next)));
+        let is_dropped = [from, to].iter().any(|&host| self.machine(host).card.drops(size(next)))
+            || size(next) > LARGE && self.network.large_cuts.contains(&(from, to));
+        if self.network.refusals.contains(&(from, to)) {
+            self.network.deafen(end);
+            self.reset(end.far(), Duration::ZERO);
+            return None;
+        }
         let machine = self.machine(to);
-        let is_held =
-            is_dropped || self.network.is_cut(from, to) || self.network.detained.contains(&end);
+        let is_held = is_dropped
+            || self.network.is_cut(from, to)
+            || self.network.is_at_closed_gate(end)
+            || self.network.detained.contains(&end);
         if machine.frozen || !machine.powered || is_held || self.network.unread.contains(&end) {
             self.network.stalled.push(end);
             return None;

@@ -7,8 +7,9 @@ use std::rc::Rc;
 
 use onecopy_node_rules::{AttachmentState, Frames, Node, NodeIo, OpId, Outcome, Shares};
 use onecopy_pool::{Budget, Page, Pool, Register};
+use onecopy_protocol::timing::REDIAL;
 use onecopy_wire::block::mix;
-use onecopy_wire::frame::Greeting;
+use onecopy_wire::frame::{Caller, Greeting};
 use onecopy_wire::inspect::{FramePage, Scope};
 use onecopy_wire::lanes::{KnownLanes, ServerLane};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
@@ -17,7 +18,7 @@ use onecopy_wire::{BlockAddr, Bytes, NodeId, Time};
 
 use super::engine::Engine;
 use super::network::{End, Packet, decode};
-use super::node_wires::{Connection, NodeWires, Outputs};
+use super::node_wires::{Connection, NodeWires, Outputs, Probe};
 use crate::config::NodeLanes;
 use crate::stamp::Stamp;
 use crate::timeline::Host;
@@ -130,6 +131,9 @@ impl NodeHost {
     }
 
     pub fn on_packet(&mut self, world: &mut World, end: End, packet: Packet) {
+        if self.outputs.probes.contains_key(&end) {
+            return self.on_probe_packet(world, end, packet);
+        }
         let from = world.network.host_of(end.far());
         let found = self.outputs.connections.iter_mut().find(|(_, it)| it.end == end);
         let (&(lane, server), connection) = found.expect("its end is open");
@@ -166,6 +170,25 @@ impl NodeHost {
         }
     }
 
+    fn on_probe_packet(&mut self, world: &mut World, end: End, packet: Packet) {
+        let probe = self.outputs.probes.get_mut(&end).expect("it is a probe's end");
+        let Probe { pair: (lane, server), way, route, .. } = *probe;
+        match packet {
+            Packet::Frame(bytes) if matches!(decode(&bytes), Greeting::Welcome(..)) => {
+                world.say_hello(world.config.network_delay * 4, end, Caller::Probe(route));
+            }
+            Packet::Frame(_) => {
+                world.trace(self.host, format_args!("a probe is back from s{server}, {way:?}"));
+                probe.is_back = true;
+                self.drive_lane(world, lane, |node, io| node.on_probed(io, server, way));
+            }
+            Packet::Closed => {
+                self.outputs.probes.remove(&end);
+                world.close(end);
+            }
+        }
+    }
+
     pub fn on_map(&mut self, world: &mut World, update: &Rc<MapUpdate>) {
         for lane in 0..self.lanes().len() {
             match self.running.as_mut().filter(|it| is_busy(it, world)) {
@@ -176,6 +199,10 @@ impl NodeHost {
     }
 
     pub fn tick(&mut self, world: &mut World) {
+        let now = world.timeline.now();
+        for (end, _) in self.outputs.probes.extract_if(.., |_, it| now - it.dialled > REDIAL) {
+            world.close(end);
+        }
         for lane in 0..self.lanes().len() {
             let Some(running) = self.running.as_mut().filter(|it| !is_busy(it, world)) else {
                 continue;

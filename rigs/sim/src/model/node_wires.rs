@@ -6,13 +6,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use onecopy_node_rules::{Grant, NodeNet, OpId, Outcome};
+use onecopy_node_rules::{Grant, NodeNet, OpId, Outcome, Way};
 use onecopy_pool::Page;
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_wire::frame::Caller;
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::session::{Notice, Reason, ToServer};
-use onecopy_wire::{Bytes, NodeId, NodeLane};
+use onecopy_wire::{Bytes, NodeId, NodeLane, Time};
 
 use super::engine::Engine;
 use super::network::End;
@@ -35,10 +35,20 @@ pub(super) struct Connection {
     pub welcomed: bool,
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct Probe {
+    pub pair: Pair,
+    pub way: Way,
+    pub route: Route,
+    pub dialled: Time,
+    pub is_back: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Outputs {
     pub id: NodeId,
     pub connections: BTreeMap<Pair, Connection>,
+    pub probes: BTreeMap<End, Probe>,
     pub completed: Vec<(OpId, Outcome<Page>)>,
     /// The writes whose callers have left.
     pub abandoned: Vec<OpId>,
@@ -57,6 +67,12 @@ pub(super) struct NodeWires<'a> {
 }
 
 impl NodeWires<'_> {
+    fn note_dial(&mut self, server: ServerLane, end: End, dial: u64) {
+        let connection = Connection { end, dial, welcomed: false };
+        let older = self.outputs.connections.insert((self.lane, server), connection);
+        assert!(older.is_none(), "a node's lane has one connection to a server's at most");
+    }
+
     fn send_after(&mut self, hold: Duration, server: ServerLane, message: &ToServer<'_>) {
         let connection =
             self.outputs.connections.get(&(self.lane, server)).filter(|it| it.welcomed);
@@ -78,11 +94,37 @@ impl NodeNet<Page> for NodeWires<'_> {
     fn connect(&mut self, server: ServerLane, dial: u64, route: Route) {
         let caller = Caller::Node { node: self.outputs.id, dial, label: String::new(), route };
         let end = self.world.dial(self.host, server.server.into(), caller);
-        let older = self
-            .outputs
-            .connections
-            .insert((self.lane, server), Connection { end, dial, welcomed: false });
-        assert!(older.is_none(), "a node's lane has one connection to a server's at most");
+        self.note_dial(server, end, dial);
+    }
+
+    fn probe(&mut self, server: ServerLane, way: Way, route: Route) {
+        let (first, caller) = match way {
+            Way::Direct => (server.server, Caller::Probe(route)),
+            Way::Relay(relay) => (relay, Caller::Relay(server.server)),
+        };
+        let end = self.world.dial(self.host, first.into(), caller);
+        let (pair, dialled) = ((self.lane, server), self.world.timeline.now());
+        self.outputs.probes.insert(end, Probe { pair, way, route, dialled, is_back: false });
+    }
+
+    fn connect_by(&mut self, way: Way, server: ServerLane, dial: u64, route: Route) {
+        let fits = |_: &End, it: &mut Probe| {
+            (it.pair, it.way, it.is_back) == ((self.lane, server), way, true)
+        };
+        let Some((end, _)) = self.outputs.probes.extract_if(.., fits).next() else {
+            let end = self.world.fail_to_dial(self.host);
+            return self.note_dial(server, end, dial);
+        };
+        self.world.coverage.note(Path::RelayedLink, way != Way::Direct);
+        let caller = Caller::Node { node: self.outputs.id, dial, label: String::new(), route };
+        self.world.say_hello(Duration::ZERO, end, caller);
+        self.note_dial(server, end, dial);
+    }
+
+    fn drop_probes(&mut self, server: ServerLane) {
+        for (end, _) in self.outputs.probes.extract_if(.., |_, it| it.pair == (self.lane, server)) {
+            self.world.close(end);
+        }
     }
 
     fn is_dialling(&self, server: ServerLane, dial: u64) -> bool {

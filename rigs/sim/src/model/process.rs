@@ -6,14 +6,15 @@ use std::convert::Infallible;
 use onecopy_map_rules::runs::{Reach, Run};
 use onecopy_protocol::timing::TICK;
 use onecopy_server_rules::{Arena, RamPool, Server, lane_for};
-use onecopy_wire::LaneId;
 use onecopy_wire::frame::{Caller, Greeting, Hello, PartnerHello};
 use onecopy_wire::inspect::{Answer, Query, lanes};
-use onecopy_wire::lanes::LaneTable;
+use onecopy_wire::lanes::{LaneTable, Route};
+use onecopy_wire::{BLOCK_SIZE, LaneId};
 
 use super::disk::SimDisk;
 use super::lane::{Lane, Shared, Surroundings};
 use super::network::{End, Packet, decode};
+use super::tunnels::Tunnels;
 use crate::coverage::Path;
 use crate::dice::us;
 use crate::timeline::{Host, Input, LaneInput};
@@ -25,6 +26,7 @@ pub struct ServerProcess {
     pub shared: Shared,
     ram_pool: RamPool,
     lanes: Vec<Lane>,
+    tunnels: Tunnels,
 }
 
 impl ServerProcess {
@@ -49,7 +51,7 @@ impl ServerProcess {
         for lane in &mut lanes {
             lane.drive(at, |server, io| server.take_first_ram(io, &mut ram_pool));
         }
-        Self { run, shared, ram_pool, lanes }
+        Self { run, shared, ram_pool, lanes, tunnels: Tunnels::default() }
     }
 
     pub fn run(&self) -> Run {
@@ -62,7 +64,7 @@ impl ServerProcess {
 
     /// Goes on running on `host`, where every connection that it had is reset.
     pub fn resume_on(&mut self, world: &mut World, disk: &mut SimDisk, host: Host) {
-        self.shared.host = host;
+        (self.shared.host, self.tunnels) = (host, Tunnels::default());
         let at = &mut Surroundings { world, disk, shared: &mut self.shared };
         for lane in &mut self.lanes {
             for (end, role) in lane.links.lose_all() {
@@ -154,6 +156,9 @@ impl ServerProcess {
                 let at = &mut Surroundings { world, disk, shared: &mut self.shared };
                 lane.on_packet(at, end, packet);
             }
+            (None, packet) if self.tunnels.has_end(end) => {
+                self.tunnels.on_packet(world, end, packet)
+            }
             (None, Packet::Frame(bytes)) => {
                 self.on_hello(world, disk, end, decode(&bytes));
             }
@@ -187,8 +192,21 @@ impl ServerProcess {
         lanes::merge(query, answers, self.lanes.len())
     }
 
+    fn answer_probe(&self, world: &mut World, end: End, route: Route) {
+        let lane = self.shared.table.admit(route).map(|it| &self.lanes[usize::from(it.0)]);
+        match lane.is_some_and(|it| it.backlog.is_some()) {
+            true => world.close(end),
+            false => world.send(end, &Greeting::Echo(self.shared.me, vec![0; BLOCK_SIZE])),
+        }
+    }
+
     fn on_hello(&mut self, world: &mut World, disk: &mut SimDisk, end: End, hello: Hello) {
         let Hello { epoch, caller, .. } = hello;
+        match caller {
+            Caller::Relay(to) => return self.tunnels.open(world, self.shared.me, end, to),
+            Caller::Probe(route) => return self.answer_probe(world, end, route),
+            _ => {}
+        }
         let is_foreign = epoch != Some(world.machine(self.shared.host).epoch);
         if world.coverage.note(Path::PeerOfOtherEpoch, is_foreign) {
             world.send(end, &Greeting::OtherEpoch);

@@ -6,6 +6,7 @@ mod deleted_files;
 mod late_writes;
 mod lies;
 mod lost_disks;
+mod relays;
 pub mod scale;
 mod single;
 mod storm;
@@ -52,6 +53,8 @@ pub enum Plan {
     WideStorm,
     /// The failure detectors answer at random, alone or in a storm.
     LyingDetectors,
+    /// Each node is cut from a server, and relays fail. No call may fail, until a storm follows.
+    Relays,
 }
 
 impl Plan {
@@ -67,18 +70,22 @@ impl Plan {
     pub const FIRST_WIDE: u64 = 5_000_000_000;
     /// Seeds from here on have detectors that lie.
     pub const FIRST_WITH_LIES: u64 = 6_000_000_000;
+    /// Seeds from here on have nodes that are cut from a server.
+    pub const FIRST_WITH_RELAYS: u64 = 9_000_000_000;
 
-    /// The `index`th seed of a search through every plan. Four in ten are of the first series.
+    /// The `index`th seed of a search through every plan. The first series has four times its share.
     pub fn seed_of_any(index: u64) -> u64 {
-        const LATER: [u64; 6] = [
+        const LATER: [u64; 7] = [
             Plan::FIRST_WITH_ENGINES,
             Plan::FIRST_WITH_MOVES,
             Plan::FIRST_WITH_BOTH,
             Plan::FIRST_WITH_DELETIONS,
             Plan::FIRST_WIDE,
             Plan::FIRST_WITH_LIES,
+            Plan::FIRST_WITH_RELAYS,
         ];
-        match (index / 10, index % 10) {
+        let places = 4 + LATER.len() as u64;
+        match (index / places, index % places) {
             (round, place @ ..4) => 4 * round + place,
             (round, place) => LATER[place as usize - 4] + round,
         }
@@ -87,6 +94,7 @@ impl Plan {
     /// The plan that a seed follows.
     pub fn of(seed: u64) -> Self {
         match seed % 10 {
+            _ if seed >= Self::FIRST_WITH_RELAYS => Self::Relays,
             _ if seed >= Self::FIRST_WITH_LIES => Self::LyingDetectors,
             _ if seed >= Self::FIRST_WIDE => Self::WideStorm,
             _ if seed >= Self::FIRST_WITH_DELETIONS => Self::DeletedFiles,
@@ -227,6 +235,7 @@ fn run(
                 wear::run(&mut sim, dice)?;
             }
             Plan::LyingDetectors => lies::run(&mut sim, dice, &load)?,
+            Plan::Relays => relays::run(&mut sim, dice, &load)?,
             Plan::LostDisks => lost_disks::run(&mut sim, dice, &load)?,
         }
         sim.finish().map(|()| sim.totals())

@@ -100,19 +100,6 @@ fn of_two_partners_that_lose_each_other_the_one_that_a_speaking_node_does_not_he
     })
 }
 
-/// A known issue: nothing told the two apart when one had to go, and the winner has the last copy.
-#[test]
-#[should_panic(expected = "a call waited")]
-fn a_node_is_served_when_its_connections_stall_after_those_between_the_partners() {
-    let mut sim = busy(config(), Load::default()).unwrap();
-    sim.inject(&[Cut(S0, S1), Cut(S1, S0)]).unwrap();
-    sim.run_to(|sim| sim.in_sync().len() == 1).unwrap();
-    let winner = sim.in_sync()[0];
-    sim.inject(&[Cut(N0, winner)]).unwrap();
-    sim.inject_after(ms(5500), Rejoin(winner));
-    expect_no_wait(sim.run_for(ms(10_000)));
-}
-
 #[test]
 fn neither_a_deaf_nor_a_mute_server_of_two_wins_while_no_node_runs() {
     let scenario = |config: Config| {
@@ -154,7 +141,7 @@ fn a_dead_server_of_two_leaves_the_map_while_no_node_runs() {
 
 #[test]
 fn a_node_that_is_cut_from_the_coordinators_hears_of_a_takeover_from_the_new_primary() {
-    needs(Guard::ComplaintGetsEntry, Progress, || {
+    needs(Guard::PartnerTellsWhoLeads, Progress, || {
         let mut sim = busy(config(), Load::default())?;
         outlast_cut(&mut sim, &[Cut(Host::Coordinators, N0), PowerCut(S0)])?;
         sim.finish()
@@ -168,17 +155,6 @@ fn outlast_cut(sim: &mut Sim, faults: &[Fault]) -> Verdict {
 }
 
 #[test]
-fn a_shard_is_led_by_the_server_that_every_node_reaches_and_keeps_its_mirror() {
-    needs(Guard::LeadFollowsNodes, Progress, || {
-        let mut sim = busy(config(), Load::default())?;
-        let before = sim.totals().map_changes;
-        outlast_cut(&mut sim, &[Cut(N0, S0), Cut(S0, N0)])?;
-        assert_eq!((sim.in_sync(), sim.totals().map_changes - before), (vec![S1, S0], 1));
-        sim.finish()
-    });
-}
-
-#[test]
 fn a_node_that_is_cut_from_the_primary_of_a_moving_shard_is_served_and_the_move_ends_later()
 -> Verdict {
     for_each_timing(TIMINGS, |config| {
@@ -187,7 +163,7 @@ fn a_node_that_is_cut_from_the_primary_of_a_moving_shard_is_served_and_the_move_
         sim.inject(&[Freeze(S2), Drain(1)])?;
         sim.run_to(|sim| sim.map().shards[0].newcomer.is_some())?;
         outlast_cut(&mut sim, &[Cut(N0, S0), Cut(S0, N0)])?;
-        assert_eq!(sim.in_sync(), [S1, S0]);
+        assert_eq!(sim.in_sync(), [S0, S1]);
         sim.finish()?;
         assert_eq!(sim.in_sync(), [S0, S2]);
         Ok(())
@@ -208,20 +184,18 @@ fn a_shard_moves_while_a_node_is_cut_from_the_server_that_keeps_it() -> Verdict 
     for_each_timing(TIMINGS, |config| {
         let mut sim = draining_beside_a_cut(config)?;
         sim.keep_mirrors_for(ms(10_000))?;
-        assert_eq!(sim.in_sync(), [S2, S0], "the move waits");
+        assert_eq!(sim.in_sync(), [S0, S2], "the move waits");
         assert!(sim.status(1).unwrap().shards.is_empty());
         sim.finish()
     })
 }
 
 #[test]
-fn a_crash_of_any_of_the_three_during_a_move_that_the_leaver_makes_converges() -> Verdict {
+fn a_crash_of_any_of_the_three_during_a_move_beside_a_cut_converges() -> Verdict {
     for_each_timing(90, |config| {
         let (victim, steps) = (config.seed as usize % 3, config.seed / 3);
         let mut sim = draining_beside_a_cut(config)?;
-        // The node that is cut off may be left with no server.
-        sim.excuse(&OUTAGE);
-        sim.run_to(|sim| sim.counters(1).resync_copies > 0)?;
+        sim.run_to(|sim| sim.counters(0).resync_copies > 0)?;
         sim.run_steps(steps * steps)?;
         sim.inject(&[PowerCut(Host::Server(victim))])?;
         sim.run_for(ms(2000))?;
@@ -232,7 +206,7 @@ fn a_crash_of_any_of_the_three_during_a_move_that_the_leaver_makes_converges() -
 }
 
 #[test]
-fn a_drain_that_waits_for_a_newcomer_that_no_node_has_found_says_so() -> Verdict {
+fn a_drain_ends_though_the_node_is_cut_from_both_servers_that_get_the_shard() -> Verdict {
     for_each_timing(TIMINGS, |config| {
         let mut sim = Sim::healthy(Config { servers: 3, nodes: 1, ..config })?;
         sim.inject(&[Cut(N0, S0), Cut(S0, N0), Cut(N0, S2), Cut(S2, N0)])?;
@@ -240,9 +214,8 @@ fn a_drain_that_waits_for_a_newcomer_that_no_node_has_found_says_so() -> Verdict
         sim.run_for(ms(4000))?;
         sim.inject(&[Drain(1)])?;
         sim.run_for(ms(15_000))?;
-        assert_eq!(sim.in_sync(), [S1, S2]);
-        let unreached = sim.status(1).unwrap().unreached_partners;
-        assert_eq!(Vec::from_iter(unreached.into_iter().map(Host::from)), [S2]);
+        assert_eq!(sim.in_sync(), [S0, S2]);
+        sim.write(0, BLOCK, Placement::Keep)?;
         sim.finish()
     })
 }
@@ -262,9 +235,7 @@ fn a_drain_ends_though_the_server_that_stays_had_dropped_an_idle_connection_unse
     })
 }
 
-/// A known issue: the leaver and the newcomer would be a pair in one domain.
 #[test]
-#[should_panic(expected = "the move waits")]
 fn a_shard_moves_within_a_domain_while_a_node_is_cut_from_the_server_that_keeps_it() {
     let mut sim = draining_beside_a_cut(Config { same_domain: vec![1, 2], ..config() }).unwrap();
     let has_moved = sim.run_until(ms(30_000), |sim| sim.in_sync().contains(&S2)).unwrap();
@@ -285,7 +256,7 @@ fn nodes_whose_own_links_drop_large_packets_change_nothing_in_the_map() -> Verdi
 }
 
 #[test]
-fn a_node_whose_link_comes_and_goes_does_not_move_the_lead_each_time() -> Verdict {
+fn a_node_whose_link_comes_and_goes_does_not_move_the_lead() -> Verdict {
     let mut sim = busy(config(), Load::default())?;
     sim.run_for(ms(3000))?;
     let before = sim.totals().map_changes;
@@ -297,7 +268,7 @@ fn a_node_whose_link_comes_and_goes_does_not_move_the_lead_each_time() -> Verdic
         sim.run_for(ms(1500))?;
     }
     let changes = sim.totals().map_changes - before;
-    assert!(changes <= 5, "{changes} changes of the lead in five cuts");
+    assert_eq!(changes, 0);
     sim.finish()
 }
 
@@ -434,16 +405,6 @@ fn a_distant_node_can_dial_again() {
     sim.excuse(&OUTAGE);
     sim.inject(&[Delay(N0, 1100), HangUp(S0, N0), HangUp(S1, N0)]).unwrap();
     sim.read(0, BLOCK).unwrap();
-}
-
-/// A known issue: neither server is in every node's reach, and none passes calls on.
-#[test]
-#[should_panic(expected = "a call waited")]
-fn two_nodes_that_are_each_cut_from_another_server_of_a_pair_are_both_served() {
-    let mut sim = busy(config(), Load::default()).unwrap();
-    let cuts = [Cut(N0, S0), Cut(Host::Node(1), S1)];
-    sim.inject(&cuts).unwrap();
-    expect_no_wait(sim.run_for(ms(35_000)));
 }
 
 #[test]

@@ -41,6 +41,7 @@ mod queues;
 mod races;
 #[cfg(debug_assertions)]
 mod read_ahead;
+mod relays;
 mod resync;
 mod riders;
 mod script;

@@ -46,10 +46,11 @@ fn a_read_does_not_ride_on_a_write_that_was_sent_before_it_was_called() {
     needs(Guard::RiderPrecedesFirstSend, Fresh, || {
         let mut sim = Sim::healthy(config())?;
         sim.run_for(ms(2000))?;
-        sim.inject(&[Deafen(NODE)])?;
+        sim.inject(&[Deafen(NODE), Cut(S0, NODE), Cut(S1, NODE)])?;
         sim.call(0, BLOCK, WRITE)?;
         sim.run_for(ms(100))?;
         sim.write(1, BLOCK, Keep)?;
+        sim.inject(&[Rejoin(NODE)])?;
         let read = sim.call(0, BLOCK, Op::Read)?;
         sim.call(0, BLOCK, WRITE)?;
         sim.wait(read).map(drop)

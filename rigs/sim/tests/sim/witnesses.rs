@@ -173,16 +173,13 @@ fn a_pair_waits_out_an_election_for_its_witness() {
 
 #[test]
 fn a_primary_that_keeps_raising_the_floor_does_not_keep_its_mirror_from_taking_over() {
-    let scenario = || {
+    needs(Guard::TakeoverOutrunsFloor, Progress, || {
         let mut sim = busy(config(), Load { burst_gap: ms(2), ..Load::default() })?;
-        sim.inject(&[Detour(S1, 400), Cut(Host::Node(0), S0), Cut(Host::Node(1), S0)])?;
+        sim.inject(&[Detour(S1, 400), Distrust(1)])?;
         let has_taken_over = sim.run_until(ms(4500), |sim| sim.in_sync()[0] == S1)?;
-        ensure(has_taken_over, Progress, || "most nodes still wait for the primary".into())?;
+        ensure(has_taken_over, Progress, || "the mirror is still overtaken".into())?;
         sim.finish()
-    };
-    scenario().unwrap();
-    // As in a move, when the primary does not hand the shard over by itself.
-    Guard::LeadFollowsNodes.without(|| needs(Guard::TakeoverOutrunsFloor, Progress, scenario));
+    });
 }
 
 /// The snapshot is from when the mirror claimed a head start, and the shard has gone on since.
@@ -190,13 +187,13 @@ fn a_primary_that_keeps_raising_the_floor_does_not_keep_its_mirror_from_taking_o
 fn a_mirror_that_is_set_back_with_its_claim_to_a_head_start_serves_nothing_old() {
     let claiming = || {
         let mut sim = busy(config(), Load { burst_gap: ms(2), ..Load::default() })?;
-        sim.inject(&[Cut(S1, Host::Coordinators), Cut(Host::Node(0), S0), Cut(Host::Node(1), S0)])?;
+        sim.inject(&[Cut(S1, Host::Coordinators), Distrust(1)])?;
         sim.run_to(|sim| sim.claimed().0 > sim.floor(BLOCK).0 + 100_000).map(|()| sim)
     };
     let scenario = || {
         let (twin, mut sim) = (claiming()?, claiming()?);
         sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
-        sim.inject(&[Rejoin(Host::Node(0)), Rejoin(Host::Node(1))])?;
+        sim.inject(&[Lie(1, 0, 1)])?;
         sim.run_for(ms(3000))?;
         sim.inject(&[&NODES_DIE[..], &[Crash(S0), Rejoin(S1)]].concat())?;
         sim.restore_memory(twin, 1)?;

@@ -91,7 +91,9 @@ impl Record {
         // Probes show when a silence or a cut has ended. Only load shows that slowness has.
         let back_off = match evidence {
             Evidence::Silent | Evidence::Cut => Duration::ZERO,
-            Evidence::Lags(..) | Evidence::Slow(_) => due.max(FIRST_BACK_OFF),
+            Evidence::Lags(..) | Evidence::Unreached(_) | Evidence::Slow(_) => {
+                due.max(FIRST_BACK_OFF)
+            }
         };
         let next_back_off = due.max(2 * back_off).min(LONGEST_BACK_OFF);
         Self { member, partner, evidence, ruled: now, out_until: now + back_off, next_back_off }

@@ -25,6 +25,7 @@ impl Court {
         let (lane, answers, has_failed) = (LaneId(0), self.now, shortfall.is_none());
         self.now = self.now + TICK;
         let dispute = Dispute {
+            missed_by: 0,
             partner: member(accused),
             lane,
             began: Time::ZERO,

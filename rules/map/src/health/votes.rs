@@ -28,6 +28,9 @@ pub(super) struct Case {
 impl Case {
     /// What speaks against the far end, if that is enough.
     pub fn decide(&self) -> Option<Evidence> {
+        if self.dispute.missed_by > 0 && Guard::UnreachedServerIsOut.holds() {
+            return Some(Evidence::Unreached(self.dispute.missed_by));
+        }
         if !self.dispute.has_failed {
             return self.dispute.shortfall.map(Evidence::Slow);
         }

@@ -37,7 +37,10 @@ impl Shards {
         let (lag, has_failed) = (link.health.lag(stalls), link.has_failed(stalls));
         let is_late = has_failed && link.speaker(stalls).is_some() && link.health.queue() > LAGGING;
         let shortfall = cx.lasting_shortfall(peer);
-        let is_unwell = lag > LAGGING || has_failed || shortfall.is_some();
+        // One that only mirrors needs no node.
+        let is_missed =
+            cx.host.health.nodes_missing(peer).next().is_some() && self.is_led_from(cx, peer);
+        let is_unwell = lag > LAGGING || has_failed || shortfall.is_some() || is_missed;
         let partner = is_unwell.then(|| self.partner_in_sync(cx, peer)).flatten();
         let health = &mut cx.host.partners.link_mut(peer).health;
         let Some(partner) = partner else {
@@ -49,7 +52,13 @@ impl Shards {
             return None;
         };
         let (began, _) = *health.dispute.get_or_insert((cx.now, None));
-        Some(Dispute { partner, lane: peer.lane, began, lag, has_failed, shortfall })
+        let missed_by = if is_missed { cx.count_missing(peer) } else { 0 };
+        Some(Dispute { partner, lane: peer.lane, began, lag, has_failed, missed_by, shortfall })
+    }
+
+    fn is_led_from(&self, cx: &Cx<'_>, peer: ServerLane) -> bool {
+        let mut shared = self.by_id.values().filter(|it| it.travels_to(cx, peer));
+        shared.any(|it| it.entry.primary.is_some_and(|primary| primary.server == peer.server))
     }
 
     /// The process at the far end of a link, if it shares an in-sync set with this one.
@@ -61,6 +70,16 @@ impl Shards {
 }
 
 impl Cx<'_> {
+    /// A node whose own link drops blocks misses every server, so only one that echoes them counts.
+    fn count_missing(&self, peer: ServerLane) -> u32 {
+        let health = &self.host.health;
+        let echoes = |&node: &_| {
+            health.observers.lag_of(node, &self.host.stalls).is_some_and(|lag| lag <= LAGGING)
+        };
+        let count = health.nodes_missing(peer).filter(echoes).count() as u32;
+        if count > self.host.partners.links[&peer].nodes_heard { count } else { 0 }
+    }
+
     fn lasting_shortfall(&mut self, peer: ServerLane) -> Option<Shortfall> {
         let link = self.host.partners.link_mut(peer);
         let shortfall = self.host.health.disk().shortfall_of(&link.rates);

@@ -33,6 +33,18 @@ pub struct Lies {
     pub span: Duration,
 }
 
+impl Lies {
+    /// For good, the first two servers count as failed, and all else is true.
+    pub fn of_failed_partners() -> Self {
+        let all = (0..).map(|seed| Self { seed, kinds: 1, percent: 100, span: Duration::MAX });
+        let accuses_both = |&lies: &Self| {
+            let liar = Liar { lies, round: mix(lies.seed) };
+            (0..2).all(|id| liar.answer(Question::HasFailed, Some(ServerId(id)), true))
+        };
+        all.into_iter().find(accuses_both).expect("one seed in four does")
+    }
+}
+
 /// The lies of one tick. Every event until the next gets the same answers, as from a true detector.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Liar {

@@ -14,26 +14,27 @@ mod failed_reads;
 mod lies;
 mod link;
 mod observers;
-mod reach;
 mod verdicts;
 
-use onecopy_wire::Time;
-use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
+
+use onecopy_protocol::health::LATE;
+use onecopy_wire::lanes::ServerLane;
+use onecopy_wire::{NodeId, Time};
 
 pub(crate) use self::device::Device;
 pub use self::lies::Lies;
 pub(crate) use self::link::LinkHealth;
 use self::observers::Observers;
-use self::reach::Complainant;
 pub(crate) use self::verdicts::Part;
-use crate::ConnId;
 use crate::lane::host::Host;
 
 #[derive(Default)]
 pub(crate) struct Health {
     device: Device,
     observers: Observers,
-    complainants: FxHashMap<ConnId, Complainant>,
+    /// When each node last said that no way leads to a partner's lane.
+    missed: BTreeMap<(ServerLane, NodeId), Time>,
     has_dispute: bool,
     /// When the last judgement was made, by the leader's clock.
     judged: Time,
@@ -44,19 +45,30 @@ impl Health {
         &self.device
     }
 
+    /// The nodes that reach a partner's lane by no way.
+    pub fn nodes_missing(&self, peer: ServerLane) -> impl Iterator<Item = NodeId> {
+        self.missed.range((peer, NodeId(0))..=(peer, NodeId(u64::MAX))).map(|(&(_, node), _)| node)
+    }
+
     pub fn has_dispute(&self) -> bool {
         self.has_dispute
     }
 }
 
 impl Host {
+    pub fn note_no_way(&mut self, now: Time, node: NodeId, peer: ServerLane) {
+        if self.partners.links.contains_key(&peer) {
+            self.health.missed.insert((peer, node), now);
+        }
+    }
+
     /// Call it at each tick.
     pub fn review_health(&mut self, now: Time) {
-        let Health { device, observers, complainants, .. } = &mut self.health;
+        let Health { device, observers, missed, .. } = &mut self.health;
         device.note_work(self.work.progress());
         device.measure_lag(now, &self.stalls, self.siblings.disk());
         observers.tick(now, |conn| self.nodes.is_open(conn));
-        complainants.retain(|&conn, _| self.nodes.is_open(conn));
+        missed.retain(|_, said| now - *said < LATE);
     }
 
     /// Says whether the disk has begun or ceased to hang.

@@ -33,17 +33,15 @@ impl Observers {
         self.0.retain(|_, it| now - it.seen < LASTING || it.owes_echo && is_open(it.conn));
     }
 
-    pub fn is_owed_by(&self, conn: ConnId) -> bool {
-        self.0.values().any(|it| it.conn == conn && it.owes_echo)
-    }
-
     /// Leaves out a node whose first probe has only just left.
     pub fn lags(&self, stalls: &Stalls) -> Vec<(NodeId, Duration)> {
-        let lag = |it: &Observer| {
-            let owed = it.owes_echo.then(|| stalls.waited(it.probed));
-            it.lag.max(owed.filter(|&owed| owed > LAGGING))
-        };
-        self.0.iter().filter_map(|(&node, it)| Some((node, lag(it)?))).collect()
+        self.0.keys().filter_map(|&node| Some((node, self.lag_of(node, stalls)?))).collect()
+    }
+
+    pub fn lag_of(&self, node: NodeId, stalls: &Stalls) -> Option<Duration> {
+        let it = self.0.get(&node)?;
+        let owed = it.owes_echo.then(|| stalls.waited(it.probed));
+        it.lag.max(owed.filter(|&owed| owed > LAGGING))
     }
 }
 
@@ -55,7 +53,6 @@ impl Cx<'_> {
             (it.owes_echo, it.lag) =
                 (false, Some((self.now - it.probed).saturating_sub(distance.min(2 * PROMPT))));
         }
-        self.believe_complainant(conn);
     }
 
     pub(super) fn probe_observers(&mut self) {
@@ -64,14 +61,11 @@ impl Cx<'_> {
             let new = Observer { conn, probed: Time::ZERO, owes_echo: false, lag: None, seen: now };
             let it = self.host.health.observers.0.entry(node).or_insert(new);
             let is_due = !it.owes_echo && now - it.probed >= LAGGING;
-            // A second echo on one connection would take the first one's answer for its own.
-            let on_its_way =
-                self.host.health.complainants.get(&conn).and_then(|it| it.owes_echo_since());
-            if (is_due || it.owes_echo && it.conn != conn) && on_its_way.is_none() {
+            if is_due || it.owes_echo && it.conn != conn {
                 self.net.to_node(conn, &ToNode::Echo(Bytes(&ZERO_BLOCK)));
             }
             if is_due {
-                (it.probed, it.owes_echo) = (on_its_way.unwrap_or(now), true);
+                (it.probed, it.owes_echo) = (now, true);
             }
             (it.conn, it.seen) = (conn, now);
         }

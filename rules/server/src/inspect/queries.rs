@@ -103,7 +103,6 @@ impl Server {
     }
 
     /// The partners that are to make a move, and get no lead as no node has found them.
-    /// No node complains of those, since none has needed them.
     fn unfound_movers(&self) -> impl Iterator<Item = ServerId> {
         let host = &self.host;
         let led = self.shards.by_id.values().filter(|it| it.primary().is_some());
@@ -113,6 +112,14 @@ impl Server {
             let partner = host.partners.of(it.entry.shard, it.partner());
             let is_up = partner.is_established() && partner.live(&host.stalls).is_some();
             (is_up && !partner.is_found(|| host.nodes_heard())).then(|| it.partner())
+        })
+    }
+
+    fn missed_partners(&self) -> impl Iterator<Item = ServerId> {
+        let live =
+            self.host.partners.links.iter().filter(|it| it.1.live(&self.host.stalls).is_some());
+        live.filter_map(|(&peer, _)| {
+            self.host.health.nodes_missing(peer).next().map(|_| peer.server)
         })
     }
 
@@ -148,15 +155,9 @@ impl Server {
             misses_coordinators: host.stalls.waited(io.net.coordinators_due()) >= LEADER_SILENCE,
             has_long_queue: host.nodes.has_long_queue(io.now)
                 || host.health.disk().has_queue_over(DISK_PATIENCE),
-            unreached_partners: (host.partners.links.iter())
-                .filter(|(_, it)| it.is_avoided(io.now) && it.live(&host.stalls).is_some())
-                .map(|(peer, _)| peer.server)
-                .chain(BTreeSet::from_iter(self.unfound_movers()))
-                .collect(),
-            sought_partners: (host.partners.links.iter())
-                .filter(|(_, it)| it.has_complaints() && it.live(&host.stalls).is_some())
-                .map(|(peer, _)| peer.server)
-                .collect(),
+            unreached_partners: Vec::from_iter(BTreeSet::from_iter(
+                self.unfound_movers().chain(self.missed_partners()),
+            )),
             disk_full: io.disk.is_full(),
             disk_hung: host.health.disk().is_hung(),
             fails_reads: host.health.disk().reads().is_failing(),

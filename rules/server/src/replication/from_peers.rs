@@ -61,14 +61,12 @@ impl Shards {
             reported_role: it.reported_role(cx),
             damage: cx.disk.damage(it.entry.shard),
         });
-        let partner = &cx.host.partners.links[&peer];
         Beat {
             shards: shards.collect(),
             sent: cx.now,
             epoch: cx.host.epoch,
             in_doubt: in_doubt.map(|it| it.entry.shard).collect(),
             nodes_heard: cx.host.nodes_heard(),
-            node_misses_you: partner.has_complaints(),
             roster_revision,
             roster: is_news.then(|| cx.host.nodes.ids()),
             disk_full,

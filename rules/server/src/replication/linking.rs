@@ -75,7 +75,6 @@ impl Shards {
         }
         let mut useless = Vec::new();
         for (&peer, partner) in &mut host.partners.links {
-            partner.expire_complaints(cx.now);
             partner.beat_due |= cx.now - partner.beat_sent >= HEARTBEAT;
             if partner.link.is_some() && (hang_changed || partner.silence(&host.stalls) > REDIAL) {
                 useless.push(peer);

@@ -4,20 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onecopy_protocol::health::{FIRST_BACK_OFF, LAGGING};
+use onecopy_protocol::health::LAGGING;
 use onecopy_protocol::timing::{REDIAL, SUSPECT, Stalls};
 use onecopy_wire::health::Rates;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::peer::{Beat, ReportedRole};
 use onecopy_wire::{Member, NodeId, ServerId, ShardId, Time};
-use rustc_hash::FxHashMap;
 
 use crate::health::LinkHealth;
 use crate::replication::copy_window::CopyWindow;
-
-/// How long a node's complaint counts. It must lapse before the node ceases to count as heard
-/// lately, or one that has got through and gone quiet would still depose the server.
-const COMPLAINT_LIFE: Duration = Duration::from_millis(500);
 
 /// What each peer last said of a shard on the present link, knowing the present entry.
 pub(crate) type ReportedRoles = BTreeMap<ServerId, ReportedRole>;
@@ -48,8 +43,6 @@ pub(crate) struct Partner {
     /// The nodes that it could answer.
     pub roster: Arc<[NodeId]>,
     pub nodes_heard: u32,
-    /// It hears from a node that cannot reach this server.
-    pub passes_on_complaint: bool,
     pub disk_full: bool,
     pub fails_reads: bool,
     pub may_hide_damage: bool,
@@ -58,10 +51,6 @@ pub(crate) struct Partner {
     /// Since when it has said that it is stopping.
     pub leaving_since: Option<Time>,
     pub pace: CopyWindow,
-    /// The nodes that cannot reach it, and when each last said so.
-    complaints: FxHashMap<NodeId, Time>,
-    /// Until when it is handed no shard, as a node has missed it while it ran.
-    avoided_until: Time,
 }
 
 impl Partner {
@@ -77,7 +66,7 @@ impl Partner {
         }
         (self.link, self.link_changed, self.beat_due) = (link, now, true);
         (self.roster_sent, self.leaving_since) = (None, None);
-        (self.passes_on_complaint, self.fit_to_lead) = (false, false);
+        self.fit_to_lead = false;
         self.rates = Rates::default();
         self.health.note_connection();
     }
@@ -103,8 +92,7 @@ impl Partner {
             self.health.prolong_probation(now);
         }
         self.may_hide_damage = beat.may_hide_damage;
-        (self.fails_reads, self.passes_on_complaint) = (beat.fails_reads, beat.node_misses_you);
-
+        self.fails_reads = beat.fails_reads;
         (self.epoch, self.in_doubt) = (Some(beat.epoch), std::mem::take(&mut beat.in_doubt));
         self.leaving_since = beat.is_leaving.then(|| self.leaving_since.unwrap_or(now));
         if let Some(roster) = beat.roster.take() {
@@ -120,39 +108,14 @@ impl Partner {
         !self.is_leaving() && self.is_proven() && !self.health.is_out(now)
     }
 
-    pub fn note_complaint(&mut self, now: Time, node: NodeId) {
-        self.complaints.insert(node, now);
-        if self.is_established() {
-            self.avoided_until = now + FIRST_BACK_OFF;
-        }
-    }
-
     /// Whether it has been linked for as long as a node may take to find a server that has come back.
     pub fn is_established(&self) -> bool {
         self.link.is_some() && self.heard - self.link_changed > REDIAL + SUSPECT
     }
 
-    pub fn has_complaints(&self) -> bool {
-        !self.complaints.is_empty()
-    }
-
-    /// Whether every node reaches it, and has for a while.
-    pub fn is_reached(&self, now: Time) -> bool {
-        !self.has_complaints() && !self.is_avoided(now)
-    }
-
     /// One that none of this server's nodes has found may be a copy, at another address.
     pub fn is_found(&self, own_nodes_heard: impl FnOnce() -> u32) -> bool {
         !self.roster.is_empty() || self.nodes_heard > 0 || own_nodes_heard() == 0
-    }
-
-    /// Whether a node has lately missed it, although it has been running for a while.
-    pub fn is_avoided(&self, now: Time) -> bool {
-        now < self.avoided_until
-    }
-
-    pub fn expire_complaints(&mut self, now: Time) {
-        self.complaints.retain(|_, made| now - *made < COMPLAINT_LIFE);
     }
 
     /// How long the present link has brought nothing.
@@ -173,10 +136,5 @@ impl Partner {
     /// Whether this process has hung up or been replaced, which needs no judge.
     pub fn has_ended(&self, member: Member) -> bool {
         self.was_reset || self.last_linked.is_some_and(|linked| linked != member)
-    }
-
-    /// Whether most of the nodes that want it cannot reach it.
-    pub fn is_shunned(&self) -> bool {
-        self.complaints.len() > self.nodes_heard as usize
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use onecopy_wire::lanes::{KnownLanes, ServerLane};
-use onecopy_wire::{NodeId, ServerId, ShardId, Time};
+use onecopy_wire::{ServerId, ShardId};
 
 use crate::replication::partner::Partner;
 
@@ -26,21 +26,6 @@ impl Partners {
     /// One that a message has just come on, or is due on.
     pub fn link_mut(&mut self, peer: ServerLane) -> &mut Partner {
         self.links.get_mut(&peer).expect("it is a partner's lane")
-    }
-
-    /// A node cannot reach the lanes of `server` that have these shards.
-    pub fn note_complaint(
-        &mut self,
-        now: Time,
-        node: NodeId,
-        server: ServerId,
-        shards: &[ShardId],
-    ) {
-        for &shard in shards {
-            if let Some(partner) = self.links.get_mut(&self.lanes.locate(server, shard)) {
-                partner.note_complaint(now, node);
-            }
-        }
     }
 
     /// Every link with a server.

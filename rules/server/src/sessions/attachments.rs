@@ -12,7 +12,7 @@ use crate::sessions::Sender;
 
 /// An attachment's node is taken for gone once it has hung up, or been silent for this long.
 /// That only decides who is refused. Taking over from a living node is as safe.
-const GONE: Duration = Duration::from_secs(3);
+pub(super) const GONE: Duration = Duration::from_secs(3);
 
 impl Shards {
     pub(crate) fn on_attend(&mut self, cx: &mut Cx<'_>, sender: Sender, attend: Attend) {

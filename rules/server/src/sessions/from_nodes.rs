@@ -46,7 +46,7 @@ impl Server {
     /// A node's connection ended.
     pub fn on_node_down(&mut self, io: &mut ServerIo<'_>, conn: ConnId) {
         self.handle(io, |shards, cx| {
-            shards.disconnect(cx, conn);
+            shards.on_connection_end(cx, conn);
             shards.forget_departed_nodes(cx);
         });
     }
@@ -69,8 +69,12 @@ impl Shards {
         });
     }
 
-    fn disconnect(&mut self, cx: &mut Cx<'_>, conn: ConnId) {
+    pub(super) fn disconnect(&mut self, cx: &mut Cx<'_>, conn: ConnId) {
         cx.host.nodes.disconnect(conn);
+        self.drop_calls_of(cx, conn);
+    }
+
+    pub(super) fn drop_calls_of(&mut self, cx: &mut Cx<'_>, conn: ConnId) {
         for primary in self.primaries() {
             primary.drop_turns_of(cx, conn);
             primary.drop_writes_of(cx, conn);
@@ -130,9 +134,12 @@ impl Shards {
                 let is_own = matches!(message, ToServer::Sibling(_));
                 cx.host.nodes.contests.note_answer(sender.conn, ConnId(call), is_own);
             }
-            ToServer::CannotReach(server, shards) => {
-                cx.hear_complaint(sender, server, &shards);
-                self.tell_of_takeovers(cx, sender.conn, &shards);
+            ToServer::WhoLeads(shards) => self.tell_of_takeovers(cx, sender.conn, &shards),
+            ToServer::Relayed(relay) => cx.host.nodes.note_relay(sender.conn, relay),
+            ToServer::NoWay(peer) => cx.host.note_no_way(cx.now, sender.node, peer),
+            ToServer::Parting => {
+                cx.net.close_node(sender.conn);
+                self.disconnect(cx, sender.conn);
             }
             ToServer::Echo(distance, _) => cx.hear_echo(sender.conn, distance),
             ToServer::Demand(flow, demand) => cx.on_demand(sender.conn, flow, demand),
@@ -146,7 +153,7 @@ impl Shards {
     fn tell_of_takeovers(&self, cx: &mut Cx<'_>, conn: ConnId, shards: &[ShardId]) {
         let led = self.by_id.values().filter(|it| it.primary().is_some()).map(|it| it.entry);
         let entries = Vec::from_iter(led.filter(|entry| shards.contains(&entry.shard)));
-        if !entries.is_empty() && Guard::ComplaintGetsEntry.holds() {
+        if !entries.is_empty() && Guard::PartnerTellsWhoLeads.holds() {
             cx.net.to_node(conn, &ToNode::Entries(entries));
         }
     }

@@ -8,7 +8,9 @@ use onecopy_wire::health::MAX_OBSERVERS;
 use onecopy_wire::inspect::NodeStatus;
 use onecopy_wire::map::Volumes;
 use onecopy_wire::session::{LeasedGrant, Reply, ToNode};
-use onecopy_wire::{BlockAddr, LogicalTime, NodeId, NodeLane, SessionId, ShardId, Time, Version};
+use onecopy_wire::{
+    BlockAddr, LogicalTime, NodeId, NodeLane, ServerId, SessionId, ShardId, Time, Version,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::contests::Contests;
@@ -92,6 +94,8 @@ struct Connection {
     /// What it says it has seen of each shard, until the primary has found that on its disk.
     unproved: FxHashMap<ShardId, Version>,
     has_asked: bool,
+    /// The server that passes its bytes on, by the node's word.
+    relay: Option<ServerId>,
 }
 
 /// The latest deletion that this server knows of, or a later creation, which may reuse the name.
@@ -120,6 +124,8 @@ pub(crate) struct Nodes {
     roster: BTreeMap<NodeId, Listing>,
     connections: FxHashMap<ConnId, Connection>,
     pub(super) contests: Contests,
+    /// The relayed connections that have ended, and still count as open and silent.
+    pub(super) severed: Vec<ConnId>,
     last_session: SessionId,
     time: LogicalTime,
     /// When the newest connection arrived, even if it has ended, and whose it was.
@@ -235,6 +241,7 @@ impl Nodes {
                 claimed: FxHashSet::default(),
                 unproved: FxHashMap::default(),
                 has_asked: false,
+                relay: None,
             },
         );
     }
@@ -274,6 +281,16 @@ impl Nodes {
         if let Some(it) = self.connections.get_mut(&conn) {
             it.sender.account = Some(account);
         }
+    }
+
+    pub(super) fn note_relay(&mut self, conn: ConnId, relay: ServerId) {
+        if let Some(it) = self.connections.get_mut(&conn) {
+            it.relay = Some(relay);
+        }
+    }
+
+    pub(super) fn is_relayed(&self, conn: ConnId) -> bool {
+        self.connections.get(&conn).is_some_and(|it| it.relay.is_some())
     }
 
     pub fn is_open(&self, conn: ConnId) -> bool {
@@ -343,6 +360,7 @@ impl Nodes {
             label: cut(&listing.label, LABELS_IN_STATUS / self.roster.len()),
             connected: listing.is_connected(),
             has_asked: listing.has_asked,
+            relay: listing.connections().find_map(|conn| self.connections[&conn].relay),
         };
         self.roster.iter().map(status).collect()
     }

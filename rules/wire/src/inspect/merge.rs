@@ -23,7 +23,6 @@ impl ServerStatus {
         self.misses_coordinators &= lane.misses_coordinators;
         self.has_long_queue |= lane.has_long_queue;
         self.unreached_partners.extend(lane.unreached_partners);
-        self.sought_partners.extend(lane.sought_partners);
         self.disk_full |= lane.disk_full;
         self.disk_hung |= lane.disk_hung;
         self.fails_reads |= lane.fails_reads;
@@ -43,6 +42,7 @@ impl ServerStatus {
         self.nodes.dedup_by(|other, kept| {
             let is_same = other.node == kept.node;
             kept.has_asked |= is_same && other.has_asked;
+            kept.relay = kept.relay.or(other.relay.filter(|_| is_same));
             is_same
         });
     }

@@ -35,10 +35,8 @@ pub struct ServerStatus {
     pub misses_coordinators: bool,
     /// Calls have waited for seconds for its link or its disk, which are at work.
     pub has_long_queue: bool,
-    /// The running partners that some node has lately been unable to reach.
+    /// The running partners that some node reaches by no way, or whose moves wait as none has found them.
     pub unreached_partners: Vec<ServerId>,
-    /// Those that some node complains of now. It may just have yet to find one that has come back.
-    pub sought_partners: Vec<ServerId>,
     /// Its disk has no room for new writes.
     pub disk_full: bool,
     /// Its disk has stopped answering.
@@ -99,6 +97,8 @@ pub struct NodeStatus {
     pub connected: bool,
     /// Whether it has made a request or attended a volume since it was listed.
     pub has_asked: bool,
+    /// The server through which it comes, if it is cut from this one.
+    pub relay: Option<ServerId>,
 }
 
 /// One shard on one server.

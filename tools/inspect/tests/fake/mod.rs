@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use onecopy_auth::Stream;
 use onecopy_cluster::messages::{self, Reply, Welcome};
 use onecopy_cluster::{Address, ClusterFile, Role, VoterSet};
-use onecopy_wire::frame::{self, Greeting};
+use onecopy_wire::frame::{self, Caller, Greeting, Hello};
 use onecopy_wire::inspect::*;
 use onecopy_wire::map::{ClusterMap, ShardEntry};
 use onecopy_wire::version::Build;
@@ -127,11 +127,15 @@ impl Fake {
 }
 
 fn serve(stream: Stream, server: ServerId, world: &Mutex<World>) -> io::Result<()> {
-    let mut reply = Vec::new();
-    read_frame(&stream)?;
+    let (mut reply, mut probe) = (Vec::new(), Vec::new());
+    let hello: Hello = frame::decode(&next_frame(&stream, &mut probe)?).unwrap();
+    let Caller::Probe(_) = hello.caller else { return Ok(()) };
+    let ballast = next_frame(&stream, &mut probe)?;
     if world.lock().unwrap().frozen.contains(&Place::Ram(server)) {
         return read_frame(&stream).map(drop);
     }
+    frame::encode(&Greeting::Echo(member(server), ballast), &mut reply);
+    next_frame(&stream, &mut probe)?;
     frame::encode(&Greeting::Welcome(member(server), Build::THIS), &mut reply);
     loop {
         stream.send(&std::mem::take(&mut reply))?;
@@ -161,11 +165,16 @@ fn give_maps(stream: &Stream, world: &Mutex<World>) -> io::Result<()> {
 
 /// A tool sends one frame at a time.
 fn read_frame(stream: &Stream) -> io::Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    while frame::body(&bytes, frame::MAX_FRAME).unwrap().is_none() {
-        stream.receive(&mut bytes, Instant::now() + Duration::from_secs(60))?;
+    next_frame(stream, &mut Vec::new())
+}
+
+fn next_frame(stream: &Stream, bytes: &mut Vec<u8>) -> io::Result<Vec<u8>> {
+    while frame::body(bytes, frame::MAX_FRAME).unwrap().is_none() {
+        stream.receive(bytes, Instant::now() + Duration::from_secs(60))?;
     }
-    Ok(bytes.split_off(frame::PREFIX))
+    let body = frame::body(bytes, frame::MAX_FRAME).unwrap().unwrap().to_vec();
+    bytes.drain(..frame::PREFIX + body.len());
+    Ok(body)
 }
 
 impl World {
@@ -292,6 +301,7 @@ impl World {
             label: "db\x1b[2J".into(),
             connected: true,
             has_asked: true,
+            relay: None,
         };
         ServerStatus {
             builds: Default::default(),
@@ -311,7 +321,6 @@ impl World {
             misses_coordinators: false,
             has_long_queue: false,
             unreached_partners: Vec::new(),
-            sought_partners: Vec::new(),
             is_suspect: false,
             is_rereading: false,
             ram_capacity: 1 << 20,

@@ -23,8 +23,7 @@ impl Primary {
     ) -> Option<Change> {
         let follows =
             |id| self.followers.iter().any(|it| it.member.server == id && it.takes_writes());
-        let due = entry.peers_of(cx.host.me.server).filter(|&id| self.is_due_to_follow(entry, id));
-        let missing = Vec::from_iter(due.filter(|&id| !follows(id)));
+        let missing = Vec::from_iter(entry.peers_of(cx.host.me.server).filter(|&id| !follows(id)));
         self.absences.retain(|id, _| missing.contains(id));
         let patience = cx.host.settings.remirror_after;
         missing.into_iter().find_map(|id| {

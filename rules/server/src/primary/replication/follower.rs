@@ -171,7 +171,6 @@ impl Primary {
     ) {
         for peer in entry.peers_of(cx.host.me.server) {
             if self.follower(peer).is_none()
-                && (self.is_due_to_follow(entry, peer) || self.must_move_itself(cx, peer))
                 && matches!(
                     reported_roles.get(&peer),
                     Some(ReportedRole::Outside { .. } | ReportedRole::Following)
@@ -187,24 +186,6 @@ impl Primary {
                 self.begin_resync(cx, entry, member);
             }
         }
-    }
-
-    /// A move is made by the server that stays, so no newcomer is due at the one that leaves.
-    pub(in crate::primary) fn is_due_to_follow(&self, entry: &ShardEntry, peer: ServerId) -> bool {
-        peer == self.partner || entry.home[1] == self.partner
-    }
-
-    /// Whether this server is being drained, and the one that stays may not lead, as a node misses it.
-    /// The newcomer is then its mirror for a while, so the two must not share a domain.
-    fn must_move_itself(&self, cx: &Cx<'_>, newcomer: ServerId) -> bool {
-        let (me, servers) = (cx.host.me.server, &cx.host.presence.servers);
-        let [stayer, heir] = [self.partner, newcomer].map(|id| cx.host.partners.of(self.shard, id));
-        servers.is_draining(me)
-            && stayer.has_complaints()
-            && stayer.is_avoided(cx.now)
-            && heir.is_established()
-            && heir.is_reached(cx.now)
-            && servers.domain(me) != servers.domain(newcomer)
     }
 
     /// Drops the followers that have failed, and says how the in-sync set should change.

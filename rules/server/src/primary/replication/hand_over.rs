@@ -79,7 +79,6 @@ impl Primary {
         let is_fit = partner.fit_to_lead && partner.health.may_lead(cx.now) && is_found;
         let is_wanted = (is_fit && self.should_partner_lead(cx, entry)
             || cx.leaves_to(self.shard, self.partner))
-            && !partner.is_shunned()
             && self.has_mirror(cx)
             && self.may_cache(cx.now);
         self.hand_over.step = match self.hand_over.step {
@@ -102,16 +101,13 @@ impl Primary {
         cx.host.review_due = true;
     }
 
-    /// The server that can read should lead, or else the one that every node reaches, or else the
-    /// first, which makes any move.
+    /// The server that can read should lead, or else the first, which makes any move.
     fn should_partner_lead(&self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
         let partner = cx.host.partners.of(self.shard, self.partner);
         let fails_reads = cx.host.health.disk().reads().is_failing();
         let is_first = entry.home[0] == self.partner;
-        if fails_reads != partner.fails_reads {
-            if entry.newcomer.is_some() { is_first } else { fails_reads }
-        } else if Guard::LeadFollowsNodes.holds() {
-            partner.is_reached(cx.now) && (is_first || partner.passes_on_complaint)
+        if fails_reads != partner.fails_reads && entry.newcomer.is_none() {
+            fails_reads
         } else {
             is_first
         }
