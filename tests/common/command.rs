@@ -21,7 +21,11 @@ pub struct Onecopy {
 impl Onecopy {
     /// `line` is split at spaces.
     pub fn new(line: &str) -> Self {
-        let mut command = Command::new(BINARY);
+        Self::of(Path::new(BINARY), line)
+    }
+
+    pub fn of(binary: &Path, line: &str) -> Self {
+        let mut command = Command::new(binary);
         command.args(line.split_whitespace()).env_remove("ONECOPY_CLUSTER");
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         // Tests that run in the background or under `nohup` would pass on that they ignore these.

@@ -54,7 +54,7 @@ impl TestCluster {
 
     /// The binary, aimed at this cluster. `line` is split at spaces.
     pub fn onecopy(&self, line: &str) -> Onecopy {
-        Onecopy::new(line).cluster(self.file_path())
+        Onecopy::of(self.binary(), line).cluster(self.file_path())
     }
 
     /// Starts a process that the cluster's launcher does not know, and logs beside the others.

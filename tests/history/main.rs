@@ -24,6 +24,8 @@ mod random_restores;
 mod relays;
 mod restored;
 mod strays;
+#[cfg(debug_assertions)]
+mod upgrades;
 
 use std::fs;
 use std::ops::Range;

@@ -26,6 +26,7 @@
 //! | A full disk fails writes, and reads go on | Only writes are excused, and only their errors. |
 //! | Without a current disk, a clear refusal | `refusals` |
 //! | Restarts, drains, re-mirroring, new credentials, new coordinators and changed bits cost only a wait | `upkeep`, encrypted and with a disk behind flash |
+//! | So do an upgrade, the way back, and a finalize | `upgrade`, with libraries of both releases |
 //! | No late write, and final reads, after a kill, a hang-up or a timeout | `succession` runs through every fault, and `late` judges it. |
 //! | A node's calls on a block take effect in the order started | `order` runs through every fault. |
 //! | Deadlines, pipelined writes, `update`, read-ahead and compressed RAM change none of this | `busy`, with `PROMISES_BUSY=1`. `evidence` counts how often the load met each. |
@@ -65,6 +66,7 @@ mod scrub;
 mod stranded;
 mod succession;
 mod switch;
+mod upgrade;
 mod upkeep;
 
 use std::path::Path;
@@ -104,6 +106,15 @@ fn promises_hold_through_upkeep() {
     succession::play_if_asked();
     let work = Upkeep::ALL.repeat(rounds());
     check(Rig::start_with(SERVERS, upkeep::SETTINGS), work, Upkeep::perform);
+}
+
+#[test]
+#[ignore = "needs `cargo xtask next`"]
+fn promises_hold_through_an_upgrade() {
+    succession::play_if_asked();
+    let mut rig = Rig::start(SERVERS);
+    rig.upgraded.insert(rig::Process::Gateway(GATEWAYS - 1));
+    check(rig, upgrade::Step::ALL.into(), upgrade::Step::take);
 }
 
 #[test]

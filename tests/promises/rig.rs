@@ -1,6 +1,6 @@
 //! A cluster of real processes, each with its own cluster file that leads through the switch.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -44,6 +44,10 @@ pub struct Cli {
 impl Cli {
     pub fn command(&self, line: &str) -> Command {
         let binary = env::var("PROMISES_BINARY").unwrap_or(env!("CARGO_BIN_EXE_onecopy").into());
+        self.command_of(&binary, line)
+    }
+
+    fn command_of(&self, binary: &str, line: &str) -> Command {
         let mut command = Command::new(binary);
         command.args(line.split(' ')).env("ONECOPY_CLUSTER", &*self.file);
         command
@@ -107,6 +111,8 @@ pub struct Rig {
     pub switch: Switch,
     /// The calls that faults make.
     pub caller: Caller,
+    /// Those that start as the next release.
+    pub upgraded: HashSet<Process>,
     dir: TempDir,
     settings: &'static str,
     threads: [usize; SERVERS],
@@ -135,7 +141,18 @@ impl Rig {
         let (dir, switch) = (TempDir::new().unwrap(), Switch::default());
         let (caller, members, running) = (Caller::new(Heir), Vec::new(), HashMap::new());
         let (settings, threads) = ("", [3, 2, 1, 4]);
-        Self { cli, has_bad_disks: false, switch, caller, dir, settings, threads, members, running }
+        Self {
+            cli,
+            has_bad_disks: false,
+            switch,
+            caller,
+            upgraded: HashSet::new(),
+            dir,
+            settings,
+            threads,
+            members,
+            running,
+        }
     }
 
     pub fn start(servers: usize) -> Self {
@@ -242,7 +259,11 @@ impl Rig {
         };
         let log =
             File::options().create(true).append(true).open(self.path(process, "log")).unwrap();
-        let mut command = Cli { file: self.file_of(process).into() }.command(&line);
+        let cli = Cli { file: self.file_of(process).into() };
+        let mut command = match self.upgraded.contains(&process) {
+            true => cli.command_of(&crate::upgrade::next_binary(), &line),
+            false => cli.command(&line),
+        };
         command.arg(self.path(process, "data")).stdout(log.try_clone().unwrap()).stderr(log);
         assert!(self.running.insert(process, command.spawn().unwrap()).is_none());
     }

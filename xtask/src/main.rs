@@ -1,6 +1,7 @@
 //! Developers' chores. `docs/testing.md` describes them.
 
 mod cores;
+mod next;
 mod prepare;
 mod runner;
 mod suite;
@@ -18,6 +19,7 @@ const USAGE: &str = "usage:
   cargo xtask test [NEXTEST ARGUMENTS]           the tests that need no other program
   cargo xtask test --full [NEXTEST ARGUMENTS]    the lints and all tests; needs Debian and root
   cargo xtask postgres                           builds PostgreSQL for tests/postgres
+  cargo xtask next                               builds an invented next release, to upgrade to
   cargo xtask times                              where the time of the last run went";
 
 /// Cargo's target directory.
@@ -32,6 +34,7 @@ fn main() -> Result<ExitCode> {
         ["test", "--full", selection @ ..] => suite::run_full(selection)?,
         ["test", selection @ ..] => suite::run(&[], selection)?,
         ["postgres"] => prepare::build_postgres(&shell()?)?,
+        ["next"] => next::build(&shell()?)?,
         ["times"] => times::report()?,
         ["runner", program, arguments @ ..] => return runner::run(program, arguments),
         _ => bail!(USAGE),

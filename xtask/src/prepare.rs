@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use xshell::{Shell, cmd};
 
-use crate::{TARGET, shell};
+use crate::{TARGET, next, shell};
 
 const PACKAGES: &str = "bison fio flex gdb iproute2 libssl-dev nftables patchelf pkg-config python3 \
                         python3-venv qemu-utils sqlite3 strace valgrind xfsprogs";
@@ -19,6 +19,7 @@ type Job = (&'static str, fn(&Shell) -> Result<()>);
 pub fn all() -> Result<()> {
     side_by_side(&[
         ("the tests' build", build_tests),
+        ("the next release", next::build),
         ("rustfmt and Clippy", lint_rust),
         ("cargo-deny", check_dependencies),
         ("the store's interleavings", check_interleavings),

@@ -320,6 +320,7 @@ impl RaftLogStorage<Types> for Store {
 
 #[cfg(test)]
 mod tests {
+    use onecopy_map_rules::MapEdit;
     use openraft::EntryPayload;
     use tokio::time::timeout;
 
@@ -362,6 +363,18 @@ mod tests {
                 assert_eq!(is_saved, count < saved);
             }
         }
+    }
+
+    #[tokio::test]
+    async fn nothing_of_a_version_beyond_the_build_is_stored() {
+        let (store, mut later) = (store(), Ledger::blank([0, 1, 2].into()));
+        (later.applied, later.history) = (at(9), Some(Default::default()));
+        later.state.edit(MapEdit::Version(ClusterVersion(ClusterVersion::NEWEST.0 + 1)));
+        let image = Image::of(Vote::new(0, 0), later.clone());
+        for stored in [store.save_snapshot(later).await, store.adopt(image).await] {
+            assert!(stored.unwrap_err().to_string().contains("is too old"));
+        }
+        assert_eq!(store.image().last(), at(4));
     }
 
     #[tokio::test]

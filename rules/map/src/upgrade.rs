@@ -78,10 +78,14 @@ fn members(builds: &Builds) -> impl Iterator<Item = Build> {
 
 #[cfg(test)]
 mod tests {
-    use onecopy_wire::ServerId;
+    use onecopy_protocol::guard::Guard;
+    use onecopy_wire::history::Epoch;
     use onecopy_wire::map::ServerInfo;
+    use onecopy_wire::{ServerId, VolumeId};
 
     use super::*;
+    use crate::ancestry::{Found, Objection, Past};
+    use crate::restore::{Survey, rebuild};
 
     const SIX: ClusterVersion = ClusterVersion(6);
 
@@ -115,6 +119,27 @@ mod tests {
             held_by(&servers, &builds),
             [Party::Coordinator(0), server(1), server(2), server(3)]
         );
+    }
+
+    #[test]
+    fn a_server_takes_no_map_from_before_its_directorys_version() {
+        let (found, epoch, disk_tier_epoch) = (Found::Nothing, Some(0), None);
+        let past = Past { found, version: SIX, epoch, disk_tier_epoch, has_shards: true };
+        let start = || past.check_first_map(ClusterMap::default(), Epoch::default(), |_| false);
+        assert_eq!(start(), Err(Objection::MapLost));
+        assert_eq!(Guard::MapKeepsVersion.without(start), Ok(()));
+    }
+
+    #[test]
+    fn a_restore_keeps_a_version_that_only_one_disk_has() {
+        let restore = || {
+            let mut map = ClusterMap::default();
+            let surveys = [Survey { version: SIX, ..Survey::default() }, Survey::default()];
+            rebuild(&mut map, &surveys, VolumeId(0), &[].into(), &mut Default::default());
+            map.version
+        };
+        assert_eq!(restore(), SIX);
+        assert_eq!(Guard::RestoreKeepsVersion.without(restore), ClusterVersion::FIRST);
     }
 
     #[test]

@@ -127,7 +127,7 @@ pub fn status(file: &ClusterFile) -> Status {
         }
         let entries = map.as_ref().map_or(&[][..], |map| &map.shards);
         let upgrade =
-            map.as_ref().map(|map| Upgrade::survey(&control, map, &coordinators, &census));
+            map.as_ref().and_then(|map| Upgrade::survey(&control, map, &coordinators, &census));
         Status {
             upgrade,
             ..Status::of(&current, catch_up(&current, census, entries), coordinators, map)

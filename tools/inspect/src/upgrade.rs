@@ -41,13 +41,14 @@ pub struct Release {
 }
 
 impl Upgrade {
+    /// `None` if no coordinator answers.
     pub(crate) fn survey(
         control: &Control,
         map: &ClusterMap,
         coordinators: &[CoordinatorStatus],
         census: &Census,
-    ) -> Self {
-        let mut builds = control.builds(coordinators);
+    ) -> Option<Self> {
+        let mut builds = Some(control.builds(coordinators)).filter(|it| !it.is_empty())?;
         builds.extend(census.present().flat_map(|server| server.builds.clone()));
         let (builds, ids) = (&builds, coordinators.iter().map(|it| it.id).collect());
         let mut releases = BTreeMap::<_, Release>::new();
@@ -61,12 +62,12 @@ impl Upgrade {
             }
         }
         let target = upgrade::target(map, builds);
-        Self {
+        Some(Self {
             version: map.version,
             target,
             held_back_by: upgrade::holdouts(target, map, &ids, builds),
             releases: releases.into_values().collect(),
-        }
+        })
     }
 }
 

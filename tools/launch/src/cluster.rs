@@ -54,6 +54,16 @@ impl LocalCluster {
         self.env.push((key.into(), value.into()));
     }
 
+    /// The program that processes start from.
+    pub fn binary(&self) -> &Path {
+        &self.binary
+    }
+
+    /// Sets that for every process that starts from now on.
+    pub fn set_binary(&mut self, binary: impl Into<PathBuf>) {
+        self.binary = binary.into();
+    }
+
     /// Gives one process its own cluster file from its next start, such as one that names proxies.
     pub fn set_cluster_file(&mut self, role: Role, path: impl Into<PathBuf>) {
         let index = self.index(role);

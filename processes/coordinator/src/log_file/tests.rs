@@ -9,6 +9,7 @@ use onecopy_wire::attachment::Attachment;
 use onecopy_wire::former::Former;
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::map::{ClusterMap, ServerInfo, ShardEntry, Share, Standing, Volume};
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{
     Incarnation, Member, NodeId, Serial, ServerId, ShardId, Term, Version, VolumeId,
 };
@@ -144,6 +145,26 @@ fn a_closed_set_is_stored_as_an_entry_and_in_a_snapshot() {
     pending.edit(Edit::Append(vec![entry]));
     assert!(applied.snapshot.next_set.is_some());
     [pending, applied].iter().for_each(|it| assert_eq!(shown(&encode(it)), format!("{it:?}")));
+}
+
+#[test]
+fn a_later_version_is_stored_in_a_founding_an_edit_and_a_snapshot() {
+    let version = ClusterVersion(ClusterVersion::FIRST.0 + 1);
+    let edits = vec![MapEdit::Version(version), MapEdit::Receipt(1, Outcome::Finalized.into())];
+    let founding = Command::Form(HistoryId(1), ClusterMap { version, ..ClusterMap::default() });
+    for command in [founding, Command::Decide(Decision { read_at: 0, has_proposals: false, edits })]
+    {
+        let payload = EntryPayload::Normal(Stamped { command, author: 3 });
+        let entry = Entry { payload, ..entries(0).remove(0) };
+        let [mut pending, mut applied] = [(); 2].map(|()| Image::blank(BTreeSet::new()));
+        applied.snapshot.apply(entry.log_id, stamped(&entry).cloned());
+        pending.edit(Edit::Append(vec![entry]));
+        assert_eq!(
+            (pending.version(), applied.snapshot.state.map().version),
+            (Some(version), version)
+        );
+        [pending, applied].iter().for_each(|it| assert_eq!(shown(&encode(it)), format!("{it:?}")));
+    }
 }
 
 #[test]

@@ -10,6 +10,7 @@ use onecopy_auth::{AuthError, Encryption};
 use onecopy_net::{NetError, Poller};
 use onecopy_os::clock;
 use onecopy_wire::frame::{Caller, MAX_FRAME, PartnerHello, framed};
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{ServerId, Time};
 
 use crate::harness::{Event, Loop, PATIENCE, SERVER};
@@ -316,4 +317,17 @@ fn a_deferred_link_delivers_nothing_until_it_is_taken_up_again() {
     assert!(server.seen.is_empty());
     server.links.set_deferred(link, false);
     server.run_until(|this| this.seen.len() == 3);
+}
+
+#[test]
+fn a_later_version_ends_the_links_of_older_servers_and_spares_those_of_nodes() {
+    let mut server = Loop::new();
+    let ((_socket, node), _) = (server.caller(), server.open_pair());
+    server.credential.note_version(ClusterVersion(ClusterVersion::NEWEST.0 + 1));
+    server.links.dismiss_outdated();
+    let mut errors = vec![server.next_error(), server.next_error()];
+    server.dial_self("localhost", SERVER.server);
+    errors.extend([server.next_error(), server.next_error()]);
+    assert!(errors.iter().all(|it| it.to_string().contains("is too old")), "{errors:?}");
+    assert!(server.links.peer(node).is_some());
 }
