@@ -164,6 +164,10 @@ impl Sim {
                 self.world.copy_positions();
                 Ok(())
             }
+            Event::PushRound => {
+                self.world.push_round();
+                Ok(())
+            }
             Event::Report(from, report) => {
                 self.world.judge(from, &report);
                 Ok(())

@@ -94,6 +94,8 @@ pub enum LaneInput {
 }
 
 pub enum Event {
+    /// The leader has told every watcher of the last changes.
+    PushRound,
     Input(Process, Input),
     /// The next packet for this end of a connection is due.
     Arrive(End),

@@ -72,6 +72,8 @@ pub struct Coordinators {
     /// Their leader's, which goes with it.
     pub judge: Judge,
     pub cores: Cores,
+    /// The entries for the next round of updates, while one is under way.
+    unpushed: Option<Vec<ShardEntry>>,
     copied: Time,
     orders: u64,
     /// Calls that have reached them.
@@ -118,6 +120,7 @@ impl Coordinators {
             is_electing: false,
             judge: Judge::default(),
             cores: Cores::default(),
+            unpushed: None,
             copied: Time::ZERO,
             orders: 0,
             calls: 0,
@@ -302,6 +305,14 @@ impl World {
             self.trace(Host::Coordinators, format_args!("commits {:?}", Short(entry)));
         }
         self.coordinators.applied += update.shards.len() as u64;
+        if self.config.busy_coordinators && update.volumes.is_none() && update.servers.is_none() {
+            let is_pushing = self.coordinators.unpushed.is_some();
+            self.coordinators.unpushed.get_or_insert_default().extend(update.shards);
+            if !is_pushing {
+                self.push_round();
+            }
+            return;
+        }
         self.coordinators.past.push(Rc::new(update));
         let newest = self.coordinators.past.len() - 1;
         let clone = self.machine(Host::Clone).running.then_some(Host::Clone);
@@ -342,21 +353,32 @@ impl World {
         } else if self.machine(host).running {
             self.machine_mut(Host::Coordinators).sent += 1;
             self.coordinators.told.insert(host, self.coordinators.past.len());
-            let delay = self.map_delay() + self.work_of_telling(host, update);
+            let delay = self.map_delay() + self.work_at_leader(&**update);
             self.wake(host, delay, Input::Map(self.coordinators.epoch, Rc::clone(update)));
         }
     }
 
-    /// A server is told all here, but a real one only what concerns it.
-    fn work_of_telling(&mut self, host: Host, update: &MapUpdate) -> Duration {
-        match host {
-            Host::Server(id) if update.volumes.is_none() && update.servers.is_none() => {
-                let own = update.shards.iter().filter(|it| it.involves(ServerId(id as u32)));
-                let own = Vec::from_iter(own);
-                if own.is_empty() { Duration::ZERO } else { self.work_at_leader(&own) }
+    /// As a real leader does, it goes round its watchers with all that has changed since the last
+    /// round, and tells a server only what concerns it.
+    pub fn push_round(&mut self) {
+        let Some(shards) = self.coordinators.unpushed.take().filter(|it| !it.is_empty()) else {
+            return;
+        };
+        let all = Rc::new(MapUpdate { shards, ..MapUpdate::default() });
+        for host in self.config.hosts() {
+            let Host::Server(id) = host else {
+                self.tell(host, &all);
+                continue;
+            };
+            let own = all.shards.iter().filter(|it| it.involves(ServerId(id as u32)));
+            let own = MapUpdate { shards: own.copied().collect(), ..MapUpdate::default() };
+            if !own.shards.is_empty() {
+                self.tell(host, &Rc::new(own));
             }
-            _ => self.work_at_leader(update),
         }
+        self.coordinators.unpushed = Some(Vec::new());
+        let took = self.work_at_leader(&());
+        self.timeline.after(took, Event::PushRound);
     }
 
     pub(super) fn mishap(&mut self) -> bool {
