@@ -100,14 +100,14 @@ impl Server {
     /// The disk has flushed or sealed more.
     pub fn on_durable(&mut self, io: &mut ServerIo<'_>, synced: Synced) {
         self.handle(io, |shards, cx| {
-            cx.host.work.note_synced(cx.now, synced);
+            let waiting = cx.host.work.note_synced(cx.now, synced);
             // Partners must stop sending writes before these eat the reserve.
             let is_full = cx.disk.is_full();
             if cx.host.work.note_fullness(is_full) {
                 cx.host.beat_all_now();
             }
-            for shard in shards.all() {
-                shard.on_durable(cx);
+            for id in waiting {
+                shards.by_id.get_mut(&id).into_iter().for_each(|shard| shard.on_durable(cx));
             }
         });
     }
@@ -123,6 +123,7 @@ impl Server {
         if Guard::JumpEndsLeases.holds() {
             self.handle(io, |shards, cx| {
                 cx.host.clock_jumped = cx.now;
+                shards.by_id.wake_all();
                 shards.primaries().for_each(|primary| primary.end_lease(cx));
             });
         }
@@ -133,6 +134,7 @@ impl Server {
         self.handle(io, |shards, cx| {
             cx.host.tick(cx.now);
             cx.follow_epoch();
+            shards.wake_due(cx);
             shards.ask_for_lease(cx);
             cx.host.ram.sweep(cx.net, cx.host.settings.swept_slots);
             cx.purge_deleted_volumes();
@@ -143,11 +145,7 @@ impl Server {
             shards.tend_links(cx);
             shards.report_disputes(cx);
             shards.tend_repairs(cx);
-            let favoured = cx.disk.take_favoured();
-            for primary in shards.primaries() {
-                primary.tick(cx);
-                primary.share_favoured(cx, &favoured);
-            }
+            shards.tick_primaries(cx);
             shards.warm_up(cx);
             shards.take_census(cx);
             cx.close_silent_holders();
@@ -156,6 +154,7 @@ impl Server {
             shards.deal_credits(cx);
             shards.report(cx);
         });
+        self.handle(io, |shards, cx| shards.quiesce(cx));
     }
 
     /// Runs one event, and then whatever it has made due.
@@ -176,9 +175,11 @@ impl Server {
             }
         }
         while std::mem::take(&mut cx.host.review_due) {
+            shards.wake_unless_calm(cx);
             // A partner must hear of a new entry before any message that rests on it.
             shards.send_due_beats(cx);
-            let proposals: Vec<_> = shards.all().filter_map(|shard| shard.review(cx)).collect();
+            let mut proposals = Vec::new();
+            shards.by_id.for_each_active(|shard| proposals.extend(shard.review(cx)));
             if !proposals.is_empty() {
                 cx.net.propose(cx.host.epoch, &proposals);
             }

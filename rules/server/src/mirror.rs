@@ -131,14 +131,23 @@ impl Mirror {
         }
     }
 
+    /// Whether it has nothing for a review to do.
+    pub fn is_settled(&self) -> bool {
+        self.gap.is_none() && self.first_claim.is_none() && self.reading_back.is_empty()
+    }
+
+    pub fn give_lease(&mut self, cx: &Cx<'_>) {
+        let roster = &cx.host.partners.of(self.shard, self.primary).roster;
+        self.previous_term.note_lease(cx.now, roster);
+    }
+
     /// Takes in the primary's heartbeat. Says whether it gets a lease.
     pub fn on_reported_role(&mut self, cx: &mut Cx<'_>, reported_role: ReportedRole) -> bool {
         match reported_role {
             ReportedRole::Leading { committed, old_receipts } => {
                 self.previous_term.old_receipts = old_receipts;
                 self.note_committed(cx, committed);
-                self.previous_term
-                    .note_lease(cx.now, &cx.host.partners.of(self.shard, self.primary).roster);
+                self.give_lease(cx);
                 return true;
             }
             ReportedRole::Yielded => {

@@ -45,6 +45,8 @@ pub(crate) struct Shard {
     pub scrub: Scrub,
     /// From when it last led.
     pub last_in_ram: Arc<WarmList>,
+    /// What the last heartbeat on its link said of it, if it was settled then.
+    pub told: Option<ShardBeat>,
     me: ServerId,
     reported_roles: ReportedRoles,
     node_reports: NodeReports,
@@ -69,6 +71,7 @@ impl Shard {
             inherited: Inherited::default(),
             scrub: Scrub::default(),
             last_in_ram: Arc::default(),
+            told: None,
             me,
             reported_roles: ReportedRoles::new(),
             node_reports: NodeReports::default(),
@@ -329,7 +332,15 @@ impl Shard {
         }
     }
 
+    /// Gives a lease again, if the sender still leads that term.
+    pub fn renew_lease(&mut self, cx: &Cx<'_>, sender: Member, term: Term) -> bool {
+        let Role::Mirror(mirror) = &mut self.role else { return false };
+        let leads = (self.entry.primary, self.entry.term) == (Some(sender), term);
+        leads.then(|| mirror.give_lease(cx)).is_some()
+    }
+
     pub fn on_link_changed(&mut self, cx: &mut Cx<'_>, peer: ServerId) {
+        self.told = None;
         self.reported_roles.remove(&peer);
         let is_partner = peer == self.partner();
         match &mut self.role {

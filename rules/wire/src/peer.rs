@@ -1,5 +1,7 @@
 //! What two partner servers say to each other, on one ordered stream.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::health::Rates;
@@ -16,16 +18,7 @@ pub enum PeerMessage<'a> {
     /// The heartbeat, which also asks for leases.
     Beat(Beat),
     /// Answers a heartbeat.
-    Leased {
-        /// The heartbeat's time, which is when the leases start.
-        asked: Time,
-        /// The heartbeat's roster revision. The leases cover the nodes listed by then.
-        roster_revision: u64,
-        /// The shards that the sender will not take over for one lease.
-        shards: Vec<(ShardId, Term)>,
-        /// What was left then of the coordinators' lease for the terms that the receiver leads.
-        from_majority: Vec<(ShardId, Term, std::time::Duration)>,
-    },
+    Leased(Leased),
     /// From a shard's primary in this term.
     ToMirror(ShardId, Term, #[serde(borrow)] ToMirror<'a>),
     /// To a shard's primary in this term.
@@ -119,8 +112,30 @@ pub struct Beat {
     pub fit_to_lead: bool,
     /// It has been asked to stop.
     pub is_leaving: bool,
-    /// The shards that the two share.
+    /// The shards that the two share, less the settled ones of which this link has had the last word.
     pub shards: Vec<ShardBeat>,
+}
+
+/// The answer to a heartbeat. Its sender will not take over for one lease the shards that it gives.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leased {
+    /// The heartbeat's time, which is when the leases start.
+    pub asked: Time,
+    /// The heartbeat's roster revision. The leases cover the nodes listed by then.
+    pub roster_revision: u64,
+    /// It gives the terms that the link's last answer gave, but for these. `None` withdraws one.
+    pub changes: Vec<(ShardId, Option<Term>)>,
+    /// For the terms that the receiver leads.
+    pub from_majority: PassedLeases,
+}
+
+/// What was left of the coordinators' lease when a heartbeat arrived.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PassedLeases {
+    /// For every term that the answer gives.
+    pub standing: Duration,
+    /// For other terms, and for those that have more.
+    pub others: Vec<(ShardId, Term, Duration)>,
 }
 
 /// One shard's part of a heartbeat.

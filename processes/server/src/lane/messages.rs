@@ -90,7 +90,7 @@ impl Lane {
         if let PeerMessage::Seen(mark) = message {
             return self.on_mark(partner, mark);
         }
-        let is_routine = matches!(message, PeerMessage::Beat(_) | PeerMessage::Leased { .. });
+        let is_routine = matches!(message, PeerMessage::Beat(_) | PeerMessage::Leased(_));
         let is_copy = matches!(message, PeerMessage::ToMirror(.., ToMirror::SyncCopy(_)));
         self.copies_taken += usize::from(is_copy);
         let now = self.machine.apply(|server, io| {

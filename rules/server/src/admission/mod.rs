@@ -127,7 +127,7 @@ impl Shards {
         let key = |caller: Caller| (caller.addr.volume(), caller.sender.conn);
         let (mut reads, mut writes, mut parked) = (Vec::new(), Vec::new(), Vec::new());
         let mut others = 0;
-        for primary in self.primaries() {
+        for primary in self.by_id.active().filter_map(|shard| shard.primary()) {
             reads.extend(primary.open_reads().map(key));
             for (caller, stage) in primary.open_writes(cx) {
                 match stage {

@@ -57,6 +57,10 @@ impl<Owner: Eq + Hash> Sweep<Owner> {
         self.cutoffs.get(&owner).is_some_and(is_older)
     }
 
+    pub fn is_done(&self) -> bool {
+        self.visits == self.stops_at && self.cutoffs.is_empty()
+    }
+
     /// The next place, which the caller must clear of void copies.
     pub fn next_place(&mut self) -> Option<usize> {
         if self.visits == self.stops_at {

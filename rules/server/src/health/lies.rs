@@ -70,7 +70,7 @@ impl Liar {
     }
 
     #[inline]
-    fn is_at_work(&self) -> bool {
+    pub fn is_at_work(&self) -> bool {
         cfg!(debug_assertions) && self.lies.percent > 0
     }
 }

@@ -59,6 +59,14 @@ impl Host {
         self.verdict(Question::HasFailed, member.server, is_out || partner.has_ended(member))
     }
 
+    /// Whether nothing is amiss with this server, its disk or the links of this lane.
+    pub fn is_calm(&self) -> bool {
+        let device = &self.health.device;
+        self.leaving_since.is_none()
+            && !(device.is_hung() || device.reads().is_failing() || device.liar.is_at_work())
+            && self.partners.links.values().all(|it| it.is_calm(&self.stalls, self.epoch))
+    }
+
     fn verdict(&self, question: Question, of: ServerId, truth: bool) -> bool {
         self.health.device.liar.answer(question, Some(of), truth)
     }

@@ -72,9 +72,11 @@ impl Shards {
             return;
         }
         (census.began, census.populations, census.next_slot) = (cx.now, populations, 0);
-        for (&id, shard) in &self.by_id {
+        for shard in self.by_id.values() {
             if let Some(primary) = shard.primary() {
-                census.lap.insert(id, (shard.entry.term, primary.yet_to_warm().clone()));
+                census
+                    .lap
+                    .insert(shard.entry.shard, (shard.entry.term, primary.yet_to_warm().clone()));
             }
         }
     }

@@ -7,6 +7,7 @@ use onecopy_protocol::known_map::is_deleted;
 use onecopy_wire::peer::Record;
 use onecopy_wire::{BlockAddr, Content, ShardId, Time, Version, ZERO_BLOCK};
 use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
 
 use crate::disk::{Intact, ShardState, Synced, Ticket};
 use crate::health::Device;
@@ -42,6 +43,8 @@ pub(crate) struct DiskWork {
     synced: Synced,
     /// The last record whose seal something waits for.
     awaited_seal: Ticket,
+    /// The last record that each shard waits for, until that is durable.
+    awaited: FxHashMap<ShardId, Ticket>,
     /// The shards whose writes need only be flushed.
     paired: FxHashSet<ShardId>,
     /// With when each began.
@@ -64,12 +67,16 @@ impl DiskWork {
         Self { purge_due: true, ..Self::default() }
     }
 
-    pub fn note_synced(&mut self, now: Time, synced: Synced) {
+    /// Returns the shards that may have waited for this.
+    pub fn note_synced(&mut self, now: Time, synced: Synced) -> SmallVec<[ShardId; 64]> {
         // A seal may be reported long after it was made, so it does not show that the disk works.
         if synced.flushed > self.synced.flushed {
             self.writes_moved = now;
         }
         self.synced = self.synced.max(synced);
+        let shards = self.awaited.keys().copied().collect();
+        self.awaited.retain(|_, last| *last > synced.durable);
+        shards
     }
 
     /// Nothing waits for the records up to here.
@@ -159,19 +166,20 @@ impl Cx<'_> {
     pub fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
         if matches!(record, Record::Write { .. }) && self.host.work.paired.contains(&shard) {
             let ticket = self.disk.stage_unsealed(shard, record);
-            return self.note_staged(ticket);
+            return self.note_staged(shard, ticket);
         }
         let ticket = self.disk.stage(shard, record);
-        self.host.work.awaited_seal = self.note_staged(ticket);
+        self.host.work.awaited_seal = self.note_staged(shard, ticket);
         ticket
     }
 
-    /// Starts to seal all that is staged. Returns the last record that is flushed.
-    pub fn seal(&mut self) -> Ticket {
+    /// Starts to seal all that is staged, for a shard's sake. Returns the last record that is flushed.
+    pub fn seal(&mut self, shard: ShardId) -> Ticket {
         self.disk.seal();
         let work = &mut self.host.work;
         work.begin_writing(self.now);
         work.awaited_seal = work.staged;
+        work.awaited.insert(shard, work.staged);
         work.synced.flushed
     }
 
@@ -180,7 +188,7 @@ impl Cx<'_> {
         if is_paired {
             self.host.work.paired.insert(shard);
         } else if self.host.work.paired.remove(&shard) {
-            self.seal();
+            self.seal(shard);
         }
     }
 
@@ -188,15 +196,16 @@ impl Cx<'_> {
     pub fn apply_missing(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
         let ticket = self.disk.stage_missing(shard, addr, version);
         self.publish(ticket, addr);
-        self.host.work.awaited_seal = self.note_staged(ticket);
+        self.host.work.awaited_seal = self.note_staged(shard, ticket);
         ticket
     }
 
-    fn note_staged(&mut self, ticket: Ticket) -> Ticket {
+    fn note_staged(&mut self, shard: ShardId, ticket: Ticket) -> Ticket {
         let work = &mut self.host.work;
         assert!(ticket > work.staged, "tickets rise");
         work.begin_writing(self.now);
         work.staged = ticket;
+        work.awaited.insert(shard, ticket);
         ticket
     }
 

@@ -36,7 +36,7 @@ impl Shards {
                 .collect(),
             disk: host.health.disk().health(),
             rereading: host.rereading.progress(),
-            is_catching_up: self.by_id.values().any(|shard| shard.is_catching_up(cx)),
+            is_catching_up: self.by_id.active().any(|shard| shard.is_catching_up(cx)),
             loads: host.admission.loads(),
             is_copying: host.resync_budget.is_in_use(cx.now),
             notes: self.routine_notes().collect(),

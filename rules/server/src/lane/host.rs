@@ -63,8 +63,8 @@ pub(crate) struct Host {
     pub nodes: Nodes,
     pub admission: Admission,
     pub partners: Partners,
-    /// A shard may have a position for the coordinators.
-    pub notes_due: bool,
+    /// The shards that may have a position for the coordinators.
+    pub notes_due: Vec<ShardId>,
     pub counters: Counters,
     pub activity: Activity,
     /// How many RAM hits have had their wait noted.
@@ -113,7 +113,7 @@ impl Host {
             nodes: Nodes::default(),
             admission: Admission::new(),
             partners: Partners::default(),
-            notes_due: false,
+            notes_due: Vec::new(),
             counters: Counters::default(),
             activity: Activity::default(),
             timed_hits: 0,
@@ -129,7 +129,6 @@ impl Host {
         self.siblings.tick(now);
         self.nodes.tick(now);
         self.review_health(now);
-        self.notes_due = true;
         self.review_due = true;
     }
 

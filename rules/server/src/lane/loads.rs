@@ -69,12 +69,12 @@ impl Shards {
     }
 
     pub(crate) fn tend_repairs(&mut self, cx: &mut Cx<'_>) {
-        for shard in self.all() {
+        self.by_id.for_each_active(|shard| {
             shard.repairs.expire(cx, &shard.entry);
             shard.inherited.read_back(cx, &shard.entry);
             shard.walk_damaged(cx);
-            shard.scrub.tick(cx, &shard.entry);
-        }
+        });
+        self.all().for_each(|shard| shard.scrub.tick(cx, &shard.entry));
         if cx.host.work.has_time() {
             cx.read_on_trial(self.by_id.values().map(|shard| &shard.entry));
         }

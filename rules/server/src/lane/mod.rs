@@ -6,5 +6,7 @@ pub(crate) mod from_lanes;
 pub(crate) mod host;
 pub(crate) mod loads;
 pub(crate) mod purpose;
+mod quiescence;
 pub(crate) mod shards;
 pub(crate) mod siblings;
+mod table;

@@ -3,17 +3,23 @@
 use onecopy_protocol::known_map::merge_entry;
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::{ClusterMap, Servers, ShardEntry};
-use onecopy_wire::{BlockAddr, ServerId, ShardId};
-use rustc_hash::FxHashMap;
+use onecopy_wire::{BlockAddr, ServerId, ShardId, Time};
 
 use crate::lane::census::Census;
 use crate::lane::host::Cx;
+use crate::lane::table::ShardTable;
 use crate::primary::Primary;
 use crate::replication::leftovers::Leftovers;
+use crate::replication::majority_lease::MajorityLease;
 use crate::shard::{Role, Shard};
 
+#[derive(Default)]
 pub(crate) struct Shards {
-    pub by_id: FxHashMap<ShardId, Shard>,
+    pub by_id: ShardTable,
+    /// From the promises that covered all of them.
+    pub lease: MajorityLease,
+    /// When the last request was made whose promise covered only some.
+    pub partly_promised: Time,
     /// Indexed by shard id. Current only for the shards that are stored elsewhere.
     entries: Vec<ShardEntry>,
     pub leftovers: Leftovers,
@@ -25,8 +31,7 @@ impl Shards {
         if cx.disk.needs_rereading() {
             cx.host.rereading.resume();
         }
-        let (by_id, leftovers, census) = Default::default();
-        let mut shards = Self { by_id, entries: map.shards.clone(), leftovers, census };
+        let mut shards = Self { entries: map.shards.clone(), ..Self::default() };
         for entry in &map.shards {
             if !cx.host.has_shard(entry.shard) {
                 continue;
@@ -41,6 +46,7 @@ impl Shards {
         shards
     }
 
+    /// It makes none of them active.
     pub fn all(&mut self) -> impl Iterator<Item = &mut Shard> {
         self.by_id.values_mut()
     }
@@ -60,6 +66,15 @@ impl Shards {
 
     pub fn primaries(&mut self) -> impl Iterator<Item = &mut Primary> {
         self.all().filter_map(Shard::primary_mut)
+    }
+
+    pub fn tick_primaries(&mut self, cx: &mut Cx<'_>) {
+        self.by_id
+            .for_each_active(|shard| shard.primary_mut().into_iter().for_each(|it| it.tick(cx)));
+        let favoured = cx.disk.take_favoured();
+        if !favoured.is_empty() {
+            self.primaries().for_each(|primary| primary.share_favoured(cx, &favoured));
+        }
     }
 
     pub fn id_of(&self, addr: BlockAddr) -> ShardId {
@@ -126,6 +141,7 @@ impl Shards {
         assert!(cx.host.has_shard(entry.shard), "a shard has one lane");
         cx.meet_peers(entry);
         self.leftovers.spare(entry.shard);
-        self.by_id.insert(entry.shard, Shard::new(cx.host.me.server, *entry));
+        self.lease = MajorityLease::default();
+        self.by_id.insert(Shard::new(cx.host.me.server, *entry));
     }
 }

@@ -85,6 +85,8 @@ pub(super) struct Primary {
     /// The partner may lack a discard that would free space on its disk.
     may_relieve: bool,
     sessions: FxHashMap<NodeId, Session>,
+    /// As of the last tick, one is to end as soon as its lease does.
+    has_doubtful_session: bool,
     holdings: Holdings,
     transits: Transits,
     arrivals: Arrivals,
@@ -138,6 +140,7 @@ impl Primary {
             next_resync: Time::ZERO,
             may_relieve: true,
             sessions: FxHashMap::default(),
+            has_doubtful_session: false,
             holdings: Holdings::default(),
             transits: Transits::default(),
             log: Log::after(start),
@@ -152,7 +155,7 @@ impl Primary {
             warming: Warming::of(warm),
             witnessing: Witnessing::new(entry, unmirrored),
         };
-        cx.host.notes_due = true;
+        cx.host.notes_due.push(entry.shard);
         primary.check_inheritance(entry.floor);
         primary
     }
@@ -184,7 +187,24 @@ impl Primary {
         self.is_leased(now) && (self.phase == Phase::Open || Some(version) <= self.committed())
     }
 
+    /// Whether it serves under a standing lease, and has nothing for a tick or a review to do.
+    pub fn is_settled(&self, cx: &Cx<'_>) -> bool {
+        self.log.is_empty()
+            && self.transits.is_empty()
+            && self.may_cache(cx.now)
+            && self.hand_over.is_idle()
+            && self.turns.is_empty()
+            && self.held.callers().chain(self.settles.callers()).next().is_none()
+            && self.holdings.is_swept()
+            && self.unwitnessed().is_none()
+            && matches!(&self.followers[..], [mirror] if mirror.is_settled())
+            && cx.host.partners.of(self.shard, self.partner).leases.held.get(&self.shard)
+                == Some(&self.term)
+            && !self.has_doubtful_session
+    }
+
     pub fn tick(&mut self, cx: &mut Cx<'_>) {
+        cx.host.notes_due.push(self.shard);
         self.extend_lease(cx);
         self.expire_sessions(cx);
         self.expire_challenges(cx);

@@ -139,6 +139,10 @@ impl Repairs {
         }
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.searches.is_empty() && self.reading_back.is_empty()
+    }
+
     pub fn note_read_back(&mut self, wanted: Wanted) {
         self.reading_back.remove(&wanted);
     }

@@ -34,7 +34,9 @@ impl PreviousTerm {
 
     pub fn note_lease(&mut self, now: Time, roster: &Arc<[NodeId]>) {
         self.leased_until = now + LEASE;
-        self.roster.clone_from(roster);
+        if !Arc::ptr_eq(&self.roster, roster) {
+            self.roster = Arc::clone(roster);
+        }
     }
 
     pub fn note_committed(&mut self, committed: Version) {

@@ -87,7 +87,8 @@ impl Shards {
     }
 
     fn drop_unneeded_links(&self, cx: &mut Cx<'_>) {
-        let links = cx.host.partners.links.keys().copied();
+        let links = cx.host.partners.links.iter().filter(|(_, it)| it.leases.is_empty());
+        let links = links.map(|(&peer, _)| peer);
         let is_unneeded =
             |&peer: &ServerLane| !self.links_with(cx, peer.server).any(|it| it == peer);
         for peer in Vec::from_iter(links.filter(is_unneeded)) {
@@ -119,6 +120,7 @@ impl Shards {
         let Some(partner) = cx.host.partners.links.get_mut(&peer) else { return };
         partner.set_link(cx.now, link, &cx.host.stalls);
         cx.host.review_due = true;
+        self.by_id.wake_all();
         for shard in self.all() {
             if shard.travels_to(cx, peer) {
                 shard.on_link_changed(cx, peer.server);

@@ -2,6 +2,8 @@
 //!
 //! One lane asks for the whole process, and for every shard that it has. So a primary's partner
 //! holds the same lease, and passes on what is left of it in its answer to each heartbeat.
+//!
+//! Most promises cover all of a lane's shards, and are counted once for all of them.
 
 use std::time::Duration;
 
@@ -9,24 +11,34 @@ use onecopy_map_rules::majority_lease::Promises;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::timing::{HEARTBEAT, LEASE, after_drift};
 use onecopy_wire::notes::{MAX_NOTED, Promise, ShardNote};
-use onecopy_wire::peer::{Beat, ShardBeat};
+use onecopy_wire::peer::{Beat, PassedLeases};
 use onecopy_wire::{Member, ShardId, Term, Time};
 
 use crate::lane::host::{Cx, Host};
 use crate::lane::shards::Shards;
 use crate::shard::Shard;
 
-/// What the coordinators have promised this process for one shard. It outlasts a term.
+/// What the coordinators have promised this process for one shard, or for all of a lane's. It
+/// outlasts a term.
 #[derive(Default)]
 pub(crate) struct MajorityLease {
     promises: Promises,
     /// When the last request that a majority granted was made.
     since: Time,
+    /// The same for any one coordinator.
+    latest: Time,
 }
 
 impl MajorityLease {
     pub fn until(&self, host: &Host) -> Time {
         if self.since > host.clock_jumped { self.since + after_drift(LEASE) } else { Time::ZERO }
+    }
+
+    /// Returns its new start, if the promise gives it one.
+    fn count(&mut self, promise: &Promise) -> Option<Time> {
+        self.latest = self.latest.max(promise.asked);
+        let since = self.promises.note(&promise.giver, promise.asked);
+        since.filter(|&it| it > self.since)
     }
 }
 
@@ -58,22 +70,26 @@ impl Shards {
 
     /// What is left of the lease for each shard that the sender of `beat` leads. Coordinators of
     /// another epoch than the sender's may be a copy.
-    pub(crate) fn leases_to_pass(
+    pub(crate) fn leases_to_pass<'a>(
         &self,
         cx: &Cx<'_>,
         sender: Member,
         beat: &Beat,
-    ) -> Vec<(ShardId, Term, Duration)> {
+        given: impl Iterator<Item = &'a ShardId>,
+    ) -> PassedLeases {
         if beat.epoch != cx.net.epoch() || !Guard::PartnerPassesLease.holds() {
-            return Vec::new();
+            return PassedLeases::default();
         }
-        let left = |part: &ShardBeat| {
-            let Shard { entry, majority_lease, .. } = self.by_id.get(&part.entry.shard)?;
+        let left = |Shard { entry, majority_lease, .. }: &Shard| {
             let until = majority_lease.until(cx.host);
             (entry.primary == Some(sender) && until > cx.now)
                 .then(|| (entry.shard, entry.term, until - cx.now))
         };
-        beat.shards.iter().filter_map(left).collect()
+        let listed = beat.shards.iter().filter_map(|part| self.by_id.get(&part.entry.shard));
+        let given = given.filter_map(|id| self.by_id.get(id));
+        let longer = given.filter(|it| it.majority_lease.since > self.lease.since);
+        let others = listed.chain(longer).filter_map(left).collect();
+        PassedLeases { standing: self.lease.until(cx.host) - cx.now, others }
     }
 
     /// Takes the leases that a partner has passed on, in answer to the heartbeat sent at `asked`.
@@ -81,26 +97,48 @@ impl Shards {
         &mut self,
         cx: &mut Cx<'_>,
         asked: Time,
-        leases: &[(ShardId, Term, Duration)],
+        leases: impl Iterator<Item = (ShardId, Term, Duration)>,
     ) {
-        for &(shard, term, left) in leases {
-            let current = self.by_id.get_mut(&shard).filter(|it| it.entry.term >= term);
-            if let Some(primary) = current.and_then(Shard::primary_mut)
+        for (shard, term, left) in leases {
+            if !left.is_zero()
                 && asked > cx.host.clock_jumped
+                && let Some(shard) =
+                    self.by_id.get_quietly(&shard).filter(|it| it.entry.term >= term)
+                && let Some(primary) = shard.primary_mut()
             {
                 // It has been cut for the slowest clock already.
                 primary.on_majority_lease(cx, asked + left.min(after_drift(LEASE)));
             }
         }
     }
+
+    /// Counts a promise that `covers` these of the lane's shards.
+    pub(super) fn count_lease(&mut self, cx: &mut Cx<'_>, promise: &Promise, covers: &[ShardId]) {
+        let (is_whole, before) = (covers.len() == self.by_id.len(), self.lease.since);
+        // A coordinator that left another shard out may make a majority with this one.
+        if !is_whole || self.partly_promised > before {
+            for id in covers {
+                let shard = self.by_id.get_quietly(id).expect("it is the lane's");
+                if (!is_whole || shard.majority_lease.latest > before)
+                    && let Some(since) = shard.majority_lease.count(promise)
+                {
+                    shard.lease_from(cx, since);
+                }
+            }
+        }
+        if !is_whole {
+            self.partly_promised = self.partly_promised.max(promise.asked);
+        } else if let Some(since) = self.lease.count(promise) {
+            self.lease.since = since;
+            self.all().for_each(|shard| shard.lease_from(cx, since));
+        }
+    }
 }
 
 impl Shard {
-    pub(super) fn count_lease(&mut self, cx: &mut Cx<'_>, promise: &Promise) {
-        let lease = &mut self.majority_lease;
-        let Some(since) = lease.promises.note(&promise.giver, promise.asked) else { return };
-        lease.since = lease.since.max(since);
-        let until = lease.until(cx.host);
+    fn lease_from(&mut self, cx: &mut Cx<'_>, since: Time) {
+        self.majority_lease.since = self.majority_lease.since.max(since);
+        let until = self.majority_lease.until(cx.host);
         self.primary_mut().into_iter().for_each(|it| it.on_majority_lease(cx, until));
     }
 }

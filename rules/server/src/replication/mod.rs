@@ -7,6 +7,7 @@ pub(crate) mod copy_window;
 pub(crate) mod epochs;
 pub(crate) mod fence;
 pub(crate) mod from_peers;
+pub(crate) mod heartbeats;
 pub(crate) mod leaving;
 pub(crate) mod leftovers;
 pub(crate) mod linking;

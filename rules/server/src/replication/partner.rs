@@ -13,6 +13,7 @@ use onecopy_wire::{Member, NodeId, ServerId, ShardId, Time};
 
 use crate::health::LinkHealth;
 use crate::replication::copy_window::CopyWindow;
+use crate::replication::heartbeats::StandingLeases;
 
 /// What each peer last said of a shard on the present link, knowing the present entry.
 pub(crate) type ReportedRoles = BTreeMap<ServerId, ReportedRole>;
@@ -38,6 +39,7 @@ pub(crate) struct Partner {
     pub in_doubt: Vec<ShardId>,
     pub beat_sent: Time,
     pub beat_due: bool,
+    pub leases: StandingLeases,
     /// The revision of this server's roster that the link has carried.
     pub roster_sent: Option<u64>,
     /// The nodes that it could answer.
@@ -66,8 +68,7 @@ impl Partner {
         }
         (self.link, self.link_changed, self.beat_due) = (link, now, true);
         (self.roster_sent, self.leaving_since) = (None, None);
-        self.fit_to_lead = false;
-        self.rates = Rates::default();
+        (self.fit_to_lead, self.rates, self.leases) = Default::default();
         self.health.note_connection();
     }
 
@@ -98,6 +99,16 @@ impl Partner {
         if let Some(roster) = beat.roster.take() {
             self.roster = roster.into();
         }
+    }
+
+    /// Whether nothing that it has said or done calls for a change in a settled shard.
+    pub fn is_calm(&self, stalls: &Stalls, epoch: Epoch) -> bool {
+        let asks_for_change = self.is_leaving() || self.disk_full || self.fails_reads;
+        !asks_for_change
+            && !self.has_failed(stalls)
+            && self.health.verdict().is_none()
+            && self.epoch == Some(epoch)
+            && self.in_doubt.is_empty()
     }
 
     pub fn is_leaving(&self) -> bool {

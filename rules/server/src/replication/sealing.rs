@@ -24,7 +24,7 @@ impl Shard {
             }
             return false;
         }
-        let flushed = *self.parting.get_or_insert_with(|| cx.seal());
+        let flushed = *self.parting.get_or_insert_with(|| cx.seal(self.entry.shard));
         let guard = match self.primary() {
             Some(_) => Guard::PartingPrimaryNotesSealed,
             None => Guard::PartingMirrorReportsSealed,
@@ -33,7 +33,7 @@ impl Shard {
         !cx.is_durable(flushed) && Guard::SealsBeforeParting.holds()
     }
 
-    fn is_in_pair(&self, cx: &Cx<'_>) -> bool {
+    pub(crate) fn is_in_pair(&self, cx: &Cx<'_>) -> bool {
         self.entry.mirror.is_some() && self.entry.in_sync().any(|it| it == cx.host.me)
     }
 }

@@ -29,6 +29,8 @@ pub(crate) struct Notes {
     tally: Tally,
     /// The highest position that a majority has answered with.
     highest: Option<Version>,
+    /// The same for any one coordinator.
+    highest_heard: Version,
     /// The last position that was sent, and when.
     sent: Option<(Version, Time)>,
     /// Since when a position has waited, with none witnessed.
@@ -77,11 +79,17 @@ impl Cx<'_> {
 impl Shards {
     /// Call it after each event.
     pub(crate) fn send_due_notes(&mut self, cx: &mut Cx<'_>) {
-        if std::mem::take(&mut cx.host.notes_due) {
-            let due = Vec::from_iter(self.all().filter_map(|shard| shard.take_due_note(cx)));
-            due.chunks(MAX_NOTED).for_each(|shards| cx.net.gather_note(cx.note_of(shards)));
-            self.all().for_each(|shard| shard.propose_floor(cx));
+        if cx.host.notes_due.is_empty() {
+            return;
         }
+        let mut due = Vec::new();
+        while let Some(id) = cx.host.notes_due.pop() {
+            if let Some(shard) = self.by_id.get_mut(&id) {
+                due.extend(shard.take_due_note(cx));
+                shard.propose_floor(cx);
+            }
+        }
+        due.chunks(MAX_NOTED).for_each(|shards| cx.net.gather_note(cx.note_of(shards)));
     }
 
     /// Passes on a note of the partner's own.
@@ -98,15 +106,18 @@ impl Shards {
         if promise.author != cx.host.me || promise.asked <= cx.host.clock_jumped {
             return;
         }
-        for part in &promise.shards {
-            let shard = self.by_id.get_mut(&part.taken.shard);
-            let Some(shard) = shard.filter(|it| it.entry.term >= part.taken.term) else { continue };
-            // A primary that was set back must stop before the lease lets it answer.
-            if shard.entry.term == part.taken.term {
-                shard.count_answer(cx, promise, part);
+        let mut covered = Vec::with_capacity(promise.shards.len());
+        for part @ ShardPromise { taken: ShardNote { shard: id, term, .. }, .. } in &promise.shards
+        {
+            let shard = self.by_id.get_quietly(id).filter(|it| it.entry.term >= *term);
+            let Some(shard) = shard else { continue };
+            covered.push(*id);
+            if shard.entry.term == *term && shard.note_answer(part) {
+                self.by_id.get_mut(id).expect("it was just found").count_answer(cx, promise, part);
             }
-            shard.count_lease(cx, promise);
         }
+        // A primary that was set back must stop before the lease lets it answer.
+        self.count_lease(cx, promise, &covered);
     }
 }
 
@@ -146,6 +157,14 @@ impl Shard {
             let proposal = Proposal { shard, revision, change: Change::Floor(floor) };
             cx.net.propose(cx.host.epoch, &[proposal]);
         }
+    }
+
+    /// Says whether it may tell more than a majority already has.
+    fn note_answer(&mut self, part: &ShardPromise) -> bool {
+        self.notes.highest_heard = self.notes.highest_heard.max(part.highest);
+        self.notes.highest < Some(self.notes.highest_heard)
+            || part.taken.position.is_some()
+                && self.primary().is_some_and(|it| it.unwitnessed().is_some())
     }
 
     fn count_answer(&mut self, cx: &mut Cx<'_>, promise: &Promise, part: &ShardPromise) {

@@ -28,6 +28,9 @@ impl Shards {
             cleared: Vec::new(),
         };
         if attachment.is_some_and(|it| it.node == sender.node) {
+            if !uncleared.is_empty() {
+                self.by_id.wake_all();
+            }
             for primary in self.primaries() {
                 // A newer attachment waits for this shard, or for the fence that outlasts its lease.
                 answer.is_renewed |= primary.is_leased(cx.now) || !Guard::RenewerIsLeased.holds();

@@ -27,6 +27,7 @@ impl Server {
                 cx.net.close_node(old);
                 shards.disconnect(cx, old);
             }
+            shards.by_id.wake_all();
             for primary in shards.primaries() {
                 primary.on_hello(cx, node, lane);
             }
@@ -75,6 +76,7 @@ impl Shards {
     }
 
     pub(super) fn drop_calls_of(&mut self, cx: &mut Cx<'_>, conn: ConnId) {
+        self.by_id.wake_all();
         for primary in self.primaries() {
             primary.drop_turns_of(cx, conn);
             primary.drop_writes_of(cx, conn);

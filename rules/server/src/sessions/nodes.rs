@@ -442,6 +442,9 @@ impl Cx<'_> {
 
     /// Tells the nodes that were turned away from a shard to try again.
     pub fn resume(&mut self, shard: ShardId) {
+        if self.host.nodes.turned_away.is_empty() {
+            return;
+        }
         let resume = ToNode::Resume(shard, self.host.nodes.time);
         for (_, conn) in self.host.nodes.turned_away.extract_if(|&(from, _)| from == shard) {
             self.net.to_node(conn, &resume);

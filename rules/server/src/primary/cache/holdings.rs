@@ -142,6 +142,10 @@ impl Holdings {
         candidates.find(|&slot| self.slots[slot].as_ref().is_some_and(is_grant))
     }
 
+    pub(in crate::primary) fn is_swept(&self) -> bool {
+        self.sweep.is_done()
+    }
+
     fn free(&mut self, slot: usize) -> Holding {
         let holding = self.slots[slot].take().expect("it is in use");
         self.index.remove(holding.addr, slot as u32);

@@ -56,6 +56,10 @@ impl Transit {
 pub(in crate::primary) struct Transits(FxHashMap<BlockAddr, Transit>);
 
 impl Transits {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// The block's transit, to which the caller must add something.
     pub fn begin(&mut self, addr: BlockAddr) -> &mut Transit {
         self.0.entry(addr).or_default()

@@ -58,6 +58,10 @@ impl Follower {
         matches!(self.sync_state, SyncState::InSync)
     }
 
+    pub fn is_settled(&self) -> bool {
+        self.is_in_sync() && !self.has_diverged && !self.needs_resend
+    }
+
     pub fn takes_writes(&self) -> bool {
         !matches!(&self.sync_state, SyncState::Copying(resync) if resync.is_relief)
     }

@@ -46,7 +46,8 @@ impl Primary {
     pub(in crate::primary) fn note_stored(&mut self, cx: &mut Cx<'_>, position: Version) {
         assert!(self.witnessing.floor.is_some(), "a term stores nothing before it has its floor");
         if position > self.witnessing.stored && Guard::CommitIsWitnessed.holds() {
-            (self.witnessing.stored, cx.host.notes_due) = (position, true);
+            self.witnessing.stored = position;
+            cx.host.notes_due.push(self.shard);
         }
     }
 

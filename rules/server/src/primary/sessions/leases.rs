@@ -74,7 +74,9 @@ impl Primary {
     fn serve_on(&mut self, cx: &mut Cx<'_>) {
         self.extend_lease(cx);
         if self.is_leased(cx.now) {
-            self.commit_durable(cx);
+            if !self.log.is_empty() || self.phase != Phase::Open {
+                self.commit_durable(cx);
+            }
             cx.resume(self.shard);
         }
     }
@@ -261,12 +263,14 @@ impl Primary {
     pub(in crate::primary) fn expire_sessions(&mut self, cx: &mut Cx<'_>) {
         let recalled: Vec<_> = self.recalled().collect();
         let mut expired = Vec::new();
+        self.has_doubtful_session = false;
         for (&node, session) in &mut self.sessions {
             let recalls = recalled.iter().filter(|&&(holder, ..)| holder == node);
             let oldest = recalls.map(|&(.., sent)| sent).min();
             session.is_stalled = oldest.is_some_and(|sent| cx.now - sent > RECALL_PATIENCE);
             let is_in_the_way =
                 oldest.is_some() || session.is_ending || !cx.host.nodes.is_open(session.conn);
+            self.has_doubtful_session |= is_in_the_way;
             if cx.now >= session.expires + if is_in_the_way { Duration::ZERO } else { GRACE } {
                 cx.net.to_node(session.conn, &ToNode::Ended(self.shard, session.id));
                 expired.push(node);

@@ -50,6 +50,10 @@ struct Line {
 pub(in crate::primary) struct Turns(FxHashMap<BlockAddr, Line>);
 
 impl Turns {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn callers(&self) -> impl Iterator<Item = Caller> {
         self.0.values().flat_map(|line| &line.waiting).map(|waiter| waiter.caller)
     }

@@ -1,0 +1,158 @@
+//! Heartbeats between partners, and the leases that their answers give.
+//!
+//! Both list only what has changed on their link. A heartbeat asks again for each lease that the
+//! last one got, and its answer gives those again unless it withdraws them.
+
+use onecopy_protocol::health::{LATE, SUSPECT};
+use onecopy_wire::lanes::ServerLane;
+use onecopy_wire::peer::{Beat, Leased, PeerMessage, ShardBeat};
+use onecopy_wire::{Bytes, Member, ShardId, Term, ZERO_BLOCK};
+use rustc_hash::FxHashMap;
+
+use crate::Shards;
+use crate::lane::host::Cx;
+use crate::replication::partner::Partner;
+use crate::shard::Shard;
+
+/// The leases in the last answer each way on the present connection.
+#[derive(Clone, Default)]
+pub(crate) struct StandingLeases {
+    pub given: FxHashMap<ShardId, Term>,
+    pub held: FxHashMap<ShardId, Term>,
+}
+
+impl StandingLeases {
+    pub fn is_empty(&self) -> bool {
+        self.given.is_empty() && self.held.is_empty()
+    }
+}
+
+impl Shard {
+    /// What a heartbeat would say of it, if it is settled.
+    pub(crate) fn settled_part(&self, cx: &Cx<'_>) -> Option<ShardBeat> {
+        Some(self.part(cx)).filter(|part| self.is_settled(cx, part.damage))
+    }
+
+    fn part(&self, cx: &Cx<'_>) -> ShardBeat {
+        let (entry, reported_role) = (self.entry, self.reported_role(cx));
+        ShardBeat { entry, reported_role, damage: cx.disk.damage(entry.shard) }
+    }
+
+    /// One that is not settled is in every heartbeat, as its partner may not yet have a use for it.
+    fn take_news(&mut self, cx: &Cx<'_>) -> Option<ShardBeat> {
+        let part = self.part(cx);
+        let told = self.is_settled(cx, part.damage).then_some(part);
+        (std::mem::replace(&mut self.told, told) != told || told.is_none()).then_some(part)
+    }
+}
+
+impl Shards {
+    pub(crate) fn send_due_beats(&mut self, cx: &mut Cx<'_>) {
+        let is_due = |partner: &Partner| partner.beat_due && partner.link.is_some();
+        while let Some((&peer, _)) = cx.host.partners.links.iter().find(|(_, it)| is_due(it)) {
+            if cx.host.partners.link_mut(peer).health.take_ballast(cx.now) {
+                cx.tell_peer(peer, &PeerMessage::Ballast(Bytes(&ZERO_BLOCK)));
+            }
+            let beat = self.beat_for(cx, peer);
+            cx.tell_peer(peer, &PeerMessage::Beat(beat));
+        }
+    }
+
+    fn beat_for(&mut self, cx: &mut Cx<'_>, peer: ServerLane) -> Beat {
+        let roster_revision = cx.host.nodes.revision();
+        let partner = cx.host.partners.link_mut(peer);
+        (partner.beat_due, partner.beat_sent) = (false, cx.now);
+        let is_news = partner.roster_sent.replace(roster_revision) != Some(roster_revision);
+        let (disk_full, is_leaving) = (cx.disk.is_full(), cx.host.leaving_since.is_some());
+        // A new process may not yet have met the partners that it must catch up with.
+        let fit_to_lead = !disk_full
+            && !is_leaving
+            && cx.now - cx.host.started > SUSPECT
+            && !self.by_id.active().any(|shard| shard.is_catching_up(cx))
+            && !cx.host.siblings.fresh().any(|report| report.is_catching_up);
+        let (mut shards, mut in_doubt) = (Vec::new(), Vec::new());
+        self.by_id.for_each_active(|shard| {
+            if shard.travels_to(cx, peer) {
+                shards.extend(shard.take_news(cx));
+                in_doubt.extend(shard.awaited_nominee(cx).map(|_| shard.entry.shard));
+            }
+        });
+        Beat {
+            shards,
+            sent: cx.now,
+            epoch: cx.host.epoch,
+            in_doubt,
+            nodes_heard: cx.host.nodes_heard(),
+            roster_revision,
+            roster: is_news.then(|| cx.host.nodes.ids()),
+            disk_full,
+            fails_reads: cx.host.health.disk().reads().is_failing(),
+            may_hide_damage: cx.may_hide_damage(),
+            rates: cx.host.health.disk().rates(),
+            is_disk_late: cx.host.health.disk().wait() > LATE,
+            fit_to_lead,
+            is_leaving,
+        }
+    }
+
+    pub(super) fn on_beat(
+        &mut self,
+        cx: &mut Cx<'_>,
+        peer: ServerLane,
+        sender: Member,
+        mut beat: Beat,
+    ) {
+        let partner = cx.host.partners.link_mut(peer);
+        partner.note_beat(cx.now, &mut beat);
+        let (mut given, mut changes) = (std::mem::take(&mut partner.leases.given), Vec::new());
+        cx.host.review_due = true;
+        for &part @ ShardBeat { entry, .. } in &beat.shards {
+            self.adopt(cx, entry);
+            let is_given =
+                self.by_id.get_mut(&entry.shard).is_some_and(|it| it.on_beat(cx, sender, part));
+            let (term, shard) = (is_given.then_some(entry.term), entry.shard);
+            let before =
+                if is_given { given.insert(shard, entry.term) } else { given.remove(&shard) };
+            changes.extend((before != term).then_some((shard, term)));
+        }
+        given.retain(|id, &mut term| {
+            let stands =
+                self.by_id.get_quietly(id).is_some_and(|it| it.renew_lease(cx, sender, term));
+            changes.extend((!stands).then_some((*id, None)));
+            stands
+        });
+        let from_majority = self.leases_to_pass(cx, sender, &beat, given.keys());
+        cx.host.partners.link_mut(peer).leases.given = given;
+        let (asked, roster_revision) = (beat.sent, beat.roster_revision);
+        let leased = Leased { asked, roster_revision, changes, from_majority };
+        cx.tell_peer(peer, &PeerMessage::Leased(leased));
+    }
+
+    pub(super) fn on_leased(
+        &mut self,
+        cx: &mut Cx<'_>,
+        peer: ServerLane,
+        sender: Member,
+        leased: Leased,
+    ) {
+        let Leased { asked, roster_revision, changes, from_majority } = leased;
+        let partner = cx.host.partners.link_mut(peer);
+        partner.health.note_answer(cx.now, asked);
+        partner.pace.note_round_trip(cx.now - asked);
+        let mut held = std::mem::take(&mut partner.leases.held);
+        for (shard, term) in changes {
+            match term {
+                Some(term) => held.insert(shard, term),
+                None => held.remove(&shard),
+            };
+        }
+        let standing = held.iter().map(|(&shard, &term)| (shard, term, from_majority.standing));
+        self.on_passed_leases(cx, asked, standing.chain(from_majority.others));
+        for (id, &term) in &held {
+            if let Some(primary) = self.by_id.get_quietly(id).and_then(|it| it.led(sender, term)) {
+                primary.on_leased(cx, sender, asked, roster_revision);
+            }
+        }
+        cx.host.partners.link_mut(peer).leases.held = held;
+    }
+}
