@@ -41,6 +41,33 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The disk of server {{ $labels.server }} is full, so writes fail.
+      - alert: OnecopyDiskFilling
+        expr: onecopy_disk_used_bytes / onecopy_disk_capacity_bytes > 0.8
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The disk of server {{ $labels.server }} is {{ $value | humanizePercentage }} full. Add a server, or delete or shrink a volume.
+      - alert: OnecopyDiskFullSoon
+        # A move fills a disk quickly too, and stops by itself.
+        expr: >
+          predict_linear(onecopy_disk_used_bytes[1h], 24 * 3600) > onecopy_disk_capacity_bytes
+          unless on () max(max_over_time(onecopy_moving_shards[1h]) + max_over_time(onecopy_unprotected_shards[1h])) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: At the last hour's rate, the disk of server {{ $labels.server }} is full within a day. Add a server, or delete or shrink a volume.
+      - alert: OnecopyNoRoom
+        expr: max(onecopy_unplaced_shards) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} shards must move, and no disk has room. Bring a missing server back, or add one."
+      - alert: OnecopyNoSpareRoom
+        expr: max(onecopy_room_shortfall_bytes) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: The disks lack {{ $value | humanize1024 }}B to make up for a lost server or domain. Add a server, or delete or shrink a volume.
       - alert: OnecopyDiskHung
         expr: onecopy_disk_hung == 1
         labels: { severity: warning }

@@ -4,8 +4,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
+use bytesize::ByteSize;
 use onecopy_cluster::{ClusterFile, CoordinatorStatus, parse_time};
 use onecopy_inspect::{Resync, ServerReport, ServerState, Status, Verdict, count};
+use onecopy_wire::space::Space;
 use serde::Serialize;
 
 use crate::global::{ELECTION_WAIT, Global, UNVERIFIED};
@@ -68,7 +70,11 @@ pub fn verdict(Status { verdict, verified, shards, damage, .. }: &Status) -> Str
         Verdict::Degraded => {
             let count = shards.unprotected.len();
             let lone = format!("{count} of {total} shards serve from their only current copy");
-            let causes = damage.summary().into_iter().chain((count > 0).then_some(lone));
+            let full =
+                format!("{} of {total} shards take no writes, as a disk is full", shards.full);
+            let causes =
+                [damage.summary(), (shards.full > 0).then_some(full), (count > 0).then_some(lone)];
+            let causes = causes.into_iter().flatten();
             format!("DEGRADED: {}", Vec::from_iter(causes).join("; "))
         }
         Verdict::Unverified => "UNVERIFIED: no majority of the coordinators answers".into(),
@@ -120,6 +126,8 @@ fn servers(status: &Status, all: bool) -> String {
         "RAM hits",
         "of them checks",
         "flash reads",
+        "disk",
+        "used",
     ];
     let table = table(header, 3, rows.chain([total]));
     match status.servers.len() - listed.len() {
@@ -128,7 +136,7 @@ fn servers(status: &Status, all: bool) -> String {
     }
 }
 
-fn row([id, address, state]: [String; 3], pid: String, servers: &[&ServerReport]) -> [String; 12] {
+fn row([id, address, state]: [String; 3], pid: String, servers: &[&ServerReport]) -> [String; 14] {
     let sum = |figure: fn(&ServerReport) -> u64| servers.iter().copied().map(figure).sum::<u64>();
     let capacity = sum(|it| it.ram_capacity);
     let [lanes, leads, ram, full, ratio, hits, checks, flash] = [
@@ -142,7 +150,30 @@ fn row([id, address, state]: [String; 3], pid: String, servers: &[&ServerReport]
         sum(|it| it.counters.flash_reads).to_string(),
     ]
     .map(|figure| or_dash((capacity > 0).then_some(figure)));
-    [id, address, state, pid, lanes, leads, ram, full, ratio, hits, checks, flash]
+    let space =
+        Space { size: 0, capacity: sum(|it| it.space.capacity), used: sum(|it| it.space.used) };
+    let disk = or_dash((space.used > 0).then_some(ByteSize(space.capacity)));
+    [
+        id,
+        address,
+        state,
+        pid,
+        lanes,
+        leads,
+        ram,
+        full,
+        ratio,
+        hits,
+        checks,
+        flash,
+        disk,
+        used(space),
+    ]
+}
+
+/// How full a disk is. Even an empty store uses some of it, so none is a server that did not answer.
+pub fn used(space: Space) -> String {
+    or_dash((space.used > 0).then(|| format!("{:.0}%", 100.0 * space.fullness())))
 }
 
 /// Empty if there were none.

@@ -129,7 +129,8 @@ fn a_shrink_outlasts_a_server_and_its_discards_reach_that_server_later() {
     let mut cluster = filled_pair();
     cluster.freeze(server(0)).unwrap();
     let resize = cluster.onecopy("volume resize db --size 1MiB --yes").spawn();
-    eventually("it has begun", || cluster.onecopy("volume list").json()[0]["blocks"] == 128);
+    let control = onecopy_cluster::Control::new(cluster.file());
+    eventually("it has begun", || control.volume("db").unwrap().blocks == 128);
     cluster.kill(server(0));
     let resized = resize.wait_with_output().unwrap();
     assert!(resized.status.success(), "{resized:?}");

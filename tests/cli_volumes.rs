@@ -20,7 +20,8 @@ fn a_volume_is_made_written_grown_and_deleted() {
     assert_eq!(cluster.onecopy("volume list").json(), json!([]));
     let made = cluster.onecopy("volume create db --size 1MB").json();
     assert_eq!((&made["blocks"], &made["victim_cache"]), (&json!(123), &json!(true)));
-    assert_eq!(cluster.onecopy("volume list").json(), json!([made]));
+    let listed = cluster.onecopy("volume list").json();
+    made.as_object().unwrap().iter().for_each(|(key, value)| assert_eq!(listed[0][key], *value));
 
     assert_eq!(cluster.onecopy("read db 122").bytes(), ZERO_BLOCK);
     cluster.onecopy("write db 122").stdin(&pattern(122, 0)).ok();

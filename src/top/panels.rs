@@ -74,6 +74,7 @@ pub fn servers(view: &View, height: u16) -> Table<'static> {
             percent(server.ram_used as f64, server.ram_capacity as f64),
             or_dash(server.pid.map(|_| crate::status::ratio(server.ram_blocks, server.ram_used))),
             or_dash(server.pid.map(|_| server.leads)),
+            crate::status::used(server.space),
         ]);
         if server.state == ServerState::Up { row } else { row.red() }
     });
@@ -81,8 +82,8 @@ pub fn servers(view: &View, height: u16) -> Table<'static> {
         count if count > room => format!("Servers: {room} of {count}, troubled or busiest"),
         _ => "Servers".into(),
     };
-    table(&title, ["", "reads", "RAM hits", "full", "ratio", "leads"], rows)
-        .widths([Fill(1)].into_iter().chain([8, 8, 6, 5, 5].map(Length)))
+    table(&title, ["", "reads", "RAM hits", "full", "ratio", "leads", "disk"], rows)
+        .widths([Fill(1)].into_iter().chain([6, 8, 4, 5, 5, 4].map(Length)))
 }
 
 pub fn hot_blocks(view: &View) -> Table<'static> {

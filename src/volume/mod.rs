@@ -170,7 +170,11 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
     let file = global.cluster_file()?;
     let control = Control::new(&file);
     let (done, volume) = match command {
-        Command::List => return show::list(control.volumes()?, global),
+        Command::List => {
+            let map = control.map()?;
+            let uses = onecopy_inspect::volume_uses(&file.as_of(&map));
+            return show::list(map.volumes, &uses, global);
+        }
         Command::Export(options) => return export::run(&options, &file, global),
         Command::Import(options) => return import::run(&options, &file, global),
         Command::VerifyBackup { .. } => unreachable!("it has run without a cluster"),

@@ -1,15 +1,17 @@
 //! Volumes as the `volume` commands print them.
 
 use anyhow::{Result, bail};
+use bytesize::ByteSize;
 use onecopy_cluster::Refusal;
-use onecopy_inspect::name_some;
+use onecopy_inspect::{VolumeUses, name_some};
+use onecopy_wire::inspect::VolumeUse;
 use onecopy_wire::map::{Share, Volume, Volumes};
 use onecopy_wire::{BLOCK_SIZE, VolumeId};
 use serde::Serialize;
 
 use super::backup::Header;
 use crate::global::Global;
-use crate::output::{runs, size, table};
+use crate::output::{or_dash, percent, runs, size, table};
 
 /// A volume, as `--json` shows it.
 #[derive(Serialize)]
@@ -25,6 +27,18 @@ struct Row {
     shrinking: bool,
     importing: bool,
     attached_to: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Listed {
+    #[serde(flatten)]
+    volume: Row,
+    /// The bytes of one copy of its blocks. `None` unless every shard's primary has answered.
+    used: Option<u64>,
+    reads_per_s: u64,
+    writes_per_s: u64,
+    /// Of the last second's reads, or with none, of all since the servers started.
+    hit_share: Option<f64>,
 }
 
 /// The result of an export or an import.
@@ -48,7 +62,7 @@ pub fn one(done: &str, volume: &Volume, global: &Global) -> Result<()> {
     global.print(&Row::of(volume), text)
 }
 
-pub fn list(volumes: Volumes, global: &Global) -> Result<()> {
+pub fn list(volumes: Volumes, uses: &VolumeUses, global: &Global) -> Result<()> {
     let mut volumes = Vec::from_iter(volumes.by_id.into_values());
     volumes.sort_by(|a, b| a.name.cmp(&b.name));
     let cells = volumes.iter().map(|volume| {
@@ -58,16 +72,24 @@ pub fn list(volumes: Volumes, global: &Global) -> Result<()> {
         let name = volume.name.clone()
             + note(volume.attachment.is_some(), " (attached)")
             + note(volume.importing, " (importing)");
-        [name, volume.id.to_string(), size, blocks.to_string(), cache]
+        let Listed { used, reads_per_s, writes_per_s, hit_share, .. } = Listed::of(volume, uses);
+        let [reads, writes] = [reads_per_s, writes_per_s].map(|rate| rate.to_string());
+        let (used, hits) = (or_dash(used.map(ByteSize)), or_dash(hit_share.map(percent)));
+        [name, volume.id.to_string(), size, blocks.to_string(), cache, used, reads, writes, hits]
     });
     let mut text = match volumes.len() {
         0 => "no volumes; make one with `onecopy volume create NAME --size SIZE`".into(),
-        _ => table(["name", "id", "size", "blocks", "victim cache"], 1, cells),
+        _ => table(
+            ["name", "id", "size", "blocks", "victim cache", "used", "reads/s", "writes/s", "hits"],
+            1,
+            cells,
+        ),
     };
     for volume in volumes.iter().filter(|volume| volume.importing) {
         text += &format!("\n{}", Refusal::Importing(volume.name.clone()));
     }
-    global.print(&Vec::from_iter(volumes.iter().map(Row::of)), text)
+    let rows = volumes.iter().map(|it| Listed::of(it, uses));
+    global.print(&Vec::from_iter(rows), text)
 }
 
 /// Says which backup this is, since an older one passes every check too.
@@ -123,6 +145,20 @@ impl Row {
             shrinking,
             importing: volume.importing,
             attached_to,
+        }
+    }
+}
+
+impl Listed {
+    fn of(volume: &Volume, uses: &VolumeUses) -> Self {
+        let VolumeUse { blocks, total, rate } =
+            uses.by_id.get(&volume.id).copied().unwrap_or_default();
+        Self {
+            volume: Row::of(volume),
+            used: uses.is_whole.then_some(blocks * BLOCK_SIZE as u64),
+            reads_per_s: rate.reads(),
+            writes_per_s: rate.writes,
+            hit_share: rate.hit_share().or(total.hit_share()),
         }
     }
 }

@@ -12,6 +12,7 @@ mod pressure;
 mod relay;
 mod shrink;
 mod small_disk;
+mod space;
 mod thrift;
 mod trial;
 mod wire;

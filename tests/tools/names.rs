@@ -70,12 +70,12 @@ fn a_shrink_that_slept() {
     filled(&cluster);
     cluster.freeze_together((0..2).map(server)).unwrap();
     let shrink = cluster.onecopy("volume resize db --size 1MiB --yes").spawn();
-    eventually("it has begun", || cluster.onecopy("volume list").ok().contains("shrinking"));
+    let control = onecopy_cluster::Control::new(cluster.file());
+    eventually("it has begun", || control.volume("db").unwrap().shrinking);
     send_signal(&shrink, Signal::STOP);
     (0..2).for_each(|id| cluster.thaw(server(id)).unwrap());
     cluster.onecopy("volume delete db --yes").ok();
     import_successor(&cluster, "db");
-    let control = onecopy_cluster::Control::new(cluster.file());
     control.resize_volume(&control.volume("db").unwrap(), WRITTEN.end).unwrap();
 
     send_signal(&shrink, Signal::CONT);

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 pub use onecopy_map_rules::link::KEEPALIVE;
 use onecopy_map_rules::runs::Run;
+use onecopy_map_rules::space::Outlook;
 use onecopy_map_rules::{Action, Order, Outcome, Refusal};
 use onecopy_wire::health::{Finding, Judgement, Report};
 use onecopy_wire::history::Epoch;
@@ -15,6 +16,7 @@ pub use onecopy_wire::history::MapMark;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, Volumes};
 use onecopy_wire::notes::{Note, Promise};
 use onecopy_wire::proof::Attestation;
+use onecopy_wire::space::SpaceReport;
 use onecopy_wire::version::{Build, Builds};
 use onecopy_wire::{Serial, ServerId};
 use serde::{Deserialize, Serialize};
@@ -117,6 +119,8 @@ pub enum Answer {
         lags: BTreeMap<u32, u64>,
         /// From a leader: its verdicts on the servers that are not up.
         findings: Vec<Finding>,
+        /// From a leader: what the disks lack room for.
+        outlook: Outlook,
     },
     /// The whole map.
     Map(ClusterMap),
@@ -178,6 +182,8 @@ pub enum FromLink {
     Stranded,
     /// A lane tells the leader of partners that seem unwell.
     Health(Report),
+    /// A server tells the leader of its space, after its [`Self::Watch`] and when that changes.
+    Space(SpaceReport),
 }
 
 /// To a [`crate::MapLink`].

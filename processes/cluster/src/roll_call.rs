@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use onecopy_map_rules::space::Outlook;
 use onecopy_wire::health::Finding;
 use onecopy_wire::version::Builds;
 use onecopy_wire::{Serial, ServerId};
@@ -55,6 +56,9 @@ pub struct CoordinatorStatus {
     pub refused_by: Vec<ServerId>,
     /// If it leads, its verdicts on the servers that are not up.
     pub findings: Vec<Finding>,
+    /// From a leader: what the disks lack room for.
+    #[serde(skip)]
+    pub outlook: Outlook,
     /// It answered, but will not talk to this caller.
     #[serde(skip)]
     pub refuses: bool,
@@ -147,10 +151,21 @@ impl Control {
             connection::call(&it, &self.racers.roster, entry, &Call::Status, deadline)
         });
         let refuses = answer.as_ref().is_err_and(Failure::needs_operator);
-        let (mut others, mut findings) = Default::default();
+        let (mut others, mut findings, mut outlook) = Default::default();
         let (pid, state, problem, refused_by) = match answer {
-            Ok((Answer::Status { pid, state, problem, refusers, lags, findings: found }, _)) => {
-                (others, findings) = (lags, found);
+            Ok((
+                Answer::Status {
+                    pid,
+                    state,
+                    problem,
+                    refusers,
+                    lags,
+                    findings: found,
+                    outlook: room,
+                },
+                _,
+            )) => {
+                (others, findings, outlook) = (lags, found, room);
                 (Some(pid), state, problem, refusers)
             }
             Ok(_) => unreachable(wrong_answer().to_string()),
@@ -167,6 +182,7 @@ impl Control {
             lag: None,
             refused_by,
             findings,
+            outlook,
             refuses,
         };
         (status, others)

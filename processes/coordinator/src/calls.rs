@@ -3,6 +3,7 @@
 use futures_util::FutureExt;
 use onecopy_auth::{AuthError, Holder};
 use onecopy_cluster::messages::{Answer, Call, MAX_REQUEST};
+use onecopy_map_rules::space::Outlook;
 use onecopy_map_rules::{Action, Order, Refusal};
 use onecopy_protocol::guard::Guard;
 use tokio::time::timeout;
@@ -52,16 +53,22 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
         Call::Status => {
             let (state, problem) = node.shown_state();
             let leads = node.reign.borrow().is_some();
-            let findings = leads.then(|| {
+            let judged = leads.then(|| {
                 let ledger = node.machine.ledger.borrow();
-                node.judge.lock().findings(node.uptime(), ledger.state.map())
+                let map = ledger.state.map();
+                (
+                    node.judge.lock().findings(node.uptime(), map),
+                    Outlook::of(map, &node.disks.reports()),
+                )
             });
+            let (findings, outlook) = judged.unwrap_or_default();
             Ok(Answer::Status {
                 pid: std::process::id(),
                 state,
                 problem,
                 refusers: node.refusers.list(),
-                findings: findings.unwrap_or_default(),
+                findings,
+                outlook,
                 lags: node.lags().unwrap_or_default(),
             })
         }

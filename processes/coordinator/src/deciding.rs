@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use onecopy_cluster::messages::MAX_PROPOSALS;
+use onecopy_map_rules::space::Survey;
 use onecopy_map_rules::{Action, Order, Outcome, Refusal};
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::map::{Change, ClusterMap, Proposal, ShardEntry};
@@ -35,6 +36,7 @@ enum Submission {
     Proposals(Vec<Proposal>, oneshot::Sender<()>),
     Order(Order, oneshot::Sender<Verdict>),
     Positions(oneshot::Sender<()>),
+    Plan(oneshot::Sender<()>),
 }
 
 /// Proposals and orders on their way into the log. Those that arrive during one commit share the next.
@@ -64,6 +66,11 @@ impl Proposals {
     /// Whether the map's floors are known to have reached all the positions that it has now.
     pub async fn copy_positions(&self) -> bool {
         self.ask(Submission::Positions).await.is_some()
+    }
+
+    /// Tries once to have the planner run, on what the servers have reported by then.
+    pub async fn plan(&self) {
+        self.ask(Submission::Plan).await;
     }
 
     async fn ask<T>(&self, submission: impl FnOnce(oneshot::Sender<T>) -> Submission) -> Option<T> {
@@ -109,6 +116,8 @@ struct Batch {
     callers: Vec<oneshot::Sender<Verdict>>,
     /// Those that want all the positions copied.
     copiers: Vec<oneshot::Sender<()>>,
+    /// Those that want the planner run, whatever else changes.
+    planners: Vec<oneshot::Sender<()>>,
 }
 
 impl Batch {
@@ -119,6 +128,7 @@ impl Batch {
                 self.servers.push(done);
             }
             Submission::Positions(done) => self.copiers.push(done),
+            Submission::Plan(done) => self.planners.push(done),
             Submission::Order(_, done) if done.is_closed() => {}
             Submission::Order(order, done) => {
                 self.orders.push(order);
@@ -142,7 +152,8 @@ impl Batch {
         let mut proposals =
             floors::raises(node, &ledger, self.to_raise(ledger.state.map()).into_iter());
         proposals.extend(&self.proposals);
-        let (edits, verdicts) = ledger.state.decide(&proposals, &self.orders, now);
+        let space = Survey { reports: node.disks.reports(), is_news: !self.planners.is_empty() };
+        let (edits, verdicts) = ledger.state.decide(&proposals, &self.orders, Some(space), now);
         let has_proposals = !self.servers.is_empty() || node.has_witnessed.load(Relaxed);
         (Decision { read_at: ledger.position(), has_proposals, edits }, verdicts)
     }
@@ -178,7 +189,7 @@ impl Batch {
 
     fn answer(self, verdicts: Vec<Verdict>) {
         assert_eq!(verdicts.len(), self.callers.len(), "each order has a verdict");
-        for done in self.servers.into_iter().chain(self.copiers) {
+        for done in self.servers.into_iter().chain(self.copiers).chain(self.planners) {
             let _ = done.send(());
         }
         for (done, verdict) in self.callers.into_iter().zip(verdicts) {

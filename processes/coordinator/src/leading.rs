@@ -50,6 +50,7 @@ pub async fn announce_reigns(node: &Node, raft: &Raft) -> Result<Infallible, Err
         if changed && let Some((term, id)) = reign {
             *node.lead_moved.lock() = Instant::now();
             *node.judge.lock() = Default::default();
+            node.disks.forget();
             tracing::info!("coordinator {id} leads in term {term}");
         }
         metrics.changed().await.map_err(fatal)?;

@@ -43,6 +43,7 @@ mod runs;
 mod shutdown_images;
 #[cfg(test)]
 mod sim;
+mod space;
 mod spares;
 mod store;
 mod succession;

@@ -16,6 +16,7 @@ use onecopy_wire::health::Report;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{Change, MapUpdate, Proposal, ShardEntry};
 use onecopy_wire::notes::Note;
+use onecopy_wire::space::SpaceReport;
 use onecopy_wire::{ServerId, ShardId, Version};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -169,6 +170,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                         }
                     }
                     FromLink::Health(report) => link.judge(&report).await?,
+                    FromLink::Space(report) => link.note_space(report)?,
                     FromLink::Ping => link.keep_alive().await?,
                     FromLink::Propose(proposals) if proposals.len() > MAX_PROPOSALS => {
                         let reason = format!("a frame may hold {MAX_PROPOSALS} proposals at most");
@@ -273,6 +275,17 @@ impl Link<'_> {
             node.judge.lock().hear(node.uptime(), report, &ledger.state.map().servers)
         };
         self.send(ToLink::Judgement(judgement)).await
+    }
+
+    fn note_space(&self, report: SpaceReport) -> Result<(), Ended> {
+        let holder = &self.framed.peer().holder;
+        let Holder::Server(server) = *holder else {
+            return Err(holder.may_not("reporting a server's space").into());
+        };
+        if self.watch.is_some() {
+            self.node.disks.note(server, report);
+        }
+        Ok(())
     }
 
     async fn give_lease(&mut self, seen: MapMark, note: Note) -> Result<(), Ended> {

@@ -34,6 +34,7 @@ use crate::peers::{Dialler, Peer, Sender};
 use crate::probes::{self, RoundTrips};
 use crate::runs::Runs;
 use crate::shutdown_images::ShutdownImages;
+use crate::space::{self, Disks};
 use crate::store::Store;
 use crate::vetting::Vetted;
 use crate::{Error, floors, host, leading, recovery, succession};
@@ -70,6 +71,7 @@ pub struct Node {
     pub linked: Linked,
     pub heartbeats: Heartbeats,
     pub judge: Mutex<Judge>,
+    pub disks: Disks,
     born: tokio::time::Instant,
     pub round_trips: RoundTrips,
     /// Where the log ended when the coordinators last started with none voting, if it took part.
@@ -125,6 +127,7 @@ impl Node {
             linked: Linked::default(),
             heartbeats: Heartbeats::default(),
             judge: Mutex::default(),
+            disks: Disks::default(),
             born: tokio::time::Instant::now(),
             round_trips: RoundTrips::default(),
             cold_start: OnceLock::new(),
@@ -181,6 +184,7 @@ impl Node {
             never = probes::watch_links(self, raft, links) => match never {},
             never = self.proposals.commit_in_batches(self) => match never {},
             never = floors::copy_while_leading(self) => match never {},
+            never = space::plan_while_leading(self) => match never {},
             never = succession::hand_over_once_closed(self) => match never {},
         }
     }

@@ -272,7 +272,7 @@ mod tests {
         let mut state = MapState::default();
         let decisions = actions.into_iter().zip(1..).map(|(action, read_at)| {
             let order = Order { id: read_at, basis: state.basis(&action), action };
-            let (edits, _) = state.decide(&[], &[order], 0);
+            let (edits, _) = state.decide(&[], &[order], None, 0);
             edits.iter().for_each(|edit| state.edit(edit.clone()));
             Command::Decide(Decision { read_at, has_proposals: false, edits })
         });

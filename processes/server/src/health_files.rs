@@ -1,10 +1,10 @@
 //! Keeps the disk's health across restarts: its count of failed reads, and the scrub's places.
 //!
-//! One thread writes both, so that no lane waits for a file.
+//! One thread writes both and watches the free space, so that no lane waits for a file.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
@@ -12,12 +12,12 @@ use std::time::{Duration, Instant};
 
 use onecopy_cluster::{DataDir, replace_file};
 use onecopy_server_rules::disk::{SUSPECT_AFTER, ScrubPlace};
-use onecopy_store::Health;
+use onecopy_store::{Health, Tiers};
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::{BlockAddr, ShardId};
 use parking_lot::Mutex;
 
-use crate::directories::{BLOCKS, Directories};
+use crate::directories::Directories;
 use crate::record;
 
 /// In each tier's directory, so that replacing one tier does not clear the other.
@@ -32,6 +32,7 @@ type StoredPlace = (u32, u16, u64, u64);
 pub struct HealthFiles {
     directories: Arc<Directories>,
     health: Arc<Health>,
+    survey_space: Box<dyn Fn() -> io::Result<()> + Send + Sync>,
     scrub_period: Duration,
     saved: Mutex<Saved>,
 }
@@ -47,16 +48,19 @@ impl HealthFiles {
     /// Fills in `health`, and saves it from now on.
     pub fn open(
         directories: Arc<Directories>,
-        health: Arc<Health>,
+        store: &Tiers,
         scrub_period: Duration,
     ) -> io::Result<Arc<Self>> {
+        let (health, survey_space) = (store.health(), Box::new(store.surveyor()));
+        survey_space()?;
         let counts = Vec::from_iter(directories.each().map(|dir| read_failures(dir.path())));
         health.set_failed_reads(counts.iter().copied().fold(0, u32::max));
         health.scrub_places().extend(read_places(directories.data.path()));
         let failed_reads = counts.into_iter().fold(u32::MAX, u32::min);
         let saved =
             Saved { failed_reads, has_warned: false, places_at: Instant::now(), is_closed: false };
-        let files = Arc::new(Self { directories, health, scrub_period, saved: saved.into() });
+        let files =
+            Arc::new(Self { directories, health, survey_space, scrub_period, saved: saved.into() });
         let weak = Arc::downgrade(&files);
         let saver = thread::Builder::new().name("disk-health".into()).spawn(move || {
             while weak.upgrade().map(|files| files.tend()).is_some() {
@@ -74,10 +78,8 @@ impl HealthFiles {
 
     fn tend(&self) {
         self.save(false);
-        let Directories { data, disk, .. } = &*self.directories;
-        let dir = disk.as_ref().filter(|it| it.path().join(BLOCKS).exists()).unwrap_or(data);
-        if let Ok((stored, free)) = stored_and_free(dir.path()) {
-            self.health.set_crowded(is_crowded(stored, free, self.health.is_crowded()));
+        if let Err(cause) = (self.survey_space)() {
+            tracing::debug!("cannot tell how much space is left: {cause}");
         }
     }
 
@@ -140,16 +142,6 @@ fn read_places(dir: &Path) -> impl Iterator<Item = (ShardId, ScrubPlace)> + use<
         let (region, waited) = (usize::from(region) % REGIONS, Duration::from_millis(waited_ms));
         (ShardId(shard), ScrubPlace { region, from: BlockAddr(from), waited })
     })
-}
-
-fn stored_and_free(dir: &Path) -> io::Result<(u64, u64)> {
-    let usage = rustix::fs::statvfs(dir)?;
-    Ok((fs::metadata(dir.join(BLOCKS))?.blocks() * 512, usage.f_bavail * usage.f_frsize))
-}
-
-/// From when the store has four fifths of the space that it could have, until it has two thirds.
-fn is_crowded(stored: u64, free: u64, was_crowded: bool) -> bool {
-    free < stored / if was_crowded { 2 } else { 4 }
 }
 
 #[cfg(test)]

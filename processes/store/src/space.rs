@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 
-use crate::device::{Device, Slot};
+use onecopy_wire::{BLOCK_SIZE, space};
+
+use crate::device::{Bounds, Device, Slot, byte_offset};
 use crate::format::{Copies, PAGE_BYTES};
 use crate::journal::Group;
 use crate::slot_set::{SlotSet, Used};
@@ -17,6 +19,8 @@ const JOURNAL_RESERVE: i64 = 128;
 const PAGES_AT_ONCE: i64 = 32;
 /// Beyond the reserve, at least one slot for this many in use is kept for rewriting the journal.
 const USED_PER_RESERVED: i64 = 128;
+/// One part in so many of the capacity is left to callers by every resync.
+const HEADROOM: u64 = 100;
 const GROWTH: Slot = 256;
 /// On tmpfs the caller's thread grows the file, at a few microseconds a slot.
 const GROWTH_IN_MEMORY: Slot = 16;
@@ -60,6 +64,8 @@ pub struct Space {
     retired: VecDeque<(u64, Slot)>,
     /// The most that a compaction takes. Discarded blocks have entries, though they have no slots.
     for_compaction: i64,
+    /// As the file system last gave them.
+    pub bounds: Bounds,
 }
 
 impl Space {
@@ -89,6 +95,7 @@ impl Space {
             shared,
             retired,
             for_compaction: 0,
+            bounds: Bounds::WIDEST,
         })
     }
 
@@ -164,6 +171,19 @@ impl Space {
     fn spare(&self) -> i64 {
         let used = i64::from(self.frontier - self.free.len() - self.holes.len());
         self.unused() - self.for_compaction.max(used / USED_PER_RESERVED)
+    }
+
+    /// A store is full once it cannot keep its reserve, so that counts as neither capacity nor use.
+    pub fn figures(&self) -> space::Space {
+        let used = i64::from(self.capacity - self.holes.len()) - self.spare();
+        let most = self.bounds.now.min(byte_offset(MAX_SLOTS));
+        let capacity = most.saturating_sub(RESERVE * BLOCK_SIZE as u64);
+        space::Space { size: self.bounds.alone, capacity, used: used as u64 * BLOCK_SIZE as u64 }
+    }
+
+    pub fn is_nearly_full(&self) -> bool {
+        let figures = self.figures();
+        figures.free() < figures.capacity / HEADROOM
     }
 
     pub fn is_short(&self) -> bool {

@@ -2,12 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use onecopy_wire::map::{Change, Proposal, ServerInfo, Servers, ShardEntry, Volume, Volumes};
+use onecopy_wire::map::{
+    Change, MapUpdate, Proposal, ServerInfo, Servers, ShardEntry, Volume, Volumes,
+};
 use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{Member, Serial, ServerId, ShardId, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
-use super::{MapState, Order, Outcome, RECEIPTS, Refusal, raise_floor};
+use super::{MapState, Order, Outcome, RECEIPTS, Refusal, moves, raise_floor};
+use crate::space::Survey;
 
 /// A new value for one part of a [`MapState`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,18 +70,26 @@ impl MapState {
         &self,
         proposals: &[Proposal],
         orders: &[Order],
+        survey: Option<Survey>,
         unix_seconds: u64,
     ) -> (Vec<MapEdit>, Vec<Result<Outcome, Refusal>>) {
         assert!(orders.len() < RECEIPTS, "a batch must leave an earlier receipt to count from");
+        let has_news = survey.as_ref().is_some_and(|it| it.is_news);
         if orders.is_empty()
+            && !has_news
             && let Some(edits) = self.decide_floors(proposals)
         {
             return (edits, Vec::new());
         }
         let mut draft = self.clone();
+        draft.reports = survey.map(|it| it.reports);
         draft.propose(proposals, unix_seconds);
         let execute = |order| draft.execute(order, unix_seconds).map(|(outcome, _)| outcome);
         let outcomes = orders.iter().map(execute).collect();
+        let reports = draft.reports.take();
+        if has_news {
+            moves::plan(&mut draft.map, reports.as_deref(), &mut MapUpdate::default());
+        }
         assert_follows(self, &draft);
         (self.edits_to(&draft), outcomes)
     }
@@ -113,7 +124,7 @@ impl MapState {
         Self::default().bookkeeping_edits(self).into_iter()
     }
 
-    fn bookkeeping_edits(&self, Self { map, lost, receipts }: &Self) -> Vec<MapEdit> {
+    fn bookkeeping_edits(&self, Self { map, lost, receipts, reports: _ }: &Self) -> Vec<MapEdit> {
         let lost = (self.lost != *lost).then(|| MapEdit::Lost(lost.clone()));
         let last = self.receipts.back().map(|(id, _)| id);
         let kept = receipts.iter().rposition(|(id, _)| Some(id) == last);

@@ -18,6 +18,7 @@ mod refusal;
 pub mod restore;
 pub mod runs;
 mod servers;
+pub mod space;
 pub mod stored;
 mod succession;
 pub mod upgrade;
@@ -25,6 +26,7 @@ mod volumes;
 pub mod witness;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use onecopy_wire::Member;
 use onecopy_wire::former::Former;
@@ -38,6 +40,7 @@ pub use self::orders::{Action, Order, Outcome};
 pub use self::placement::{PlacementError, SHARDS_LED, check_servers, initial_map};
 pub use self::refusal::Refusal;
 pub use self::servers::NewServer;
+use self::space::Reports;
 pub use self::succession::{Holding, Source, Succession};
 pub use self::volumes::{VolumeEdit, VolumeRef, check_volume_name};
 
@@ -51,6 +54,9 @@ pub struct MapState {
     /// The runs that an earlier release has barred from every in-sync set.
     lost: BTreeSet<Member>,
     receipts: VecDeque<(u64, Outcome)>,
+    /// What moves are planned by. Only a draft has it, so it is in no log.
+    #[serde(skip)]
+    reports: Option<Arc<Reports>>,
 }
 
 impl MapState {
@@ -74,9 +80,14 @@ impl MapState {
         let mut update = MapUpdate::default();
         proposals.iter().for_each(|proposal| self.apply(proposal, unix_seconds, &mut update));
         if !update.shards.is_empty() {
-            moves::plan(&mut self.map, &mut update);
+            moves::plan(&mut self.map, self.reports.as_deref(), &mut update);
         }
         update
+    }
+
+    /// Whether the disks call for a move to start or to be called off.
+    pub fn has_moves_due(&self, reports: &Reports) -> bool {
+        moves::are_due(&self.map, reports)
     }
 
     fn apply(&mut self, proposal: &Proposal, unix_seconds: u64, update: &mut MapUpdate) {

@@ -148,6 +148,6 @@ impl MapState {
     fn publish_servers(&mut self, update: &mut MapUpdate) {
         self.map.servers.revision += 1;
         update.servers = Some(self.map.servers.clone());
-        moves::plan(&mut self.map, update);
+        moves::plan(&mut self.map, self.reports.as_deref(), update);
     }
 }

@@ -106,6 +106,5 @@ pub enum Standing {
     Absent,
     Lost,
     Suspect,
-    Crowded,
     LostIn { epoch: u64, is_absent: bool },
 }

@@ -132,6 +132,8 @@ pub enum Guard {
     OvertakingWriteCommitsFirst,
     /// 16: and only once commits wait for the newcomer, and it has flushed every write before those.
     NewcomerCatchesUpFirst,
+    /// 16: a nearly full disk stores none of a resync's receipts.
+    FullDiskTakesNoReceipts,
     /// 16: resync also undoes writes that only the newcomer holds.
     ResyncUndoesExtras,
     /// 17: a hand-over ends every session first.

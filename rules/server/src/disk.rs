@@ -9,6 +9,7 @@ use onecopy_wire::inspect::Damage;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::{Receipts, WriteId};
+use onecopy_wire::space::Space;
 use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Term, Version, VolumeId};
 
 /// After this many failed reads a disk is suspect.
@@ -304,6 +305,12 @@ pub trait Disk {
     /// How many published blocks are in each condition. It is cheap: every heartbeat asks.
     fn damage(&self, shard: ShardId) -> Damage;
 
+    /// How many published blocks have bytes. It is as cheap.
+    fn blocks(&self, shard: ShardId) -> u64;
+
+    /// Each volume's part of those.
+    fn blocks_by_volume(&self, shard: ShardId) -> Vec<(VolumeId, u64)>;
+
     /// The writes of an unsealed commit that the store could not read when it opened. It never
     /// reported them durable, but a pair may have acknowledged them. They outlast further restarts.
     fn torn(&self, shard: ShardId) -> Vec<Torn>;
@@ -337,9 +344,6 @@ pub trait Disk {
     /// Whether [`SUSPECT_AFTER`] reads have failed since the disk was new, or an operator cleared it.
     fn is_suspect(&self) -> bool;
 
-    /// Whether it is too full to take on a shard that could stay elsewhere.
-    fn is_crowded(&self) -> bool;
-
     /// The last place that was noted. After a crash it may be an earlier one.
     fn scrub_place(&self, shard: ShardId) -> ScrubPlace;
 
@@ -352,6 +356,12 @@ pub trait Disk {
 
     /// The device is out of space, but for a reserve that takes the writes already on their way.
     fn is_full(&self) -> bool;
+
+    /// It is full, or so nearly that a resync would take the room that callers need.
+    fn is_nearly_full(&self) -> bool;
+
+    /// The size and use of the whole disk.
+    fn space(&self) -> Space;
 
     /// Whether another block may be staged. If not, a burst has used the reserve up, and a block
     /// that found no space would hold up every later record, even those that free some.

@@ -102,8 +102,7 @@ impl Server {
         self.handle(io, |shards, cx| {
             let waiting = cx.host.work.note_synced(cx.now, synced);
             // Partners must stop sending writes before these eat the reserve.
-            let is_full = cx.disk.is_full();
-            if cx.host.work.note_fullness(is_full) {
+            if cx.host.work.note_fullness([cx.disk.is_nearly_full(), cx.disk.is_full()]) {
                 cx.host.beat_all_now();
             }
             for id in waiting {

@@ -12,6 +12,7 @@ use onecopy_protocol::guard::Guard;
 use onecopy_wire::inspect::PAGE;
 use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{PeerMessage, Record, ReportedRole, SyncReply, ToMirror, ToPrimary};
+use onecopy_wire::receipts::Receipts;
 use onecopy_wire::{Content, ServerId, ShardId, Term, Time, Version, block::REGIONS};
 
 use crate::cache::WarmList;
@@ -57,7 +58,7 @@ pub(crate) struct Mirror {
     reading_back: Vec<(Wanted, Version)>,
     durable: Option<Version>,
     gap: Option<Gap>,
-    /// It had no room for one of the resync's discards.
+    /// It had no room for the resync's receipts, or for one of its discards.
     lacks_a_copy: bool,
     /// The resync that it takes part in, or last did.
     attempt: u64,
@@ -177,7 +178,7 @@ impl Mirror {
                 self.reading_back.clear();
                 // Only an open term resyncs, so its copies of earlier versions need keep nothing.
                 self.release_replaced(cx, self.start);
-                let (term, receipts) = (self.term, Some(receipts));
+                let (term, receipts) = (self.term, Some(self.with_room(cx, receipts, position)));
                 cx.stage(self.shard, &Record::Mark { position, term, complete: false, receipts });
                 self.tell_of_sync(cx, SyncReply::Digests(cx.disk.digests(self.shard)));
             }
@@ -218,6 +219,13 @@ impl Mirror {
                 self.acknowledge(cx.mark_complete(self.shard), Ack::Complete);
             }
         }
+    }
+
+    /// A resync's receipts can take a megabyte, and a commit that finds no space holds up every later
+    /// one. A disk that has no room notes them as forgotten and stays incomplete.
+    fn with_room(&mut self, cx: &Cx<'_>, receipts: Receipts, position: Version) -> Receipts {
+        self.lacks_a_copy = cx.disk.is_nearly_full() && Guard::FullDiskTakesNoReceipts.holds();
+        if self.lacks_a_copy { receipts.forgotten_up_to(position) } else { receipts }
     }
 
     /// The block stays as it is until the bytes are read back. The copy is acknowledged after that.

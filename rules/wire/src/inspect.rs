@@ -12,7 +12,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use self::status::{
-    Counters, Duty, LaneStatus, NodeStatus, ResyncProgress, ServerStatus, ShardStatus,
+    Calls, Counters, Duty, LaneStatus, NodeStatus, ResyncProgress, ServerStatus, ShardStatus,
+    VolumeUse,
 };
 use crate::{BlockAddr, Checksum, NodeId, Serial, ServerId, ShardId, Token, Version, VolumeId};
 

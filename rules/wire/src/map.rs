@@ -303,8 +303,6 @@ pub enum Standing {
     Lost,
     /// Its disk is suspect, so its shards move to servers that have room.
     Suspect,
-    /// Its disk has no room to spare for a suspect one's shards.
-    Crowded,
 }
 
 impl Standing {

@@ -100,6 +100,8 @@ pub struct Beat {
     pub roster: Option<Vec<NodeId>>,
     /// Its disk has no room for new writes.
     pub disk_full: bool,
+    /// What room it has is for the shards that are in sync there, so it takes no resync.
+    pub is_nearly_full: bool,
     /// Its disk fails most reads.
     pub fails_reads: bool,
     /// Its disk is suspect or has yet to be read in full, so it may have damage that nobody has met.

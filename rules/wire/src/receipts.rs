@@ -186,6 +186,12 @@ impl Receipts {
         self.forgotten = self.forgotten.max(version);
     }
 
+    /// Without any, so that a retry of a write up to `position` gets "outcome unknown".
+    #[must_use]
+    pub fn forgotten_up_to(self, position: Version) -> Self {
+        Self { writers: BTreeMap::new(), total: 0, forgotten: position.max(self.forgotten), ..self }
+    }
+
     /// The version of a write whose receipt is still kept.
     pub fn version_of(&self, node: NodeId, number: u64, it: Fingerprint) -> Option<Version> {
         let is_its = |receipt: &&Receipt| (receipt.number, receipt.fingerprint) == (number, it);

@@ -134,9 +134,12 @@ impl Census {
 
     /// What `member` says of `shard`, if that very process answered.
     pub fn account(&self, member: Option<Member>, shard: ShardId) -> Option<&ShardStatus> {
-        let status = self.servers.get(&member?.server)?.as_ref().ok()?;
-        let account = status.shards.iter().find(|account| account.entry.shard == shard);
-        account.filter(|_| Some(status.member) == member)
+        self.status_of(member)?.shards.iter().find(|account| account.entry.shard == shard)
+    }
+
+    /// What `member` says, if that very process answered.
+    pub fn status_of(&self, member: Option<Member>) -> Option<&ServerStatus> {
+        self.servers.get(&member?.server)?.as_ref().ok().filter(|it| Some(it.member) == member)
     }
 
     /// Whether some server answered before it was given a shard that it now has in sync, or before

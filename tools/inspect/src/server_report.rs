@@ -8,6 +8,7 @@ use onecopy_wire::ServerId;
 use onecopy_wire::activity::Activity;
 use onecopy_wire::inspect::{Counters, Duty, LaneStatus, ServerStatus};
 use onecopy_wire::map::ShardEntry;
+use onecopy_wire::space::Space;
 use serde::Serialize;
 
 use crate::census::Silence;
@@ -45,6 +46,8 @@ pub struct ServerReport {
     pub damaged_copies: u64,
     /// Blocks stored by release 0.2.0 or earlier that it has yet to compare with their other copy.
     pub unconfirmed_blocks: u64,
+    /// Its disk's size and use.
+    pub space: Space,
     /// The size of its RAM, in blocks.
     pub ram_capacity: u64,
     /// How much of that is in use.
@@ -151,6 +154,7 @@ impl ServerReport {
             leads: shards.clone().filter(|shard| shard.duty == Duty::Serving).count(),
             damaged_copies: status.map_or(0, damaged_copies),
             unconfirmed_blocks: shards.map(|shard| shard.damage.unconfirmed).sum(),
+            space: status.map(|status| status.space).unwrap_or_default(),
             ram_capacity: status.map_or(0, |status| status.ram_capacity),
             ram_used: status.map_or(0, |status| status.ram_used),
             ram_blocks: status.map_or(0, |status| status.ram_blocks),

@@ -33,7 +33,8 @@ pub struct Status {
     pub reported: Verdict,
     /// A majority of the coordinators gave the map. Without it, a revoked server may pass for a true one.
     pub verified: bool,
-    /// It is verified, and every shard has both copies in sync, on servers that answered and know of no damage.
+    /// It is verified, and every shard has both copies in sync, on servers that answered, know of no damage
+    /// and take calls.
     pub healthy: bool,
     /// It is healthy, every shard is in full service at its usual primary, none is moving, no node
     /// misses a server, and the coordinators have a leader that every server hears, and none that is
@@ -71,9 +72,9 @@ pub struct Status {
 pub enum Verdict {
     /// It has both copies in sync.
     Healthy,
-    /// It serves from one copy, or has damage.
+    /// It serves from one copy, has damage, or takes no writes.
     Degraded,
-    /// It lacks a copy and does not serve.
+    /// It does not serve, for want of a copy or of the coordinators.
     Unavailable,
     /// It serves, if the servers that answered are to be believed.
     Unverified,
@@ -90,6 +91,8 @@ pub struct Shards {
     pub unprotected_since: Option<u64>,
     /// Those that have no primary in full service.
     pub not_serving: Vec<ShardId>,
+    /// How many refuse writes, as one of their disks is full.
+    pub full: usize,
     /// How many are led by their second server, until the first takes them back.
     pub displaced: usize,
     /// How many are on their way to another server.
@@ -155,8 +158,13 @@ impl Status {
         map: Option<ClusterMap>,
     ) -> Self {
         let (shards, damage) = (Shards::of(&census), Damage::of(&census));
-        let is_halted = !coordinators.iter().any(|it| it.leader) && !shards.not_serving.is_empty();
-        let healthy = shards.unprotected.is_empty() && damage.is_empty() && !is_halted;
+        let has_leader = coordinators.iter().any(|it| it.leader);
+        let is_halted = shards.not_serving.iter().any(|shard| {
+            let primary = census.map.shards[shard.0 as usize].primary;
+            !has_leader || census.status_of(primary).is_some_and(|it| it.misses_coordinators)
+        });
+        let healthy =
+            shards.unprotected.is_empty() && damage.is_empty() && shards.full == 0 && !is_halted;
         let stopped = |shard| shards.not_serving.binary_search(shard).is_ok();
         let reported = match (healthy, is_halted || shards.unprotected.iter().any(stopped)) {
             (true, _) => Verdict::Healthy,
@@ -251,6 +259,8 @@ impl Shards {
                 shards.not_serving.push(entry.shard);
             }
             let displaced = entry.primary.is_some_and(|primary| primary.server != entry.home[0]);
+            let is_full = |member| census.status_of(Some(member)).is_some_and(|it| it.disk_full);
+            shards.full += usize::from(entry.in_sync().any(is_full));
             shards.displaced += usize::from(displaced);
             shards.moving += usize::from(entry.is_moving());
         }

@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::census::Census;
 use crate::words::{count, name_some, printable};
-use crate::{ServerState, Status, damage, fileless, placement, sickness};
+use crate::{ServerState, Status, damage, fileless, placement, sickness, space};
 
 /// Something that needs attention. Processes with the same trouble share one warning.
 #[derive(Clone, Debug, Serialize)]
@@ -131,6 +131,7 @@ pub(crate) fn warnings(status: &Status, census: &Census) -> Vec<Warning> {
     all.extend(damage::uncompared_warning(status));
     all.extend(fileless::warning(status, census));
     all.extend(troubled("server", &Vec::from_iter(servers), SERVER_TROUBLES));
+    all.extend(space::warnings(status));
     all.extend(troubled("coordinator", &coordinators, &COORDINATOR_TROUBLES));
     if status.has_leader() {
         all.extend(troubled("coordinator", &coordinators, &[OUT_OF_THE_MAJORITY]));

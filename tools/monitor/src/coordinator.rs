@@ -46,6 +46,10 @@ fn ask(itself: &Control, entry: &CoordinatorEntry, metrics: &mut Metrics) -> Hea
     metrics.add_labelled("sick_server", "Whether the leader has put a server out", rows);
     if let Some(map) = map {
         add_map(metrics, &map);
+        let (unplaced, shortfall) = (status.outlook.unplaced as u64, status.outlook.shortfall);
+        metrics.gauge("unplaced_shards", "Shards that must move and find no room", unplaced);
+        let help = "What would find no room after the worst loss of a server or a domain";
+        metrics.gauge("room_shortfall_bytes", help, shortfall.map_or(0, |it| it.bytes));
     }
     match status.state {
         CoordinatorState::Leader | CoordinatorState::Follower => Health::Ready,

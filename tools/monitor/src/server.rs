@@ -5,7 +5,7 @@ use onecopy_inspect::{ServerState, damaged_copies};
 use onecopy_net::NetError;
 use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
 use onecopy_wire::BLOCK_SIZE;
-use onecopy_wire::inspect::{Answer, Counters, Duty, Query, ServerStatus};
+use onecopy_wire::inspect::{Answer, Counters, Duty, Query, ServerStatus, VolumeUse};
 
 use crate::metrics::{Figure, Metrics};
 use crate::{Health, Reading};
@@ -28,6 +28,7 @@ pub fn reader(file: ClusterFile, entry: ServerEntry) -> impl FnMut() -> Reading 
             Ok(status) => {
                 add_state(&mut metrics, &status);
                 add_damage(&mut metrics, &status);
+                add_volumes(&mut metrics, &status);
                 add_totals(&mut metrics, &status.counters);
                 health(&status)
             }
@@ -110,6 +111,8 @@ fn add_state(metrics: &mut Metrics, status: &ServerStatus) {
         ("database_nodes", "Database nodes that are connected", nodes),
         ("lanes", "Its threads that serve shards", status.lanes.len() as u64),
         ("hung_lanes", "Those that have stopped running", status.hung_lanes().count() as u64),
+        ("disk_capacity_bytes", "What its store can hold before it is full", status.space.capacity),
+        ("disk_used_bytes", "What its blocks and its journal take of that", status.space.used),
         ("disk_full", "Whether its disk has no room for writes", status.disk_full.into()),
         ("disk_hung", "Whether its disk has stopped answering", status.disk_hung.into()),
         (
@@ -148,6 +151,24 @@ fn add_damage(metrics: &mut Metrics, status: &ServerStatus) {
     ] {
         metrics.add(name, help, Figure::count(count));
     }
+}
+
+fn add_volumes(metrics: &mut Metrics, status: &ServerStatus) {
+    let mut add = |name, help, figure: fn(&VolumeUse) -> Figure| {
+        let rows =
+            status.volumes.iter().map(|(id, it)| (vec![("volume", id.0.to_string())], figure(it)));
+        metrics.add_labelled(name, help, rows.collect());
+    };
+    add("volume_used_bytes", "A volume's blocks in the shards that it leads", |it| {
+        Figure::Gauge(it.blocks * BLOCK_SIZE as u64)
+    });
+    add("volume_reads", "A volume's reads answered", |it| Figure::count(it.total.reads()));
+    add("volume_hits", "Those answered from RAM or another node", |it| {
+        Figure::count(it.total.hits)
+    });
+    add("volume_writes", "A volume's writes committed as primary", |it| {
+        Figure::count(it.total.writes)
+    });
 }
 
 fn add_totals(metrics: &mut Metrics, it: &Counters) {

@@ -154,6 +154,7 @@ impl Shared {
         }
         let (seen, told, has_map) = (state.mark, state.told, state.first_map.is_some());
         line.send_or_hang_up(&FromLink::Watch { interest: self.interest, seen, told, has_map });
+        state.space.last().inspect(|&it| line.send_or_hang_up(&FromLink::Space(it.clone())));
         Ok(())
     }
 

@@ -9,13 +9,14 @@ mod leases;
 mod lines;
 mod notes;
 mod own_run;
+mod space;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use onecopy_auth::Credential;
-use onecopy_map_rules::link::{KEEPALIVE, LastAnswers, Proposals, Stranded};
+use onecopy_map_rules::link::{KEEPALIVE, LastAnswers, Proposals, SpaceReporter, Stranded};
 use onecopy_net::Connection;
 use onecopy_os::clock;
 use onecopy_os::sync::{Condvar, Mutex};
@@ -86,6 +87,7 @@ struct State {
     /// For each coordinator that has a thread, why the first map has not come from it.
     failures: BTreeMap<u32, (CoordinatorEntry, Failure)>,
     proposals: Proposals,
+    space: SpaceReporter,
     hearing: LastAnswers,
     leader_heard: Time,
     stranded: Stranded,
@@ -144,6 +146,7 @@ impl MapLink {
                 lines: BTreeMap::new(),
                 failures: BTreeMap::new(),
                 proposals: Proposals::default(),
+                space: SpaceReporter::default(),
                 hearing: LastAnswers::new(clock::now()),
                 leader_heard: clock::now(),
                 stranded: Stranded::default(),

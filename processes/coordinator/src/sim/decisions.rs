@@ -46,7 +46,7 @@ fn next_floor(entry: &ShardEntry) -> Proposal {
 async fn overtaken_by(earlier: fn(&ShardEntry) -> Proposal) {
     let leader = leader_on_slow_disks().await;
     let (before, ledger) = (entry(&leader, 0), leader.machine.ledger.borrow().clone());
-    let (edits, _) = ledger.state.decide(&[earlier(&before)], &[], 0);
+    let (edits, _) = ledger.state.decide(&[earlier(&before)], &[], None, 0);
     let mut wanted = ledger.state.clone();
     edits.iter().for_each(|edit| wanted.edit(edit.clone()));
     let decision = Decision { read_at: ledger.position(), has_proposals: true, edits };

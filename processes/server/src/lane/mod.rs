@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 
+use onecopy_map_rules::link::KEEPALIVE;
 use onecopy_net::{LinkId, Poller, Ready};
 use onecopy_os::{LeaseClock, clock};
 use onecopy_protocol::timing::TICK;
@@ -23,7 +24,7 @@ use onecopy_server_rules::{Server, ServerIo};
 use onecopy_store::Tiers;
 use onecopy_wire::frame::Caller;
 use onecopy_wire::map::MapUpdate;
-use onecopy_wire::{BlockAddr, Time};
+use onecopy_wire::{BlockAddr, LaneId, Time};
 
 use self::marks::Marks;
 use self::priority::Priority;
@@ -82,6 +83,7 @@ pub struct Lane {
     /// How many copies a resync has brought since the loop last stepped aside.
     copies_taken: usize,
     next_tick: Time,
+    next_space_report: Time,
     /// When a node last asked for something.
     last_request: Time,
     priority: Priority,
@@ -118,6 +120,7 @@ impl Lane {
             durable: Synced::default(),
             copies_taken: 0,
             next_tick: Time::ZERO,
+            next_space_report: Time::ZERO,
             last_request: Time::ZERO,
             priority: Priority::default(),
             sources: Vec::new(),
@@ -177,6 +180,7 @@ impl Lane {
             self.machine.apply(Server::evacuate);
         }
         self.review_marks(now);
+        self.report_space(now);
         let reports = self.process.mailboxes.iter().filter_map(|it| it.report.load_full());
         reports.for_each(|report| self.machine.server.on_report(report));
         let recording_since = self.process.map_ancestry.writing_since();
@@ -196,6 +200,14 @@ impl Lane {
         partners.dial(now, links);
         links.check_credentials(now);
         self.relays.expire(now);
+    }
+
+    fn report_space(&mut self, now: Time) {
+        if now >= self.next_space_report {
+            self.next_space_report = now + KEEPALIVE;
+            let (lane, lanes) = (LaneId(self.to_front.lane as _), self.process.mailboxes.len());
+            self.process.map_link.report_space(lane, lanes, self.machine.store.space_report());
+        }
     }
 
     fn review_leaving(&mut self) {

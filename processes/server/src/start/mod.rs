@@ -119,7 +119,7 @@ pub fn start(
     let process = Arc::new(Process {
         me,
         ram_lists: RamLists::open(&map_ancestry.directories)?,
-        health_files: HealthFiles::open(directories, store.health(), file.scrub_period)?,
+        health_files: HealthFiles::open(directories, &store, file.scrub_period)?,
         table: LaneTable::deal(id, &map.shards, count),
         poll: file.poll,
         own_run,

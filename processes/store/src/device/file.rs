@@ -14,7 +14,7 @@ use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_getfl, fcntl_setfl, fs
 use rustix::io::Errno;
 
 use super::aio::{Reader, Writer};
-use super::{Buffer, Device, Slot, Write, byte_offset, extents};
+use super::{Bounds, Buffer, Device, Slot, Write, byte_offset, extents};
 use crate::error::Unusable;
 use crate::fault;
 use crate::reads::FinishedRead;
@@ -25,6 +25,8 @@ pub const FILE_NAME: &str = "blocks";
 /// What the file leaves of its file system. A coordinator may share that, and without it no
 /// volume could be deleted to make room.
 const LEFT_FOR_OTHERS: u64 = 4 << 20;
+/// In its own blocks, which makes 16 TiB as a rule.
+const LARGEST_ON_EXT4: u64 = u32::MAX as u64;
 
 /// A file that bypasses the page cache, unless the page cache is all there is (tmpfs).
 pub struct FileDevice {
@@ -86,6 +88,20 @@ impl Device for FileDevice {
     fn slots(&self) -> io::Result<Slot> {
         Slot::try_from(self.file.metadata()?.len() / BLOCK_SIZE as u64)
             .map_err(|_| io::ErrorKind::FileTooLarge.into())
+    }
+
+    fn bounds(&self) -> io::Result<Bounds> {
+        let taken = || self.file.metadata().map(|it| it.blocks() * 512);
+        // The file may grow or shrink in between, and must not seem to have lost room by that.
+        let (before, usage, after) = (taken()?, fstatvfs(&self.file)?, taken()?);
+        if usage.f_blocks == 0 {
+            return Ok(Bounds::WIDEST);
+        }
+        let bytes = |blocks: u64| blocks.saturating_mul(usage.f_frsize).min(Bounds::WIDEST.alone);
+        let largest = if self.kind == "ext4" { LARGEST_ON_EXT4 } else { u64::MAX };
+        let alone = bytes(usage.f_blocks.min(largest));
+        let free = bytes(usage.f_bavail).saturating_sub(LEFT_FOR_OTHERS);
+        Ok(Bounds { alone, now: alone.min(before.max(after) + free) })
     }
 
     fn set_aside(&self, slots: Range<Slot>) -> io::Result<()> {

@@ -26,6 +26,20 @@ pub type Slot = u32;
 /// A slot, and its new bytes.
 pub type Write = (Slot, Arc<Buffer>);
 
+/// How large a device could become, in bytes.
+#[derive(Clone, Copy)]
+pub struct Bounds {
+    /// With its file system to itself.
+    pub alone: u64,
+    /// Beside the other files that are there now.
+    pub now: u64,
+}
+
+impl Bounds {
+    /// Those that the slots' numbers set.
+    pub const WIDEST: Self = Self { alone: byte_offset(Slot::MAX), now: byte_offset(Slot::MAX) };
+}
+
 /// An array of slots that can grow.
 pub trait Device: Send + Sync {
     /// The file system's name.
@@ -36,6 +50,8 @@ pub trait Device: Send + Sync {
 
     /// How many slots there are.
     fn slots(&self) -> io::Result<Slot>;
+
+    fn bounds(&self) -> io::Result<Bounds>;
 
     /// Sets space aside, so that no write to `slots` can run out of it. They may lie past the end.
     fn set_aside(&self, slots: Range<Slot>) -> io::Result<()>;
@@ -91,6 +107,6 @@ pub fn read_any<T>(
     None
 }
 
-pub fn byte_offset(slot: Slot) -> u64 {
-    u64::from(slot) * BLOCK_SIZE as u64
+pub const fn byte_offset(slot: Slot) -> u64 {
+    slot as u64 * BLOCK_SIZE as u64
 }

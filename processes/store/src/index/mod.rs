@@ -49,6 +49,10 @@ impl Index {
         self.shards.get(&shard).map(|shard| shard.tally).unwrap_or_default()
     }
 
+    pub fn blocks_by_volume(&self, shard: ShardId) -> impl Iterator<Item = (VolumeId, i64)> {
+        self.shards.get(&shard).into_iter().flat_map(|shard| shard.blocks_by_volume.clone())
+    }
+
     /// Takes in an index of other shards.
     pub fn absorb(&mut self, mut other: Self) {
         self.shards.append(&mut other.shards);

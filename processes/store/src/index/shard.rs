@@ -3,6 +3,8 @@
 //! The regions cut even a full-size shard into sorted lists of a few thousand stripes, so no table
 //! is ever rehashed, and a volume is dropped by unhooking its lists.
 
+use std::collections::BTreeMap;
+
 use onecopy_wire::block::{REGIONS, STRIPE_BLOCKS};
 use onecopy_wire::{BlockAddr, VolumeId};
 use smallvec::SmallVec;
@@ -59,6 +61,8 @@ pub struct ShardIndex {
     pub leaves: Leaves,
     /// The sum of the runs' own.
     pub tally: Tally,
+    /// Each volume's part of its blocks.
+    pub blocks_by_volume: BTreeMap<VolumeId, i64>,
     /// Of dropped volumes. Their leaves and slots are given back bit by bit.
     dropped: Vec<VolumePart>,
 }
@@ -103,6 +107,9 @@ impl ShardIndex {
         }
         run.tally += change;
         self.tally += change;
+        if change.blocks != 0 {
+            *self.blocks_by_volume.entry(volume).or_default() += change.blocks;
+        }
         if self.leaves.is_unwritten(leaf) {
             run.stripes.remove(at);
             self.leaves.remove(leaf);
@@ -142,6 +149,7 @@ impl ShardIndex {
     }
 
     pub fn drop_volume(&mut self, volume: VolumeId) {
+        self.blocks_by_volume.remove(&volume);
         let take = |runs: &mut SmallVec<_>| Some(runs.remove(find_run(runs, volume).ok()?));
         for run in self.regions.iter_mut().filter_map(take) {
             self.tally = self.tally - run.tally;

@@ -50,6 +50,7 @@ pub struct Shared {
     pub path: PathBuf,
     pub fault_file: PathBuf,
     pub is_full: Flag,
+    pub is_nearly_full: Flag,
     pub has_room: Flag,
     state: CachePadded<Mutex<State>>,
     /// For the writer, and for lanes that block to open or close the store.
@@ -64,6 +65,7 @@ impl Shared {
             fault_file: fault::file_beside(&path),
             path,
             is_full: Flag::default(),
+            is_nearly_full: Flag::default(),
             has_room: Flag::default(),
             state: Mutex::new(state).into(),
             changed: Condvar::new(),
@@ -89,6 +91,7 @@ impl Shared {
         let mut state = self.lock();
         let result = work(&mut state);
         self.is_full.set(state.is_full());
+        self.is_nearly_full.set(state.space.is_nearly_full());
         self.has_room.set(state.has_room());
         let (lanes, wakes_sleepers) = state.take_wakeups();
         let warning = state.warning.take();

@@ -95,7 +95,7 @@ pub struct Store {
     fault: Option<Fault>,
     failure: Option<String>,
     workers: Arc<Workers>,
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
 }
 
 impl Store {

@@ -10,7 +10,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use crate::damage::slots_of;
-use crate::device::{Buffer, Device, Slot, Write};
+use crate::device::{Bounds, Buffer, Device, Slot, Write, byte_offset};
 use crate::format::{Head, SMALLEST_FILE};
 use crate::recovery::{Found, Recovered, read_heads};
 use crate::store::empty_file;
@@ -170,6 +170,11 @@ impl Device for Medium {
 
     fn slots(&self) -> io::Result<Slot> {
         Ok(self.state.lock().image.slots)
+    }
+
+    fn bounds(&self) -> io::Result<Bounds> {
+        let most = byte_offset(self.state.lock().max_slots.unwrap_or(Slot::MAX));
+        Ok(Bounds { alone: most, now: most })
     }
 
     fn set_aside(&self, slots: Range<Slot>) -> io::Result<()> {

@@ -110,13 +110,21 @@ fn a_full_store_takes_marks_however_many_receipts_their_shard_has() {
     assert!(*medium.open().unwrap().state(SHARD) == state);
 }
 
-// A known issue: nothing asks for room before a resync begins.
 #[test]
-#[should_panic(expected = "the journal has run out of space")]
-fn a_full_store_takes_resyncs_that_bring_many_new_receipts() {
-    let (_, mut driver) = filled_beside(Receipts::default());
-    let last = overrun(&mut driver);
-    assert_stored(&mut driver, last);
+fn a_store_calls_itself_nearly_full_before_resyncs_bring_more_receipts_than_it_can_take() {
+    let medium = Medium::of(Image::default());
+    medium.state.lock().max_slots = Some(3000);
+    let mut driver = Driver::on(&medium);
+    driver.store.surveyor()().unwrap();
+    let mut last = None;
+    for step in 1..=100 {
+        let receipts =
+            (!driver.store.is_nearly_full()).then(|| receipts_of(step * 300..step * 300 + 300));
+        assert!(step > 1 || receipts.is_some());
+        last = Some(mark(&mut driver, step, Some(receipts.unwrap_or_default())));
+    }
+    assert!(driver.store.is_nearly_full());
+    assert_stored(&mut driver, last.unwrap());
 }
 
 fn overrun(driver: &mut Driver) -> Ticket {

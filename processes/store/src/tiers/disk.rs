@@ -7,6 +7,7 @@ use onecopy_server_rules::disk::{
 };
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::peer::Record;
+use onecopy_wire::space::Space;
 use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Version, VolumeId};
 
 use super::Tiers;
@@ -160,10 +161,15 @@ impl Disk for Tiers {
     }
 
     fn damage(&self, shard: ShardId) -> Damage {
-        match &self.backing {
-            Some(backing) => backing.shadows.tally(&backing.disk, shard).into(),
-            None => self.flash.index().tally(shard).into(),
-        }
+        self.tally(shard).into()
+    }
+
+    fn blocks(&self, shard: ShardId) -> u64 {
+        self.tally(shard).blocks as u64
+    }
+
+    fn blocks_by_volume(&self, shard: ShardId) -> Vec<(VolumeId, u64)> {
+        self.count_by_volume(shard)
     }
 
     fn torn(&self, shard: ShardId) -> Vec<Torn> {
@@ -202,10 +208,6 @@ impl Disk for Tiers {
         self.health.failed_reads() >= SUSPECT_AFTER
     }
 
-    fn is_crowded(&self) -> bool {
-        self.health.is_crowded() || self.is_full()
-    }
-
     fn scrub_place(&self, shard: ShardId) -> ScrubPlace {
         self.health.scrub_places().get(&shard).copied().unwrap_or_default()
     }
@@ -231,6 +233,14 @@ impl Disk for Tiers {
 
     fn is_full(&self) -> bool {
         self.flash.is_full() || self.backing.as_ref().is_some_and(|it| it.disk.is_full())
+    }
+
+    fn is_nearly_full(&self) -> bool {
+        self.is_full() || self.lowest().shared.is_nearly_full.get()
+    }
+
+    fn space(&self) -> Space {
+        self.lowest().shared.with(|state| state.space.figures())
     }
 
     fn has_room(&self) -> bool {

@@ -1,8 +1,8 @@
 //! What all lanes know of their disks' health. The server keeps it in files beside the store.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::thread::Thread;
 
@@ -14,7 +14,6 @@ use onecopy_wire::ShardId;
 pub struct Health {
     /// It stops at [`SUSPECT_AFTER`].
     failed_reads: AtomicU32,
-    is_crowded: AtomicBool,
     scrub_places: Mutex<BTreeMap<ShardId, ScrubPlace>>,
     saver: OnceLock<Thread>,
 }
@@ -43,16 +42,6 @@ impl Health {
     /// Says whether the disk was suspect.
     pub(super) fn clear_suspect(&self) -> bool {
         self.change_count(|it| (it >= SUSPECT_AFTER).then_some(0)).is_some()
-    }
-
-    /// Whether the disk is too full to take on a shard that could stay elsewhere.
-    pub fn is_crowded(&self) -> bool {
-        self.is_crowded.load(SeqCst)
-    }
-
-    /// Notes that.
-    pub fn set_crowded(&self, is_crowded: bool) {
-        self.is_crowded.store(is_crowded, SeqCst);
     }
 
     /// Every lane takes this lock at its tick, so do no I/O under it.

@@ -14,6 +14,7 @@ mod pairing;
 mod promotion;
 mod purge;
 mod share;
+mod space;
 mod view;
 
 use std::os::fd::{AsFd, BorrowedFd};

@@ -129,6 +129,12 @@ impl Shadows {
         tally
     }
 
+    /// What flash adds to the disk's counts.
+    pub fn blocks_by_volume(&self, shard: ShardId) -> impl Iterator<Item = (VolumeId, i64)> {
+        let sums = self.0.range((shard, VolumeId(0))..=(shard, VolumeId::MAX));
+        sums.map(|(&(_, volume), (_, tally))| (volume, tally.blocks))
+    }
+
     pub fn drop_volumes(&mut self, is_deleted: &dyn Fn(VolumeId) -> bool) {
         self.0.retain(|&(_, volume), _| !is_deleted(volume));
     }

@@ -17,6 +17,7 @@ use onecopy_wire::block::REGIONS;
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::lanes::LaneTable;
 use onecopy_wire::peer::Record;
+use onecopy_wire::space::Space;
 use onecopy_wire::{BlockAddr, Checksum, Content, LaneId, ShardId, Version, VolumeId};
 use rustc_hash::FxHashMap;
 
@@ -320,6 +321,11 @@ impl Disk for SimDisk {
             let idle = || "a discard that frees nothing is staged without room".to_owned();
             self.judge(ensure(self.has_room_to_discard(shard, addr), Promise::Contract, idle));
         }
+        if let Record::Mark { receipts: Some(receipts), complete: false, .. } = record {
+            let adds = receipts.count() > self.state(shard).receipts.count();
+            let overrun = || "a resync's receipts are staged without room".to_owned();
+            self.judge(ensure(!(adds && self.full), Promise::Contract, overrun));
+        }
         self.visible.shard_mut(shard).state.note(record);
         let (record, block) = match record.clone() {
             Record::Write { addr, version, id, content } => {
@@ -460,6 +466,15 @@ impl Disk for SimDisk {
         self.visible.shard(shard).damage()
     }
 
+    fn blocks(&self, shard: ShardId) -> u64 {
+        self.visible.shard(shard).with_bytes().count() as u64
+    }
+
+    fn blocks_by_volume(&self, shard: ShardId) -> Vec<(VolumeId, u64)> {
+        let volumes = Vec::from_iter(self.visible.shard(shard).with_bytes().map(BlockAddr::volume));
+        volumes.chunk_by(PartialEq::eq).map(|run| (run[0], run.len() as u64)).collect()
+    }
+
     fn torn(&self, shard: ShardId) -> Vec<Torn> {
         Vec::from_iter(self.torn.iter().filter(|it| it.0 == shard).map(|it| it.1))
     }
@@ -500,10 +515,6 @@ impl Disk for SimDisk {
         self.durable.failed_reads >= SUSPECT_AFTER
     }
 
-    fn is_crowded(&self) -> bool {
-        self.is_full()
-    }
-
     fn scrub_place(&self, shard: ShardId) -> ScrubPlace {
         self.durable.scrub_places.get(&shard).copied().unwrap_or_default()
     }
@@ -535,6 +546,14 @@ impl Disk for SimDisk {
 
     fn is_full(&self) -> bool {
         self.full
+    }
+
+    fn is_nearly_full(&self) -> bool {
+        self.full
+    }
+
+    fn space(&self) -> Space {
+        Space::default()
     }
 
     fn has_room(&self) -> bool {

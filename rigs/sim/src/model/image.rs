@@ -115,6 +115,10 @@ impl ShardImage {
         &self.damaged
     }
 
+    pub fn with_bytes(&self) -> impl Iterator<Item = BlockAddr> {
+        self.blocks.iter().filter(|(_, cell)| cell.stamp.is_some()).map(|(&addr, _)| addr)
+    }
+
     pub fn damage(&self) -> Damage {
         let flaws = self.damaged.iter().filter_map(|&addr| self.cell(addr).condition.flaw);
         let lost = flaws.filter(|flaw| flaw.is_lost).count() as u64;

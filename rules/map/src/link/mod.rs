@@ -2,12 +2,14 @@
 
 mod hearing;
 mod proposals;
+mod space;
 mod stranded;
 
 use std::time::Duration;
 
 pub use self::hearing::LastAnswers;
 pub use self::proposals::Proposals;
+pub use self::space::SpaceReporter;
 pub use self::stranded::Stranded;
 
 /// How often a coordinator shows an idle link that it is still there.

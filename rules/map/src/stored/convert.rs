@@ -184,7 +184,6 @@ impl From<&map::ServerInfo> for ServerInfo {
             (None, map::Standing::Absent) => Standing::Absent,
             (None, map::Standing::Lost) => Standing::Lost,
             (None, map::Standing::Suspect) => Standing::Suspect,
-            (None, map::Standing::Crowded) => Standing::Crowded,
         };
         let (address, domain) = (it.address.clone(), it.domain.clone());
         Self { address, domain, is_draining: it.is_draining, standing }
@@ -200,7 +199,6 @@ impl From<ServerInfo> for map::ServerInfo {
             Standing::Absent => (None, map::Standing::Absent),
             Standing::Lost => (None, map::Standing::Lost),
             Standing::Suspect => (None, map::Standing::Suspect),
-            Standing::Crowded => (None, map::Standing::Crowded),
         };
         Self { address, domain, is_draining, standing, lost_in }
     }

@@ -2,3 +2,6 @@
 
 pub(crate) mod listing;
 pub(crate) mod queries;
+mod volumes;
+
+pub(crate) use self::volumes::VolumeCounters;

@@ -140,6 +140,7 @@ impl Server {
             reads: host.counters.reads(),
             activity: activity.clone(),
         };
+        let led = self.shards.by_id.values().filter(|it| it.entry.primary == Some(host.me));
         ServerStatus {
             builds: Default::default(),
             member: host.me,
@@ -158,6 +159,10 @@ impl Server {
             unreached_partners: Vec::from_iter(BTreeSet::from_iter(
                 self.unfound_movers().chain(self.missed_partners()),
             )),
+            space: io.disk.space(),
+            volumes: host
+                .by_volume
+                .with(led.flat_map(|it| io.disk.blocks_by_volume(it.entry.shard))),
             disk_full: io.disk.is_full(),
             disk_hung: host.health.disk().is_hung(),
             fails_reads: host.health.disk().reads().is_failing(),

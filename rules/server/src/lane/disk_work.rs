@@ -57,7 +57,8 @@ pub(crate) struct DiskWork {
     writes_moved: Time,
     loads_moved: Time,
     /// As of the last commit.
-    was_full: bool,
+    /// Nearly, and wholly.
+    was_full: [bool; 2],
     /// The disk may hold blocks of deleted volumes.
     purge_due: bool,
 }
@@ -146,7 +147,7 @@ impl DiskWork {
     }
 
     /// Says whether that is news.
-    pub fn note_fullness(&mut self, is_full: bool) -> bool {
+    pub fn note_fullness(&mut self, is_full: [bool; 2]) -> bool {
         std::mem::replace(&mut self.was_full, is_full) != is_full
     }
 

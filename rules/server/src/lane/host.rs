@@ -19,6 +19,7 @@ use crate::admission::Admission;
 use crate::cache::Ram;
 use crate::disk::Disk;
 use crate::health::Health;
+use crate::inspect::VolumeCounters;
 use crate::lane::disk_work::DiskWork;
 use crate::lane::siblings::Siblings;
 use crate::primary::Hedges;
@@ -66,6 +67,7 @@ pub(crate) struct Host {
     /// The shards that may have a position for the coordinators.
     pub notes_due: Vec<ShardId>,
     pub counters: Counters,
+    pub by_volume: VolumeCounters,
     pub activity: Activity,
     /// How many RAM hits have had their wait noted.
     pub timed_hits: u64,
@@ -115,6 +117,7 @@ impl Host {
             partners: Partners::default(),
             notes_due: Vec::new(),
             counters: Counters::default(),
+            by_volume: VolumeCounters::of(&map.volumes),
             activity: Activity::default(),
             timed_hits: 0,
             stalls: Stalls::default(),
@@ -128,6 +131,7 @@ impl Host {
         self.stalls.tick(now);
         self.siblings.tick(now);
         self.nodes.tick(now);
+        self.by_volume.tick(now);
         self.review_health(now);
         self.review_due = true;
     }
@@ -175,7 +179,7 @@ pub(crate) struct Cx<'a> {
 impl Cx<'_> {
     /// Takes in a list of volumes, and starts to drop the blocks that it no longer allows.
     pub fn adopt_volumes(&mut self, heard: Volumes) {
-        let Host { ram, volumes, work, nodes, .. } = self.host;
+        let Host { ram, volumes, work, nodes, by_volume, .. } = self.host;
         if let Some(old) = merge_volumes(volumes, heard) {
             let mut sizes =
                 old.by_id.iter().filter_map(|(id, it)| Some((it, volumes.by_id.get(id)?)));
@@ -184,6 +188,7 @@ impl Cx<'_> {
             }
             work.note_volumes_changed();
             ram.set_limits(volumes);
+            by_volume.follow(volumes);
             let staged = self.host.ram.all_staged().map(|it| it.addr);
             let barred = Vec::from_iter(staged.filter(|&addr| !self.host.caches(addr)));
             self.unstage_all(|addr| barred.contains(&addr));

@@ -86,6 +86,7 @@ impl Shards {
             roster_revision,
             roster: is_news.then(|| cx.host.nodes.ids()),
             disk_full,
+            is_nearly_full: cx.disk.is_nearly_full(),
             fails_reads: cx.host.health.disk().reads().is_failing(),
             may_hide_damage: cx.may_hide_damage(),
             rates: cx.host.health.disk().rates(),

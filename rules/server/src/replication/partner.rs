@@ -46,6 +46,7 @@ pub(crate) struct Partner {
     pub roster: Arc<[NodeId]>,
     pub nodes_heard: u32,
     pub disk_full: bool,
+    pub is_nearly_full: bool,
     pub fails_reads: bool,
     pub may_hide_damage: bool,
     pub rates: Rates,
@@ -88,6 +89,7 @@ impl Partner {
 
     pub fn note_beat(&mut self, now: Time, beat: &mut Beat) {
         (self.nodes_heard, self.disk_full) = (beat.nodes_heard, beat.disk_full);
+        self.is_nearly_full = beat.is_nearly_full;
         (self.fit_to_lead, self.rates) = (beat.fit_to_lead, beat.rates);
         if beat.is_disk_late {
             self.health.prolong_probation(now);

@@ -66,7 +66,7 @@ impl Cx<'_> {
         let may_return = || {
             self.host.siblings.all_run()
                 && !self.host.health.disk().is_hung()
-                && !self.disk.is_full()
+                && !self.disk.is_nearly_full()
         };
         if standing != mapped && (!mapped.is_given_up() || may_return()) {
             let change = Change::Standing(me, standing);
@@ -80,11 +80,8 @@ impl Cx<'_> {
         // A disk that was cleared gets no shard back until it has been read.
         let is_suspect =
             self.disk.is_suspect() || mapped == Standing::Suspect && self.may_hide_damage();
-        let mut all = self.host.presence.servers.by_id.values();
         if is_suspect && Guard::SuspectDiskIsDrained.holds() {
             Standing::Suspect
-        } else if self.disk.is_crowded() && all.any(|it| it.standing == Standing::Suspect) {
-            Standing::Crowded
         } else {
             Standing::Expected
         }

@@ -23,6 +23,7 @@ impl ServerStatus {
         self.misses_coordinators &= lane.misses_coordinators;
         self.has_long_queue |= lane.has_long_queue;
         self.unreached_partners.extend(lane.unreached_partners);
+        lane.volumes.into_iter().for_each(|(id, it)| *self.volumes.entry(id).or_default() += it);
         self.disk_full |= lane.disk_full;
         self.disk_hung |= lane.disk_hung;
         self.fails_reads |= lane.fails_reads;

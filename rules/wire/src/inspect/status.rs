@@ -1,12 +1,16 @@
 //! What a server reports of itself, its shards and its nodes.
 
+use std::collections::BTreeMap;
+use std::ops::AddAssign;
+
 use serde::{Deserialize, Serialize};
 
 use super::Damage;
 use crate::activity::Activity;
 use crate::map::ShardEntry;
+use crate::space::Space;
 use crate::version::Builds;
-use crate::{Member, NodeId, ServerId, Version};
+use crate::{Member, NodeId, ServerId, Version, VolumeId};
 
 /// A server's state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +41,10 @@ pub struct ServerStatus {
     pub has_long_queue: bool,
     /// The running partners that some node reaches by no way, or whose moves wait as none has found them.
     pub unreached_partners: Vec<ServerId>,
+    /// Its disk's size and use.
+    pub space: Space,
+    /// Its part, as primary, in each volume that it has any in.
+    pub volumes: BTreeMap<VolumeId, VolumeUse>,
     /// Its disk has no room for new writes.
     pub disk_full: bool,
     /// Its disk has stopped answering.
@@ -65,6 +73,56 @@ pub struct ServerStatus {
     pub nodes: Vec<NodeStatus>,
     /// Its own build, and those of its nodes that are older.
     pub builds: Builds,
+}
+
+/// What a volume holds, and is asked.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeUse {
+    /// Blocks that are written and not discarded.
+    pub blocks: u64,
+    /// Since the start.
+    pub total: Calls,
+    /// In the last second.
+    pub rate: Calls,
+}
+
+/// Counts of a volume's calls.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Calls {
+    /// Reads answered from RAM or another node's cache.
+    pub hits: u64,
+    /// Reads that went to flash.
+    pub misses: u64,
+    /// Writes committed.
+    pub writes: u64,
+}
+
+impl Calls {
+    /// From any tier.
+    pub fn reads(self) -> u64 {
+        self.hits + self.misses
+    }
+
+    /// From 0 to 1, if there were reads.
+    pub fn hit_share(self) -> Option<f64> {
+        (self.reads() > 0).then(|| self.hits as f64 / self.reads() as f64)
+    }
+}
+
+impl AddAssign for VolumeUse {
+    fn add_assign(&mut self, other: Self) {
+        self.blocks += other.blocks;
+        self.total += other.total;
+        self.rate += other.rate;
+    }
+}
+
+impl AddAssign for Calls {
+    fn add_assign(&mut self, other: Self) {
+        self.hits += other.hits;
+        self.misses += other.misses;
+        self.writes += other.writes;
+    }
 }
 
 /// One of a server's lanes.

@@ -305,6 +305,8 @@ impl World {
         };
         ServerStatus {
             builds: Default::default(),
+            space: Default::default(),
+            volumes: Default::default(),
             member: member(server),
             shard_count: self.map.shards.len() as u32,
             pid: 1,

@@ -32,3 +32,16 @@ fn a_mirror_leaves_at_such_a_discard_and_still_gets_those_that_free_space() -> V
     assert_eq!([0, 1].map(|at| sim.good_holders(block(at))), [vec![0], vec![0, 1]]);
     sim.finish()
 }
+
+#[test]
+fn a_disk_that_filled_while_it_was_down_gets_the_discards_and_none_of_their_receipts() {
+    needs(Guard::FullDiskTakesNoReceipts, Promise::Contract, || {
+        let mut sim = without_room(&[])?;
+        sim.inject(&[Crash(S1), DiskFull(1, true)])?;
+        assert!(matches!(sim.perform(1, block(1), Op::Discard)?, Done::Written(_)));
+        sim.inject(&[Start(S1)])?;
+        sim.run_to(|sim| sim.good_holders(block(1)) == [0, 1])?;
+        assert_eq!(sim.in_sync(), [S0]);
+        sim.finish()
+    });
+}

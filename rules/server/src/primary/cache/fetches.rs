@@ -45,6 +45,7 @@ impl Primary {
             .then(|| self.grant_ahead(cx, caller, (version, content.checksum), Some(source)))
             .flatten();
         cx.host.counters.flash_reads += 1;
+        cx.host.by_volume.count(caller.addr, |it| it.misses += 1);
         cx.host.counters.reads_ahead_wasted += u64::from(grant.is_none());
         let reply = grant.map_or(Reply::Skipped, |_| Reply::Block { version, source, content });
         cx.reply(caller, grant, reply);

@@ -39,6 +39,7 @@ pub(in crate::primary) enum Landing {
 pub(in crate::primary) fn check(cx: &mut Cx<'_>, caller: Caller) {
     let version = cx.host.ram.find(caller.addr).map(|(_, it)| it.version);
     cx.host.counters.ram_hits += u64::from(version.is_some());
+    cx.host.by_volume.count(caller.addr, |it| it.hits += u64::from(version.is_some()));
     cx.host.counters.version_checks += u64::from(version.is_some());
     cx.host.counters.loans += u64::from(version.is_some());
     cx.reply(caller, None, Reply::Checked(version));
@@ -125,6 +126,7 @@ impl Primary {
             }
         }
         cx.host.counters.ram_hits += 1;
+        cx.host.by_volume.count(caller.addr, |it| it.hits += 1);
         cx.host.counters.loans += u64::from(grant.is_none());
         cx.prove(caller, it.version);
         let content = cx.host.ram.content(slot, it);
@@ -263,6 +265,10 @@ impl Primary {
             counters.loans += u64::from(grant.is_none());
             counters.peer_hits += u64::from(source == Source::Peer);
             counters.flash_reads += u64::from(source == Source::Flash);
+            cx.host.by_volume.count(addr, |it| {
+                it.hits += u64::from(source == Source::Peer);
+                it.misses += u64::from(source == Source::Flash);
+            });
             let Activity { peer, flash, .. } = &mut cx.host.activity;
             let waits = if source == Source::Peer { peer } else { flash };
             waits.add(cx.now - caller.arrived, 1);

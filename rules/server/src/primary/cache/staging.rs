@@ -49,6 +49,7 @@ impl Primary {
             return;
         }
         cx.host.counters.flash_reads += 1;
+        cx.host.by_volume.count(addr, |it| it.misses += 1);
         if !may_land || !self.may_cache(cx.now) || !cx.host.caches(addr) {
             return cx.unstage(addr);
         }

@@ -97,6 +97,7 @@ impl Primary {
         cx.publish(write.ticket, addr);
         self.may_relieve |= write.block.is_none();
         cx.host.counters.writes += 1;
+        cx.host.by_volume.count(caller.addr, |it| it.writes += 1);
         cx.host.activity.write.add(cx.now - caller.arrived, 1);
         cx.host.review_due |= !self.hand_over.allows_writes();
 

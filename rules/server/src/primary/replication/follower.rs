@@ -71,9 +71,11 @@ impl Follower {
         !matches!(&self.sync_state, SyncState::Copying(resync) if resync.awaited_after.is_none())
     }
 
-    /// Whether it has no space for the writes that it takes.
+    /// Whether it has no space for the writes that it takes, or for its resync.
     pub fn is_full(&self, cx: &Cx<'_>, shard: ShardId) -> bool {
-        self.takes_writes() && cx.host.partners.of(shard, self.member.server).disk_full
+        let partner = cx.host.partners.of(shard, self.member.server);
+        self.takes_writes()
+            && if self.may_be_in_map() { partner.disk_full } else { partner.is_nearly_full }
     }
 
     fn has_failed(&self, cx: &Cx<'_>, shard: ShardId) -> bool {
@@ -183,7 +185,7 @@ impl Primary {
                 && cx.now >= self.next_resync
                 && let partner = cx.host.partners.of(self.shard, peer)
                 && partner.can_take_resync(cx.now)
-                && (!partner.disk_full || peer == self.partner && self.may_relieve)
+                && (!partner.is_nearly_full || peer == self.partner && self.may_relieve)
                 && (cx.host.leaving_since.is_none() || cx.host.is_fileless)
                 && let Some(member) = cx.host.live_partner(self.shard, peer)
             {

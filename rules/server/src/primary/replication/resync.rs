@@ -6,7 +6,7 @@
 //! Commits do not wait for the newcomer until every copy is stored. From then on they do, and the
 //! resync ends once it has also flushed every write that was ordered before.
 //!
-//! A full disk gets only a *relief*: the discards that it missed, and no writes. It stays incomplete.
+//! A nearly full disk gets only a *relief*: the discards that it missed, and no writes. It stays incomplete.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -98,7 +98,7 @@ impl Primary {
         let (attempt, to) = (cx.host.next_token().0, newcomer.server);
         // What an idle link could carry says nothing of a busy one.
         cx.host.partners.of_mut(self.shard, self.partner).pace = CopyWindow::default();
-        let is_relief = cx.host.partners.of(self.shard, to).disk_full;
+        let is_relief = cx.host.partners.of(self.shard, to).is_nearly_full;
         self.may_relieve &= !is_relief;
         // These are neither on the stream nor yet in the digests. An earlier write to the same block
         // could replace the newcomer's copy of the last, which may be the only good one.

@@ -1,27 +1,52 @@
 //! Which shards move when servers join, drain and stay away.
 
+mod space;
+
+use std::collections::BTreeSet;
+
 use onecopy_map_rules::{
-    Action, MapState, NewServer, Order, Refusal, Source, Succession, initial_map,
+    Action, MapState, NewServer, Order, Outcome, Refusal, Source, Succession, initial_map,
 };
-use onecopy_wire::map::{Change, Proposal, ServerInfo, ShardEntry, Standing};
+use onecopy_wire::map::{Change, ClusterMap, Proposal, ServerInfo, ShardEntry, Standing};
+use onecopy_wire::space::Space;
 use onecopy_wire::{Incarnation, Member, ServerId, ShardId, Version};
 
 /// A formed cluster whose servers do at once whatever the map asks.
+#[derive(Default)]
 struct Cluster {
     state: MapState,
     domains: u32,
     /// How many shards have been copied.
     copies: usize,
+    /// The servers that have left each shard.
+    left: BTreeSet<(ShardId, ServerId)>,
+    /// Those of the first servers, which have reported. With none, space plays no part.
+    disks: Vec<Space>,
+    shard_blocks: u64,
 }
 
 impl Cluster {
-    fn new(servers: u32, domains: u32) -> Self {
+    /// With at least so many `shards`.
+    fn unformed(servers: u32, domains: u32, shards: usize) -> ClusterMap {
         let placed = Vec::from_iter((0..servers).map(|id| (ServerId(id), id % domains)));
         let mut map = initial_map(&placed).unwrap();
         for NewServer { id, address, domain } in (0..servers).map(|id| new_server(id, domains)) {
             map.servers.by_id.insert(id, ServerInfo { address, domain, ..ServerInfo::default() });
         }
-        let mut cluster = Self { state: MapState::new(map), domains, copies: 0 };
+        let homes = Vec::from_iter(map.shards.iter().map(|it| it.home));
+        for at in homes.len()..shards {
+            map.shards.push(ShardEntry::unformed(ShardId(at as u32), homes[at % homes.len()]));
+        }
+        map
+    }
+
+    fn new(servers: u32, domains: u32) -> Self {
+        Self::with_shards(servers, domains, 0)
+    }
+
+    fn with_shards(servers: u32, domains: u32, shards: usize) -> Self {
+        let map = Self::unformed(servers, domains, shards);
+        let mut cluster = Self { state: MapState::new(map), domains, ..Self::default() };
         cluster.settle();
         cluster
     }
@@ -33,7 +58,19 @@ impl Cluster {
     fn order(&mut self, add: Option<NewServer>, drain: &[u32]) -> Result<(), Refusal> {
         let action = Action::Servers { add, drain: drain.iter().copied().map(ServerId).collect() };
         let basis = self.state.basis(&action);
-        self.state.execute(&Order { id: basis, basis, action }, 0).map(drop)
+        self.decide(&[], &[Order { id: basis, basis, action }]).remove(0).map(drop)
+    }
+
+    /// With neither, it only plans.
+    fn decide(
+        &mut self,
+        proposals: &[Proposal],
+        orders: &[Order],
+    ) -> Vec<Result<Outcome, Refusal>> {
+        let survey = self.survey(proposals.is_empty() && orders.is_empty());
+        let (edits, outcomes) = self.state.decide(proposals, orders, survey, 0);
+        edits.into_iter().for_each(|edit| self.state.edit(edit));
+        outcomes
     }
 
     fn add(&mut self, id: u32, replaces: &[u32]) {
@@ -41,7 +78,7 @@ impl Cluster {
     }
 
     fn propose(&mut self, entry: ShardEntry, change: Change) {
-        self.state.propose(&[Proposal { shard: entry.shard, revision: entry.revision, change }], 0);
+        self.decide(&[Proposal { shard: entry.shard, revision: entry.revision, change }], &[]);
         for entry in self.shards() {
             let domain = |id: ServerId| id.0 % self.domains;
             let mut others = entry.peers_of(entry.home[0]);
@@ -59,6 +96,7 @@ impl Cluster {
             |it: &&ShardEntry| it.newcomer.is_some() || it.primary != Some(member(it.home[0]));
         while let Some(&entry) = self.shards().iter().find(is_due) {
             self.copies += usize::from(entry.newcomer.is_some());
+            self.left.extend(entry.newcomer.map(|_| (entry.shard, entry.home[1])));
             let mirror = Some(member(entry.newcomer.unwrap_or(entry.home[1])));
             self.propose(entry, members(entry.home[0], mirror));
         }
@@ -80,7 +118,7 @@ impl Cluster {
     fn assert_even(&self, ids: std::ops::Range<u32>) {
         let spread = |it: &Vec<usize>| it.iter().max().unwrap() - it.iter().min().unwrap();
         let loads = self.loads(ids);
-        assert!(spread(&loads[0]) <= 2 && spread(&loads[1]) <= 1, "{loads:?}");
+        assert!(spread(&loads[0]) <= 1 && spread(&loads[1]) <= 1, "{loads:?}");
     }
 }
 
@@ -145,7 +183,7 @@ fn an_absent_servers_shards_go_to_many_at_once_and_come_back_when_it_does() {
     }
     cluster.propose(its_shards(&cluster)[0], Change::Absent(gone));
     let takers = its_shards(&cluster).into_iter().map(|entry| entry.newcomer.unwrap());
-    assert_eq!(std::collections::BTreeSet::from_iter(takers).len(), 16);
+    assert_eq!(BTreeSet::from_iter(takers).len(), 16);
     assert_eq!(cluster.settle(), 16);
     cluster.propose(cluster.shards()[0], Change::Standing(gone, Standing::Expected));
     assert_eq!(cluster.settle(), 16);
@@ -160,7 +198,7 @@ fn with_an_overflowed_list() -> Cluster {
     (2..7).for_each(|id| entry.former.push_front(ServerId(id)));
     assert!(entry.may_have_left_out(ServerId(5)));
     map.shards = vec![entry];
-    Cluster { state: MapState::new(map), domains: 99, copies: 0 }
+    Cluster { state: MapState::new(map), domains: 99, ..Cluster::default() }
 }
 
 #[test]
@@ -249,15 +287,6 @@ fn many_suspect_disks_give_no_server_more_than_half_again_its_share() {
         assert!(stored.iter().all(|&it| it <= 24), "{stored:?}");
         assert!(if suspects <= 4 { copies >= 16 } else { copies <= 1 }, "{suspects}: {stored:?}");
     }
-}
-
-#[test]
-fn a_crowded_server_is_spared_a_suspect_disks_shards() {
-    let mut cluster = Cluster::new(3, 99);
-    cluster.report(0, Standing::Suspect);
-    cluster.report(1, Standing::Crowded);
-    cluster.settle();
-    assert_eq!(cluster.loads(0..3)[1], [8, 16, 24]);
 }
 
 #[test]

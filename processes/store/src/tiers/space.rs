@@ -1,0 +1,56 @@
+//! How much the tiers hold, and could.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use onecopy_server_rules::disk::Disk;
+use onecopy_wire::space::SpaceReport;
+use onecopy_wire::{ShardId, VolumeId};
+
+use super::Tiers;
+use crate::Store;
+use crate::index::Tally;
+
+impl Tiers {
+    /// Returns what tells the store how much its file system has left. That may block, so it is for
+    /// a thread that is no lane.
+    pub fn surveyor(&self) -> impl Fn() -> io::Result<()> + Send + Sync + use<> {
+        let shared = Arc::downgrade(&self.lowest().shared);
+        move || {
+            let Some(shared) = shared.upgrade() else { return Ok(()) };
+            let bounds = shared.device.bounds()?;
+            shared.with(|state| state.space.bounds = bounds);
+            Ok(())
+        }
+    }
+
+    /// The whole disk's space, with this lane's shards.
+    pub fn space_report(&self) -> SpaceReport {
+        let shards = self.flash.index().shards().chain(self.lowest().index().shards());
+        let blocks = shards.map(|shard| (shard, self.blocks(shard))).filter(|it| it.1 > 0);
+        let (space, is_nearly_full) = (self.space(), self.is_nearly_full());
+        SpaceReport { space, is_nearly_full, blocks: blocks.collect() }
+    }
+
+    /// The tier that must hold every block.
+    pub(super) fn lowest(&self) -> &Store {
+        self.backing.as_ref().map_or(&self.flash, |it| &it.disk)
+    }
+
+    pub(super) fn tally(&self, shard: ShardId) -> Tally {
+        match &self.backing {
+            Some(backing) => backing.shadows.tally(&backing.disk, shard),
+            None => self.flash.index().tally(shard),
+        }
+    }
+
+    pub(super) fn count_by_volume(&self, shard: ShardId) -> Vec<(VolumeId, u64)> {
+        let mut counts = BTreeMap::from_iter(self.lowest().index().blocks_by_volume(shard));
+        for (volume, more) in self.backing.iter().flat_map(|it| it.shadows.blocks_by_volume(shard))
+        {
+            *counts.entry(volume).or_default() += more;
+        }
+        counts.into_iter().map(|(volume, blocks)| (volume, blocks as u64)).collect()
+    }
+}
