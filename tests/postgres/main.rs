@@ -8,8 +8,10 @@
 mod common;
 
 mod backups;
+mod checkpoints;
 mod conversions;
 mod faults;
+mod hosts;
 mod instance;
 mod lanes;
 mod lost_files;

@@ -20,23 +20,6 @@ const SUM: &str = "5000050000";
 
 #[test]
 #[ignore = "needs PostgreSQL"]
-fn a_checkpoint_waits_for_writes_that_a_frozen_server_holds_up() {
-    let site = Site::new("4GiB");
-    let mut postgres = site.set_up("autovacuum = off");
-    site.sql(&format!("CHECKPOINT; {TABLE}"));
-
-    // A checkpoint also waits for the head in block 1, so the server must not have that.
-    let head = site.cluster.onecopy("where pg 1").json();
-    let other = (0..3).find(|&id| head["primary"] != id && head["mirror"] != id).unwrap();
-    site.cluster.freeze(server(other)).unwrap();
-    site.sql("CHECKPOINT");
-    postgres.crash(&site, "onecopy-postgres-agent");
-    assert_eq!(site.sql("SELECT sum(n) FROM t"), SUM);
-    site.cluster.thaw(server(other)).unwrap();
-}
-
-#[test]
-#[ignore = "needs PostgreSQL"]
 fn with_no_server_queries_wait_and_an_immediate_shutdown_does_not() {
     let mut site = Site::new("4GiB");
     let postgres = site.set_up("autovacuum = off");
@@ -44,8 +27,7 @@ fn with_no_server_queries_wait_and_an_immediate_shutdown_does_not() {
     sql(&site, &format!("SET default_tablespace = volume; {TABLE}")).unwrap();
     let query = "BEGIN; SET statement_timeout = '1s'; SELECT sum(n) FROM t";
     let outage = |site: &mut Site, meanwhile: &mut dyn FnMut()| {
-        // The commit is left out, as its wait cannot be cancelled.
-        assert_eq!(sql(site, query).unwrap(), SUM);
+        assert_eq!(sql(site, "SELECT sum(n) FROM t").unwrap(), SUM);
         site.cluster.freeze_together((0..3).map(server)).unwrap();
         eventually("the query waits", || sql(site, query).is_err_and(|it| it.contains("timeout")));
         meanwhile();
@@ -88,6 +70,8 @@ const READS: [(&str, &str); 7] = [
 /// Each is a session's first use of the volume.
 const FIRST_READS: [&str; 2] =
     ["COPY part TO STDOUT;", "INSERT INTO whole VALUES (1) ON CONFLICT DO NOTHING;"];
+/// In place of `db`, for a session whose statements go on beside a frozen agent.
+pub const WITHOUT_LEASE: &str = "'dbname=db options=--onecopy.wait_for_lease=off'";
 pub const NO_ERROR: &str = "ERROR: none";
 
 /// Opens a session and runs `first`. The function runs more, and gives the first error.

@@ -1,10 +1,10 @@
 //! Patroni's recipe in docs/postgresql-backups.md: two members, each on a volume of its own.
 
 use std::fs::{self, File};
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::process::Child;
 
-use onecopy_launch::spawn_tied;
+use onecopy_launch::{Port, spawn_tied};
 use rustix::process::Signal;
 
 use crate::common::eventually;
@@ -76,8 +76,8 @@ fn patroni_makes_a_replica_on_its_own_volume_and_switches_over_to_it() {
     let site = Site::new("4GiB");
     site.cluster.onecopy("volume create restored --size 4GiB").ok();
     site.copy(&BUILD.join("patroni"), "python");
-    let listeners = [(); 2].map(|()| [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap()));
-    let addresses = listeners.map(|own| own.map(|it| it.local_addr().unwrap()));
+    let ports = Port::claim_any(6).unwrap();
+    let addresses = [[0, 1, 2], [3, 4, 5]].map(|own| own.map(|at: usize| ports[at].address()));
     let mut members =
         [0, 1].map(|at| Member::start(&site, VOLUMES[at], addresses[at], addresses[1 - at][0]));
     eventually("one leads", || members.iter().any(|it| it.sql("SELECT").is_ok()));

@@ -10,7 +10,7 @@ use rustix::process::{Signal, kill_process};
 
 use crate::common::{eventually, server};
 use crate::instance::{AGENT, FIRST, Instance};
-use crate::outages::{NO_ERROR, session};
+use crate::outages::{NO_ERROR, WITHOUT_LEASE, session};
 use crate::site::{Site, fails, ok, run};
 
 pub const ROWS: &str = "SELECT n, repeat('x', 100) AS filler FROM generate_series(1, 10000) AS n";
@@ -178,7 +178,7 @@ fn large_slrus_are_stored_once_and_old_wal_gives_its_room_to_new() {
     assert_eq!(checksum(), before);
 }
 
-/// The agent is frozen, and each commit is flushed locally before the lease runs out.
+/// The agent is frozen, so each commit gets only as far as the local WAL.
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn wal_that_the_volume_lacks_is_seen_by_nobody_and_comes_back_only_with_its_directory() {
@@ -192,7 +192,7 @@ fn wal_that_the_volume_lacks_is_seen_by_nobody_and_comes_back_only_with_its_dire
     site.sql("CREATE TABLE t AS SELECT 'stored'::text AS word");
     let [mut writer, mut switcher] =
         ["INSERT INTO t VALUES ('stored');", "SELECT pg_switch_wal();"]
-            .map(|rehearsal| session(&site, "db", rehearsal));
+            .map(|rehearsal| session(&site, WITHOUT_LEASE, rehearsal));
 
     freeze(&[postgres.child(AGENT)]).unwrap();
     let commit = thread::spawn(move || writer("INSERT INTO t VALUES ('only' || 'local');"));
@@ -227,15 +227,8 @@ fn only_local_commits_are_seen_while_the_wal_has_no_server() {
 
     let tail = site.cluster.onecopy("where pg 8").json();
     let servers = ["primary", "mirror"].map(|it| server(tail[it].as_u64().unwrap() as _));
-    site.cluster.freeze_together(servers).unwrap();
     // Groups that wait for a failover would merge, and might never come round to that block.
-    let control = onecopy_cluster::Control::new(site.cluster.file());
-    eventually("the shards that can have failed over", || {
-        let is_frozen = |it: onecopy_wire::Member| servers.contains(&server(it.server.0));
-        let mut shards = control.map().unwrap().shards.into_iter();
-        shards
-            .all(|it| it.primary.zip(it.mirror).is_none_or(|it| is_frozen(it.0) && is_frozen(it.1)))
-    });
+    site.freeze_pair(servers);
     for _ in 0..20 {
         assert_eq!(local("SET synchronous_commit = local; INSERT INTO t VALUES (10);"), NO_ERROR);
         thread::sleep(Duration::from_millis(20));
@@ -316,6 +309,19 @@ fn an_image_of_the_volume_is_a_whole_backup() {
 }
 
 impl Site {
+    /// Returns once only the shards that are on both have no server.
+    pub fn freeze_pair(&self, servers: [onecopy_launch::Role; 2]) {
+        self.cluster.freeze_together(servers).unwrap();
+        let control = onecopy_cluster::Control::new(self.cluster.file());
+        eventually("the shards that can have failed over", || {
+            let is_frozen = |it: onecopy_wire::Member| servers.contains(&server(it.server.0));
+            let mut shards = control.map().unwrap().shards.into_iter();
+            shards.all(|it| {
+                it.primary.zip(it.mirror).is_none_or(|it| is_frozen(it.0) == is_frozen(it.1))
+            })
+        });
+    }
+
     /// Takes the volume, once PostgreSQL has let go of it.
     pub fn attach(&self) -> EngineVolume {
         let mut volume = None;

@@ -30,8 +30,12 @@ pub struct Site {
 impl Site {
     /// Makes the volume `pg`, and the directory `tablespace`.
     pub fn new(volume_size: &str) -> Self {
+        Self::with_servers(3, volume_size)
+    }
+
+    pub fn with_servers(servers: u32, volume_size: &str) -> Self {
         let (install, dir) = (BUILD.join("install"), TempDir::new().unwrap());
-        let site = Self { cluster: TestCluster::start(3), dir };
+        let site = Self { cluster: TestCluster::start(servers), dir };
         site.cluster.onecopy(&format!("volume create pg --size {volume_size} --compression")).ok();
         site.copy(&install, "install");
         site.copy(site.cluster.file_path(), "cluster.toml");

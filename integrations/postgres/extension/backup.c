@@ -17,6 +17,17 @@ is_unchanged(const struct stat *before, const struct stat *after)
 		memcmp(&before->st_ctim, &after->st_ctim, sizeof(after->st_ctim)) == 0;
 }
 
+/* The file's own size is only a guess, as someone may have cut it. */
+off_t
+measure_segment(const VolumeSegment *segment, off_t of_file)
+{
+	PageId		first = page_of(segment->rel, segment->fork, segment->number * RELSEG_SIZE);
+	int64		length;
+
+	WAIT_FOR(WAIT_SPACE, length = onecopy_length(agent, first.fork, first.block + of_file / BLCKSZ));
+	return Min(Max(length - first.block, 0), RELSEG_SIZE) * BLCKSZ;
+}
+
 /*
  * A backup locks no relation.  A file shrinks or goes before its pages do, so
  * if a read lost that race, the file shows it.  The backup then finds the file's
@@ -34,9 +45,13 @@ read_segment(const VolumeSegment *segment, int fd, char *bytes, size_t length, o
 
 	while (fstat(fd, &now) == 0)
 	{
-		off_t		left = now.st_nlink > 0 ? Max(now.st_size - offset, 0) : 0;
-		int			count = Min(Min(left, (off_t) length) / BLCKSZ, MOST_PAGES);
+		off_t		size = now.st_nlink > 0 ? now.st_size : 0;
+		int			count;
 
+		if (size < offset + length)
+			size = measure_segment(segment, size);
+		count = Min(Min(Max(size - offset, 0), (off_t) length) / BLCKSZ, MOST_PAGES);
+		now.st_size = size;
 		if (is_unchanged(&before, &now))
 			must_repeat(failure);
 		CHECK_FOR_INTERRUPTS();

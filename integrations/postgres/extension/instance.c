@@ -1,7 +1,6 @@
-/* The agent's start and stop, and the hooks that keep the WAL and the skeleton on the volume. */
+/* The agent's start and stop, and the hooks that keep the skeleton on the volume. */
 #include "postgres.h"
 
-#include "access/xact.h"
 #include "access/xlog.h"
 #include "catalog/pg_control.h"
 #include "miscadmin.h"
@@ -13,6 +12,12 @@
 #include "onecopy.h"
 
 StaticAssertDecl(offsetof(ControlFileData, xlog_seg_size) == 228, "a conversion reads it from there");
+
+static Bytes
+bytes_of(const char *text)
+{
+	return (Bytes) {text, strlen(text)};
+}
 
 static void
 stop_agent(int code, Datum arg)
@@ -86,39 +91,6 @@ has_failed(void)
 	return onecopy_is_gone(agent);
 }
 
-static bool
-had_wal(TimeLineID timeline, XLogRecPtr end)
-{
-	return onecopy_had_wal(agent, timeline, end);
-}
-
-static void
-follow_wal(TimeLineID timeline, XLogRecPtr from)
-{
-	onecopy_follow_wal(agent, timeline, from);
-}
-
-static void
-wrote_wal(XLogRecPtr end)
-{
-	onecopy_wrote_wal(agent, end);
-}
-
-static XLogRecPtr
-await_wal(XLogRecPtr end)
-{
-	WAIT_FOR(WAIT_COMMIT, end = onecopy_await_wal(agent, end));
-	return end;
-}
-
-/* Unlike the wait for a standby, this cannot be cancelled, so no commit is seen and then lost. */
-static void
-end_transaction(XLogRecPtr record_end)
-{
-	if (synchronous_commit > SYNCHRONOUS_COMMIT_LOCAL_FLUSH)
-		WAIT_FOR(WAIT_COMMIT, onecopy_commit(agent, record_end));
-}
-
 static void
 save_control(const void *control, size_t size)
 {
@@ -138,11 +110,32 @@ save_files(bool with_relations)
 	WAIT_FOR(WAIT_SYNC, check(PANIC, onecopy_save_files(agent, with_relations)));
 }
 
+/* The postmaster also changes files while it has no agent. */
 static void
-note_removal(const char *path)
+begin_change(const char *path)
 {
 	if (agent)
-		onecopy_note_removal(agent, path);
+		onecopy_begin_change(agent, bytes_of(path));
+}
+
+static void
+end_change(const char *path, PathChange change)
+{
+	if (agent)
+		onecopy_end_change(agent, bytes_of(path), change);
+}
+
+static void
+check_part(const char *path, int part, const void *bytes, size_t size)
+{
+	onecopy_check_part(agent, bytes_of(path), part, (Bytes) {bytes, size});
+}
+
+static ssize_t
+write_page(const char *path, int fd, const void *page, off_t offset)
+{
+	errno = onecopy_write_page(agent, bytes_of(path), fd, page, offset / BLCKSZ);
+	return errno ? -1 : BLCKSZ;
 }
 
 static void
@@ -156,11 +149,16 @@ const VolumeInstance onecopy_instance = {
 	.has_failed = has_failed,
 	.had_wal = had_wal,
 	.follow_wal = follow_wal,
+	.found_wal = found_wal,
 	.wrote_wal = wrote_wal,
+	.sync_wal = sync_wal,
 	.await_wal = await_wal,
 	.end_transaction = end_transaction,
 	.save_control = save_control,
 	.save_files = save_files,
-	.note_removal = note_removal,
+	.begin_change = begin_change,
+	.end_change = end_change,
+	.write_page = write_page,
+	.check_part = check_part,
 	.drop_database = drop_database,
 };

@@ -40,10 +40,12 @@ _PG_init(void)
 	DefineCustomStringVariable("onecopy.volume", "The name of the volume.", NULL,
 							   &volume, "", PGC_POSTMASTER, 0, NULL, NULL, NULL);
 	set_up_waits();
+	set_up_wal();
 	MarkGUCPrefixReserved("onecopy");
 
 	RegisterVolumeSmgr(&onecopy_smgr);
 	read_volume_segment = read_segment;
+	measure_volume_segment = measure_segment;
 	volume_instance = &onecopy_instance;
 }
 

@@ -8,13 +8,15 @@
 #include "storage/volume_segment.h"
 #include "utils/wait_event.h"
 
-StaticAssertDecl(BLCKSZ == 8192, "a volume's blocks are 8 KiB");
+StaticAssertDecl(BLCKSZ == 8192 && XLOG_BLCKSZ == 8192, "a volume's blocks are 8 KiB");
 StaticAssertDecl(RELSEG_SIZE == 131072, "the agent makes a relation's files");
 StaticAssertDecl(CATALOG_VERSION_NO == 202406281, "the agent knows a tablespace's subdirectory by name");
 
 typedef struct Agent Agent;
 typedef struct { uint32 tablespace, database, relation, number; } Fork;
 typedef struct { Fork fork; uint32 block; } PageId;
+typedef struct { const void *start; size_t length; } Bytes;
+typedef struct { uint32 timeline; uint64 start, end; } WalRange;
 /* NULL, or a message that lasts until the next failure. */
 typedef const char *Failure;
 
@@ -39,12 +41,18 @@ extern Failure onecopy_drop_database(Agent *, uint32 tablespace, uint32 database
 extern Failure onecopy_sync(Agent *);
 extern bool onecopy_had_wal(Agent *, uint32 timeline, uint64 end);
 extern void onecopy_follow_wal(Agent *, uint32 timeline, uint64 origin);
-extern void onecopy_wrote_wal(Agent *, uint64 end);
+extern void onecopy_found_wal(Agent *, uint64 end);
+extern void onecopy_wrote_wal(Agent *, uint64 start, Bytes pages);
+extern WalRange onecopy_volatile_wal(Agent *);
+extern void onecopy_synced_wal(Agent *, uint64 end);
 extern uint64 onecopy_await_wal(Agent *, uint64 end);
 extern void onecopy_commit(Agent *, uint64 end);
 extern Failure onecopy_save_control(Agent *, const void *control, size_t size);
 extern Failure onecopy_save_files(Agent *, bool with_relations);
-extern void onecopy_note_removal(Agent *, const char *path);
+extern void onecopy_begin_change(Agent *, Bytes path);
+extern void onecopy_end_change(Agent *, Bytes path, PathChange);
+extern int	onecopy_write_page(Agent *, Bytes path, int fd, const void *page, uint32 part);
+extern void onecopy_check_part(Agent *, Bytes path, uint32 part, Bytes);
 extern const char *onecopy_counter(Agent *, uint32 row, uint64 *value);
 
 extern Agent *agent;
@@ -53,7 +61,18 @@ extern const VolumeInstance onecopy_instance;
 
 extern PageId page_of(SMgrRelation, ForkNumber, BlockNumber);
 extern ssize_t read_segment(const VolumeSegment *, int fd, char *bytes, size_t length, off_t offset);
+extern off_t measure_segment(const VolumeSegment *, off_t of_file);
 extern void check(int elevel, Failure);
+
+/* wal.c */
+extern void set_up_wal(void);
+extern bool had_wal(TimeLineID, XLogRecPtr end);
+extern void follow_wal(TimeLineID, XLogRecPtr from);
+extern void found_wal(XLogRecPtr end);
+extern void wrote_wal(const char *pages, XLogRecPtr start, XLogRecPtr end);
+extern void sync_wal(XLogRecPtr end);
+extern XLogRecPtr await_wal(XLogRecPtr end);
+extern void end_transaction(XLogRecPtr record_end);
 
 /* waits.c */
 typedef enum Wait { WAIT_READ, WAIT_WRITE, WAIT_SPACE, WAIT_SYNC, WAIT_COMMIT, WAIT_LEASE } Wait;

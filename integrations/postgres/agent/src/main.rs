@@ -125,7 +125,7 @@ fn start_up(
     ensure!(!name.is_empty(), "set onecopy.volume to the name of a volume");
     let file = ClusterFile::load(path)?;
     channel.set_spin(file.poll, relay::cores() * 3 / 4);
-    let Instance { volume, space, saver, shipper } =
+    let Instance { volume, space, saver, register, shipper } =
         Instance::start(&file, name, channel, is_restart)
             .with_context(|| format!("volume {name:?}"))?;
     for _ in 0..GROUPS_IN_FLIGHT {
@@ -135,8 +135,8 @@ fn start_up(
     let saver = spawn("saver", &volume, |letters| saver.serve(letters))?;
     let kept = space.clone();
     let keeper = spawn("keeper", &volume, move |letters| keeper::run(&kept, channel, letters))?;
-    let route = Box::new(move |slot| saver.send(slot).ok().context("the saver has ended"));
-    let relay = Relay::new(volume.clone(), channel, (space, keeper), route)?;
+    let register = spawn("register", &volume, move |letters| register.serve(letters, &saver))?;
+    let relay = Relay::new(volume.clone(), channel, (space, keeper), register)?;
     let relay = &*Box::leak(Box::new(relay));
     for lane in 1..relay.lanes() {
         spawn::<()>("lane", &volume, move |_| relay.run(lane))?;

@@ -1,5 +1,6 @@
 //! What backends ask of the agent, and its replies.
 
+use std::ffi::CStr;
 use std::fmt::{self, Display};
 
 use onecopy_wire::{BLOCK_SIZE, Block};
@@ -68,6 +69,26 @@ pub enum Request {
     SaveControl { length: u32 },
     /// Stores the data directory's files, and perhaps the list of its relations.
     SaveFiles { with_relations: bool },
+    /// Says how a change of the letter's path has ended.
+    Changed(Change),
+    /// Is answered if this part of the letter's path should have this checksum.
+    Check { part: u32, checksum: u64 },
+}
+
+/// What PostgreSQL has done to a path.
+#[repr(u32)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names say it")]
+pub enum Change {
+    None,
+    Made,
+    /// With all that was in it.
+    Removed,
+    /// A part is a page of an SLRU's file, or all of any other.
+    Wrote {
+        part: u32,
+        checksum: u64,
+    },
 }
 
 impl Request {
@@ -80,7 +101,7 @@ impl Request {
     }
 }
 
-/// How a request ended. Writes, claims, evictions, prefetches and unlinks get no reply.
+/// How a request ended. Writes, claims, evictions, prefetches, unlinks and changes get no reply.
 #[repr(u32)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reply {
@@ -112,6 +133,18 @@ pub struct Letter {
 }
 
 impl Letter {
+    /// Puts a path of the data directory in the bytes.
+    pub fn set_path(&mut self, path: &str) {
+        self.bytes[..path.len()].copy_from_slice(path.as_bytes());
+        self.bytes[path.len()] = 0;
+    }
+
+    /// What [`Self::set_path`] was given.
+    pub fn path(&self) -> &str {
+        let path = CStr::from_bytes_until_nul(&self.bytes).ok().and_then(|it| it.to_str().ok());
+        path.expect("a path was set")
+    }
+
     /// Sets the reply, or an error with its causes.
     pub fn set_outcome(&mut self, outcome: Result<Reply, impl Display>) {
         self.reply = outcome.unwrap_or_else(|error| {

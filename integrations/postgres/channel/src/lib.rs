@@ -8,19 +8,20 @@
 //! - Either side spins for a bounded time before it sleeps, and only while cores are spare.
 
 mod census;
+mod changes;
+mod confirmed;
 mod counters;
-mod lengths;
+pub mod layout;
 mod letter;
 mod memory;
-mod removals;
 mod sleepers;
 mod wal;
 
+pub use changes::Changes;
+pub use confirmed::Confirmed;
 pub use counters::{Counter, Counters};
-pub use lengths::Lengths;
-pub use letter::{Fork, Letter, PageId, Reply, Request};
+pub use letter::{Change, Fork, Letter, PageId, Reply, Request};
 pub use memory::{Channel, Inbox, Posted, SLOTS, Slot};
-pub use removals::Removals;
 pub use wal::{Wal, Watermark};
 
 /// The agent exits with this if its start failed for a cause that does not pass by itself.

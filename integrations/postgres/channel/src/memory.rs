@@ -18,7 +18,7 @@ use rustix::thread::futex;
 
 use crate::census::Census;
 use crate::sleepers::Sleepers;
-use crate::{Counters, Lengths, Letter, Removals, Reply, Request, Wal};
+use crate::{Changes, Confirmed, Counters, Letter, Reply, Request, Wal};
 
 /// Reads, writes, hints and other requests each have a pool of this many slots. So whatever a
 /// stalled shard holds up, it leaves room for the other kinds.
@@ -58,8 +58,8 @@ struct Shared {
     agent_sleeps: OwnLine<AtomicBool>,
     wal: Wal,
     counters: Counters,
-    removals: Removals,
-    lengths: Lengths,
+    changes: Changes,
+    confirmed: Confirmed,
     /// The index plus one of the slot that was posted last, or zero. A post is one atomic step, so
     /// a process that loses its core holds up no other's letters.
     newest: OwnLine<AtomicU32>,
@@ -141,14 +141,14 @@ impl Channel {
         &self.shared().wal
     }
 
-    /// What PostgreSQL has removed from its data directory.
-    pub fn removals(&self) -> &Removals {
-        &self.shared().removals
+    /// What PostgreSQL is doing to its data directory.
+    pub fn changes(&self) -> &Changes {
+        &self.shared().changes
     }
 
-    /// How long forks are on the volume.
-    pub fn lengths(&self) -> &Lengths {
-        &self.shared().lengths
+    /// What local files may be believed to say.
+    pub fn confirmed(&self) -> &Confirmed {
+        &self.shared().confirmed
     }
 
     /// The instance's statistics.

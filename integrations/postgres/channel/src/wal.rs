@@ -2,12 +2,16 @@
 //!
 //! Positions are PostgreSQL's LSNs. Commits wait here, and not at the relay.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
+use onecopy_wire::{BLOCK_SIZE, checksum};
 use rustix::thread::futex;
 
 use crate::memory::NAP;
+
+const SEALS: usize = 1 << 18;
 
 /// A position that only grows, and that any process can wait for.
 #[repr(C, align(64))]
@@ -55,14 +59,58 @@ pub struct Wal {
     pub written: Watermark,
     /// The volume has all of that up to here.
     pub stored: Watermark,
+    /// Local files have been flushed from `stored` up to here.
+    pub synced: Watermark,
     timeline: AtomicU32,
     origin: AtomicU64,
     found_timeline: AtomicU32,
     found_since: AtomicU64,
     found_until: AtomicU64,
+    /// A [`Seal`] for each of the latest pages. They are zero for what recovery has found.
+    seals: [AtomicU64; SEALS],
+}
+
+/// How much of a page PostgreSQL has written, below a checksum of that.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Seal(u64);
+
+impl Seal {
+    fn of(bytes: &[u8]) -> Self {
+        Self(checksum(bytes).0 << 16 | bytes.len() as u64)
+    }
+
+    /// Whether a page, which was read after this seal, is as PostgreSQL wrote it.
+    pub fn fits(self, page: &[u8]) -> bool {
+        self.0 == 0 || self == Self::of(&page[..usize::from(self.0 as u16)])
+    }
 }
 
 impl Wal {
+    /// [`Self::write`] may run this far ahead of `stored`, which is twice the largest segment.
+    pub const MOST_AHEAD: u64 = ((SEALS - 1) * BLOCK_SIZE) as u64;
+
+    /// Says that the local files have these bytes, which begin a page.
+    pub fn write(&self, start: u64, bytes: &[u8]) {
+        for (page, position) in bytes.chunks(BLOCK_SIZE).zip((start..).step_by(BLOCK_SIZE)) {
+            self.seal_place(position).store(Seal::of(page).0, SeqCst);
+        }
+        self.written.raise(start + bytes.len() as u64);
+    }
+
+    /// That of the page with this position, which must not be stored yet.
+    pub fn seal(&self, position: u64) -> Seal {
+        Seal(self.seal_place(position).load(SeqCst))
+    }
+
+    /// The WAL that a reboot could lose.
+    pub fn volatile(&self) -> Range<u64> {
+        self.stored.get().max(self.synced.get()).max(self.origin.load(SeqCst))..self.written.get()
+    }
+
+    fn seal_place(&self, position: u64) -> &AtomicU64 {
+        &self.seals[position as usize / BLOCK_SIZE % SEALS]
+    }
+
     /// Says whose files have the WAL from `origin` on. All that was written must be stored.
     pub fn follow(&self, timeline: u32, origin: u64) {
         assert!(self.stored.get() >= self.written.get(), "the agent still reads the last timeline");
@@ -76,7 +124,7 @@ impl Wal {
     }
 
     /// Says at a start that the volume's WAL ends with this range of this timeline's files.
-    pub fn set_found(&self, timeline: u32, range: std::ops::Range<u64>) {
+    pub fn set_found(&self, timeline: u32, range: Range<u64>) {
         self.found_timeline.store(timeline, SeqCst);
         self.found_since.store(range.start, SeqCst);
         self.found_until.store(range.end, SeqCst);

@@ -76,7 +76,7 @@ impl Agent {
 
     /// A fork's length on the volume.
     pub fn length(&self, fork: Fork, of_file: u32) -> u32 {
-        self.channel.lengths().confirm(fork, of_file, || {
+        self.channel.confirmed().get(fork, of_file, || {
             let posted = self.slot(Request::Measure { fork }).post();
             match self.wait_unless(posted, never).map(|letter| letter.reply) {
                 Some(Reply::Length(length)) => length,
@@ -108,7 +108,7 @@ impl Agent {
         wal.stored.get()
     }
 
-    fn exchange(&self, slot: Slot<'_>) -> Result<(), String> {
+    pub fn exchange(&self, slot: Slot<'_>) -> Result<(), String> {
         self.wait_unless(slot.post(), never).expect("it never gives up").outcome().map(drop)
     }
 

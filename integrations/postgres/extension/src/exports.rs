@@ -1,19 +1,42 @@
 //! The functions that `onecopy.c` declares and calls. A `buffer` below zero means none.
 
 use std::cell::RefCell;
-use std::ffi::{CStr, CString, OsStr, c_char};
+use std::ffi::{CStr, CString, OsStr, c_char, c_int};
+use std::os::fd::BorrowedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::{ptr, slice};
 
 use onecopy_os::clock;
-use onecopy_postgres_channel::{Counter, Fork, PageId, Request};
+use onecopy_postgres_channel::{Counter, Fork, PageId, Request, Wal};
 use onecopy_wire::Block;
 
 use crate::agent::{Agent, GivesUp};
+use crate::files::PathChange;
 use crate::pages::Destination;
 
 /// Null, or a message that lasts until the next failure.
 type Failure = *const c_char;
+
+/// Only C makes these, and lends the bytes for the call.
+#[repr(C)]
+struct Bytes {
+    start: *const u8,
+    length: usize,
+}
+
+impl Bytes {
+    fn get(&self) -> &[u8] {
+        // SAFETY: the maker's promise.
+        unsafe { slice::from_raw_parts(self.start, self.length) }
+    }
+}
+
+#[repr(C)]
+struct WalRange {
+    timeline: u32,
+    start: u64,
+    end: u64,
+}
 
 fn report(outcome: Result<(), impl ToString>) -> Failure {
     thread_local!(static MESSAGE: RefCell<CString> = RefCell::default());
@@ -129,7 +152,7 @@ extern "C" fn onecopy_evict(agent: &Agent, buffer: u32, bytes: &Block, from_ring
 #[unsafe(no_mangle)]
 extern "C" fn onecopy_resize(agent: &Agent, fork: Fork, keep: u32, size: u32) -> Failure {
     let resized = agent.call(Request::Resize { fork, keep, size });
-    report(resized.map(|()| agent.channel.lengths().note(fork, size)))
+    report(resized.map(|()| agent.channel.confirmed().note(fork, size)))
 }
 
 #[unsafe(no_mangle)]
@@ -158,8 +181,25 @@ extern "C" fn onecopy_follow_wal(agent: &Agent, timeline: u32, origin: u64) {
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn onecopy_wrote_wal(agent: &Agent, end: u64) {
+extern "C" fn onecopy_found_wal(agent: &Agent, end: u64) {
     agent.channel.wal().written.raise(end);
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_wrote_wal(agent: &Agent, start: u64, pages: Bytes) {
+    agent.await_wal((start + pages.length as u64).saturating_sub(Wal::MOST_AHEAD));
+    agent.channel.wal().write(start, pages.get());
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_volatile_wal(agent: &Agent) -> WalRange {
+    let (range, timeline) = (agent.channel.wal().volatile(), agent.channel.wal().followed().0);
+    WalRange { timeline, start: range.start, end: range.end }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_synced_wal(agent: &Agent, end: u64) {
+    agent.channel.wal().synced.raise(end);
 }
 
 #[unsafe(no_mangle)]
@@ -192,12 +232,31 @@ extern "C" fn onecopy_save_files(agent: &Agent, with_relations: bool) -> Failure
     report(agent.call(Request::SaveFiles { with_relations }))
 }
 
-/// # Safety
-/// The path ends in a zero.
 #[unsafe(no_mangle)]
-unsafe extern "C" fn onecopy_note_removal(agent: &Agent, path: *const c_char) {
-    // SAFETY: the caller's promise.
-    agent.channel.removals().note(unsafe { CStr::from_ptr(path) }.to_bytes());
+extern "C" fn onecopy_begin_change(agent: &Agent, path: Bytes) {
+    agent.begin_change(path.get());
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_end_change(agent: &Agent, path: Bytes, change: PathChange) {
+    agent.end_change(path.get(), change);
+}
+
+/// Gives an `errno`, or zero.
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_write_page(
+    agent: &Agent,
+    path: Bytes,
+    file: BorrowedFd<'_>,
+    page: &Block,
+    part: u32,
+) -> c_int {
+    agent.write_page(path.get(), file, (page, part)).map_or_else(|it| it.raw_os_error(), |()| 0)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_check_part(agent: &Agent, path: Bytes, part: u32, bytes: Bytes) {
+    agent.check_part(path.get(), part, bytes.get());
 }
 
 /// Gives the row's name and sets its value, or gives null after the last row.

@@ -6,4 +6,5 @@
 
 mod agent;
 mod exports;
+mod files;
 mod pages;

@@ -5,7 +5,7 @@
 //! - Nothing reaches the volume before the WAL that it rests on. So the volume is at all times what
 //!   a disk could be after a power cut, and recovery makes it whole.
 //! - A start uses nothing of the directory but edits to its settings, and WAL of the latest run.
-//! - A file leaves the skeleton only if PostgreSQL removed it, and no file gives a relation's size.
+//! - The skeleton takes only the changes that are in the [register], and no file gives a relation's size.
 //! - A directory that is refused has not attached the volume, as far as that can be told from outside.
 
 mod blocks;
@@ -15,6 +15,7 @@ mod convert;
 mod head;
 mod layout;
 mod marks;
+mod register;
 mod run;
 mod saver;
 mod skeleton;
@@ -35,6 +36,7 @@ pub use blocks::Blocks;
 use claim::Claim;
 pub use commands::{move_onto, rebuild};
 use head::{Head, Label};
+use register::Register;
 use run::Run;
 use saver::Saver;
 use skeleton::Skeleton;
@@ -43,11 +45,12 @@ use wal::Shipper;
 
 const REBUILD: &str = "`onecopy-postgres-agent rebuild`";
 
-/// A run that has begun. PostgreSQL may start once the saver and the shipper have their threads.
+/// A run that has begun. PostgreSQL may start once its parts have their threads.
 pub struct Instance {
     pub volume: EngineVolume,
     pub space: Space,
     pub saver: Saver,
+    pub register: Arc<Register>,
     pub shipper: Arc<Shipper>,
 }
 
@@ -75,14 +78,16 @@ impl Instance {
         convert::Stamp::retire(&volume)?;
         space.reset(&skeleton.lengths())?;
         let log = wal::restore(&mut blocks, &head.wal, &skeleton, random::number())?;
-        skeleton.take_stock(&blocks);
+        skeleton.forget_unused_segments();
+        let register = Arc::new(Register::take_stock(channel)?);
         channel.wal().set_found(log.found.0, log.found.1);
         begin_run(&volume, &mut head, &mut run, log.anchor)?;
 
         let chunks = Arc::new(log.chunks);
         let shipper = Arc::new(Shipper::new(channel, Arc::clone(&chunks), &head.wal));
-        let saver = Saver { channel, blocks, head, skeleton, chunks, run, _directory_lock: lock };
-        Ok(Self { volume, space, saver, shipper })
+        let saver =
+            Saver { channel, blocks, head, skeleton, chunks, register, run, _directory_lock: lock };
+        Ok(Self { volume, space, register: Arc::clone(&saver.register), saver, shipper })
     }
 }
 

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -11,16 +12,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use onecopy_os::{durable, random};
 use onecopy_wire::{ClusterId, Version, VolumeId};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde::{Deserialize, Serialize};
 
-use super::layout::unless_missing;
+use super::layout::{GUARD, unless_missing};
 
 /// The patches know this name too.
 const FILE: &str = "onecopy_run";
 /// Its name until the first run. The directory still has its own pages then.
 const DRAFT: &str = "onecopy_converting";
-/// A PostgreSQL without the patches does not start beside it. They know its first sentence.
-pub const GUARD: &str = "recovery.conf";
+const SPARE: &str = "onecopy_run.new";
 const GUARD_TEXT: &str = "# This instance is on a onecopy volume. This file keeps a PostgreSQL that\n\
                           # lacks onecopy's patches from starting here.\n";
 /// The agent of a killed postmaster keeps the lock until the kernel has ended it.
@@ -66,12 +67,23 @@ impl Run {
     pub fn save(&self) -> Result<()> {
         let name = if self.is_converted { FILE } else { DRAFT };
         let text = serde_json::to_string_pretty(self).expect("it has a JSON form") + "\n";
-        durable::replace(Path::new(name), text.as_bytes(), 0o666).context(name)?;
+        replace(name, text.as_bytes()).context(name)?;
         if self.is_converted {
             unless_missing(fs::remove_file(DRAFT)).context(DRAFT)?;
         }
         Ok(())
     }
+}
+
+/// The old file becomes the next one's draft, so a start needs no room on the disk.
+fn replace(name: &str, bytes: &[u8]) -> io::Result<()> {
+    let mut spare = File::options().write(true).create(true).truncate(false).open(SPARE)?;
+    spare.write_all(bytes)?;
+    spare.set_len(bytes.len() as u64)?;
+    spare.sync_all()?;
+    renameat_with(CWD, SPARE, CWD, name, RenameFlags::EXCHANGE)
+        .or_else(|_| fs::rename(SPARE, name))?;
+    File::open(".")?.sync_all()
 }
 
 pub fn has_guard() -> bool {

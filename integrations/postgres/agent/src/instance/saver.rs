@@ -10,6 +10,7 @@ use onecopy_postgres_channel::{Channel, Reply, Request, Slot};
 
 use super::blocks::Blocks;
 use super::head::Head;
+use super::register::Register;
 use super::run::Run;
 use super::skeleton::{Occasion, Skeleton};
 use super::wal::Chunks;
@@ -20,6 +21,7 @@ pub struct Saver {
     pub(super) head: Head,
     pub(super) skeleton: Skeleton,
     pub(super) chunks: Arc<Chunks>,
+    pub(super) register: Arc<Register>,
     pub(super) run: Run,
     pub(super) _directory_lock: File,
 }
@@ -47,13 +49,9 @@ impl Saver {
 
     fn save_files(&mut self, with_relations: bool) -> Result<()> {
         self.await_wal();
-        let (removals, log_block) = (self.channel.removals(), self.chunks.last());
-        let new_segments = &self.chunks.segments_since(self.skeleton.log_block());
-        let occasion = Occasion::Running { with_relations, removals, log_block, new_segments };
+        let (register, log_block) = (&*self.register, self.chunks.last());
+        let occasion = Occasion::Running { with_relations, register, log_block };
         self.head.skeleton = self.skeleton.save(&mut self.blocks, occasion)?;
-        if with_relations {
-            removals.age();
-        }
         let oldest = self.skeleton.oldest_wal(self.head.wal.segments);
         self.head.wal.first = self.chunks.first_needed(oldest);
         self.switch()?;

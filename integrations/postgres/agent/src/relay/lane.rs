@@ -125,7 +125,7 @@ impl Lane {
     }
 
     fn carry_out(&mut self, task: Task) -> Result<()> {
-        let (Relay { volume, channel, route, .. }, queue) = (self.relay, &mut self.queue);
+        let (Relay { volume, channel, .. }, queue) = (self.relay, &mut self.queue);
         match task {
             Task::Take { tag, block } => {
                 queue.submit_within(tag.into(), EngineRequest::Take(block), READ_PATIENCE)?;
@@ -156,7 +156,6 @@ impl Lane {
             },
             Task::AnswerFromWrite(slot, write) => answer(slot, &write.bytes, Reply::FromWrite),
             Task::Reply(slot, outcome) => slot.reply(outcome),
-            Task::Route(slot) => route(slot)?,
         }
         Ok(())
     }

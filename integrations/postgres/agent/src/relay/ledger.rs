@@ -31,31 +31,16 @@ pub const READ_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A tag is the index of the request's slot.
 pub enum Task {
-    Take {
-        tag: u16,
-        block: u64,
-    },
-    ReadUncached {
-        tag: u16,
-        block: u64,
-    },
-    Claim {
-        tag: u16,
-        block: u64,
-    },
-    Write {
-        tag: u16,
-        block: u64,
-        from: Arc<Slot>,
-    },
+    Take { tag: u16, block: u64 },
+    ReadUncached { tag: u16, block: u64 },
+    Claim { tag: u16, block: u64 },
+    Write { tag: u16, block: u64, from: Arc<Slot> },
     Prefetch(Range<u64>),
     Evict(Grant, Eviction, Holder),
     Release(Grant),
     Answer(Slot, Page),
     AnswerFromWrite(Slot, Arc<Slot>),
     Reply(Slot, Result<Reply>),
-    /// A letter that is not about pages.
-    Route(Slot),
 }
 
 /// A write's slot is shared with the lanes that send or copy its bytes.
@@ -115,6 +100,8 @@ pub struct Ledger {
     /// What it has decided since a lane last took these.
     pub tasks: Vec<Task>,
     pub for_keeper: Vec<Option<Slot>>,
+    /// The letters about files.
+    pub for_register: Vec<Slot>,
     stays: Vec<Stay>,
     /// By tag.
     jobs: Vec<Option<Job>>,
@@ -136,6 +123,7 @@ impl Ledger {
             channel,
             tasks: Vec::new(),
             for_keeper: Vec::new(),
+            for_register: Vec::new(),
             stays: vec![Stay::Unknown; channel.buffers().len()],
             jobs: Vec::from_iter((0..SLOTS).map(|_| None)),
             lines: FxHashMap::with_capacity_and_hasher(SLOTS, FxBuildHasher),
@@ -175,7 +163,7 @@ impl Ledger {
                 self.hold(slot);
             }
             request if request.resized_fork().is_some() => self.resize(slot, placement),
-            _ => self.tasks.push(Task::Route(slot)),
+            _ => self.for_register.push(slot),
         }
         Ok(())
     }

@@ -32,9 +32,6 @@ const CORES_A_LANE: usize = 3;
 const LEAST_LANES: usize = if cfg!(debug_assertions) { 3 } else { 1 };
 const MOST_LANES: usize = 8;
 
-/// Takes the letters that are not about pages.
-pub type Route = Box<dyn Fn(Slot<'static>) -> Result<()> + Send + Sync>;
-
 /// Those that PostgreSQL may use.
 pub fn cores() -> usize {
     thread::available_parallelism().map_or(1, NonZero::get)
@@ -52,7 +49,7 @@ pub struct Relay {
     channel: &'static Channel,
     space: Space,
     keeper: Sender<Option<Slot<'static>>>,
-    route: Route,
+    register: Sender<Slot<'static>>,
     desk: Mutex<Desk>,
     /// One for each lane.
     summonses: Vec<Summons>,
@@ -63,13 +60,13 @@ impl Relay {
         volume: EngineVolume,
         channel: &'static Channel,
         (space, keeper): (Space, Sender<Option<Slot<'static>>>),
-        route: Route,
+        register: Sender<Slot<'static>>,
     ) -> Result<Self> {
         let (inbox, ledger) = (channel.inbox(), Ledger::new(channel));
         let desk = Mutex::new(Desk { inbox, ledger, trace: Trace::default() });
         let lanes = (cores() / CORES_A_LANE).clamp(LEAST_LANES, MOST_LANES);
         let summonses = (0..lanes).map(|_| Summons::new()).collect::<Result<_, _>>()?;
-        Ok(Self { volume, channel, space, keeper, route, desk, summonses })
+        Ok(Self { volume, channel, space, keeper, register, desk, summonses })
     }
 
     /// Each needs a thread that calls [`Self::run`].
@@ -98,9 +95,12 @@ impl Relay {
             }
         }
         ledger.advance(self.channel.wal().stored.get());
-        // These leave under the lock, as the keeper must get them in order.
+        // These leave under the lock, as they must arrive in order.
         for letter in ledger.for_keeper.drain(..) {
             self.keeper.send(letter).ok().context("the keeper has ended")?;
+        }
+        for letter in ledger.for_register.drain(..) {
+            self.register.send(letter).ok().context("the register has ended")?;
         }
         mem::swap(tasks, &mut ledger.tasks);
         Ok(())

@@ -3,23 +3,22 @@
 //! It is read file by file while PostgreSQL runs, as a base backup is, and recovery makes it whole.
 //! A new one overwrites nothing of the last, and shares the files that have not changed.
 
-mod losses;
 mod restore;
 mod scan;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use onecopy_client::BLOCK_SIZE;
-use onecopy_postgres_channel::{Fork, Removals};
+use onecopy_postgres_channel::Fork;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::blocks::{Area, Blocks};
-use super::layout::{BULK, Kind, children, kind};
+use super::layout::{BULK, Kind, kind};
+use super::register::Register;
 use super::wal::Segments;
-use losses::Inventory;
 use scan::{Scan, Seen};
 
 const HEAP: Fork = Area::Contents.fork(0);
@@ -103,10 +102,8 @@ pub enum Occasion<'a> {
     Conversion(Segments),
     Running {
         with_relations: bool,
-        removals: &'a Removals,
+        register: &'a Register,
         log_block: u64,
-        /// Those of the log's blocks since the last scan's `log_block`.
-        new_segments: &'a BTreeSet<String>,
     },
 }
 
@@ -116,7 +113,6 @@ pub struct Skeleton {
     root: Root,
     bulk: Listing,
     seen: Seen,
-    inventory: Inventory,
 }
 
 impl Skeleton {
@@ -134,23 +130,15 @@ impl Skeleton {
             Occasion::Conversion(_) => (true, 0),
             Occasion::Running { with_relations, log_block, .. } => (with_relations, log_block),
         };
-        let (bulk, others) = children("")?.into_iter().partition(|it| BULK.contains(&&**it));
+        let is_bulk = |path: &str| path.split('/').next().is_some_and(|it| BULK.contains(&it));
         let mut scan = Scan::new(blocks, occasion, self.used_blocks(), &mut self.seen)?;
         if with_relations {
-            self.bulk = scan.list(bulk, &self.bulk)?;
+            self.bulk = scan.list(is_bulk, &self.bulk)?;
             let listing = postcard::to_stdvec(&self.bulk)?;
             self.root.bulk = scan.store(&listing, Some(&self.root.bulk))?;
         }
-        self.root.listing = scan.list(others, &self.root.listing)?;
+        self.root.listing = scan.list(|path| !is_bulk(path), &self.root.listing)?;
         self.root.log_block = log_block;
-        if let Occasion::Running { removals, new_segments, .. } = occasion {
-            losses::check_exist(new_segments, removals)?;
-            if with_relations {
-                let next = Inventory::take(&blocks.space, &self.bulk);
-                self.inventory.check(&next, removals)?;
-                self.inventory = next;
-            }
-        }
 
         let root = postcard::to_stdvec(&self.root)?;
         let digest = Digest::of(&root);

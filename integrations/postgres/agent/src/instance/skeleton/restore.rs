@@ -11,7 +11,7 @@ use onecopy_client::BLOCK_SIZE;
 use onecopy_os::durable;
 
 use super::scan::NEEDED_SETTINGS;
-use super::{Digest, Entry, Inventory, Skeleton};
+use super::{Digest, Entry, Skeleton};
 use crate::instance::blocks::Blocks;
 use crate::instance::layout::{
     FILE_BLOCKS, Kind, TABLESPACES, children, kind, relation_file, unless_missing,
@@ -42,10 +42,8 @@ impl Skeleton {
         Ok(())
     }
 
-    /// Call it once the log has been restored. From then on, a file that goes missing was lost.
-    pub fn take_stock(&mut self, blocks: &Blocks) {
-        self.inventory = Inventory::take(&blocks.space, &self.bulk);
-        // The segments that the log lacks had no WAL yet.
+    /// Call it once the log has been restored. The segments that it lacks had no WAL yet.
+    pub fn forget_unused_segments(&mut self) {
         let is_missing = |path: &str| !Path::new(path).exists();
         self.root.listing.retain(|path, it| !(matches!(it, Entry::Segment) && is_missing(path)));
     }

@@ -5,23 +5,21 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
-use super::losses::GONE;
 use super::{Contents, Digest, Entry, HEAP, Listing, Occasion};
 use crate::instance::blocks::Blocks;
-use crate::instance::layout::{Kind, WAL, children, kind, unless_missing};
+use crate::instance::layout::{Checked, Kind, WAL, checked, children, kind, unless_missing};
+use crate::instance::register::{Parts, Register};
 
 /// No instance starts without these, so their removal is not meant.
 pub const NEEDED_SETTINGS: [&str; 4] =
     ["postgresql.conf", "postgresql.auto.conf", "pg_hba.conf", "pg_ident.conf"];
-/// Some archivers rename these themselves.
-const ARCHIVE_STATUS: &str = "pg_wal/archive_status/";
 
-/// Each file's inode and second of change when it was last read, if that second was over by then.
-pub type Seen = FxHashMap<String, (u64, i64)>;
+/// Each file's inode, second of change and parts when it was last read, if that second was over by then.
+pub type Seen = FxHashMap<String, (u64, i64, Option<Parts>)>;
 
 pub struct Scan<'a> {
     blocks: &'a mut Blocks,
@@ -47,28 +45,33 @@ impl<'a> Scan<'a> {
         Ok(Self { blocks, occasion, used, free: 0, seen })
     }
 
-    /// Lists these paths and all below them. It fails if something in `old` was lost.
-    pub fn list(&mut self, paths: Vec<String>, old: &Listing) -> Result<Listing> {
-        let mut new = Listing::new();
-        paths.into_iter().try_for_each(|path| self.visit(path, old, &mut new))?;
+    /// Lists this part of the directory. It fails if someone other than PostgreSQL has changed that.
+    pub fn list(&mut self, is_wanted: impl Fn(&str) -> bool, old: &Listing) -> Result<Listing> {
+        let (mut new, paths) = (Listing::new(), children("")?.into_iter());
+        paths.filter(|it| is_wanted(it)).try_for_each(|it| self.visit(it, old, &mut new))?;
         // A segment is removed before its status, so it must not be listed before that.
         if new.contains_key(WAL) {
             self.visit_segments(old, &mut new)?;
         }
-        let Occasion::Running { removals, .. } = self.occasion else { return Ok(new) };
+        let Some(register) = self.register() else { return Ok(new) };
+        // A listing can miss a file while another is renamed over it.
+        for path in register.paths(|path| is_wanted(path) && !new.contains_key(path)) {
+            while !new.contains_key(&path) && register.confirm(&path)?.is_some() {
+                match kind(&path) {
+                    Kind::Relation(_, 1..) => break,
+                    Kind::Segment => self.visit_segments(old, &mut new)?,
+                    _ => self.visit(path.clone(), old, &mut new)?,
+                }
+            }
+        }
         for (path, entry) in old {
-            if new.contains_key(path) {
-                continue;
+            let is_missed = || checked(path) == Checked::Nothing && Path::new(path).exists();
+            if !new.contains_key(path) {
+                self.seen.remove(path);
+                if NEEDED_SETTINGS.contains(&&**path) || is_missed() {
+                    new.insert(path.clone(), entry.clone());
+                }
             }
-            self.seen.remove(path);
-            // A listing can miss a file while another is renamed over it.
-            if Path::new(path).exists() || NEEDED_SETTINGS.contains(&&**path) {
-                new.insert(path.clone(), entry.clone());
-                continue;
-            }
-            let is_free_to_go = matches!(kind(path), Kind::Settings | Kind::SettingsDirectory)
-                || path.starts_with(ARCHIVE_STATUS);
-            ensure!(is_free_to_go || removals.covers(path), "{path} {GONE}");
         }
         Ok(new)
     }
@@ -93,8 +96,26 @@ impl<'a> Scan<'a> {
         Ok(contents)
     }
 
+    fn register(&self) -> Option<&'a Register> {
+        match self.occasion {
+            Occasion::Conversion(_) => None,
+            Occasion::Running { register, .. } => Some(register),
+        }
+    }
+
+    /// Fails for a path that PostgreSQL did not make, unless it has gone again.
+    fn is_in_place(&self, path: &str) -> Result<bool> {
+        match self.register() {
+            Some(it) if it.parts(path).is_none() && checked(path) != Checked::Nothing => {
+                Ok(it.confirm(path)?.is_some())
+            }
+            _ => Ok(true),
+        }
+    }
+
     fn visit(&mut self, path: String, old: &Listing, new: &mut Listing) -> Result<()> {
         let entry = match kind(&path) {
+            _ if !self.is_in_place(&path)? => None,
             // What PostgreSQL's user cannot read is no setting of its.
             Kind::SettingsDirectory if fs::read_dir(&path).is_err() => None,
             Kind::Settings if fs::read(&path).is_err() => None,
@@ -135,15 +156,17 @@ impl<'a> Scan<'a> {
         let Some(about) = unless_missing(fs::metadata(path)).with_context(unreadable)? else {
             return Ok(None);
         };
-        let state = (about.ino(), about.ctime());
+        let state = (about.ino(), about.ctime(), self.register().and_then(|it| it.parts(path)));
         let old = match old.get(path) {
             Some(same) if self.seen.get(path) == Some(&state) => return Ok(Some(same.clone())),
             Some(Entry::File(contents)) => Some(contents),
             _ => None,
         };
-        let Some(bytes) = unless_missing(fs::read(path)).with_context(unreadable)? else {
-            return Ok(None);
+        let bytes = match (self.register(), checked(path)) {
+            (Some(register), Checked::Whole | Checked::Pages) => register.confirm(path)?,
+            _ => unless_missing(fs::read(path)).with_context(unreadable)?,
         };
+        let Some(bytes) = bytes else { return Ok(None) };
         // Files' times come from a clock that lags a little.
         if about.ctime() + 1 < now {
             self.seen.insert(path.into(), state);

@@ -1,13 +1,13 @@
 //! The log's space. Each chunk of it is a fork, which is used again once its WAL is not needed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::Result;
 use onecopy_postgres_channel::Fork;
 use parking_lot::Mutex;
 
+use super::Anchor;
 use super::piece::Piece;
-use super::{Anchor, Segments};
 use crate::instance::blocks::{Area, Blocks};
 
 /// Blocks in a chunk.
@@ -28,21 +28,15 @@ struct State {
     unused_fork: u32,
     /// The number of the block that is being filled.
     last: u64,
-    /// The number of each segment's last block, by its timeline and its start.
-    ends: BTreeMap<(u32, u64), u64>,
 }
 
 pub struct Chunks {
     state: Mutex<State>,
-    segments: Segments,
 }
 
 impl Chunks {
     /// Finds them by the number in each one's first block.
-    pub(super) fn load(
-        blocks: &mut Blocks,
-        &Anchor { first, segments, .. }: &Anchor,
-    ) -> Result<Self> {
+    pub(super) fn load(blocks: &mut Blocks, &Anchor { first, .. }: &Anchor) -> Result<Self> {
         let mut state = State { last: first, ..State::default() };
         let forks = Vec::from_iter(blocks.space.placement().lengths());
         for (fork, _) in forks {
@@ -58,19 +52,12 @@ impl Chunks {
                 _ => state.spare.push(fork),
             }
         }
-        Ok(Self { state: Mutex::new(state), segments })
+        Ok(Self { state: Mutex::new(state) })
     }
 
     /// The number of the block that is being filled.
     pub fn last(&self) -> u64 {
         self.state.lock().last
-    }
-
-    /// The paths of the segments in the full blocks from `first` on. It forgets the earlier ones.
-    pub fn segments_since(&self, first: u64) -> BTreeSet<String> {
-        let ends = &mut self.state.lock().ends;
-        ends.retain(|_, last| *last >= first);
-        ends.keys().map(|&(timeline, start)| self.segments.path(timeline, start)).collect()
     }
 
     /// The fork that has a block, if any has.
@@ -81,13 +68,9 @@ impl Chunks {
     /// Takes the next full block into the log, and returns its place on the volume.
     pub(super) fn append(&self, blocks: &Blocks, piece: &Piece) -> Result<u64> {
         let fork = {
-            let State { used, spare, unused_fork, last, ends } = &mut *self.state.lock();
+            let State { used, spare, unused_fork, last } = &mut *self.state.lock();
             assert_eq!(piece.number, *last);
             *last += 1;
-            ends.insert(
-                (piece.timeline, piece.start - self.segments.offset(piece.start)),
-                piece.number,
-            );
             let chunk = used.entry(piece.number / CHUNK).or_insert_with(|| {
                 let fork = spare.pop().unwrap_or(Area::Wal.fork(*unused_fork));
                 *unused_fork = (fork.relation + 1).max(*unused_fork);

@@ -8,6 +8,7 @@
 
 mod chunks;
 mod piece;
+mod reader;
 mod restore;
 mod segment;
 mod shipper;

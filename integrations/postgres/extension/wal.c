@@ -1,0 +1,120 @@
+/* Hands the WAL to the agent, and waits until it is durable. */
+#include "postgres.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "access/xact.h"
+#include "access/xlog.h"
+#include "access/xlog_internal.h"
+#include "miscadmin.h"
+#include "storage/fd.h"
+#include "storage/lwlock.h"
+
+#include "onecopy.h"
+
+#define FLUSH_LOCK "OnecopyLocalFlush"
+
+static shmem_request_hook_type next_shmem_request;
+
+bool
+had_wal(TimeLineID timeline, XLogRecPtr end)
+{
+	return onecopy_had_wal(agent, timeline, end);
+}
+
+void
+follow_wal(TimeLineID timeline, XLogRecPtr from)
+{
+	onecopy_follow_wal(agent, timeline, from);
+}
+
+void
+found_wal(XLogRecPtr end)
+{
+	onecopy_found_wal(agent, end);
+}
+
+void
+wrote_wal(const char *pages, XLogRecPtr start, XLogRecPtr end)
+{
+	onecopy_wrote_wal(agent, start, (Bytes) {pages, end - start});
+}
+
+XLogRecPtr
+await_wal(XLogRecPtr end)
+{
+	WAIT_FOR(WAIT_COMMIT, end = onecopy_await_wal(agent, end));
+	return end;
+}
+
+/* Unlike the wait for a standby, this cannot be cancelled, so no commit is seen and then lost. */
+void
+end_transaction(XLogRecPtr record_end)
+{
+	if (synchronous_commit > SYNCHRONOUS_COMMIT_LOCAL_FLUSH)
+		WAIT_FOR(WAIT_COMMIT, onecopy_commit(agent, record_end));
+}
+
+static void
+sync_files(WalRange range)
+{
+	for (XLogSegNo number = range.start / wal_segment_size; number * wal_segment_size < range.end; number++)
+	{
+		char		path[MAXPGPATH];
+		int			fd;
+
+		XLogFilePath(path, range.timeline, number, wal_segment_size);
+		if ((fd = BasicOpenFile(path, O_RDWR | PG_BINARY)) < 0)
+		{
+			/* A checkpoint may have recycled it meanwhile. */
+			await_wal(range.end);
+			return;
+		}
+		issue_xlog_fsync(fd, number, range.timeline);
+		close(fd);
+	}
+}
+
+/*
+ * One process flushes for all who wait.  It does not hold WALWriteLock, so WAL goes
+ * on to the volume meanwhile.
+ */
+void
+sync_wal(XLogRecPtr end)
+{
+	static LWLock *lock;
+
+	if (!lock)
+		lock = &GetNamedLWLockTranche(FLUSH_LOCK)->lock;
+	while (onecopy_volatile_wal(agent).start < end)
+	{
+		WalRange	range;
+
+		if (!LWLockAcquireOrWait(lock, LW_EXCLUSIVE))
+			continue;
+		range = onecopy_volatile_wal(agent);
+		if (range.start < end)
+		{
+			sync_files(range);
+			onecopy_synced_wal(agent, range.end);
+		}
+		LWLockRelease(lock);
+		return;
+	}
+}
+
+static void
+request_lock(void)
+{
+	if (next_shmem_request)
+		next_shmem_request();
+	RequestNamedLWLockTranche(FLUSH_LOCK, 1);
+}
+
+void
+set_up_wal(void)
+{
+	next_shmem_request = shmem_request_hook;
+	shmem_request_hook = request_lock;
+}
