@@ -6,7 +6,6 @@ use std::thread;
 use std::time::Duration;
 
 use onecopy_client::{BLOCK_SIZE, Placement::Uncached};
-use onecopy_launch::spawn_tied;
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -162,13 +161,12 @@ fn a_killed_instance_of_format_2_converts_through_mistakes_and_crashes() {
     // Each crash comes later, until one is past the conversion.
     let mut delay = Duration::from_millis(20);
     while !site.path(&format!("data-{FIRST}/onecopy_run")).exists() {
-        let mut postgres = site.postgres(FIRST);
-        postgres.stderr(File::create(site.path("attempt")).unwrap());
-        let mut postgres = spawn_tied(postgres).unwrap();
-        eventually("it has begun", || fs::metadata(site.path("attempt")).unwrap().len() > 0);
+        fs::remove_file(site.path(&format!("log-{FIRST}"))).unwrap();
+        let mut postgres = Instance::launch(&site, FIRST, site.postgres(FIRST));
+        eventually("it has begun", || !postgres.log().is_empty());
         thread::sleep(delay);
-        assert!(postgres.try_wait().unwrap().is_none(), "{}", site.sh("cat attempt"));
-        postgres.kill().and_then(|()| postgres.wait()).unwrap();
+        assert!(!postgres.has_ended());
+        postgres.end(Signal::KILL);
         delay *= 3;
     }
     eventually("its processes are gone", || Instance::try_start(&site, FIRST, &[]).is_some());

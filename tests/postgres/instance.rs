@@ -139,11 +139,16 @@ impl Instance {
     }
 
     /// As [`Self::try_start`], for a command that becomes the postmaster.
-    pub fn spawn(site: &Site, port: u16, mut postgres: Command) -> Option<Self> {
+    pub fn spawn(site: &Site, port: u16, postgres: Command) -> Option<Self> {
+        let mut instance = Self::launch(site, port, postgres);
+        instance.comes_up(site).then_some(instance)
+    }
+
+    /// The same, but it does not wait.
+    pub fn launch(site: &Site, port: u16, mut postgres: Command) -> Self {
         let log = site.path(&format!("log-{port}"));
         postgres.stderr(File::options().create(true).append(true).open(&log).unwrap());
-        let mut instance = Self { port, postmaster: spawn_tied(postgres).unwrap(), log };
-        instance.comes_up(site).then_some(instance)
+        Self { port, postmaster: spawn_tied(postgres).unwrap(), log }
     }
 
     fn comes_up(&mut self, site: &Site) -> bool {

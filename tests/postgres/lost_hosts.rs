@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
-use onecopy_launch::{freeze, spawn_tied};
+use onecopy_launch::freeze;
 use onecopy_os::random;
 use rustix::process::{Signal, kill_process};
 
@@ -58,13 +58,12 @@ fn with_a_frozen_server(site: &mut Site, postgres: Instance) {
 }
 
 fn again_in_recovery(site: &mut Site, postgres: Instance) {
+    let before = postgres.log().len();
     postgres.end(Signal::KILL);
-    let mut again = site.postgres(FIRST);
-    again.stderr(std::fs::File::create(site.path("again")).unwrap());
-    let mut again = spawn_tied(again).unwrap();
-    eventually("it recovers", || site.sh("cat again").contains("redo starts"));
+    let again = Instance::launch(site, FIRST, site.postgres(FIRST));
+    eventually("it recovers", || again.log()[before..].contains("redo starts"));
     some_moments();
-    again.kill().and_then(|()| again.wait()).unwrap();
+    again.end(Signal::KILL);
     site.rebuild(FIRST, "pg");
 }
 
@@ -93,9 +92,16 @@ fn no_acknowledged_commit_is_lost_with_the_host() {
         lose(&mut site, postgres);
         let started = Instant::now();
         postgres = Instance::start(&site, FIRST);
-        println!("it served again after {:?}", started.elapsed());
+        let (took, log) = (started.elapsed(), postgres.log());
+        let redo =
+            log.lines().rfind(|it| it.contains("redo done")).and_then(|it| it.rsplit_once(':'));
+        println!("it served again after {took:?}, of which redo took{}", redo.unwrap().1);
         load.check_after_crash(&site);
         site.await_standby(STANDBY, FIRST);
         assert_eq!(ok(&mut site.psql(STANDBY, "db", BALANCES)), site.sql(BALANCES));
+        assert_eq!(
+            site.sh(&format!("pg_amcheck -p {STANDBY} --heapallindexed -r pgbench* db")),
+            ""
+        );
     }
 }

@@ -223,9 +223,8 @@ fn a_restart_is_tried_until_storage_is_back_or_postgresql_is_stopped() {
 fn a_stop_between_a_crash_and_a_failing_restart_ends_postgresql() {
     let site = Site::new("4GiB");
     let mut postgres = site.set_up("autovacuum = off");
-    let data = site.path(&format!("data-{FIRST}"));
     // No agent can start while this is in the way.
-    fs::create_dir(data.join("onecopy_run.new")).unwrap();
+    site.sh(&format!("cd data-{FIRST}; rm onecopy_run.new; mkdir onecopy_run.new"));
     // The postmaster is held just before it starts the agent.
     let postmaster = postgres.postmaster().as_raw_nonzero().to_string();
     let (mut gdb, mut debug) = converse(Command::new("gdb").args(["-q", "-nx", "-p", &postmaster]));
