@@ -32,6 +32,8 @@ pub enum Wear {
     SpoilUnsealed,
     /// The power fails, and the store loses these blocks of its index, so no shard is complete.
     LoseIndex(u8),
+    /// The same, but it takes its shards for complete.
+    LoseIndexUnnoticed(u8),
     /// Every block is as the store's format 1 left it, with only a CRC. The server restarts.
     Migrate,
     /// Its last writes may be those of an earlier release, which had no barriers.
@@ -85,7 +87,8 @@ impl Sim {
             Wear::Tear => self.tear(at, 1),
             Wear::TearAll => self.tear(at, usize::MAX),
             Wear::SpoilUnsealed => self.swap_disk(at, self.servers[at].disk.sealed_image()),
-            Wear::LoseIndex(percent) => self.lose_index(at, chance(percent)),
+            Wear::LoseIndex(percent) => self.lose_index(at, chance(percent), true),
+            Wear::LoseIndexUnnoticed(percent) => self.lose_index(at, chance(percent), false),
             Wear::Cleared => self.clear_suspect(at),
             Wear::Migrate => self.migrate(at),
             Wear::LackBarriers => self.servers[at].disk.lacks_barriers = true,
@@ -194,10 +197,10 @@ impl Sim {
         }
     }
 
-    fn lose_index(&mut self, at: usize, chance: f64) {
+    fn lose_index(&mut self, at: usize, chance: f64, is_noticed: bool) {
         let mut image = self.servers[at].disk.durable.clone();
         for (shard, addr, _) in image.cells() {
-            image.shard_mut(shard).state.complete = false;
+            image.shard_mut(shard).state.complete &= !is_noticed;
             if self.world.dice.chance(chance) {
                 image.shard_mut(shard).set(addr, Cell::default());
             }

@@ -34,7 +34,7 @@ impl fmt::Debug for Short<&PeerMessage<'_>> {
                     write!(f, " {:?} {:?}", Short(&shard.entry), shard.reported_role)
                 })
             }
-            PeerMessage::ToPrimary(shard, _, ToPrimary::Sync(attempt, SyncReply::Digests(_))) => {
+            PeerMessage::ToPrimary(shard, _, ToPrimary::Sync(attempt, SyncReply::Digests(..))) => {
                 write!(f, "Digests of shard {shard}, attempt {attempt}")
             }
             message => message.fmt(f),

@@ -134,6 +134,8 @@ pub enum Guard {
     NewcomerCatchesUpFirst,
     /// 16: a nearly full disk stores none of a resync's receipts.
     FullDiskTakesNoReceipts,
+    /// 16: a region that was listed only after the newcomer's hint is done once its digests agree.
+    HintIsVerified,
     /// 16: resync also undoes writes that only the newcomer holds.
     ResyncUndoesExtras,
     /// 17: a hand-over ends every session first.

@@ -280,6 +280,16 @@ pub trait Disk {
     /// The first `limit` published blocks of a region at or above `from`, in address order.
     fn list(&self, shard: ShardId, region: usize, from: BlockAddr, limit: usize) -> Vec<Stored>;
 
+    /// As [`Self::list`], of the blocks whose versions are later than `after`. It may look through
+    /// the whole region.
+    fn list_after(
+        &self,
+        shard: ShardId,
+        place: (usize, BlockAddr),
+        after: Version,
+        limit: usize,
+    ) -> Vec<Stored>;
+
     /// Stages a missing version at `version`, to be published like a copy. Any bytes that the block has keep
     /// their space until a write or a copy replaces the missing version, as they may be its last good ones.
     fn stage_missing(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket;
@@ -379,6 +389,13 @@ pub trait Disk {
 }
 
 impl dyn Disk + '_ {
+    /// The position up to which it has every write and has seen each commit, if its copy is complete.
+    pub fn last_committed(&self, shard: ShardId) -> Option<Version> {
+        let in_doubt = self.uncommitted(shard).into_iter();
+        let before_each = in_doubt.map(|it| Version(it.version.0.saturating_sub(1)));
+        Some(before_each.fold(self.state(shard).complete_position()?, Version::min))
+    }
+
     /// The torn writes that may still be undone. One that has committed since, with another disk's
     /// bytes, stays listed as torn until its block is written again.
     pub fn torn_in_doubt(&self, shard: ShardId) -> Vec<Torn> {

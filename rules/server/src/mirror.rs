@@ -62,6 +62,8 @@ pub(crate) struct Mirror {
     lacks_a_copy: bool,
     /// The resync that it takes part in, or last did.
     attempt: u64,
+    /// Its hint for that resync.
+    differs_after: Version,
     /// Blocks to put in RAM if it comes to lead.
     warm: WarmList,
     /// Its position when it began to ask for the lead.
@@ -85,9 +87,14 @@ impl Mirror {
             gap: None,
             lacks_a_copy: false,
             attempt: 0,
+            differs_after: Version::ZERO,
             warm: WarmList::default(),
             first_claim: None,
         }
+    }
+
+    pub fn newcomer(entry: &ShardEntry, primary: ServerId, differs_after: Version) -> Self {
+        Self { differs_after, ..Self::new(entry, primary, PreviousTerm::default()) }
     }
 
     /// It is in the in-sync set. Until a moment ago the primary may have needed no lease.
@@ -180,10 +187,12 @@ impl Mirror {
                 self.release_replaced(cx, self.start);
                 let (term, receipts) = (self.term, Some(self.with_room(cx, receipts, position)));
                 cx.stage(self.shard, &Record::Mark { position, term, complete: false, receipts });
-                self.tell_of_sync(cx, SyncReply::Digests(cx.disk.digests(self.shard)));
+                self.tell_digests(cx);
             }
-            ToMirror::SyncList { region, from } => {
-                let page = cx.disk.list(self.shard, usize::from(region) % REGIONS, from, PAGE);
+            ToMirror::SyncDigests => self.tell_digests(cx),
+            ToMirror::SyncList { region, from, after } => {
+                let place = (usize::from(region) % REGIONS, from);
+                let page = cx.disk.list_after(self.shard, place, after, PAGE);
                 let page = page.iter().map(|block| (block.addr, block.version)).collect();
                 self.tell_of_sync(cx, SyncReply::Listed(page));
             }
@@ -375,6 +384,10 @@ impl Mirror {
             self.primary,
             &PeerMessage::ToPrimary(self.shard, self.term, message),
         );
+    }
+
+    fn tell_digests(&self, cx: &mut Cx<'_>) {
+        self.tell_of_sync(cx, SyncReply::Digests(cx.disk.digests(self.shard), self.differs_after));
     }
 
     fn tell_of_sync(&self, cx: &mut Cx<'_>, reply: SyncReply) {

@@ -47,6 +47,8 @@ pub(crate) struct Shard {
     pub last_in_ram: Arc<WarmList>,
     /// What the last heartbeat on its link said of it, if it was settled then.
     pub told: Option<ShardBeat>,
+    /// The hint for a resync, from when the disk was last complete. An attempt that fails keeps it.
+    differs_after: Version,
     me: ServerId,
     reported_roles: ReportedRoles,
     node_reports: NodeReports,
@@ -72,6 +74,7 @@ impl Shard {
             scrub: Scrub::default(),
             last_in_ram: Arc::default(),
             told: None,
+            differs_after: Version::ZERO,
             me,
             reported_roles: ReportedRoles::new(),
             node_reports: NodeReports::default(),
@@ -368,7 +371,8 @@ impl Shard {
             {
                 return;
             }
-            self.role = Role::Mirror(Mirror::new(&entry, sender.server, PreviousTerm::default()));
+            self.differs_after = cx.disk.last_committed(entry.shard).unwrap_or(self.differs_after);
+            self.role = Role::Mirror(Mirror::newcomer(&entry, sender.server, self.differs_after));
         }
         if let Role::Mirror(mirror) = &mut self.role
             && (self.entry.primary, self.entry.term) == (Some(sender), term)

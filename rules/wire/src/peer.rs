@@ -251,7 +251,11 @@ pub enum ToMirror<'a> {
         region: u16,
         /// The lowest address wanted.
         from: BlockAddr,
+        /// Only later versions are wanted.
+        after: Version,
     },
+    /// Asks for its digests at this point of the stream.
+    SyncDigests,
     /// A [`Record::Copy`] of a block that differs.
     SyncCopy(Record<'a>),
     /// A block that differs, and that no holder in reach could read.
@@ -304,8 +308,8 @@ pub enum ToPrimary {
 /// A newcomer's answers in a resync.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SyncReply {
-    /// Its region digests when the attempt began.
-    Digests(Vec<u64>),
+    /// Its region digests, and a hint: the version after which it believes that its disk differs.
+    Digests(Vec<u64>, Version),
     /// A page of a region, in address order.
     Listed(Vec<(BlockAddr, Version)>),
     /// This many more copies are durable.

@@ -207,6 +207,7 @@ fn add_totals(metrics: &mut Metrics, it: &Counters) {
         ("busy_replies", "Requests pushed back", it.busy),
         ("scrubbed_blocks", "Stored blocks that the scrub has read", it.scrubbed),
         ("resync_blocks", "Blocks sent to resync partners", it.resync_copies),
+        ("resync_listed_blocks", "Versions listed to find what partners lack", it.resync_listed),
         (
             "failovers",
             "Shards carried on without a partner that seemed to have failed",

@@ -121,6 +121,13 @@ impl Leaves {
         record(leaf).is_none() && self.leaf(leaf).notes & (u64::MAX / 15 * CAUSE) != 0
     }
 
+    pub fn newest(&self, leaf: LeafId) -> Version {
+        Version(match record(leaf) {
+            Some(record) => self.discards.get(record).into_iter().fold(0, u64::max),
+            None => self.leaf(leaf).blocks.iter().map(|it| it.version).fold(0, u64::max),
+        })
+    }
+
     /// Every slot that a leaf names.
     pub fn slots(&self) -> impl Iterator<Item = Slot> {
         let blocks = self.chunks.iter().flatten().flat_map(|leaf| &leaf.blocks);

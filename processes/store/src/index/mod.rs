@@ -10,7 +10,7 @@ mod tally;
 use std::collections::{BTreeMap, BTreeSet};
 
 use onecopy_wire::block::{REGIONS, STRIPE_BLOCKS};
-use onecopy_wire::{BlockAddr, ShardId, VolumeId};
+use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
 use shard::{Order, ShardIndex};
 pub use tally::Tally;
 
@@ -123,6 +123,16 @@ impl Index {
             .filter(move |&(addr, place)| addr >= from.addr && !place.is_unwritten())
     }
 
+    /// Those of them whose versions are later than `after`.
+    pub fn region_after(
+        &self,
+        from: Cursor,
+        after: Version,
+    ) -> impl Iterator<Item = (BlockAddr, Place)> {
+        let shard = self.shards.get(&from.shard).into_iter();
+        shard.flat_map(move |shard| shard.region_after((from.region, from.addr), after))
+    }
+
     /// The shard's blocks with a flaw that lie past `after` in [`order`].
     pub fn damaged(
         &self,
@@ -162,8 +172,6 @@ pub fn addresses(first: BlockAddr) -> impl Iterator<Item = BlockAddr> {
 
 #[cfg(test)]
 mod tests {
-    use onecopy_wire::Version;
-
     use super::*;
     use crate::format::{Body, Location, Sum};
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use onecopy_wire::block::{REGIONS, STRIPE_BLOCKS};
-use onecopy_wire::{BlockAddr, VolumeId};
+use onecopy_wire::{BlockAddr, Version, VolumeId};
 use smallvec::SmallVec;
 
 use super::leaves::{LeafId, Leaves};
@@ -135,6 +135,18 @@ impl ShardIndex {
         self.runs(from.0)
             .flat_map(move |(region, run)| run.leaves(region, from))
             .map(|(at, leaf)| (at, self.leaves.places(leaf)))
+    }
+
+    pub fn region_after(
+        &self,
+        from: Order,
+        after: Version,
+    ) -> impl Iterator<Item = (BlockAddr, Place)> {
+        (self.regions.get(from.0).into_iter().flatten())
+            .flat_map(move |run| run.leaves(from.0, from))
+            .filter(move |&(_, leaf)| self.leaves.newest(leaf) > after)
+            .flat_map(|((_, first), leaf)| addresses(first).zip(self.leaves.places(leaf)))
+            .filter(move |&(addr, place)| addr >= from.1 && place.version > after)
     }
 
     pub fn damaged(&self, after: Option<Order>) -> impl Iterator<Item = BlockAddr> {

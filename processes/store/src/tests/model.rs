@@ -152,6 +152,9 @@ impl Model {
                 assert!(page.len() <= 5 && page.is_sorted_by_key(|block| block.addr));
                 assert!(page.iter().all(|block| block.addr.region() == region));
                 assert!(page.iter().all(|block| disk.version(shard, block.addr) == block.version));
+                let (after, rest) = (last.version, disk.list(shard, region, from, usize::MAX));
+                let later = rest.into_iter().filter(|block| block.version > after).take(3);
+                assert_eq!(disk.list_after(shard, (region, from), after, 3), Vec::from_iter(later));
                 listed.extend_from_slice(page);
                 from = BlockAddr(last.addr.0 + 1);
             }

@@ -12,7 +12,8 @@ use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Version, VolumeId};
 
 use super::Tiers;
 use crate::format::{Place, Sum};
-use crate::store::Amendment;
+use crate::index::Cursor;
+use crate::store::{Amendment, listed};
 
 impl Tiers {
     pub(super) fn place(&self, shard: ShardId, addr: BlockAddr) -> Place {
@@ -119,6 +120,26 @@ impl Disk for Tiers {
         match &self.backing {
             Some(backing) => backing.view(&self.flash).list(shard, region, from, limit),
             None => self.flash.list(shard, region, from, limit),
+        }
+    }
+
+    fn list_after(
+        &self,
+        shard: ShardId,
+        (region, from): (usize, BlockAddr),
+        after: Version,
+        limit: usize,
+    ) -> Vec<Stored> {
+        let from = Cursor { shard, region, addr: from };
+        match &self.backing {
+            Some(backing) => backing.view(&self.flash).list_after(from, after, limit),
+            None => self
+                .flash
+                .index()
+                .region_after(from, after)
+                .filter_map(listed)
+                .take(limit)
+                .collect(),
         }
     }
 

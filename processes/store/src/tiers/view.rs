@@ -7,11 +7,11 @@ use std::iter;
 
 use onecopy_server_rules::disk::Stored;
 use onecopy_wire::block::REGIONS;
-use onecopy_wire::{BlockAddr, ShardId, VolumeId};
+use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
 
 use crate::Store;
 use crate::format::Place;
-use crate::index::{Tally, order};
+use crate::index::{Cursor, Tally, order};
 use crate::store::listed;
 
 impl super::Tiers {
@@ -50,6 +50,13 @@ impl View<'_> {
     /// As [`onecopy_server_rules::disk::Disk::list`].
     pub fn list(self, shard: ShardId, region: usize, from: BlockAddr, limit: usize) -> Vec<Stored> {
         let [above, below] = [self.flash, self.disk].map(|tier| tier.region(shard, region, from));
+        merge(above, below, |&(addr, _)| addr).filter_map(listed).take(limit).collect()
+    }
+
+    /// As [`onecopy_server_rules::disk::Disk::list_after`].
+    pub fn list_after(self, from: Cursor, after: Version, limit: usize) -> Vec<Stored> {
+        let [above, below] = [self.flash, self.disk].map(|it| it.index().region_after(from, after));
+        let below = below.filter(|&(addr, _)| self.flash.place(from.shard, addr).is_unwritten());
         merge(above, below, |&(addr, _)| addr).filter_map(listed).take(limit).collect()
     }
 

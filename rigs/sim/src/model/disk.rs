@@ -440,6 +440,17 @@ impl Disk for SimDisk {
             .collect()
     }
 
+    fn list_after(
+        &self,
+        shard: ShardId,
+        (region, from): (usize, BlockAddr),
+        after: Version,
+        limit: usize,
+    ) -> Vec<Stored> {
+        let all = self.list(shard, region, from, usize::MAX);
+        all.into_iter().filter(|it| it.version > after).take(limit).collect()
+    }
+
     fn condition(&self, shard: ShardId, addr: BlockAddr) -> Condition {
         self.visible.shard(shard).cell(addr).condition
     }

@@ -43,6 +43,8 @@ mod races;
 mod read_ahead;
 mod relays;
 mod resync;
+#[cfg(debug_assertions)]
+mod resync_hints;
 mod riders;
 mod script;
 mod scrub;

@@ -66,8 +66,8 @@ impl Counters {
             challenges, dropped_writes, evictions, late_notices, populations, declined, reloads,
             dropped_overload, dropped_overtaken, dropped_checksum, reclaims, busy, failed_reads,
             compressions, expansions, damaged_in_ram,
-            repairs, scrubbed, resync_copies, failovers, reads_ahead, reads_ahead_used,
-            reads_ahead_wasted, reads_ahead_dropped
+            repairs, scrubbed, resync_copies, resync_listed, failovers, reads_ahead,
+            reads_ahead_used, reads_ahead_wasted, reads_ahead_dropped
         }
     }
 }

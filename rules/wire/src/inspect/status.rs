@@ -273,6 +273,8 @@ pub struct Counters {
     pub scrubbed: u64,
     /// Blocks sent to resync a partner.
     pub resync_copies: u64,
+    /// Versions that it and its partners have listed, to find those blocks.
+    pub resync_listed: u64,
     /// Shards taken over from, or carried on without, a partner that seemed to have failed.
     pub failovers: u64,
 }
