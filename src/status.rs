@@ -91,7 +91,9 @@ pub fn verdict(Status { verdict, verified, shards, damage, .. }: &Status) -> Str
 fn warnings(status: &Status) -> String {
     let warnings = status.warnings.iter();
     let warnings = warnings.map(|it| format!("{}: {}\n  next: {}", it.code, it.cause, it.remedy));
-    Vec::from_iter(warnings.chain(status.resyncs.iter().take(ROWS).map(resync))).join("\n")
+    let resyncs = status.resyncs.iter().take(ROWS).map(resync);
+    let background = status.background.iter().map(ToString::to_string);
+    Vec::from_iter(warnings.chain(resyncs).chain(background)).join("\n")
 }
 
 pub fn resync(&Resync { server, shards, regions, regions_done, blocks_copied }: &Resync) -> String {

@@ -3,6 +3,7 @@
 use onecopy_inspect::{Status, status};
 use onecopy_launch::clear_mended_disks;
 use onecopy_wire::ServerId;
+use onecopy_wire::block::REGIONS;
 
 use crate::common::{self, TestCluster, eventually, logs, server};
 use crate::{BLOCKS, assert_whole, filled, rot};
@@ -66,6 +67,34 @@ fn a_restart_does_not_end_the_search() {
     assert_eq!(passes(&cluster), 1);
     cluster.kill(server(1));
     assert_whole(&cluster);
+}
+
+#[test]
+fn a_pass_reads_only_the_rest_after_an_orderly_stop_and_all_after_a_crash() {
+    let mut cluster = filled(2);
+    let regions = |cluster: &TestCluster, least_done: u64| {
+        let mut pass = None;
+        eventually("a pass is under way", || {
+            let work = status(cluster.file()).background;
+            pass = work.iter().find(|it| it.task == "reread").map(|it| it.progress);
+            pass.is_some_and(|it| it.done >= least_done)
+        });
+        pass.map(|it| it.done + it.left).unwrap()
+    };
+    restart_at_rate(&mut cluster, 16 << 10);
+    cluster.kill(server(0));
+    cluster.restart(server(0)).unwrap();
+    let all = (status(cluster.file()).shards.total * REGIONS) as u64;
+    eventually("every lane reads", || regions(&cluster, 0) == all);
+    eventually("a stop has left some regions out", || {
+        regions(&cluster, 1);
+        restart_at_rate(&mut cluster, 16 << 10);
+        cluster.wait_until(common::PATIENCE, |it| it.shards.unprotected.is_empty()).unwrap();
+        regions(&cluster, 0) < all
+    });
+    cluster.kill(server(0));
+    cluster.restart(server(0)).unwrap();
+    eventually("it reads all again", || regions(&cluster, 0) == all);
 }
 
 /// Gaps in a backup look like rot. One from a running server has no note of a stop, or a stale one.

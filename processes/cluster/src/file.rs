@@ -83,8 +83,9 @@ pub struct ClusterFile {
     /// See [`Fence`].
     #[serde(default)]
     pub fence: Fence,
-    /// The most bytes a second that a server sends to resync its partners.
+    /// The most bytes a second that a server sends to resync its partners, and the most that it rereads.
     #[serde(default = "default_resync_rate", with = "size_text")]
+    #[serde(skip_serializing_if = "is_default_resync_rate")]
     pub resync_rate: u64,
     /// How long a server may stay away before its shards are mirrored elsewhere.
     #[serde(default = "default_remirror_after", with = "time_text")]
@@ -116,6 +117,10 @@ fn default_ram() -> u64 {
 
 fn default_poll() -> Duration {
     Duration::from_micros(500)
+}
+
+fn is_default_resync_rate(rate: &u64) -> bool {
+    *rate == default_resync_rate()
 }
 
 fn default_resync_rate() -> u64 {

@@ -147,6 +147,6 @@ mod tests {
             fs::write(&blocks, "a canary").unwrap();
             drop(look);
         });
-        assert!(orderly_stop::take(&all));
+        assert!(orderly_stop::take(&all).is_some());
     }
 }

@@ -1,6 +1,6 @@
-//! Keeps the disk's health across restarts: its count of failed reads, and the scrub's places.
+//! Keeps the disk's health across restarts: its count of failed reads, and its passes' places.
 //!
-//! One thread writes both and watches the free space, so that no lane waits for a file.
+//! One thread writes them and watches the free space, so that no lane waits for a file.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -18,7 +18,7 @@ use onecopy_wire::{BlockAddr, ShardId};
 use parking_lot::Mutex;
 
 use crate::directories::Directories;
-use crate::record;
+use crate::{record, reread_file};
 
 /// In each tier's directory, so that replacing one tier does not clear the other.
 const FAILURES: &str = "blocks.failures";
@@ -41,6 +41,7 @@ struct Saved {
     failed_reads: u32,
     has_warned: bool,
     places_at: Instant,
+    reread_record: Vec<u8>,
     is_closed: bool,
 }
 
@@ -50,15 +51,22 @@ impl HealthFiles {
         directories: Arc<Directories>,
         store: &Tiers,
         scrub_period: Duration,
+        closed_files: Option<String>,
     ) -> io::Result<Arc<Self>> {
         let (health, survey_space) = (store.health(), Box::new(store.surveyor()));
         survey_space()?;
         let counts = Vec::from_iter(directories.each().map(|dir| read_failures(dir.path())));
         health.set_failed_reads(counts.iter().copied().fold(0, u32::max));
         health.scrub_places().extend(read_places(directories.data.path()));
+        reread_file::read_into(&health, directories.data.path(), closed_files);
         let failed_reads = counts.into_iter().fold(u32::MAX, u32::min);
-        let saved =
-            Saved { failed_reads, has_warned: false, places_at: Instant::now(), is_closed: false };
+        let saved = Saved {
+            failed_reads,
+            has_warned: false,
+            places_at: Instant::now(),
+            reread_record: Vec::new(),
+            is_closed: false,
+        };
         let files =
             Arc::new(Self { directories, health, survey_space, scrub_period, saved: saved.into() });
         let weak = Arc::downgrade(&files);
@@ -71,23 +79,26 @@ impl HealthFiles {
         Ok(files)
     }
 
-    /// Saves it for the last time. Call it once the lanes have ended.
-    pub fn close(&self) {
-        self.save(true);
+    /// Saves it for the last time, with the note of the orderly stop.
+    pub fn close(&self, closed_files: Option<String>) {
+        self.save(true, closed_files);
     }
 
     fn tend(&self) {
-        self.save(false);
+        self.save(false, None);
         if let Err(cause) = (self.survey_space)() {
             tracing::debug!("cannot tell how much space is left: {cause}");
         }
     }
 
-    fn save(&self, is_last: bool) {
+    fn save(&self, is_last: bool, closed_files: Option<String>) {
         let (mut saved, count) = (self.saved.lock(), self.health.failed_reads());
         let are_places_due = !self.scrub_period.is_zero()
             && (is_last || saved.places_at.elapsed() >= self.scrub_period / SAVES_PER_PERIOD);
-        let is_due = !saved.is_closed && (are_places_due || count != saved.failed_reads);
+        let reread = reread_file::encode(&self.health, closed_files);
+        let reread = reread.filter(|record| *record != saved.reread_record);
+        let has_news = are_places_due || reread.is_some() || count != saved.failed_reads;
+        let is_due = !saved.is_closed && has_news;
         saved.is_closed |= is_last;
         // By now the paths may lead to another process's files.
         if !is_due || self.directories.check().is_err() {
@@ -104,22 +115,29 @@ impl HealthFiles {
         }
         if are_places_due {
             saved.places_at = Instant::now();
-            if let Err(cause) = self.write_places() {
-                tracing::debug!("cannot write {SCRUB}: {cause}");
-            }
+            self.write_places(SCRUB, &self.scrub_record());
+        }
+        if let Some(record) = reread {
+            self.write_places(reread_file::NAME, &record);
+            saved.reread_record = record;
         }
     }
 
-    /// In place and with no sync. The start after a crash reads every block anyway.
-    fn write_places(&self) -> io::Result<()> {
+    fn scrub_record(&self) -> Vec<u8> {
         let stored = |(shard, it): (&ShardId, &ScrubPlace)| -> StoredPlace {
             (shard.0, it.region as u16, it.from.0, it.waited.as_millis() as u64)
         };
-        let places = Vec::from_iter(self.health.scrub_places().iter().map(stored));
-        let (dir, bytes) = (&self.directories.data, record::encode(&places));
-        let mut options = File::options();
+        record::encode(&Vec::from_iter(self.health.scrub_places().iter().map(stored)))
+    }
+
+    /// In place and with no sync. The start after a crash reads every block anyway.
+    fn write_places(&self, name: &str, record: &[u8]) {
+        let (dir, mut options) = (&self.directories.data, File::options());
         options.write(true).create(true).truncate(false).mode(0o600);
-        dir.with_reserve(|| options.open(dir.path().join(SCRUB))?.write_all_at(&bytes, 0))
+        let write = || options.open(dir.path().join(name))?.write_all_at(record, 0);
+        if let Err(cause) = dir.with_reserve(write) {
+            tracing::debug!("cannot write {name}: {cause}");
+        }
     }
 }
 

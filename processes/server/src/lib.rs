@@ -28,6 +28,7 @@ mod positions;
 mod process;
 mod ram_lists;
 mod record;
+mod reread_file;
 pub mod restore;
 mod rights;
 mod start;

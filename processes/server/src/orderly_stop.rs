@@ -12,20 +12,23 @@ use crate::directories::{BLOCKS, Directories};
 const NAME: &str = "blocks.closed";
 
 /// Call it once every lane has closed the store. Losing the note costs only the reading.
-pub fn note(directories: &Directories) {
+/// Returns how it has named the files.
+pub fn note(directories: &Directories) -> Option<String> {
     directories.stop_watching_stores();
     let path = directories.data.path().join(NAME);
-    if let Err(cause) = describe(directories).and_then(|files| fs::write(&path, files)) {
+    let noted = describe(directories).and_then(|files| fs::write(&path, &files).map(|()| files));
+    if let Err(cause) = &noted {
         tracing::info!("cannot write {}, so the next start rereads: {cause}", path.display());
     }
+    noted.ok()
 }
 
-/// Removes the note, and says whether the store is as that left it. Call it before opening the store.
-pub fn take(directories: &Directories) -> bool {
+/// Removes the note, and returns it if the store is as that left it. Call it before opening the store.
+pub fn take(directories: &Directories) -> Option<String> {
     let path = directories.data.path().join(NAME);
     let noted = fs::read_to_string(&path);
-    fs::remove_file(path).is_ok()
-        && noted.is_ok_and(|noted| describe(directories).is_ok_and(|files| files == noted))
+    fs::remove_file(path).ok()?;
+    noted.ok().filter(|noted| describe(directories).is_ok_and(|files| files == *noted))
 }
 
 /// No copy can keep a file's change time.

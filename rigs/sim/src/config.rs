@@ -201,7 +201,7 @@ impl Config {
                 sharing: dice.pick(&[Adaptive, Adaptive, Move, Borrow, Flash, Ram]),
                 population,
                 fence: dice.pick(&[Fence::Timed, Fence::Fast]),
-                resync_blocks_per_s: dice.pick(&[100, 8192, 8192]),
+                resync_blocks_per_s: dice.pick(&[100, 8192, u32::MAX]),
                 scrub_period: dice.pick(&[ms(2000), ms(0), ms(0), ms(0)]),
                 // So void copies linger for over a second, as they do in a large RAM.
                 swept_slots: 1,

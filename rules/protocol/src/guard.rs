@@ -294,6 +294,8 @@ pub enum Guard {
     DamagedDiskIsReread,
     /// 51: so is one that may be a copy of a running server's.
     OldDiskIsReread,
+    /// A pass leaves out only what it has itself read, before an orderly stop.
+    NewPassReadsAll,
     /// 51: a suspect disk's shards move to servers that have room.
     SuspectDiskIsDrained,
     /// 51: no former holder frees a shard while a holder's disk is suspect or being reread.

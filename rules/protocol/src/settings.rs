@@ -103,7 +103,7 @@ pub struct ServerSettings {
     pub population: Population,
     /// See [`Fence`].
     pub fence: Fence,
-    /// The most blocks a second that it sends to resync its partners.
+    /// The most blocks a second that it sends to resync its partners, and the most that it rereads.
     pub resync_blocks_per_s: u32,
     /// How long a partner may stay away before its shards are mirrored elsewhere.
     pub remirror_after: Duration,
@@ -119,7 +119,7 @@ impl Default for ServerSettings {
             sharing: Sharing::default(),
             population: Population::default(),
             fence: Fence::default(),
-            resync_blocks_per_s: 8192,
+            resync_blocks_per_s: u32::MAX,
             remirror_after: Duration::from_secs(600),
             scrub_period: Duration::from_secs(7 * 24 * 3600),
             swept_slots: 32_768,

@@ -155,6 +155,20 @@ pub struct ScrubPlace {
     pub waited: std::time::Duration,
 }
 
+/// The number of the pass that a store asks for as it opens. A process's other passes are later.
+pub const RESUMED_PASS: u32 = 1;
+
+/// How far a pass over all of a disk has got in one shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RereadPlace {
+    /// The pass's number.
+    pub pass: u32,
+    /// The region that is next. The first follows the last.
+    pub region: usize,
+    /// How many that pass has read.
+    pub regions_read: usize,
+}
+
 /// The result of [`Disk::read`].
 #[derive(Clone, Copy, Debug)]
 pub enum Loaded<'a> {
@@ -346,6 +360,16 @@ pub trait Disk {
 
     /// Notes that. It shows at once, and is durable soon unless the disk is full.
     fn set_needs_rereading(&mut self, is_needed: bool);
+
+    /// The last place that was noted, or an earlier one. One from before this process is of pass zero,
+    /// or of [`RESUMED_PASS`] if the store was closed in good order and the place was not outdated.
+    fn reread_place(&self, shard: ShardId) -> RereadPlace;
+
+    /// Notes that.
+    fn set_reread_place(&mut self, shard: ShardId, place: RereadPlace);
+
+    /// Notes that what earlier passes have read counts no more, in any lane.
+    fn outdate_passes_before(&mut self, pass: u32);
 
     /// Counts a failed read, and says whether it is the one that makes the disk suspect. The count
     /// is of all lanes, and is durable soon.

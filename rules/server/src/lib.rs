@@ -15,6 +15,7 @@ mod inspect;
 mod io;
 mod lane;
 mod mirror;
+mod pacer;
 mod primary;
 mod repair;
 mod replication;
@@ -34,10 +35,11 @@ use onecopy_protocol::guard::Guard;
 use onecopy_protocol::settings::ServerSettings;
 use onecopy_wire::lanes::LaneTable;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Volumes};
-use onecopy_wire::{LaneId, Member, NodeId, ShardId, Version};
+use onecopy_wire::{LaneId, Member, NodeId, ShardId, Time, Version};
 pub use primary::{Contention, Readership};
 
 use self::lane::host::{Cx, Host};
+use self::lane::purpose::Purpose;
 use self::lane::shards::Shards;
 use crate::disk::{Loaded, Synced};
 
@@ -101,6 +103,7 @@ impl Server {
     pub fn on_durable(&mut self, io: &mut ServerIo<'_>, synced: Synced) {
         self.handle(io, |shards, cx| {
             let waiting = cx.host.work.note_synced(cx.now, synced);
+            cx.host.pacer.end_writes(cx.now, synced.durable);
             // Partners must stop sending writes before these eat the reserve.
             if cx.host.work.note_fullness([cx.disk.is_nearly_full(), cx.disk.is_full()]) {
                 cx.host.beat_all_now();
@@ -145,7 +148,7 @@ impl Server {
             shards.report_disputes(cx);
             shards.tend_repairs(cx);
             shards.tick_primaries(cx);
-            shards.warm_up(cx);
+            shards.plan_background(cx);
             shards.take_census(cx);
             cx.close_silent_holders();
             cx.forget_severed();
@@ -154,6 +157,19 @@ impl Server {
             shards.report(cx);
         });
         self.handle(io, |shards, cx| shards.quiesce(cx));
+    }
+
+    /// When to call [`Self::on_deadline`], for what cannot wait for a tick.
+    pub fn deadline(&self) -> Time {
+        self.host.hedges.deadline().min(self.host.pacer.deadline())
+    }
+
+    /// Does what [`Self::deadline`] was for, if that has come.
+    pub fn on_deadline(&mut self, io: &mut ServerIo<'_>) {
+        self.handle(io, |shards, cx| {
+            shards.run_hedges(cx);
+            shards.run_background(cx);
+        });
     }
 
     /// Runs one event, and then whatever it has made due.
@@ -165,12 +181,9 @@ impl Server {
         let Self { shards, host } = self;
         let cx = &mut Cx { now: io.now, net: io.net, disk: io.disk, host };
         let result = event(shards, cx);
-        if cx.host.resync_budget.due.take_if(|due| *due <= cx.now).is_some() {
-            shards.primaries().for_each(|primary| primary.pump_resyncs(cx));
-        }
         while let Some(addr) = cx.host.work.next_reload() {
             if let Some(primary) = shards.primary_of(addr) {
-                primary.reload(cx, addr);
+                primary.reload(cx, addr, Purpose::Reload);
             }
         }
         while std::mem::take(&mut cx.host.review_due) {

@@ -209,10 +209,13 @@ impl Mirror {
                 if !cx.disk.has_room_to_discard(self.shard, addr) =>
             {
                 self.lacks_a_copy = true;
-                self.tell_of_sync(cx, SyncReply::Copied(1));
+                self.tell_copied(cx, 1);
             }
             ToMirror::SyncCopy(record) => match cx.apply_if_intact(self.shard, &record) {
-                Some((ticket, _)) => self.acknowledge(ticket, Ack::Copy),
+                Some((ticket, _)) => {
+                    cx.host.pacer.begin_write(cx.now, ticket);
+                    self.acknowledge(ticket, Ack::Copy);
+                }
                 None => self.tell(cx, ToPrimary::Diverged),
             },
             ToMirror::SyncMissing(addr, version) => {
@@ -294,7 +297,7 @@ impl Mirror {
             self.report_position(cx);
         }
         if copies > 0 {
-            self.tell_of_sync(cx, SyncReply::Copied(copies));
+            self.tell_copied(cx, copies);
         }
         if complete {
             self.tell_of_sync(cx, SyncReply::Complete);
@@ -384,6 +387,10 @@ impl Mirror {
             self.primary,
             &PeerMessage::ToPrimary(self.shard, self.term, message),
         );
+    }
+
+    fn tell_copied(&self, cx: &mut Cx<'_>, copies: u32) {
+        self.tell_of_sync(cx, SyncReply::Copied { copies, allowance: cx.host.pacer.allowance() });
     }
 
     fn tell_digests(&self, cx: &mut Cx<'_>) {

@@ -2,6 +2,7 @@
 //!
 //! Each [`Query`] gets one [`Answer`]. Scans come in bounded pages, so they never stall a process.
 
+mod background;
 pub mod lanes;
 mod merge;
 mod status;
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::background::{Progress, Task};
 pub use self::status::{
     Calls, Counters, Duty, LaneStatus, NodeStatus, ResyncProgress, ServerStatus, ShardStatus,
     VolumeUse,

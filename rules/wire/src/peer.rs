@@ -312,8 +312,13 @@ pub enum SyncReply {
     Digests(Vec<u64>, Version),
     /// A page of a region, in address order.
     Listed(Vec<(BlockAddr, Version)>),
-    /// This many more copies are durable.
-    Copied(u32),
+    /// More copies are durable.
+    Copied {
+        /// How many.
+        copies: u32,
+        /// How many its disk lets this link have on their way, of all shards together.
+        allowance: u16,
+    },
     /// Its disk is durably complete.
     Complete,
 }

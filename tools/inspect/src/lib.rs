@@ -7,6 +7,7 @@
 
 mod allowance;
 mod audit;
+mod background;
 mod census;
 mod contents;
 mod damage;
@@ -38,6 +39,7 @@ mod warnings;
 mod words;
 
 pub use self::audit::{Audit, audit};
+pub use self::background::Background;
 pub use self::damage::{Damage, damaged_copies};
 pub use self::deletion::{Uninformed, await_deletion, await_leases};
 pub use self::kept::{Keepers, Kept, KeptCopy, KeptKind};

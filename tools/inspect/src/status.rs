@@ -11,6 +11,7 @@ use onecopy_wire::map::{ClusterMap, ShardEntry, Volume};
 use onecopy_wire::{ServerId, ShardId};
 use serde::Serialize;
 
+use crate::background::{Background, background};
 use crate::census::Census;
 use crate::damage::Damage;
 use crate::placement::Placement;
@@ -52,6 +53,8 @@ pub struct Status {
     pub placement: Placement,
     /// The resyncs under way.
     pub resyncs: Vec<Resync>,
+    /// Each kind of background work that is under way.
+    pub background: Vec<Background>,
     /// Every server that has not been drained.
     pub servers: Vec<ServerReport>,
     /// The servers that are being emptied.
@@ -198,6 +201,7 @@ impl Status {
             damage,
             placement: map.as_ref().map(|map| Placement::of(file, map)).unwrap_or_default(),
             resyncs: resyncs(&census),
+            background: background(&census),
             servers: file.servers.iter().map(report).collect(),
             draining: file.servers.iter().map(|entry| entry.id).filter(is_draining).collect(),
             coordinators,

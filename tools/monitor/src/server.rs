@@ -5,7 +5,9 @@ use onecopy_inspect::{ServerState, damaged_copies};
 use onecopy_net::NetError;
 use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
 use onecopy_wire::BLOCK_SIZE;
-use onecopy_wire::inspect::{Answer, Counters, Duty, Query, ServerStatus, VolumeUse};
+use onecopy_wire::inspect::{
+    Answer, Counters, Duty, Progress, Query, ServerStatus, Task, VolumeUse,
+};
 
 use crate::metrics::{Figure, Metrics};
 use crate::{Health, Reading};
@@ -29,6 +31,7 @@ pub fn reader(file: ClusterFile, entry: ServerEntry) -> impl FnMut() -> Reading 
                 add_state(&mut metrics, &status);
                 add_damage(&mut metrics, &status);
                 add_volumes(&mut metrics, &status);
+                add_background(&mut metrics, &status);
                 add_totals(&mut metrics, &status.counters);
                 health(&status)
             }
@@ -128,6 +131,19 @@ fn add_state(metrics: &mut Metrics, status: &ServerStatus) {
     ] {
         metrics.gauge(name, help, level);
     }
+}
+
+fn add_background(metrics: &mut Metrics, status: &ServerStatus) {
+    let mut add = |name, help, figure: fn(Progress) -> u64| {
+        let of =
+            |task: Task| (task.name(), Figure::Gauge(figure(status.background[task as usize])));
+        metrics.add_by((name, "task"), help, Task::ALL.map(of));
+    };
+    add("background_left", "Regions, or blocks to warm, that are yet to be done", |it| it.left);
+    add("background_done", "Those done since none was left", |it| it.done);
+    add("background_left_seconds", "The time left, or 0 if unknown", |it| {
+        it.seconds_left.unwrap_or_default()
+    });
 }
 
 fn add_damage(metrics: &mut Metrics, status: &ServerStatus) {

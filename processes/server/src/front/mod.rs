@@ -87,8 +87,8 @@ impl Front {
         let ended = self.lanes.end();
         self.process.map_ancestry.directories.check().map_err(ServerError::Gone)?;
         ended?;
-        self.process.health_files.close();
-        orderly_stop::note(&self.process.map_ancestry.directories);
+        let closed_files = orderly_stop::note(&self.process.map_ancestry.directories);
+        self.process.health_files.close(closed_files);
         tracing::info!("server {} has stopped", self.process.me.server);
         Ok(())
     }

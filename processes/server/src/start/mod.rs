@@ -75,9 +75,9 @@ pub fn start(
     let map_ancestry = MapAncestry::read(directories)?;
     restore::note_undone_as_torn(file, id, &map_ancestry.directories)?;
     let options = tier_options(file, id, &map_ancestry.directories)?;
-    let was_closed = orderly_stop::take(&map_ancestry.directories);
+    let closed_files = orderly_stop::take(&map_ancestry.directories);
     let mut store = Tiers::open(map_ancestry.directories.data.path(), options)?;
-    if !was_closed && store.last_volume().is_some() && Guard::OldDiskIsReread.holds() {
+    if closed_files.is_none() && store.last_volume().is_some() && Guard::OldDiskIsReread.holds() {
         store.set_needs_rereading(true);
     }
     map_ancestry.directories.hold_store(&store)?;
@@ -119,7 +119,7 @@ pub fn start(
     let process = Arc::new(Process {
         me,
         ram_lists: RamLists::open(&map_ancestry.directories)?,
-        health_files: HealthFiles::open(directories, &store, file.scrub_period)?,
+        health_files: HealthFiles::open(directories, &store, file.scrub_period, closed_files)?,
         table: LaneTable::deal(id, &map.shards, count),
         poll: file.poll,
         own_run,

@@ -3,7 +3,8 @@
 use std::ops::RangeInclusive;
 
 use onecopy_server_rules::disk::{
-    Condition, Disk, Flaw, Intact, SUSPECT_AFTER, ScrubPlace, ShardState, Stored, Ticket, Torn,
+    Condition, Disk, Flaw, Intact, RereadPlace, SUSPECT_AFTER, ScrubPlace, ShardState, Stored,
+    Ticket, Torn,
 };
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::peer::Record;
@@ -235,6 +236,18 @@ impl Disk for Tiers {
 
     fn set_scrub_place(&mut self, shard: ShardId, place: ScrubPlace) {
         self.health.scrub_places().insert(shard, place);
+    }
+
+    fn reread_place(&self, shard: ShardId) -> RereadPlace {
+        self.health.reread_places().get(&shard).copied().unwrap_or_default()
+    }
+
+    fn set_reread_place(&mut self, shard: ShardId, place: RereadPlace) {
+        self.health.reread_places().insert(shard, place);
+    }
+
+    fn outdate_passes_before(&mut self, pass: u32) {
+        self.health.outdate_passes_before(pass);
     }
 
     fn needs_rereading(&self) -> bool {

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::thread::Thread;
 
-use onecopy_server_rules::disk::{SUSPECT_AFTER, ScrubPlace};
+use onecopy_server_rules::disk::{RereadPlace, SUSPECT_AFTER, ScrubPlace};
 use onecopy_wire::ShardId;
 
 /// The health of both tiers together.
@@ -15,6 +15,8 @@ pub struct Health {
     /// It stops at [`SUSPECT_AFTER`].
     failed_reads: AtomicU32,
     scrub_places: Mutex<BTreeMap<ShardId, ScrubPlace>>,
+    reread_places: Mutex<BTreeMap<ShardId, RereadPlace>>,
+    current_pass: AtomicU32,
     saver: OnceLock<Thread>,
 }
 
@@ -41,12 +43,29 @@ impl Health {
 
     /// Says whether the disk was suspect.
     pub(super) fn clear_suspect(&self) -> bool {
-        self.change_count(|it| (it >= SUSPECT_AFTER).then_some(0)).is_some()
+        let was_suspect = self.change_count(|it| (it >= SUSPECT_AFTER).then_some(0)).is_some();
+        // The server may stop before any lane has begun the pass that this asks for.
+        self.reread_places().retain(|_, _| !was_suspect);
+        was_suspect
     }
 
     /// Every lane takes this lock at its tick, so do no I/O under it.
     pub fn scrub_places(&self) -> MutexGuard<'_, BTreeMap<ShardId, ScrubPlace>> {
         self.scrub_places.lock().expect("nothing panics under this lock")
+    }
+
+    /// As [`Self::scrub_places`], while the disk is read in full.
+    pub fn reread_places(&self) -> MutexGuard<'_, BTreeMap<ShardId, RereadPlace>> {
+        self.reread_places.lock().expect("nothing panics under this lock")
+    }
+
+    /// What earlier passes have read does not count.
+    pub fn current_pass(&self) -> u32 {
+        self.current_pass.load(SeqCst)
+    }
+
+    pub(super) fn outdate_passes_before(&self, pass: u32) {
+        self.current_pass.fetch_max(pass, SeqCst);
     }
 
     /// Returns the count before, if it has changed.

@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use onecopy_server_rules::disk::{
-    Buffer, Condition, Disk, Flaw, Intact, SUSPECT_AFTER, ScrubPlace, ShardState, Stored, Ticket,
-    Torn,
+    Buffer, Condition, Disk, Flaw, Intact, RereadPlace, SUSPECT_AFTER, ScrubPlace, ShardState,
+    Stored, Ticket, Torn,
 };
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::inspect::Damage;
@@ -533,6 +533,17 @@ impl Disk for SimDisk {
     fn set_scrub_place(&mut self, shard: ShardId, place: ScrubPlace) {
         self.durable.scrub_places.insert(shard, place);
     }
+
+    fn reread_place(&self, shard: ShardId) -> RereadPlace {
+        self.durable.reread_places.get(&shard).copied().unwrap_or_default()
+    }
+
+    /// No stop here is in good order.
+    fn set_reread_place(&mut self, shard: ShardId, place: RereadPlace) {
+        self.durable.reread_places.insert(shard, RereadPlace { pass: 0, ..place });
+    }
+
+    fn outdate_passes_before(&mut self, _: u32) {}
 
     fn needs_rereading(&self) -> bool {
         self.rereading.contains(&self.lane)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use onecopy_server_rules::disk::{Cause, Condition, Flaw, ScrubPlace, ShardState};
+use onecopy_server_rules::disk::{Cause, Condition, Flaw, RereadPlace, ScrubPlace, ShardState};
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::{Block, BlockAddr, Content, ShardId, Version, checksum, crc32c};
 use rustc_hash::FxHashMap;
@@ -196,6 +196,7 @@ pub struct Image {
     shards: FxHashMap<ShardId, ShardImage>,
     empty: ShardImage,
     pub needs_rereading: bool,
+    pub reread_places: BTreeMap<ShardId, RereadPlace>,
     pub failed_reads: u32,
     pub scrub_places: FxHashMap<ShardId, ScrubPlace>,
 }

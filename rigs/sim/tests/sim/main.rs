@@ -36,6 +36,8 @@ mod node_lanes;
 #[cfg(debug_assertions)]
 mod notes;
 mod outages;
+#[cfg(debug_assertions)]
+mod pacer;
 mod queues;
 #[cfg(debug_assertions)]
 mod races;

@@ -82,6 +82,11 @@ impl Admission {
         self.stored.add(took, 1);
     }
 
+    /// Whether callers are held back, so that the disk or the link has nothing to spare.
+    pub fn is_rationed(&self) -> bool {
+        self.pools.iter().any(Pool::is_rationed)
+    }
+
     /// For the lanes that share its disk.
     pub fn loads(&self) -> [LaneLoad; 2] {
         self.pools.each_ref().map(Pool::load)

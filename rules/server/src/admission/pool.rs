@@ -127,6 +127,10 @@ impl Pool {
         self.budget.load()
     }
 
+    pub fn is_rationed(&self) -> bool {
+        self.budget.is_rationed()
+    }
+
     pub fn take_news(&mut self) -> impl Iterator<Item = (Key, Credit)> {
         self.news.drain(..)
     }

@@ -168,6 +168,7 @@ impl Server {
             fails_reads: host.health.disk().reads().is_failing(),
             is_suspect: io.disk.is_suspect(),
             is_rereading: host.rereading.is_due(io.disk),
+            background: host.pacer.progress(io.now),
             ram_capacity: host.ram.capacity() as u64,
             ram_used: host.ram.used_frames() as u64,
             ram_blocks: host.ram.occupied() as u64,

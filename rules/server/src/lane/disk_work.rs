@@ -92,11 +92,12 @@ impl DiskWork {
         }
     }
 
-    /// Also says whether a repair has overtaken it.
-    pub fn finish_load(&mut self, now: Time, tag: u64) -> (Load, bool) {
-        self.loads_moved = now;
-        let (load, _) = self.loads.remove(&tag).expect("each load finishes once");
-        (load, !self.overtaken.is_empty() && self.overtaken.remove(&tag))
+    pub fn open_loads(&self) -> usize {
+        self.loads.len()
+    }
+
+    pub fn open_records(&self) -> usize {
+        self.staged.0.saturating_sub(self.synced.flushed.0) as usize
     }
 
     /// The block has new bytes at the version that it had.
@@ -130,14 +131,9 @@ impl DiskWork {
         self.reloads.len()
     }
 
-    /// How many more blocks the population queue takes.
-    pub fn reload_room(&self) -> usize {
-        MAX_RELOADS - self.reloads.len()
-    }
-
     /// Says whether there was room.
     pub fn queue_reload(&mut self, addr: BlockAddr) -> bool {
-        let has_room = self.reload_room() > 0;
+        let has_room = self.reloads.len() < MAX_RELOADS;
         self.reloads.extend(has_room.then_some(addr));
         has_room
     }
@@ -282,9 +278,23 @@ impl Cx<'_> {
         if work.loads.is_empty() {
             work.loads_moved = self.now;
         }
+        if load.purpose.is_background() {
+            self.host.pacer.begin_read();
+        }
         work.last_tag += 1;
         work.loads.insert(work.last_tag, (load, self.now));
         work.last_tag
+    }
+
+    /// Also says whether a repair has overtaken it.
+    pub fn finish_load(&mut self, tag: u64) -> (Load, bool) {
+        let work = &mut self.host.work;
+        work.loads_moved = self.now;
+        let (load, began) = work.loads.remove(&tag).expect("each load finishes once");
+        if load.purpose.is_background() {
+            self.host.pacer.end_read(self.now - began);
+        }
+        (load, !work.overtaken.is_empty() && work.overtaken.remove(&tag))
     }
 
     pub fn purge_deleted_volumes(&mut self) {

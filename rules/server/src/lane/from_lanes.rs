@@ -38,7 +38,7 @@ impl Shards {
             rereading: host.rereading.progress(),
             is_catching_up: self.by_id.active().any(|shard| shard.is_catching_up(cx)),
             loads: host.admission.loads(),
-            is_copying: host.resync_budget.is_in_use(cx.now),
+            ceiling_use: host.pacer.ceiling_use(cx.now),
             notes: self.routine_notes().collect(),
         };
         cx.net.report(Arc::new(report));

@@ -22,9 +22,9 @@ use crate::health::Health;
 use crate::inspect::VolumeCounters;
 use crate::lane::disk_work::DiskWork;
 use crate::lane::siblings::Siblings;
+use crate::pacer::Pacer;
 use crate::primary::Hedges;
 use crate::repair::rereading::Rereading;
-use crate::replication::copy_window::Budget;
 use crate::replication::partner::Partner;
 use crate::replication::partners::Partners;
 use crate::replication::presence::Presence;
@@ -72,7 +72,9 @@ pub(crate) struct Host {
     /// How many RAM hits have had their wait noted.
     pub timed_hits: u64,
     pub stalls: Stalls,
-    pub resync_budget: Budget,
+    pub pacer: Pacer,
+    /// How many blocks have lately been offered to attached nodes, or wait to be loaded for them.
+    pub offered: usize,
     /// Something happened that may let a shard take a step or make a proposal.
     pub review_due: bool,
     last_token: Token,
@@ -121,7 +123,8 @@ impl Host {
             activity: Activity::default(),
             timed_hits: 0,
             stalls: Stalls::default(),
-            resync_budget: Budget::default(),
+            pacer: Pacer::new(),
+            offered: 0,
             review_due: true,
             last_token: Token(mix(mix(me.incarnation.0) ^ name)),
         }
@@ -222,12 +225,5 @@ impl Cx<'_> {
         if !self.host.health.disk().is_hung() {
             self.net.to_peer(peer, message);
         }
-    }
-
-    /// Whether any of the budget for resyncs is left. The lanes that draw on it share it equally.
-    pub fn may_copy(&mut self) -> bool {
-        let lanes = 1 + self.host.siblings.fresh().filter(|it| it.is_copying).count() as u32;
-        let rate = self.host.settings.resync_blocks_per_s.div_ceil(lanes);
-        self.host.resync_budget.allows(self.now, rate)
     }
 }

@@ -14,7 +14,7 @@ use crate::shard::{Role, Shard};
 
 impl Shards {
     pub(crate) fn on_loaded(&mut self, cx: &mut Cx<'_>, tag: u64, loaded: Loaded<'_>) {
-        let (load, is_overtaken) = cx.host.work.finish_load(cx.now, tag);
+        let (load, is_overtaken) = cx.finish_load(tag);
         if let Purpose::ReadBack { is_confirmed } = load.purpose {
             if let Some(shard) = self.of(load.addr) {
                 shard.on_read_back(cx, (load.addr, load.version), loaded, is_confirmed);
@@ -74,12 +74,10 @@ impl Shards {
             shard.inherited.read_back(cx, &shard.entry);
             shard.walk_damaged(cx);
         });
-        self.all().for_each(|shard| shard.scrub.tick(cx, &shard.entry));
         if cx.host.work.has_time() {
             cx.read_on_trial(self.by_id.values().map(|shard| &shard.entry));
         }
         cx.gauge_disk(self.by_id.values().map(|shard| &shard.entry));
-        cx.reread(self.by_id.values().map(|shard| &shard.entry));
     }
 }
 
@@ -147,8 +145,7 @@ impl Shard {
         match (load.purpose, loaded.content()) {
             (Purpose::Supply { .. } | Purpose::SupplyReplaced { .. }, _) => {}
             (Purpose::Trial | Purpose::Probe | Purpose::ReadBack { .. }, _) => {}
-            (Purpose::Unmirrored { .. }, _) => {}
-            (Purpose::Reread, _) => drop(cx.reread_shard(&self.entry)),
+            (Purpose::Unmirrored { .. } | Purpose::Reread, _) => {}
             (Purpose::MirrorScrub, _) => {
                 cx.host.counters.scrubbed += 1;
                 self.walk_damaged(cx);
@@ -200,7 +197,7 @@ impl Shard {
         let is_of_term = load.term == self.entry.term;
         let Some(primary) = self.primary_mut().filter(|_| is_of_term) else { return };
         match load.purpose {
-            Purpose::Read | Purpose::Reload => primary.on_loaded(cx, load, bytes),
+            Purpose::Read | Purpose::Reload | Purpose::Warm => primary.on_loaded(cx, load, bytes),
             Purpose::Resync(attempt) => primary.on_copy_loaded(cx, attempt, load, bytes),
             Purpose::Scrub(batch) => primary.on_scrubbed(cx, batch, load, bytes),
             Purpose::Compare(_)

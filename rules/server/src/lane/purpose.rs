@@ -9,6 +9,8 @@ pub(crate) enum Purpose {
     Read,
     /// To put it in RAM.
     Reload,
+    /// The same, for a block that RAM held before this term.
+    Warm,
     /// For this attempt at a resync.
     Resync(u64),
     /// To see that it is intact, and have the mirror compare its own. It may be one of a batch.
@@ -46,6 +48,12 @@ pub(crate) enum Purpose {
 }
 
 impl Purpose {
+    /// Whether the pacer began it.
+    pub fn is_background(self) -> bool {
+        use Purpose::*;
+        matches!(self, Warm | Resync(_) | Scrub(_) | MirrorScrub | Reread)
+    }
+
     /// Whether it reads a version that a write has replaced.
     pub fn is_of_replaced(self) -> bool {
         matches!(self, Self::SupplyReplaced { .. } | Self::Unmirrored { is_replaced: true })

@@ -12,6 +12,7 @@ use onecopy_wire::notes::ShardNote;
 use onecopy_wire::{LaneId, Member, Time};
 
 use crate::admission::LaneLoad;
+use crate::pacer::CeilingUse;
 use crate::repair::rereading::RereadingProgress;
 
 /// An older report says nothing of the present.
@@ -32,8 +33,7 @@ pub struct LaneReport {
     pub(crate) disk: DiskHealth,
     pub(crate) rereading: RereadingProgress,
     pub(crate) is_catching_up: bool,
-    /// It draws on the budget for resyncs.
-    pub(crate) is_copying: bool,
+    pub(crate) ceiling_use: CeilingUse,
     /// Of reads and of writes.
     pub(crate) loads: [LaneLoad; 2],
     /// Those of its shards, for the lane that asks for the lease.

@@ -214,10 +214,7 @@ impl Primary {
         self.holdings.sweep();
         self.log.examine_again();
         self.commit_durable(cx);
-        self.pump_resyncs(cx);
-        if self.log.committed() >= self.check_after {
-            self.pump_check(cx);
-        }
+        self.advance_resyncs(cx);
         self.send_warm_list(cx);
         if self.may_cache(cx.now) {
             cx.resume(self.shard);

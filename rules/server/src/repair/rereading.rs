@@ -3,22 +3,24 @@
 //! Damage seldom ends at the blocks that callers happened to read, and left to the scrub the rest
 //! would have one copy for a week. A backup that was copied while its server ran lists blocks that
 //! it lacks, and a resync compares only those lists. No pass makes a suspect disk sound.
+//!
+//! A pass keeps its place. After an orderly stop it reads only the rest. A crash cannot be told from
+//! such a backup, so after one it goes once round from there.
 
 use std::collections::BTreeMap;
 
 use onecopy_protocol::guard::Guard;
-use onecopy_wire::ShardId;
+use onecopy_wire::block::REGIONS;
 use onecopy_wire::map::ShardEntry;
+use onecopy_wire::{BlockAddr, ShardId};
 
-use crate::disk::{Disk, Stored};
+use crate::disk::{Disk, RESUMED_PASS, RereadPlace, Stored};
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
 use crate::lane::siblings::Siblings;
+use crate::pacer::{Capped, Checkpoint};
 use crate::repair::cursor::Cursor;
-use crate::replication::copy_window::Budget;
 
-/// How many blocks are read together.
-const BATCH: usize = 8;
 /// A shard's pass waits while this many are damaged, so that it does not outrun the repairs.
 const BACKLOG: u64 = 32;
 
@@ -32,26 +34,39 @@ pub(crate) struct RereadingProgress {
 
 #[derive(Default)]
 pub(crate) struct Rereading {
-    is_wanted: bool,
+    /// The last pass that this lane has asked for.
+    wanted: u32,
+    /// The last pass that it began leaves out what an earlier process has read.
+    is_partial: bool,
     /// At the last tick.
     was_suspect: bool,
     progress: RereadingProgress,
     /// The last pass that all lanes have finished.
     ended: u32,
-    unread: BTreeMap<ShardId, Cursor>,
-    /// Its own, so that it holds up no resync.
-    budget: Budget,
+    walks: BTreeMap<ShardId, Walk>,
+}
+
+/// One shard's part of a pass.
+#[derive(Default)]
+struct Walk {
+    place: RereadPlace,
+    from: BlockAddr,
+    checkpoint: Checkpoint<RereadPlace>,
 }
 
 impl Rereading {
     /// A restart cut a pass short, or the store was not closed.
     pub fn resume(&mut self) {
-        self.is_wanted = true;
+        self.wanted = RESUMED_PASS;
+    }
+
+    fn want_another(&mut self) {
+        self.wanted = self.progress.begun.max(RESUMED_PASS) + 1;
     }
 
     /// Whether a pass is under way, or about to be.
     pub fn is_due(&self, disk: &dyn Disk) -> bool {
-        self.is_wanted || self.is_under_way() || self.was_suspect && !disk.is_suspect()
+        self.wanted.max(self.progress.begun) > self.ended || self.was_suspect && !disk.is_suspect()
     }
 
     pub fn progress(&self) -> RereadingProgress {
@@ -64,10 +79,10 @@ impl Rereading {
 
     /// Begins a pass if this lane wants one or another has begun it, and says whether it has.
     fn begin(&mut self, is_suspect: bool, siblings: &Siblings) -> bool {
-        let is_cleared = std::mem::replace(&mut self.was_suspect, is_suspect) && !is_suspect;
-        let is_wanted = std::mem::take(&mut self.is_wanted) || is_cleared;
-        let own = self.progress.begun + u32::from(is_wanted);
-        let latest = progress_of(siblings).map(|it| it.begun).fold(own, u32::max);
+        if std::mem::replace(&mut self.was_suspect, is_suspect) && !is_suspect {
+            self.want_another();
+        }
+        let latest = progress_of(siblings).map(|it| it.begun).fold(self.wanted, u32::max);
         std::mem::replace(&mut self.progress.begun, latest) < latest
     }
 
@@ -102,31 +117,31 @@ impl Cx<'_> {
 
     /// The disk is all that is left of a shard. One pass in this process is enough.
     pub fn doubt_disk(&mut self) {
-        if self.host.rereading.progress.begun == 0 && Guard::OldDiskIsReread.holds() {
+        let Rereading { progress, is_partial, .. } = self.host.rereading;
+        if (progress.begun == 0 || is_partial) && Guard::OldDiskIsReread.holds() {
             self.want_rereading();
         }
     }
 
     fn want_rereading(&mut self) {
-        self.host.rereading.is_wanted = true;
+        self.host.rereading.want_another();
+        self.disk.outdate_passes_before(self.host.rereading.wanted);
         self.disk.set_needs_rereading(true);
     }
 
-    /// Begins, goes on with or ends a pass over the lane's shards.
-    pub fn reread<'a>(&mut self, entries: impl Iterator<Item = &'a ShardEntry> + Clone) {
+    /// Begins or ends a pass over the lane's shards, and notes its place. Call it at each tick.
+    pub fn tend_rereading(&mut self, shards: impl Iterator<Item = ShardId> + Clone) {
         // Every lane takes part in a pass, and one speaks for all.
         let is_first = self.host.lane.0 == 0;
-        let rereading = &mut self.host.rereading;
-        if rereading.begin(self.disk.is_suspect(), &self.host.siblings) {
+        if self.host.rereading.begin(self.disk.is_suspect(), &self.host.siblings) {
             if is_first {
                 tracing::warn!("some blocks are damaged or in doubt; reading all the others too");
             }
-            rereading.unread = entries.clone().map(|it| (it.shard, Cursor::default())).collect();
-            self.disk.set_needs_rereading(true);
-        } else if !rereading.is_under_way() {
+            self.begin_walks(shards.clone());
+        } else if !self.host.rereading.is_under_way() {
             return;
         }
-        let unfinished = entries.filter(|entry| self.reread_shard(entry)).count();
+        let unfinished = shards.filter(|&shard| self.note_place(shard)).count();
         let is_reading = self.host.work.is_loading(|it| it.purpose == Purpose::Reread);
         let rereading = &mut self.host.rereading;
         if unfinished == 0 && !is_reading {
@@ -136,33 +151,63 @@ impl Cx<'_> {
             if is_first {
                 tracing::info!("every block of the disk has been read");
             }
-            (rereading.ended, rereading.budget) = (rereading.progress.begun, Budget::default());
+            (rereading.ended, rereading.walks) = (rereading.progress.begun, BTreeMap::new());
+            self.disk.outdate_passes_before(rereading.ended + 1);
             self.disk.set_needs_rereading(false);
         }
     }
 
-    /// Takes as many steps as the disk, the repairs and the budget allow. Says whether any are left.
-    pub fn reread_shard(&mut self, &ShardEntry { shard, term, .. }: &ShardEntry) -> bool {
+    fn begin_walks(&mut self, shards: impl Iterator<Item = ShardId>) {
+        let (rereading, disk) = (&mut self.host.rereading, &mut *self.disk);
+        let pass = rereading.progress.begun;
+        let walk = |shard| {
+            let kept = disk.reread_place(shard);
+            let counts = kept.pass == pass || !Guard::NewPassReadsAll.holds();
+            let regions_read = if counts { kept.regions_read } else { 0 };
+            (shard, Walk { place: RereadPlace { pass, regions_read, ..kept }, ..Walk::default() })
+        };
+        rereading.walks = shards.map(walk).collect();
+        rereading.is_partial = rereading.walks.values().any(|it| it.place.regions_read > 0);
+        disk.outdate_passes_before(pass);
+        disk.set_needs_rereading(true);
+    }
+
+    /// Says whether the shard has blocks left to read.
+    fn note_place(&mut self, shard: ShardId) -> bool {
+        let Some(walk) = self.host.rereading.walks.get_mut(&shard) else { return false };
+        if let Some(passed) = walk.checkpoint.advance(self.now, &self.host.pacer, walk.place) {
+            self.disk.set_reread_place(shard, passed);
+        }
+        walk.place.regions_read < REGIONS
+    }
+
+    pub fn regions_to_reread(&self, shard: ShardId) -> usize {
+        self.host.rereading.walks.get(&shard).map_or(0, |it| REGIONS - it.place.regions_read)
+    }
+
+    /// A turn of up to `room` reads. Says whether it wants another at once.
+    pub fn reread(
+        &mut self,
+        &ShardEntry { shard, term, .. }: &ShardEntry,
+        mut room: usize,
+    ) -> bool {
         let damage = self.disk.damage(shard);
         // Lost blocks are no work under way, unless the disk would only go on to fail the rest.
         let lost = if self.host.health.disk().reads().fails_now() { 0 } else { damage.lost };
-        let reading =
-            self.host.siblings.fresh().filter(|it| it.rereading.read < it.rereading.begun);
-        let rate = self.host.settings.resync_blocks_per_s.div_ceil(1 + reading.count() as u32);
-        let mut unread = self.host.rereading.unread.remove(&shard);
-        while let Some(cursor) = unread
-            && damage.damaged - lost < BACKLOG
-            && self.host.work.has_time()
-            && self.host.rereading.budget.allows(self.now, rate)
-        {
-            let blocks;
-            (blocks, unread) = cursor.take(self, shard, BATCH);
-            self.host.rereading.budget.spend(blocks.len().max(1) as f64);
-            for Stored { addr, version, .. } in blocks {
+        let Some(mut walk) = self.host.rereading.walks.remove(&shard) else { return false };
+        while room > 0 && walk.place.regions_read < REGIONS && damage.damaged - lost < BACKLOG {
+            let mut cursor = Cursor { region: walk.place.region, from: walk.from };
+            let mut page = cursor.take_in_region(self, shard, room);
+            walk.place.regions_read += cursor.region - walk.place.region;
+            (walk.place.region, walk.from) = (cursor.region % REGIONS, cursor.from);
+            room -= page.len();
+            page.retain(|block| !block.discarded);
+            self.host.pacer.spend(Capped::Rereading, page.len() as f64);
+            for Stored { addr, version, .. } in page {
                 self.load(shard, Load { addr, version, term, purpose: Purpose::Reread });
             }
         }
-        self.host.rereading.unread.extend(unread.map(|cursor| (shard, cursor)));
-        unread.is_some()
+        self.host.rereading.walks.insert(shard, walk);
+        room == 0
     }
 }

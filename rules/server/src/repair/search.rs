@@ -19,6 +19,7 @@ use self::offers::{Offers, is_told_by_crc};
 use crate::disk::{Condition, Flaw, Loaded};
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
+use crate::pacer::Capped;
 
 /// How often one search asks the others and reads its own disk again.
 const ROUNDS: u8 = 3;
@@ -120,14 +121,14 @@ impl Repairs {
             && self.searches.len() < WALK_BELOW
             && self.reading_back.len() < READ_BACK_BELOW
             && cx.disk.damage(entry.shard).damaged > 0
-            && cx.may_copy()
+            && cx.held_until(Capped::Copying).is_none()
             && Guard::DamagedIsAskedAgain.holds()
         {
             self.walked = cx.disk.damaged(entry.shard, self.walked, 1).pop();
             if let Some(addr) = self.walked {
                 let wanted = (addr, cx.disk.version(entry.shard, addr));
                 if !self.reading_back.contains(&wanted) {
-                    cx.host.resync_budget.spend(1.0);
+                    cx.host.pacer.spend(Capped::Copying, 1.0);
                     self.search(cx, entry, wanted);
                 }
             } else {

@@ -139,7 +139,7 @@ impl Shards {
         let Leased { asked, roster_revision, changes, from_majority } = leased;
         let partner = cx.host.partners.link_mut(peer);
         partner.health.note_answer(cx.now, asked);
-        partner.pace.note_round_trip(cx.now - asked);
+        cx.host.pacer.note_queue(peer, partner.health.queue());
         let mut held = std::mem::take(&mut partner.leases.held);
         for (shard, term) in changes {
             match term {

@@ -3,7 +3,6 @@
 //! The roles themselves are [`crate::primary`] and [`crate::mirror`].
 
 pub(crate) mod candidate;
-pub(crate) mod copy_window;
 pub(crate) mod epochs;
 pub(crate) mod fence;
 pub(crate) mod from_peers;

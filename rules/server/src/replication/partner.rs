@@ -12,7 +12,6 @@ use onecopy_wire::peer::{Beat, ReportedRole};
 use onecopy_wire::{Member, NodeId, ServerId, ShardId, Time};
 
 use crate::health::LinkHealth;
-use crate::replication::copy_window::CopyWindow;
 use crate::replication::heartbeats::StandingLeases;
 
 /// What each peer last said of a shard on the present link, knowing the present entry.
@@ -53,7 +52,6 @@ pub(crate) struct Partner {
     pub fit_to_lead: bool,
     /// Since when it has said that it is stopping.
     pub leaving_since: Option<Time>,
-    pub pace: CopyWindow,
 }
 
 impl Partner {

@@ -29,6 +29,7 @@ impl ServerStatus {
         self.fails_reads |= lane.fails_reads;
         self.is_suspect |= lane.is_suspect;
         self.is_rereading |= lane.is_rereading;
+        self.background = std::array::from_fn(|at| self.background[at].beside(lane.background[at]));
         self.ram_capacity += lane.ram_capacity;
         self.ram_used += lane.ram_used;
         self.ram_blocks += lane.ram_blocks;

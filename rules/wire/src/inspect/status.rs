@@ -5,7 +5,7 @@ use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
 
-use super::Damage;
+use super::{Damage, Progress, Task};
 use crate::activity::Activity;
 use crate::map::ShardEntry;
 use crate::space::Space;
@@ -55,6 +55,8 @@ pub struct ServerStatus {
     pub is_suspect: bool,
     /// Its disk has shown damage or may be old, and has yet to be read in full.
     pub is_rereading: bool,
+    /// Its background work, in the order of [`Task::ALL`].
+    pub background: [Progress; Task::ALL.len()],
     /// The size of its RAM, in blocks.
     pub ram_capacity: u64,
     /// How much of that is in use.

@@ -325,6 +325,7 @@ impl World {
             unreached_partners: Vec::new(),
             is_suspect: false,
             is_rereading: false,
+            background: Default::default(),
             ram_capacity: 1 << 20,
             ram_used: 0,
             ram_blocks: 0,

@@ -7,9 +7,9 @@ use onecopy_wire::session::Demand;
 use onecopy_wire::{BlockAddr, Time, Version};
 
 use crate::lane::host::Cx;
+use crate::lane::shards::Shards;
 use crate::primary::Primary;
 use crate::repair::search::LoadFailure;
-use crate::{Server, ServerIo};
 
 /// A node with time to spare answers a recall in half of this. A frozen one delays a read no more.
 const HEDGE_AFTER: Duration = Duration::from_micros(100);
@@ -18,22 +18,20 @@ const HEDGE_AFTER: Duration = Duration::from_micros(100);
 #[derive(Default)]
 pub(crate) struct Hedges(VecDeque<(Time, BlockAddr, Version)>);
 
-impl Server {
-    /// When to call [`Self::on_deadline`], for what cannot wait for a tick.
+impl Hedges {
     pub fn deadline(&self) -> Time {
-        self.host.hedges.0.front().map_or(Time::NEVER, |hedge| hedge.0)
+        self.0.front().map_or(Time::NEVER, |hedge| hedge.0)
     }
+}
 
-    /// Does what [`Self::deadline`] was for, if that has come.
-    pub fn on_deadline(&mut self, io: &mut ServerIo<'_>) {
-        self.handle(io, |shards, cx| {
-            let now = cx.now;
-            while let Some((_, addr, version)) = cx.host.hedges.0.pop_front_if(|it| it.0 <= now) {
-                if let Some(primary) = shards.primary_of(addr) {
-                    primary.hedge(cx, addr, version);
-                }
+impl Shards {
+    pub(crate) fn run_hedges(&mut self, cx: &mut Cx<'_>) {
+        let now = cx.now;
+        while let Some((_, addr, version)) = cx.host.hedges.0.pop_front_if(|it| it.0 <= now) {
+            if let Some(primary) = self.primary_of(addr) {
+                primary.hedge(cx, addr, version);
             }
-        });
+        }
     }
 }
 

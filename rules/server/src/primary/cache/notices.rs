@@ -92,12 +92,12 @@ impl Primary {
     }
 
     /// Reads a block from flash to put it in RAM, unless that is already pointless.
-    pub fn reload(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
+    pub fn reload(&mut self, cx: &mut Cx<'_>, addr: BlockAddr, purpose: Purpose) {
         let version = cx.disk.version(self.shard, addr);
         if self.may_cache(cx.now) && self.is_current(cx, addr, version) && self.is_absent(cx, addr)
         {
             cx.host.counters.reloads += 1;
-            self.load(cx, addr, version, Purpose::Reload);
+            self.load(cx, addr, version, purpose);
         } else {
             self.warming.end_clearance(addr);
             cx.host.counters.dropped_overtaken += 1;

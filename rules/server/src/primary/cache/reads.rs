@@ -193,7 +193,7 @@ impl Primary {
         let found = Found { addr, version, content: content.unwrap_or(*ZEROS) };
         let is_current = self.is_current(cx, addr, version) || !Guard::LoadStillCurrent.holds();
         let is_absent = self.is_absent(cx, addr) || !Guard::LoadStillAbsent.holds();
-        let is_reload = purpose == Purpose::Reload;
+        let is_reload = matches!(purpose, Purpose::Reload | Purpose::Warm);
         let landing = if is_reload { Landing::ReaderOrRam } else { Landing::Reader };
         let landing = (is_current && is_absent).then_some(landing);
         let landed = self.deliver(cx, found, Source::Flash, landing);

@@ -4,20 +4,28 @@
 //! offered to it, and it clears those that it lacks.
 
 use onecopy_protocol::guard::Guard;
+use onecopy_wire::inspect::Task;
 use onecopy_wire::session::ToNode;
 use onecopy_wire::{BlockAddr, VolumeId};
 use rustc_hash::FxHashSet;
 
 use crate::cache::WarmList;
-use crate::lane::host::{Cx, Host};
+use crate::lane::host::Cx;
+use crate::lane::purpose::Purpose;
 use crate::lane::shards::Shards;
 use crate::primary::Primary;
+
+/// The most blocks that a lane has on offer. A node answers only for those that it clears, so the
+/// others count until the next tick.
+const MOST_OFFERED: usize = 512;
 
 #[derive(Default)]
 pub(in crate::primary) struct Warming {
     pub list: WarmList,
     /// The attached node has cleared these, and has not asked for them since.
     cleared: FxHashSet<BlockAddr>,
+    /// It has cleared these, and they wait for a turn.
+    unloaded: Vec<BlockAddr>,
 }
 
 impl Warming {
@@ -44,15 +52,9 @@ impl Warming {
 }
 
 impl Shards {
-    /// Call it at each tick. Half of the population queue is left for evictions.
-    pub(crate) fn warm_up(&mut self, cx: &mut Cx<'_>) {
-        let Host { ram, work, .. } = &*cx.host;
-        let room =
-            ram.vacant_frames().saturating_sub(work.reloads_queued()).min(work.reload_room() / 2);
-        let now = cx.now;
-        let is_warming = |it: &&mut Primary| it.warming.list.len() > 0 && it.may_cache(now);
-        let share = room.div_ceil(self.primaries().filter(is_warming).count().max(1));
-        self.primaries().filter(is_warming).for_each(|it| it.warm_up(cx, share));
+    /// Call it at each tick.
+    pub(crate) fn count_cleared(&mut self, cx: &mut Cx<'_>) {
+        cx.host.offered = self.primaries().map(|it| it.warming.unloaded.len()).sum();
     }
 }
 
@@ -61,7 +63,29 @@ impl Primary {
         &self.warming.list
     }
 
-    fn warm_up(&mut self, cx: &mut Cx<'_>, most: usize) {
+    pub fn blocks_to_warm(&self, cx: &Cx<'_>) -> usize {
+        self.warming.list.len().min(cx.host.ram.vacant_frames()) + self.warming.unloaded.len()
+    }
+
+    /// A turn of up to `room` loads. Says whether it wants another at once.
+    pub fn warm_up(&mut self, cx: &mut Cx<'_>, room: usize) -> bool {
+        let unloaded = &mut self.warming.unloaded;
+        if !unloaded.is_empty() {
+            let addrs = Vec::from_iter(unloaded.drain(..room.min(unloaded.len())));
+            cx.host.offered = cx.host.offered.saturating_sub(addrs.len());
+            addrs.into_iter().for_each(|addr| self.reload(cx, addr, Purpose::Warm));
+            return true;
+        }
+        let host = &*cx.host;
+        let coming = host.offered + host.work.reloads_queued() + host.pacer.open_reads();
+        let vacant = host.ram.vacant_frames().saturating_sub(coming);
+        let most = room.min(vacant).min(MOST_OFFERED.saturating_sub(host.offered));
+        most > 0 && self.may_cache(cx.now) && self.load_or_offer(cx, most)
+    }
+
+    /// Says whether the list has become shorter.
+    fn load_or_offer(&mut self, cx: &mut Cx<'_>, most: usize) -> bool {
+        let listed = self.warming.list.len();
         let holder = |cx: &Cx<'_>, id: VolumeId| cx.host.volumes.attachment(id).map(|it| it.node);
         // A holder that has a session here has started, and knows this term.
         let is_ready = |id| holder(cx, id).is_none_or(|node| self.sessions.contains_key(&node));
@@ -76,17 +100,23 @@ impl Primary {
                 addr.shard(cx.host.shard_count) == self.shard && self.is_absent(cx, addr)
             });
             match holder(cx, run[0].0.volume()).map(|node| cx.host.nodes.connection_of(node)) {
-                None => addrs.into_iter().for_each(|addr| _ = cx.host.work.queue_reload(addr)),
-                Some(Some(conn)) => cx.net.to_node(conn, &ToNode::Offer(addrs)),
+                None => addrs.into_iter().for_each(|addr| self.reload(cx, addr, Purpose::Warm)),
+                Some(Some(conn)) => {
+                    cx.host.offered += addrs.len();
+                    cx.net.to_node(conn, &ToNode::Offer(addrs));
+                }
                 Some(None) => self.warming.list.extend(run.iter().copied()),
             }
         }
+        self.warming.list.len() < listed
     }
 
     /// The attached node does not hold a block that it was offered. It gets no reply.
     pub(in crate::primary) fn on_cleared(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
-        if cx.host.caches(addr) && cx.host.work.queue_reload(addr) {
+        if cx.host.caches(addr) && self.warming.unloaded.len() < 4 * MOST_OFFERED {
             self.warming.cleared.insert(addr);
+            self.warming.unloaded.push(addr);
+            cx.host.pacer.enlist(Task::Warm, self.shard);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! A scrub at the pace of a resync, for when something waits on its result.
+//! A scrub of a whole shard at once, for when something waits on its result.
 //!
 //! Former holders keep a shard until its holders have read all their blocks, since damage that
 //! nobody has noticed is as bad as any. Blocks from the store's format 1 wait to be compared.
@@ -7,16 +7,16 @@ use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::Time;
+use onecopy_wire::block::REGIONS;
 use onecopy_wire::former::Former;
-use onecopy_wire::inspect::Damage;
+use onecopy_wire::inspect::{Damage, Task};
 use onecopy_wire::map::{Change, ShardEntry};
 
 use crate::lane::host::Cx;
+use crate::pacer::Capped;
 use crate::primary::Primary;
 use crate::repair::cursor::Cursor;
 
-/// How many blocks are read together.
-const BATCH: usize = 32;
 /// A batch that takes longer may have lost a message, and is read again.
 const BATCH_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long lost blocks are asked for before a move ends without them.
@@ -102,31 +102,40 @@ impl Primary {
         self.check.mirrored = Some(damage);
     }
 
-    /// Takes as many steps of a pass as the budget allows.
-    pub(in crate::primary) fn pump_check(&mut self, cx: &mut Cx<'_>) {
+    /// Call it at each tick. It begins a pass if one is due.
+    pub fn regions_to_check(&mut self, cx: &Cx<'_>) -> usize {
         let has_mirror = self.has_mirror(cx);
-        // A resync comes first, and a mirror that seems unwell is about to answer or be dropped.
-        let is_calm = self.followers.iter().all(|it| it.is_in_sync() && has_mirror);
-        if !is_calm || !self.may_cache(cx.now) {
-            return;
+        if self.may_check(cx, has_mirror) {
+            self.begin_pass(cx, has_mirror);
         }
-        self.begin_pass(cx, has_mirror);
-        while let Some(pass) = &mut self.check.pass
-            && pass.batch.as_ref().is_none_or(|batch| cx.now - batch.began > BATCH_TIMEOUT)
-            && cx.host.work.has_time()
-            && cx.may_copy()
-        {
-            let (mut blocks, end) = pass.done.take(cx, self.shard, BATCH);
-            blocks
-                .retain(|it| pass.is_full || cx.disk.condition(self.shard, it.addr).is_unconfirmed);
-            cx.host.resync_budget.spend(blocks.len().max(1) as f64);
-            pass.batch = Some(Batch { end, unanswered: blocks.len(), began: cx.now });
-            self.check.batches = self.check.batches.wrapping_add(1);
-            if blocks.is_empty() {
-                self.check.finish_batch(cx.now, end, has_mirror);
-            }
-            self.scrub_blocks(cx, &blocks, self.check.batches);
+        self.check.pass.as_ref().map_or(0, |pass| REGIONS - pass.done.region)
+    }
+
+    /// A resync comes first, and a mirror that seems unwell is about to answer or be dropped.
+    fn may_check(&self, cx: &Cx<'_>, has_mirror: bool) -> bool {
+        self.followers.iter().all(|it| it.is_in_sync() && has_mirror)
+            && self.may_cache(cx.now)
+            && self.log.committed() >= self.check_after
+    }
+
+    /// A turn, with a batch of up to `room` blocks. Says whether it wants another at once.
+    pub fn check(&mut self, cx: &mut Cx<'_>, room: usize) -> bool {
+        let has_mirror = self.has_mirror(cx);
+        let may_check = self.may_check(cx, has_mirror);
+        let Some(pass) = self.check.pass.as_mut().filter(|_| may_check) else { return false };
+        if pass.batch.as_ref().is_some_and(|batch| cx.now - batch.began <= BATCH_TIMEOUT) {
+            return false;
         }
+        let (mut blocks, end) = pass.done.take(cx, self.shard, room);
+        blocks.retain(|it| pass.is_full || cx.disk.condition(self.shard, it.addr).is_unconfirmed);
+        cx.host.pacer.spend(Capped::Copying, blocks.len() as f64);
+        pass.batch = Some(Batch { end, unanswered: blocks.len(), began: cx.now });
+        self.check.batches = self.check.batches.wrapping_add(1);
+        if blocks.is_empty() {
+            self.check.finish_batch(cx.now, end, has_mirror);
+        }
+        self.scrub_blocks(cx, &blocks, self.check.batches);
+        blocks.is_empty()
     }
 
     /// A block of a batch has been read on both disks, or cannot be.
@@ -138,7 +147,7 @@ impl Primary {
         if batch.unanswered == 0 {
             let end = batch.end;
             self.check.finish_batch(cx.now, end, self.has_mirror(cx));
-            self.pump_check(cx);
+            cx.host.pacer.enlist(Task::Check, self.shard);
         }
     }
 

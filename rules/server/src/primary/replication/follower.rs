@@ -18,9 +18,7 @@ use crate::replication::partner::ReportedRoles;
 
 /// How long after a failed resync the next may begin.
 const RESYNC_BACK_OFF: Duration = Duration::from_millis(500);
-/// A newcomer may lack so many writes for each copy of its link's window, before writers are pushed back.
-const TRAIL_PER_COPY: usize = 16;
-/// And only so many in all while its link has a queue.
+/// While its link has a long queue, a newcomer may lack so many writes before writers are pushed back.
 const QUEUED_TRAIL: usize = 8;
 
 pub(in crate::primary) enum SyncState {
@@ -156,7 +154,7 @@ impl Primary {
                 let is_copying = !follower.may_be_in_map();
                 self.commit_durable(cx);
                 if is_copying {
-                    self.pump_resyncs(cx);
+                    self.advance_resyncs(cx);
                 }
             }
             ToPrimary::Diverged => (follower.has_diverged, cx.host.review_due) = (true, true),
@@ -244,10 +242,10 @@ impl Primary {
         if follower.is_awaited() {
             return false;
         }
-        let link = cx.host.partners.of(self.shard, follower.member.server);
-        let limit = match link.health.queue() > HEARTBEAT {
+        let (partners, to) = (&cx.host.partners, follower.member.server);
+        let limit = match partners.of(self.shard, to).health.queue() > HEARTBEAT {
             true => QUEUED_TRAIL,
-            false => TRAIL_PER_COPY * link.pace.window as usize,
+            false => cx.host.pacer.trail(partners.lanes.locate(to, self.shard)),
         };
         self.log.count_after(follower.durable) >= limit
     }

@@ -11,7 +11,7 @@
 mod comparison;
 
 use onecopy_protocol::guard::Guard;
-use onecopy_wire::inspect::ResyncProgress;
+use onecopy_wire::inspect::{ResyncProgress, Task};
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::{Record, SyncReply, ToMirror};
 use onecopy_wire::{BlockAddr, Content, Member, ServerId, Version};
@@ -19,11 +19,11 @@ use onecopy_wire::{BlockAddr, Content, Member, ServerId, Version};
 use self::comparison::{Comparison, Step};
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
+use crate::pacer::Capped;
 use crate::primary::replication::follower::{Follower, SyncState};
 use crate::primary::replication::log::Pending;
 use crate::primary::{Phase, Primary};
 use crate::repair::search::Bytes;
-use crate::replication::copy_window::CopyWindow;
 
 /// An answer that a resync waits for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,6 +56,18 @@ impl Primary {
         Some(ResyncProgress { regions, regions_done, ..resync.progress })
     }
 
+    pub fn regions_to_resync(&self) -> usize {
+        self.resyncs().map(|it| it.comparison.regions_left()).sum()
+    }
+
+    /// Each newcomer, with how many copies and listings are on their way.
+    pub fn transfers(&self) -> impl Iterator<Item = (ServerId, usize)> {
+        self.resyncs().map(|it| {
+            let listings = usize::from(it.awaited == Some(Awaited::Listing));
+            (it.progress.server, it.in_flight as usize + listings)
+        })
+    }
+
     fn resyncs(&self) -> impl Iterator<Item = &Resync> {
         self.followers.iter().filter_map(|follower| match &follower.sync_state {
             SyncState::Copying(resync) => Some(resync),
@@ -81,8 +93,6 @@ impl Primary {
         let state = cx.disk.state(self.shard);
         let (position, receipts) = (state.position, state.receipts.clone());
         let (attempt, to) = (cx.host.next_token().0, newcomer.server);
-        // What an idle link could carry says nothing of a busy one.
-        cx.host.partners.of_mut(self.shard, self.partner).pace = CopyWindow::default();
         let is_relief = cx.host.partners.of(self.shard, to).is_nearly_full;
         self.may_relieve &= !is_relief;
         // These are neither on the stream nor yet in the digests. An earlier write to the same block
@@ -114,6 +124,7 @@ impl Primary {
         let shard = self.shard;
         let Some(resync) = self.resync(attempt).filter(|it| it.expects(&reply)) else { return };
         let to = resync.progress.server;
+        let link = cx.host.partners.lanes.locate(to, shard);
         match reply {
             SyncReply::Digests(theirs, hint) => {
                 resync.awaited = None;
@@ -122,8 +133,12 @@ impl Primary {
             SyncReply::Listed(theirs) => {
                 resync.awaited = None;
                 resync.comparison.on_page(cx, shard, &theirs);
+                cx.host.pacer.free_places(link, 1, None);
             }
-            SyncReply::Copied(copies) => resync.in_flight = resync.in_flight.saturating_sub(copies),
+            SyncReply::Copied { copies, allowance } => {
+                resync.in_flight = resync.in_flight.saturating_sub(copies);
+                cx.host.pacer.free_places(link, copies, Some(allowance));
+            }
             SyncReply::Complete => {
                 let is_compared = resync.comparison.next_step() == Step::End;
                 assert!(is_compared && !resync.is_relief, "a mirror lacks no block");
@@ -135,42 +150,66 @@ impl Primary {
                 cx.host.beat_now(self.shard, to);
             }
         }
-        self.pump_resync(cx, attempt);
+        self.advance_resync(cx, attempt);
     }
 
-    pub fn pump_resyncs(&mut self, cx: &mut Cx<'_>) {
-        for attempt in Vec::from_iter(self.resyncs().map(|resync| resync.attempt)) {
-            self.pump_resync(cx, attempt);
+    fn attempts(&self) -> Vec<u64> {
+        self.resyncs().map(|resync| resync.attempt).collect()
+    }
+
+    pub(in crate::primary) fn advance_resyncs(&mut self, cx: &mut Cx<'_>) {
+        self.attempts().into_iter().for_each(|attempt| self.advance_resync(cx, attempt));
+    }
+
+    /// Takes the next step, or asks for a turn if that costs the disk or the link any work.
+    fn advance_resync(&mut self, cx: &mut Cx<'_>, attempt: u64) {
+        let Some(resync) = self.resync(attempt).filter(|it| it.awaited.is_none()) else { return };
+        let to = resync.progress.server;
+        match resync.comparison.next_step() {
+            Step::Verify | Step::End if resync.in_flight > 0 => {}
+            Step::Verify => self.ask_for_digests(cx, attempt),
+            Step::End if resync.is_relief => self.dismiss_follower(cx, to),
+            Step::End => self.end_resync(cx, to),
+            _ => cx.host.pacer.enlist(Task::Resync, self.shard),
         }
     }
 
-    /// Takes as many steps as the window and the budget allow.
-    fn pump_resync(&mut self, cx: &mut Cx<'_>, attempt: u64) {
-        let (shard, term, partner) = (self.shard, self.term, self.partner);
-        while let Some(resync) = self.resync(attempt).filter(|it| it.awaited.is_none()) {
-            let to = resync.progress.server;
-            let window = cx.host.partners.of(shard, partner).pace.window;
+    /// A turn of up to `room` copies for each newcomer. Says whether it wants another at once.
+    pub fn copy(&mut self, cx: &mut Cx<'_>, room: usize) -> bool {
+        self.attempts().into_iter().filter(|&attempt| self.copy_for(cx, attempt, room)).count() > 0
+    }
+
+    fn copy_for(&mut self, cx: &mut Cx<'_>, attempt: u64, room: usize) -> bool {
+        let (shard, term) = (self.shard, self.term);
+        let resync = self.resync(attempt).filter(|it| it.awaited.is_none());
+        let Some(resync) = resync else { return false };
+        let to = resync.progress.server;
+        let link = cx.host.partners.lanes.locate(to, shard);
+        for _ in 0..room {
             match resync.comparison.next_step() {
-                Step::Verify | Step::End if resync.in_flight > 0 => return,
-                Step::Verify => self.ask_for_digests(cx, attempt),
-                Step::End if resync.is_relief => return self.dismiss_follower(cx, to),
-                Step::End => return self.end_resync(cx, to),
-                _ if resync.in_flight >= window || !cx.may_copy() => return,
-                Step::Copy => {
-                    let addr = resync.comparison.take_block();
-                    resync.in_flight += 1;
-                    cx.host.resync_budget.spend(1.0);
-                    let (version, purpose) =
-                        (cx.disk.version(shard, addr), Purpose::Resync(attempt));
-                    cx.load(shard, Load { addr, version, term, purpose });
+                Step::Verify | Step::End => {}
+                Step::ListOwn => {
+                    resync.comparison.on_page(cx, shard, &[]);
+                    self.advance_resync(cx, attempt);
                 }
-                Step::ListOwn => resync.comparison.on_page(cx, shard, &[]),
+                _ if !cx.host.pacer.take_place(link, shard) => {}
                 Step::List { region, from, after } => {
                     resync.awaited = Some(Awaited::Listing);
                     self.tell(cx, to, ToMirror::SyncList { region, from, after });
                 }
+                Step::Copy => {
+                    let (addr, purpose) =
+                        (resync.comparison.take_block(), Purpose::Resync(attempt));
+                    resync.in_flight += 1;
+                    cx.host.pacer.spend(Capped::Copying, 1.0);
+                    let version = cx.disk.version(shard, addr);
+                    cx.load(shard, Load { addr, version, term, purpose });
+                    continue;
+                }
             }
+            return false;
         }
+        true
     }
 
     /// The newcomer has published every write before this message, so this side counts them too.
@@ -217,7 +256,7 @@ impl Primary {
     pub fn on_copy_loaded(&mut self, cx: &mut Cx<'_>, attempt: u64, load: Load, bytes: Bytes<'_>) {
         let Load { addr, version, .. } = load;
         let is_current = self.is_current(cx, addr, version) || !Guard::CopyYieldsToWrite.holds();
-        let position = cx.disk.state(self.shard).position;
+        let (shard, position) = (self.shard, cx.disk.state(self.shard).position);
         let Some(resync) = self.resync(attempt) else { return };
         let to = resync.progress.server;
         if is_current {
@@ -229,11 +268,12 @@ impl Primary {
             }
         } else {
             resync.in_flight = resync.in_flight.saturating_sub(1);
+            cx.host.pacer.free_places(cx.host.partners.lanes.locate(to, shard), 1, None);
             if Guard::OvertakingWriteCommitsFirst.holds() {
                 resync.last_overtaking = position;
             }
         }
-        self.pump_resync(cx, attempt);
+        self.advance_resync(cx, attempt);
     }
 
     fn send_copy(
@@ -256,7 +296,7 @@ impl Resync {
             SyncReply::Digests(..) => self.awaited == Some(Awaited::Digests),
             SyncReply::Listed(_) => self.awaited == Some(Awaited::Listing),
             SyncReply::Complete => self.awaited == Some(Awaited::Completion),
-            SyncReply::Copied(_) => true,
+            SyncReply::Copied { .. } => true,
         }
     }
 }

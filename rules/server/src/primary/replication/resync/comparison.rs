@@ -14,6 +14,7 @@ use onecopy_wire::{BlockAddr, ShardId, Version};
 
 use crate::disk::Stored;
 use crate::lane::host::Cx;
+use crate::pacer::Capped;
 
 /// How many listed blocks count as one copy against `resync_rate`.
 const LISTED_PER_COPY: f64 = 64.0;
@@ -75,6 +76,11 @@ impl Comparison {
         (self.regions_listed, self.regions_listed + self.regions.len() as u32)
     }
 
+    /// It is not zero while a block waits to be copied.
+    pub fn regions_left(&self) -> usize {
+        self.regions.len().max(usize::from(!self.differing.is_empty()))
+    }
+
     pub fn next_step(&self) -> Step {
         match self.regions.last() {
             _ if !self.differing.is_empty() => Step::Copy,
@@ -111,8 +117,9 @@ impl Comparison {
         let region = self.regions.pop().expect("a page is of a region that differs");
         let place = (region.number.into(), region.from);
         let mine = cx.disk.list_after(shard, place, region.after, PAGE);
-        cx.host.counters.resync_listed += (mine.len() + theirs.len()) as u64;
-        cx.host.resync_budget.spend((mine.len() + theirs.len()) as f64 / LISTED_PER_COPY);
+        let listed = mine.len() + theirs.len();
+        cx.host.counters.resync_listed += listed as u64;
+        cx.host.pacer.spend(Capped::Copying, listed as f64 / LISTED_PER_COPY);
         // A full page says nothing of the blocks past its last.
         let ends = [mine.get(PAGE - 1).map(|it| it.addr), theirs.get(PAGE - 1).map(|it| it.0)];
         let end = ends.into_iter().flatten().min();
