@@ -1,8 +1,9 @@
-//! Times one server with a large, full RAM: its start, its hits, its bookkeeping and its pauses.
+//! Times one server with a large, full RAM and a large index: its memory, its restarts and its pauses.
 //!
-//! `cargo run --release -p onecopy-compare --example full_size -- target/release/onecopy 64GiB`
+//! `cargo run --release -p onecopy-compare --example full_size -- target/release/onecopy DIR 48GiB 200`
 //!
-//! RAM is filled with unwritten blocks, which are cached like any others and take no disk.
+//! It and its partner each store so many million blocks. Those are zeros in the holes of a sparse
+//! file, so reading one costs the device nothing. The journals take about 50 bytes a block each.
 
 use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
@@ -12,13 +13,17 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use onecopy_client::{Client, ClusterFile, Options, Request, Source, Volume};
+use onecopy_client::{
+    Client, ClusterFile, Options, Placement, Request, Source, Volume, WriteOptions,
+};
 use onecopy_cluster::{Control, parse_size};
-use onecopy_compare::CLUSTER_TIMEOUT;
-use onecopy_launch::{LocalCluster, Role, Spec};
+use onecopy_inspect::Status;
+use onecopy_launch::{LocalCluster, Role, Spec, Threads};
 use onecopy_net::admin::ServerClient;
+use onecopy_store::Store;
+use onecopy_wire::block::STRIPE_BLOCKS;
 use onecopy_wire::inspect::Query;
-use onecopy_wire::{BLOCK_SIZE, BlockAddr, ServerId};
+use onecopy_wire::{BLOCK_SIZE, BlockAddr, ServerId, VolumeId};
 use tempfile::TempDir;
 
 const LARGE: ServerId = ServerId(0);
@@ -26,62 +31,145 @@ const SERVER: Role = Role::Server(LARGE);
 /// Larkspur's nodes cache a ninth as much as its servers.
 const RAM_PER_CACHE: u64 = 9;
 const FILLERS: usize = 4;
+const PARTNER: Role = Role::Server(ServerId(1));
+const PATIENCE: Duration = Duration::from_secs(600);
+/// A server of Larkspur's takes so many writes in 18 s.
+const MISSED: usize = 50_000;
 /// How long the server is watched after an event.
 const AFTERMATH: Duration = Duration::from_secs(2);
+
+type Condition = fn(&Status) -> bool;
 
 #[derive(Parser)]
 struct Arguments {
     onecopy: PathBuf,
+    dir: PathBuf,
     #[arg(value_parser = parse_size)]
     ram: u64,
+    millions: u64,
+    #[arg(long, default_value_t = 8)]
+    lanes: u32,
 }
 
 fn main() -> Result<()> {
-    let Arguments { onecopy, ram } = Arguments::parse();
-    let dir = TempDir::with_prefix_in("onecopy-full-size-", "/dev/shm")?;
-    let spec = Spec { servers: Some(2), ram: Some(BLOCK_SIZE as u64), ..Spec::default() };
+    let Arguments { onecopy, dir, ram, millions, lanes } = Arguments::parse();
+    let dir = TempDir::with_prefix_in("onecopy-full-size-", dir)?;
+    let (small, threads) = (Some(u64::from(lanes) << 20), Some(Threads::Each(lanes)));
+    let spec = Spec { servers: Some(2), ram: small, threads, ..Spec::default() };
     let mut cluster = LocalCluster::start(&onecopy, dir.path(), &spec)?;
     let (file, own_file) = (cluster.file().clone(), dir.path().join("large.toml"));
     let mut large = file.clone();
     large.ram = ram;
     large.save(&own_file)?;
     cluster.set_cluster_file(SERVER, own_file);
-    let small_memory = memory(&cluster)?;
-    let started = Instant::now();
-    cluster.restart(SERVER)?;
-    cluster.wait_until_settled(CLUSTER_TIMEOUT)?;
-    println!("start, resync and hand-back: {:.1?}", started.elapsed());
+    let (stored, bare) = (millions * 1_000_000, memory(&cluster)? + ram);
+    let cached = (ram + ram / RAM_PER_CACHE) / BLOCK_SIZE as u64;
+    let blocks = create_volume(&mut cluster, stored, cached)?;
+    let print_memory = |cluster: &LocalCluster| {
+        println!("memory beyond `ram`: {:.2} GB", (memory(cluster)? - bare) as f64 / 1e9);
+        anyhow::Ok(())
+    };
 
-    let control = Control::new(&file);
-    let blocks = create_volume(&control, (ram + ram / RAM_PER_CACHE) / BLOCK_SIZE as u64)?;
+    cluster.restart(PARTNER)?;
+    come_back(&mut cluster, SERVER, "a start of both")?;
+    print_memory(&cluster)?;
     let nodes = watch(&file, "filling", || fill(&file, &blocks, ram / RAM_PER_CACHE))?;
-    let bookkeeping = memory(&cluster)? - small_memory - ram;
-    println!("bookkeeping: {:.2}% of RAM", bookkeeping as f64 * 100.0 / ram as f64);
-    time_hits(&open(&file, 256 * BLOCK_SIZE as u64)?, &blocks)?;
-
+    let volume = open(&file, 256 * BLOCK_SIZE as u64)?;
+    time_hits(&volume, &blocks)?;
     watch(&file, "idle", || Ok(()))?;
-    let audit = watch(&file, "an audit", || Ok(onecopy_inspect::audit(&file)))?;
-    ensure!(audit.is_clean(), "{audit}");
-    println!("it saw {} copies", audit.copies);
+    audit(&file)?;
+    print_memory(&cluster)?;
     watch(&file, "the nodes leave", || {
-        nodes.iter().for_each(|node| node.client().close());
+        nodes.into_iter().for_each(|node| node.client().close());
         Ok(())
     })?;
+    let control = Control::new(&file);
     let other = control.create_volume("other", 1)?;
     watch(&file, "a volume is deleted", || Ok(control.delete_volume(&other)?))?;
+    watch(&file, "writes", || write(&volume, stored))?;
+
+    for (role, name) in [(PARTNER, "its partner's restart"), (SERVER, "its restart")] {
+        let started = Instant::now();
+        cluster.terminate(role)?;
+        println!("the stop for {name}: {:.1?}", started.elapsed());
+        write(&volume, stored)?;
+        come_back(&mut cluster, role, name)?;
+        print_memory(&cluster)?;
+    }
+    cluster.kill(SERVER);
+    write(&volume, stored)?;
+    come_back(&mut cluster, SERVER, "its crash")?;
+    print_memory(&cluster)?;
     cluster.freeze(SERVER)?;
     thread::sleep(AFTERMATH);
     cluster.thaw(SERVER)?;
-    watch(&file, "it is deposed", || Ok(cluster.wait_until_settled(CLUSTER_TIMEOUT)?))?;
+    watch(&file, "it is deposed", || Ok(cluster.wait_until_settled(PATIENCE)?))?;
+    audit(&file)
+}
+
+/// Starts a server, and times each stage until the cluster is as before.
+fn come_back(cluster: &mut LocalCluster, role: Role, name: &str) -> Result<()> {
+    let (file, started) = (cluster.file().clone(), Instant::now());
+    cluster.restart(role)?;
+    cluster.wait_until(PATIENCE, |it| it.servers.iter().all(|server| server.pid.is_some()))?;
+    println!("after {name}, open in {:.1?}", started.elapsed());
+    let is_warm = |it: &Status| it.background.iter().all(|work| work.task != "warming");
+    let stages: [(_, Condition); 4] = [
+        ("in sync", |it| it.shards.unprotected.is_empty() && it.shards.not_serving.is_empty()),
+        ("leading", |it| it.shards.displaced == 0),
+        ("warm", is_warm),
+        ("healthy", |it| it.settled),
+    ];
+    watch(&file, "  all that", || {
+        stages.into_iter().try_for_each(|(stage, is_reached)| {
+            let held = cluster.wait_until(PATIENCE, is_reached)?.servers[0].ram_blocks;
+            print!("  {stage} at {:.1?} ({}k in RAM)", started.elapsed(), held / 1000);
+            Ok(())
+        })
+    })
+}
+
+fn audit(file: &ClusterFile) -> Result<()> {
+    let audit = watch(file, "an audit", || Ok(onecopy_inspect::audit(file)))?;
+    println!("it saw {} copies", audit.copies);
+    ensure!(audit.is_clean(), "{audit}");
     Ok(())
 }
 
-/// Returns `count` of the new volume's blocks, all led by the large server.
-fn create_volume(control: &Control, count: u64) -> Result<Vec<u64>> {
-    let (volume, shards) = (control.create_volume("large", 4 * count)?, control.map()?.shards);
-    control.set_compression(&volume, true)?;
-    let shard = |block| BlockAddr::new(volume.id, block).shard(shards.len()).0 as usize;
-    Ok((0..).filter(|&block| shards[shard(block)].home[0] == LARGE).take(count as usize).collect())
+/// Stops the servers, and returns `cached` of the new volume's blocks, all led by the large server.
+fn create_volume(cluster: &mut LocalCluster, stored: u64, cached: u64) -> Result<Vec<u64>> {
+    let control = Control::new(cluster.file());
+    let (volume, shards) = (control.create_volume("large", stored)?, control.map()?.shards);
+    let (id, count) = (volume.id, shards.len());
+    // Zeros would compress to nothing.
+    control.set_compression(&volume, false)?;
+    [SERVER, PARTNER].into_iter().try_for_each(|role| cluster.terminate(role))?;
+    thread::scope(|scope| {
+        let dirs = [SERVER, PARTNER].map(|role| cluster.data_dir(role));
+        let fills =
+            dirs.map(|it| scope.spawn(move || Store::fill_with_holes(it, id, stored, count)));
+        fills.into_iter().try_for_each(|it| it.join().expect("no panic"))
+    })?;
+    let is_led =
+        |&block: &u64| shards[BlockAddr::new(id, block).shard(count).0 as usize].home[0] == LARGE;
+    let spread = (0..stored).step_by((stored / cached / 3).max(1) as usize);
+    Ok(spread.filter(is_led).take(cached as usize).collect())
+}
+
+/// Writes blocks all over the volume.
+fn write(volume: &Volume, stored: u64) -> Result<()> {
+    let (mut queue, mut left) = (volume.client().queue(128)?, MISSED);
+    let options = WriteOptions { placement: Placement::Uncached, ..WriteOptions::default() };
+    while left > 0 || queue.in_flight() > 0 {
+        if left == 0 || queue.is_full() {
+            queue.wait(PATIENCE).context("no answer")?.result?;
+        } else {
+            let block = rand::random_range(0..stored);
+            queue.submit(volume, 0, Request::Write(block, &[1; BLOCK_SIZE], options))?;
+            left -= 1;
+        }
+    }
+    Ok(())
 }
 
 fn open(file: &ClusterFile, cache: u64) -> Result<Volume> {
@@ -95,7 +183,7 @@ fn fill(file: &ClusterFile, blocks: &[u64], cache: u64) -> Result<Vec<Volume>> {
         let mut queue = volume.client().queue(16)?;
         for &block in share {
             if queue.is_full() {
-                queue.wait(CLUSTER_TIMEOUT).context("no answer")?.result?;
+                queue.wait(PATIENCE).context("no answer")?.result?;
             }
             queue.submit(&volume, 0, Request::Read(block))?;
         }
@@ -127,14 +215,14 @@ fn time_hits(volume: &Volume, blocks: &[u64]) -> Result<()> {
 fn watch<T>(file: &ClusterFile, name: &str, event: impl FnOnce() -> Result<T>) -> Result<T> {
     let is_over = AtomicBool::new(false);
     let probe = || {
-        let started = Instant::now();
         let (address, credential) = (&file.server(LARGE)?.address, file.client_credential()?);
-        let mut server =
-            ServerClient::connect(address.as_str(), LARGE, &credential, CLUSTER_TIMEOUT)?;
-        let mut longest = started.elapsed();
+        let mut server = ServerClient::connect(address.as_str(), LARGE, &credential, PATIENCE)?;
+        // It has blocks of every shard, so every lane must answer.
+        let addrs = (0..256).map(|it| BlockAddr::new(VolumeId(1), it * STRIPE_BLOCKS));
+        let (query, mut longest) = (Query::Versions(addrs.collect()), Duration::ZERO);
         while !is_over.load(Relaxed) {
             let started = Instant::now();
-            server.ask(&Query::Versions(Vec::new()))?;
+            server.ask(&query)?;
             longest = longest.max(started.elapsed());
             thread::sleep(Duration::from_micros(200));
         }

@@ -3,6 +3,7 @@
 mod barriers;
 mod blocks;
 mod disk;
+mod hollow;
 mod lanes;
 mod pairing;
 mod releases;
