@@ -29,12 +29,14 @@ use self::window::Window;
 use crate::disk::Ticket;
 use crate::lane::host::Cx;
 
-/// By what factor background work may lengthen a disk's reads.
-const READ_SLACK: f64 = 1.5;
+/// By what share background work may lengthen a disk's slower reads.
+const READ_SLACK: f64 = 0.5;
 /// And its commits. One takes twice as long as an empty one when the disk has half of its top rate.
-const WRITE_SLACK: f64 = 2.0;
-/// The floor is one read for so many of the callers' that are open.
-const CALLERS_PER_READ: usize = 8;
+const WRITE_SLACK: f64 = 1.0;
+/// So many copies cost a commit hardly more than one does.
+const LEAST_WRITES: usize = 16;
+/// The floor is one job for so many of the callers' that are open.
+const CALLERS_PER_JOB: usize = 8;
 
 pub(crate) struct Pacer {
     reads: Window,
@@ -163,11 +165,11 @@ impl Cx<'_> {
     fn revise_windows(&mut self) {
         let host = &mut *self.host;
         let (pacer, is_rationed) = (&mut host.pacer, host.admission.is_rationed());
-        let floor = (host.work.open_loads() - pacer.open_reads) / CALLERS_PER_READ;
+        let floor = (host.work.open_loads() - pacer.open_reads) / CALLERS_PER_JOB;
         pacer.reads.revise(self.now, floor, is_rationed || host.health.disk().wait() >= PROMPT);
         // A disk with slow syncs always has such a wait, and fewer copies would only lower its rate.
         let floor = host.work.open_records().saturating_sub(pacer.open_writes.len());
-        pacer.writes.revise(self.now, floor / CALLERS_PER_READ, is_rationed);
+        pacer.writes.revise(self.now, LEAST_WRITES.max(floor / CALLERS_PER_JOB), is_rationed);
         pacer.oldest_read =
             (pacer.open_reads > 0).then(|| host.work.progress().oldest_load).flatten();
     }

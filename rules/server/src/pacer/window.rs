@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use onecopy_protocol::health::PROMPT;
 use onecopy_protocol::meter::{Meter, Work};
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::Time;
@@ -13,58 +14,83 @@ pub(super) const LEAST: usize = 2;
 /// Bounds the memory that open jobs take.
 pub(super) const MOST: usize = 512;
 /// How often the calm wait is measured anew. It goes by the clock, so a disk's lanes do so together.
-const ROUND: Duration = Duration::from_secs(2);
-/// It is the mean of at least so many jobs.
+const ROUND: Duration = Duration::from_secs(1);
+/// That takes so many jobs.
 const SAMPLES: u64 = 16;
 
+#[derive(Default)]
 pub(super) struct Window {
-    /// By what factor it may lengthen the wait.
+    /// What share of a long calm wait it may add to the mean one.
     slack: f64,
     size: f64,
+    floor: usize,
+    round: Round,
+}
+
+/// It begins at the floor, to see the disk as callers would with no background work.
+#[derive(Default)]
+struct Round {
+    number: u64,
     /// That of one place in the window: the jobs that have ended, and the sum of their waits.
     work: Work,
     meter: Meter,
     /// How many had ended at the last tick.
     noted: u64,
-    /// The rate of one place at the floor, as this round began. It follows any better one.
-    calm_rate: Option<f64>,
-    round: u64,
+    /// The longest wait of the first jobs.
+    long_wait: Duration,
+    /// The mean wait to keep to, in seconds, once those have ended.
+    target: Option<f64>,
 }
 
 impl Window {
     pub fn new(slack: f64) -> Self {
-        let (work, meter) = Default::default();
-        Self { slack, size: LEAST as f64, work, meter, noted: 0, calm_rate: None, round: 0 }
+        Self { slack, ..Self::default() }
     }
 
     pub fn size(&self) -> usize {
-        self.size as usize
+        self.round.target.map_or(0, |_| self.size as usize).max(self.floor).clamp(LEAST, MOST)
     }
 
     pub fn note_job(&mut self, took: Duration) {
-        self.work.done += 1;
-        self.work.busy += took;
+        let Round { work, long_wait, .. } = &mut self.round;
+        *work = Work { done: work.done + 1, busy: work.busy + took };
+        if work.done <= SAMPLES {
+            *long_wait = took.max(*long_wait);
+        }
     }
 
     /// Call it at each tick. While the disk `has_queue`, the window falls to the `floor`.
     pub fn revise(&mut self, now: Time, floor: usize, has_queue: bool) {
-        let round = now.0 / ROUND.as_nanos() as u64;
+        let number = now.0 / ROUND.as_nanos() as u64;
         // Another lane may begin its round a tick later.
-        let is_early = now - Time(round * ROUND.as_nanos() as u64) < 2 * TICK;
-        if self.round != round || is_early {
-            *self = Self { round, ..Self::new(self.slack) };
+        let is_early = now - Time(number * ROUND.as_nanos() as u64) < 2 * TICK;
+        if self.round.number != number && self.round.target.is_none() {
+            self.size = 0.0;
         }
+        if self.round.number != number || is_early {
+            self.round = Round { number, ..Round::default() };
+        }
+        let factor = self.round.correction(now, self.slack);
+        self.floor = floor.clamp(LEAST, MOST);
+        self.size *= if has_queue { 0.5 } else { factor };
+        self.size = self.size.clamp(self.floor as f64, MOST as f64);
+    }
+}
+
+impl Round {
+    /// By what factor the jobs since the last tick should change the window.
+    fn correction(&mut self, now: Time, slack: f64) -> f64 {
         self.meter.note(now, self.work);
         let noted = std::mem::replace(&mut self.noted, self.work.done);
-        let has_news = self.work.done > noted.max(SAMPLES);
-        if has_queue {
-            self.size /= 2.0;
-        } else if let Some(rate) = self.meter.rate().filter(|_| has_news) {
-            let calm_rate = self.calm_rate.get_or_insert(rate);
-            *calm_rate += (rate - *calm_rate).max(0.0) / 4.0;
-            self.size *= self.slack * (rate / *calm_rate).clamp(0.25, 1.0);
-        }
-        self.size = self.size.max(floor.max(LEAST) as f64).min(MOST as f64);
+        let Some(rate) = self.meter.rate().filter(|_| self.work.done > noted.max(SAMPLES)) else {
+            return 1.0;
+        };
+        let Some(target) = self.target else {
+            let long_wait = self.long_wait.min(PROMPT / 4).as_secs_f64().max(1.0 / rate);
+            self.target = Some(1.0 / rate + slack * long_wait);
+            return 1.0;
+        };
+        (target * rate).clamp(0.5, 1.0 + slack)
     }
 }
 
@@ -77,7 +103,7 @@ mod tests {
     /// On a disk with so many places, of which callers keep some: the share of the idle ones that four
     /// lanes use, and by what factor the wait grows at the worst.
     fn outcome(places: usize, callers: usize) -> (f64, f64) {
-        let (mut lanes, mut used, mut worst) = ([(); 4].map(|()| Window::new(1.5)), 0.0, 1.0);
+        let (mut lanes, mut used, mut worst) = ([(); 4].map(|()| Window::new(0.5)), 0.0, 1.0);
         for tick in 0..800 {
             let open: usize = lanes.iter().map(Window::size).sum();
             let slowness = ((open + callers) as f64 / places as f64).max(1.0);
@@ -102,7 +128,8 @@ mod tests {
 
     #[test]
     fn a_queue_takes_it_down_to_the_floor_and_no_further() {
-        let mut window = Window { size: 400.0, ..Window::new(1.5) };
+        let mut window = Window { size: 400.0, ..Window::new(0.5) };
+        window.round.target = Some(1.0);
         (2..12).for_each(|tick| window.revise(Time::ZERO + TICK * tick, 9, true));
         assert_eq!(window.size(), 9);
     }
