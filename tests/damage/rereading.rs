@@ -22,10 +22,14 @@ fn damage_that_no_caller_met_is_repaired_before_the_partner_may_stop() {
     assert_whole(&cluster);
 }
 
-fn restart_at_rate(cluster: &mut TestCluster, resync_rate: u64) {
+fn set_rate(cluster: &mut TestCluster, resync_rate: u64) {
     let mut file = cluster.file().clone();
     file.resync_rate = resync_rate;
     cluster.set_file(file).unwrap();
+}
+
+fn restart_at_rate(cluster: &mut TestCluster, resync_rate: u64) {
+    set_rate(cluster, resync_rate);
     cluster.terminate(server(0)).unwrap();
     cluster.restart(server(0)).unwrap();
 }
@@ -81,7 +85,7 @@ fn a_pass_reads_only_the_rest_after_an_orderly_stop_and_all_after_a_crash() {
         });
         pass.map(|it| it.done + it.left).unwrap()
     };
-    restart_at_rate(&mut cluster, 16 << 10);
+    set_rate(&mut cluster, 16 << 10);
     cluster.kill(server(0));
     cluster.restart(server(0)).unwrap();
     let all = (status(cluster.file()).shards.total * REGIONS) as u64;
