@@ -54,7 +54,7 @@ fn a_mirror_that_takes_over_repairs_such_a_write_before_anybody_asks() -> Verdic
 fn a_write_that_took_the_place_of_a_resyncs_copy_is_not_undone_past_a_saved_one() {
     for loss in [EmptyDisk(1), Crash(S1)] {
         needs(Guard::OvertakingWriteCommitsFirst, Promise::Saved, || {
-            for_each_timing(20, |config| {
+            for_each_timing(100, |config| {
                 let mut sim = Sim::healthy(Config { read_delay: ms(20), ..config })?;
                 sim.write(0, BLOCK, Placement::Uncached)?;
                 sim.inject(&[loss])?;
