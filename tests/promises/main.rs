@@ -66,6 +66,7 @@ mod scrub;
 mod stranded;
 mod succession;
 mod switch;
+mod timings;
 mod upgrade;
 mod upkeep;
 
