@@ -4,10 +4,12 @@
 mod common;
 
 use std::fs;
-use std::process::Command;
+use std::io::{BufRead, BufReader, Lines, Write};
+use std::process::{ChildStdout, Command, Stdio};
 
-use common::TestCluster;
 use common::gateway::Gateway;
+use common::{TestCluster, eventually, server};
+use onecopy_launch::{Process, spawn_tied};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rustix::process::Signal;
@@ -64,4 +66,72 @@ fn fio_verifies_what_it_wrote_through_either_gateway() {
     assert!(succeeds(&cluster, &format!("{job} --uri={}", gateways[0].uri())));
     assert!(succeeds(&cluster, &format!("{job} --verify_only --uri={}", gateways[1].uri())));
     cluster.onecopy("audit").ok();
+}
+
+/// A machine that has a gateway's volume as its disk, by the manual's recipe for FUSE.
+struct Host {
+    _daemon: Process,
+    /// It has mounts of its own. A daemon that unmounted them as it died would wait for itself.
+    shell: Process,
+    output: Lines<BufReader<ChildStdout>>,
+}
+
+impl Host {
+    fn start(cluster: &TestCluster, gateway: &Gateway) -> Self {
+        let spawn = |line: String| {
+            let mut command = Command::new("sh");
+            command.args(["-ec", &line]).current_dir(cluster.dir());
+            command.stdin(Stdio::piped()).stdout(Stdio::piped());
+            Process(spawn_tied(command).unwrap())
+        };
+        let (socket, ready) = (gateway.socket.display(), gateway.socket.with_extension("pid"));
+        let daemon = spawn(format!(
+            "mkdir -p data; touch disk; exec unshare --mount qemu-storage-daemon --pidfile {ready:?} \
+             --blockdev nbd,node-name=d,server.type=unix,server.path={socket},reconnect-delay=86400 \
+             --export fuse,id=d,node-name=d,mountpoint=disk,writable=on"
+        ));
+        eventually("the disk is there", || ready.exists());
+        let pid = daemon.0.id();
+        let mut shell = spawn(format!("exec nsenter -t {pid} --mount --wd unshare --mount sh -e"));
+        let output = BufReader::new(shell.0.stdout.take().unwrap()).lines();
+        Self { _daemon: daemon, shell, output }
+    }
+
+    fn run(&mut self, script: &str) -> Vec<String> {
+        writeln!(self.shell.0.stdin.as_ref().unwrap(), "{script}; echo end").unwrap();
+        let lines = std::iter::repeat_with(|| self.output.next().expect(script).unwrap());
+        lines.take_while(|line| line != "end").collect()
+    }
+}
+
+#[test]
+#[ignore = "needs root, a loop device, FUSE, qemu-storage-daemon and sqlite3"]
+fn an_unpatched_database_on_a_file_system_keeps_every_commit() {
+    const COMMITS: &str = "for row in $(seq 20); do sqlite3 data/db \
+                           'insert into rows values (randomblob(20000))'; done";
+    if fs::File::options().write(true).open("/dev/fuse").is_err() {
+        return eprintln!("skipped: this machine has no FUSE");
+    }
+    let mut cluster = TestCluster::start(3);
+    cluster.onecopy("volume create disk --size 48MiB").ok();
+    let mut gateway = Gateway::start(&cluster, "disk --exclusive");
+    let mut first = Host::start(&cluster, &gateway);
+    first.run("/sbin/mkfs.ext4 -q -b 4096 disk; mount -o loop disk data");
+    first.run("sqlite3 data/db 'pragma journal_mode = wal; create table rows (bytes)'");
+    first.run(COMMITS);
+    cluster.kill(server(0));
+    first.run(COMMITS);
+    gateway.end(Signal::KILL);
+    gateway.restart(&cluster);
+    first.run(COMMITS);
+
+    // The host dies, with the file system mounted.
+    gateway.end(Signal::KILL);
+    drop(first);
+    let gateway = Gateway::start(&cluster, "disk --exclusive");
+    let mut second = Host::start(&cluster, &gateway);
+    second.run("mount -o loop disk data");
+    let found = second.run("sqlite3 data/db 'pragma integrity_check; select count(*) from rows'");
+    assert_eq!(found, ["ok", "60"]);
+    second.run("umount data; /sbin/e2fsck -fn disk");
 }
