@@ -25,7 +25,13 @@ pub fn build(sh: &Shell) -> Result<()> {
             sh.write_file(copy.join(path), bytes)?;
         }
     }
+    let original = sh.current_dir();
     sh.change_dir(copy);
+    let copied = cmd!(sh, "find . -type f").read()?;
+    copied
+        .lines()
+        .filter(|it| !original.join(it).exists())
+        .try_for_each(|it| sh.remove_path(it))?;
     sh.set_var("CARGO_TARGET_DIR", TARGET.join("next"));
     sh.set_var("CARGO_PROFILE_DEV_OPT_LEVEL", "1");
     sh.set_var("CARGO_PROFILE_DEV_DEBUG", "0");

@@ -115,7 +115,8 @@ impl<T: Copy> Links<T> {
             Phase::Open => {
                 let body = inbox.body(at.clone());
                 handshake::check_not_dismissed(body)?;
-                match revocations::take(body, link.peer.as_deref(), &self.credential)? {
+                match revocations::take(body, link.version, link.peer.as_deref(), &self.credential)?
+                {
                     true => Step::Taken,
                     false => Step::Frame(at),
                 }

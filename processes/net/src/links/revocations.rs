@@ -3,7 +3,7 @@
 use std::io;
 
 use onecopy_auth::{Credential, Holder, Pass};
-use onecopy_wire::frame;
+use onecopy_wire::version::ClusterVersion;
 
 use super::Links;
 use crate::NetError;
@@ -51,11 +51,16 @@ impl<T: Copy> Links<T> {
 }
 
 /// Says whether `body` held revocations instead of a message. Only a server is heard.
-pub(super) fn take(body: &[u8], from: Option<&Pass>, own: &Credential) -> Result<bool, NetError> {
+pub(super) fn take(
+    body: &[u8],
+    version: ClusterVersion,
+    from: Option<&Pass>,
+    own: &Credential,
+) -> Result<bool, NetError> {
     match (body, from) {
         ([REVOCATIONS, rest @ ..], Some(pass @ Pass { holder: Holder::Server(_), .. })) => {
             own.check(pass)?;
-            let (serials, signed) = frame::decode(rest)?;
+            let (serials, signed) = version.decode(rest)?;
             own.note_hearsay(pass, &serials, &signed);
             Ok(true)
         }
