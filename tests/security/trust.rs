@@ -91,7 +91,7 @@ fn a_readers_claims_neither_depose_a_server_nor_discredit_a_disk() {
         for wire in &mut readers {
             wire.send(&complaint);
             // A complaint counts only from a node that echoes blocks.
-            wire.send(&ToServer::Echo(Duration::ZERO, Bytes(&ZERO_BLOCK)));
+            wire.send(&ToServer::Echo(Duration::ZERO, Duration::ZERO, Bytes(&ZERO_BLOCK)));
         }
         thread::sleep(Duration::from_millis(100));
     }

@@ -97,6 +97,10 @@ impl ServerNet for Network {
         self.partners.open_link(server).is_some_and(|link| self.links.is_backed_up(link))
     }
 
+    fn bytes_carried(&self) -> [u64; 2] {
+        self.links.bytes_carried()
+    }
+
     fn last_idle(&self) -> Time {
         self.links.last_idle()
     }

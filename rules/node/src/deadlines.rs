@@ -15,6 +15,7 @@ use onecopy_protocol::timing::TICK;
 
 /// A tick may be a little late.
 const SOON: Duration = TICK.saturating_mul(2);
+const SAMPLED_BLOCKS: usize = 64;
 
 /// The deadlines that are near. Their operations may have ended.
 #[derive(Default)]
@@ -41,6 +42,12 @@ impl Deadlines {
 }
 
 impl<F: Frames + ?Sized> Node<F> {
+    /// The longest that a call has been open, among a few blocks' first callers.
+    pub(super) fn longest_wait(&self, now: Time) -> Duration {
+        let firsts = self.queues.values().filter_map(|it| it.waiters.iter().next());
+        firsts.take(SAMPLED_BLOCKS).map(|it| now - it.called).max().unwrap_or_default()
+    }
+
     /// When to call [`Self::expire`], unless a tick comes first.
     pub fn next_deadline(&mut self) -> Time {
         let rows = self.deadlines.rows.unwrap_or(Time::NEVER);

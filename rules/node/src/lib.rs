@@ -222,7 +222,9 @@ impl<F: Frames + ?Sized> Node<F> {
                 io.net.send(server, &ToServer::Sibling(call));
             }
             ToNode::SiblingCall(call, _) => io.net.send(server, &ToServer::Present(call)),
-            ToNode::Echo(bytes) => io.net.send(server, &ToServer::Echo(self.distance(), bytes)),
+            ToNode::Echo(bytes) => io
+                .net
+                .send(server, &ToServer::Echo(self.distance(), self.longest_wait(io.now), bytes)),
             ToNode::Entries(shards) => {
                 self.on_map(io, MapUpdate { shards, ..MapUpdate::default() })
             }

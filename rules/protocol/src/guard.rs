@@ -114,6 +114,8 @@ pub enum Guard {
     ProbesCarryBlocks,
     /// 14: a partner that answers too late for a lease has failed.
     LatePartnerFails,
+    /// A link that has a standing queue at a low rate is reported.
+    NarrowLinkFails,
     /// 14: in a tie, only a server that some node finds prompt drops its mirror.
     OnlyPromptServerJudges,
     /// 14: a server that the nodes reach by no way is out, whatever its partners hear.

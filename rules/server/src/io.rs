@@ -45,6 +45,8 @@ pub trait ServerNet: CopyObserver {
     fn to_peer(&mut self, peer: ServerLane, message: &PeerMessage<'_>);
     /// Whether so much waits for a partner's link that more writes would hold up its heartbeats.
     fn is_backed_up(&self, peer: ServerLane) -> bool;
+    /// How much this lane has received, and sent, since its start.
+    fn bytes_carried(&self) -> [u64; 2];
     /// When this lane last had nothing to do.
     fn last_idle(&self) -> Time;
     /// Closes a partner's link, which is then dialled again. No event of the old one may follow.

@@ -25,6 +25,8 @@ pub struct Report {
     pub disputes: Vec<Dispute>,
     /// The lag of a block to each of some nodes and back.
     pub observers: Vec<(NodeId, Duration)>,
+    /// The best of the last few, of each one whose calls wait.
+    pub least_lags: Vec<(NodeId, Duration)>,
 }
 
 /// The evidence on one link between partners.
@@ -44,12 +46,31 @@ pub struct Dispute {
     pub missed_by: u32,
     /// The partner is saturated at a small part of its baseline, and the author is not.
     pub shortfall: Option<Shortfall>,
+    /// The link has a standing queue, and the partner carries little. With it, the blocks a second
+    /// that the author's link can carry at least.
+    pub narrow: Option<(Traffic, u32)>,
 }
 
 impl Dispute {
     /// The far end.
     pub fn peer(&self) -> ServerLane {
         ServerLane { server: self.partner.server, lane: self.lane }
+    }
+}
+
+/// What a server's network carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Blocks a second, inbound and outbound.
+    pub ways: [u32; 2],
+    /// How long a message waits for its lane, which is no fault of the network.
+    pub own_wait: Duration,
+}
+
+impl Traffic {
+    /// That of the busier direction.
+    pub fn rate(self) -> u32 {
+        self.ways[0].max(self.ways[1])
     }
 }
 
@@ -143,6 +164,8 @@ pub enum Evidence {
     Cut,
     /// So many nodes reached its partner, and reached it by no way. It heard fewer.
     Unreached(u32),
+    /// Blocks queued for its link at the first rate, while the partner's took them at the second.
+    Narrow(u32, u32),
 }
 
 /// The last verdict on a server that is not up.
@@ -165,7 +188,7 @@ impl Finding {
     pub fn code(&self) -> &'static str {
         match self.evidence {
             Evidence::Silent => "server-unheard",
-            Evidence::Lags(..) | Evidence::Unreached(_) => "link-sick",
+            Evidence::Lags(..) | Evidence::Unreached(_) | Evidence::Narrow(..) => "link-sick",
             Evidence::Slow(_) => "disk-slow",
             Evidence::Cut => "partners-cut",
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::health::Rates;
+use crate::health::{Rates, Traffic};
 use crate::history::{Epoch, MapMark};
 use crate::inspect::Damage;
 use crate::map::{ShardEntry, Volumes};
@@ -108,6 +108,8 @@ pub struct Beat {
     pub may_hide_damage: bool,
     /// How quickly its disk works.
     pub rates: Rates,
+    /// That of its whole process, if all its lanes run.
+    pub traffic: Option<Traffic>,
     /// Some of its disk's work is late.
     pub is_disk_late: bool,
     /// It has caught up on all that it can, and is willing to lead.

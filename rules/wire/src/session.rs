@@ -88,8 +88,9 @@ pub enum ToServer<'a> {
         /// It is now in the node's cache.
         is_kept: bool,
     },
-    /// Answers [`ToNode::Echo`], with the node's quickest round trip to any server.
-    Echo(Duration, #[serde(borrow)] Bytes<'a>),
+    /// Answers [`ToNode::Echo`], with the node's quickest round trip to any server, and the
+    /// longest that a call has been open.
+    Echo(Duration, Duration, #[serde(borrow)] Bytes<'a>),
     /// The last message of a node that has hidden every frame, and takes no grant that is on its way.
     Goodbye,
     /// Comes with a renewal, if calls have waited for seconds for their turn on this connection.

@@ -31,6 +31,9 @@ fn evidence(&Finding { partner, evidence, .. }: &Finding) -> String {
             "its link with server {partner} failed, and {observers} of its links lagged by up to {} ms",
             lag.as_millis()
         ),
+        Evidence::Narrow(rate, other) => format!(
+            "blocks queued for its link at {rate} a second, while server {partner}'s could carry {other}"
+        ),
         Evidence::Slow(Shortfall { resource, rate, baseline }) => {
             let work = match resource {
                 Resource::FlashReads => "reads",
@@ -57,7 +60,9 @@ fn remedy(evidence: Evidence) -> &'static str {
         Evidence::Unreached(_) => {
             "check that its port takes new connections: its log, its CPU and any firewall"
         }
-        Evidence::Lags(..) => "check its link's speed, losses and MTU; drain it if that takes long",
+        Evidence::Lags(..) | Evidence::Narrow(..) => {
+            "check its link's speed, losses and MTU; drain it if that takes long"
+        }
         Evidence::Slow(_) => {
             "check the device and what else uses it; drain the server if it stays slow"
         }

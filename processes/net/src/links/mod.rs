@@ -98,6 +98,8 @@ pub struct Links<T> {
     resolver: Resolver,
     spares: Spares,
     accounts: Accounts,
+    received_bytes: u64,
+    queued_bytes: u64,
     /// The links that get a turn in this round.
     turns: VecDeque<LinkId>,
     /// The links that get one in the next, without waiting for their sockets.
@@ -144,6 +146,8 @@ impl<T: Copy> Links<T> {
             resolver: Resolver::new(),
             spares: Spares::default(),
             accounts: Accounts::default(),
+            received_bytes: 0,
+            queued_bytes: 0,
             turns: VecDeque::new(),
             next_turns: Vec::new(),
             failed: VecDeque::new(),
@@ -191,6 +195,11 @@ impl<T: Copy> Links<T> {
     /// Who is at an open link's other end.
     pub fn peer(&self, id: LinkId) -> Option<&Pass> {
         self.table.get(id)?.peer.as_deref()
+    }
+
+    /// The size of all frames that it has received, and of all that it was given to send.
+    pub fn bytes_carried(&self) -> [u64; 2] {
+        [self.received_bytes, self.queued_bytes]
     }
 
     /// When the loop last found nothing to do.

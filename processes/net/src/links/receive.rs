@@ -66,6 +66,7 @@ impl<T: Copy> Links<T> {
                         return Some((id, tag, event));
                     }
                     Ok(Some((tag, Step::Frame(at)))) => {
+                        self.received_bytes += at.len() as u64;
                         return Some((id, tag, LinkEvent::Frame(inbox.body(at))));
                     }
                     Ok(Some((_, Step::Taken))) => {}

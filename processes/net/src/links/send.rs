@@ -25,7 +25,9 @@ impl<T: Copy> Links<T> {
     /// As [`Self::send`] and in order with it, but the message may wait for others to go with it.
     pub fn send_within(&mut self, id: LinkId, message: &impl Serialize, patience: Duration) {
         let Some(link) = self.table.live(id) else { return };
+        let before = link.outbox.len();
         link.outbox.push(message, link.sending_version(), link.channel.is_some(), &mut self.spares);
+        self.queued_bytes += (link.outbox.len() - before) as u64;
         let is_blocked = link.blocked;
         if link.is_stalled() {
             let waiting = link.outbox.len();

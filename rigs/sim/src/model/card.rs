@@ -21,6 +21,8 @@ pub struct Card {
 pub struct Lane {
     time_per_byte: Duration,
     busy_until: Time,
+    /// All that it was given.
+    pub bytes: u64,
 }
 
 impl Card {
@@ -37,6 +39,7 @@ impl Card {
 impl Lane {
     /// Queues a packet, and tells how long it takes to get through.
     pub fn pass(&mut self, now: Time, bytes: usize) -> Duration {
+        self.bytes += bytes as u64;
         self.busy_until = self.busy_until.max(now) + self.time_per_byte * bytes as u32;
         self.busy_until - now
     }

@@ -198,6 +198,12 @@ impl ServerNet for ServerWires<'_> {
         self.world.coverage.note(Path::BackedUpPartner, is_full)
     }
 
+    /// The first lane counts for all.
+    fn bytes_carried(&self) -> [u64; 2] {
+        let card = &self.world.machine(self.shared.host).card;
+        [card.inbound, card.outbound].map(|it| it.bytes * u64::from(self.lane == LaneId(0)))
+    }
+
     fn last_idle(&self) -> Time {
         self.world.coverage.note(Path::SaturatedLane, self.links.saturated.is_some());
         self.links.saturated.unwrap_or(self.world.clock(self.shared.host))

@@ -319,15 +319,31 @@ pub fn expect_no_wait(verdict: Verdict) {
     }
 }
 
-/// A known issue: heartbeats still pass in time, so the link does not count as failed.
 #[test]
-#[should_panic(expected = "a call waited")]
 fn calls_do_not_queue_at_a_link_that_is_too_narrow_for_them_but_not_for_a_lease() {
-    let mut sim = Sim::healthy(config()).unwrap();
-    sim.inject(&[Narrow(S0, Some(2_000_000))]).unwrap();
-    let writes = (0..2000).map(|_| sim.call(0, BLOCK, Op::Write(Placement::Uncached)).unwrap());
-    let last = writes.last().unwrap();
-    expect_no_wait(sim.wait(last).map(drop));
+    let scenario = |config| {
+        let mut sim = Sim::healthy(config)?;
+        sim.inject(&[Narrow(S0, Some(2_000_000))])?;
+        let writes = (0..2000).map(|_| sim.call(0, BLOCK, Op::Write(Placement::Uncached)).unwrap());
+        let last = writes.last().unwrap();
+        sim.wait(last).map(drop)
+    };
+    needs(Guard::NarrowLinkFails, Progress, || for_each_timing(TIMINGS, scenario));
+}
+
+/// One server leads all, so only its link is full.
+#[test]
+fn a_full_link_that_is_no_narrower_than_its_partners_stays() -> Verdict {
+    for_each_timing(3 * TIMINGS, |config| {
+        let rate = [2_000_000, 5_000_000, 12_000_000][config.seed as usize % 3];
+        let load = Load { callers: 32, mix: [0, 4, 0, 0, 0, 0], ..heavy() };
+        let mut sim = busy(Config { inspections: 0.0, ..config }, heavy())?;
+        allow_waits_but_no_failure(&mut sim);
+        sim.inject(&[S0, S1].map(|server| Narrow(server, Some(rate))))?;
+        sim.set_load(Some(load));
+        sim.run_without_failover(ms(8000))?;
+        sim.finish()
+    })
 }
 
 fn stays_behind_delay(slow_nodes: &[usize], millis: u64) -> Verdict<bool> {

@@ -230,16 +230,14 @@ fn a_server_that_many_partners_resync_through_a_narrow_link_blames_none_of_them(
     sim.finish()
 }
 
-/// A known issue: it is taken back under the same load, and its shards' writes wait for it.
 #[test]
-#[should_panic(expected = "a write waited again")]
 fn a_server_that_was_dropped_for_its_narrow_link_holds_up_no_more_writes() {
     let mix = [4, 0, 4, 0, 0, 0];
     let load = Load { blocks: 50, skew: 1, mix, callers: 256, ..Load::default() };
     let mut sim = busy(config(), load).unwrap();
     sim.excuse(&OUTAGE);
     sim.inject(&[Narrow(S1, Some(1_000_000))]).unwrap();
-    sim.run_until(ms(30_000), |sim| sim.in_sync().len() == 1).unwrap();
+    sim.run_to(|sim| sim.in_sync().len() == 1).unwrap();
     sim.run_for(ms(3000)).unwrap();
     let dropped = sim.now();
     while sim.now() - dropped < ms(12_000) {

@@ -32,6 +32,8 @@ pub struct Judge {
     records: Records,
 }
 
+type Observations = Vec<(NodeId, Duration)>;
+
 /// What is kept of a lane's last report.
 #[derive(Default)]
 struct Testimony {
@@ -39,7 +41,8 @@ struct Testimony {
     arrived: Time,
     /// The last of the leader's probes that it has answered, and when that answer came.
     answered: (Time, Time),
-    observers: Vec<(NodeId, Duration)>,
+    observers: Observations,
+    least_lags: Observations,
     /// The servers with which its links have failed.
     failed: Vec<ServerId>,
     /// By the far end and the beginning of each of its disputes.
@@ -95,6 +98,7 @@ impl Judge {
             arrived: now,
             answered: if has_answered { (report.answers, now) } else { last.answered },
             observers: report.observers.iter().copied().take(MAX_OBSERVERS).collect(),
+            least_lags: report.least_lags.iter().copied().take(MAX_OBSERVERS).collect(),
             failed: report
                 .disputes
                 .iter()
@@ -118,9 +122,10 @@ impl Judge {
             failed_partners: [near.server, dispute.partner.server].map(|server| {
                 BTreeSet::from_iter(self.recent(now, server).flat_map(|it| &it.failed)).len()
             }),
-            near: self.lags(now, near.server),
+            near: self.lags(now, near.server, |it| &it.observers),
             far_is_out_for: self.records.keeps_out(now, dispute.partner),
-            far: self.lags(now, dispute.partner.server),
+            far: self.lags(now, dispute.partner.server, |it| &it.observers),
+            least_far: self.lags(now, dispute.partner.server, |it| &it.least_lags),
         }
     }
 
@@ -131,9 +136,9 @@ impl Judge {
     }
 
     /// Each observer's worst lag to any lane of a server.
-    fn lags(&self, now: Time, server: ServerId) -> Lags {
+    fn lags(&self, now: Time, server: ServerId, of: fn(&Testimony) -> &Observations) -> Lags {
         let mut lags = Lags::new();
-        for &(node, lag) in self.recent(now, server).flat_map(|it| &it.observers) {
+        for &(node, lag) in self.recent(now, server).flat_map(of) {
             let worst = lags.entry(node).or_default();
             *worst = lag.max(*worst);
         }

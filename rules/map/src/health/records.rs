@@ -37,7 +37,7 @@ impl Records {
         evidence: Evidence,
         servers: &Servers,
     ) -> Option<Verdict> {
-        let is_slow = matches!(evidence, Evidence::Slow(_));
+        let is_slow = matches!(evidence, Evidence::Slow(_) | Evidence::Narrow(..));
         let is_elsewhere = servers.domain(self.slow.0) != servers.domain(accused.server);
         let is_out = self.keeps_out(now, asker).is_some();
         if is_slow && (is_out || is_elsewhere && now < self.slow.1) {
@@ -91,9 +91,10 @@ impl Record {
         // Probes show when a silence or a cut has ended. Only load shows that slowness has.
         let back_off = match evidence {
             Evidence::Silent | Evidence::Cut => Duration::ZERO,
-            Evidence::Lags(..) | Evidence::Unreached(_) | Evidence::Slow(_) => {
-                due.max(FIRST_BACK_OFF)
-            }
+            Evidence::Lags(..)
+            | Evidence::Unreached(_)
+            | Evidence::Slow(_)
+            | Evidence::Narrow(..) => due.max(FIRST_BACK_OFF),
         };
         let next_back_off = due.max(2 * back_off).min(LONGEST_BACK_OFF);
         Self { member, partner, evidence, ruled: now, out_until: now + back_off, next_back_off }

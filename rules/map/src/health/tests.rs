@@ -26,6 +26,7 @@ impl Court {
         self.now = self.now + TICK;
         let dispute = Dispute {
             missed_by: 0,
+            narrow: None,
             partner: member(accused),
             lane,
             began: Time::ZERO,
@@ -40,6 +41,7 @@ impl Court {
             answers,
             disputes: vec![dispute],
             observers: Vec::new(),
+            least_lags: Vec::new(),
         };
         let judgement = self.judge.hear(self.now, &report, &Servers { revision: 1, by_id });
         judgement.verdicts.first().map(|it| it.1)

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::health::{FIRST_BACK_OFF, LAGGING, LASTING, LATE, PROMPT};
+use onecopy_protocol::health::{FIRST_BACK_OFF, LAGGING, LASTING, LATE, PROMPT, QUEUED, SICK};
 use onecopy_wire::NodeId;
 use onecopy_wire::health::{Dispute, Evidence};
 
@@ -23,6 +23,8 @@ pub(super) struct Case {
     pub far_is_out_for: Option<Evidence>,
     pub near: Lags,
     pub far: Lags,
+    /// The best of the last few to the far end, of those whose calls wait.
+    pub least_far: Lags,
 }
 
 impl Case {
@@ -32,7 +34,7 @@ impl Case {
             return Some(Evidence::Unreached(self.dispute.missed_by));
         }
         if !self.dispute.has_failed {
-            return self.dispute.shortfall.map(Evidence::Slow);
+            return self.dispute.shortfall.map(Evidence::Slow).or_else(|| self.narrowness());
         }
         // An end that serves no node may be the sick one. The other gets time to have the lead moved,
         // in case it is cut only from this coordinator.
@@ -48,6 +50,18 @@ impl Case {
         } else {
             self.far_is_out_for.or_else(|| self.break_tie())
         }
+    }
+
+    /// The near end's link must be twice as wide, and most nodes whose calls wait must meet a queue at
+    /// the far end alone, time after time.
+    fn narrowness(&self) -> Option<Evidence> {
+        let (traffic, width) = self.dispute.narrow?;
+        let votes = self.least_far.iter().filter(|&(node, &lag)| {
+            let excused = self.near.get(node).map(|&near| near.max(traffic.own_wait));
+            lag > QUEUED && excused.is_some_and(|it| it < PROMPT.min(lag / SICK))
+        });
+        let is_narrow = 2 * votes.count() > self.least_far.len() && traffic.rate() < width / 2;
+        is_narrow.then_some(Evidence::Narrow(traffic.rate(), width))
     }
 
     fn break_tie(&self) -> Option<Evidence> {

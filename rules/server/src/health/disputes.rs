@@ -12,6 +12,7 @@ use crate::{Server, ServerIo};
 impl Shards {
     /// Call it at each tick.
     pub(crate) fn report_disputes(&self, cx: &mut Cx<'_>) {
+        cx.measure_traffic();
         let peers = Vec::from_iter(cx.host.partners.links.keys().copied());
         let disputes = Vec::from_iter(peers.into_iter().filter_map(|it| self.review_link(cx, it)));
         cx.host.health.has_dispute = !disputes.is_empty();
@@ -29,6 +30,7 @@ impl Shards {
             answers: host.health.judged,
             disputes,
             observers: host.health.observers.lags(&host.stalls),
+            least_lags: host.health.observers.least_lags(),
         });
     }
 
@@ -36,24 +38,36 @@ impl Shards {
         let (link, stalls) = (&cx.host.partners.links[&peer], &cx.host.stalls);
         let (lag, has_failed) = (link.health.lag(stalls), link.has_failed(stalls));
         let is_late = has_failed && link.speaker(stalls).is_some() && link.health.queue() > LAGGING;
+        let (narrow, is_outpaced) = (cx.narrow_traffic(link), cx.is_outpaced(link));
         let shortfall = cx.lasting_shortfall(peer);
         // One that only mirrors needs no node.
         let is_missed =
             cx.host.health.nodes_missing(peer).next().is_some() && self.is_led_from(cx, peer);
-        let is_unwell = lag > LAGGING || has_failed || shortfall.is_some() || is_missed;
+        let is_unwell =
+            lag > LAGGING || has_failed || shortfall.is_some() || narrow.is_some() || is_missed;
         let partner = is_unwell.then(|| self.partner_in_sync(cx, peer)).flatten();
         let health = &mut cx.host.partners.link_mut(peer).health;
         let Some(partner) = partner else {
             // A newcomer is dropped with no verdict.
-            if is_late || shortfall.is_some() {
+            if is_late || shortfall.is_some() || is_outpaced {
                 health.keep_out(cx.now, FIRST_BACK_OFF);
             }
             health.dispute = None;
             return None;
         };
         let (began, _) = *health.dispute.get_or_insert((cx.now, None));
+        let narrow = narrow.map(|it| (it, cx.link_width()));
         let missed_by = if is_missed { cx.count_missing(peer) } else { 0 };
-        Some(Dispute { partner, lane: peer.lane, began, lag, has_failed, missed_by, shortfall })
+        Some(Dispute {
+            partner,
+            lane: peer.lane,
+            began,
+            lag,
+            has_failed,
+            missed_by,
+            shortfall,
+            narrow,
+        })
     }
 
     fn is_led_from(&self, cx: &Cx<'_>, peer: ServerLane) -> bool {

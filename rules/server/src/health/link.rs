@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::health::{FIRST_BACK_OFF, HEARTBEAT};
+use onecopy_protocol::health::{FIRST_BACK_OFF, HEARTBEAT, LASTING, QUEUED, SICK, smoothed};
 use onecopy_protocol::timing::{LEASE, Stalls, after_drift};
 use onecopy_wire::Time;
 use onecopy_wire::health::Verdict;
@@ -23,6 +23,7 @@ pub(crate) struct LinkHealth {
     best_round_trip: Option<Duration>,
     /// How much longer than that the last answer took.
     queue: Duration,
+    average_queue: Duration,
     next_ballast: Time,
     /// When the present dispute began, and the last verdict in it.
     pub(super) dispute: Option<(Time, Option<Verdict>)>,
@@ -56,6 +57,8 @@ impl LinkHealth {
         let best = self.best_round_trip.map_or(took, |best| took.min(best + forgotten));
         (self.best_round_trip, self.queue) = (Some(best), took - best);
         self.answered = self.answered.max(asked);
+        // One pause is no queue.
+        self.average_queue = smoothed(self.average_queue, self.queue.min(SICK * QUEUED));
     }
 
     pub fn has_answered_since(&self, since: Time) -> bool {
@@ -64,6 +67,10 @@ impl LinkHealth {
 
     pub fn queue(&self) -> Duration {
         self.queue
+    }
+
+    pub fn has_standing_queue(&self) -> bool {
+        self.average_queue > QUEUED
     }
 
     pub fn lag(&self, stalls: &Stalls) -> Duration {
@@ -90,14 +97,23 @@ impl LinkHealth {
         now < self.out_until
     }
 
+    /// Only load shows whether a server that was out has mended, and that takes a while.
+    pub fn is_on_trial(&self, now: Time) -> bool {
+        self.is_on_probation(now) && now < self.out_until + LASTING
+    }
+
     /// A server that was out leads again only after a while without a late disk.
     pub fn prolong_probation(&mut self, now: Time) {
-        if now < self.leads_from {
+        if self.is_on_probation(now) {
             self.leads_from = self.leads_from.max(now + FIRST_BACK_OFF);
         }
     }
 
     pub fn may_lead(&self, now: Time) -> bool {
-        self.dispute.is_none() && now >= self.leads_from
+        self.dispute.is_none() && !self.is_on_probation(now)
+    }
+
+    pub(super) fn is_on_probation(&self, now: Time) -> bool {
+        now < self.leads_from
     }
 }

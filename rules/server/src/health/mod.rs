@@ -14,11 +14,13 @@ mod failed_reads;
 mod lies;
 mod link;
 mod observers;
+mod traffic;
 mod verdicts;
 
 use std::collections::BTreeMap;
 
 use onecopy_protocol::health::LATE;
+use onecopy_wire::health::Traffic;
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::{NodeId, Time};
 
@@ -26,12 +28,14 @@ pub(crate) use self::device::Device;
 pub use self::lies::Lies;
 pub(crate) use self::link::LinkHealth;
 use self::observers::Observers;
+use self::traffic::TrafficMeter;
 pub(crate) use self::verdicts::Part;
 use crate::lane::host::Host;
 
 #[derive(Default)]
 pub(crate) struct Health {
     device: Device,
+    traffic: TrafficMeter,
     observers: Observers,
     /// When each node last said that no way leads to a partner's lane.
     missed: BTreeMap<(ServerLane, NodeId), Time>,
@@ -48,6 +52,10 @@ impl Health {
     /// The nodes that reach a partner's lane by no way.
     pub fn nodes_missing(&self, peer: ServerLane) -> impl Iterator<Item = NodeId> {
         self.missed.range((peer, NodeId(0))..=(peer, NodeId(u64::MAX))).map(|(&(_, node), _)| node)
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        self.traffic.read()
     }
 
     pub fn has_dispute(&self) -> bool {

@@ -28,6 +28,7 @@ impl Shards {
             nodes_heard: host.nodes.heard_lately(),
             nodes_heard_until: host.nodes.heard_until(),
             has_dispute: host.health.has_dispute(),
+            traffic: host.health.traffic(),
             speakers: host
                 .partners
                 .links

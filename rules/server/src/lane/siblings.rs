@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
+use onecopy_wire::health::Traffic;
 use onecopy_wire::notes::ShardNote;
 use onecopy_wire::{LaneId, Member, Time};
 
@@ -28,6 +29,7 @@ pub struct LaneReport {
     /// From then on none of them has spoken lately, as far as this report knows.
     pub(crate) nodes_heard_until: Time,
     pub(crate) has_dispute: bool,
+    pub(crate) traffic: Traffic,
     /// The processes that speak on its links.
     pub(crate) speakers: Vec<Member>,
     pub(crate) disk: DiskHealth,

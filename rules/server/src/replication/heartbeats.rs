@@ -90,6 +90,7 @@ impl Shards {
             fails_reads: cx.host.health.disk().reads().is_failing(),
             may_hide_damage: cx.may_hide_damage(),
             rates: cx.host.health.disk().rates(),
+            traffic: cx.host.traffic(),
             is_disk_late: cx.host.health.disk().wait() > LATE,
             fit_to_lead,
             is_leaving,

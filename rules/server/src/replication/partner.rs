@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use onecopy_protocol::health::LAGGING;
 use onecopy_protocol::timing::{REDIAL, SUSPECT, Stalls};
-use onecopy_wire::health::Rates;
+use onecopy_wire::health::{Rates, Traffic};
 use onecopy_wire::history::Epoch;
 use onecopy_wire::peer::{Beat, ReportedRole};
 use onecopy_wire::{Member, NodeId, ServerId, ShardId, Time};
@@ -49,6 +49,7 @@ pub(crate) struct Partner {
     pub fails_reads: bool,
     pub may_hide_damage: bool,
     pub rates: Rates,
+    pub traffic: Option<Traffic>,
     pub fit_to_lead: bool,
     /// Since when it has said that it is stopping.
     pub leaving_since: Option<Time>,
@@ -67,7 +68,7 @@ impl Partner {
         }
         (self.link, self.link_changed, self.beat_due) = (link, now, true);
         (self.roster_sent, self.leaving_since) = (None, None);
-        (self.fit_to_lead, self.rates, self.leases) = Default::default();
+        (self.fit_to_lead, self.rates, self.traffic, self.leases) = Default::default();
         self.health.note_connection();
     }
 
@@ -89,6 +90,7 @@ impl Partner {
         (self.nodes_heard, self.disk_full) = (beat.nodes_heard, beat.disk_full);
         self.is_nearly_full = beat.is_nearly_full;
         (self.fit_to_lead, self.rates) = (beat.fit_to_lead, beat.rates);
+        self.traffic = beat.traffic;
         if beat.is_disk_late {
             self.health.prolong_probation(now);
         }

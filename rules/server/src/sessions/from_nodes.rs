@@ -143,7 +143,7 @@ impl Shards {
                 cx.net.close_node(sender.conn);
                 self.disconnect(cx, sender.conn);
             }
-            ToServer::Echo(distance, _) => cx.hear_echo(sender.conn, distance),
+            ToServer::Echo(distance, wait, _) => cx.hear_echo(sender.conn, distance, wait),
             ToServer::Demand(flow, demand) => cx.on_demand(sender.conn, flow, demand),
             ToServer::Queued => cx.host.nodes.note_queue(cx.now),
             // The process around this machine passes these on to the tool that asked.

@@ -4,13 +4,10 @@
 
 use std::time::Duration;
 
-use onecopy_protocol::health::{LONGEST_BACK_OFF, PROMPT};
+use onecopy_protocol::health::{LONGEST_BACK_OFF, PROMPT, SICK};
 use onecopy_protocol::meter::{Meter, Work};
 use onecopy_wire::Time;
 use onecopy_wire::health::{Rate, Resource, Shortfall};
-
-/// A sick device is this many times slower than its baseline.
-const SICK: u32 = 4;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Throughput {

@@ -239,6 +239,9 @@ impl Primary {
 
     /// Makes commits wait for a newcomer that has every copy, and tells it once it lacks no write.
     fn end_resync(&mut self, cx: &mut Cx<'_>, to: ServerId) {
+        if cx.host.partners.of(self.shard, to).health.is_on_trial(cx.now) {
+            return;
+        }
         let (committed, position) = (self.log.committed(), cx.disk.state(self.shard).position);
         let Some(Follower { sync_state: SyncState::Copying(resync), durable, .. }) =
             self.follower(to)

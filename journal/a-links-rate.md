@@ -1,0 +1,33 @@
+# A link's rate
+
+**The problem** (420, 461). Credit and the nodes' windows keep a narrow link's queue short. So it never lags, its shards run at its rate, and the calls wait in the nodes.
+One server of four at 50 Mbit/s, under three nodes with 1,024 calls open each, held calls for 15.4 s. A full link of 1 Gbit/s looks the same, but that is load, and must cost nobody its shards.
+
+[docs/health.md](../docs/health.md#links) has the rule. It needs three facts: the queue is in the network, it is at this end, and the other end would do better.
+
+| question | tried | result |
+|---|---|---|
+| Is there a queue? | every heartbeat for 1.5 s is 25 ms late | A node's window makes a sawtooth of 5 to 60 ms, so it never held. |
+| | **their average is 5 ms late** | It only starts the echoes, so it may be wrong. |
+| Is it the network's? | the far lanes' ticks are all on time | Never true on a host with other work. The case took 17.5 s. |
+| | **the queue is four times the lanes' own wait** | |
+| Whose end? | one echo | Too much luck on a busy host. Not run. |
+| | the best of six at both ends | The near end's best was from before both links narrowed, and one of two equal links was thrown out. |
+| | **the best of six at the far end, and the last at the near end, which must be prompt** | Without "prompt", a rate of 11 against 30 blocks a second decided between equal links. |
+| Would the other do better? | the best rate that either has had, as for a disk | A cluster that was idle has none. And if all links narrow, the busiest server goes. Not built. |
+| | what the near end is sending | That counts what it has only queued. |
+| | an echo, less the node's distance | A node that dialled through a queue shows any width. |
+| | **the quickest whole echo of the last 1.5 s** | A true lower bound, but for a shaper's burst. A distant or loaded node shows little, so the link then stays. |
+| Is it worth a copy? | always | A link of 500 KB/s under a light load was dropped, and never resynced. |
+| | a node has a line for credit | Writes of one block wait elsewhere. |
+| | a call has been open for 250 ms | Contended blocks do that on such a link. |
+| | **for 1.5 s** | |
+
+**Taking it back.** A resync of few blocks ended before its link showed anything, and a newcomer that trails slows the writers until it looks quick enough.
+So a server that was out follows for 1.5 s before it is proposed, and is dropped at the first queue that its partner's traffic outruns. It needs no verdict then, and it returns when the load falls or the link mends.
+
+**Cost.** Two additions for a frame, and a few bytes in a heartbeat.
+
+**Left.** A link that is down every other second still has no back-off. It costs changes of the map, and no call over 0.8 s.
+
+**A false alarm.** The case once reported a wrong block, and then four in twelve runs with fewer blocks. In all four histories its last node had inherited the load's share of writes and the first node's name, and so wrote one value a second time.
