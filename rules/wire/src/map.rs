@@ -135,16 +135,15 @@ impl ShardEntry {
         servers: &Servers,
     ) -> impl Iterator<Item = ServerId> + use<> {
         let is_home = self.home.contains(&server);
-        let newcomer = self.newcomer.filter(|_| self.lone_leaver() == Some(server));
+        let newcomer = self.newcomer.filter(|_| self.leading_leaver() == Some(server));
         let former = self.former.iter().chain(self.unlisted(servers));
         self.peers_of(server).chain(newcomer).chain(former.filter(move |_| is_home))
     }
 
-    /// The server that is to leave it, if that leads alone, and so cannot reach the newcomer's
-    /// blocks through the other.
-    fn lone_leaver(&self) -> Option<ServerId> {
-        let is_alone = self.mirror.is_none() && self.has_in_sync(self.home[1]);
-        is_alone.then_some(self.home[1])
+    /// The server that is to leave it, if that leads. It may need the newcomer's blocks, or have
+    /// proposed it as its mirror before the move was turned round.
+    fn leading_leaver(&self) -> Option<ServerId> {
+        self.primary.map(|it| it.server).filter(|&id| id == self.home[1])
     }
 
     /// The servers that any `server` keeps a link with for it.
@@ -156,7 +155,7 @@ impl ShardEntry {
         let sources = self.involves(server).then(|| self.sources_of(server, servers));
         let is_asked = self.former.contains(server) || self.unlisted(servers).contains(&server);
         let holders = is_asked.then_some(self.home);
-        let leaver = self.lone_leaver().filter(|_| self.newcomer == Some(server));
+        let leaver = self.leading_leaver().filter(|_| self.newcomer == Some(server));
         sources.into_iter().flatten().chain(holders.into_iter().flatten()).chain(leaver)
     }
 

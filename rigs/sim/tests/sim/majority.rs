@@ -485,6 +485,22 @@ fn nor_does_its_primary_once_that_mirror_is_declared_lost() -> Verdict {
 }
 
 #[test]
+fn a_primary_hears_its_nominee_though_the_move_has_been_turned_round() -> Verdict {
+    let mut sim = Sim::healthy(config_with_spare())?;
+    sim.excuse(&OUTAGE);
+    sim.inject(&[Detour(S0, 50), Drain(1)])?;
+    sim.run_to(|sim| sim.is_proposing(0))?;
+    sim.inject(&[S0, S1, Host::Coordinators].map(PowerCut))?;
+    sim.run_for(ms(500))?;
+    sim.inject(&[Start(Host::Coordinators)])?;
+    sim.run_for(ms(500))?;
+    sim.inject(&[Add(1), Drain(0)])?;
+    let entry = sim.map().shards[0];
+    assert_eq!((entry.home[1], entry.newcomer), (ServerId(0), Some(ServerId(2))));
+    sim.finish()
+}
+
+#[test]
 fn a_nominee_that_later_moves_push_out_of_the_entry_is_still_awaited() -> Verdict {
     for restart in [&[][..], &[PowerCut(S0), Start(S0)]] {
         let servers = 10;
