@@ -23,8 +23,12 @@ One server of four at 50 Mbit/s, under three nodes with 1,024 calls open each, h
 | | a call has been open for 250 ms | Contended blocks do that on such a link. |
 | | **for 1.5 s** | |
 
+**All partners.** At first each had to make its own case. On real processes some did not, and calls waited 15 s in one run of two. So a server that is out loses its other disputes, as for a link that has failed.
+
 **Taking it back.** A resync of few blocks ended before its link showed anything, and a newcomer that trails slows the writers until it looks quick enough.
 So a server that was out follows for 1.5 s before it is proposed, and is dropped at the first queue that its partner's traffic outruns. It needs no verdict then, and it returns when the load falls or the link mends.
+
+**Result.** In that case the longest call took 1.9, 2.0 and 2.1 s, with a debug build on eight cores of a busy host.
 
 **Cost.** Two additions for a frame, and a few bytes in a heartbeat.
 

@@ -61,7 +61,7 @@ impl Case {
             lag > QUEUED && excused.is_some_and(|it| it < PROMPT.min(lag / SICK))
         });
         let is_narrow = 2 * votes.count() > self.least_far.len() && traffic.rate() < width / 2;
-        is_narrow.then_some(Evidence::Narrow(traffic.rate(), width))
+        is_narrow.then_some(Evidence::Narrow(traffic.rate(), width)).or(self.far_is_out_for)
     }
 
     fn break_tie(&self) -> Option<Evidence> {

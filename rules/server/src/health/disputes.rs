@@ -5,6 +5,7 @@ use onecopy_wire::Member;
 use onecopy_wire::health::{Dispute, Judgement, Report, Shortfall, Verdict};
 use onecopy_wire::lanes::ServerLane;
 
+use super::traffic::queued_traffic;
 use crate::lane::host::Cx;
 use crate::lane::shards::Shards;
 use crate::{Server, ServerIo};
@@ -38,7 +39,8 @@ impl Shards {
         let (link, stalls) = (&cx.host.partners.links[&peer], &cx.host.stalls);
         let (lag, has_failed) = (link.health.lag(stalls), link.has_failed(stalls));
         let is_late = has_failed && link.speaker(stalls).is_some() && link.health.queue() > LAGGING;
-        let (narrow, is_outpaced) = (cx.narrow_traffic(link), cx.is_outpaced(link));
+        let narrow = queued_traffic(link).filter(|_| link.health.has_standing_queue());
+        let is_outpaced = cx.is_outpaced(link);
         let shortfall = cx.lasting_shortfall(peer);
         // One that only mirrors needs no node.
         let is_missed =

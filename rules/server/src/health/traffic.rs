@@ -53,13 +53,6 @@ impl Cx<'_> {
         self.host.health.traffic.note(self.now, self.net.bytes_carried(), self.net.last_idle());
     }
 
-    /// What a partner carries in all, if that is little though its link has a standing queue.
-    pub(super) fn narrow_traffic(&self, link: &Partner) -> Option<Traffic> {
-        // Resyncs fill the link of a server that catches up.
-        let is_tried = link.fit_to_lead || link.health.is_on_probation(self.now);
-        queued_traffic(link).filter(|_| is_tried && link.health.has_standing_queue())
-    }
-
     /// Whether a partner that is being taken back fills its link with half of this server's traffic.
     pub(super) fn is_outpaced(&self, link: &Partner) -> bool {
         let is_less =
@@ -76,7 +69,7 @@ impl Cx<'_> {
 }
 
 /// A partner's, if it is low and that server's own lanes do not explain the last answer's delay.
-fn queued_traffic(link: &Partner) -> Option<Traffic> {
+pub(super) fn queued_traffic(link: &Partner) -> Option<Traffic> {
     let traffic = link.traffic.filter(|_| Guard::NarrowLinkFails.holds())?;
     (traffic.rate() < NARROW && traffic.own_wait < link.health.queue() / SICK).then_some(traffic)
 }
