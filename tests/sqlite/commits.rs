@@ -253,3 +253,27 @@ fn a_commit_whose_outcome_is_forgotten_gives_no_result() {
     let said = tries.find(|said| !said.contains("another took its lock")).unwrap();
     assert!(said.ends_with("end this process, and look at the database\n"), "{said}");
 }
+
+/// They are for the three locks, the journal's length, the commit and the unlock. Renewals add some.
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_commit_writes_the_control_block_six_times() {
+    let (cluster, mut shell) = bank("");
+    let volume = cluster.client(0).volume("db").unwrap();
+    let mut control_writes = || {
+        assert_eq!(shell.run("BEGIN; SELECT 1 FROM transfers WHERE 0;"), "");
+        let before = last_beat(&volume.scan(0).unwrap()[..]);
+        assert_eq!(shell.run("INSERT INTO transfers VALUES (NULL); COMMIT;"), "");
+        assert_eq!(shell.run("BEGIN; SELECT 1 FROM transfers WHERE 0;"), "");
+        let after = last_beat(&volume.scan(0).unwrap()[..]);
+        assert_eq!(shell.run("COMMIT;"), "");
+        after - before
+    };
+    assert!((0..100).any(|_| control_writes() <= 6));
+}
+
+/// Of the control block's only holder. Seven numbers for the files, a count and its id come first.
+fn last_beat(block: &[u8]) -> u64 {
+    let beat = block[16..].split_inclusive(|&byte| byte < 128).nth(9).unwrap();
+    beat.iter().rev().fold(0, |number, byte| number << 7 | u64::from(byte & 127))
+}

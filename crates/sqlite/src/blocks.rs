@@ -4,9 +4,13 @@
 //! breaks the lock rolls the journal back, which gives each page that matters a new version. So a
 //! write that a frozen process sends later finds a conflict.
 
+use std::iter::from_fn;
 use std::ops::Range;
+use std::time::Duration;
 
-use onecopy_client::{BLOCK_SIZE, Block, Page, Placement, Request, Version, Volume, WriteOptions};
+use onecopy_client::{
+    BLOCK_SIZE, Block, Completion, Page, Placement, Request, Version, Volume, WriteOptions,
+};
 use rustc_hash::FxHashMap;
 
 use crate::error::Result;
@@ -28,41 +32,55 @@ impl Versions {
         self.0.insert(block, version);
     }
 
-    /// `confirm` proves that the lock is still held.
+    /// `confirm` proves that the lock is still held. Even after an error, no write is left under way.
     pub fn write(
         &mut self,
         volume: &Volume,
-        mut writes: Vec<(u64, &Block)>,
+        writes: Vec<(u64, &Block)>,
         placement: Placement,
         confirm: impl Fn() -> Result<()>,
     ) -> Result<()> {
-        while !writes.is_empty() {
-            confirm()?;
-            let results = volume.batch(writes.iter().map(|&(block, bytes)| {
-                let if_version = Some(self.0.get(&block).copied().unwrap_or_default());
-                Request::Write(block, bytes, WriteOptions { placement, if_version })
-            }));
-            for ((block, bytes), result) in std::mem::take(&mut writes).into_iter().zip(results) {
+        if writes.is_empty() {
+            return Ok(());
+        }
+        let mut queue = volume.client().queue(writes.len())?;
+        let (mut unsent, mut outcome) = (Vec::from_iter(0..writes.len()), Ok(()));
+        while outcome.is_ok() && !unsent.is_empty() || queue.in_flight() > 0 {
+            if outcome.is_ok() && !unsent.is_empty() {
+                let submit = |index: usize| {
+                    let (block, bytes) = writes[index];
+                    let if_version = Some(self.0.get(&block).copied().unwrap_or_default());
+                    let write =
+                        Request::Write(block, bytes, WriteOptions { placement, if_version });
+                    Ok(queue.submit(volume, index as u64, write)?)
+                };
+                outcome = confirm().and_then(|()| unsent.drain(..).try_for_each(submit));
+            }
+            // A conflict is told at once, so its second try need not follow the others' flushes.
+            let first = (queue.in_flight() > 0).then(|| queue.wait(Duration::MAX)).flatten();
+            for Completion { tag, result } in first.into_iter().chain(from_fn(|| queue.poll())) {
+                let (block, _) = writes[tag as usize];
                 match result {
+                    Ok(written) => self.learn(block, written.version()),
                     Err(onecopy_client::Error::Conflict { current }) => {
                         self.learn(block, current);
-                        writes.push((block, bytes));
+                        unsent.push(tag as usize);
                     }
-                    written => self.learn(block, written?.version()),
+                    Err(error) => outcome = outcome.and(Err(error.into())),
                 }
             }
         }
         if self.0.len() > MAX_VERSIONS {
             self.0.clear();
         }
-        Ok(())
+        outcome
     }
 }
 
 /// Cuts a run of bytes into each block's index, its part of the block, and its part of the run.
 pub fn pieces(offset: u64, size: usize) -> impl Iterator<Item = (u64, Range<usize>, Range<usize>)> {
     let mut done = 0;
-    std::iter::from_fn(move || {
+    from_fn(move || {
         let at = offset + done as u64;
         let start = (at % BLOCK) as usize;
         let count = (BLOCK_SIZE - start).min(size - done);

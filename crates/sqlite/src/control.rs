@@ -48,6 +48,10 @@ pub struct Holder {
 }
 
 impl Holder {
+    pub fn as_reader(&self) -> Self {
+        Self { level: Level::Shared, owns_journal: false, ..*self }
+    }
+
     /// Whether it keeps another connection from `wanted`.
     pub fn blocks(&self, wanted: Level) -> bool {
         match wanted {

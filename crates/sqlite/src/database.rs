@@ -234,16 +234,14 @@ impl Database {
             unsent.length = length;
         }
         self.sync()?;
-        let result = self.lock.lock_entry().publish(|files| files.set_length(file, length));
-        // SQLite shrinks both files after the commit. The database's header has the size that counts.
-        if self.stage == Stage::Ended {
+        if (file, length) == (File::Journal, 0) && self.stage == Stage::Changed {
+            self.lock.lock_entry().end_transaction()?;
+            self.stage = Stage::Ended;
             return Ok(());
         }
-        result?;
-        if (file, length) == (File::Journal, 0) && self.stage == Stage::Changed {
-            self.stage = Stage::Ended;
-        }
-        Ok(())
+        let result = self.lock.lock_entry().publish(|files| files.set_length(file, length));
+        // SQLite shrinks both files after the commit. The database's header has the size that counts.
+        if self.stage == Stage::Ended { Ok(()) } else { result }
     }
 
     /// Ends a transaction. Whatever is still unsent was given up.

@@ -33,6 +33,8 @@ pub struct LockEntry {
     pub(super) seen: Time,
     /// When the last successful write of it began.
     pub(super) written: Time,
+    /// It has seen no other holder since then.
+    pub(super) alone_since: Time,
     lease_clock: LeaseClock,
     /// For how long each holder's beat has been watched.
     silences: FxHashMap<(u64, u64), Duration>,
@@ -51,6 +53,7 @@ impl LockEntry {
             version,
             seen,
             written,
+            alone_since: clock::now(),
             lease_clock,
             silences,
             last_sound: None,
@@ -95,11 +98,15 @@ impl LockEntry {
     fn refresh_through(&mut self, patient: Option<&Volume>) -> Result<()> {
         let watched = (clock::now() - self.seen).min(LONGEST_LOOK);
         let page = patient.unwrap_or(&self.volume).scan(CONTROL_BLOCK)?;
+        let has_changed = page.version() != self.version;
         (self.control, self.version) = (Control::decode(&page)?, page.version());
         self.seen = clock::now();
         let beats = self.control.holders.iter().map(|holder| (holder.id, holder.beat));
         let silence = |beat| self.silences.get(&beat).map_or(Duration::ZERO, |&it| it + watched);
         self.silences = beats.map(|beat| (beat, silence(beat))).collect();
+        if has_changed || self.others().next().is_some() {
+            self.alone_since = self.seen;
+        }
         Ok(())
     }
 
@@ -118,20 +125,31 @@ impl LockEntry {
     }
 
     pub fn renew(&mut self) -> Result<()> {
-        self.rewrite(|_| ())
+        self.rewrite(|_, _| ())
     }
 
     /// Stores a `change` of the files. Even if it changes nothing, the lock is confirmed.
     pub fn publish(&mut self, change: impl Fn(&mut Files)) -> Result<()> {
         let mut files = self.files();
         change(&mut files);
-        if files == self.files() && self.is_trusted() { Ok(()) } else { self.rewrite(change) }
+        if files == self.files() && self.is_trusted() {
+            return Ok(());
+        }
+        self.rewrite(|_, files| change(files))
     }
 
-    fn rewrite(&mut self, change: impl Fn(&mut Files)) -> Result<()> {
+    /// Empties the journal. SQLite then keeps only a shared lock, so one write does both.
+    pub fn end_transaction(&mut self) -> Result<()> {
+        self.rewrite(|mine, files| {
+            files.set_length(File::Journal, 0);
+            *mine = mine.as_reader();
+        })
+    }
+
+    fn rewrite(&mut self, change: impl Fn(&mut Holder, &mut Files)) -> Result<()> {
         loop {
-            let (mine, mut files) = (self.mine().ok_or(Error::LockLost)?, self.files());
-            change(&mut files);
+            let (mut mine, mut files) = (self.mine().ok_or(Error::LockLost)?, self.files());
+            change(&mut mine, &mut files);
             if self.swap(Some(mine), files)? {
                 return Ok(());
             }
@@ -171,8 +189,8 @@ impl LockEntry {
     /// Keeps only a shared lock, or none.
     pub fn lower(&mut self, keep_shared: bool) -> Result<()> {
         while let Some(mine) = self.mine() {
-            let shared = Holder { level: Level::Shared, owns_journal: false, ..mine };
-            if self.swap(keep_shared.then_some(shared), self.files())? {
+            let entry = keep_shared.then_some(mine.as_reader());
+            if entry == Some(mine) && self.is_trusted() || self.swap(entry, self.files())? {
                 break;
             }
         }

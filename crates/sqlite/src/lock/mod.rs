@@ -21,7 +21,7 @@ use entry::LockEntry;
 use reads::Cause;
 
 const HEARTBEAT: Duration = Duration::from_millis(250);
-/// A reader keeps its lock this long after a transaction, so that a run of them writes nothing.
+/// A shared lock is kept this long after a transaction, so that a run of them takes it once.
 const LINGER: Duration = Duration::from_millis(2);
 /// Such a reader looks this often for a writer that waits.
 const COURTESY: Duration = Duration::from_millis(5);
@@ -148,7 +148,7 @@ impl Lock {
         if !has_written && clock::now() - state.lock_entry.seen > COURTESY {
             drop(state.lock_entry.refresh());
         }
-        if !has_written && state.lock_entry.others().all(|other| other.level == Level::Shared) {
+        if state.may_linger(has_written) {
             state.usage = Use::Lingering(clock::now() + LINGER);
             return Ok(());
         }
@@ -206,6 +206,18 @@ impl Lock {
 }
 
 impl State {
+    /// A writer that lingered would always be first to write again, so it does only while it is alone.
+    fn may_linger(&self, has_written: bool) -> bool {
+        let (entry, is_reader) = (&self.lock_entry, |it: Holder| it.level == Level::Shared);
+        if !has_written {
+            return entry.others().all(is_reader);
+        }
+        entry.mine().is_some_and(is_reader)
+            && entry.last_sound.is_some()
+            && entry.others().next().is_none()
+            && clock::now() - entry.alone_since > SIGN_OF_LIFE
+    }
+
     /// Whether the last refusal still stands, given the `blockers` of a look that began at `looked`.
     fn is_refused_again(&mut self, level: Level, blockers: &[Holder], looked: Time) -> bool {
         let Some(mut last) = self.refusal.take_if(|it| it.level == level) else { return false };
