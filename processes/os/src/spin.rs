@@ -4,6 +4,8 @@
 //! after real work. Between polls it yields, which lets many loops share a core. But a thread that
 //! computes keeps a yielded core for its whole time slice, whereas a sleeper's wake-up would preempt
 //! it. So when its yields keep lasting long a thread rests from polling, for longer each time.
+//! A busy loop that rests looks just like such a thread to the others on its core. So all rests end
+//! at round times of the machine's clock, and neighbours try again together.
 //! On a machine with one processor it never polls, since whatever brings the answer needs that too.
 
 use std::cell::Cell;
@@ -20,9 +22,9 @@ use crate::{clock, work};
 pub const LONGEST_TURN: Duration = Duration::from_micros(100);
 /// Another event loop gives the core back sooner than this. A time slice lasts longer.
 const LONG_YIELD: Duration = Duration::from_millis(1);
-/// The rest after each of a series of long yields, in milliseconds. The first few may be a
-/// neighbour's burst or the hypervisor's, and a needless rest costs more than they do.
-const RESTS: [u64; 7] = [0, 0, 4, 16, 64, 256, 1000];
+/// The longest rest after each of a series of long yields, in milliseconds. Each divides the next.
+/// The first few may be a neighbour's burst or the hypervisor's, and a needless rest costs more.
+const RESTS: [u64; 7] = [0, 0, 8, 32, 128, 512, 1024];
 
 /// Of the machine, not of this process, which may be kept to one core of many.
 fn has_one_processor() -> bool {
@@ -94,7 +96,8 @@ impl Rest {
         // A series lasts while the yields take over a third of the time spent polling.
         let still_crowded = from - self.until < 2 * (to - from);
         let step = if still_crowded { (self.step + 1).min(RESTS.len() - 1) } else { 0 };
-        Self { step, until: to + Duration::from_millis(RESTS[step]) }
+        let period = Duration::from_millis(RESTS[step]).as_nanos() as u64;
+        Self { step, until: Time(to.0.next_multiple_of(period.max(1))) }
     }
 }
 
@@ -121,6 +124,25 @@ mod tests {
 
         let later = now + 5 * SLICE;
         assert!(rest.after_yield(later, later + SLICE).until <= later + SLICE);
+    }
+
+    #[test]
+    fn two_busy_loops_on_a_core_do_not_keep_each_other_resting() {
+        let longest =
+            |from| Rest { step: RESTS.len() - 1, until: from }.after_yield(from, from + SLICE);
+        for apart in (0..1000).map(Duration::from_millis) {
+            let (mut rests, mut long_yields) = ([longest(START), longest(START + apart)], 0);
+            loop {
+                rests.sort_by_key(|it| it.until);
+                let [polls, keeps_core] = rests.map(|it| it.until);
+                if keeps_core - polls < LONG_YIELD {
+                    break;
+                }
+                rests[0] = rests[0].after_yield(polls, keeps_core.min(polls + SLICE));
+                long_yields += 1;
+                assert!(long_yields <= 2, "{apart:?} apart");
+            }
+        }
     }
 
     #[test]
