@@ -59,9 +59,15 @@ pub fn run(Options { dir, servers, settings }: Options) -> Result<()> {
     let stop = Stop::on_signal()?;
     let spec = Spec { servers, ..settings.spec() };
     let mut cluster = LocalCluster::prepare(&env::current_exe()?, &dir, &spec)?;
-    cores::leave_some_for_nodes(cluster.file().servers.len()).context("cannot choose cores")?;
+    let is_crowded =
+        cores::leave_some_for_nodes(cluster.file().servers.len()).context("cannot choose cores")?;
     cluster.start_in_order()?;
     wait_until_serving(&mut cluster, &stop)?;
+    if is_crowded {
+        // The servers come first, so that the coordinators get the cores that have fewer of them.
+        let children = cluster.processes().into_iter().rev().filter_map(|it| cluster.pid(it));
+        cores::deal(children).context("cannot choose cores")?;
+    }
     if !stop.is_asked() {
         let (servers, path) = (cluster.file().servers.len(), cluster.file_path().display());
         write_out(format!("ready: {servers} servers; use --cluster {path}\n").as_bytes())?;
