@@ -6,6 +6,7 @@ mod prepare;
 mod runner;
 mod suite;
 mod times;
+mod train;
 
 use std::env;
 use std::path::{Path, PathBuf};
@@ -20,7 +21,8 @@ const USAGE: &str = "usage:
   cargo xtask test --full [NEXTEST ARGUMENTS]    the lints and all tests; needs Debian and root
   cargo xtask postgres                           builds PostgreSQL for tests/postgres
   cargo xtask next                               builds an invented next release, to upgrade to
-  cargo xtask times                              where the time of the last run went";
+  cargo xtask times                              where the time of the last run went
+  cargo xtask train                              records the counts that guide a release build";
 
 /// Cargo's target directory.
 static TARGET: LazyLock<PathBuf> = LazyLock::new(|| {
@@ -36,6 +38,7 @@ fn main() -> Result<ExitCode> {
         ["postgres"] => prepare::build_postgres(&shell()?)?,
         ["next"] => next::build(&shell()?)?,
         ["times"] => times::report()?,
+        ["train"] => train::run(&shell()?)?,
         ["runner", program, arguments @ ..] => return runner::run(program, arguments),
         _ => bail!(USAGE),
     }

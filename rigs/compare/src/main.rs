@@ -17,6 +17,7 @@ mod plots;
 mod programs;
 mod sampler;
 mod suite;
+mod training;
 
 use std::path::PathBuf;
 
@@ -24,6 +25,7 @@ use anyhow::{Context, Result};
 use clap::{Parser, Subcommand, ValueEnum};
 use serde::{Deserialize, Serialize};
 
+use crate::onecopy::Build;
 use crate::programs::Programs;
 
 /// Needs `memcached` and `valkey-server` on the PATH. The load test wants 32 cores and 24 GiB.
@@ -52,6 +54,13 @@ enum Command {
     Goal(goals::Options),
     /// Send the messages of the Larkspur load over TCP with no protocol, and print JSON
     Bare(bare::Options),
+    /// Run the loads whose counts guide a release build
+    Train {
+        /// An `onecopy` that counts, with the example `waits` of the same build
+        build: PathBuf,
+        /// A directory on a real disk
+        disk: PathBuf,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
@@ -86,6 +95,7 @@ fn main() -> Result<()> {
     match options.command {
         Some(Command::Goal(options)) => goals::run(options),
         Some(Command::Bare(options)) => bare::run(options).map(|report| println!("{report:#}")),
+        Some(Command::Train { build, disk }) => training::run(&Build::at(build), &disk),
         None => compare_and_draw(options),
     }
 }

@@ -42,7 +42,7 @@ pub struct Layout {
 pub struct Cluster {
     pub file: PathBuf,
     binary: PathBuf,
-    _up: Process,
+    up: Process,
     _dir: TempDir,
 }
 
@@ -86,15 +86,14 @@ impl Build {
         let mut up = start()?;
         if layout.is_encrypted {
             // `up` has no flag for it, but keeps to the file that it finds.
-            kill_process(Pid::from_child(&up.0), Signal::TERM)?;
-            up.0.wait()?;
+            stop_in_order(&mut up)?;
             let text = fs::read_to_string(&file)?;
             let others = text.lines().filter(|line| !line.starts_with("encryption"));
             let others = Vec::from_iter(others).join("\n");
             fs::write(&file, format!("encryption = \"always\"\n{others}\n"))?;
             up = start()?;
         }
-        Ok(Cluster { file, binary: self.path.clone(), _up: up, _dir: dir })
+        Ok(Cluster { file, binary: self.path.clone(), up, _dir: dir })
     }
 }
 
@@ -102,6 +101,11 @@ impl fmt::Display for Build {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(format!("{} {}", self.path.display(), self.up_flags).trim_end())
     }
+}
+
+fn stop_in_order(Process(up): &mut Process) -> Result<()> {
+    kill_process(Pid::from_child(up), Signal::TERM)?;
+    Ok(up.wait().map(drop)?)
 }
 
 fn dir_prefix() -> String {
@@ -167,6 +171,11 @@ impl Cluster {
         let meter = UsageMeter::new(&status.pids("servers"), &status.pids("coordinators"));
         let process = spawn_tied(self.command(cores, &format!("bench {flags}")))?;
         Ok(Bench { process, sampler: Sampler::start(meter) })
+    }
+
+    /// Lets each process end by itself, which a drop does not.
+    pub fn stop(mut self) -> Result<()> {
+        stop_in_order(&mut self.up)
     }
 
     /// Has a server hand its shards over and stop.
