@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::mem::{replace, take};
 use std::time::Duration;
 
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::sequence::{LONGEST_TURN, Purpose, TURN};
 use onecopy_wire::session::{Action, Failure, Reply, ToServer};
 use onecopy_wire::{BlockAddr, Time, Version};
@@ -32,6 +33,8 @@ struct Contender {
     number: u64,
     deadline: Time,
     wish: Wish,
+    /// It has waited through a batch of losers, in which the node's writes go on.
+    was_passed: bool,
 }
 
 /// The caller whom the others wait for.
@@ -72,6 +75,8 @@ struct Line<P> {
     travel: Duration,
     /// The last caller who came before the first write that waits for the batch.
     last_before_write: Option<u64>,
+    /// A write with no condition waits behind an update that writes have passed once already.
+    bars_plain_write: bool,
 }
 
 /// The blocks that have callers waiting or running.
@@ -104,8 +109,20 @@ impl Contender {
 
 impl<P> Line<P> {
     fn new(step: Step<P>) -> Self {
-        let (waiting, has_turn, travel, last_before_write) = Default::default();
-        Self { step, waiting, has_turn, patience: TURN, travel, last_before_write }
+        let (waiting, has_turn, travel, last_before_write, bars_plain_write) = Default::default();
+        Self {
+            step,
+            waiting,
+            has_turn,
+            patience: TURN,
+            travel,
+            last_before_write,
+            bars_plain_write,
+        }
+    }
+
+    fn has_passed_update(&self) -> bool {
+        self.waiting.iter().any(|it| it.purpose() == Purpose::Update && it.was_passed)
     }
 
     fn serves_losers(&self) -> bool {
@@ -147,6 +164,12 @@ impl<P> Lines<P> {
         self.0.get(&addr).is_some_and(|line| {
             line.serves_losers() || line.waiting.iter().any(|it| it.purpose() == Purpose::Retry)
         })
+    }
+
+    /// A write with no condition is called.
+    pub fn note_plain_write(&mut self, addr: BlockAddr) {
+        let Some(line) = self.0.get_mut(&addr).filter(|it| !it.serves_losers()) else { return };
+        line.bars_plain_write |= line.has_passed_update() && Guard::WritesPassUpdateOnce.holds();
     }
 
     /// Whether a write that is called now must wait for the turn.
@@ -194,8 +217,10 @@ impl<P> Lines<P> {
 impl<F: Frames + ?Sized> Node<F> {
     /// Tend the line afterwards.
     pub(super) fn join_line(&mut self, (op, deadline): (OpId, Time), addr: BlockAddr, wish: Wish) {
-        let new = Contender { op, number: self.next_number(), deadline, wish };
+        let mut new =
+            Contender { op, number: self.next_number(), deadline, wish, was_passed: false };
         let line = self.lines.0.entry(addr).or_insert_with(|| Line::new(Step::Preparing));
+        new.was_passed = line.serves_losers();
         let at = match new.keeps_place() {
             true => line.waiting.partition_point(|it| it.keeps_place() && it.deadline <= deadline),
             false => line.waiting.len(),
@@ -207,7 +232,11 @@ impl<F: Frames + ?Sized> Node<F> {
 
     /// Takes whatever steps are due.
     pub(super) fn tend_line(&mut self, io: &mut Io<'_, F>, addr: BlockAddr) {
-        while let Some(line) = self.lines.0.get(&addr) {
+        while let Some(line) = self.lines.0.get_mut(&addr) {
+            // A turn for the losers would let that write pass the update.
+            if line.bars_plain_write {
+                line.dismiss(io, Failure::Unavailable, |it| it.purpose() == Purpose::Retry);
+            }
             let queue = self.queues.get(&addr);
             let is_sent = || queue.is_none_or(Queue::has_sent_writes);
             // One that was sent again would spoil the turn.
@@ -287,7 +316,11 @@ impl<F: Frames + ?Sized> Node<F> {
 
     fn serve_losers(&mut self, io: &mut Io<'_, F>, addr: BlockAddr) {
         let line = self.lines.0.get_mut(&addr).expect("they wait there");
+        if line.bars_plain_write {
+            return;
+        }
         line.step = Step::Serving(Batch::new(None, self.last_number, io.now));
+        line.waiting.iter_mut().for_each(|it| it.was_passed = true);
         // Their reads would wait behind these.
         self.release_writes(io, addr);
     }
@@ -348,7 +381,8 @@ impl<F: Frames + ?Sized> Node<F> {
     }
 
     fn release_writes(&mut self, io: &mut Io<'_, F>, addr: BlockAddr) {
-        self.lines.0.get_mut(&addr).expect("it has barred them").last_before_write = None;
+        let line = self.lines.0.get_mut(&addr).expect("it has barred them");
+        (line.last_before_write, line.bars_plain_write) = (None, false);
         let Some(mut queue) = self.queues.remove(&addr) else { return };
         let was_barred = queue.waiters.first().is_some_and(|it| it.awaits_turn);
         queue.waiters.iter_mut().for_each(|waiter| waiter.awaits_turn = false);

@@ -49,8 +49,11 @@ impl<F: Frames + ?Sized> Node<F> {
         if !waiter.is_writer() {
             return self.enqueue(io, addr, waiter);
         }
-        waiter.awaits_turn = self.lines.bars_write(addr, self.last_number);
         let has_condition = waiter.condition().is_some();
+        if !has_condition {
+            self.lines.note_plain_write(addr);
+        }
+        waiter.awaits_turn = self.lines.bars_write(addr, self.last_number);
         if has_condition && self.lines.end_retry(addr) {
             self.races.note_retry(addr);
         }

@@ -122,6 +122,8 @@ pub enum Guard {
     UnreachedServerIsOut,
     /// 14: a node that cannot reach a primary hears from its successor.
     PartnerTellsWhoLeads,
+    /// 63: a node's plain writes pass its waiting update in one batch of losers at most.
+    WritesPassUpdateOnce,
     /// 78: a node that is cut from a server finds another way to it.
     CutNodeIsRelayed,
     /// 79: the end of a relayed connection counts as its node's silence.

@@ -7,6 +7,7 @@ use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::{self, *};
 use onecopy_sim::{Config, Done, Ending, Function, Host, Op, Sim, Verdict, ms, run_seed};
+use onecopy_wire::Version;
 use onecopy_wire::sequence::{LONGEST_TURN, TURN};
 use onecopy_wire::session::Placement::{self, Keep};
 
@@ -563,4 +564,41 @@ fn a_loop_whose_rivals_have_gone_waits_only_for_its_writes() -> Verdict {
         assert!(sim.now() - committed < ms(2));
     }
     sim.finish()
+}
+
+/// Each of five distant nodes has an updater, two loops of conditional writes, and a caller who
+/// queues `script` again and again. Tells how often each of those three kinds wrote.
+fn mixed_callers(script: &[Op]) -> Verdict<[u32; 3]> {
+    let scripts = [&[QUICK][..], &[Op::Read], script];
+    let kinds = (0..5).flat_map(|node| [0, 1, 1, 2].map(|kind| (node, kind, None)));
+    let (mut callers, mut wins) = (Vec::from_iter(kinds), [0; 3]);
+    let mut sim = distant(Config { nodes: 5, ..config() }, 60)?;
+    for _ in 0..20_000 {
+        for (node, kind, call) in &mut callers {
+            let done = call.map(|it| sim.result(it));
+            wins[*kind] += u32::from(matches!(done, Some(Some(Done::Written(_)))));
+            let next = match done {
+                Some(None) => &[],
+                Some(Some(Done::Read(at, _))) => &[Op::WriteIf(at)][..],
+                _ => scripts[*kind],
+            };
+            for &op in next {
+                *call = Some(sim.call(*node, BLOCK, op)?);
+            }
+        }
+        sim.run_for(ms(1))?;
+    }
+    sim.finish().map(|()| wins)
+}
+
+#[test]
+fn a_nodes_later_writes_do_not_keep_passing_its_update_while_its_other_callers_race() {
+    let script = [Op::Scan, Op::Discard, Op::WriteIf(Version(1)), Op::Write(Keep)].repeat(5);
+    needs(Guard::WritesPassUpdateOnce, Progress, || mixed_callers(&script).map(drop));
+}
+
+#[test]
+fn and_those_callers_still_win() {
+    let wins = mixed_callers(&[Op::Write(Keep); 10]).unwrap();
+    assert!(wins.iter().all(|&wins| wins >= 20), "{wins:?}");
 }
