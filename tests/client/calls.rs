@@ -148,7 +148,7 @@ fn volumes_that_are_made_resized_or_deleted_later_are_noticed() {
 }
 
 #[test]
-fn closing_gives_every_block_up_and_fails_later_calls_on_every_clone() {
+fn closing_evicts_every_block_and_fails_later_calls_on_every_clone() {
     let setup = Setup::new();
     let (closed, dropped) = (setup.node(16), setup.node(16));
     closed.write(0, &pattern(0, 1)).unwrap();
@@ -159,7 +159,7 @@ fn closing_gives_every_block_up_and_fails_later_calls_on_every_clone() {
     assert!(matches!(closed.write(0, ZEROS), Err(Error::Closed)));
     assert!(matches!(closed.client().volume(crate::NAME), Err(Error::Closed)));
     closed.client().close();
-    setup.expect_copies(&closed, 0, &[]);
-    setup.expect_copies(&closed, 1, &[]);
+    setup.expect_copies(&closed, 0, &[Tier::Ram]);
+    setup.expect_copies(&closed, 1, &[Tier::Ram]);
     setup.cluster.assert_audit_is_clean();
 }

@@ -29,6 +29,8 @@ const MAP_BACKLOG: usize = 256;
 pub(crate) const CONFIRM_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the last handle's drop waits for another write to commit. It covers a failover.
 const LAST_WRITES: Duration = Duration::from_secs(5);
+/// The longest that a node spends on evicting its cache before it closes.
+const LAST_EVICTIONS: Duration = Duration::from_secs(1);
 
 /// One database node. Clones share its cache and connections.
 ///
@@ -183,6 +185,9 @@ impl Shared {
     fn close(&self) {
         if self.hub.is_inherited() {
             return;
+        }
+        if self.threads.lock().as_ref().is_some_and(|it| !it.0.is_current()) {
+            self.hub.empty_cache(LAST_EVICTIONS);
         }
         self.hub.close();
         let threads = self.threads.lock().take();

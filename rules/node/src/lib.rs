@@ -13,6 +13,7 @@ mod clock_jump;
 mod congestion;
 mod credit;
 mod deadlines;
+mod emptying;
 mod flows;
 mod frames;
 mod idle;
@@ -37,6 +38,7 @@ mod window;
 use std::time::Duration;
 
 pub use attachment::AttachmentState;
+pub use emptying::Emptying;
 pub use frames::{Frame, Frames, Grant};
 pub use io::{NodeIo, NodeNet, OpId, Operation, Outcome};
 use onecopy_wire::lanes::{KnownLanes, ServerLane};

@@ -3,6 +3,7 @@
 use std::thread;
 use std::time::Duration;
 
+use onecopy_node_rules::Emptying;
 use onecopy_node_rules::Operation;
 use onecopy_os::clock;
 use onecopy_wire::{Block, BlockAddr};
@@ -100,6 +101,20 @@ impl Hub {
             has_writes = look().0;
         }
         !has_writes && look().1 == failed_before
+    }
+
+    /// Evicts the cache as fast as the links take it, for `patience` at most.
+    pub fn empty_cache(&self, patience: Duration) {
+        let give_up = clock::now() + patience;
+        let mut lanes = vec![Emptying::default(); self.lanes.len()];
+        while clock::now() < give_up {
+            let step = |(lane, at)| self.with_lane(lane, |runtime| runtime.empty_some(at));
+            let Some(most) = lanes.iter_mut().enumerate().filter_map(step).max() else { return };
+            self.take_turn(clock::now());
+            if most == 0 {
+                thread::sleep(Duration::from_micros(100));
+            }
+        }
     }
 
     /// Changes the queue, and sends what may then start.

@@ -17,7 +17,7 @@ use onecopy_cluster::ClusterFile;
 use onecopy_copy_log::CopyLog;
 use onecopy_net::{Inbox, Links, Poller, Ready};
 use onecopy_node_rules::{
-    AttachmentState, Frames, Grant, Node, NodeIo, NodeNet, Operation, Outcome, Update,
+    AttachmentState, Emptying, Frames, Grant, Node, NodeIo, NodeNet, Operation, Outcome, Update,
 };
 use onecopy_os::work;
 use onecopy_pool::Page;
@@ -225,6 +225,13 @@ impl Runtime {
     /// When a turn is due to end an operation.
     pub fn next_expiry(&mut self) -> Time {
         self.node.next_deadline()
+    }
+
+    /// Takes a step towards an empty cache. Gives the frames evicted, or `None` once all have left.
+    pub fn empty_some(&mut self, at: &mut Emptying) -> Option<usize> {
+        let evicted = self.drive(|node, io| node.empty_some(io, at))?;
+        self.world.links.flush(Time::NEVER);
+        (!at.is_done || self.world.has_backlog()).then_some(evicted)
     }
 
     /// Hides every frame, fails what is in flight, and tells the servers.

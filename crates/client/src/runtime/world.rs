@@ -90,6 +90,10 @@ impl World {
         }
     }
 
+    pub fn has_backlog(&self) -> bool {
+        self.link_to.keys().any(|&server| self.is_backed_up(server))
+    }
+
     pub fn has_links(&self) -> bool {
         !self.link_to.is_empty()
     }
