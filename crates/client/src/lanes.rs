@@ -76,7 +76,7 @@ impl Site<'_> {
             true => Population::Reload,
             false => self.options.population.unwrap_or(self.file.population),
         };
-        NodeSettings { population, timeout: self.options.timeout }
+        NodeSettings { population, timeout: self.options.timeout, ..NodeSettings::default() }
     }
 
     /// The shares, and what the servers have told of their lanes.

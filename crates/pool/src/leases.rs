@@ -1,6 +1,7 @@
 //! Each shard's lease, in a form that every hit can check without a lock.
 
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use onecopy_wire::Time;
 
@@ -11,6 +12,8 @@ use crate::sync::{AtomicU32, AtomicU64};
 pub(crate) struct Lease {
     epoch: AtomicU32,
     until: AtomicU64,
+    /// Only a hint.
+    was_used: AtomicBool,
 }
 
 impl Lease {
@@ -21,6 +24,18 @@ impl Lease {
             self.epoch.store(epoch, SeqCst);
         }
         self.until.store(until.0, SeqCst);
+    }
+
+    /// It writes once between two renewals, so hits do not fight over the line.
+    #[inline]
+    pub(crate) fn note_use(&self) {
+        if !self.was_used.load(Relaxed) {
+            self.was_used.store(true, Relaxed);
+        }
+    }
+
+    pub(crate) fn take_use(&self) -> bool {
+        self.was_used.swap(false, Relaxed)
     }
 
     /// Whether frames of `epoch` are readable at `now`.

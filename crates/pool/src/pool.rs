@@ -6,7 +6,7 @@ use std::{io, iter};
 use onecopy_node_rules::{Frame, Frames};
 use onecopy_policy::{FramePolicy, FrameQueue};
 use onecopy_protocol::copies::LeaseKey;
-use onecopy_wire::{Block, BlockAddr, Time, Version};
+use onecopy_wire::{Block, BlockAddr, ShardId, Time, Version};
 use slab::Slab;
 
 use crate::arena::{Allocator, Label, Page};
@@ -41,7 +41,10 @@ impl Reader {
         // as the buffer may have gone to another frame before it was pinned.
         let page = Page::hit(index.find(addr).filter(|header| readable(header.label()))?)?;
         let label = page.header().label();
-        readable(label).then_some((label.version, page))
+        readable(label).then(|| {
+            leases[label.shard as usize].note_use();
+            (label.version, page)
+        })
     }
 }
 
@@ -205,6 +208,10 @@ impl Frames for Pool {
 
     fn frame_at(&self, index: usize) -> Option<Frame> {
         Some(self.frames.get(index)?.frame)
+    }
+
+    fn take_lease_use(&mut self, shard: ShardId) -> bool {
+        self.reader.0.leases[shard.0 as usize].take_use()
     }
 
     fn set_lease(&mut self, lease: LeaseKey, until: Time) {

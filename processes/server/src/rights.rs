@@ -106,6 +106,7 @@ pub fn screen(
         | ToServer::Left(..)
         | ToServer::Goodbye
         | ToServer::LastHeard(..)
+        | ToServer::Rest
         | ToServer::Inspected(..) => {}
     }
     Decision::Pass

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use onecopy_node_rules::NodeSettings;
+use onecopy_node_rules::{NodeSettings, Resting};
 use onecopy_protocol::settings::{Fence, Population, ServerSettings, Sharing};
 use onecopy_wire::block::STRIPE_BLOCKS;
 use onecopy_wire::{BlockAddr, ServerId, Version, VolumeId};
@@ -182,8 +182,10 @@ impl Config {
         use Sharing::{Adaptive, Borrow, Flash, Move, Ram};
         let servers = dice.pick(&[2, 2, 2, 3, 3, 4]);
         let population = dice.pick(&[Population::ByLoad, Population::Ship, Population::Reload]);
+        let seed = dice.any();
+        let resting = Resting { above_links: (seed >> 8 & 1) as usize * 100, after: ms(0) };
         Self {
-            seed: dice.any(),
+            seed,
             servers,
             same_domain: Vec::new(),
             most_lanes: 1,
@@ -205,9 +207,10 @@ impl Config {
                 scrub_period: dice.pick(&[ms(2000), ms(0), ms(0), ms(0)]),
                 // So void copies linger for over a second, as they do in a large RAM.
                 swept_slots: 1,
+                hot_loans: (seed % 3) as u32,
                 ..ServerSettings::default()
             },
-            node: NodeSettings { population, timeout: dice.pick(&[ms(6000), ms(30_000)]) },
+            node: NodeSettings { population, timeout: dice.pick(&[ms(6000), ms(30_000)]), resting },
             network_delay: dice.any_scale(us(20)..=ms(4)),
             read_delay: dice.any_scale(us(20)..=ms(10)),
             sync_delay: dice.any_scale(us(20)..=ms(10)),

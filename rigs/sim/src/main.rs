@@ -50,9 +50,11 @@ fn main() -> Result<()> {
         Command::Replay { seed, one_lane: true } => run_seed_in_one_lane(seed, true)?,
         Command::Replay { seed, .. } => run_seed(seed, true)?,
         Command::Scale { nodes, servers, lanes } => {
-            let (phases, totals) = scale::run(nodes.into(), servers.into(), lanes.into())?;
-            print_phases(&phases);
-            totals
+            println!("{:28}messages a second of a       the leader's", "");
+            println!(
+                "phase             seconds    node  server  leader    MB/s  busy  queue  changes   wait"
+            );
+            scale::watch(nodes.into(), servers.into(), lanes.into(), print_phase)?
         }
     };
     let Totals { time, steps, calls, faults, map_changes, longest_wait, coverage, .. } = totals;
@@ -89,22 +91,16 @@ fn search(from: Option<u64>, count: u64) -> Result<Totals> {
     Ok(totals)
 }
 
-fn print_phases(phases: &[scale::Phase]) {
-    println!("{:28}messages a second of a       the leader's", "");
+fn print_phase(phase: scale::Phase) {
+    let scale::Phase { name, time, per_node, per_server, leader, map_changes, longest_wait } =
+        phase;
+    let seconds = time.as_secs_f64();
+    let [messages, megabytes, busy] =
+        [leader.messages as f64, leader.bytes as f64 / 1e6, 100.0 * leader.busy.as_secs_f64()]
+            .map(|sum| sum / seconds);
+    let [queue, wait] = [leader.longest_queue, longest_wait].map(|it| it.as_secs_f64());
     println!(
-        "phase             seconds    node  server  leader    MB/s  busy  queue  changes   wait"
-    );
-    for scale::Phase { name, time, per_node, per_server, leader, map_changes, longest_wait } in
-        phases
-    {
-        let seconds = time.as_secs_f64();
-        let [messages, megabytes, busy] =
-            [leader.messages as f64, leader.bytes as f64 / 1e6, 100.0 * leader.busy.as_secs_f64()]
-                .map(|sum| sum / seconds);
-        let [queue, wait] = [leader.longest_queue, *longest_wait].map(|it| it.as_secs_f64());
-        println!(
-            "{name:18}{seconds:7.1}{per_node:8.0}{per_server:8.0}{messages:8.0}{megabytes:8.1}\
+        "{name:18}{seconds:7.1}{per_node:8.0}{per_server:8.0}{messages:8.0}{megabytes:8.1}\
              {busy:5.0}%{queue:7.2}{map_changes:9}{wait:7.2}"
-        );
-    }
+    );
 }

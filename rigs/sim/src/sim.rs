@@ -98,6 +98,11 @@ impl Sim {
         self.world.machine(host).running
     }
 
+    /// How many messages a host has sent.
+    pub fn messages_of(&self, host: Host) -> u64 {
+        self.world.machine(host).sent
+    }
+
     /// Asks a server as a tool would. `None` if it is not running.
     pub fn ask(&mut self, server: usize, query: &Query) -> Option<Answer> {
         self.servers[server].ask(&mut self.world, query)
@@ -137,9 +142,11 @@ impl Sim {
     }
 
     fn step(&mut self, event: Event) -> Verdict {
-        ensure(!self.world.timeline.is_flooded(), Promise::Progress, || {
-            "messages multiply".into()
-        })?;
+        ensure(
+            !self.world.timeline.is_flooded(self.nodes.len() * self.servers.len()),
+            Promise::Progress,
+            || "messages multiply".into(),
+        )?;
         match event {
             Event::Input(process, input) => match self.world.admit(process, input) {
                 Some(input) => self.on_input(process.host, input),
@@ -211,6 +218,7 @@ impl Sim {
             }
             (Host::Node(node), Input::Tick) => {
                 self.nodes[node].tick(&mut self.world);
+                self.world.ledger.note_resting(host, self.nodes[node].resting_leases(), self.now());
                 return self.after_step(host).and_then(|()| self.tend_engine(node));
             }
             _ => unreachable!("only servers have disks"),

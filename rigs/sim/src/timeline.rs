@@ -134,8 +134,8 @@ impl Timeline {
     }
 
     /// Whether far more is on its way than any sound run has, as when each message causes two.
-    pub fn is_flooded(&self) -> bool {
-        self.due.len() > 1 << 19
+    pub fn is_flooded(&self, connections: usize) -> bool {
+        self.due.len() > (1 << 19) + 8 * connections
     }
 
     /// Drops the faults that have yet to happen.

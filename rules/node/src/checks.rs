@@ -67,12 +67,15 @@ impl<F: Frames + ?Sized> Node<F> {
         // An attached node must not borrow what it means to keep.
         let Some(request) = queue.in_flight.filter(|_| self.generation().is_none()) else { return };
         let action = if (2..=MAX_CHECKS + 1).contains(&count) && queue.readers() == count {
-            Action::Check
+            request.ticket.map_or(Action::Check, |ticket| Action::Borrow { ticket, is_check: true })
         } else if queue.may_glance(io) {
             Action::Glance
         } else {
             return;
         };
+        if request.ticket.is_some() && !self.link(request.server).is_up() {
+            return;
+        }
         let id = self.send_action(io, request.server, addr, action);
         queue.waiters[count - 1].check =
             Some(Box::new(Check { id, behind: request.id, loan: None }));

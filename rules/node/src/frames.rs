@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 use std::ops::Deref;
 
-use onecopy_wire::{Block, BlockAddr, Checksum, Time, Token, Version};
+use onecopy_wire::{Block, BlockAddr, Checksum, ShardId, Time, Token, Version};
 
 use onecopy_protocol::copies::LeaseKey;
 
@@ -103,6 +103,11 @@ pub trait Frames {
 
     /// The frame at `index`. A frame keeps its index while it lives.
     fn frame_at(&self, index: usize) -> Option<Frame>;
+
+    /// Whether a reader may have relied on a shard's lease since this was last asked.
+    fn take_lease_use(&mut self, _: ShardId) -> bool {
+        true
+    }
 
     /// Makes `lease` its shard's lease, live before `until`. Frames of other epochs are hidden.
     fn set_lease(&mut self, lease: LeaseKey, until: Time);

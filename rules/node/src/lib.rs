@@ -6,6 +6,7 @@
 
 mod ahead;
 mod attachment;
+mod borrowing;
 mod cache;
 mod challenges;
 mod checks;
@@ -27,6 +28,7 @@ mod races;
 mod reclaim;
 mod replies;
 mod requests;
+mod resting;
 mod riders;
 mod shard;
 mod shares;
@@ -45,6 +47,7 @@ use onecopy_wire::lanes::{KnownLanes, ServerLane};
 use onecopy_wire::map::{ClusterMap, MapUpdate, ShardEntry, Volumes};
 use onecopy_wire::session::{ToNode, ToServer};
 use onecopy_wire::{Block, BlockAddr, NodeLane, ShardId, Time};
+pub use resting::Resting;
 use rustc_hash::{FxHashMap, FxHashSet};
 pub use shares::{MAX_NODE_LANES, Rank, Shares};
 pub use updates::Update;
@@ -52,6 +55,7 @@ pub use ways::Way;
 
 use self::ahead::Ahead;
 use self::attachment::Attaching;
+use self::borrowing::HotBlocks;
 use self::deadlines::Deadlines;
 use self::idle::IdleWork;
 use self::lines::Lines;
@@ -74,11 +78,17 @@ pub struct NodeSettings {
     pub population: Population,
     /// How long an operation is retried before it fails.
     pub timeout: Duration,
+    /// See [`Resting`].
+    pub resting: Resting,
 }
 
 impl Default for NodeSettings {
     fn default() -> Self {
-        Self { population: Population::default(), timeout: Duration::from_secs(30) }
+        Self {
+            population: Population::default(),
+            timeout: Duration::from_secs(30),
+            resting: Resting::default(),
+        }
     }
 }
 
@@ -102,6 +112,9 @@ pub struct Node<F: Frames + ?Sized> {
     queues: FxHashMap<BlockAddr, Queue<F::Page>>,
     /// Some block's callers may wait for nothing but the next tick.
     has_unsent: bool,
+    /// The shards that await receipts or refuse writes.
+    blocked: FxHashSet<ShardId>,
+    hot: HotBlocks,
     lines: Lines<F::Page>,
     races: Races,
     ahead: Ahead<F::Page>,
@@ -148,6 +161,8 @@ impl<F: Frames + ?Sized> Node<F> {
             ticks: 0,
             queues: FxHashMap::default(),
             has_unsent: false,
+            blocked: FxHashSet::default(),
+            hot: HotBlocks::default(),
             lines: Lines::default(),
             races: Races::default(),
             ahead: Ahead::default(),
@@ -208,7 +223,9 @@ impl<F: Frames + ?Sized> Node<F> {
                         self.extend_lease(io, shard, asked, lease);
                     }
                 }
+                self.finish_waking(io, server);
             }
+            ToNode::Hot(addr, ticket) => self.on_hot(io.now, server, addr, ticket),
             ToNode::Ended(shard, session) => {
                 if self.has_session(shard, server, session) {
                     self.end_session(io, shard);
@@ -266,6 +283,7 @@ impl<F: Frames + ?Sized> Node<F> {
         self.traffic.tick(self.links_in_use());
         self.tend_links(io);
         self.tend_attachment(io);
+        self.tend_borrowing(io.now);
         self.fail_waiters(io, io.now);
         self.send_waiting(io, |_| true);
         self.reclaimer.refill(self.frames.slots());

@@ -10,6 +10,7 @@ use onecopy_wire::{LogicalTime, ServerId, ShardId, Time};
 use super::congestion::Congestion;
 use super::credit::WriteTime;
 use super::flows::Flows;
+use super::resting::Usage;
 use super::traffic::Traffic;
 use super::ways::{Way, Ways};
 use super::{Frames, Io, Node, NodeIo, Rank};
@@ -67,6 +68,9 @@ pub(super) struct Link {
     pub congestion: Congestion,
     pub flows: Flows,
     pub write_time: WriteTime,
+    pub usage: Usage,
+    /// It is asked for no other lane's hot block until then.
+    pub lends_from: Time,
     is_hurried: bool,
     /// Its sessions need no look before this, unless the server speaks.
     calm_until: Time,
@@ -157,7 +161,10 @@ impl Link {
             false => self.patience(io.now, &request.action, traffic),
         };
         io.net.send_within(to, &ToServer::Request(request), patience);
-        if self.first_lapse.is_some_and(|at| at - io.now < RENEW_ALONG_BELOW) {
+        self.usage.note_use(io.now);
+        if self.usage == Usage::Resting
+            || self.first_lapse.is_some_and(|at| at - io.now < RENEW_ALONG_BELOW)
+        {
             self.renew(io, (to, request.volumes_revision), patience);
         }
     }
@@ -198,13 +205,16 @@ impl Link {
         }
     }
 
-    fn renew<P>(
+    pub fn renew<P>(
         &mut self,
         io: &mut NodeIo<'_, P>,
         (server, volumes_revision): (ServerLane, u64),
         patience: Duration,
     ) {
         (self.renewed, self.is_in_doubt, self.first_lapse) = (io.now, false, None);
+        if self.usage == Usage::Resting {
+            self.usage = Usage::Waking;
+        }
         self.asked(io.now);
         io.net.send_within(server, &ToServer::Renew { asked: io.now, volumes_revision }, patience);
     }
@@ -221,6 +231,7 @@ impl<F: Frames + ?Sized> Node<F> {
         (link.state, link.time) = (State::Up, LogicalTime::default());
         link.heard();
         link.flows.note_connected();
+        link.usage = Usage::Used(io.now);
         link.ways.note_connected(io.now);
         if let Way::Relay(relay) = link.ways.in_use {
             io.net.send(server, &ToServer::Relayed(relay));
@@ -433,7 +444,9 @@ impl<F: Frames + ?Sized> Node<F> {
                 is_suspect |= io.now - link.renewed >= REDIAL;
                 first_end = first_end.min(link.renewed + REDIAL);
             }
-            if let Some(session) = shard.session.filter(|session| session.server == server) {
+            if let Some(session) = shard.session.filter(|session| session.server == server)
+                && matches!(link.usage, Usage::Used(_))
+            {
                 if shard.held > 0 {
                     first_lapse = first_lapse.min(session.until);
                 }
@@ -450,7 +463,8 @@ impl<F: Frames + ?Sized> Node<F> {
         let (link, left) = (self.link(server), first_lapse - io.now);
         link.first_lapse = Some(first_lapse);
         link.calm_until = first_end.min(io.now + left.saturating_sub(RENEW_BELOW));
-        if is_suspect || left < RENEW_BELOW {
+        if is_suspect || left < RENEW_BELOW && !self.try_rest(io, server) {
+            let link = self.link(server);
             link.tell_of_waits(io, server);
             link.renew(io, (server, volumes_revision), Duration::ZERO);
         }

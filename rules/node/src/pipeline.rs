@@ -92,6 +92,7 @@ impl<F: Frames + ?Sized> Node<F> {
         let must_wait = first.needs_receipt() && !shard.has_receipt_left();
         if must_wait {
             shard.awaits_receipts = true;
+            self.blocked.insert(self.shard_of(addr));
             // Otherwise a hit could pass the write.
             self.drop_frame(io, addr);
         }

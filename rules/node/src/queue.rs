@@ -5,7 +5,7 @@ use std::ops::Range;
 use onecopy_wire::credit::{Direction, FlowId};
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::session::Failure;
-use onecopy_wire::{Checksum, Time, Version};
+use onecopy_wire::{Checksum, Time, Token, Version};
 use smallvec::SmallVec;
 
 use super::checks::Check;
@@ -104,6 +104,8 @@ pub(super) struct InFlight {
     pub is_fetch: bool,
     /// Whose credit it uses, if it moves a block.
     pub flow: Option<FlowId>,
+    /// Its ticket, if it [borrows](super::borrowing) from another lane than the primary's.
+    pub ticket: Option<Token>,
 }
 
 impl InFlight {

@@ -124,7 +124,7 @@ impl<F: Frames + ?Sized> Node<F> {
             Reply::Block { version, source, content } if it.request.is_fetch => {
                 self.fetched(io, it, version, source, content)
             }
-            Reply::Skipped => {}
+            Reply::Skipped => self.drop_ticket(it.addr),
             Reply::Block { version, source, content } => {
                 self.read(io, it, version, source, content)
             }
@@ -150,7 +150,10 @@ impl<F: Frames + ?Sized> Node<F> {
             Reply::Failed(failure) => self.failed(io, it, failure),
             Reply::Busy => {
                 it.not_ordered();
-                self.shard(self.shard_of(it.addr)).refuses_writes |= it.request.carries_block();
+                if it.request.carries_block() {
+                    self.shard(self.shard_of(it.addr)).refuses_writes = true;
+                    self.blocked.insert(self.shard_of(it.addr));
+                }
                 return false;
             }
             Reply::NotPrimary(_) | Reply::Checked(_) => return false,

@@ -103,6 +103,7 @@ impl<F: Frames + ?Sized> Node<F> {
         self.drop_abandoned(io, addr, &mut queue);
         if queue.waiters.first().is_some_and(|first| !first.awaits_turn)
             && let Some(server) = self.reach_primary(io, self.shard_of(addr))
+            && !self.awaits_renewal(io, server, addr)
             && !self.awaits_receipt(io, addr, &queue.waiters[0])
             && !self.defer(io, server, addr, &mut queue)
         {
@@ -220,9 +221,13 @@ impl<F: Frames + ?Sized> Node<F> {
         io: &mut Io<'_, F>,
         chosen: impl Fn(&ShardEntry) -> bool,
     ) {
-        for shard in self.shards.iter_mut().filter(|it| chosen(&it.entry)) {
-            (shard.awaits_receipts, shard.refuses_writes) = (false, false);
-        }
+        self.blocked.retain(|id| {
+            let shard = &mut self.shards[id.0 as usize];
+            if chosen(&shard.entry) {
+                (shard.awaits_receipts, shard.refuses_writes) = (false, false);
+            }
+            shard.awaits_receipts || shard.refuses_writes
+        });
         for (addr, queue) in self.take_unsent(&chosen) {
             self.advance(io, addr, queue);
         }
@@ -272,7 +277,8 @@ impl<F: Frames + ?Sized> Node<F> {
         let is_reclaim = matches!(action, Action::Reclaim { .. });
         self.reclaimer.reclaims += usize::from(is_reclaim);
         let is_fetch = matches!(action, Action::Fetch { .. });
-        let request = InFlight { id, server, sent: io.now, covers, is_reclaim, is_fetch, flow };
+        let request =
+            InFlight { id, server, sent: io.now, covers, is_reclaim, is_fetch, flow, ticket: None };
         if request.brings_block() {
             self.traffic.note_read_sent();
         }
@@ -298,6 +304,9 @@ impl<F: Frames + ?Sized> Node<F> {
 
     /// Accounts for a request that is no longer in flight.
     pub(super) fn retire(&mut self, request: InFlight) {
+        if request.ticket.is_some() {
+            return;
+        }
         let link = self.link(request.server);
         link.requests = link.requests.checked_sub(1).expect("a request ends once");
         if let Some(flow) = request.flow {
@@ -334,6 +343,9 @@ impl<F: Frames + ?Sized> Node<F> {
         addr: BlockAddr,
         readers: &[Waiter<F::Page>],
     ) -> InFlight {
+        if let Some(request) = self.borrow(io, server, addr, readers.len()) {
+            return request;
+        }
         // The request tells the primary that the grant is unused, so a suspended frame must go. A
         // hidden one stays, to be reclaimed if the answer is only a loan, unless it is an engine's.
         if self

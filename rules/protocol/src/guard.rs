@@ -436,6 +436,12 @@ pub enum Guard {
     HintSkipsOwnBuffers,
     /// A block that an attached node has cleared for warming stays out of RAM once it is asked for.
     RequestEndsClearance,
+    /// Other lanes cease to lend a hot block before its copy leaves RAM.
+    HotBlockGoesWithCopy,
+    /// They lend it only under its primary's lease.
+    HotBlockNeedsLease,
+    /// No ticket for it outlasts the connection that it was given on.
+    TicketEndsWithConnection,
 }
 
 #[cfg(all(feature = "sabotage", debug_assertions))]

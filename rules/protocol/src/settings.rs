@@ -111,6 +111,8 @@ pub struct ServerSettings {
     pub scrub_period: Duration,
     /// How many slots of RAM are searched in a tick for copies that have been given up.
     pub swept_slots: usize,
+    /// With so many loans of a block in a tick, all lanes come to lend it.
+    pub hot_loans: u32,
 }
 
 impl Default for ServerSettings {
@@ -123,6 +125,7 @@ impl Default for ServerSettings {
             remirror_after: Duration::from_secs(600),
             scrub_period: Duration::from_secs(7 * 24 * 3600),
             swept_slots: 32_768,
+            hot_loans: 64,
         }
     }
 }

@@ -154,6 +154,7 @@ impl Server {
             cx.forget_severed();
             shards.forget_departed_nodes(cx);
             shards.deal_credits(cx);
+            shards.show_hottest(cx);
             shards.report(cx);
         });
         self.handle(io, |shards, cx| shards.quiesce(cx));

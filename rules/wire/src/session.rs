@@ -104,6 +104,8 @@ pub enum ToServer<'a> {
     Parting,
     /// The node has probed this lane of a partner for seconds, and no way leads there. It repeats that.
     NoWay(ServerLane),
+    /// The node renews no lease until it needs one, and would like to keep its sessions.
+    Rest,
 }
 
 impl ToServer<'_> {
@@ -181,6 +183,13 @@ pub enum Action<'a> {
     },
     /// Load this block into storage RAM. It answers [`ToNode::Offer`].
     Warm,
+    /// A loan from a lane that does not have the shard. Answered as a scan, or by [`Reply::Skipped`].
+    Borrow {
+        /// From [`ToNode::Hot`].
+        ticket: Token,
+        /// It is answered as a check instead.
+        is_check: bool,
+    },
 }
 
 /// A write, or a retry of one.
@@ -341,6 +350,8 @@ pub enum ToNode<'a> {
     Offer(Vec<BlockAddr>),
     /// Holds until the next for that flow, or the end of the connection.
     Credit(FlowId, Credit),
+    /// The server's other lanes lend this block too, to a node with this ticket.
+    Hot(BlockAddr, Token),
 }
 
 /// The time for which a session's frames are readable.

@@ -68,7 +68,9 @@ impl Lane {
         }
         let is_routine = matches!(message, ToServer::Renew { .. } | ToServer::Witness { .. });
         let request_is_read = match &message {
-            ToServer::Request(it) => Some(matches!(it.action, Action::Read | Action::Scan)),
+            ToServer::Request(it) => {
+                Some(matches!(it.action, Action::Read | Action::Scan | Action::Borrow { .. }))
+            }
             _ => None,
         };
         let now = self.machine.apply(|server, io| {

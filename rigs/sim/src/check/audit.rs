@@ -122,7 +122,13 @@ impl Sim {
                 _ => None,
             };
             for row in self.frames_of(host)? {
-                ensure(row.readable, Promise::Progress, || format!("{host:?} hides {row:?}"))?;
+                let rests = |at: usize| {
+                    self.nodes[at]
+                        .resting_leases()
+                        .any(|it| it == self.world.ledger.lease_of(host, &row))
+                };
+                let is_fine = row.readable || matches!(host, Host::Node(at) if rests(at));
+                ensure(is_fine, Promise::Progress, || format!("{host:?} hides {row:?}"))?;
                 held.insert((row.addr, row.token, holder));
             }
         }

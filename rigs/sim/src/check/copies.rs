@@ -31,6 +31,8 @@ struct Holder {
     clock: Clock,
     /// When it started or last woke from a pause, on its own clock.
     awake_since: Time,
+    /// When each lease was last seen to be at rest.
+    rested: FxHashMap<LeaseKey, Time>,
     /// When each ends or ended, on its own clock.
     leases: FxHashMap<LeaseKey, Time>,
     copies: BTreeMap<(BlockAddr, Token), LeaseKey>,
@@ -152,11 +154,24 @@ impl Ledger {
         })
     }
 
-    /// No frame has been hidden for longer than `limit`, unless its process was paused.
+    pub fn note_resting(&mut self, host: Host, leases: impl Iterator<Item = LeaseKey>, now: Time) {
+        let holder = self.holders.get_mut(&host).expect("it runs");
+        holder.rested.extend(leases.map(|lease| (lease, holder.clock.read(now))));
+    }
+
+    pub fn lease_of(&self, host: Host, row: &FrameRow) -> LeaseKey {
+        self.holders[&host].copies[&(row.addr, row.token)]
+    }
+
+    /// No frame has been hidden for longer than `limit`, unless its process was paused or its link rested.
     pub fn check_hidden(&self, host: Host, now: Time, limit: Duration) -> Verdict {
         let holder = &self.holders[&host];
         holder.copies.iter().try_for_each(|(copy, lease)| {
-            let hidden = holder.clock.read(now) - holder.leases[lease].max(holder.awake_since);
+            let excused = holder
+                .rested
+                .get(lease)
+                .map_or(holder.awake_since, |&it| it.max(holder.awake_since));
+            let hidden = holder.clock.read(now) - holder.leases[lease].max(excused);
             ensure(hidden <= limit, Promise::Progress, || {
                 format!("{host:?} has hidden {copy:?} for {hidden:?}")
             })

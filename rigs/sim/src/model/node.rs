@@ -7,6 +7,7 @@ use std::rc::Rc;
 
 use onecopy_node_rules::{AttachmentState, Frames, Node, NodeIo, OpId, Outcome, Shares};
 use onecopy_pool::{Budget, Page, Pool, Register};
+use onecopy_protocol::copies::LeaseKey;
 use onecopy_protocol::timing::REDIAL;
 use onecopy_wire::block::mix;
 use onecopy_wire::frame::{Caller, Greeting};
@@ -106,6 +107,10 @@ impl NodeHost {
             return FramePage::default();
         };
         shares.inspect(&scope, |lane, scope| lanes[lane].node.inspect(now, scope))
+    }
+
+    pub fn resting_leases(&self) -> impl Iterator<Item = LeaseKey> {
+        self.running.iter().flat_map(|it| &it.lanes).flat_map(|lane| lane.node.resting_leases())
     }
 
     pub fn abandon(&mut self, writes: Vec<OpId>, turns: Vec<OpId>) {

@@ -39,6 +39,17 @@ pub struct Phase {
 /// Forms a cluster of at least two servers, and loads it. One server is killed, and then a whole
 /// domain is frozen. No call may fail or take over 5 s, and no other server may be thrown out.
 pub fn run(nodes: usize, servers: usize, lanes: usize) -> Verdict<(Vec<Phase>, Totals)> {
+    let mut phases = Vec::new();
+    watch(nodes, servers, lanes, |phase| phases.push(phase)).map(|totals| (phases, totals))
+}
+
+/// The same, with a `report` of each phase as it ends.
+pub fn watch(
+    nodes: usize,
+    servers: usize,
+    lanes: usize,
+    mut report: impl FnMut(Phase),
+) -> Verdict<Totals> {
     let load = Load {
         blocks: nodes * 400,
         burst: nodes * CALLS_PER_NODE / 100,
@@ -52,17 +63,17 @@ pub fn run(nodes: usize, servers: usize, lanes: usize) -> Verdict<(Vec<Phase>, T
     let calm = |span| move |sim: &mut Sim| sim.run_without_failover(span);
     let mend = |sim: &mut Sim| sim.repair().and_then(|()| sim.await_health());
     let domain = Vec::from_iter((1..servers).step_by(DOMAINS));
-    let mut phases = vec![measure(sim, "forming", Sim::await_health)?];
+    report(measure(sim, "forming", Sim::await_health)?);
     sim.set_load(Some(load));
-    phases.push(measure(sim, "nodes connecting", calm(ms(5000)))?);
-    phases.push(measure(sim, "under load", calm(ms(5000)))?);
-    phases.push(measure(sim, "a server killed", |sim| lose(sim, &[0], Fault::Crash))?);
-    phases.push(measure(sim, "its return", mend)?);
-    phases.push(measure(sim, "a domain frozen", |sim| lose(sim, &domain, Fault::Freeze))?);
-    phases.push(measure(sim, "its return", mend)?);
+    report(measure(sim, "nodes connecting", calm(ms(5000)))?);
+    report(measure(sim, "under load", calm(ms(5000)))?);
+    report(measure(sim, "a server killed", |sim| lose(sim, &[0], Fault::Crash))?);
+    report(measure(sim, "its return", mend)?);
+    report(measure(sim, "a domain frozen", |sim| lose(sim, &domain, Fault::Freeze))?);
+    report(measure(sim, "its return", mend)?);
     sim.finish()?;
-    phases.push(measure(sim, "idle", calm(ms(2000)))?);
-    Ok((phases, sim.totals()))
+    report(measure(sim, "idle", calm(ms(2000)))?);
+    Ok(sim.totals())
 }
 
 fn boot(nodes: usize, servers: usize, lanes: usize) -> Verdict<Sim> {

@@ -19,6 +19,7 @@ mod disks;
 mod fast_fence;
 #[cfg(debug_assertions)]
 mod files;
+mod flat_cost;
 mod guards;
 #[cfg(debug_assertions)]
 mod hot_rows;

@@ -6,13 +6,16 @@
 //!
 //! [`Index`] and [`Sweep`] are plain containers, which a primary's directory uses too.
 
+mod hot_block;
 mod index;
+mod lending;
 mod lookahead;
 mod ram;
 mod staging;
 mod sweep;
 mod warm_list;
 
+pub(crate) use self::hot_block::{HotBlock, Hottest};
 pub(crate) use self::index::Index;
 pub(crate) use self::ram::{Ram, Resident};
 pub use self::ram::{RamPool, ram_bytes};

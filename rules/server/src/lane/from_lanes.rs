@@ -40,6 +40,7 @@ impl Shards {
             is_catching_up: self.by_id.active().any(|shard| shard.is_catching_up(cx)),
             loads: host.admission.loads(),
             ceiling_use: host.pacer.ceiling_use(cx.now),
+            hot_block: host.ram.hottest.shown(),
             notes: self.routine_notes().collect(),
         };
         cx.net.report(Arc::new(report));

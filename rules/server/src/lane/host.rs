@@ -192,6 +192,7 @@ impl Cx<'_> {
             work.note_volumes_changed();
             ram.set_limits(volumes);
             by_volume.follow(volumes);
+            ram.hottest.withdraw();
             let staged = self.host.ram.all_staged().map(|it| it.addr);
             let barred = Vec::from_iter(staged.filter(|&addr| !self.host.caches(addr)));
             self.unstage_all(|addr| barred.contains(&addr));

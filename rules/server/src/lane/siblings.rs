@@ -13,6 +13,7 @@ use onecopy_wire::notes::ShardNote;
 use onecopy_wire::{LaneId, Member, Time};
 
 use crate::admission::LaneLoad;
+use crate::cache::HotBlock;
 use crate::pacer::CeilingUse;
 use crate::repair::rereading::RereadingProgress;
 
@@ -38,6 +39,7 @@ pub struct LaneReport {
     pub(crate) ceiling_use: CeilingUse,
     /// Of reads and of writes.
     pub(crate) loads: [LaneLoad; 2],
+    pub(crate) hot_block: Option<Arc<HotBlock>>,
     /// Those of its shards, for the lane that asks for the lease.
     pub(crate) notes: Vec<ShardNote>,
 }

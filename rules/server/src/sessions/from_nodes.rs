@@ -1,7 +1,7 @@
 //! Takes what database nodes say to the shard that it concerns.
 
 use onecopy_protocol::guard::Guard;
-use onecopy_wire::session::{Reply, Request, ToNode, ToServer};
+use onecopy_wire::session::{Action, Reply, Request, ToNode, ToServer};
 use onecopy_wire::{NodeId, NodeLane, ShardId, Time};
 
 use crate::lane::host::Cx;
@@ -76,6 +76,10 @@ impl Shards {
     }
 
     pub(super) fn drop_calls_of(&mut self, cx: &mut Cx<'_>, conn: ConnId) {
+        // Its node may leave the roster, and no fence would then wait for it.
+        if Guard::TicketEndsWithConnection.holds() {
+            cx.host.ram.hottest.withdraw();
+        }
         self.by_id.wake_all();
         for primary in self.primaries() {
             primary.drop_turns_of(cx, conn);
@@ -112,8 +116,10 @@ impl Shards {
             }
             ToServer::Renew { asked, volumes_revision } => {
                 cx.tell_of_deletions(sender.conn, volumes_revision);
+                cx.host.nodes.set_resting(sender.conn, false);
                 self.on_renew(cx, sender, asked);
             }
+            ToServer::Rest => cx.host.nodes.set_resting(sender.conn, true),
             ToServer::Attend(attend) => self.on_attend(cx, sender, attend),
             ToServer::Left(shard, session) => {
                 if let Some(primary) = self.by_id.get_mut(&shard).and_then(|it| it.primary_mut()) {
@@ -165,6 +171,9 @@ impl Shards {
         cx.tell_of_deletions(sender.conn, request.volumes_revision);
         cx.host.activity.note_request(request.addr);
         cx.host.admission.note_request(cx.now, request.addr.volume());
+        if let Action::Borrow { ticket, is_check } = request.action {
+            return cx.lend_for_sibling(caller, ticket, is_check);
+        }
         match self.of(request.addr) {
             Some(shard) => shard.on_request(cx, caller, request),
             None => cx.reply(caller, None, Reply::NotPrimary(self.elsewhere(request.addr))),

@@ -94,6 +94,8 @@ struct Connection {
     /// What it says it has seen of each shard, until the primary has found that on its disk.
     unproved: FxHashMap<ShardId, Version>,
     has_asked: bool,
+    /// It lets its leases lapse until it needs them, and its sessions are kept.
+    is_resting: bool,
     /// The server that passes its bytes on, by the node's word.
     relay: Option<ServerId>,
 }
@@ -187,6 +189,14 @@ impl Nodes {
         self.last_resize = revision;
     }
 
+    pub fn is_resting(&self, conn: ConnId) -> bool {
+        self.connections.get(&conn).is_some_and(|it| it.is_resting)
+    }
+
+    pub(super) fn set_resting(&mut self, conn: ConnId, is_resting: bool) {
+        self.connections.get_mut(&conn).into_iter().for_each(|it| it.is_resting = is_resting);
+    }
+
     pub fn next_session(&mut self) -> SessionId {
         self.last_session.0 += 1;
         self.last_session
@@ -242,6 +252,7 @@ impl Nodes {
                 unproved: FxHashMap::default(),
                 has_asked: false,
                 relay: None,
+                is_resting: false,
             },
         );
     }

@@ -22,6 +22,7 @@ use onecopy_policy::prefetch::prefetch;
 use onecopy_policy::{Lookup, RamPolicy, Rank};
 use onecopy_protocol::ahead::AheadBuffer;
 use onecopy_protocol::copies::{CopyEvent, LeaseKey};
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::map::Volumes;
 use onecopy_wire::{
     BLOCK_SIZE, Block, BlockAddr, Bytes, Checksum, Content, ShardId, Token, Version,
@@ -33,7 +34,7 @@ use self::frames::{Frames, Usage};
 use self::memory::Memory;
 pub use self::pool::RamPool;
 use self::quotas::Quotas;
-use crate::cache::{Index, Staged, Sweep};
+use crate::cache::{Hottest, Index, Staged, Sweep};
 use crate::primary::Readership;
 use crate::{Arena, CopyObserver};
 
@@ -101,6 +102,7 @@ pub(crate) struct Ram {
     sweep: Sweep<ShardId>,
     shard_count: usize,
     policy: RamPolicy,
+    pub hottest: Hottest,
     pub(super) staged: AheadBuffer<Staged>,
 }
 
@@ -124,6 +126,7 @@ impl Ram {
             sweep: Sweep::new(capacity),
             shard_count,
             policy: RamPolicy::new(capacity),
+            hottest: Hottest::default(),
             staged: AheadBuffer::default(),
         };
         ram.set_limits(volumes);
@@ -261,6 +264,9 @@ impl Ram {
     }
 
     pub fn remove(&mut self, net: &mut dyn CopyObserver, slot: u32) {
+        if Guard::HotBlockGoesWithCopy.holds() {
+            self.hottest.withdraw_slot(slot);
+        }
         let Slot { resident, place } = &mut self.slots[slot as usize];
         let Resident { addr, token, .. } = resident.take().expect("it is in use");
         let place = *place;

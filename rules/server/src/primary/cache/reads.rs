@@ -128,6 +128,9 @@ impl Primary {
         cx.host.counters.ram_hits += 1;
         cx.host.by_volume.count(caller.addr, |it| it.hits += 1);
         cx.host.counters.loans += u64::from(grant.is_none());
+        if grant.is_none() {
+            cx.note_loan(caller, slot);
+        }
         cx.prove(caller, it.version);
         let content = cx.host.ram.content(slot, it);
         let reply = Reply::Block { version: it.version, source: Source::Ram, content };

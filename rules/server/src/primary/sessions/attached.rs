@@ -36,7 +36,12 @@ impl Primary {
         let is_ready = match request.action {
             Action::Read => self.may_grant_now(cx, sender.node, addr),
             Action::Write(_) => self.may_cache(cx.now),
-            Action::Scan | Action::Glance | Action::Check | Action::Claim | Action::Settle => true,
+            Action::Scan
+            | Action::Borrow { .. }
+            | Action::Glance
+            | Action::Check
+            | Action::Claim
+            | Action::Settle => true,
             Action::Fetch { .. } | Action::Stage { .. } | Action::Warm => true,
             Action::Reclaim { .. } | Action::Turn { .. } | Action::Confirm(_) => true,
         };

@@ -46,6 +46,11 @@ impl Primary {
                 || !Guard::ServesOnlyRoster.holds())
     }
 
+    /// Until when other lanes may lend its copies.
+    pub fn lends_until(&self, now: Time) -> Option<Time> {
+        self.may_cache(now).then_some(self.leased_until)
+    }
+
     pub fn on_leased(&mut self, cx: &mut Cx<'_>, giver: Member, asked: Time, roster_revision: u64) {
         if !self.hand_over.accepts_lease(asked) || asked <= cx.host.clock_jumped {
             return;
@@ -104,6 +109,9 @@ impl Primary {
     pub(in crate::primary) fn set_lease(&mut self, cx: &mut Cx<'_>, until: Time) {
         if cx.host.volumes.revision < self.generation && Guard::PrimaryKnowsAttachments.holds() {
             return;
+        }
+        if until < self.leased_until {
+            cx.host.ram.hottest.withdraw();
         }
         self.leased_until = until;
         cx.net.observe(CopyEvent::Lease(self.lease_key(), until));
@@ -271,7 +279,9 @@ impl Primary {
             let is_in_the_way =
                 oldest.is_some() || session.is_ending || !cx.host.nodes.is_open(session.conn);
             self.has_doubtful_session |= is_in_the_way;
-            if cx.now >= session.expires + if is_in_the_way { Duration::ZERO } else { GRACE } {
+            let is_abandoned =
+                || cx.now >= session.expires + GRACE && !cx.host.nodes.is_resting(session.conn);
+            if cx.now >= session.expires && (is_in_the_way || is_abandoned()) {
                 cx.net.to_node(session.conn, &ToNode::Ended(self.shard, session.id));
                 expired.push(node);
             }

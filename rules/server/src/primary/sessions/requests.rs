@@ -72,6 +72,7 @@ impl Primary {
             (Action::Warm, None) => self.on_cleared(cx, caller.addr),
             (Action::Read, None) => self.read(cx, caller, Use::Cache),
             (Action::Scan | Action::Glance, None) => self.read(cx, caller, Use::Scan),
+            (Action::Borrow { .. }, None) => unreachable!("the lane answers it"),
             (Action::Check, None) => reads::check(cx, caller),
             (Action::Claim, None) => self.claim(cx, caller),
             (Action::Reclaim { version, checksum }, None) => {
