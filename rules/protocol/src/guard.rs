@@ -442,6 +442,8 @@ pub enum Guard {
     HotBlockNeedsLease,
     /// No ticket for it outlasts the connection that it was given on.
     TicketEndsWithConnection,
+    /// A server that is to leave a shard keeps a link with the newcomer.
+    LeaverHearsNewcomer,
 }
 
 #[cfg(all(feature = "sabotage", debug_assertions))]
