@@ -8,6 +8,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 
 use onecopy_cluster::DataDir;
+use onecopy_map_rules::link::SERVERS_PER_LANE;
 use onecopy_wire::history::MapMark;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -19,9 +20,6 @@ use crate::node::Node;
 use crate::note_lanes::NoteLanes;
 use crate::witness::Writer;
 use crate::{Error, leading, listener, recovery, shutdown_images};
-
-/// For so many servers it has one thread that serves links, and one that witnesses writes.
-const SERVERS_PER_LANE: usize = 192;
 
 /// What lasts from one generation to the next.
 pub struct Threads {

@@ -262,7 +262,7 @@ impl World {
         if let (Some(process), false) = (self.process(host), lost) {
             *self.coordinators.in_flight.entry(host).or_default() += changes(proposals);
             let detour = self.coordinators.detours.get(&host).copied().unwrap_or_default();
-            let delay = self.map_delay() + detour + self.work_at_leader(&proposals);
+            let delay = self.map_delay() + detour + self.work_at_leader(host, &proposals);
             self.timeline.after(delay, Event::Propose(process, proposals.to_vec()));
         }
     }
@@ -353,7 +353,7 @@ impl World {
         } else if self.machine(host).running {
             self.machine_mut(Host::Coordinators).sent += 1;
             self.coordinators.told.insert(host, self.coordinators.past.len());
-            let delay = self.map_delay() + self.work_at_leader(&**update);
+            let delay = self.map_delay() + self.work_at_leader(host, &**update);
             self.wake(host, delay, Input::Map(self.coordinators.epoch, Rc::clone(update)));
         }
     }
@@ -377,7 +377,7 @@ impl World {
             }
         }
         self.coordinators.unpushed = Some(Vec::new());
-        let took = self.work_at_leader(&());
+        let took = self.work_at_leader(Host::Node(0), &());
         self.timeline.after(took, Event::PushRound);
     }
 

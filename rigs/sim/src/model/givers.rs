@@ -50,7 +50,7 @@ impl Ailment {
 }
 
 /// Only a write's note waits for a flush.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum NoteKind {
     Heartbeat,
     Write,
@@ -182,7 +182,7 @@ impl World {
         let note = Rc::new(note);
         for at in 0..GIVERS {
             if !self.mishap() {
-                let delay = self.note_delay() + detour + self.work_at(at, &*note);
+                let delay = self.note_delay() + detour + self.work_at(at, (host, kind), &*note);
                 self.timeline.after(delay, Event::Note((process, sender), at, note.clone(), kind));
             }
         }
@@ -215,7 +215,7 @@ impl World {
             Giver { id: at as u32, run: fellows[at], generation: 0, voters: GIVERS, fellows };
         let promise = Box::new(Promise { giver, author: note.author, asked: note.asked, shards });
         if is_flushed {
-            return self.answer_note(from, promise);
+            return self.answer_note(from, promise, kind);
         }
         let flush = if is_slow { SLOW_FLUSH } else { self.dice.around(self.config.map_delay / 2) };
         self.timeline.after(flush, Event::NoteFlushed(from, promise));
@@ -227,13 +227,14 @@ impl World {
             for part in promise.shards.iter().map(|it| it.taken) {
                 self.givers.0[at].disk.raise(part.shard, part.position.unwrap_or_default());
             }
-            self.answer_note(from, promise);
+            self.answer_note(from, promise, NoteKind::Write);
         }
     }
 
-    fn answer_note(&mut self, to: Process, promise: Box<Promise>) {
+    fn answer_note(&mut self, to: Process, promise: Box<Promise>, kind: NoteKind) {
         if self.would_hear_map(to.host) {
-            let delay = self.note_delay() + self.work_at(promise.giver.id as usize, &promise);
+            let delay = self.note_delay()
+                + self.work_at(promise.giver.id as usize, (to.host, kind), &promise);
             self.timeline.after(delay, Event::Input(to, Input::Promise(promise.into())));
         }
     }

@@ -11,7 +11,8 @@ impl World {
         self.machine_mut(host).sent += 1;
         let is_lost = self.network.is_cut(host, Host::Coordinators) || self.mishap();
         if let Some(process) = self.process(host).filter(|_| !is_lost) {
-            let delay = self.dice.around(self.config.map_delay / 2) + self.work_at_leader(&report);
+            let delay =
+                self.dice.around(self.config.map_delay / 2) + self.work_at_leader(host, &report);
             self.timeline.after(delay, Event::Report(process, Box::new(report)));
         }
     }
@@ -25,8 +26,8 @@ impl World {
         self.falsify(from.host, report, &mut judgement);
         self.trace(Host::Coordinators, format_args!("judges {report:?}: {:?}", judgement.verdicts));
         if self.reaches_map(from.host) {
-            let delay =
-                self.dice.around(self.config.map_delay / 2) + self.work_at_leader(&judgement);
+            let delay = self.dice.around(self.config.map_delay / 2)
+                + self.work_at_leader(from.host, &judgement);
             let input = Input::Lane(report.lane, LaneInput::Judgement(judgement.into()));
             self.timeline.after(delay, Event::Input(from, input));
         }

@@ -1,12 +1,16 @@
-//! What the coordinators' traffic costs them. Each has one core, at which all its messages queue.
+//! What the coordinators' traffic costs them. Each has the threads that a real one has, on a core
+//! each, and a message queues at the thread of its sender's connection.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use onecopy_map_rules::link::SERVERS_PER_LANE;
 use onecopy_wire::Time;
 use onecopy_wire::frame::framed;
 use serde::Serialize;
 
-use crate::model::givers::GIVERS;
+use crate::model::givers::NoteKind;
+use crate::timeline::Host;
 use crate::world::World;
 
 /// To take or to send one, with its system call.
@@ -17,7 +21,7 @@ const PER_BYTE: Duration = Duration::from_nanos(8);
 const SERVERS_KEEPALIVES: usize = 7;
 const NODES_KEEPALIVES: usize = 1;
 
-/// One coordinator's work.
+/// The work of one of a coordinator's threads.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Workload {
     /// Those taken and those sent.
@@ -37,7 +41,8 @@ pub struct Core {
     keepalives_paid: Time,
 }
 
-pub type Cores = [Core; GIVERS];
+/// By coordinator, the notes that it takes, and its number.
+pub type Cores = BTreeMap<(usize, NoteKind, usize), Core>;
 
 impl Core {
     fn work(&mut self, now: Time, bytes: usize) -> Duration {
@@ -52,21 +57,45 @@ impl Core {
 }
 
 impl World {
-    /// Has a coordinator take or send a message, and tells how soon it has.
-    pub fn work_at(&mut self, at: usize, message: &impl Serialize) -> Duration {
+    /// Has a coordinator take or send a host's message, and tells how soon it has. All but writes'
+    /// notes go the way of heartbeats.
+    pub fn work_at(
+        &mut self,
+        at: usize,
+        (host, kind): (Host, NoteKind),
+        message: &impl Serialize,
+    ) -> Duration {
         if !self.config.busy_coordinators {
             return Duration::ZERO;
         }
-        let (now, core) = (self.timeline.now(), &mut self.coordinators.cores[at]);
+        let (now, lanes) = (self.timeline.now(), self.config.servers.div_ceil(SERVERS_PER_LANE));
+        let (Host::Server(number) | Host::Node(number)) = host else { return Duration::ZERO };
+        let core = self.coordinators.cores.entry((at, kind, number % lanes)).or_default();
         let rate = self.config.servers * SERVERS_KEEPALIVES + self.config.nodes * NODES_KEEPALIVES;
-        while core.keepalives_paid < now {
+        while kind == NoteKind::Heartbeat && core.keepalives_paid < now {
             core.work(core.keepalives_paid, 0);
-            core.keepalives_paid = core.keepalives_paid + Duration::from_secs(1) / rate as u32;
+            core.keepalives_paid =
+                core.keepalives_paid + Duration::from_secs(lanes as u64) / rate as u32;
         }
         core.work(now, framed(message).len())
     }
 
-    pub fn work_at_leader(&mut self, message: &impl Serialize) -> Duration {
-        self.work_at(self.givers.leader(), message)
+    pub fn work_at_leader(&mut self, host: Host, message: &impl Serialize) -> Duration {
+        self.work_at(self.givers.leader(), (host, NoteKind::Heartbeat), message)
+    }
+
+    /// What the leader has done since the last call: its traffic in all, and its busiest thread.
+    pub fn take_workload(&mut self) -> Workload {
+        let own =
+            self.coordinators.cores.iter_mut().filter(|(key, _)| key.0 == self.givers.leader());
+        own.map(|(_, core)| std::mem::take(&mut core.workload)).fold(
+            Workload::default(),
+            |sum, it| Workload {
+                messages: sum.messages + it.messages,
+                bytes: sum.bytes + it.bytes,
+                busy: sum.busy.max(it.busy),
+                longest_queue: sum.longest_queue.max(it.longest_queue),
+            },
+        )
     }
 }

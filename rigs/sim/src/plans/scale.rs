@@ -112,12 +112,13 @@ fn measure(sim: &mut Sim, name: &'static str, run: impl Fn(&mut Sim) -> Verdict)
     for host in sim.hosts() {
         sim.world.machine_mut(host).sent = 0;
     }
-    sim.world.coordinators.cores[0].workload = Workload::default();
+    sim.world.take_workload();
     let (began, applied) = (sim.now(), sim.world.coordinators.applied);
     let longest_before = std::mem::take(&mut sim.callers.longest_wait);
     run(sim)?;
     let (time, longest_wait) = (sim.now() - began, sim.callers.longest_wait);
     sim.callers.longest_wait = longest_wait.max(longest_before);
+    let workload = sim.world.take_workload();
     let rate = |host: fn(usize) -> Host, count: usize| {
         let sent: u64 = (0..count).map(|index| sim.world.machine(host(index)).sent).sum();
         sent as f64 / count as f64 / time.as_secs_f64()
@@ -127,7 +128,7 @@ fn measure(sim: &mut Sim, name: &'static str, run: impl Fn(&mut Sim) -> Verdict)
         time,
         per_node: rate(Host::Node, sim.nodes.len()),
         per_server: rate(Host::Server, sim.servers.len()),
-        leader: sim.world.coordinators.cores[0].workload,
+        leader: workload,
         map_changes: sim.world.coordinators.applied - applied,
         longest_wait,
     })

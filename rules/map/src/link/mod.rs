@@ -14,3 +14,5 @@ pub use self::stranded::Stranded;
 
 /// How often a coordinator shows an idle link that it is still there.
 pub const KEEPALIVE: Duration = Duration::from_secs(1);
+/// For so many servers a coordinator has one thread that serves links, and one that witnesses writes.
+pub const SERVERS_PER_LANE: usize = 192;
