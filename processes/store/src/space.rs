@@ -176,9 +176,11 @@ impl Space {
     /// A store is full once it cannot keep its reserve, so that counts as neither capacity nor use.
     pub fn figures(&self) -> space::Space {
         let used = i64::from(self.capacity - self.holes.len()) - self.spare();
-        let most = self.bounds.now.min(byte_offset(MAX_SLOTS));
-        let capacity = most.saturating_sub(RESERVE * BLOCK_SIZE as u64);
-        space::Space { size: self.bounds.alone, capacity, used: used as u64 * BLOCK_SIZE as u64 }
+        let usable = |bound: u64| {
+            bound.min(byte_offset(MAX_SLOTS)).saturating_sub(RESERVE * BLOCK_SIZE as u64)
+        };
+        let [size, capacity] = [self.bounds.alone, self.bounds.now].map(usable);
+        space::Space { size, capacity, used: used as u64 * BLOCK_SIZE as u64 }
     }
 
     pub fn is_nearly_full(&self) -> bool {

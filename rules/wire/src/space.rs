@@ -9,7 +9,7 @@ use crate::ShardId;
 /// The tier that holds all of a server's blocks, in bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Space {
-    /// Its file system's size, or that of the largest file there.
+    /// What the store could hold with its file system to itself.
     pub size: u64,
     /// What the store can hold before it is full. Other files take from this.
     pub capacity: u64,

@@ -99,7 +99,7 @@ impl Device for FileDevice {
         }
         let bytes = |blocks: u64| blocks.saturating_mul(usage.f_frsize).min(Bounds::WIDEST.alone);
         let largest = if self.kind == "ext4" { LARGEST_ON_EXT4 } else { u64::MAX };
-        let alone = bytes(usage.f_blocks.min(largest));
+        let alone = bytes(usage.f_blocks.min(largest)).saturating_sub(LEFT_FOR_OTHERS);
         let free = bytes(usage.f_bavail).saturating_sub(LEFT_FOR_OTHERS);
         Ok(Bounds { alone, now: alone.min(before.max(after) + free) })
     }

@@ -96,12 +96,15 @@ impl Cluster {
             |it: &&ShardEntry| it.newcomer.is_some() || it.primary != Some(member(it.home[0]));
         while let Some(&entry) = self.shards().iter().find(is_due) {
             self.copies += usize::from(entry.newcomer.is_some());
+            assert!(self.copies < 4 * self.shards().len(), "the moves never end: {entry:?}");
             self.left.extend(entry.newcomer.map(|_| (entry.shard, entry.home[1])));
             let mirror = Some(member(entry.newcomer.unwrap_or(entry.home[1])));
             self.propose(entry, members(entry.home[0], mirror));
         }
-        while let Some(&entry) = self.shards().iter().find(|it| it.is_moving()) {
+        if let Some(&entry) = self.shards().iter().find(|it| it.is_moving()) {
+            // The room that this frees may start further moves.
             self.propose(entry, Change::Released);
+            return self.settle();
         }
         std::mem::take(&mut self.copies)
     }

@@ -2,6 +2,7 @@
 
 use onecopy_map_rules::space::{CEILING, Outlook, Reports, Survey};
 use onecopy_wire::BLOCK_SIZE;
+use onecopy_wire::block::mix;
 use onecopy_wire::space::{Space, SpaceReport};
 
 use super::*;
@@ -30,6 +31,7 @@ impl Cluster {
         while self.state.has_moves_due(&self.reports()) {
             self.decide(&[], &[]);
             copies += self.settle();
+            assert!(copies < 4 * self.shards().len(), "the moves never end");
         }
         copies
     }
@@ -54,13 +56,15 @@ impl Cluster {
         (!self.disks.is_empty()).then(|| Survey { reports: self.reports().into(), is_news })
     }
 
-    /// Of the fullest disk, with all that is on its way there.
+    /// How full a disk is, with all that is on its way there.
+    fn peak_of(&self, id: ServerId) -> f64 {
+        let shards = self.shards().iter().filter(|it| it.involves(id)).count();
+        (shards * BLOCK_SIZE) as f64 * self.shard_blocks as f64
+            / self.disks[id.0 as usize].capacity as f64
+    }
+
     fn peak(&self) -> f64 {
-        let fullness = |(id, disk): (u32, &Space)| {
-            let shards = self.shards().iter().filter(|it| it.involves(ServerId(id))).count();
-            (shards * BLOCK_SIZE) as f64 * self.shard_blocks as f64 / disk.capacity as f64
-        };
-        (0..).zip(&self.disks).map(fullness).fold(0.0, f64::max)
+        (0..self.disks.len() as u32).map(|id| self.peak_of(ServerId(id))).fold(0.0, f64::max)
     }
 
     fn lose(&mut self, id: u32) {
@@ -193,6 +197,41 @@ fn three_servers_grow_to_48_and_shrink_to_6_with_shards_and_leads_within_a_fifth
     settle(&mut cluster, 48);
     cluster.order(None, &Vec::from_iter(6..48)).unwrap();
     settle(&mut cluster, 6);
+}
+
+#[test]
+fn whatever_becomes_of_the_disks_the_moves_end_and_none_passes_the_ceiling() {
+    for seed in 0..200 {
+        let mut draws = (seed << 32..).map(mix);
+        let mut draw = |below: u64| draws.next().unwrap() % below;
+        let servers = 4 + draw(6);
+        let mut cluster =
+            Cluster::with_shards(servers as u32, 2 + draw(6) as u32, draw(120) as usize);
+        cluster.disks = Vec::from_iter((0..servers).map(|_| disk(20 + draw(200))));
+        let mut may_lose = true;
+        for _ in 0..8 {
+            let id = draw(servers) as usize;
+            match draw(5) {
+                0 => cluster.disks[id].capacity = cluster.disks[id].size / 100 * (1 + draw(100)),
+                1 => _ = cluster.order(None, &[id as u32]),
+                2 if may_lose && cluster.loads(id as u32..id as u32 + 1)[1] != [0] => {
+                    cluster.lose(id as u32);
+                    may_lose = false;
+                }
+                _ => _ = cluster.fill_to(draw(100) as f64 / 100.0),
+            }
+            let runs = (0..20).take_while(|_| {
+                let is_due = cluster.state.has_moves_due(&cluster.reports());
+                cluster.decide(&[], &[]);
+                is_due
+            });
+            assert!(runs.count() < 20, "seed {seed}: the plan never stands");
+            for newcomer in cluster.shards().iter().filter_map(|it| it.newcomer) {
+                assert!(cluster.peak_of(newcomer) <= CEILING, "seed {seed}");
+            }
+            cluster.replan();
+        }
+    }
 }
 
 mod timings {
