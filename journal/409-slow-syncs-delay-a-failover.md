@@ -41,6 +41,18 @@ At 1.6 s it took 11 s with neither change, and 15 s with only the longer wait. A
 
 **Cost.** A link may hold two more frames' worth of proposals. If the syncs of a majority hang, a batch holds the next one up for 8 s, and not 2.
 
+## With the leaderless witness
+
+The first case went back to 5.3 to 5.5 s in three runs. A trace of the syncs showed three of the positions, where the marks and the first writes need two.
+
+| change, each on top of the last | runs under 5 s |
+|---|--:|
+| A lane lingers before a slow flush, but had only its own flushes to go by, which were from before the disk slowed. Now the log's count too. | 1 of 6 |
+| The flush that keeps a backup current could take half of a burst. Now it is only for positions that have waited a second. | 1 of 8 |
+| It lingers for an eighth of a flush, as the marks of 128 shards outlasted a sixteenth. | 5 of 8 |
+
+That was a debug build on a busy host. The other three took 5.7 to 6.5 s. They were not traced, but an earlier one of 5.4 s had a split vote.
+
 ## What is left
 
 A failover under writes takes up to five commits in series: the one under way, the floor of unwitnessed writes, the new members, the term's mark and the first write.

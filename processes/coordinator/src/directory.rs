@@ -17,6 +17,7 @@ use onecopy_wire::history::{HistoryId, MapMark};
 use crate::Error;
 use crate::image::Image;
 use crate::log_file::{self, Found};
+use crate::sync_times::SyncTimes;
 use crate::witness::{self, Witness, Writer, host_note};
 
 const RESCUED: &str = "map";
@@ -34,6 +35,7 @@ const SET_BEGAN: &str = "set";
 #[derive(Clone)]
 pub struct Directory {
     pub data: Arc<DataDir>,
+    pub sync_times: Arc<SyncTimes>,
     notes: HostNotes,
     /// A rescued map that the directory's own is about to make needless.
     rescued: Option<PathBuf>,
@@ -65,7 +67,10 @@ impl Directory {
         if let Found::Image(image) = &found {
             image.version().map_or(Ok(()), |version| check_version(data.path(), version))?;
         }
-        Ok((Self { data, notes, rescued, has_parted: Arc::default() }, found))
+        Ok((
+            Self { sync_times: Arc::default(), data, notes, rescued, has_parted: Arc::default() },
+            found,
+        ))
     }
 
     /// Reads the positions, and starts their writer. That changes nothing until recovery ends.
@@ -73,7 +78,13 @@ impl Directory {
         let own = witness::file::read(&self.data.path().join(witness::file::NAME))?;
         let cursor = own.cursor;
         let witness = Arc::new(Witness::new(own, self.hosts_positions(), self.remembered()));
-        Ok(Writer::start(witness, cursor, self.data.clone(), self.notes.clone())?)
+        Ok(Writer::start(
+            witness,
+            cursor,
+            self.data.clone(),
+            self.notes.clone(),
+            self.sync_times.clone(),
+        )?)
     }
 
     fn hosts_positions(&self) -> witness::file::Contents {

@@ -101,9 +101,14 @@ pub async fn copy_while_leading(node: &Node) -> Infallible {
         !raises(node, &ledger, ledger.state.map().shards.iter()).is_empty()
     };
     loop {
+        let witness = &node.machine.store.witness;
+        let waiting = witness.unflushed();
         sleep(COPY_PERIOD).await;
         // For a backup of its directory: no answer has waited for what only heartbeats brought.
-        drop(node.machine.store.witness.flush());
+        // Newer positions are about to come in notes, which would wait behind this flush.
+        if witness.disk_lacks(&waiting) {
+            drop(witness.flush());
+        }
         let leads = node.reign.borrow().is_some();
         if leads && is_due() && Guard::LeaderCopiesPositions.holds() {
             node.proposals.copy_positions().await;

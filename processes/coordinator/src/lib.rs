@@ -47,6 +47,7 @@ mod space;
 mod spares;
 mod store;
 mod succession;
+mod sync_times;
 mod threads;
 mod vetting;
 mod witness;
@@ -78,7 +79,7 @@ pub fn run(file: &ClusterFile, id: u32, data: &Path) -> Result<(), Error> {
         .and_then(ClosedPort::listen)
         .map_err(|cause| Error::Listen { address: address.clone(), cause })?;
     let open_files = raise_open_files_limit()?;
-    let writer = log_file::start_writer(directory.data.clone())?;
+    let writer = log_file::start_writer(directory.data.clone(), directory.sync_times.clone())?;
     let mut store = Store::new(found, &consensus::voters(file), writer)?;
     (store.remembered, store.set_began) = (directory.remembered(), directory.set_began());
     let positions = directory.start_witness()?;

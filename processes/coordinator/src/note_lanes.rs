@@ -36,7 +36,7 @@ const PACE: Duration = Duration::from_micros(50);
 const LONGEST_PACED_ROUND: Duration = Duration::from_micros(500);
 /// On a slow disk a round first waits for this share of a flush. The rest of a burst would otherwise
 /// wait for a whole one more.
-const LINGER_SHARE: u32 = 16;
+const LINGER_SHARE: u32 = 8;
 const SLOW_FLUSH: Duration = Duration::from_millis(20);
 /// How soon a note is looked at again that has come before its term.
 const EARLY_GAP: Duration = Duration::from_millis(1);
@@ -150,7 +150,7 @@ impl Lane {
     /// `None` once the generation has ended.
     fn receive(&mut self) -> Option<Vec<Batch>> {
         let deadline = if self.early.is_empty() { Time::NEVER } else { clock::now() + EARLY_GAP };
-        let flush = self.writer.flush_time();
+        let flush = self.writer.times.usual();
         let mut ready = self.poller.wait(deadline).expect("its descriptors are its own");
         if flush >= SLOW_FLUSH {
             thread::sleep(HEARTBEAT.min(flush / LINGER_SHARE));

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use onecopy_cluster::{DataDir, DataDirError};
 use onecopy_os::durable;
@@ -13,6 +13,7 @@ use tokio::sync::mpsc;
 
 use super::{NAME, encode};
 use crate::image::Image;
+use crate::sync_times::SyncTimes;
 
 /// On a full disk the log lives in two spare files by turns, each twice its size and at least this.
 const LEAST_SPARE_BYTES: u64 = 512 << 10;
@@ -38,11 +39,13 @@ pub type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
 
 /// Starts the thread that makes changes in order, with one sync for all that are waiting. The first
 /// must be a [`Change::Replace`]. After a failure it stops: a sync cannot be tried again.
-pub fn start_writer(dir: Arc<DataDir>) -> io::Result<mpsc::Sender<(Change, Done)>> {
+pub fn start_writer(
+    dir: Arc<DataDir>,
+    times: Arc<SyncTimes>,
+) -> io::Result<mpsc::Sender<(Change, Done)>> {
     let (sender, mut queue) = mpsc::channel::<(Change, Done)>(QUEUE);
     thread::Builder::new().name("map-log".into()).spawn(move || {
-        let (path, mut writer) =
-            (dir.path().join(NAME), Writer { dir, file: None, contents: Vec::new(), length: 0 });
+        let (path, mut writer) = (dir.path().join(NAME), Writer::new(dir, times));
         let mut batch = Vec::new();
         while queue.blocking_recv_many(&mut batch, QUEUE) > 0 {
             let result = writer.write(batch.iter().map(|(change, _)| change));
@@ -94,6 +97,7 @@ fn spare_bytes(log_bytes: u64) -> u64 {
 
 struct Writer {
     dir: Arc<DataDir>,
+    times: Arc<SyncTimes>,
     file: Option<File>,
     /// The file's header and records.
     contents: Vec<u8>,
@@ -102,6 +106,10 @@ struct Writer {
 }
 
 impl Writer {
+    fn new(dir: Arc<DataDir>, times: Arc<SyncTimes>) -> Self {
+        Self { dir, times, file: None, contents: Vec::new(), length: 0 }
+    }
+
     fn write<'a>(&mut self, changes: impl Iterator<Item = &'a Change>) -> io::Result<()> {
         let (mut added, mut is_awaited) = (Vec::new(), false);
         for change in changes {
@@ -117,7 +125,9 @@ impl Writer {
         }
         until_there_is_room(NAME, || self.append(&added))?;
         if is_awaited {
+            let began = Instant::now();
             self.file().sync_data()?;
+            self.times.note(began.elapsed());
             // A write to a file that no start would find is not durable.
             self.dir.check().map_err(io::Error::other)?;
         }
@@ -222,7 +232,7 @@ mod tests {
     fn a_spare_takes_records_unless_a_backup_of_its_length_was_copied_over_it() {
         let dir = tempfile::tempdir().unwrap();
         let data = DataDir::open(dir.path(), ClusterId(1), Role::Coordinator(0)).unwrap();
-        let mut writer = Writer { dir: data.into(), file: None, contents: Vec::new(), length: 0 };
+        let mut writer = Writer::new(data.into(), Arc::default());
         let (path, vote) = (dir.path().join(NAME), encode_edit(&Edit::Committed(0)));
         writer.replace(&file()).unwrap();
         writer.take_up(writer.dir.replace_with_spare(NAME, &file()), file()).unwrap();
@@ -239,7 +249,7 @@ mod tests {
     fn the_spares_grow_with_the_log() {
         let dir = tempfile::tempdir().unwrap();
         let data = DataDir::open(dir.path(), ClusterId(1), Role::Coordinator(0)).unwrap();
-        let mut writer = Writer { dir: data.into(), file: None, contents: Vec::new(), length: 0 };
+        let mut writer = Writer::new(data.into(), Arc::default());
         writer.replace(&file()).unwrap();
         (0..20).for_each(|_| writer.append(&vec![1; 64 << 10]).unwrap());
         writer.dir.replace_with_spare(NAME, &writer.contents.repeat(2)).expect("it has room");
@@ -249,7 +259,7 @@ mod tests {
     fn spares_that_a_full_disk_left_short_grow_with_the_next_record() {
         let dir = tempfile::tempdir().unwrap();
         let data = DataDir::open(dir.path(), ClusterId(1), Role::Coordinator(0)).unwrap();
-        let mut writer = Writer { dir: data.into(), file: None, contents: Vec::new(), length: 0 };
+        let mut writer = Writer::new(data.into(), Arc::default());
         writer.replace(&file()).unwrap();
         let spares = ["map.spare0", "map.spare1"].map(|name| dir.path().join(name));
         spares.iter().for_each(|spare| fs::write(spare, [0]).unwrap());

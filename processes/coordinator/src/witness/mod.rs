@@ -135,6 +135,17 @@ impl Witness {
         look(&memory.positions)
     }
 
+    /// Those that no flush has begun to write.
+    pub fn unflushed(&self) -> Positions {
+        self.memory.lock().unflushed.clone()
+    }
+
+    /// Whether any of these is past what it has flushed.
+    pub fn disk_lacks(&self, positions: &Positions) -> bool {
+        let disk = self.disk.borrow();
+        positions.iter().any(|(shard, position)| disk.positions.of(shard) < position)
+    }
+
     pub fn testify(&self) -> Testimony {
         let Memory { history, ref positions, .. } = *self.memory.lock();
         Testimony { history, positions: positions.clone(), remembered: self.remembered.clone() }

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use onecopy_cluster::{DataDir, HostNotes};
 use onecopy_os::durable;
@@ -18,6 +18,7 @@ use tokio::runtime::Builder;
 use super::Witness;
 use super::file::{Cursor, NAME, PAGE, Write};
 use crate::log_file::{as_io_error, until_there_is_room};
+use crate::sync_times::SyncTimes;
 
 /// Without the times: once those have been read, the next write dirties the inode too.
 const IDENTITY: StatxFlags = StatxFlags::INO.union(StatxFlags::SIZE);
@@ -34,7 +35,7 @@ pub struct Writer {
     pub witness: Arc<Witness>,
     /// `None` after a failure: a sync cannot be tried again.
     files: Mutex<Option<Files>>,
-    last_flushes: Mutex<[Duration; 2]>,
+    pub times: Arc<SyncTimes>,
 }
 
 struct Files {
@@ -49,13 +50,14 @@ impl Writer {
         cursor: Cursor,
         dir: Arc<DataDir>,
         notes: HostNotes,
+        times: Arc<SyncTimes>,
     ) -> io::Result<Arc<Self>> {
         let hosts = HostCopy { notes, kind: host_note(&dir), file: None, has_failed: false };
         let own = OwnFile { path: dir.path().join(NAME), dir, file: None };
         let writer = Arc::new(Self {
             witness,
             files: Mutex::new(Some(Files { cursor, own, hosts })),
-            last_flushes: Mutex::default(),
+            times,
         });
         let (runtime, shared) = (Builder::new_current_thread().build()?, Arc::clone(&writer));
         thread::Builder::new().name("positions".into()).spawn(move || {
@@ -65,12 +67,6 @@ impl Writer {
             }
         })?;
         Ok(writer)
-    }
-
-    /// How long a flush takes. One stall does not count.
-    pub fn flush_time(&self) -> Duration {
-        let [last, before] = *self.last_flushes.lock();
-        last.min(before)
     }
 
     /// `is_done` is asked once any flush under way has ended, which may have had all that is wanted.
@@ -87,8 +83,7 @@ impl Writer {
                 return;
             }
             files.hosts.follow(write);
-            let mut times = self.last_flushes.lock();
-            *times = [began.elapsed(), times[0]];
+            self.times.note(began.elapsed());
         }
         self.witness.finish(flush);
     }
