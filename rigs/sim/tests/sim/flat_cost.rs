@@ -1,7 +1,8 @@
-//! What an idle node sends, and what it keeps meanwhile.
+//! What idle nodes send and keep, and what many shards cost a failover.
 
-use onecopy_sim::Fault::Freeze;
+use onecopy_sim::Fault::{Crash, Freeze};
 use onecopy_sim::{Config, Host, Sim, Verdict, ms};
+use onecopy_wire::ServerId;
 use onecopy_wire::session::{Placement, Source};
 
 use crate::script::*;
@@ -50,5 +51,23 @@ fn a_resting_node_holds_up_no_write_and_misses_none() {
         sim.repair().unwrap();
         assert_eq!(sim.read(0, BLOCK).unwrap().0, written);
         sim.finish().unwrap();
+    }
+}
+
+/// A quiescent shard is otherwise visited only once a second.
+#[test]
+fn quiescent_shards_all_fail_over_as_soon_as_one_would() {
+    let time = |shards, fault| {
+        let homes = vec![[ServerId(0), ServerId(1)]; shards];
+        let mut sim = Sim::healthy(Config { homes, ..config() }).unwrap();
+        sim.run_for(ms(2000)).unwrap();
+        let began = sim.now();
+        sim.inject(&[fault]).unwrap();
+        sim.run_to(|sim| sim.map().shards.iter().all(|it| !it.has_in_sync(ServerId(0)))).unwrap();
+        sim.now() - began
+    };
+    for fault in [Crash(S0), Freeze(S0)] {
+        let (one, many) = (time(1, fault), time(128, fault));
+        assert!(many < one + ms(200), "{fault:?}: {one:?} and {many:?}");
     }
 }

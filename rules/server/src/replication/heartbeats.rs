@@ -3,7 +3,7 @@
 //! Both list only what has changed on their link. A heartbeat asks again for each lease that the
 //! last one got, and its answer gives those again unless it withdraws them.
 
-use onecopy_protocol::health::{LATE, SUSPECT};
+use onecopy_protocol::health::{HEARTBEAT, LATE, SUSPECT};
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::peer::{Beat, Leased, PeerMessage, ShardBeat};
 use onecopy_wire::{Bytes, Member, ShardId, Term, ZERO_BLOCK};
@@ -106,6 +106,8 @@ impl Shards {
     ) {
         let partner = cx.host.partners.link_mut(peer);
         partner.note_beat(cx.now, &mut beat);
+        // Its own then shares the answer's packet, and the two ends stay in step.
+        partner.beat_due |= cx.now - partner.beat_sent >= HEARTBEAT / 2;
         let (mut given, mut changes) = (std::mem::take(&mut partner.leases.given), Vec::new());
         cx.host.review_due = true;
         for &part @ ShardBeat { entry, .. } in &beat.shards {
