@@ -436,14 +436,12 @@ pub enum Guard {
     HintSkipsOwnBuffers,
     /// A block that an attached node has cleared for warming stays out of RAM once it is asked for.
     RequestEndsClearance,
-    /// Other lanes cease to lend a hot block before its copy leaves RAM.
+    /// 80: other lanes cease to lend a hot block before its copy leaves RAM.
     HotBlockGoesWithCopy,
-    /// They lend it only under its primary's lease.
+    /// 80: they lend it only under its primary's lease.
     HotBlockNeedsLease,
-    /// No ticket for it outlasts the connection that it was given on.
+    /// 81: no ticket for it outlasts the connection that it was given on.
     TicketEndsWithConnection,
-    /// A server that is to leave a shard keeps a link with the newcomer.
-    LeaverHearsNewcomer,
 }
 
 #[cfg(all(feature = "sabotage", debug_assertions))]

@@ -1,13 +1,10 @@
 //! Shards that move, and servers that stop in good order or stay away.
 
-use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
-use onecopy_sim::Promise::Progress;
 use onecopy_sim::{Config, Host, Load, Sim, Verdict, ms};
 use onecopy_wire::ServerId;
 use onecopy_wire::session::Placement;
 
-use crate::guards::needs;
 use crate::script::*;
 
 fn is_stopped(server: usize) -> impl FnMut(&mut Sim) -> bool {
@@ -162,13 +159,14 @@ fn a_pair_goes_on_after_an_outage_that_began_with_its_move_on_its_way() -> Verdi
 /// The primary has stored its nominee, and waits for its word once the coordinators have restarted.
 #[test]
 fn a_move_that_changes_its_leaver_in_a_power_cut_goes_on() {
-    needs(Guard::LeaverHearsNewcomer, Progress, || {
-        let mut sim = Sim::healthy(config_with_spare())?;
+    for_each_timing(3, |config| {
+        let mut sim = Sim::healthy(Config { servers: 3, ..config })?;
         sim.excuse(&OUTAGE);
         sim.inject(&[Cut(S0, Host::Coordinators), Drain(1)])?;
         sim.run_for(ms(2000))?;
         sim.inject(&[S0, S1, S2, Host::Coordinators].map(PowerCut))?;
         sim.inject(&[Start(Host::Coordinators), Add(1), Drain(0)])?;
         sim.finish()
-    });
+    })
+    .unwrap();
 }

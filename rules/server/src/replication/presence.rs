@@ -50,13 +50,7 @@ impl Host {
 
     /// The servers that it keeps a link with for a shard.
     pub fn linked_for(&self, entry: &ShardEntry) -> impl Iterator<Item = ServerId> + use<> {
-        // The server that is to leave may have nominated the newcomer, and await its heartbeat.
-        let (me, leaver) = (self.me.server, entry.home[1]);
-        let across = match entry.newcomer.filter(|_| Guard::LeaverHearsNewcomer.holds()) {
-            Some(newcomer) if me == newcomer => Some(leaver),
-            newcomer => newcomer.filter(|_| me == leaver),
-        };
-        entry.links_of(me, &self.presence.servers).chain(across)
+        entry.links_of(self.me.server, &self.presence.servers)
     }
 }
 
