@@ -114,3 +114,21 @@ fn an_old_host_does_not_take_the_volume_back_after_a_crash() {
     kill_process(agent, Signal::CONT).unwrap();
     ok(&mut site.psql(SECOND, "db", "CREATE TABLE t (); CHECKPOINT"));
 }
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn an_agent_whose_postmaster_was_killed_as_it_started_takes_nothing() {
+    let site = Site::new("4GiB");
+    site.initdb(FIRST, "");
+    site.sh(&format!(
+        "cd install/bin; mv {AGENT} agent; cat >{AGENT} <<'END'; chmod +x {AGENT}\n#!/bin/sh
+        touch ../held; while [ -e ../held ]; do sleep 0.1; done; exec agent \"$@\"\nEND"
+    ));
+    let mut postgres = Instance::launch(&site, FIRST, site.postgres(FIRST));
+    eventually("the agent is about to start", || site.path("held").exists());
+    postgres.signal(Signal::KILL);
+    eventually("the postmaster has ended", || postgres.has_ended());
+    site.sh("rm held");
+    eventually("the agent says something", || postgres.log().ends_with('\n'));
+    assert!(postgres.log().contains("the postmaster has ended"));
+}

@@ -43,7 +43,7 @@ pub use client::Client;
 pub use counters::Counters;
 pub use engine_mode::{
     Access, Answer, Attached, EngineCompletion, EngineOptions, EngineQueue, EngineRequest,
-    EngineVolume, Eviction, Grant, Lease, OnRecall,
+    EngineVolume, Eviction, Grant, Lease, OnRecall, SharedQueue,
 };
 pub use error::{Error, Result};
 pub use onecopy_cluster::ClusterFile;

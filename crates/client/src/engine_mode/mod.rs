@@ -6,6 +6,7 @@ mod attach;
 mod callback;
 mod queue;
 mod reopening;
+mod shared_queue;
 mod types;
 
 use std::fmt;
@@ -20,6 +21,7 @@ use onecopy_pool::Checker;
 use onecopy_wire::Time;
 use onecopy_wire::session::Reason;
 pub use queue::EngineQueue;
+pub use shared_queue::SharedQueue;
 pub use types::{
     Access, Answer, EngineCompletion, EngineOptions, EngineRequest, Eviction, Lease, OnRecall,
 };

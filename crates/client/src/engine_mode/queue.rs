@@ -43,14 +43,7 @@ impl EngineQueue {
     /// Has the servers read those of these blocks that have no cached copy, for takes that will
     /// come soon. It is only a hint, with no completion, and leaves as a request does.
     pub fn prefetch(&mut self, blocks: Range<u64>) {
-        let (volume, end) = (self.engine.volume.id(), blocks.end.min(self.engine.blocks()));
-        let (addr, mut next) = (|block| BlockAddr::new(volume, block), blocks.start);
-        while next < end {
-            let stripe = next..end.min((next + 1).next_multiple_of(STRIPE_BLOCKS));
-            let blocks = stripe.clone().map(addr).map(Hint::bit).sum();
-            self.queue.stage(Hint { first: addr(next), blocks, is_scan: false });
-            next = stripe.end;
-        }
+        self.engine.hints(blocks).for_each(|hint| self.queue.stage(hint));
     }
 
     /// Sends what was submitted.
@@ -81,5 +74,20 @@ impl EngineQueue {
     /// See [`Queue::descriptor`].
     pub fn descriptor(&mut self) -> Result<BorrowedFd<'_>> {
         self.queue.descriptor()
+    }
+}
+
+impl EngineVolume {
+    /// One for each stripe.
+    pub(super) fn hints(&self, blocks: Range<u64>) -> impl Iterator<Item = Hint> {
+        let (volume, end) = (self.volume.id(), blocks.end.min(self.blocks()));
+        let (addr, mut next) = (move |block| BlockAddr::new(volume, block), blocks.start);
+        std::iter::from_fn(move || {
+            let stripe =
+                (next < end).then(|| next..end.min((next + 1).next_multiple_of(STRIPE_BLOCKS)))?;
+            next = stripe.end;
+            let blocks = stripe.clone().map(addr).map(Hint::bit).sum();
+            Some(Hint { first: addr(stripe.start), blocks, is_scan: false })
+        })
     }
 }

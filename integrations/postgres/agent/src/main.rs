@@ -12,8 +12,8 @@ mod space;
 
 use std::convert::Infallible;
 use std::os::fd::AsFd;
+use std::os::unix::process::parent_id;
 use std::path::{self, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 use std::{io, process, thread};
 
@@ -27,7 +27,7 @@ use onecopy_postgres_channel::{Channel, REFUSED, Reply, Request, SLOTS};
 use rustix::process::{Signal, getppid, kill_process, set_parent_process_death_signal};
 
 use crate::attachment::Occupied;
-use crate::instance::{Blocks, GROUPS_IN_FLIGHT, Instance};
+use crate::instance::Instance;
 use crate::relay::Relay;
 use crate::space::keeper;
 
@@ -43,7 +43,7 @@ enum Command {
     /// Move a stopped instance, or a base backup, onto an empty volume
     Move(Place),
     #[command(hide = true)]
-    Serve { cluster: String, volume: String },
+    Serve { cluster: String, volume: String, postmaster: u32 },
 }
 
 #[derive(Args)]
@@ -60,8 +60,16 @@ struct Place {
 }
 
 fn main() -> Result<()> {
+    if knob('o', 0) == 1 {
+        use std::os::unix::process::CommandExt;
+        let _ = process::Command::new("onecopy-postgres-agent-old")
+            .args(std::env::args().skip(1))
+            .exec();
+    }
     let (place, command): (_, fn(&_, &_, &_) -> _) = match Command::parse() {
-        Command::Serve { cluster, volume } => return serve(&cluster, &volume),
+        Command::Serve { cluster, volume, postmaster } => {
+            return serve(&cluster, &volume, postmaster);
+        }
         Command::Rebuild(place) => (place, instance::rebuild),
         Command::Move(place) => (place, instance::move_onto),
     };
@@ -73,13 +81,15 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-fn serve(path: &str, name: &str) -> Result<()> {
+fn serve(path: &str, name: &str, postmaster: u32) -> Result<()> {
     tracing_subscriber::fmt()
         .with_env_filter("warn")
         .with_ansi(false)
         .with_writer(io::stderr)
         .init();
     set_parent_process_death_signal(Some(Signal::KILL))?;
+    // An orphan would hold the volume for ever.
+    ensure!(parent_id() == postmaster, "the postmaster has ended");
     let ends =
         [io::stdin().as_fd().try_clone_to_owned()?, io::stdout().as_fd().try_clone_to_owned()?];
     let channel = Channel::open(ends).context("only PostgreSQL starts this program")?;
@@ -95,7 +105,7 @@ fn serve(path: &str, name: &str) -> Result<()> {
     match start_up(channel, path, name, start.request == Request::Start { is_restart: true }) {
         Ok((volume, relay)) => {
             start.reply(anyhow::Ok(Reply::Done));
-            let Err(error) = relay.run(0);
+            let Err(error) = relay.run();
             stop(&volume, &error)
         }
         Err(error) => {
@@ -128,18 +138,19 @@ fn start_up(
     let Instance { volume, space, saver, register, shipper } =
         Instance::start(&file, name, channel, is_restart)
             .with_context(|| format!("volume {name:?}"))?;
-    for _ in 0..GROUPS_IN_FLIGHT {
-        let (shipper, blocks) = (Arc::clone(&shipper), Blocks::new(&volume, &space)?);
-        spawn::<()>("wal", &volume, move |_| shipper.run(blocks))?;
-    }
     let saver = spawn("saver", &volume, |letters| saver.serve(letters))?;
     let kept = space.clone();
     let keeper = spawn("keeper", &volume, move |letters| keeper::run(&kept, channel, letters))?;
     let register = spawn("register", &volume, move |letters| register.serve(letters, &saver))?;
     let relay = Relay::new(volume.clone(), channel, (space, keeper), register)?;
     let relay = &*Box::leak(Box::new(relay));
-    for lane in 1..relay.lanes() {
-        spawn::<()>("lane", &volume, move |_| relay.run(lane))?;
+    spawn::<()>("wal", &volume, move |_| {
+        shipper
+            .run(channel.wal(), &relay.groups, relay.queue.clone())
+            .context("cannot store the WAL")
+    })?;
+    for _ in 1..relay::lanes() {
+        spawn::<()>("lane", &volume, move |_| relay.run())?;
     }
     Ok((volume, relay))
 }
@@ -165,4 +176,15 @@ fn stop(volume: &EngineVolume, error: &anyhow::Error) -> ! {
         let _ = kill_process(postmaster, Signal::QUIT);
     }
     process::exit(CRASH)
+}
+
+fn knob(name: char, default: usize) -> usize {
+    static ALL: std::sync::LazyLock<[Option<usize>; 128]> = std::sync::LazyLock::new(|| {
+        let mut all = [None; 128];
+        for it in std::env::var("ONECOPY_TRY").unwrap_or_default().split_terminator(',') {
+            all[usize::from(it.as_bytes()[0])] = it[1..].parse().ok();
+        }
+        all
+    });
+    ALL[name as usize].unwrap_or(default)
 }

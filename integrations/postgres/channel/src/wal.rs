@@ -5,6 +5,7 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
 
 use onecopy_wire::{BLOCK_SIZE, checksum};
 use rustix::thread::futex;
@@ -37,13 +38,18 @@ impl Watermark {
     }
 
     /// Tells whether it has reached `target`, after one bounded sleep if it had not.
-    pub fn reaches(&self, target: u64) -> bool {
+    pub fn reaches(&self, target: u64, patience: Duration) -> bool {
         if self.get() < target {
             self.sleepers.fetch_add(1, SeqCst);
             let rises = self.rises.load(SeqCst);
             if self.get() < target {
                 // A signal, a timeout and a rise all lead to the same check.
-                let _ = futex::wait(&self.rises, futex::Flags::empty(), rises, Some(&NAP));
+                let _ = futex::wait(
+                    &self.rises,
+                    futex::Flags::empty(),
+                    rises,
+                    patience.try_into().ok().as_ref(),
+                );
             }
             self.sleepers.fetch_sub(1, SeqCst);
         }
@@ -57,6 +63,9 @@ pub struct Wal {
     /// Local files have valid WAL up to here. It is raised before that WAL is flushed or replayed,
     /// so no change that the agent hears of rests on later WAL.
     pub written: Watermark,
+    /// The agent sends WAL at once up to here. The rest may gather, as each group costs the servers
+    /// several flushes.
+    pub wanted: Watermark,
     /// The volume has all of that up to here.
     pub stored: Watermark,
     /// Local files have been flushed from `stored` up to here.
@@ -86,6 +95,8 @@ impl Seal {
 }
 
 impl Wal {
+    /// So much WAL is sent even if nobody waits for it.
+    pub const GROUP_BYTES: u64 = 512 << 10;
     /// [`Self::write`] may run this far ahead of `stored`, which is twice the largest segment.
     pub const MOST_AHEAD: u64 = ((SEALS - 1) * BLOCK_SIZE) as u64;
 
@@ -94,7 +105,22 @@ impl Wal {
         for (page, position) in bytes.chunks(BLOCK_SIZE).zip((start..).step_by(BLOCK_SIZE)) {
             self.seal_place(position).store(Seal::of(page).0, SeqCst);
         }
-        self.written.raise(start + bytes.len() as u64);
+        self.extend(start + bytes.len() as u64);
+    }
+
+    /// Says that the local files have valid WAL up to `end`.
+    pub fn extend(&self, end: u64) {
+        self.written.raise(end);
+        if end >= self.wanted.get() + Self::GROUP_BYTES {
+            self.wanted.raise(end);
+        }
+    }
+
+    /// Hurries the WAL up to `end`, which is written. Tells whether it is stored, after one bounded
+    /// sleep if it was not.
+    pub fn store(&self, end: u64) -> bool {
+        self.wanted.raise(end);
+        self.stored.reaches(end, NAP.try_into().expect("it is positive"))
     }
 
     /// That of the page with this position, which must not be stored yet.

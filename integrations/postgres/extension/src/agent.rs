@@ -1,7 +1,7 @@
 //! The agent's process, as the postmaster and its children see it.
 
 use std::ffi::OsStr;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command};
@@ -10,7 +10,9 @@ use std::{io, thread};
 
 use onecopy_postgres_channel::{Channel, Fork, Posted, REFUSED, Reply, Request, Slot};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::process::{
+    Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, pidfd_open, pidfd_send_signal, waitid,
+};
 
 /// How long to wait before looking for a free slot again.
 const BACKOFF: Duration = Duration::from_micros(500);
@@ -43,6 +45,7 @@ impl Agent {
         let [memory, doorbell] = channel.descriptors()?;
         let child = Command::new(program)
             .args([OsStr::new("serve"), cluster, volume])
+            .arg(std::process::id().to_string())
             .stdin(memory)
             .stdout(doorbell)
             // It must outlast a Ctrl-C, for the shutdown checkpoint.
@@ -102,7 +105,7 @@ impl Agent {
     pub fn await_wal(&self, end: u64) -> u64 {
         let wal = self.channel.wal();
         let end = end.min(wal.written.get());
-        while !wal.stored.reaches(end) {
+        while !wal.store(end) {
             self.crash_if_gone();
         }
         wal.stored.get()
@@ -161,7 +164,7 @@ impl Drop for Agent {
     fn drop(&mut self) {
         // Both fail if the postmaster has already reaped it.
         let _ = pidfd_send_signal(&self.process, Signal::KILL);
-        let _ = self.child.wait();
+        let _ = waitid(WaitId::PidFd(self.process.as_fd()), WaitIdOptions::EXITED);
     }
 }
 

@@ -182,7 +182,7 @@ extern "C" fn onecopy_follow_wal(agent: &Agent, timeline: u32, origin: u64) {
 
 #[unsafe(no_mangle)]
 extern "C" fn onecopy_found_wal(agent: &Agent, end: u64) {
-    agent.channel.wal().written.raise(end);
+    agent.channel.wal().extend(end);
 }
 
 #[unsafe(no_mangle)]

@@ -13,7 +13,7 @@ use crate::attachment::STORAGE_TIMEOUT;
 use crate::space::{Full, Space};
 
 /// Requests that one [`Blocks`] has under way.
-pub const DEPTH: usize = 256;
+const DEPTH: usize = 256;
 
 /// What the agent keeps in forks of its own, which are in a tablespace that PostgreSQL lacks.
 #[derive(Clone, Copy)]
@@ -83,11 +83,6 @@ impl Blocks {
     ) -> Result<()> {
         let mut parts = bytes.chunks(BLOCK_SIZE).zip(blocks);
         parts.try_for_each(|(part, block)| self.write(self.locate(fork, block)?, part))
-    }
-
-    /// Sends the writes that were started.
-    pub fn flush(&mut self) {
-        self.queue.flush();
     }
 
     /// Returns once all writes are durable.

@@ -40,7 +40,7 @@ use register::Register;
 use run::Run;
 use saver::Saver;
 use skeleton::Skeleton;
-pub use wal::GROUPS_IN_FLIGHT;
+pub use wal::Groups;
 use wal::Shipper;
 
 const REBUILD: &str = "`onecopy-postgres-agent rebuild`";
@@ -51,7 +51,7 @@ pub struct Instance {
     pub space: Space,
     pub saver: Saver,
     pub register: Arc<Register>,
-    pub shipper: Arc<Shipper>,
+    pub shipper: Shipper,
 }
 
 impl Instance {
@@ -84,7 +84,7 @@ impl Instance {
         begin_run(&volume, &mut head, &mut run, log.anchor)?;
 
         let chunks = Arc::new(log.chunks);
-        let shipper = Arc::new(Shipper::new(channel, Arc::clone(&chunks), &head.wal));
+        let shipper = Shipper::new(Blocks::new(&volume, &space)?, Arc::clone(&chunks), &head.wal);
         let saver =
             Saver { channel, blocks, head, skeleton, chunks, register, run, _directory_lock: lock };
         Ok(Self { volume, space, register: Arc::clone(&saver.register), saver, shipper })

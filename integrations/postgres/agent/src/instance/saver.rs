@@ -74,6 +74,6 @@ impl Saver {
     fn await_wal(&self) {
         let wal = self.channel.wal();
         let written = wal.written.get();
-        while !wal.stored.reaches(written) {}
+        while !wal.store(written) {}
     }
 }

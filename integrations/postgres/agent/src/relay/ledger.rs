@@ -114,6 +114,8 @@ pub struct Ledger {
     /// Letters that wait for earlier writes, each with its number and its position in the WAL.
     barriers: VecDeque<(u64, u64, Slot)>,
     received: u64,
+    /// The writes since it last asked for the WAL.
+    unhurried: usize,
     stored_wal: u64,
 }
 
@@ -131,6 +133,7 @@ impl Ledger {
             writes: BTreeSet::new(),
             barriers: VecDeque::new(),
             received: 0,
+            unhurried: 0,
             stored_wal: 0,
         }
     }
@@ -199,7 +202,11 @@ impl Ledger {
     /// Lets go on what waited for the WAL, which is stored this far, or for writes that have ended.
     pub fn advance(&mut self, stored_wal: u64) {
         self.stored_wal = stored_wal;
-        while let Some(&Reverse((wal, tag))) = self.gated.peek()
+        let opens = self.gated.len() >= crate::knob('p', 0)
+            || !self.barriers.is_empty()
+            || self.writes.len() > 1500;
+        while opens
+            && let Some(&Reverse((wal, tag))) = self.gated.peek()
             && wal <= stored_wal
         {
             self.gated.pop();
@@ -231,6 +238,10 @@ impl Ledger {
         if let Holder::Write(_) = holder {
             self.writes.insert(number);
             wal = self.needed_wal();
+            self.unhurried += 1;
+            if self.unhurried >= crate::knob('h', 64) {
+                self.hurry_wal();
+            }
         }
         let (heir, next, earlier) = (Heir::Nobody, None, None);
         let job = Job { holder, block, heir, number, wal, since, next, earlier };
@@ -238,6 +249,7 @@ impl Ledger {
         self.job(tag).earlier = buffer.and_then(|buffer| self.bequeath(tag, buffer));
         match self.lines.insert(block, tag) {
             Some(before) => self.job(before).next = Some(tag),
+            None if wal > 0 => self.gated.push(Reverse((wal, tag))),
             None => self.send(Some(tag)),
         }
     }
@@ -365,8 +377,17 @@ impl Ledger {
         }
     }
 
+    fn hurry_wal(&mut self) {
+        self.unhurried = 0;
+        self.channel.wal().wanted.raise(self.needed_wal());
+    }
+
     fn hold(&mut self, slot: Slot) {
+        let is_awaited = !matches!(slot.request, Request::Unlink { .. });
         self.barriers.push_back((self.received, self.needed_wal(), slot));
+        if is_awaited {
+            self.hurry_wal();
+        }
     }
 
     /// A page's own position in the WAL would not do, as a hint bit records a commit without moving it.

@@ -1,9 +1,10 @@
 //! Carries pages between backends and the volume, and never waits for one of them.
 //!
 //! A lane is a thread. It takes the ledger for as long as it needs to hand in its answers and the
-//! new letters, and then does the copies and system calls that the ledger has decided on. The first
-//! lane is always on duty, and the others join it while many backends wait.
+//! new letters, and then does the copies and system calls that the ledger has decided on. Any lane
+//! takes any letter or answer, and one that finds a backlog wakes another.
 
+mod crew;
 mod lane;
 mod ledger;
 mod notices;
@@ -17,14 +18,16 @@ use std::{mem, thread};
 
 use anyhow::{Context, Result};
 use crossbeam_channel::Sender;
-use onecopy_client::{EngineCompletion, EngineVolume};
+use onecopy_client::{EngineCompletion, EngineVolume, Error, Lease, SharedQueue};
 use onecopy_postgres_channel::{Channel, Inbox, Slot};
 use onecopy_wire::Time;
 use parking_lot::Mutex;
 
-use self::lane::{Lane, Summons};
+use self::crew::{Crew, alarm};
+use self::lane::Lane;
 use self::ledger::{Ledger, Task};
 use self::trace::Trace;
+use crate::instance::Groups;
 use crate::space::Space;
 
 const CORES_A_LANE: usize = 3;
@@ -37,6 +40,11 @@ pub fn cores() -> usize {
     thread::available_parallelism().map_or(1, NonZero::get)
 }
 
+/// Each needs a thread that calls [`Relay::run`].
+pub fn lanes() -> usize {
+    crate::knob('l', (cores() / CORES_A_LANE).clamp(LEAST_LANES, MOST_LANES))
+}
+
 /// What one lane at a time has.
 struct Desk {
     inbox: Inbox<'static>,
@@ -45,14 +53,18 @@ struct Desk {
 }
 
 pub struct Relay {
+    /// The WAL goes through it too, so that the lanes see to its answers.
+    pub queue: SharedQueue,
+    pub groups: Groups,
     volume: EngineVolume,
     channel: &'static Channel,
     space: Space,
     keeper: Sender<Option<Slot<'static>>>,
     register: Sender<Slot<'static>>,
     desk: Mutex<Desk>,
-    /// One for each lane.
-    summonses: Vec<Summons>,
+    crew: Crew,
+    /// Keeps an older lease from being shown after a newer one.
+    lease: Mutex<()>,
 }
 
 impl Relay {
@@ -64,19 +76,24 @@ impl Relay {
     ) -> Result<Self> {
         let (inbox, ledger) = (channel.inbox(), Ledger::new(channel));
         let desk = Mutex::new(Desk { inbox, ledger, trace: Trace::default() });
-        let lanes = (cores() / CORES_A_LANE).clamp(LEAST_LANES, MOST_LANES);
-        let summonses = (0..lanes).map(|_| Summons::new()).collect::<Result<_, _>>()?;
-        Ok(Self { volume, channel, space, keeper, register, desk, summonses })
-    }
-
-    /// Each needs a thread that calls [`Self::run`].
-    pub fn lanes(&self) -> usize {
-        self.summonses.len()
+        let (queue, (groups, crew, lease)) =
+            (volume.shared_queue(alarm(channel)), Default::default());
+        Ok(Self { queue, groups, volume, channel, space, keeper, register, desk, crew, lease })
     }
 
     /// Nothing is dropped after an error, as that would free slots that backends still wait for.
-    pub fn run(&'static self, lane: usize) -> Result<Infallible> {
-        Box::leak(Box::new(Lane::new(self, lane)?)).run()
+    pub fn run(&'static self) -> Result<Infallible> {
+        self.crew.join();
+        Box::leak(Box::new(Lane::new(self))).run()
+    }
+
+    fn show_lease(&self) -> Result<(), Error> {
+        let Some(_only) = self.lease.try_lock() else { return Ok(()) };
+        self.channel.set_lease(|| match self.volume.lease() {
+            Lease::Live(until) => Ok(Time::ZERO + until),
+            Lease::Lapsed => Ok(Time::ZERO),
+            Lease::Ended => Err(Error::Superseded),
+        })
     }
 
     /// Gives the ledger a lane's completions and the new letters. It fills the lane's `tasks`.
@@ -84,12 +101,12 @@ impl Relay {
         &self,
         completions: &mut Vec<EngineCompletion>,
         tasks: &mut Vec<Task>,
-        (is_on_duty, now): (bool, Time),
+        now: Time,
     ) -> Result<()> {
         let Desk { inbox, ledger, trace } = &mut *self.desk.lock();
         let placement = &mut *self.space.placement();
         completions.drain(..).try_for_each(|it| ledger.complete(it, placement, now))?;
-        while let Some(slot) = is_on_duty.then(|| inbox.receive()).flatten() {
+        while let Some(slot) = inbox.receive() {
             if let Some(slot) = trace.see(slot, placement) {
                 ledger.receive(slot, placement, now)?;
             }

@@ -7,6 +7,7 @@
 //! - Writing the pieces to their files, in order, gives the WAL back, whatever its timelines.
 
 mod chunks;
+mod groups;
 mod piece;
 mod reader;
 mod restore;
@@ -18,9 +19,10 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 pub use chunks::Chunks;
+pub use groups::Groups;
 pub use restore::restore;
 pub use segment::Segments;
-pub use shipper::{GROUPS_IN_FLIGHT, Shipper};
+pub use shipper::Shipper;
 
 /// The spare blocks, in the extent of the first table.
 const TAILS: Range<u64> = 8..24;
