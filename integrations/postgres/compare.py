@@ -30,7 +30,7 @@ HALF = len(CORES) // 2
 STORAGE, DATABASE = (",".join(map(str, cores or CORES)) for cores in (CORES[:HALF], CORES[HALF:]))
 MIB_A_SCALE = 15
 READS = ("ram_hits", "flash_reads", "read_ahead_hits", "reads_from_writes")
-SCRIPTS = {"select": "-b select-only", "tpcb": "-b tpcb-like", "ranges": "-f ranges"}
+SCRIPTS = {"select": "-b select-only", "tpcb": "-b tpcb-like", "tpcb-local": "-b tpcb-like", "ranges": "-f ranges"}
 RANGES = """\\set page random(0, 1600 * {} - 256)
 SELECT count(*) FROM pgbench_accounts
 WHERE ctid BETWEEN format('(%s,0)', :page::int)::tid AND format('(%s,0)', :page::int + 256)::tid"""
@@ -102,7 +102,8 @@ class Instance:
         self.sql("CHECKPOINT")
         threads, before = min(clients, max(2, len(CORES) // 8)), self.reads()
         line = f"-n -M prepared {SCRIPTS[script]} -c {clients} -j {threads} -T {self.seconds} postgres"
-        found = re.search(r"tps = ([\d.]+)", run("pgbench", "-h", self.directory, *line.split()))
+        commit = "PGOPTIONS=--synchronous_commit=" + ("local" if script == "tpcb-local" else "on")
+        found = re.search(r"tps = ([\d.]+)", run("env", commit, "pgbench", "-h", self.directory, *line.split()))
         if not found:
             sys.exit(f"{clients} clients took the whole run to connect; raise --seconds")
         reads = [now - then for now, then in zip(self.reads(), before)]
@@ -155,7 +156,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--arms", nargs="+", choices=["local", "buffered", "on", "off"], default=["local", "on", "off"])
     parser.add_argument("--clients", nargs="+", type=int, default=[1, 8, 64, 200, 1000])
-    parser.add_argument("--only", default="", help="a pattern for the workloads' names: select, tpcb, ranges or bulk")
+    parser.add_argument("--only", default="", help="a pattern for the workloads' names: select, tpcb, tpcb-local, ranges or bulk")
     parser.add_argument("--ram", type=int, default=200, help="all storage RAM, in percent of one instance's data")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--scale", type=int, default=20)

@@ -177,3 +177,23 @@ fn a_full_queue_refuses_until_collected_and_a_flush_sends_it() {
     queue.wait(PATIENCE).unwrap().result.unwrap();
     assert!(!queue.is_full());
 }
+
+#[test]
+fn any_clone_of_a_shared_queue_gets_what_another_has_submitted() {
+    let setup = Setup::new();
+    let engine = setup.open(Access::Shared).unwrap();
+    let mut one = engine.shared_queue(std::task::Waker::noop().clone());
+    let (other, bytes, mut ended) = (one.clone(), content(0, 1), Vec::new());
+    one.submit(1, EngineRequest::Write(0, &bytes, Placement::Uncached.into())).unwrap();
+    one.submit(2, EngineRequest::Take(0)).unwrap();
+    one.submit(3, EngineRequest::Take(u64::MAX)).unwrap();
+    one.flush();
+    eventually("all have ended", || {
+        other.receive();
+        ended.extend(other.take());
+        ended.len() == 3
+    });
+    ended.sort_by_key(|it| it.tag);
+    assert!(ended.pop().unwrap().result.is_err() && one.take().is_none());
+    assert!(ended.pop().unwrap().result.unwrap().page.unwrap()[..] == bytes);
+}

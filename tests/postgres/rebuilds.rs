@@ -222,16 +222,16 @@ fn only_local_commits_are_seen_while_the_wal_has_no_server() {
         "CREATE TABLE t AS SELECT 0 AS n; BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'p'",
     );
     let check = |sum| format!("SELECT 1 / (sum(n) = {sum})::int FROM t;");
-    let rehearsal = format!("INSERT INTO t VALUES (0); {}", check(0));
+    // This much WAL has a part on every pair.
+    let long = "SELECT pg_logical_emit_message(true, '', repeat('x', 8000000));";
+    let rehearsal = format!("INSERT INTO t VALUES (0); {long} {}", check(0));
     let [mut local, mut first, mut second] = [(); 3].map(|()| session(&site, "db", &rehearsal));
 
-    let tail = site.cluster.onecopy("where pg 8").json();
-    let servers = ["primary", "mirror"].map(|it| server(tail[it].as_u64().unwrap() as _));
-    // Groups that wait for a failover would merge, and might never come round to that block.
+    let servers = [0, 1].map(server);
     site.freeze_pair(servers);
+    assert_eq!(local(&format!("SET synchronous_commit = local; {long}")), NO_ERROR);
     for _ in 0..20 {
-        assert_eq!(local("SET synchronous_commit = local; INSERT INTO t VALUES (10);"), NO_ERROR);
-        thread::sleep(Duration::from_millis(20));
+        assert_eq!(local("INSERT INTO t VALUES (10);"), NO_ERROR);
     }
     let waiting = [
         thread::spawn(move || first("COMMIT PREPARED 'p';")),

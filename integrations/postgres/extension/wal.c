@@ -39,8 +39,6 @@ void
 wrote_wal(const char *pages, XLogRecPtr start, XLogRecPtr end)
 {
 	onecopy_wrote_wal(agent, start, (Bytes) {pages, end - start});
-	if (getenv("ONECOPY_TRY") && strchr(getenv("ONECOPY_TRY"), 'f'))
-		sync_wal(end);
 }
 
 XLogRecPtr

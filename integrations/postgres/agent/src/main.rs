@@ -60,12 +60,6 @@ struct Place {
 }
 
 fn main() -> Result<()> {
-    if knob('o', 0) == 1 {
-        use std::os::unix::process::CommandExt;
-        let _ = process::Command::new("onecopy-postgres-agent-old")
-            .args(std::env::args().skip(1))
-            .exec();
-    }
     let (place, command): (_, fn(&_, &_, &_) -> _) = match Command::parse() {
         Command::Serve { cluster, volume, postmaster } => {
             return serve(&cluster, &volume, postmaster);
@@ -176,15 +170,4 @@ fn stop(volume: &EngineVolume, error: &anyhow::Error) -> ! {
         let _ = kill_process(postmaster, Signal::QUIT);
     }
     process::exit(CRASH)
-}
-
-fn knob(name: char, default: usize) -> usize {
-    static ALL: std::sync::LazyLock<[Option<usize>; 128]> = std::sync::LazyLock::new(|| {
-        let mut all = [None; 128];
-        for it in std::env::var("ONECOPY_TRY").unwrap_or_default().split_terminator(',') {
-            all[usize::from(it.as_bytes()[0])] = it[1..].parse().ok();
-        }
-        all
-    });
-    ALL[name as usize].unwrap_or(default)
 }

@@ -5,7 +5,6 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
-use std::time::Duration;
 
 use onecopy_wire::{BLOCK_SIZE, checksum};
 use rustix::thread::futex;
@@ -38,18 +37,13 @@ impl Watermark {
     }
 
     /// Tells whether it has reached `target`, after one bounded sleep if it had not.
-    pub fn reaches(&self, target: u64, patience: Duration) -> bool {
+    pub fn reaches(&self, target: u64) -> bool {
         if self.get() < target {
             self.sleepers.fetch_add(1, SeqCst);
             let rises = self.rises.load(SeqCst);
             if self.get() < target {
                 // A signal, a timeout and a rise all lead to the same check.
-                let _ = futex::wait(
-                    &self.rises,
-                    futex::Flags::empty(),
-                    rises,
-                    patience.try_into().ok().as_ref(),
-                );
+                let _ = futex::wait(&self.rises, futex::Flags::empty(), rises, Some(&NAP));
             }
             self.sleepers.fetch_sub(1, SeqCst);
         }
@@ -120,7 +114,7 @@ impl Wal {
     /// sleep if it was not.
     pub fn store(&self, end: u64) -> bool {
         self.wanted.raise(end);
-        self.stored.reaches(end, NAP.try_into().expect("it is positive"))
+        self.stored.reaches(end)
     }
 
     /// That of the page with this position, which must not be stored yet.

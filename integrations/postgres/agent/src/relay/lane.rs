@@ -13,6 +13,8 @@ use super::ledger::{READ_PATIENCE, Task};
 use super::notices::Notices;
 use crate::instance::Groups;
 
+/// An idle lane stays on duty for so many backends that wait.
+const WAITERS_A_LANE: usize = 4;
 /// A lane that gets so many tasks at once wakes another.
 const BACKLOG: usize = 6;
 
@@ -37,13 +39,10 @@ impl Lane {
             self.relay.show_lease()?;
             if self.take_turn()? {
                 last_work = clock::now();
-            } else if !crew.stand_down(channel.waiters(clock::now()).div_ceil(crate::knob('k', 4)))
-                && !channel.spin(last_work)
-                && !onecopy_os::spin::goes_on(
-                    clock::now(),
-                    last_work + std::time::Duration::from_micros(crate::knob('s', 0) as u64),
-                )
-            {
+                continue;
+            }
+            let wanted = channel.waiters(clock::now()).div_ceil(WAITERS_A_LANE);
+            if !crew.stand_down(wanted) && !channel.spin(last_work) {
                 crew.sleep(channel, self.queue.descriptor());
             }
         }
@@ -68,7 +67,7 @@ impl Lane {
         }
         let mut tasks = mem::take(&mut self.tasks);
         relay.decide(&mut self.completions, &mut tasks, clock::now())?;
-        if tasks.len() >= crate::knob('b', BACKLOG) {
+        if tasks.len() >= BACKLOG {
             relay.crew.summon();
         }
         // Answers leave first, as they cost two system calls at most.
@@ -76,12 +75,7 @@ impl Lane {
         let count = tasks.len();
         tasks.extract_if(.., is_answer).try_for_each(|it| self.carry_out(it))?;
         if tasks.len() < count {
-            (0..crate::knob('w', 1)).for_each(|_| relay.channel.end_batch());
-        }
-        if crate::knob('e', 0) == 1 {
-            let is_read = |it: &mut Task| matches!(it, Task::Take { .. });
-            tasks.extract_if(.., is_read).try_for_each(|it| self.carry_out(it))?;
-            self.queue.flush();
+            relay.channel.end_batch();
         }
         tasks.drain(..).try_for_each(|it| self.carry_out(it))?;
         self.queue.flush();

@@ -29,6 +29,9 @@ type Slot = onecopy_postgres_channel::Slot<'static>;
 /// cancelled would keep their slots for as long as their shard is down.
 pub const READ_PATIENCE: Duration = Duration::from_secs(10);
 
+/// So many writes may wait for WAL that nobody has asked for. They take a quarter of their slots.
+const UNHURRIED_WRITES: usize = 512;
+
 /// A tag is the index of the request's slot.
 pub enum Task {
     Take { tag: u16, block: u64 },
@@ -202,11 +205,7 @@ impl Ledger {
     /// Lets go on what waited for the WAL, which is stored this far, or for writes that have ended.
     pub fn advance(&mut self, stored_wal: u64) {
         self.stored_wal = stored_wal;
-        let opens = self.gated.len() >= crate::knob('p', 0)
-            || !self.barriers.is_empty()
-            || self.writes.len() > 1500;
-        while opens
-            && let Some(&Reverse((wal, tag))) = self.gated.peek()
+        while let Some(&Reverse((wal, tag))) = self.gated.peek()
             && wal <= stored_wal
         {
             self.gated.pop();
@@ -239,7 +238,7 @@ impl Ledger {
             self.writes.insert(number);
             wal = self.needed_wal();
             self.unhurried += 1;
-            if self.unhurried >= crate::knob('h', 64) {
+            if self.unhurried >= UNHURRIED_WRITES {
                 self.hurry_wal();
             }
         }
@@ -249,7 +248,6 @@ impl Ledger {
         self.job(tag).earlier = buffer.and_then(|buffer| self.bequeath(tag, buffer));
         match self.lines.insert(block, tag) {
             Some(before) => self.job(before).next = Some(tag),
-            None if wal > 0 => self.gated.push(Reverse((wal, tag))),
             None => self.send(Some(tag)),
         }
     }

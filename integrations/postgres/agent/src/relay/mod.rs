@@ -42,7 +42,7 @@ pub fn cores() -> usize {
 
 /// Each needs a thread that calls [`Relay::run`].
 pub fn lanes() -> usize {
-    crate::knob('l', (cores() / CORES_A_LANE).clamp(LEAST_LANES, MOST_LANES))
+    (cores() / CORES_A_LANE).clamp(LEAST_LANES, MOST_LANES)
 }
 
 /// What one lane at a time has.

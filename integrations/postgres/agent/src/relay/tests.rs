@@ -152,3 +152,18 @@ fn a_read_that_gets_no_answer_is_asked_again_until_its_backend_gives_up() {
     rig.post(write(0), 1);
     assert_eq!(rig.tasks(), ["write 1"]);
 }
+
+#[test]
+fn wal_is_hurried_for_a_sync_and_before_writes_run_out_of_slots() {
+    let mut rig = Rig::new();
+    let (wal, write) = (rig.channel.wal(), Request::Write { page: PAGE, buffer: None });
+    wal.extend(10);
+    rig.post(write, 0);
+    assert_eq!(wal.wanted.get(), 0);
+    rig.post(Request::Sync, 0);
+    assert_eq!(wal.wanted.get(), 10);
+    wal.extend(20);
+    while wal.wanted.get() < 20 {
+        rig.post(write, 0);
+    }
+}

@@ -33,8 +33,7 @@ impl Groups {
     pub const FIRST_TAG: u64 = SLOTS as u64;
 
     pub(super) fn await_room(&self) {
-        let most = crate::knob('g', MOST);
-        self.room.wait_while(&mut self.state.lock(), |it| it.in_flight.len() >= most);
+        self.room.wait_while(&mut self.state.lock(), |it| it.in_flight.len() >= MOST);
     }
 
     /// Gives the tag for its writes.

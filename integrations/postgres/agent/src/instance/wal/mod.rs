@@ -1,7 +1,8 @@
 //! The WAL on the volume: a log of numbered blocks, each with a piece of one segment's file.
 //!
 //! - A full block is written once, to its place in a [chunk](chunks). The last block, while it fills,
-//!   goes to a few spare blocks in turn. So groups are in flight together, and no space is wasted.
+//!   goes to a few spare blocks in turn. So groups are in flight together. A group of half a block or
+//!   more ends its last block early, so the log is at least half full.
 //! - Only an unbroken prefix counts. Each block names its run, so what an earlier run left beyond a
 //!   gap is never taken for more of the log, and needs no erasing.
 //! - Writing the pieces to their files, in order, gives the WAL back, whatever its timelines.

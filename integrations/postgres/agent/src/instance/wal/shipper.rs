@@ -1,6 +1,7 @@
 //! Copies the WAL to the volume as PostgreSQL writes it.
 //!
-//! Its thread waits for WAL and sends all that there is as a group. It waits for no answer.
+//! Its thread sends all that there is as a group, once some of it is wanted, or after a nap. It waits
+//! for no answer.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -37,11 +38,7 @@ impl Shipper {
         let (mut reader, mut sent) = (Reader::new(self.segments), 0);
         loop {
             groups.await_room();
-            let lag = std::time::Duration::from_millis(crate::knob('d', 50) as u64);
-            if lag.is_zero() {
-                while !wal.written.reaches(sent + 1, std::time::Duration::from_secs(1)) {}
-            }
-            while !wal.wanted.reaches(sent + 1, lag) && wal.written.get() <= sent {}
+            while !wal.wanted.reaches(sent + 1) && wal.written.get() <= sent {}
             let end = self.cut_group(&mut reader, wal)?;
             let tag = groups.add(end, self.group.len(), &wal.stored);
             for (block, bytes) in &self.group {
@@ -65,6 +62,7 @@ impl Shipper {
             self.piece.timeline = timeline;
         }
         let end = written.min(self.piece.end() + Wal::GROUP_BYTES);
+        let is_large = end >= self.piece.end() + CAPACITY as u64 / 2;
         while self.piece.end() < end {
             let mut bytes = reader.read(wal, timeline, self.piece.end()..end)?;
             while !bytes.is_empty() {
@@ -77,7 +75,8 @@ impl Shipper {
                 }
             }
         }
-        if crate::knob('t', 0) == 1 {
+        // The spare blocks are in another shard, whose write would take its own turn at the disks.
+        if is_large {
             self.seal()?;
         }
         if !self.piece.bytes.is_empty() {
