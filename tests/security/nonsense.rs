@@ -47,6 +47,7 @@ fn samples(map: &ClusterMap, volume: &str) -> Vec<Vec<u8>> {
         Action::Scan,
         Action::Check,
         Action::Glance,
+        Action::Borrow { ticket: token, is_check: false },
         Action::Claim,
         Action::Settle,
         Action::Reclaim { version, checksum: UNREAD },
@@ -89,7 +90,10 @@ fn no_message_from_a_limited_node_stops_a_server_or_changes_what_it_may_not() {
             let mut socket = wire.stream.socket().try_clone().unwrap();
             let reading = thread::spawn(move || wire.last_body());
             for sample in samples.iter().cycle().take(CHANGES) {
-                if let Ok(message) = frame::decode::<ToServer<'_>>(&mutate(sample, &mut random)) {
+                // `Parting` asks the server to hang up.
+                if let Ok(message) = frame::decode::<ToServer<'_>>(&mutate(sample, &mut random))
+                    && message != ToServer::Parting
+                {
                     socket.write_all(&framed(&message)).unwrap();
                 }
             }

@@ -56,7 +56,7 @@ fn a_node_that_floods_and_stalls_is_pushed_back_while_others_are_served() {
             ToNode::Reply { reply: Reply::Busy, .. } => busy += 1,
             ToNode::Resume(shard, _) if busy > 0 && shard == map.locate(addr).shard => {}
             ToNode::Credit(..) => {}
-            ToNode::Time(_) | ToNode::Saturated | ToNode::Echo(..) => {}
+            ToNode::Time(_) | ToNode::Saturated | ToNode::Echo(..) | ToNode::Hot(..) => {}
             other => panic!("{other:?}"),
         }
     }

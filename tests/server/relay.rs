@@ -15,7 +15,7 @@ fn ask(tool: &mut Wire, node: &mut Wire) -> u64 {
     loop {
         match frame::decode(&node.next_body().unwrap()).unwrap() {
             ToNode::Inspect(number, Scope::Page(7)) => return number,
-            ToNode::Time(_) | ToNode::Saturated | ToNode::Echo(..) => {}
+            ToNode::Time(_) | ToNode::Saturated | ToNode::Echo(..) | ToNode::Hot(..) => {}
             other => panic!("{other:?}"),
         }
     }
