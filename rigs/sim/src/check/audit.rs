@@ -121,13 +121,13 @@ impl Sim {
                 Host::Node(node) => self.nodes[node].id(),
                 _ => None,
             };
+            let resting = match host {
+                Host::Node(node) => Vec::from_iter(self.nodes[node].resting_leases()),
+                _ => Vec::new(),
+            };
             for row in self.frames_of(host)? {
-                let rests = |at: usize| {
-                    self.nodes[at]
-                        .resting_leases()
-                        .any(|it| it == self.world.ledger.lease_of(host, &row))
-                };
-                let is_fine = row.readable || matches!(host, Host::Node(at) if rests(at));
+                let is_fine =
+                    row.readable || resting.contains(&self.world.ledger.lease_of(host, &row));
                 ensure(is_fine, Promise::Progress, || format!("{host:?} hides {row:?}"))?;
                 held.insert((row.addr, row.token, holder));
             }
