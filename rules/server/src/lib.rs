@@ -201,6 +201,3 @@ impl Server {
         result
     }
 }
-
-/// Trial.
-pub static TRY: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("TRY").map_or(0, |it| it.parse().unwrap()));

@@ -170,7 +170,7 @@ impl Lane {
 
     fn tick(&mut self) {
         let now = clock::now();
-        self.next_tick = now + TICK * if *onecopy_server_rules::TRY & 2 > 0 { 4 } else { 1 };
+        self.next_tick = now + TICK;
         self.process.mailboxes[self.to_front.lane].note_tick(now);
         if self.process.flags.was_dialled.load(Relaxed) {
             self.machine.server.note_dialled();

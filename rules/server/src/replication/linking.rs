@@ -75,7 +75,7 @@ impl Shards {
         }
         let mut useless = Vec::new();
         for (&peer, partner) in &mut host.partners.links {
-            partner.beat_due |= cx.now - partner.beat_sent >= HEARTBEAT * (1 + (*crate::TRY >> 2 & 1));
+            partner.beat_due |= cx.now - partner.beat_sent >= HEARTBEAT;
             if partner.link.is_some() && (hang_changed || partner.silence(&host.stalls) > REDIAL) {
                 useless.push(peer);
             }

@@ -56,7 +56,7 @@ impl Shards {
     /// Call it at each tick. The first lane that runs asks for the others too.
     pub(crate) fn ask_for_lease(&self, cx: &mut Cx<'_>) {
         let Host { siblings, lane, lease_asked, .. } = cx.host;
-        if cx.now - *lease_asked < HEARTBEAT * (1 + (*crate::TRY >> 2 & 1)) || siblings.fresh().any(|it| it.lane < *lane) {
+        if cx.now - *lease_asked < HEARTBEAT || siblings.fresh().any(|it| it.lane < *lane) {
             return;
         }
         *lease_asked = cx.now;
