@@ -165,6 +165,7 @@ impl<T: Copy> Links<T> {
             _ => socket.set_up_for_node(),
         }
         (link.peer, link.phase) = (Some(peer.clone().into()), Phase::Open);
+        link.packet_keys = link.channel.as_mut().and_then(|it| it.take_packet_keys());
         Ok(Some(event))
     }
 
@@ -179,7 +180,7 @@ impl<T: Copy> Links<T> {
             }
             _ => return self.fail(id, error),
         }
-        self.transmit(id);
+        self.transmit_last(id);
         self.fail(id, error);
     }
 

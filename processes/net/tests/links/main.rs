@@ -1,5 +1,6 @@
 //! Links, driven by hand against plain sockets and against each other.
 
+mod datagrams;
 mod harness;
 
 use std::io::{ErrorKind, Read, Write};
