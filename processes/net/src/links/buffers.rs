@@ -27,9 +27,15 @@ const LARGEST_SPARE: usize = 1 << 20;
 pub(super) struct Spares {
     buffers: Vec<Vec<u8>>,
     bytes: usize,
+    /// Those that have waited for an acknowledgement, and so have left the cache.
+    cold: Option<Box<Spares>>,
 }
 
 impl Spares {
+    pub fn cold(&mut self) -> &mut Self {
+        self.cold.get_or_insert_default()
+    }
+
     pub fn lend(&mut self, to: &mut Vec<u8>) {
         if to.capacity() == 0 {
             *to = self.buffers.pop().unwrap_or_default();
@@ -81,16 +87,19 @@ impl Outbox {
         &mut self,
         message: &impl Serialize,
         version: ClusterVersion,
-        to_seal: bool,
+        (to_seal, to_keep): (bool, bool),
         spares: &mut Spares,
     ) {
         let bytes = if to_seal { &mut self.unsealed } else { &mut self.bytes };
-        spares.lend(bytes);
+        if to_keep && !to_seal { spares.cold() } else { spares }.lend(bytes);
         version.encode(message, bytes);
     }
 
     /// Readies what the channel has to say and, if it takes them yet, the frames.
-    pub fn seal(&mut self, channel: &mut Channel, spares: &mut Spares) {
+    pub fn seal(&mut self, channel: &mut Channel, to_keep: bool, spares: &mut Spares) {
+        if to_keep && !self.unsealed.is_empty() {
+            spares.cold().lend(&mut self.bytes);
+        }
         spares.lend(&mut self.bytes);
         if channel.seal(&self.unsealed, &mut self.bytes) {
             spares.take_back(&mut self.unsealed);
@@ -109,7 +118,7 @@ impl Outbox {
             return mem::take(&mut self.bytes);
         }
         let mut part = Vec::new();
-        spares.lend(&mut part);
+        spares.cold().lend(&mut part);
         part.extend_from_slice(&self.bytes[self.sent..][..most]);
         self.sent += most;
         part
@@ -143,7 +152,7 @@ pub struct Inbox {
     bytes: Box<[u8]>,
     unread: Range<usize>,
     /// What a socket gave, on its way through a channel.
-    sealed: Box<[u8]>,
+    pub(super) sealed: Box<[u8]>,
     /// Whose bytes these are, and how many more frames it may deliver.
     pub(super) turn: Option<(LinkId, usize)>,
 }

@@ -162,6 +162,11 @@ impl<T> Link<T> {
         }
     }
 
+    /// Whether what it sends stays in its buffer until it is acknowledged.
+    pub fn keeps_sent(&self) -> bool {
+        self.flow.as_deref().is_some_and(Flow::is_sending)
+    }
+
     pub fn is_open(&self) -> bool {
         matches!(self.phase, Phase::Open)
     }

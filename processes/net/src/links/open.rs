@@ -24,7 +24,12 @@ impl<T: Copy> Links<T> {
     pub fn dial(&mut self, address: &str, server: ServerId, caller: Caller, tag: T) -> LinkId {
         let id = self.add(tag, Phase::Resolving(address.to_owned(), server));
         let hello = handshake::hello(&self.credential, caller);
-        self.table.0[id.slot()].outbox.push(&hello, ClusterVersion::FIRST, true, &mut self.spares);
+        self.table.0[id.slot()].outbox.push(
+            &hello,
+            ClusterVersion::FIRST,
+            (true, false),
+            &mut self.spares,
+        );
         let started = match address.parse() {
             Ok(address) => self.connect(id, server, address),
             Err(_) => self.resolver.look_up(address, &self.waker).map_err(NetError::from),

@@ -26,7 +26,7 @@ impl<T: Copy> Links<T> {
         self.connect_resolved();
         for ready in ready {
             let id = LinkId(ready.key);
-            self.read_port(ready.key);
+            self.datagrams.note_ready(ready.key);
             if ready.writable {
                 self.transmit(id);
             }
@@ -82,13 +82,14 @@ impl<T: Copy> Links<T> {
                 {
                     return Some((id, link.tag, LinkEvent::Closed(error)));
                 }
-            } else {
-                let id = self.turns.pop_front()?;
+            } else if let Some(id) = self.turns.pop_front() {
                 if let Err(error) = self.begin_turn(id, inbox) {
                     self.reject(id, error);
                 } else if let Some(link) = self.table.get(id) {
                     preview(link.tag, inbox);
                 }
+            } else {
+                self.read_train(&mut inbox.sealed)?;
             }
         }
     }

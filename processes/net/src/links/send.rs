@@ -26,7 +26,12 @@ impl<T: Copy> Links<T> {
     pub fn send_within(&mut self, id: LinkId, message: &impl Serialize, patience: Duration) {
         let Some(link) = self.table.live(id) else { return };
         let before = link.outbox.len();
-        link.outbox.push(message, link.sending_version(), link.channel.is_some(), &mut self.spares);
+        link.outbox.push(
+            message,
+            link.sending_version(),
+            (link.channel.is_some(), link.keeps_sent()),
+            &mut self.spares,
+        );
         self.queued_bytes += (link.outbox.len() - before) as u64;
         let is_blocked = link.blocked;
         if link.is_stalled() {
@@ -103,8 +108,9 @@ impl<T: Copy> Links<T> {
         link.send_by = Time::NEVER;
         let Some(socket) = &link.socket else { return };
         link.flow.iter_mut().for_each(|flow| flow.try_to_start(socket, &link.outbox));
+        let to_keep = link.keeps_sent();
         if let Some(channel) = &mut link.channel {
-            link.outbox.seal(channel, &mut self.spares);
+            link.outbox.seal(channel, to_keep, &mut self.spares);
             if channel.is_spent() && link.is_open() {
                 link.channel = None;
             }

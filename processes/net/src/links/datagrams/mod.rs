@@ -14,22 +14,24 @@ mod stream;
 mod tests;
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-use std::mem;
+use std::collections::{BinaryHeap, VecDeque};
 
 pub(super) use flow::Flow;
 use onecopy_auth::Holder;
 use onecopy_os::clock;
 use onecopy_wire::Time;
 use packet::Packet;
-use port::{Arrivals, Port};
+use port::Port;
 
 use super::{LinkId, Links};
+
+const ROUND_TRAINS: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Datagrams {
     ports: Vec<Port>,
-    arrivals: Arrivals,
+    /// The ports that this round reads, and how many more trains each may give.
+    reported: VecDeque<(usize, usize)>,
     /// No later than each stream's deadline. An entry counts if it is its link's `alarm`.
     alarms: BinaryHeap<Reverse<(Time, LinkId)>>,
 }
@@ -37,6 +39,11 @@ pub(super) struct Datagrams {
 impl Datagrams {
     pub fn deadline(&self) -> Time {
         self.alarms.peek().map_or(Time::NEVER, |first| first.0.0)
+    }
+
+    pub fn note_ready(&mut self, key: u64) {
+        let port = self.ports.iter().position(|it| it.key == key);
+        self.reported.extend(port.map(|it| (it, ROUND_TRAINS)));
     }
 
     pub fn send(&mut self) {
@@ -54,29 +61,39 @@ impl<T: Copy> Links<T> {
         !matches!(self.holder, Holder::Server(_))
     }
 
-    /// If `key` is a port's, hands its packets to their links.
-    pub(super) fn read_port(&mut self, key: u64) {
-        let Some(port) = self.datagrams.ports.iter().find(|it| it.key == key) else { return };
-        let mut arrivals = mem::take(&mut self.datagrams.arrivals);
-        port.receive(&mut arrivals, &self.waker);
-        let now = clock::now();
-        let mut last = None;
-        for packet in arrivals.packets().filter_map(Packet::parse) {
+    /// Hands one train of a port that was reported to its link, which then has the next turn.
+    /// `None` once the round has read enough.
+    pub(super) fn read_train(&mut self, room: &mut [u8]) -> Option<()> {
+        let (index, allowed) = self.datagrams.reported.front_mut()?;
+        let port = &self.datagrams.ports[*index];
+        *allowed -= 1;
+        let Some(packets) = port.receive(room) else {
+            return self.datagrams.reported.pop_front().map(drop);
+        };
+        if *allowed == 0 {
+            port.rewatch(&self.waker);
+            self.datagrams.reported.pop_front();
+        }
+        let (now, mut last) = (clock::now(), None);
+        for packet in packets.filter_map(Packet::parse) {
             let id = LinkId(packet.header.link.get());
             let Some(flow) = self.table.live(id).and_then(|it| it.flow.as_mut()) else { continue };
             flow.stream.take(now, &packet, &mut self.spares);
             last.replace(id).filter(|&it| it != id).inspect(|&it| self.after_packets(it));
         }
         last.inspect(|&it| self.after_packets(it));
-        self.datagrams.arrivals = arrivals;
+        Some(())
     }
 
     fn after_packets(&mut self, id: LinkId) {
         let Some(link) = self.table.live(id) else { return };
+        if !link.queued && link.has_frames_left() {
+            link.queued = true;
+            self.turns.push_back(id);
+        }
         if link.blocked || link.flow.as_ref().is_some_and(|it| it.stream.may_send()) {
             self.transmit(id);
         } else {
-            self.queue_if_frames_left(id);
             self.set_alarm(id);
         }
     }

@@ -69,7 +69,7 @@ impl Outgoing {
         match self.chunks.back_mut() {
             Some(last) if bytes.len() <= SMALL_BYTES.min(last.capacity() - last.len()) => {
                 last.extend_from_slice(bytes);
-                spares.take_back(bytes);
+                spares.cold().take_back(bytes);
             }
             _ => self.chunks.push_back(std::mem::take(bytes)),
         }
@@ -122,7 +122,7 @@ impl Outgoing {
             self.chunks.pop_front_if(|it| self.kept_from + it.len() as u64 <= received)
         {
             self.kept_from += chunk.len() as u64;
-            spares.take_back(&mut chunk);
+            spares.cold().take_back(&mut chunk);
         }
         true
     }

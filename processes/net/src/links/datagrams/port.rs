@@ -1,10 +1,11 @@
-//! One UDP socket that many links share. One system call sends or receives several trains.
+//! One UDP socket that many links share. One system call sends several trains.
 
 use std::io;
 use std::mem::zeroed;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::slice::Chunks;
 
 use libc::{c_int, cmsghdr, iovec, mmsghdr};
 use onecopy_os::fork;
@@ -15,8 +16,9 @@ use crate::Waker;
 use crate::socket::set_option;
 
 /// The trains in one system call.
-const BATCH: usize = 16;
-const SLOT_BYTES: usize = (64 << 10) + 64;
+const BATCH: usize = 4;
+/// More than this would leave the CPU's cache before the kernel copies it.
+const BATCH_BYTES: usize = 8 << 10;
 const BUFFER_BYTES: usize = 16 << 20;
 const WATCHED_FOR: EventFlags = EventFlags::IN.union(EventFlags::ET);
 
@@ -44,21 +46,6 @@ pub struct Port {
     departures: Vec<Departure>,
 }
 
-/// What one read gave.
-#[derive(Default)]
-pub struct Arrivals {
-    slots: Vec<u8>,
-    /// Each train's length, and that of its packets.
-    trains: Vec<(usize, usize)>,
-}
-
-impl Arrivals {
-    pub fn packets(&self) -> impl Iterator<Item = &[u8]> {
-        let trains = self.slots.chunks(SLOT_BYTES).zip(&self.trains);
-        trains.flat_map(|(slot, &(length, packet))| slot[..length].chunks(packet))
-    }
-}
-
 impl Port {
     pub fn open(ip: IpAddr, is_for_callers: bool, key: u64, poller: &Waker) -> io::Result<Self> {
         let address = SocketAddr::new(ip, 0);
@@ -83,7 +70,7 @@ impl Port {
     pub fn end_train(&mut self, to: SocketAddr, packet_bytes: usize) {
         let bytes = self.departures.last().map_or(0, |it| it.bytes.end)..self.wire.len();
         self.departures.push(Departure { to: to.into(), bytes, packet_bytes });
-        if self.departures.len() == BATCH || self.wire.len() > SLOT_BYTES / 2 {
+        if self.departures.len() == BATCH || self.wire.len() > BATCH_BYTES {
             self.send();
         }
     }
@@ -121,35 +108,25 @@ impl Port {
         self.wire.clear();
     }
 
-    /// Reads once. If that may have left something, the poller reports the port again.
-    pub fn receive(&self, into: &mut Arrivals, poller: &Waker) {
-        if into.slots.is_empty() {
-            into.slots = vec![0; BATCH * SLOT_BYTES];
-        }
+    /// The packets of the next train, if one waits.
+    pub fn receive<'a>(&self, room: &'a mut [u8]) -> Option<Chunks<'a, u8>> {
         // SAFETY: these hold only numbers and pointers.
-        let (mut messages, mut parts): ([mmsghdr; BATCH], [(iovec, Control<c_int>); BATCH]) =
-            unsafe { zeroed() };
-        for ((slot, message), (part, control)) in
-            into.slots.chunks_mut(SLOT_BYTES).zip(&mut messages).zip(&mut parts)
-        {
-            let message = &mut message.msg_hdr;
-            *part = iovec { iov_base: slot.as_mut_ptr().cast(), iov_len: slot.len() };
-            (message.msg_iov, message.msg_iovlen) = (part, 1);
-            // A lone packet comes with no size.
-            control.packet_bytes = SLOT_BYTES as c_int;
-            message.msg_controllen = size_of_val(control);
-            message.msg_control = (&raw mut *control).cast();
-        }
-        let (socket, first) = (self.socket.as_raw_fd(), messages.as_mut_ptr());
-        // SAFETY: each message points to memory of its own that outlives the call.
-        let count = unsafe { libc::recvmmsg(socket, first, BATCH as _, 0, std::ptr::null_mut()) };
-        let trains = messages.iter().zip(&parts).take(count.max(0) as usize);
-        into.trains.clear();
-        into.trains.extend(trains.map(|(it, part)| (it.msg_len as _, part.1.packet_bytes as _)));
-        if into.trains.len() == BATCH {
-            let key = EventData::new_u64(self.key);
-            // Changing an entry allocates nothing, and so does not fail.
-            let _ = epoll::modify(poller.epoll(), &self.socket, key, WATCHED_FOR);
-        }
+        let (mut message, mut control): (libc::msghdr, Control<c_int>) = unsafe { zeroed() };
+        let mut part = iovec { iov_base: room.as_mut_ptr().cast(), iov_len: room.len() };
+        (message.msg_iov, message.msg_iovlen) = (&mut part, 1);
+        // A lone packet comes with no size.
+        control.packet_bytes = c_int::MAX;
+        message.msg_controllen = size_of_val(&control);
+        message.msg_control = (&raw mut control).cast();
+        // SAFETY: the message points to memory that outlives the call.
+        let length = unsafe { libc::recvmsg(self.socket.as_raw_fd(), &mut message, 0) };
+        Some(room[..usize::try_from(length).ok()?].chunks(control.packet_bytes as usize))
+    }
+
+    /// Has the poller report it again, if trains still wait.
+    pub fn rewatch(&self, poller: &Waker) {
+        // Changing an entry allocates nothing, and so does not fail.
+        let _ =
+            epoll::modify(poller.epoll(), &self.socket, EventData::new_u64(self.key), WATCHED_FOR);
     }
 }

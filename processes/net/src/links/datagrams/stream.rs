@@ -194,6 +194,7 @@ impl Stream {
             self.write(now, range, urgency, Gaps::new(), wire);
         } else if now >= self.probe_due {
             self.tries += 1;
+            self.timed.get_or_insert((self.number + 1, now));
             let wait = self.patience(Urgency::AtOnce) * (1 << self.tries.min(MAX_DOUBLINGS));
             self.probe_due = if self.has_given_up() { Time::NEVER } else { now + wait };
             self.write(now, nothing, Urgency::AtOnce, Gaps::new(), wire);
