@@ -17,7 +17,7 @@ const OFFER: u8 = 0x7d;
 const LEAST_PACKET: usize = 1200;
 
 /// Off while it is a trial. See journal/datagrams.md.
-static TRIAL: LazyLock<String> =
+pub(super) static TRIAL: LazyLock<String> =
     LazyLock::new(|| std::env::var("ONECOPY_TRIAL_DATAGRAMS").unwrap_or_default());
 
 #[derive(Serialize, Deserialize)]
@@ -32,7 +32,7 @@ struct Offer {
 impl<T: Copy> Links<T> {
     /// For a link that was dialled, and has just opened.
     pub(in crate::links) fn offer_datagrams(&mut self, id: LinkId) {
-        if *TRIAL == "all" || *TRIAL == "nodes" && self.asks() {
+        if TRIAL.contains("all") || *TRIAL == "nodes" && self.asks() {
             self.offer(id);
         }
     }

@@ -62,7 +62,17 @@ impl Port {
         socket.set_send_buffer_size(BUFFER_BYTES)?;
         socket.bind(&address.into())?;
         let address = socket.local_addr()?.as_socket().expect("it was bound to one");
-        epoll::add(poller.epoll(), &socket, EventData::new_u64(key), WATCHED_FOR)?;
+        if super::offers::TRIAL.contains("poll")
+            && (is_for_callers || !std::env::args().any(|it| it == "server"))
+        {
+            poller
+                .ports()
+                .iter()
+                .find(|it| it.set((socket.try_clone().unwrap().into(), key)).is_ok())
+                .unwrap();
+        } else {
+            epoll::add(poller.epoll(), &socket, EventData::new_u64(key), WATCHED_FOR)?;
+        }
         Ok(Self { socket, address, key, is_for_callers, wire: Vec::new(), departures: Vec::new() })
     }
 

@@ -29,6 +29,9 @@ const MAX_DOUBLINGS: u32 = 8;
 pub const TRAIN_BYTES: usize = 65_000;
 const TRAIN_PACKETS: usize = 64;
 
+static UNSIGNED: std::sync::LazyLock<bool> =
+    std::sync::LazyLock::new(|| super::offers::TRIAL.contains("unsigned"));
+
 pub struct Stream {
     pub incoming: Incoming,
     pub outgoing: Outgoing,
@@ -107,7 +110,7 @@ impl Stream {
     pub fn take(&mut self, now: Time, packet: &Packet<'_>, spares: &mut Spares) {
         let (header, number) = (packet.header, packet.header.number.get());
         if self.verified.as_ref().is_none_or(|it| it.as_bytes() != packet.signed) {
-            if !self.keys.verify(number, packet.signed, packet.seal.tag) {
+            if !*UNSIGNED && !self.keys.verify(number, packet.signed, packet.seal.tag) {
                 return;
             }
             self.verified = (header.gaps == 0).then_some(*header);
@@ -245,7 +248,7 @@ impl Stream {
             let gap: Gap = [gap.start, gap.end].map(|it| ((it - received) as u32).into());
             wire.extend_from_slice(gap.as_bytes());
         }
-        let tag = self.keys.sign(self.number, &wire[first..]);
+        let tag = if *UNSIGNED { [0; 16] } else { self.keys.sign(self.number, &wire[first..]) };
         wire.extend_from_slice(&tag);
         let (repeated, payload) = (first..wire.len(), self.packet_bytes - OVERHEAD);
         let (mut place, mut room) = (0u16, payload);
