@@ -22,7 +22,7 @@ mod token;
 
 #[cfg(feature = "authority")]
 pub use authority::Authority;
-pub use channel::{Channel, MAX_RECORD, PacketKeys};
+pub use channel::{Channel, MAX_RECORD};
 pub use credential::{Credential, Encryption};
 pub use error::{AuthError, CredentialError};
 pub use pass::{Access, Holder, Pass};

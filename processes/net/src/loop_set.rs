@@ -27,17 +27,9 @@ impl<'a, const N: usize> LoopSet<'a, N> {
 
     /// For each loop, whether a source is ready or it was woken.
     pub fn look(&mut self) -> io::Result<impl Iterator<Item = bool>> {
-        self.descriptors.truncate(self.loops.len());
-        self.descriptors.extend(self.loops.iter().map(|&it| match it.ports()[0].get() {
-            Some(port) => PollFd::new(&port.0, PollFlags::IN),
-            None => PollFd::new(it, PollFlags::IN),
-        }));
         retry_on_intr(|| poll(&mut self.descriptors, Some(&Timespec::default())))?;
-        let both =
-            self.descriptors.iter().zip(&self.loops).zip(&self.descriptors[self.loops.len()..]);
-        Ok(both.map(|((descriptor, it), port)| {
-            !port.revents().is_empty() || !descriptor.revents().is_empty() || it.is_woken()
-        }))
+        let both = self.descriptors.iter().zip(&self.loops);
+        Ok(both.map(|(descriptor, it)| !descriptor.revents().is_empty() || it.is_woken()))
     }
 
     /// None of the loops has anything to do.

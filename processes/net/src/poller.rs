@@ -45,7 +45,6 @@ impl Ready {
 struct Shared {
     epoll: OwnedFd,
     bell: Bell,
-    ports: [std::sync::OnceLock<(OwnedFd, u64)>; 32],
     state: Wakefulness,
     /// When the loop last found nothing to do.
     last_idle: AtomicU64,
@@ -74,10 +73,6 @@ impl Waker {
 
     pub(crate) fn is_woken(&self) -> bool {
         self.0.state.is_woken()
-    }
-
-    pub(crate) fn ports(&self) -> &[std::sync::OnceLock<(OwnedFd, u64)>] {
-        &self.0.ports
     }
 
     pub(crate) fn epoll(&self) -> &OwnedFd {
@@ -114,7 +109,6 @@ impl Poller {
             shared: Arc::new(Shared {
                 epoll,
                 bell,
-                ports: Default::default(),
                 state: Wakefulness::default(),
                 last_idle: 0.into(),
             }),
@@ -319,29 +313,7 @@ impl Poller {
         Ok(())
     }
 
-    fn collect(&mut self, mut timeout: Option<&Timespec>) -> io::Result<()> {
-        if self.shared.ports[0].get().is_some() {
-            use rustix::event::{PollFd, PollFlags, poll};
-            let ports = self.shared.ports.iter().filter_map(|it| it.get());
-            let all = [&self.shared.epoll].into_iter().chain(ports.clone().map(|it| &it.0));
-            let mut all: smallvec::SmallVec<[_; 33]> =
-                all.map(|it| PollFd::new(it, PollFlags::IN)).collect();
-            let _ = poll(&mut all, timeout);
-            for (_, port) in all[1..].iter().zip(ports).filter(|it| !it.0.revents().is_empty()) {
-                if !self.ready.iter().any(|it| it.key == port.1) {
-                    self.ready.push(Ready {
-                        key: port.1,
-                        readable: true,
-                        writable: false,
-                        has_ended: false,
-                    });
-                }
-            }
-            if all[0].revents().is_empty() {
-                return Ok(());
-            }
-            timeout = Some(&NO_TIME);
-        }
+    fn collect(&mut self, timeout: Option<&Timespec>) -> io::Result<()> {
         let mut room = [const { MaybeUninit::uninit() }; MAX_READY];
         let events = match epoll::wait(&self.shared.epoll, &mut room, timeout) {
             Ok((events, _)) => events,

@@ -94,7 +94,7 @@ pub(crate) fn hold_window(socket: &impl AsFd) {
 }
 
 /// Sets an option that `rustix` lacks, and tells whether the kernel took it.
-pub(crate) fn set_option(socket: &impl AsFd, (level, name): (c_int, c_int), value: c_int) -> bool {
+fn set_option(socket: &impl AsFd, (level, name): (c_int, c_int), value: c_int) -> bool {
     let (socket, size) = (socket.as_fd().as_raw_fd(), size_of::<c_int>() as libc::socklen_t);
     // SAFETY: the descriptor is open, and the kernel reads only `size` bytes of `value`.
     unsafe { libc::setsockopt(socket, level, name, (&raw const value).cast(), size) == 0 }

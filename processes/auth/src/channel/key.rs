@@ -11,7 +11,6 @@ const TAG: usize = 16;
 /// One direction's key, with the number of its next record. No number is used twice.
 pub struct Key {
     key: LessSafeKey,
-    ring: Option<ring::aead::LessSafeKey>,
     iv: Iv,
     next: u64,
 }
@@ -21,15 +20,8 @@ impl Key {
         let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else {
             unreachable!("the settings allow no other cipher");
         };
-        let ring = std::env::var("ONECOPY_TRIAL_DATAGRAMS")
-            .is_ok_and(|it| it.contains("ring"))
-            .then(|| {
-                ring::aead::LessSafeKey::new(
-                    ring::aead::UnboundKey::new(&ring::aead::AES_128_GCM, key.as_ref()).unwrap(),
-                )
-            });
         let key = UnboundKey::new(&AES_128_GCM, key.as_ref()).expect("it is this cipher's key");
-        Self { key: LessSafeKey::new(key), iv, next, ring }
+        Self { key: LessSafeKey::new(key), iv, next }
     }
 
     /// How many records it has been used for.
@@ -41,19 +33,6 @@ impl Key {
     pub fn seal(&mut self, kind: ContentType, content: &[u8], wire: &mut Vec<u8>) {
         let (nonce, header) = (self.nonce(), make_tls13_aad(content.len() + 1 + TAG));
         wire.extend_from_slice(&header);
-        if let Some(key) = &self.ring {
-            let start = wire.len();
-            wire.extend_from_slice(content);
-            wire.push(kind.into());
-            let tag = key
-                .seal_in_place_separate_tag(
-                    ring::aead::Nonce::assume_unique_for_key(*nonce.as_ref()),
-                    ring::aead::Aad::from(header),
-                    &mut wire[start..],
-                )
-                .unwrap();
-            return wire.extend_from_slice(tag.as_ref());
-        }
         self.key
             .seal_out_of_place_append(nonce, Aad::from(header), content, &[kind.into()], wire)
             .expect("a record is short");
@@ -72,21 +51,9 @@ impl Key {
         }
         let (sealed, tag) = body.split_last_chunk::<TAG>().ok_or(Error::DecryptError)?;
         let (nonce, padded) = (self.nonce(), &mut room[..sealed.len()]);
-        if let Some(key) = &self.ring {
-            padded.copy_from_slice(sealed);
-            key.open_in_place_separate_tag(
-                ring::aead::Nonce::assume_unique_for_key(*nonce.as_ref()),
-                ring::aead::Aad::from(header),
-                (*tag).into(),
-                padded,
-                0..,
-            )
+        self.key
+            .open_separate_gather(nonce, Aad::from(header), sealed, tag, padded)
             .map_err(|_| Error::DecryptError)?;
-        } else {
-            self.key
-                .open_separate_gather(nonce, Aad::from(header), sealed, tag, padded)
-                .map_err(|_| Error::DecryptError)?;
-        }
         match (header[0].into(), padded.iter().rposition(|&byte| byte != 0)) {
             (ContentType::ApplicationData, Some(end)) => Ok((padded[end].into(), &padded[..end])),
             _ => Err(super::out_of_place()),

@@ -2,7 +2,6 @@
 
 mod handshake;
 mod key;
-mod packet_keys;
 mod records;
 mod split;
 #[cfg(test)]
@@ -12,7 +11,6 @@ use std::mem;
 use std::net::{IpAddr, Ipv4Addr};
 
 use handshake::Handshake;
-pub use packet_keys::PacketKeys;
 use records::Records;
 use rustls::CommonState;
 pub use split::MAX_RECORD;
@@ -42,7 +40,6 @@ pub struct Channel {
     unsent: Vec<u8>,
     credential: Credential,
     peer: Option<Pass>,
-    packet_keys: Option<Box<PacketKeys>>,
 }
 
 impl Channel {
@@ -71,7 +68,6 @@ impl Channel {
             unsent: Vec::new(),
             credential: credential.clone(),
             peer: None,
-            packet_keys: None,
         }
     }
 
@@ -83,11 +79,6 @@ impl Channel {
     /// Who is at the other end, once the handshake is done.
     pub fn peer(&self) -> Option<&Pass> {
         self.peer.as_ref()
-    }
-
-    /// Given once, after the handshake.
-    pub fn take_packet_keys(&mut self) -> Option<Box<PacketKeys>> {
-        self.packet_keys.take()
     }
 
     /// Fails if the other end's credential is revoked or has expired by now.
@@ -168,7 +159,7 @@ impl Channel {
         let pass = self.identify(handshake.state(), wanted)?;
         let goes_clear = handshake.state().alpn_protocol() == Some(tls::CLEAR);
         let mut records = handshake.finish()?;
-        (self.peer, self.packet_keys) = (Some(pass), records.packet_keys.take());
+        self.peer = Some(pass);
         self.stage = if goes_clear {
             records.close(&mut self.unsent);
             Stage::SendsClear(records)

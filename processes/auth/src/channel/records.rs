@@ -9,7 +9,6 @@ use rustls::kernel::KernelConnection;
 use rustls::server::ServerConnectionData;
 use rustls::{AlertDescription, Error, ExtractedSecrets, PeerMisbehaved};
 
-use super::PacketKeys;
 use super::key::Key;
 use super::split::MAX_CONTENT;
 
@@ -33,7 +32,6 @@ pub enum Schedule {
 }
 
 pub struct Records {
-    pub packet_keys: Option<Box<PacketKeys>>,
     sending: Key,
     receiving: Key,
     schedule: Schedule,
@@ -46,7 +44,6 @@ pub struct Records {
 impl Records {
     pub fn new(secrets: ExtractedSecrets, schedule: Schedule) -> Self {
         Self {
-            packet_keys: Some(PacketKeys::of(&secrets).into()),
             sending: Key::new(secrets.tx),
             receiving: Key::new(secrets.rx),
             schedule,

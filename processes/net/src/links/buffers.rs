@@ -11,7 +11,6 @@ use rustix::io::Errno;
 use serde::Serialize;
 
 use super::LinkId;
-use super::datagrams::Flow;
 use super::tcp::Tcp;
 use crate::NetError;
 
@@ -27,23 +26,17 @@ const LARGEST_SPARE: usize = 1 << 20;
 pub(super) struct Spares {
     buffers: Vec<Vec<u8>>,
     bytes: usize,
-    /// Those that have waited for an acknowledgement, and so have left the cache.
-    cold: Option<Box<Spares>>,
 }
 
 impl Spares {
-    pub fn cold(&mut self) -> &mut Self {
-        self.cold.get_or_insert_default()
-    }
-
-    pub fn lend(&mut self, to: &mut Vec<u8>) {
+    fn lend(&mut self, to: &mut Vec<u8>) {
         if to.capacity() == 0 {
             *to = self.buffers.pop().unwrap_or_default();
             self.bytes -= to.capacity();
         }
     }
 
-    pub fn take_back(&mut self, from: &mut Vec<u8>) {
+    fn take_back(&mut self, from: &mut Vec<u8>) {
         let mut buffer = mem::take(from);
         let size = buffer.capacity();
         if (1..=LARGEST_SPARE).contains(&size) && self.bytes + size <= SPARE_BYTES {
@@ -87,19 +80,16 @@ impl Outbox {
         &mut self,
         message: &impl Serialize,
         version: ClusterVersion,
-        (to_seal, to_keep): (bool, bool),
+        to_seal: bool,
         spares: &mut Spares,
     ) {
         let bytes = if to_seal { &mut self.unsealed } else { &mut self.bytes };
-        if to_keep && !to_seal { spares.cold() } else { spares }.lend(bytes);
+        spares.lend(bytes);
         version.encode(message, bytes);
     }
 
     /// Readies what the channel has to say and, if it takes them yet, the frames.
-    pub fn seal(&mut self, channel: &mut Channel, to_keep: bool, spares: &mut Spares) {
-        if to_keep && !self.unsealed.is_empty() {
-            spares.cold().lend(&mut self.bytes);
-        }
+    pub fn seal(&mut self, channel: &mut Channel, spares: &mut Spares) {
         spares.lend(&mut self.bytes);
         if channel.seal(&self.unsealed, &mut self.bytes) {
             spares.take_back(&mut self.unsealed);
@@ -109,28 +99,8 @@ impl Outbox {
         }
     }
 
-    /// Takes out up to `most` of the bytes that are ready.
-    pub fn take(&mut self, most: usize, spares: &mut Spares) -> Vec<u8> {
-        if self.ready() <= most || self.sent >= self.ready() {
-            self.bytes.drain(..mem::take(&mut self.sent));
-        }
-        if self.ready() <= most {
-            return mem::take(&mut self.bytes);
-        }
-        let mut part = Vec::new();
-        spares.cold().lend(&mut part);
-        part.extend_from_slice(&self.bytes[self.sent..][..most]);
-        self.sent += most;
-        part
-    }
-
-    /// Puts `bytes` ahead of the rest.
-    pub fn put_back(&mut self, bytes: Vec<u8>) {
-        self.bytes.splice(..mem::take(&mut self.sent), bytes);
-    }
-
     /// Makes one send, of as much as the socket takes.
-    pub fn send(&mut self, socket: &mut Tcp, spares: &mut Spares) -> Result<(), Errno> {
+    pub fn send(&mut self, socket: &Tcp, spares: &mut Spares) -> Result<(), Errno> {
         if self.ready() == 0 {
             return Ok(());
         }
@@ -152,7 +122,7 @@ pub struct Inbox {
     bytes: Box<[u8]>,
     unread: Range<usize>,
     /// What a socket gave, on its way through a channel.
-    pub(super) sealed: Box<[u8]>,
+    sealed: Box<[u8]>,
     /// Whose bytes these are, and how many more frames it may deliver.
     pub(super) turn: Option<(LinkId, usize)>,
 }
@@ -170,7 +140,7 @@ impl Inbox {
     /// `most` bytes.
     pub(super) fn fill(
         &mut self,
-        (socket, flow): (&mut Tcp, Option<&mut Flow>),
+        socket: &mut Tcp,
         channel: Option<&mut Channel>,
         left: &mut Vec<u8>,
         limit: usize,
@@ -180,10 +150,14 @@ impl Inbox {
         self.unread = 0..0;
         let (start, mut end) = (left.len(), left.len());
         if frame::body(left, limit)?.is_none() {
-            let count @ 1.. = self.read((socket, flow), channel, start, most, spares)? else {
-                return Ok(());
+            let room = &mut self.bytes[start..start + RECEIVE_BYTES];
+            let into = if channel.is_some() { &mut *self.sealed } else { &mut *room };
+            let most = most.min(into.len());
+            let count @ 1.. = socket.receive(&mut into[..most])? else { return Ok(()) };
+            end += match channel {
+                Some(channel) => channel.open_into(&self.sealed[..count], room)?,
+                None => count,
             };
-            end += count;
         }
         if let Some(prefix) = left.first_chunk::<PREFIX>() {
             // A long frame gathers in `left`, or a trickle would be copied to and fro for each byte.
@@ -202,42 +176,6 @@ impl Inbox {
         spares.take_back(left);
         self.unread = 0..end;
         Ok(())
-    }
-
-    /// Puts the messages of one read at `start`, and counts their bytes.
-    fn read(
-        &mut self,
-        (socket, mut flow): (&mut Tcp, Option<&mut Flow>),
-        channel: Option<&mut Channel>,
-        start: usize,
-        most: usize,
-        spares: &mut Spares,
-    ) -> Result<usize, NetError> {
-        let room = &mut self.bytes[start..start + RECEIVE_BYTES];
-        let most = most.min(if channel.is_some() { self.sealed.len() } else { room.len() });
-        if let Some(flow) = &mut flow
-            && let wire @ [_, ..] = flow.readable(socket)
-        {
-            let wire = &wire[..most.min(wire.len())];
-            let count = match channel {
-                Some(channel) => channel.open_into(wire, room)?,
-                None => {
-                    room[..wire.len()].copy_from_slice(wire);
-                    wire.len()
-                }
-            };
-            flow.stream.incoming.consume(wire.len(), spares);
-            return Ok(count);
-        }
-        let into = &mut if channel.is_some() { &mut *self.sealed } else { &mut *room }[..most];
-        let count = match flow {
-            Some(flow) => flow.receive(socket, into)?,
-            None => socket.receive(into)?,
-        };
-        match channel {
-            Some(channel) if count > 0 => Ok(channel.open_into(&self.sealed[..count], room)?),
-            _ => Ok(count),
-        }
     }
 
     /// Steps over the next frame, if all of it is here, and tells where its body is.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use onecopy_auth::{Channel, PacketKeys, Pass};
+use onecopy_auth::{Channel, Pass};
 use onecopy_wire::frame::{self, MAX_FRAME};
 use onecopy_wire::lanes::Route;
 use onecopy_wire::version::{Build, ClusterVersion};
@@ -12,7 +12,6 @@ use rustix::io::Errno;
 use super::LinkId;
 use super::budget::{Account, Accounts};
 use super::buffers::{Outbox, RECEIVE_BYTES};
-use super::datagrams::Flow;
 use super::tcp::Tcp;
 use crate::{NetError, Waker, handshake};
 
@@ -50,12 +49,6 @@ pub(super) struct Link<T> {
     pub socket: Option<Tcp>,
     /// Its TLS. A link that goes on in the clear drops it once it is open.
     pub channel: Option<Box<Channel>>,
-    /// Its datagrams, and before that what they will need.
-    pub flow: Option<Box<Flow>>,
-    pub packet_keys: Option<Box<PacketKeys>>,
-    pub has_offered: bool,
-    /// When its flow's timers are next looked at.
-    pub alarm: Time,
     /// Who is at the other end, once it is open.
     pub peer: Option<Box<Pass>>,
     /// What that runs.
@@ -114,10 +107,6 @@ impl<T> Link<T> {
             phase,
             socket: None,
             channel: None,
-            flow: None,
-            packet_keys: None,
-            has_offered: false,
-            alarm: Time::NEVER,
             peer: None,
             build: None,
             version: ClusterVersion::FIRST,
@@ -148,7 +137,7 @@ impl<T> Link<T> {
 
     /// Closes the socket, and frees the buffers.
     pub fn detach(&mut self, poller: &Waker, accounts: &mut Accounts) {
-        (self.outbox, self.left, self.flow) = Default::default();
+        (self.outbox, self.left) = Default::default();
         self.close_account(accounts);
         if let Some(socket) = self.socket.take() {
             socket.unwatch(poller);
@@ -160,11 +149,6 @@ impl<T> Link<T> {
             accounts.charge(account, &mut self.charged, 0);
             accounts.charge_frame(account, &mut self.gathered, 0);
         }
-    }
-
-    /// Whether what it sends stays in its buffer until it is acknowledged.
-    pub fn keeps_sent(&self) -> bool {
-        self.flow.as_deref().is_some_and(Flow::is_sending)
     }
 
     pub fn is_open(&self) -> bool {
@@ -189,8 +173,7 @@ impl<T> Link<T> {
     }
 
     pub fn buffer_bytes(&self) -> usize {
-        let waiting = |it: &Flow| it.stream.incoming.capacity();
-        self.outbox.capacity() + self.left.capacity() + self.flow.as_deref().map_or(0, waiting)
+        self.outbox.capacity() + self.left.capacity()
     }
 
     /// How much has arrived of an unfinished frame, if that is long.
@@ -216,10 +199,7 @@ impl<T> Link<T> {
 
     /// Whether it needs a turn even if no more bytes arrive.
     pub fn has_frames_left(&self) -> bool {
-        let flow = self.flow.as_ref().zip(self.socket.as_ref());
-        let has_datagrams = flow.is_some_and(|(flow, tcp)| !flow.readable(tcp).is_empty());
-        let has_frame = !matches!(frame::body(&self.left, self.frame_limit()), Ok(None));
-        !self.is_paused() && (has_datagrams || has_frame)
+        !self.is_paused() && !matches!(frame::body(&self.left, self.frame_limit()), Ok(None))
     }
 
     /// Tells the poller what the link now waits for.

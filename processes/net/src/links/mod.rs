@@ -6,7 +6,6 @@
 
 mod budget;
 mod buffers;
-mod datagrams;
 mod link;
 mod moves;
 mod open;
@@ -28,7 +27,6 @@ use budget::Accounts;
 pub use budget::FRAME_PATIENCE;
 pub use buffers::Inbox;
 use buffers::Spares;
-use datagrams::Datagrams;
 use link::{Link, Phase};
 pub use moves::Released;
 use onecopy_auth::{Credential, Holder, Pass};
@@ -99,7 +97,6 @@ pub struct Links<T> {
     group: u64,
     resolver: Resolver,
     spares: Spares,
-    datagrams: Datagrams,
     accounts: Accounts,
     received_bytes: u64,
     queued_bytes: u64,
@@ -148,7 +145,6 @@ impl<T: Copy> Links<T> {
             group: 0,
             resolver: Resolver::new(),
             spares: Spares::default(),
-            datagrams: Datagrams::default(),
             accounts: Accounts::default(),
             received_bytes: 0,
             queued_bytes: 0,
@@ -218,10 +214,7 @@ impl<T: Copy> Links<T> {
             return Time::ZERO;
         }
         let firsts = [self.held.peek().map(|first| &first.0), self.handshakes.front()];
-        firsts
-            .into_iter()
-            .flatten()
-            .fold(self.datagrams.deadline(), |soonest, &(due, _)| soonest.min(due))
+        firsts.into_iter().flatten().fold(Time::NEVER, |soonest, &(due, _)| soonest.min(due))
     }
 
     /// Takes no more frames from a link, or takes them again.
@@ -234,7 +227,7 @@ impl<T: Copy> Links<T> {
 
     /// Sends what the socket takes at once, and closes the link. It reports nothing more.
     pub fn close(&mut self, id: LinkId) {
-        self.transmit_last(id);
+        self.transmit(id);
         if let Some(mut link) = self.table.remove(id) {
             link.detach(&self.waker, &mut self.accounts);
         }
@@ -243,7 +236,7 @@ impl<T: Copy> Links<T> {
     /// Sends what the socket takes at once, and then the end of the stream. The link goes on
     /// receiving until the other side has read it all and hung up, so no reset loses those bytes.
     pub fn finish(&mut self, id: LinkId) {
-        self.transmit_last(id);
+        self.transmit(id);
         let socket = self.table.live(id).and_then(|link| link.socket.as_ref());
         if let Some(Err(error)) = socket.map(tcp::Tcp::finish) {
             self.fail(id, error.into());

@@ -24,12 +24,7 @@ impl<T: Copy> Links<T> {
     pub fn dial(&mut self, address: &str, server: ServerId, caller: Caller, tag: T) -> LinkId {
         let id = self.add(tag, Phase::Resolving(address.to_owned(), server));
         let hello = handshake::hello(&self.credential, caller);
-        self.table.0[id.slot()].outbox.push(
-            &hello,
-            ClusterVersion::FIRST,
-            (true, false),
-            &mut self.spares,
-        );
+        self.table.0[id.slot()].outbox.push(&hello, ClusterVersion::FIRST, true, &mut self.spares);
         let started = match address.parse() {
             Ok(address) => self.connect(id, server, address),
             Err(_) => self.resolver.look_up(address, &self.waker).map_err(NetError::from),
@@ -170,7 +165,6 @@ impl<T: Copy> Links<T> {
             _ => socket.set_up_for_node(),
         }
         (link.peer, link.phase) = (Some(peer.clone().into()), Phase::Open);
-        link.packet_keys = link.channel.as_mut().and_then(|it| it.take_packet_keys());
         Ok(Some(event))
     }
 
@@ -185,7 +179,7 @@ impl<T: Copy> Links<T> {
             }
             _ => return self.fail(id, error),
         }
-        self.transmit_last(id);
+        self.transmit(id);
         self.fail(id, error);
     }
 

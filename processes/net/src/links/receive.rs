@@ -26,7 +26,6 @@ impl<T: Copy> Links<T> {
         self.connect_resolved();
         for ready in ready {
             let id = LinkId(ready.key);
-            self.datagrams.note_ready(ready.key);
             if ready.writable {
                 self.transmit(id);
             }
@@ -63,8 +62,6 @@ impl<T: Copy> Links<T> {
                         // The owner may move the link, so none of its bytes stay in the inbox.
                         if let LinkEvent::Hello(_) = event {
                             self.end_turn(id, inbox);
-                        } else {
-                            self.offer_datagrams(id);
                         }
                         return Some((id, tag, event));
                     }
@@ -82,14 +79,13 @@ impl<T: Copy> Links<T> {
                 {
                     return Some((id, link.tag, LinkEvent::Closed(error)));
                 }
-            } else if let Some(id) = self.turns.pop_front() {
+            } else {
+                let id = self.turns.pop_front()?;
                 if let Err(error) = self.begin_turn(id, inbox) {
                     self.reject(id, error);
                 } else if let Some(link) = self.table.get(id) {
                     preview(link.tag, inbox);
                 }
-            } else {
-                self.read_train(&mut inbox.sealed)?;
             }
         }
     }
@@ -101,14 +97,7 @@ impl<T: Copy> Links<T> {
         let (limit, most) = (link.frame_limit(), link.read_limit());
         if let Some(socket) = &mut link.socket {
             let channel = link.channel.as_deref_mut();
-            inbox.fill(
-                (socket, link.flow.as_deref_mut()),
-                channel,
-                &mut link.left,
-                limit,
-                most,
-                &mut self.spares,
-            )?;
+            inbox.fill(socket, channel, &mut link.left, limit, most, &mut self.spares)?;
             inbox.turn = Some((id, link.turn_frames));
         }
         Ok(())
@@ -123,13 +112,11 @@ impl<T: Copy> Links<T> {
         }
         let Some(at) = inbox.next_frame(link.frame_limit())? else { return Ok(None) };
         link.frame_wait = Duration::ZERO;
-        let tag = link.tag;
         let step = match link.phase {
             Phase::Open => {
                 let body = inbox.body(at.clone());
                 handshake::check_not_dismissed(body)?;
                 match revocations::take(body, link.version, link.peer.as_deref(), &self.credential)?
-                    || self.take_offer(id, body)?
                 {
                     true => Step::Taken,
                     false => Step::Frame(at),
@@ -148,7 +135,7 @@ impl<T: Copy> Links<T> {
                 event.map_or(Step::Taken, Step::Handshake)
             }
         };
-        Ok(Some((tag, step)))
+        Ok(Some((link.tag, step)))
     }
 
     fn end_turn(&mut self, id: LinkId, inbox: &mut Inbox) {
@@ -156,8 +143,7 @@ impl<T: Copy> Links<T> {
         let Some(link) = self.table.live(id) else { return };
         inbox.leave(&mut link.left, &mut self.spares);
         // Other links' turns rarely add to a caller's answers, so these need not wait for them.
-        let has_room = link.flow.as_ref().is_some_and(|it| it.stream.has_room_to_tell());
-        if link.is_caller && link.outbox.len() > 0 || has_room || !link.is_open() {
+        if link.is_caller && link.outbox.len() > 0 || !link.is_open() {
             self.transmit(id);
         } else if let Err(errno) = link.update_watch(&self.waker) {
             self.fail(id, errno.into());

@@ -26,12 +26,7 @@ impl<T: Copy> Links<T> {
     pub fn send_within(&mut self, id: LinkId, message: &impl Serialize, patience: Duration) {
         let Some(link) = self.table.live(id) else { return };
         let before = link.outbox.len();
-        link.outbox.push(
-            message,
-            link.sending_version(),
-            (link.channel.is_some(), link.keeps_sent()),
-            &mut self.spares,
-        );
+        link.outbox.push(message, link.sending_version(), link.channel.is_some(), &mut self.spares);
         self.queued_bytes += (link.outbox.len() - before) as u64;
         let is_blocked = link.blocked;
         if link.is_stalled() {
@@ -80,48 +75,33 @@ impl<T: Copy> Links<T> {
                 if now < due {
                     break;
                 }
-                self.stage(id);
+                self.transmit(id);
             }
             self.held.pop();
         }
         for index in 0..self.unsent.len() {
             let id = self.unsent[index];
             if self.table.live(id).is_some_and(|link| link.send_by == Time::ZERO) {
-                self.stage(id);
+                self.transmit(id);
             }
         }
         self.unsent.clear();
-        self.heed_alarms();
-        self.datagrams.send();
         self.expire_handshakes();
     }
 
     /// Hands the kernel as much of a link's outbox as it takes.
     pub(super) fn transmit(&mut self, id: LinkId) {
-        self.stage(id);
-        self.datagrams.send();
-    }
-
-    /// The same, but its datagrams wait for other links'.
-    pub(super) fn stage(&mut self, id: LinkId) {
         let Some(link) = self.table.live(id) else { return };
         link.send_by = Time::NEVER;
         let Some(socket) = &link.socket else { return };
-        link.flow.iter_mut().for_each(|flow| flow.try_to_start(socket, &link.outbox));
-        let to_keep = link.keeps_sent();
         if let Some(channel) = &mut link.channel {
-            link.outbox.seal(channel, to_keep, &mut self.spares);
+            link.outbox.seal(channel, &mut self.spares);
             if channel.is_spent() && link.is_open() {
                 link.channel = None;
             }
         }
         let waiting = link.outbox.ready();
-        self.make_trains(id);
-        let link = &mut self.table.0[id.slot()];
-        let sent = match (&link.flow, &mut link.socket) {
-            (Some(flow), _) if flow.is_sending() => Ok(()),
-            (_, socket) => link.outbox.send(socket.as_mut().expect("it had one"), &mut self.spares),
-        };
+        let sent = link.outbox.send(socket, &mut self.spares);
         link.blocked = link.outbox.ready() > 0;
         if link.outbox.ready() < waiting {
             link.reader_wait = Duration::ZERO;

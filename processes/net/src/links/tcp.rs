@@ -17,9 +17,6 @@ use crate::{NetError, Waker, socket};
 /// that may have left something behind has the socket reported again.
 pub(super) struct Tcp {
     socket: TcpStream,
-    /// The bytes that it has carried.
-    pub sent: u64,
-    pub received: u64,
     watched_for: EventFlags,
     /// It has been reported, and no read has emptied it since.
     may_have_more: bool,
@@ -41,15 +38,7 @@ impl Tcp {
 
     fn new(socket: TcpStream) -> Self {
         let watched_for = interest(true, false);
-        Self {
-            socket,
-            sent: 0,
-            received: 0,
-            watched_for,
-            may_have_more: false,
-            has_ended: false,
-            holds_window: None,
-        }
+        Self { socket, watched_for, may_have_more: false, has_ended: false, holds_window: None }
     }
 
     pub fn remote_address(&self) -> io::Result<SocketAddr> {
@@ -114,42 +103,16 @@ impl Tcp {
             Err(Errno::INTR) => return Ok(0),
             Err(errno) => return Err(errno.into()),
         };
-        self.received += count as u64;
         self.may_have_more = count == room.len() || self.has_ended;
         self.holds_window = self.holds_window.map(|_| true);
         Ok(count)
     }
 
-    /// Says whether enough has arrived to fill `room`, and leaves it to be read.
-    pub fn peek(&mut self, room: &mut [u8]) -> Result<bool, NetError> {
-        match net::recv(&self.socket, &mut *room, RecvFlags::PEEK) {
-            Ok((count, _)) if count == room.len() => return Ok(true),
-            Ok(_) if self.has_ended => return Err(NetError::HungUp),
-            Ok(_) | Err(Errno::AGAIN) => self.may_have_more = false,
-            Err(errno) => return Err(errno.into()),
-        }
-        Ok(false)
-    }
-
-    /// Our address, and the other end's.
-    pub fn ends(&self) -> io::Result<[SocketAddr; 2]> {
-        let ends = [self.socket.local_addr()?, self.socket.peer_addr()?];
-        Ok(ends.map(|it| SocketAddr::new(it.ip().to_canonical(), it.port())))
-    }
-
-    /// The most that a datagram holds on its path.
-    pub fn datagram_bytes(&self) -> io::Result<usize> {
-        Ok(match self.socket.local_addr()? {
-            SocketAddr::V4(_) => net::sockopt::ip_mtu(&self.socket)? as usize - 28,
-            SocketAddr::V6(_) => net::sockopt::ipv6_mtu(&self.socket)? as usize - 48,
-        })
-    }
-
     /// Sends once, and counts the bytes that were taken.
-    pub fn send(&mut self, bytes: &[u8]) -> Result<usize, Errno> {
+    pub fn send(&self, bytes: &[u8]) -> Result<usize, Errno> {
         match net::send(&self.socket, bytes, SendFlags::NOSIGNAL) {
             Err(Errno::AGAIN) => Ok(0),
-            outcome => outcome.inspect(|&count| self.sent += count as u64),
+            outcome => outcome,
         }
     }
 

@@ -1,6 +1,5 @@
 //! Links, driven by hand against plain sockets and against each other.
 
-mod datagrams;
 mod harness;
 
 use std::io::{ErrorKind, Read, Write};

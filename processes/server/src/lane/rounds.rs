@@ -32,9 +32,7 @@ impl Chore for Compression<'_> {
 
 /// Whether a read may be waiting for this source.
 fn is_urgent(links: &Links<Remote>, source: &Ready) -> bool {
-    source.key == u64::from(STORE_KEY)
-        || links.is_callers_port(source.key)
-        || links.tag(LinkId(source.key)) == Some(Remote::Node)
+    source.key == u64::from(STORE_KEY) || links.tag(LinkId(source.key)) == Some(Remote::Node)
 }
 
 impl EventLoop for Lane {
