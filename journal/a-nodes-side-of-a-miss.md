@@ -95,5 +95,6 @@ holds 500,000 reads a second at 100 µs on this host.
 
 But the other 45 µs are ours and the load generator's, and bare TCP has next to none of them. Datagrams without acknowledgements have saved 10 to 13%, about 9 µs.
 That would be near what a Zen 3 lacks to carry the rate, and far from either goal. So they are worth a trial for the wait, after the store's and the rules' 15 µs in the servers.
+[That trial](datagrams.md) lost.
 
 Not tried: AWS-LC has no AES-GCM for VAES without AVX-512, so a Zen 3 seals with the older instructions. On a Zen 5 the cipher is 1 µs of a node's hit and eviction.
