@@ -9,7 +9,7 @@ use onecopy_wire::BLOCK_SIZE;
 
 const SMALLEST_PAGE: usize = 4096;
 /// The kernel clears a few GB a second for each thread, and one is started for each so many bytes.
-const BYTES_PER_THREAD: usize = 4 << 30;
+const BYTES_PER_THREAD: usize = 1 << 30;
 
 /// Takes as many whole blocks as fit in `bytes`, all at once, so that no request meets a page fault
 /// and a shortage shows at the start. Gives the pool, and each lane's first arena.

@@ -9,14 +9,14 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use onecopy_server_rules::disk::{Disk, Loaded};
-use onecopy_store::{StoreOptions, TierOptions, Tiers};
+use onecopy_store::{Store, StoreOptions, TierOptions, Tiers};
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::{Fingerprint, WriteId};
 use onecopy_wire::{BLOCK_SIZE, Block, BlockAddr, Content, NodeId, Time, Version, VolumeId};
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
-const SHARDS: usize = 16;
+const SHARDS: usize = 256;
 const BLOCKS: u64 = 16_384;
 
 #[repr(align(4096))]
@@ -148,20 +148,8 @@ fn io(dir: &Path) -> Result {
     Bench::open(dir, Duration::from_micros(250))?.reads("reads with a 250 µs floor", 4, 10_000)
 }
 
-/// Discards take as much of the index as blocks with bytes do, and no disk.
 fn index(dir: &Path, blocks: u64) -> Result {
-    let (mut bench, mut turns) = (Bench::open(dir, Duration::ZERO)?, Times::new());
-    for first in (0..blocks).step_by(4096) {
-        let started = Instant::now();
-        (first..first + 4096).for_each(|number| bench.write(number, None));
-        bench.store.poll(bench.now())?;
-        turns.add(started.elapsed());
-        while bench.version.0 - bench.store.durable().0 > 50_000 {
-            bench.store.poll(bench.now())?;
-        }
-    }
-    turns.print("turns of 4,096 new blocks");
-    bench.store.close()?;
+    Store::fill_with_holes(dir, VolumeId(1), blocks, SHARDS)?;
     // In a new process, whose memory holds nothing else.
     let mut reopen = Command::new(std::env::current_exe()?);
     let status = reopen.arg("reopen").arg(dir).arg(blocks.to_string()).status()?;
@@ -178,7 +166,9 @@ fn reopen(dir: &Path, blocks: u64) -> Result {
 
     let (mut turns, mut started) = (Times::new(), Instant::now());
     bench.store.drop_volumes(&|_| true);
-    while bench.store.deadline().is_some() {
+    // Giving the space back takes far longer, at a steady pace.
+    let until = started + Duration::from_secs(3);
+    while bench.store.deadline().is_some() && started < until {
         bench.store.poll(bench.now())?;
         turns.add(std::mem::replace(&mut started, Instant::now()).elapsed());
     }

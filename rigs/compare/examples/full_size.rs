@@ -3,7 +3,8 @@
 //! `cargo run --release -p onecopy-compare --example full_size -- target/release/onecopy DIR 48GiB 200`
 //!
 //! It and its partner each store so many million blocks. Those are zeros in the holes of a sparse
-//! file, so reading one costs the device nothing. The journals take about 50 bytes a block each.
+//! file, so reading one costs the device nothing. Each journal and its reserve take 110 bytes a block.
+//! `DIR` must seem to have room for the blocks too, as a tmpfs with `size=0` does.
 
 use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
@@ -30,6 +31,8 @@ const LARGE: ServerId = ServerId(0);
 const SERVER: Role = Role::Server(LARGE);
 /// Larkspur's nodes cache a ninth as much as its servers.
 const RAM_PER_CACHE: u64 = 9;
+/// As `init` makes it.
+const SHARDS: u32 = 256;
 const FILLERS: usize = 4;
 const PARTNER: Role = Role::Server(ServerId(1));
 const PATIENCE: Duration = Duration::from_secs(600);
@@ -56,8 +59,12 @@ fn main() -> Result<()> {
     let dir = TempDir::with_prefix_in("onecopy-full-size-", dir)?;
     let (small, threads) = (Some(u64::from(lanes) << 20), Some(Threads::Each(lanes)));
     let spec = Spec { servers: Some(2), ram: small, threads, ..Spec::default() };
-    let mut cluster = LocalCluster::start(&onecopy, dir.path(), &spec)?;
-    let (file, own_file) = (cluster.file().clone(), dir.path().join("large.toml"));
+    let mut cluster = LocalCluster::prepare(&onecopy, dir.path(), &spec)?;
+    let (mut file, own_file) = (cluster.file().clone(), dir.path().join("large.toml"));
+    file.shards = Some(SHARDS);
+    cluster.set_file(file.clone())?;
+    cluster.start_all()?;
+    cluster.wait_until_settled(PATIENCE)?;
     let mut large = file.clone();
     large.ram = ram;
     large.save(&own_file)?;
@@ -103,8 +110,7 @@ fn main() -> Result<()> {
     cluster.freeze(SERVER)?;
     thread::sleep(AFTERMATH);
     cluster.thaw(SERVER)?;
-    watch(&file, "it is deposed", || Ok(cluster.wait_until_settled(PATIENCE)?))?;
-    audit(&file)
+    watch(&file, "it is deposed", || Ok(cluster.wait_until_settled(PATIENCE)?)).map(drop)
 }
 
 /// Starts a server, and times each stage until the cluster is as before.

@@ -21,12 +21,15 @@ pub fn differing_regions(
         let [one, other] =
             links.each_mut().map(|(id, link)| page(link, shard, from).map_err(|why| (*id, why)));
         let (one, other) = (one?, other?);
+        next = one.next.into_iter().chain(other.next).min();
+        if one.rows == other.rows {
+            continue;
+        }
         let sums: HashMap<_, _> =
             one.rows.iter().map(|&(addr, at, sum)| ((addr, at), sum)).collect();
         for (addr, at, sum) in other.rows {
             regions.extend(sums.get(&(addr, at)).filter(|&&it| it != sum).map(|_| addr.region()));
         }
-        next = one.next.into_iter().chain(other.next).min();
     }
     Ok(regions)
 }

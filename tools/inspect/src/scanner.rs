@@ -19,6 +19,9 @@ use crate::parallel;
 use crate::plan::{Plan, Reach};
 use crate::words::name_some;
 
+/// A stream asks for one page at a time, so a few pairs of servers get several each.
+const LEAST_STREAMS: usize = 12;
+
 /// How many servers are tried as the way to one node. A frozen node makes each of them wait.
 const ROUTES: usize = 2;
 
@@ -133,7 +136,11 @@ impl<'a> Scanner<'a> {
                 by_pair.entry(pair).or_default().push(shard);
             }
         }
-        let results = parallel::map(&Vec::from_iter(by_pair), |&([one, other], ref shards)| {
+        let streams = by_pair.iter().flat_map(|(&pair, shards)| {
+            let each = LEAST_STREAMS.div_ceil(by_pair.len());
+            shards.chunks(shards.len().div_ceil(each)).map(move |it| (pair, it))
+        });
+        let results = parallel::map(&Vec::from_iter(streams), |&([one, other], shards)| {
             let dial = |id| self.dial(id).map(|link| (id, link)).map_err(|why| (id, why));
             let (mut links, mut found) = ([dial(one)?, dial(other)?], Vec::new());
             for &shard in shards {

@@ -19,8 +19,8 @@ const HAS_CRC: u64 = 0b1000;
 const CAUSES: [Option<Cause>; 4] =
     [None, Some(Cause::Unreadable), Some(Cause::Disputed), Some(Cause::Missing)];
 
-/// Large enough to be mapped apart from the heap, so that only the part in use takes memory.
-const CHUNK: usize = 1 << 14;
+/// Each shard's last chunk is partly empty, and a server may have hundreds of shards.
+const CHUNK: usize = 1 << 10;
 
 pub type LeafId = u32;
 

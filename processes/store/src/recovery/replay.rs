@@ -1,13 +1,14 @@
 //! Rebuilds the catalog from the journal's entries.
 //!
-//! Several threads decode a batch each. Their results go, in the journal's order, to a
-//! thread for each shard.
+//! Several threads decode a batch each. Their results go, in the journal's order, to a few
+//! threads that divide the shards.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::thread::{self, Scope, ScopedJoinHandle};
 
 use crossbeam_channel::{Sender, bounded};
+use onecopy_wire::block::mix;
 use onecopy_wire::{BlockAddr, ShardId, Version};
 
 use crate::catalog::Catalog;
@@ -17,7 +18,9 @@ use crate::journal::Visit;
 
 const BATCH_BYTES: usize = 256 << 10;
 const DECODERS: usize = 6;
-/// How many batches may wait for a shard's thread.
+/// With a thread for each of hundreds of shards, each would be woken for a few entries.
+const PARTS: u32 = 8;
+/// How many batches may wait for a part's thread.
 const BATCHES_AHEAD: usize = 4;
 
 /// Visits a series of whole entries of some format.
@@ -40,15 +43,20 @@ pub fn replay<T>(
 /// A segment of the journal, in which only each shard's own order matters.
 #[derive(Default)]
 struct Segment {
-    by_shard: BTreeMap<ShardId, Vec<Entry>>,
+    by_part: BTreeMap<u32, Vec<Entry>>,
     of_no_shard: Vec<Entry>,
     then_dropped: Option<u32>,
+}
+
+/// A server's shards may lie at even steps.
+fn part_of(shard: ShardId) -> u32 {
+    mix(shard.0.into()) as u32 % PARTS
 }
 
 fn sort_out(decode: Decode, batch: &[u8]) -> Result<Vec<Segment>, Unusable> {
     let (mut segments, mut open) = (Vec::new(), Segment::default());
     decode(batch, &mut |entry| match (entry.shard(), entry) {
-        (Some(shard), entry) => open.by_shard.entry(shard.id()).or_default().push(entry),
+        (Some(shard), entry) => open.by_part.entry(part_of(shard.id())).or_default().push(entry),
         (None, Entry::Dropped { volume }) => {
             segments.push(Segment { then_dropped: Some(volume), ..mem::take(&mut open) });
         }
@@ -58,7 +66,7 @@ fn sort_out(decode: Decode, batch: &[u8]) -> Result<Vec<Segment>, Unusable> {
     Ok(segments)
 }
 
-/// One shard's part.
+/// Some shards' part.
 struct Part<'scope> {
     batches: Sender<Vec<Entry>>,
     thread: ScopedJoinHandle<'scope, Catalog>,
@@ -91,7 +99,7 @@ struct Replay<'scope, 'env> {
     unreadable: &'env [(BlockAddr, Version)],
     batch: Vec<u8>,
     decoders: VecDeque<ScopedJoinHandle<'scope, Result<Vec<Segment>, Unusable>>>,
-    parts: BTreeMap<ShardId, Part<'scope>>,
+    parts: BTreeMap<u32, Part<'scope>>,
     /// What belongs to no shard, until the parts join it.
     whole: Catalog,
 }
@@ -126,10 +134,10 @@ impl Replay<'_, '_> {
         Ok(())
     }
 
-    fn hand_on(&mut self, Segment { by_shard, of_no_shard, then_dropped }: Segment) {
-        for (shard, entries) in by_shard {
+    fn hand_on(&mut self, Segment { by_part, of_no_shard, then_dropped }: Segment) {
+        for (part, entries) in by_part {
             let start = || Part::start(self.scope, self.unreadable);
-            self.parts.entry(shard).or_insert_with(start).add(entries);
+            self.parts.entry(part).or_insert_with(start).add(entries);
         }
         of_no_shard.into_iter().for_each(|entry| self.whole.replay(entry, &[]));
         if let Some(volume) = then_dropped {

@@ -15,6 +15,8 @@ use crate::format::{Body, Entry, Location, Place, Sum};
 /// More slots than a store with no blocks has, and how many blocks add one more for the journal.
 const FIRST_SLOTS: u64 = 1 << 16;
 const BLOCKS_PER_SLOT: u64 = 64;
+/// All are earlier than a shard's first term.
+const VERSIONS: u64 = 1 << 37;
 const BLOCKS_PER_COMMIT: u64 = 1 << 14;
 
 impl Store {
@@ -34,9 +36,8 @@ impl Store {
         for first in (0..count).step_by(STRIPE_BLOCKS as usize) {
             let addr = BlockAddr::new(volume, first);
             let shard = addr.shard(shards);
-            let position = store.state(shard).position;
             let mut places = Vec::from_iter((first..count.min(first + STRIPE_BLOCKS)).map(|it| {
-                let version = Version(1 + mix(it) % position.0);
+                let version = Version(1 + mix(it) % VERSIONS);
                 Place::sound(version, Body::At(Location { slot: slot(it), sum }))
             }));
             let entry =
