@@ -77,6 +77,10 @@ impl Device {
         self.wait > limit && self.queueing.service.iter().any(|it| it.has_queue)
     }
 
+    pub fn nears_saturation(&self) -> bool {
+        self.throughputs.iter().any(Throughput::nears_saturation)
+    }
+
     pub fn wait(&self) -> Duration {
         self.wait
     }

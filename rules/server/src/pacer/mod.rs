@@ -14,7 +14,6 @@ mod window;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use onecopy_protocol::health::PROMPT;
 use onecopy_wire::inspect::{Progress, Task};
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::{ShardId, Time};
@@ -160,13 +159,12 @@ impl Pacer {
 }
 
 impl Cx<'_> {
-    /// The health model counts a queue from [`PROMPT`] on, and only one that lasts. Background work
-    /// gives way long before that.
+    /// Only a saturated disk can count as sick, so background work gives way before that.
     fn revise_windows(&mut self) {
         let host = &mut *self.host;
         let (pacer, is_rationed) = (&mut host.pacer, host.admission.is_rationed());
         let floor = (host.work.open_loads() - pacer.open_reads) / CALLERS_PER_JOB;
-        pacer.reads.revise(self.now, floor, is_rationed || host.health.disk().wait() >= PROMPT);
+        pacer.reads.revise(self.now, floor, is_rationed || host.health.disk().nears_saturation());
         // A disk with slow syncs always has such a wait, and fewer copies would only lower its rate.
         let floor = host.work.open_records().saturating_sub(pacer.open_writes.len());
         pacer.writes.revise(self.now, LEAST_WRITES.max(floor / CALLERS_PER_JOB), is_rationed);

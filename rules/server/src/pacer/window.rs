@@ -48,7 +48,11 @@ impl Window {
     }
 
     pub fn size(&self) -> usize {
-        self.round.target.map_or(0, |_| self.size as usize).max(self.floor).clamp(LEAST, MOST)
+        self.round
+            .target
+            .map_or(0, |_| self.size.round() as usize)
+            .max(self.floor)
+            .clamp(LEAST, MOST)
     }
 
     pub fn note_job(&mut self, took: Duration) {
@@ -70,10 +74,17 @@ impl Window {
         if self.round.number != number || is_early {
             self.round = Round { number, ..Round::default() };
         }
+        let before = self.size();
         let factor = self.round.correction(now, self.slack);
         self.floor = floor.clamp(LEAST, MOST);
         self.size *= if has_queue { 0.5 } else { factor };
         self.size = self.size.clamp(self.floor as f64, MOST as f64);
+        // The waits at another size would make it overshoot.
+        if self.size() != before && self.round.target.is_some() {
+            let Round { work, meter, noted, .. } = &mut self.round;
+            (*work, *meter, *noted) = Default::default();
+            meter.note(now, *work);
+        }
     }
 }
 

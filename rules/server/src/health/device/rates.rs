@@ -47,6 +47,11 @@ impl Throughput {
         (rate.saturating_mul(SICK) < baseline).then_some(Shortfall { resource, rate, baseline })
     }
 
+    /// Whether work has queued for most of the time that would make it saturated.
+    pub fn nears_saturation(&self) -> bool {
+        self.queue.utilization() > 0.7
+    }
+
     fn has_queue(&self) -> bool {
         self.queue.utilization() > 0.25
     }
