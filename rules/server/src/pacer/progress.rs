@@ -25,7 +25,7 @@ impl Countdown {
     pub fn progress(self, now: Time) -> Progress {
         let Self { began, done, left } = self;
         let seconds = (now - began).as_secs_f64() * left as f64 / done as f64;
-        Progress { done, left, seconds_left: (done > 0).then(|| seconds.ceil() as u64) }
+        Progress { done, left, seconds_left: (done > 0).then(|| seconds.round().max(1.0) as u64) }
     }
 }
 
