@@ -27,6 +27,7 @@ One server of four at 50 Mbit/s, under three nodes with 1,024 calls open each, h
 
 **Taking it back.** A resync of few blocks ended before its link showed anything, and a newcomer that trails slows the writers until it looks quick enough.
 So a server that was out follows for 1.5 s before it is proposed, and is dropped at the first queue that its partner's traffic outruns. It needs no verdict then, and it returns when the load falls or the link mends.
+At first that held for every server that had been out, and even while it still was. One late heartbeat in five seconds then kept it out, which a busy host did for a minute.
 
 **Result.** In that case the longest call took 1.9, 2.0 and 2.1 s, with a debug build on eight cores of a busy host.
 

@@ -134,6 +134,8 @@ pub enum Verdict {
     Tie,
     /// Go on without it, and do not take it back for this long.
     Out(Duration),
+    /// The same, and after that only once its link carries the load.
+    Narrow(Duration),
 }
 
 /// Where a server stands with the leader.

@@ -246,3 +246,18 @@ fn a_server_that_was_dropped_for_its_narrow_link_holds_up_no_more_writes() {
         assert!(sim.now() - began < ms(300), "a write waited again");
     }
 }
+
+#[test]
+fn a_server_that_was_out_returns_though_its_link_hiccups() -> Verdict {
+    let mut sim = busy(config(), Load::default())?;
+    sim.inject(&[Delay(S1, 600)])?;
+    sim.run_to(|sim| sim.in_sync() == [S0])?;
+    for _ in 0..10 {
+        sim.inject(&[Delay(S1, 50)])?;
+        sim.run_for(ms(200))?;
+        sim.inject(&[Delay(S1, 0)])?;
+        sim.run_for(ms(1000))?;
+    }
+    assert_eq!(sim.in_sync(), [S0, S1]);
+    sim.finish()
+}

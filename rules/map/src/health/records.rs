@@ -55,6 +55,7 @@ impl Records {
         }
         match evidence {
             Evidence::Cut if now >= record.out_until => Some(Verdict::Tie),
+            Evidence::Narrow(..) => Some(Verdict::Narrow(record.out_until - now)),
             _ => Some(Verdict::Out(record.out_until - now)),
         }
     }

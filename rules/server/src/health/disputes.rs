@@ -117,7 +117,8 @@ impl Server {
                 };
                 *verdict = judgement.verdicts.iter().find(|it| it.0 == *peer).map(|it| it.1);
                 cx.host.review_due |= verdict.is_some();
-                if let Some(Verdict::Out(back_off)) = *verdict {
+                if let Some(Verdict::Out(back_off) | Verdict::Narrow(back_off)) = *verdict {
+                    link.health.was_narrow = matches!(verdict, Some(Verdict::Narrow(_)));
                     link.health.keep_out(cx.now, back_off);
                 }
             }

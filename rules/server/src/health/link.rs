@@ -29,6 +29,8 @@ pub(crate) struct LinkHealth {
     pub(super) dispute: Option<(Time, Option<Verdict>)>,
     /// Since when the partner's disk has had a shortfall.
     pub(super) short_since: Option<Time>,
+    /// That is why it was last put out.
+    pub(super) was_narrow: bool,
     out_until: Time,
     leads_from: Time,
 }

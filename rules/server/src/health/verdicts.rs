@@ -52,7 +52,7 @@ impl Host {
             _ if part == Part::Newcomer => {
                 partner.has_failed(&self.stalls) || partner.health.is_out(self.health.device.now)
             }
-            Some(Verdict::Out(_)) => true,
+            Some(Verdict::Out(_) | Verdict::Narrow(_)) => true,
             Some(Verdict::Tie) => part == Part::Mirror,
             None => false,
         };
