@@ -14,13 +14,14 @@ use std::process::ExitCode;
 use std::sync::LazyLock;
 
 use anyhow::{Result, bail};
-use xshell::Shell;
+use xshell::{Shell, cmd};
 
 const USAGE: &str = "usage:
   cargo xtask test [NEXTEST ARGUMENTS]           the tests that need no other program
   cargo xtask test --full [NEXTEST ARGUMENTS]    the lints and all tests; needs Debian and root
   cargo xtask postgres                           builds PostgreSQL for tests/postgres
   cargo xtask next                               builds an invented next release, to upgrade to
+  cargo xtask formats                            records the messages and formats of an unreleased version
   cargo xtask times                              where the time of the last run went
   cargo xtask train                              records the counts that guide a release build";
 
@@ -37,12 +38,18 @@ fn main() -> Result<ExitCode> {
         ["test", selection @ ..] => suite::run(&[], selection)?,
         ["postgres"] => prepare::build_postgres(&shell()?)?,
         ["next"] => next::build(&shell()?)?,
+        ["formats"] => record_formats(&shell()?)?,
         ["times"] => times::report()?,
         ["train"] => train::run(&shell()?)?,
         ["runner", program, arguments @ ..] => return runner::run(program, arguments),
         _ => bail!(USAGE),
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn record_formats(sh: &Shell) -> Result<()> {
+    let test = cmd!(sh, "cargo test --quiet --package xtask --test formats");
+    Ok(test.env("ONECOPY_RECORD_FORMATS", "1").run()?)
 }
 
 /// A shell at the top of the repository, which finds the programs in `TARGET/tools`.
