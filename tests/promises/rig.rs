@@ -350,6 +350,9 @@ impl Rig {
 
 impl Drop for Rig {
     fn drop(&mut self) {
+        if thread::panicking() {
+            eprintln!("{:?}; logs are in {:?}", self.stopped_by_themselves(), self.keep());
+        }
         self.kill(&self.running.keys().copied().collect::<Vec<_>>());
     }
 }
