@@ -50,7 +50,10 @@ fn one_that_only_a_coordinator_or_its_partner_hears_is_not_declared_lost() {
     isolate(&rig, |other| other == Coordinator(1));
     assert_refused(&tool, "coordinator 1");
     isolate(&rig, |other| other == Server(1));
-    assert_refused(&tool, "server 1");
+    // The partner relays for the tool, or else says that it hears the server.
+    let said = tool.run(DECLARE).expect_err("it still runs");
+    let has_reason = said.contains("server 1") || said.contains("only a stopped server");
+    assert!(said.contains("server 0 is running") && has_reason, "{said}");
     rig.switch.heal();
     rig.cli.settle().unwrap();
     assert_eq!(read_all(&rig), BLOCKS.map(|_| Ok(Outcome::Read(2))));
