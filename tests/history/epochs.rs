@@ -69,6 +69,7 @@ fn a_copys_server_gives_the_originals_nodes_nothing() {
     let (mut staging, _dir) = copy_of(&cluster);
     staging.start_in_order().unwrap();
     write(&staging, "v", 7);
+    staging.wait_until(crate::common::PATIENCE, |status| status.healthy).unwrap();
     // Server 1 leads every shard in both.
     staging.terminate(server(0)).unwrap();
     cluster.terminate(server(0)).unwrap();

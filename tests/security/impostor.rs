@@ -140,7 +140,9 @@ fn a_command_that_reaches_only_a_revoked_server_refuses_it() {
     let tool = ServerClient::connect(file.servers[0].address.as_str(), id, &admin, PATIENCE);
     let answer = tool.unwrap().ask(&Query::Status).unwrap();
     let inspect::Answer::Status(status) = &answer else { panic!("{answer:?}") };
-    let script = [framed(&Greeting::Welcome(status.member, Build::THIS)), framed(&answer)];
+    let echo = framed(&Greeting::Echo(status.member, Vec::new()));
+    let script =
+        [Vec::new(), echo, framed(&Greeting::Welcome(status.member, Build::THIS)), framed(&answer)];
     revoke_elsewhere(&cluster, key.serial());
     cluster.processes().into_iter().for_each(|role| cluster.kill(role));
 
