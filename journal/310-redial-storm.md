@@ -35,3 +35,14 @@ Found by: the review of 317d1f6.
 
 **Since then.** After a dial that fails slowly, a node rests for a random time of up to 30 s, if the server is in sync for none of that link's shards. No call waits for such a server.
 The simulator's test passes. On real processes this is unproven: in two runs on a busy host, the cluster did not settle under its 500 nodes even before the restart.
+
+**Tried beside the relay, and not kept.** One run each, in a debug build on a busy host, with the 500 nodes on two cores. In none was the cluster whole 30 s after the nodes had started, so the restart was never reached.
+
+| change | dials by then | CPU seconds of the fronts, and of the lanes |
+|---|--:|--:|
+| none | 180,000 | 20, 53 |
+| The front serves begun handshakes first, and drops a dial that was given up before any TLS | 140,000 | 8, 31 |
+| That, and nodes keep a silent link for 16 s, rest and probe only as calls need, and get in touch with one server at a time | 94,000 | 9, 39 |
+
+The nodes were short of CPU themselves, at a load of 700, so these runs do not tell the changes apart. The lanes took most of the core in each. It needs a host with idle cores for the nodes.
+Probes through relays are further dials in such a storm. A node sends none through a server that is silent for it too.

@@ -32,3 +32,5 @@ A node that may only read is not heard either. These options lost, on paper.
 | A reader's complaint moves the lead | A read-only credential could then empty the caches of volumes that it may not even read. |
 
 Found by: the review of 317d1f6.
+
+**Since then,** [the relay](relay.md) has replaced all moves for a node's sake.

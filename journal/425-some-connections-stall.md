@@ -41,3 +41,5 @@ Dialling more often would make that rarer, and never rule it out.
 among the known issues, since that one draws its stalls at random and mostly passes.
 
 Found by: the review of 317d1f6.
+
+**Since then,** [the relay](relay.md) has replaced all moves for a node's sake.

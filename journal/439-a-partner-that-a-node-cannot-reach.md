@@ -42,3 +42,5 @@ A node that may only read names no server in its complaint, so `ok-to-stop` appr
 Counting it would let any read-only credential hold up every restart. `nor_may_the_partner_of_one_that_a_read_only_node_cannot_reach` is expected to fail.
 
 Found by: a tester of the fix.
+
+**Since then,** [the relay](relay.md) has replaced all moves for a node's sake.

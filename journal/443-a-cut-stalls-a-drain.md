@@ -32,3 +32,5 @@ Proposals now have a new kind of log entry, and the old kinds keep their rule.
 | The two are a pair for a moment all the same | Losing that domain then would lose writes. |
 
 Found by: a tester of the fix.
+
+**Since then,** [the relay](relay.md) has replaced all moves for a node's sake.
