@@ -31,6 +31,9 @@ The least that this design allows is four. Commit 913a0617 has three changes, wh
 | A writer keeps that lock for 2 ms, as a reader does, if it has seen nobody else for 750 ms | 1, and 2 in a run |
 | A write that guessed its version wrong is sent again at once, and not after the rest of its batch | 1 more, once the ring has come round |
 
+**The first change cost other writers their turns,** which come between a writer's transactions. Beside a loop of commits, 7 of a newcomer's 21 updates waited over a second, against 2 of 24 before.
+So it too now applies only to a writer that is alone. Then 1 of 21 did, for 6.8 s. The longest before any change was 4.7 s, as writers have no queue.
+
 A process that ends within those 2 ms without closing now holds other writers up for 3 s, as a reader's always did.
 
 These lost on paper:

@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use onecopy_client::Options;
@@ -17,7 +17,7 @@ use onecopy_wire::{BlockAddr, Content, NodeId};
 use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 
 use crate::bank;
-use crate::common::{TestCluster, server};
+use crate::common::{PATIENCE, TestCluster, server};
 use crate::detour::Detour;
 use crate::raw_node::RawNode;
 use crate::shell::{Shell, library, signal};
@@ -257,7 +257,7 @@ fn a_commit_whose_outcome_is_forgotten_gives_no_result() {
 /// They are for the three locks, the journal's length, the commit and the unlock. Renewals add some.
 #[test]
 #[ignore = "needs sqlite3"]
-fn a_commit_writes_the_control_block_six_times() {
+fn a_lone_writers_commit_writes_the_control_block_six_times() {
     let (cluster, mut shell) = bank("");
     let volume = cluster.client(0).volume("db").unwrap();
     let mut control_writes = || {
@@ -269,7 +269,10 @@ fn a_commit_writes_the_control_block_six_times() {
         assert_eq!(shell.run("COMMIT;"), "");
         after - before
     };
-    assert!((0..100).any(|_| control_writes() <= 6));
+    let began = Instant::now();
+    while control_writes() > 6 {
+        assert!(began.elapsed() < PATIENCE);
+    }
 }
 
 /// Of the control block's only holder. Seven numbers for the files, a count and its id come first.

@@ -11,7 +11,7 @@ use onecopy_os::{LeaseClock, clock, random};
 use onecopy_wire::Time;
 use rustc_hash::FxHashMap;
 
-use super::ousted;
+use super::{SIGN_OF_LIFE, ousted};
 use crate::control::{CONTROL_BLOCK, Control, File, Files, Holder, Level, MAX_HOLDERS};
 use crate::error::{Error, Result, say};
 
@@ -34,7 +34,7 @@ pub struct LockEntry {
     /// When the last successful write of it began.
     pub(super) written: Time,
     /// It has seen no other holder since then.
-    pub(super) alone_since: Time,
+    alone_since: Time,
     lease_clock: LeaseClock,
     /// For how long each holder's beat has been watched.
     silences: FxHashMap<(u64, u64), Duration>,
@@ -138,11 +138,19 @@ impl LockEntry {
         self.rewrite(|_, files| change(files))
     }
 
-    /// Empties the journal. SQLite then keeps only a shared lock, so one write does both.
+    /// Only then may a writer skip steps between its transactions, as those are the others' chances.
+    pub(super) fn is_alone(&self) -> bool {
+        self.others().next().is_none() && clock::now() - self.alone_since > SIGN_OF_LIFE
+    }
+
+    /// Empties the journal. SQLite then keeps only a shared lock, so one write can do both.
     pub fn end_transaction(&mut self) -> Result<()> {
+        let is_alone = self.is_alone();
         self.rewrite(|mine, files| {
             files.set_length(File::Journal, 0);
-            *mine = mine.as_reader();
+            if is_alone {
+                *mine = mine.as_reader();
+            }
         })
     }
 

@@ -206,16 +206,12 @@ impl Lock {
 }
 
 impl State {
-    /// A writer that lingered would always be first to write again, so it does only while it is alone.
     fn may_linger(&self, has_written: bool) -> bool {
         let (entry, is_reader) = (&self.lock_entry, |it: Holder| it.level == Level::Shared);
         if !has_written {
             return entry.others().all(is_reader);
         }
-        entry.mine().is_some_and(is_reader)
-            && entry.last_sound.is_some()
-            && entry.others().next().is_none()
-            && clock::now() - entry.alone_since > SIGN_OF_LIFE
+        entry.mine().is_some_and(is_reader) && entry.last_sound.is_some() && entry.is_alone()
     }
 
     /// Whether the last refusal still stands, given the `blockers` of a look that began at `looked`.
