@@ -107,3 +107,6 @@ Unmended, some fail, and three of `restore`'s pass for nothing, since they take 
 +oc("restore", "plan", "--accept-data-loss", "--coordinator", 0, "--backup", "backup", "--out", "plan", "0.survey", "1.survey", "2.survey", check=True)
  for k in range(3):
 ```
+
+`lib/wire.py` and `security/readonly_calls_fill_coordinator_memory.py` need the hello of [docs/wire-format.md](../docs/wire-format.md), which names a range of versions.
+`failover/grey.py` must start its last node with `ME=50, WRITES=0, RATE=0`. With `WRITES` set, that node otherwise repeats the first one's values, which [passes for a wrong block](a-links-rate.md).
