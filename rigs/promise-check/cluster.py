@@ -20,7 +20,6 @@ from typing import Any
 
 HERE = Path(__file__).resolve().parent
 Json = dict[str, Any]
-LASTING_WARNINGS = {"disk-errors"}  # it stays after the repair
 
 
 class Broken(Exception):
@@ -65,6 +64,7 @@ class Cluster:
         self.hosts: set[str] = set()
         self.harmed: set[str] = set()  # the servers whose disks have been given cause to be suspect
         self.cleared: Counter[str] = Counter()
+        self.due_warnings = {"disk-errors"}  # this one stays after the repair
         self.rules: list[str] = []
         self.lock, self.random = threading.RLock(), random.Random(seed)
         self.threads = [1, 2, 3, 4]  # a server draws its number anew at each start
@@ -77,12 +77,14 @@ class Cluster:
             text="link set lo up\nlink add hub address 02:00:00:00:00:01 type bridge\n"
             "addr add 10.77.0.1/16 dev hub\nlink set hub up\n",
         )
-        self.must("init", *map(address, self.servers), "--coordinators", ",".join(map(address, self.coordinators)))
+        shards = ["--shards", settings["shards"]] if "shards" in settings else []
+        coordinators = ",".join(map(address, self.coordinators))
+        self.must("init", *map(address, self.servers), "--coordinators", coordinators, *shards)
         self.obeys_faults = b"bad-slot" in self.binary.read_bytes()  # only a debug build does
         self.file.write_text(self.edited(self.file, {"ram": "2MiB", "poll": "0s"} | settings))
         for name in self.coordinators + self.servers:
             self.start(name)
-        self.settle()
+        self.shards: int = self.settle()["shards"]["total"]
 
     def note(self, text: str) -> None:
         with open(self.home / "events.log", "a") as log:
@@ -95,7 +97,8 @@ class Cluster:
     def edited(file: Path, settings: dict[str, str]) -> str:
         text = file.read_text()
         for key, value in settings.items():
-            text = re.sub(rf"(?m)^{key} = .*$", f'{key} = "{value}"', text)
+            line = f"{key} = {value if value.isdigit() else json.dumps(value)}\n"
+            text = line + re.sub(rf"(?m)^{key} = .*\n", "", text)  # `init` leaves some defaults out
         return text
 
     def compile(self, source: Path) -> Path:
@@ -283,8 +286,9 @@ class Cluster:
             self.start(name)
 
     @contextmanager
-    def dropped(self, *pairs: tuple[str, str], percent: int = 100) -> Iterator[None]:
-        """Drops packets from the first of each pair to the second. An empty name is everyone. Tools reach all."""
+    def dropped(self, *pairs: tuple[str, str], percent: int = 100, over: int = 0) -> Iterator[None]:
+        """Drops packets of `over` so many bytes from the first of each pair to the second. An empty name is everyone.
+        Tools reach all."""
 
         def apply(word: str) -> None:
             self.note(f"{word} {' '.join(f'{a}>{b}' for a, b in pairs)}" + f" {percent}%" * (percent < 100))
@@ -297,9 +301,9 @@ class Cluster:
                 + "}\n}\n",
             )
 
-        chance = f"numgen random mod 100 < {percent} " * (percent < 100)
+        which = f"numgen random mod 100 < {percent} " * (percent < 100) + f"meta length > {over} " * bool(over)
         rules = [
-            f"ip saddr {address(a) if a else '10.77.0.0/16'} ip daddr {address(b) if b else '10.77.0.0/16'} {chance}drop\n"
+            f"ip saddr {address(a) if a else '10.77.0.0/16'} ip daddr {address(b) if b else '10.77.0.0/16'} {which}drop\n"
             for a, b in pairs
         ]
         with self.lock:
@@ -311,11 +315,11 @@ class Cluster:
                 self.rules.remove(rule)
             apply("heal")
 
-    def cut(self, name: str, *others: str, ways: str = "in out", percent: int = 100) -> Any:
+    def cut(self, name: str, *others: str, ways: str = "in out", percent: int = 100, over: int = 0) -> Any:
         pairs = [(name, other) for other in others or [""] if "out" in ways] + [
             (other, name) for other in others or [""] if "in" in ways
         ]
-        return self.dropped(*pairs, percent=percent)
+        return self.dropped(*pairs, percent=percent, over=over)
 
     @contextmanager
     def narrowed(self, name: str, rate: str) -> Iterator[None]:
@@ -409,16 +413,17 @@ class Cluster:
                 self.cleared[f"s{server}"] += self.run("clear-suspect", server)[1].get("cleared", False)
 
     def until(self, what: str, holds: Callable[[Json], object], seconds: float = 60, promise: str = "V4") -> Json:
-        deadline = time.monotonic() + seconds
+        deadline, noted = time.monotonic() + seconds, None
         self.check_exits(*self.processes)
         while not holds(status := self.status()):
             self.check_exits(*self.processes)
             self.clear_suspects(status)
+            if (causes := [w["cause"] for w in status.get("warnings", [])]) != noted:
+                self.note(f"not {what}: {causes}")
+                noted = causes
             if time.monotonic() > deadline:
                 self.note(f"status {json.dumps(status)}")
-                raise Broken(
-                    f"{promise}: not {what} after {seconds} s: {[w['cause'] for w in status.get('warnings', [])]}"
-                )
+                raise Broken(f"{promise}: not {what} after {seconds} s: {causes}")
             time.sleep(0.15)
         self.note(what)
         return status
@@ -426,6 +431,6 @@ class Cluster:
     def settle(self, seconds: float = 60) -> Json:
         return self.until(
             "settled",
-            lambda status: status.get("settled") and {w["code"] for w in status["warnings"]} <= LASTING_WARNINGS,
+            lambda status: status.get("settled") and {w["code"] for w in status["warnings"]} <= self.due_warnings,
             seconds,
         )

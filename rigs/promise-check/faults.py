@@ -27,12 +27,12 @@ def calm(stage: Stage) -> None:
 
 @episode(1, "P5 F1 F2", "V6")
 def storm(stage: Stage) -> None:
-    before = stage.failovers()
+    before = stage.total("failovers")
     stage.load("flat out", "hot and flat out")
     time.sleep(1.5)
     stage.audit()
     stage.load("usual")
-    if stage.failovers() > before:
+    if stage.total("failovers") > before:
         stage.fail("V6", "a failover under load alone")
 
 
@@ -100,6 +100,23 @@ def empty_disk(stage: Stage) -> None:
     with stage.cluster.killed(name := stage.server()):
         stage.cluster.erase(name)
         stage.hold(stage.random.choice([0, 1.5]))
+
+
+@episode(5, "P1 P2 S10", "P6")
+def missed_writes(stage: Stage) -> None:
+    """A server misses some writes, perhaps again while it catches up. Then its partner's disk is lost, so every block
+    that they share is read from it."""
+    cluster, name = stage.cluster, stage.server()
+    for _ in range(stage.one_of(1, 1, 2, 3)):
+        with stage.fault(stage.one_of("kill", "kill", "term", "freeze", "mute", "deaf"), name):
+            time.sleep(stage.random.uniform(0.8, 2))
+        time.sleep(stage.random.uniform(0.1, 1))
+    cluster.settle()
+    stage.audit()
+    cluster.settle()  # as between episodes
+    with cluster.killed(other := stage.server(name)):
+        cluster.erase(other)
+        stage.sweep(LAST_VOLUME=1)
 
 
 @episode(3, "V3 M3", "V3")

@@ -67,6 +67,7 @@ enum { MAIN, COLD, ELASTIC, OWNED, TEMP };  // the n-th volume called "temp" is 
 enum { WORDS = 1024, MAIN_BLOCKS = 3072, LOG_BLOCKS = 96, LOG = MAIN_BLOCKS - LOG_BLOCKS, TEMP_BLOCKS = 128 };
 // COLD has PRIVATE_BLOCKS more than BLOCKS says, which only the reader touches.
 enum { PRIVATE_BLOCKS = 1024, STRIPE = 16 };
+enum { ROOT = 1000 };  // of MAIN, as in record.py
 enum { BUFFERS = 24, DEPTH = 2048, CAPACITY = 1 << 21, HASTES = 8, RING = 16, PATIENT = 30000000 };
 static const char *NAMES[] = {"main", "cold", "elastic", "owned", "temp"};
 static const u32 BLOCKS[] = {MAIN_BLOCKS, 1024, 256, 256, TEMP_BLOCKS};
@@ -81,7 +82,7 @@ typedef struct {
   uint16_t volume, block;
   uint8_t thread, kind, via, status, source, flags, runs, padding[5];
 } Record;
-enum { FLAT_OUT = 1, ALL_HOT = 2, DEEP = 4 };  // a board's storm
+enum { FLAT_OUT = 1, ALL_HOT = 2, DEEP = 4, IDLE = 8, ON_ROOT = 16 };  // a board's storm
 typedef struct { atomic_uint storm, alarm, wanted[RING], given_up[RING], given_ups; } Board;
 typedef struct { void *with[HASTES]; u32 volume; } Handles;
 typedef struct { u64 random, written, phase_end; u32 client, thread, via, pace; } Actor;
@@ -133,6 +134,10 @@ static void rest(Actor *a, u32 weight) {
     a->phase_end = now() + 1000ull * (a->pace ? below(a, 1500000) : below(a, 30000));
   }
   if (a->pace && !(board->storm & FLAT_OUT)) usleep(below(a, 2 * a->pace * weight));
+}
+
+static void wait_while_idle(void) {
+  while (board->storm & IDLE && !stopping) usleep(10000);
 }
 
 // Six very hot blocks, 64 warm ones, those that a reader is about to want, and all the rest.
@@ -307,6 +312,7 @@ static int run(Actor *a, Handles *h) {
   a->via = RUN;
   for (int left = 40 + below(a, 100); left && block >= 0 && block < n && !stopping && !status; left--, block += step) {
     u32 soon = (block + step * (2 + (int)below(a, 10)) + n) % n;
+    wait_while_idle();
     board->wanted[below(a, RING)] = soon;
     status = pool_read(a, h, kind, block, haste(a, hasty))->status;
     status = hasty && status == UNAVAILABLE ? OK : status;
@@ -337,6 +343,25 @@ static void other_volumes(Actor *a, Handles *unused) {
 static void own_cache(Actor *a, Handles *h) {
   usleep(below(a, 6000));
   pool_read(a, h, READ, lately_read[below(a, RING)], 1);
+}
+
+// As with an index's root, all nodes read one block without a pause, and each changes it about once a second.
+static void *root_thread(void *unused) {
+  Actor a = actor(0, 253, POOL);
+  Handles h = {0};
+  for (u64 due = 0; !stopping;) {
+    while (!(board->storm & ON_ROOT) && !stopping) usleep(20000);
+    if (!open_volume(&h, MAIN)) continue;
+    Record *seen = pool_read(&a, &h, below(&a, 8) ? READ : SCAN, ROOT, 0);
+    if (seen->end - seen->start < 200000) usleep(100);  // keeps the record small
+    if (seen->status != OK || now() < due) continue;
+    u32 dice = below(&a, 8);
+    if (dice < 5) pool_write(&a, &h, ROOT, haste(&a, 20), dice < 2 ? seen : NULL);
+    else if (dice < 7) pool_update(&a, &h, ROOT, 0);
+    else discard(&a, onecopy_discard, &h, ROOT, 1, 0);
+    due = now() + 1000000ull * below(&a, 2500);
+  }
+  return unused;
 }
 
 // Gives writes up early, and then reads or overwrites the block, or leaves that to the other nodes.
@@ -474,7 +499,7 @@ static void visitor(void) {
     }
     Record *r = begin(&a, CLOSE, MAIN, 0, 0, NULL);
     onecopy_page_release(kept), close_volume(&h), onecopy_client_free(client), kept = client = NULL;
-    finish(r, OK, NULL, NULL), usleep(below(&a, 1000000));
+    finish(r, OK, NULL, NULL), usleep(below(&a, 1000000)), wait_while_idle();
   }
 }
 
@@ -499,7 +524,7 @@ static void *pool_thread(void *number) {
                                                       gambler, own_cache, main_volume, hot_rows, main_volume, batches, hot_rows};
   Actor a = actor(0, (uintptr_t)number, POOL);
   Handles h = {0};
-  while (!stopping)
+  for (; !stopping; wait_while_idle())
     if (open_volume(&h, MAIN)) ROLES[a.thread % (sizeof ROLES / sizeof *ROLES)](&a, &h);
   return NULL;
 }
@@ -509,6 +534,7 @@ static void *reader_thread(void *number) {
   Actor a = actor(0, (uintptr_t)number, POOL);
   Handles h = {0};
   for (; !stopping; usleep(below(&a, 10000))) {
+    wait_while_idle();
     if (!open_volume(&h, COLD)) continue;
     u32 own = BLOCKS[COLD] + STRIPE * below(&a, PRIVATE_BLOCKS / STRIPE);
     if (a.thread == 0) pool_read(&a, &h, SCAN, below(&a, BLOCKS[COLD]), 0);
@@ -586,6 +612,7 @@ static int engine_step(Actor *a, Handles *h, Buffer *buffers, u32 block, u32 dic
 static void engine_work(Actor *a, Handles *h, u64 until, bool shared) {
   Buffer *buffers = calloc(BUFFERS, sizeof *buffers);
   for (int status = OK; !stopping && now() < until && status != SUPERSEDED; rest(a, 1)) {
+    wait_while_idle();
     u32 block = pick(a, h->volume), dice = below(a, 300), n = h->volume == MAIN ? LOG : BLOCKS[h->volume];
     if (dice == 0) settle(a, onecopy_engine_settle, h, 0);
     if (dice < 100 && buffers[dice % BUFFERS].full) block = buffers[dice % BUFFERS].block;
@@ -652,7 +679,7 @@ int main(int count, char **words) {
   node = atoi(words[2]), seed = atoll(words[3]), cluster = getenv("ONECOPY_CLUSTER");
   records = map(words[4], sizeof(Record) * CAPACITY), board = map(words[5], 4096);
   signal(SIGUSR1, stop);
-  pthread_t watcher;
+  pthread_t watcher, root;
   pthread_create(&watcher, NULL, watch_for_stalls, NULL);
   Actor a = actor(0, 254, POOL);
   if (!strcmp(mode, "owner")) owner();
@@ -667,7 +694,8 @@ int main(int count, char **words) {
       return onecopy_client_free(client), failed;
     }
     Handles h = {0};
-    if (strcmp(mode, "doomed")) in_threads(strcmp(mode, "reader") ? pool_thread : reader_thread);
+    if (!strcmp(mode, "pool")) pthread_create(&root, NULL, root_thread, NULL), in_threads(pool_thread), pthread_join(root, NULL);
+    else if (!strcmp(mode, "reader")) in_threads(reader_thread);
     else if (open_volume(&h, MAIN)) doomed(&h);
   }
   puts("idle"), fflush(stdout);

@@ -19,6 +19,8 @@ from pathlib import Path
 import faults  # noqa: F401 (it registers its episodes)
 import history
 import record
+import relays  # noqa: F401
+import uneven  # noqa: F401
 import upkeep  # noqa: F401
 from cluster import Broken, isolate
 from record import Call, Episode
@@ -40,6 +42,8 @@ COUNTERS = [
     "repairs",
     "challenges",
     "failovers",
+    "resync_copies",
+    "resync_listed",
 ]
 
 
@@ -66,7 +70,9 @@ class Round(Stage):
             )
             if what == "shrink and grow":
                 blocks = dice.randrange(1, 200)
+                self.cluster.due_warnings.add("shrink-unfinished")  # so the next fault does not wait for it
                 self.insist("volume", "resize", "elastic", "--size", blocks * BLOCK, "--yes")
+                self.cluster.due_warnings.remove("shrink-unfinished")
                 shrunk = time.monotonic_ns()
                 time.sleep(dice.choice([0, 0.05, 1]))
                 grown = time.monotonic_ns()
@@ -104,6 +110,7 @@ class Round(Stage):
     def one_episode(self, name: str) -> None:
         cluster, kind, start = self.cluster, EPISODES[name], time.monotonic_ns()
         self.hit, self.what, self.errors, self.outage = [], [], [], None
+        data = kind.data + ("S11",) * (cluster.shards >= 256)
         cluster.note(f"==== {name}")
         try:
             self.counts["lanes on another's thread as an episode began"] += cluster.carried_lanes()
@@ -120,7 +127,7 @@ class Round(Stage):
             time.sleep(self.random.choice([0, 0.3, 1.5]))
             cluster.settle()  # a server that has just come back may lose a shard again, and the next fault would be a second one
             self.counts.update(
-                [f"episode {name}", *(f"episodes for {promise}" for promise in {*kind.data, kind.timing} if promise)]
+                [f"episode {name}", *(f"episodes for {promise}" for promise in {*data, kind.timing} if promise)]
             )
         except Skip:
             pass
@@ -135,7 +142,7 @@ class Round(Stage):
                         time.monotonic_ns(),
                         name,
                         ", ".join(self.what),
-                        kind.data,
+                        data,
                         "" if slow_disk else kind.timing,
                         kind.limit,
                         tuple(self.hit),

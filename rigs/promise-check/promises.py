@@ -46,12 +46,21 @@ PROMISES = {
         "Nothing old is served when both disks go back, though a coordinator lags",
         ["episodes", "servers that knew themselves behind"],
     ),
+    "S10": Promise(
+        "A resync of what a server missed leaves nothing out",
+        ["episodes", "servers' resync_copies", "servers' resync_listed"],
+    ),
+    "S11": Promise("Answers are right with 256 shards or more", ["episodes"]),
     "R1": Promise("No answer is torn or misplaced", ["answers"]),
     "R2": Promise("What was read ahead is fresh", ["reads from read-ahead"]),
     "R3": Promise("What was compressed is whole and fresh", ["servers' expansions"]),
     "R4": Promise("A held page does not change", ["held pages"]),
     "R5": Promise("A deleted volume answers nothing", ["calls on a deleted volume"]),
     "R6": Promise("`write_if` wins only at its version", ["write_ifs", "conflicts"]),
+    "R7": Promise(
+        "A hot block that other lanes lend is fresh, and a fault holds it for 5 s at most",
+        ["reads that other lanes lent", "episodes"],
+    ),
     "C3": Promise("`audit` raises no false alarm", ["audits"]),
     "L1": Promise(
         "An unknown write lands on no later one",
@@ -105,6 +114,11 @@ PROMISES = {
         "One coordinator that is slow, frozen or dead holds no write up",
         ["writes beside a failed coordinator", "episodes"],
     ),
+    "V13": Promise(
+        "A node that is cut from a server is served within 5 s, and no shard moves", ["cuts with a relay", "episodes"]
+    ),
+    "V14": Promise("A relay's failure gives no wrong answer, and another takes over", ["relays struck", "episodes"]),
+    "V15": Promise("Idle shards fail over, and lose their leases, as busy ones do", ["faults while idle", "episodes"]),
     "G1": Promise(
         "A damaged copy is repaired, and never served",
         ["episodes", "slots spoiled", "servers' repairs", "suspect disks cleared"],

@@ -80,6 +80,7 @@ OK, CONFLICT, UNAVAILABLE, OUTCOME_UNKNOWN, DISK_FULL, CORRUPT, REFUSED, PENDING
 TORN, NEVER, UPDATED, SECOND, PATIENT = 2**64 - 1, 2**62, 2**31, 10**9, 30_000_000
 COLD_BLOCKS = 1024  # only the reader touches those past them
 HOT_BLOCKS = range(0, 6 * 83, 83)  # of the main volume
+ROOT = 1000  # the block of the main volume that all nodes can be told to read
 LAYOUT = struct.Struct("<7Q2I2H7B5x")
 
 

@@ -35,6 +35,17 @@ NODES = {
 DOOMED, SWEEPER, VISITOR = "n8", "n9", "n10"
 MAGIC = struct.pack("<Q", 0x6B636F6C62747365)  # at byte 8 of each page that node.c writes
 LONG = 6.5  # a fault that lasts this long shows whether the cluster goes on by itself within 5 s
+RIG_SETTINGS = {"servers", "medium", "pace", "visitor"}  # the others are the cluster file's
+LOADS = {  # node.c's storms
+    "usual": 0,
+    "flat out": 1,
+    "hot": 2,
+    "hot and flat out": 3,
+    "deep queues": 4,
+    "idle": 8,
+    "usual and the root": 16,
+    "only the root": 24,
+}
 
 
 class Kind(NamedTuple):
@@ -72,7 +83,7 @@ class Stage:
             "pace": choose(["4000", "8000", "16000"]),
             "ram": choose(["1MiB", "2MiB", "6MiB"]),
             "poll": choose(["0s", "0s", "20us", "500us"]),
-            "resync_rate": choose(["8MiB", "64MiB", "64MiB"]),
+            "resync_rate": choose(["8MiB", "default", "default"]),
             "remirror_after": choose(["3s", "10m", "10m"]),
             "scrub_period": choose(["3s", "7days"]),
             "flash_cache": choose(["0B", "0B", "4MiB"]),
@@ -81,10 +92,12 @@ class Stage:
             "visitor": choose(["yes", "no"]),
             "fence": choose(["fast", "fast", "fast", "timed"]),
             "sharing": choose(["adaptive"] * 4 + ["move", "borrow", "flash", "ram"]),
+            "shards": choose(["default"] * 4 + ["32", "1024"]),
         }
         self.settings |= dict(pair.split("=") for pair in os.environ.get("SET", "").split(",") if pair)
         data = disk if self.settings["medium"] == "disk" else home
-        self.cluster = Cluster(binary, home, data, int(self.settings["servers"]), self.settings, seed)
+        for_file = {key: it for key, it in self.settings.items() if key not in RIG_SETTINGS and it != "default"}
+        self.cluster = Cluster(binary, home, data, int(self.settings["servers"]), for_file, seed)
         self.next = {"s": len(self.cluster.servers), "c": 3, "n": 1}
         self.counts: Counter[str] = Counter()
         self.failures: list[Failure] = []
@@ -98,6 +111,7 @@ class Stage:
         self.what: list[str] = []
         self.errors: list[int] = []
         self.outage: Outage | None = None
+        self.target: str | None = None  # the server to choose, where it may be chosen
         self.disk_stalls: list[tuple[int, int]] = []
         self.ending = threading.Event()
         self.program = self.cluster.compile(HERE / "node.c")
@@ -174,7 +188,7 @@ class Stage:
     def server(self, *but: str) -> str:
         if not (others := [name for name in self.cluster.servers if name not in but]):
             raise Skip
-        self.what.append(name := self.random.choice(others))
+        self.what.append(name := self.target if self.target and self.target in others else self.random.choice(others))
         return name
 
     def coordinator(self) -> str:
@@ -191,11 +205,9 @@ class Stage:
         return option
 
     def load(self, *options: str) -> None:
-        """Tells every node to stop resting, to use only the six hottest blocks, or to queue thousands of writes for one
-        shard."""
-        self.board[0] = ["usual", "flat out", "hot", "hot and flat out", "deep queues"].index(
-            self.one_of(*options) if options[1:] else options[0]
-        )
+        """Tells every node to stop resting, to use only the six hottest blocks, to queue thousands of writes for one
+        shard, to make no calls, or to read the root."""
+        self.board[0] = LOADS[self.one_of(*options) if options[1:] else options[0]]
 
     def fault(self, how: str, name: str) -> AbstractContextManager:
         cluster = self.cluster
@@ -358,8 +370,8 @@ class Stage:
             self.cluster.coordinators.remove(name)
         self.cluster.stop(*coordinators)
 
-    def failovers(self) -> int:
-        return sum(row.get("failovers", 0) for row in self.cluster.status()["servers"])
+    def total(self, counter: str) -> int:
+        return sum(row.get(counter, 0) for row in self.cluster.status()["servers"])
 
     def audit(self, after_restart: bool = False) -> None:
         """After a crash it exits 1 until the disks have been reread, which is no alarm."""
