@@ -6,7 +6,7 @@
 use onecopy_protocol::timing::{REDIAL, TICK};
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::session::Action;
-use onecopy_wire::{BlockAddr, LaneId, Term, Time, Token};
+use onecopy_wire::{BlockAddr, LaneId, ServerId, Term, Time, Token};
 use rustc_hash::FxHashMap;
 
 use super::queue::InFlight;
@@ -18,6 +18,7 @@ pub(super) type HotBlocks = FxHashMap<BlockAddr, HotBlock>;
 pub(super) struct HotBlock {
     /// With the term that gave it, until a lane refuses it.
     ticket: Option<(Term, Token)>,
+    pub server: ServerId,
     told: Time,
     turn: u8,
 }
@@ -29,7 +30,7 @@ impl<F: Frames + ?Sized> Node<F> {
         if request.is_some_and(|it| it.server == server) && self.generation().is_none() {
             let ticket = Some((self.shard(self.shard_of(addr)).entry.term, ticket));
             let turn = self.hot.get(&addr).map_or(0, |it| it.turn);
-            self.hot.insert(addr, HotBlock { ticket, told: now, turn });
+            self.hot.insert(addr, HotBlock { ticket, server: server.server, told: now, turn });
         }
     }
 
@@ -49,9 +50,9 @@ impl<F: Frames + ?Sized> Node<F> {
         let (term, ticket) = hot.ticket?;
         hot.turn = (hot.turn + 1) % self.lanes.of(primary.server).count() as u8;
         let server = ServerLane { lane: LaneId(hot.turn), ..primary };
-        let link = self.links.get(&server).filter(|_| server != primary)?;
-        if !link.is_up()
-            || io.now < link.lends_from
+        if server == primary
+            || !self.reach(io, server)
+            || io.now < self.link(server).lends_from
             || self.frames.get(addr).is_some()
             || self.shard(self.shard_of(addr)).entry.term != term
         {

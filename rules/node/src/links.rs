@@ -323,7 +323,8 @@ impl<F: Frames + ?Sized> Node<F> {
 
     pub(super) fn tend_links(&mut self, io: &mut Io<'_, F>) {
         // A server that stores nothing has no session and no request, and may be gone for good.
-        for (server, _) in self.links.extract_if(|_, link| link.shards.is_empty()) {
+        let lends = |at: &ServerLane| self.hot.values().any(|it| it.server == at.server);
+        for (server, _) in self.links.extract_if(|at, link| link.shards.is_empty() && !lends(at)) {
             io.net.disconnect(server);
         }
         // Two partners that lose each other tell by their nodes which of them is cut off, so a node

@@ -149,8 +149,7 @@ impl Sim {
     }
 
     fn check_mirrors(&self, entry: &ShardEntry) -> Verdict {
-        let (shard, mut lost) = (entry.shard, self.lost_blocks());
-        lost.retain(|&addr| self.map().locate(addr).shard == shard);
+        let (shard, lost) = (entry.shard, self.lost_in(entry));
         let disks = entry.home.map(|server| &self.servers[server.0 as usize].disk);
         for (id, server) in (0..).map(ServerId).zip(&self.servers) {
             let is_free = || {

@@ -179,19 +179,20 @@ impl Sim {
 
     /// The blocks of which no holder, present or former, has a good copy that it may use.
     pub fn lost_blocks(&self) -> Vec<BlockAddr> {
-        let lost_of = |entry: &ShardEntry| {
-            let disk = &self.servers[entry.home[0].0 as usize].disk.durable;
-            let unlisted = entry.unlisted(&self.map().servers);
-            let is_asked =
-                |id| entry.involves(id) || entry.former.contains(id) || unlisted.contains(&id);
-            let blocks = disk.shard(entry.shard).blocks().iter().filter(|&(&addr, cell)| {
-                (!self.good_copies(addr, cell.version).any(is_asked)
-                    || self.is_unvouched(addr, cell.version))
-                    && !self.map().volumes.is_deleted(addr.volume())
-            });
-            Vec::from_iter(blocks.map(|(&addr, _)| addr))
-        };
-        self.map().shards.iter().flat_map(lost_of).collect()
+        self.map().shards.iter().flat_map(|entry| self.lost_in(entry)).collect()
+    }
+
+    pub(crate) fn lost_in(&self, entry: &ShardEntry) -> Vec<BlockAddr> {
+        let disk = &self.servers[entry.home[0].0 as usize].disk.durable;
+        let unlisted = entry.unlisted(&self.map().servers);
+        let is_asked =
+            |id| entry.involves(id) || entry.former.contains(id) || unlisted.contains(&id);
+        let blocks = disk.shard(entry.shard).blocks().iter().filter(|&(&addr, cell)| {
+            (!self.good_copies(addr, cell.version).any(is_asked)
+                || self.is_unvouched(addr, cell.version))
+                && !self.map().volumes.is_deleted(addr.volume())
+        });
+        Vec::from_iter(blocks.map(|(&addr, _)| addr))
     }
 
     /// The servers that can read the block at the version which its primary's disk has.

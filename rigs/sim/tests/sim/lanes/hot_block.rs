@@ -1,6 +1,7 @@
 //! Every lane of a server lends the block that one of them lends most.
 
 use onecopy_protocol::settings::Sharing;
+use onecopy_sim::NodeLanes;
 use onecopy_sim::Promise::Fresh;
 
 use super::*;
@@ -39,12 +40,14 @@ fn turn_to_sibling(sim: &mut Sim, addr: BlockAddr) -> Verdict {
 
 #[test]
 fn its_reads_are_spread_evenly_and_it_has_one_copy() {
-    let (mut sim, addr) = heated(config()).unwrap();
-    let before = reads_by_lane(&mut sim);
-    (0..50).for_each(|_| read_twice(&mut sim, addr).unwrap());
-    assert_eq!(reads_by_lane(&mut sim), [before[0] + 50, before[1] + 50]);
-    assert_eq!(sim.holders(addr).unwrap(), [S0]);
-    sim.finish().unwrap();
+    for node_lanes in [NodeLanes::One, NodeLanes::ByShard] {
+        let (mut sim, addr) = heated(Config { node_lanes, ..config() }).unwrap();
+        let before = reads_by_lane(&mut sim);
+        (0..50).for_each(|_| read_twice(&mut sim, addr).unwrap());
+        assert_eq!(reads_by_lane(&mut sim), [before[0] + 50, before[1] + 50]);
+        assert_eq!(sim.holders(addr).unwrap(), [S0]);
+        sim.finish().unwrap();
+    }
 }
 
 #[test]
