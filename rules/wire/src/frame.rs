@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::copy::Appender;
 use crate::history::Epoch;
 use crate::lanes::{LaneTable, Route, ServerLane};
 use crate::version::Build;
@@ -31,7 +32,7 @@ pub enum FrameError {
 pub fn encode<M: Serialize>(message: &M, out: &mut Vec<u8>) {
     let start = out.len();
     out.extend_from_slice(&[0; PREFIX]);
-    postcard::to_io(message, &mut *out).expect("every message serializes into memory");
+    postcard::to_io(message, Appender(out)).expect("every message serializes into memory");
     let length = (out.len() - start - PREFIX) as u32;
     out[start..start + PREFIX].copy_from_slice(&length.to_le_bytes());
 }

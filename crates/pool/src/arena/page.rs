@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::Deref;
 use std::ptr::NonNull;
 
-use onecopy_wire::Block;
+use onecopy_wire::{Block, copy};
 
 use super::claims::Claim;
 use super::{Arena, Header, allocator};
@@ -27,7 +27,7 @@ impl Page {
     pub(super) unsafe fn fill(header: NonNull<Header>, lane: usize, bytes: &Block) -> Self {
         let page = Self { header, claim: None };
         // SAFETY: the buffer is mapped, and nobody can pin it until it is opened.
-        unsafe { page.header().bytes.copy_from_nonoverlapping(bytes, 1) };
+        copy::fill(unsafe { &mut *page.header().bytes }, bytes);
         page.header().pin_first(lane);
         page
     }

@@ -1,16 +1,14 @@
 //! The protection of one record, as in RFC 8446, section 5.2.
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use rustls::crypto::cipher::{self, Iv, make_tls13_aad};
 use rustls::{ConnectionTrafficSecrets, ContentType, Error};
 
+use super::cipher::{Cipher, Nonce, TAG};
 use super::split::{HEADER, MAX_CONTENT};
-
-const TAG: usize = 16;
 
 /// One direction's key, with the number of its next record. No number is used twice.
 pub struct Key {
-    key: LessSafeKey,
+    cipher: Cipher,
     iv: Iv,
     next: u64,
 }
@@ -20,8 +18,7 @@ impl Key {
         let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else {
             unreachable!("the settings allow no other cipher");
         };
-        let key = UnboundKey::new(&AES_128_GCM, key.as_ref()).expect("it is this cipher's key");
-        Self { key: LessSafeKey::new(key), iv, next }
+        Self { cipher: Cipher::new(key.as_ref()), iv, next }
     }
 
     /// How many records it has been used for.
@@ -33,9 +30,7 @@ impl Key {
     pub fn seal(&mut self, kind: ContentType, content: &[u8], wire: &mut Vec<u8>) {
         let (nonce, header) = (self.nonce(), make_tls13_aad(content.len() + 1 + TAG));
         wire.extend_from_slice(&header);
-        self.key
-            .seal_out_of_place_append(nonce, Aad::from(header), content, &[kind.into()], wire)
-            .expect("a record is short");
+        self.cipher.seal(nonce, &header, content, kind.into(), wire);
     }
 
     /// Opens a whole record into the start of `room`, and returns its kind and content.
@@ -51,9 +46,9 @@ impl Key {
         }
         let (sealed, tag) = body.split_last_chunk::<TAG>().ok_or(Error::DecryptError)?;
         let (nonce, padded) = (self.nonce(), &mut room[..sealed.len()]);
-        self.key
-            .open_separate_gather(nonce, Aad::from(header), sealed, tag, padded)
-            .map_err(|_| Error::DecryptError)?;
+        if !self.cipher.open(nonce, header, (sealed, tag), padded) {
+            return Err(Error::DecryptError);
+        }
         match (header[0].into(), padded.iter().rposition(|&byte| byte != 0)) {
             (ContentType::ApplicationData, Some(end)) => Ok((padded[end].into(), &padded[..end])),
             _ => Err(super::out_of_place()),
@@ -63,6 +58,6 @@ impl Key {
     fn nonce(&mut self) -> Nonce {
         let nonce = cipher::Nonce::new(&self.iv, self.next);
         self.next += 1;
-        Nonce::assume_unique_for_key(nonce.0)
+        nonce.0
     }
 }

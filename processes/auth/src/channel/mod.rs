@@ -1,5 +1,6 @@
 //! One connection's TLS, without its I/O.
 
+mod cipher;
 mod handshake;
 mod key;
 mod records;

@@ -3,6 +3,8 @@
 use std::borrow::Cow;
 use std::mem;
 
+use onecopy_wire::copy;
+
 /// A record's header: its type, a version, and the length of what follows.
 pub const HEADER: usize = 5;
 /// The most bytes of messages in one record.
@@ -27,7 +29,7 @@ impl Splitter {
         while let missing @ 1.. = length(&self.begun) - self.begun.len() {
             let piece = wire.split_off(..missing.min(wire.len())).filter(|it| !it.is_empty())?;
             self.begun.reserve_exact(missing);
-            self.begun.extend_from_slice(piece);
+            copy::append(&mut self.begun, piece);
         }
         Some(mem::take(&mut self.begun).into())
     }

@@ -5,6 +5,7 @@ use std::mem;
 use std::ops::Range;
 
 use onecopy_auth::{Channel, MAX_RECORD};
+use onecopy_wire::copy;
 use onecopy_wire::frame::{self, FrameError, MAX_FRAME, PREFIX};
 use onecopy_wire::version::ClusterVersion;
 use rustix::io::Errno;
@@ -168,11 +169,11 @@ impl Inbox {
                 if end > left.capacity() {
                     left.reserve_exact(whole.min(2 * end) - start);
                 }
-                left.extend_from_slice(&self.bytes[start..end]);
+                copy::append(left, &self.bytes[start..end]);
                 return Ok(());
             }
         }
-        self.bytes[..start].copy_from_slice(left);
+        copy::fill(&mut self.bytes[..start], left);
         spares.take_back(left);
         self.unread = 0..end;
         Ok(())
@@ -211,7 +212,7 @@ impl Inbox {
     pub(super) fn leave(&mut self, left: &mut Vec<u8>, spares: &mut Spares) {
         if !self.unread.is_empty() {
             spares.lend(left);
-            left.extend_from_slice(&self.bytes[mem::take(&mut self.unread)]);
+            copy::append(left, &self.bytes[mem::take(&mut self.unread)]);
         }
     }
 }

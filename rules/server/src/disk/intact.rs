@@ -3,7 +3,7 @@
 use std::ptr;
 use std::sync::Arc;
 
-use onecopy_wire::{BLOCK_SIZE, Block, Bytes, Checksum, Content};
+use onecopy_wire::{BLOCK_SIZE, Block, Bytes, Checksum, Content, copy};
 
 /// A block's bytes, aligned for direct I/O.
 #[derive(Clone)]
@@ -25,7 +25,7 @@ pub struct Intact {
 impl Intact {
     /// Copies `content` into `buffer`, and checks the copy.
     pub fn copy_of(content: Content<'_>, mut buffer: Arc<Buffer>) -> Option<Self> {
-        Arc::make_mut(&mut buffer).0.copy_from_slice(content.bytes.0);
+        copy::fill(&mut Arc::make_mut(&mut buffer).0, content.bytes.0);
         Some(Self { checksum: content.checksum, buffer }).filter(|it| it.content().is_intact())
     }
 

@@ -4,7 +4,7 @@
 use std::num::NonZeroU16;
 use std::ops::Range;
 
-use onecopy_wire::BLOCK_SIZE;
+use onecopy_wire::{BLOCK_SIZE, copy};
 
 use super::codec::MAX_LEN;
 use super::frames::{Frames, Usage};
@@ -99,14 +99,14 @@ impl Classes {
 
     pub fn read<'a>(&self, frames: &Frames, cell: Cell, buffer: &'a mut [u8]) -> &'a [u8] {
         for (frame, there, here) in self.stretches(cell, cell.len()) {
-            buffer[here].copy_from_slice(&frames.memory.block(frame)[there]);
+            copy::fill(&mut buffer[here], &frames.memory.block(frame)[there]);
         }
         &buffer[..cell.len()]
     }
 
     pub fn write(&self, frames: &mut Frames, cell: Cell, bytes: &[u8]) {
         for (frame, there, here) in self.stretches(cell, bytes.len()) {
-            frames.memory.block_mut(frame)[there].copy_from_slice(&bytes[here]);
+            copy::fill(&mut frames.memory.block_mut(frame)[there], &bytes[here]);
         }
     }
 

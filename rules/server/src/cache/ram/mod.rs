@@ -25,7 +25,7 @@ use onecopy_protocol::copies::{CopyEvent, LeaseKey};
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::map::Volumes;
 use onecopy_wire::{
-    BLOCK_SIZE, Block, BlockAddr, Bytes, Checksum, Content, ShardId, Token, Version,
+    BLOCK_SIZE, Block, BlockAddr, Bytes, Checksum, Content, ShardId, Token, Version, copy,
 };
 
 use self::classes::{Cell, Classes, MAX_RATIO};
@@ -363,7 +363,7 @@ impl Ram {
         self.index.insert(it.addr, slot);
         self.quotas.count(it.addr, BLOCK_SIZE as isize);
         self.policy.place(slot, rank);
-        *self.frames.memory.block_mut(frame) = *bytes;
+        copy::fill(self.frames.memory.block_mut(frame), bytes);
         if self.frames.queued() > 0 {
             self.note_arrival(it.addr);
         }
