@@ -25,9 +25,9 @@ pub enum Event {
 
 /// A loop that lets every caller in and records what it sees. Its messages are `Some(bytes)`.
 pub struct Loop {
-    poller: Poller,
+    pub poller: Poller,
     pub links: Links<()>,
-    inbox: Inbox,
+    pub inbox: Inbox,
     pub listener: TcpListener,
     pub credential: Credential,
     admin: Credential,

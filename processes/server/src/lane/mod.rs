@@ -2,6 +2,7 @@
 //! and sends the results.
 
 mod connections;
+mod interludes;
 mod marks;
 mod messages;
 mod priority;
@@ -89,7 +90,7 @@ pub struct Lane {
     priority: Priority,
     /// The ready sources that the present round serves.
     sources: Vec<Ready>,
-    /// Those that wait for a round with a wider scope.
+    /// Those that wait for a later round.
     postponed: Vec<Ready>,
 }
 
