@@ -38,3 +38,4 @@ pub use ids::{
     Term, Token, Version, VolumeId,
 };
 pub use time::{LogicalTime, Time};
+pub mod trial;
