@@ -16,7 +16,6 @@ pub mod slots;
 pub mod spin;
 pub mod sync;
 pub mod thread;
-pub mod trial;
 pub mod work;
 
 pub use bell::Bell;

@@ -47,7 +47,6 @@ pub fn pays(now: Time) -> bool {
 /// Offers the core to other threads between two polls. `now` must be a fresh reading, and so is
 /// the result.
 pub fn give_way(now: Time) -> Time {
-    crate::trial::update(now);
     std::thread::yield_now();
     let back = clock::now();
     REST.set(REST.get().after_yield(now, back));

@@ -83,7 +83,6 @@ pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
     let (meter, tally) =
         Meter::during(&cluster, usage_meter(&status), || run.phase("measuring", plan.measured));
     let tally = tally?;
-    tally.print_turns();
     let map = (!options.no_audit).then(|| Control::new(&cluster).map()).transpose()?;
     let audit = map.map(|map| onecopy_inspect::audit(&cluster.as_of(&map)));
     Ok(Report::new(settings, &tally, &meter, &run.faults, audit))

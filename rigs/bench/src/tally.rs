@@ -42,7 +42,6 @@ pub(crate) struct Tally {
     pub scan_misses: u64,
     pub hot_misses: u64,
     pub faults: Faults,
-    pub turns: Vec<[Waits; 4]>,
 }
 
 impl Tally {
@@ -63,36 +62,7 @@ impl Tally {
         }
     }
 
-    pub fn trial(&mut self, class: usize, due: onecopy_wire::Time, wait: Duration) {
-        self.turns.resize_with(onecopy_os::trial::TURNS.len(), Default::default);
-        if let Some(turn) = onecopy_os::trial::settled(due) {
-            self.turns[turn][class].record(wait);
-        }
-    }
-
-    pub fn print_turns(&self) {
-        use std::io::Write;
-        let Ok(path) = std::env::var("TURNS_OUT") else { return };
-        let mut out = std::fs::File::options().append(true).create(true).open(path).unwrap();
-        for (waits, (name, _)) in self.turns.iter().zip(&*onecopy_os::trial::TURNS) {
-            let [hit, miss, write, late] = waits.each_ref().map(Waits::summary);
-            let rate =
-                miss.count as f64 * self.turns.len() as f64 / 813.7 / self.elapsed.as_secs_f64();
-            let _ = writeln!(
-                out,
-                "{name} {rate:.0}k {:.1}/{:.1}/{:.0} m{:.1} w{:.0} l{:.1}/{:.0}",
-                hit.mean, hit.p50, hit.p99, miss.mean, write.p50, late.mean, late.p99
-            );
-        }
-    }
-
     pub fn add(&mut self, other: &Self) {
-        self.turns.resize_with(onecopy_os::trial::TURNS.len(), Default::default);
-        self.turns
-            .as_flattened_mut()
-            .iter_mut()
-            .zip(other.turns.as_flattened())
-            .for_each(|(a, b)| a.add(b));
         self.accesses += other.accesses;
         self.elapsed = self.elapsed.max(other.elapsed);
         self.cpu += other.cpu;

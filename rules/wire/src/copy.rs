@@ -20,7 +20,7 @@ fn piece() -> usize {
         piece = if has_slow_string_moves() { VECTOR_PIECE } else { usize::MAX };
         PIECE.store(piece, Relaxed);
     }
-    if crate::trial::on(b'V') { VECTOR_PIECE.min(piece) } else { usize::MAX }
+    piece
 }
 
 #[cfg(target_arch = "x86_64")]

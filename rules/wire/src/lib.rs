@@ -38,4 +38,3 @@ pub use ids::{
     Term, Token, Version, VolumeId,
 };
 pub use time::{LogicalTime, Time};
-pub mod trial;

@@ -82,7 +82,6 @@ impl Hub {
 
     /// Does the I/O that is due and that no other thread is at. Tells whether it woke anyone.
     pub(super) fn take_turn(&self, now: Time) -> bool {
-        onecopy_os::trial::update(now);
         let mut progress = Progress::default();
         while let Some(lane) = self.offered.take_any() {
             self.serve_lane(lane, &mut progress);

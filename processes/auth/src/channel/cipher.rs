@@ -26,17 +26,16 @@ fn is_ring_quicker() -> bool {
 }
 
 impl Cipher {
-    #[allow(dead_code)]
     pub fn new(key: &[u8]) -> Self {
         if is_ring_quicker() { Self::ring(key) } else { Self::aws_lc(key) }
     }
 
-    pub fn aws_lc(key: &[u8]) -> Self {
+    fn aws_lc(key: &[u8]) -> Self {
         let key = aws_lc::UnboundKey::new(&aws_lc::AES_128_GCM, key);
         Self::AwsLc(aws_lc::LessSafeKey::new(key.expect("it is this cipher's key")))
     }
 
-    pub fn ring(key: &[u8]) -> Self {
+    fn ring(key: &[u8]) -> Self {
         let key = ring::UnboundKey::new(&ring::AES_128_GCM, key);
         Self::Ring(ring::LessSafeKey::new(key.expect("it is this cipher's key")).into())
     }

@@ -8,7 +8,7 @@ use super::split::{HEADER, MAX_CONTENT};
 
 /// One direction's key, with the number of its next record. No number is used twice.
 pub struct Key {
-    cipher: [Cipher; 2],
+    cipher: Cipher,
     iv: Iv,
     next: u64,
 }
@@ -18,7 +18,7 @@ impl Key {
         let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else {
             unreachable!("the settings allow no other cipher");
         };
-        Self { cipher: [Cipher::aws_lc(key.as_ref()), Cipher::ring(key.as_ref())], iv, next }
+        Self { cipher: Cipher::new(key.as_ref()), iv, next }
     }
 
     /// How many records it has been used for.
@@ -30,13 +30,7 @@ impl Key {
     pub fn seal(&mut self, kind: ContentType, content: &[u8], wire: &mut Vec<u8>) {
         let (nonce, header) = (self.nonce(), make_tls13_aad(content.len() + 1 + TAG));
         wire.extend_from_slice(&header);
-        self.cipher[onecopy_wire::trial::on(b'R') as usize].seal(
-            nonce,
-            &header,
-            content,
-            kind.into(),
-            wire,
-        );
+        self.cipher.seal(nonce, &header, content, kind.into(), wire);
     }
 
     /// Opens a whole record into the start of `room`, and returns its kind and content.
@@ -52,12 +46,7 @@ impl Key {
         }
         let (sealed, tag) = body.split_last_chunk::<TAG>().ok_or(Error::DecryptError)?;
         let (nonce, padded) = (self.nonce(), &mut room[..sealed.len()]);
-        if !self.cipher[onecopy_wire::trial::on(b'R') as usize].open(
-            nonce,
-            header,
-            (sealed, tag),
-            padded,
-        ) {
+        if !self.cipher.open(nonce, header, (sealed, tag), padded) {
             return Err(Error::DecryptError);
         }
         match (header[0].into(), padded.iter().rposition(|&byte| byte != 0)) {

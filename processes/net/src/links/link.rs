@@ -159,7 +159,7 @@ impl<T> Link<T> {
     }
 
     pub fn is_light(&self) -> bool {
-        onecopy_wire::trial::on(b'L') && self.is_caller && self.is_open() && !self.load.is_heavy()
+        self.is_caller && self.is_open() && !self.load.is_heavy()
     }
 
     /// That of the next frame that it sends.
@@ -176,7 +176,7 @@ impl<T> Link<T> {
     }
 
     pub fn read_limit(&self) -> usize {
-        if self.is_throttled { THROTTLED_BYTES } else if self.revocations_told.is_some() && onecopy_wire::trial::on(b'S') { 68 << 10 } else { RECEIVE_BYTES }
+        if self.is_throttled { THROTTLED_BYTES } else { RECEIVE_BYTES }
     }
 
     pub fn buffer_bytes(&self) -> usize {

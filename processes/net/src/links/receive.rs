@@ -103,7 +103,7 @@ impl<T: Copy> Links<T> {
         if let Some(socket) = &mut link.socket {
             let channel = link.channel.as_deref_mut();
             inbox.fill(socket, channel, &mut link.left, limit, most, &mut self.spares)?;
-            inbox.turn = Some((id, if link.is_caller && onecopy_wire::trial::on(b'S') { link.turn_frames.min(24) } else { link.turn_frames }));
+            inbox.turn = Some((id, link.turn_frames));
         }
         Ok(())
     }

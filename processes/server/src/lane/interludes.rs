@@ -12,7 +12,7 @@ impl Lane {
     /// Does nothing while a link is in its turn.
     pub(super) fn interlude(&mut self, inbox: &mut Inbox) -> std::io::Result<()> {
         let links = &mut self.machine.net.links;
-        if !onecopy_wire::trial::on(b'L') || !links.end_spent_turn(inbox) {
+        if !links.end_spent_turn(inbox) {
             return Ok(());
         }
         let others = self.poller.glance()?.iter().filter(|it| !links.queue_if_light(it));

@@ -100,7 +100,6 @@ impl Lane {
 
     fn round(&mut self, inbox: &mut Inbox, is_free: bool) -> Result<(), ServerError> {
         let woke = clock::now();
-        onecopy_os::trial::update(woke);
         let scope = self.priority.begin_round(woke, is_free);
         self.take_sources(scope);
         self.read_letters();

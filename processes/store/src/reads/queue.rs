@@ -11,9 +11,6 @@ use super::{FinishedRead, Loader, Request, SlowTier};
 use crate::buffers::Buffers;
 use crate::device::{Buffer, Slot};
 
-/// The most reads that begin at once. Each costs the lane time, in which it hears nobody.
-const READS_PER_ADVANCE: usize = 32;
-
 /// A read waits, is in service until both the device and the floor let it go, and is then taken.
 pub struct Reads {
     pub slow_tier: Arc<SlowTier>,
@@ -49,20 +46,15 @@ impl Reads {
 
     /// Takes in what the device has read, and gives it waiting reads while there is room.
     pub fn advance(&mut self, now: Time, buffers: &mut Buffers, mut unpin: impl FnMut(Slot)) {
-        let mut left = if onecopy_wire::trial::on(b'S') { READS_PER_ADVANCE } else { usize::MAX };
         loop {
             while let Some(read) = self.loader.next_loaded() {
                 read.pinned.into_iter().for_each(&mut unpin);
                 self.hold(read);
             }
-            if left == 0 || !self.can_admit() {
+            if !self.can_admit() {
                 return;
             }
-            while left > 0
-                && self.can_admit()
-                && let Some(mut read) = self.waiting.pop()
-            {
-                left -= 1;
+            while let Some(mut read) = self.can_admit().then(|| self.waiting.pop()).flatten() {
                 (read.due, self.in_service) = (self.slow_tier.enter(now), self.in_service + 1);
                 match read.pinned {
                     Some(slot) => {

@@ -84,9 +84,7 @@ impl<'a> Driver<'a> {
         phase: Phase,
         placement: Placement,
     ) -> Run<'r, 'a> {
-        let mut tally = Tally::default();
-        tally.add(&Tally::default());
-        let start = clock::now();
+        let (tally, start) = (Tally::default(), clock::now());
         self.schedule_seed = self.schedule_seed.wrapping_add(1);
         let schedule = Schedule::new(phase.pace, self.schedule_seed, start, self.arrival);
         Run { driver: self, feed, phase, placement, schedule, start, tally }
@@ -217,7 +215,7 @@ impl Run<'_, '_> {
             }
         };
         let pending = Pending { access, due, floor, write };
-        self.tally.trial(3, due, now - due);
+        self.tally.lateness.record(now - due);
         let is_read = access.op != Op::Write;
         if is_read && let Some(page) = driver.volume.cached(addr.block()) {
             self.answered(pending, page, Source::Local);
@@ -251,7 +249,6 @@ impl Run<'_, '_> {
                 }
             }
             Ok(Response::Written(version)) => {
-                self.tally.trial(2, due, clock::now() - due);
                 self.tally.write.record(clock::now() - due);
                 let faults = &mut self.tally.faults;
                 self.driver.judge.written(access.page, floor, version, write, faults);
@@ -272,12 +269,6 @@ impl Run<'_, '_> {
     ) {
         let (wait, others) = (clock::now() - due, self.driver.other_shards);
         self.tally.record_read(access, source, wait);
-        if source == Source::Ram {
-            self.tally.trial(0, due, wait);
-        }
-        if source != Source::Local {
-            self.tally.trial(1, due, wait);
-        }
         if source == Source::Ram
             && !others.is_empty()
             && others[self.driver.judge.addr(access.page).shard(others.len()).0 as usize]
