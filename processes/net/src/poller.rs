@@ -162,13 +162,6 @@ impl Poller {
         Ok(self.end_wait())
     }
 
-    /// The sources that have become ready during a round. A wake-up is left for the next wait.
-    pub fn glance(&mut self) -> io::Result<&[Ready]> {
-        self.ready.clear();
-        self.collect(Some(&NO_TIME))?;
-        Ok(&self.ready)
-    }
-
     /// Returns once a source is ready, a [`Waker`] was called or `deadline` has come.
     pub fn wait(&mut self, deadline: Time) -> io::Result<&[Ready]> {
         self.wait_exactly(Time::NEVER, deadline)

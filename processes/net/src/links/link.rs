@@ -12,7 +12,6 @@ use rustix::io::Errno;
 use super::LinkId;
 use super::budget::{Account, Accounts};
 use super::buffers::{Outbox, RECEIVE_BYTES};
-use super::light::Load;
 use super::tcp::Tcp;
 use crate::{NetError, Waker, handshake};
 
@@ -81,7 +80,6 @@ pub(super) struct Link<T> {
     /// Its owner takes no more frames from it for now.
     pub is_deferred: bool,
     pub turn_frames: usize,
-    pub load: Load,
     pub outbox: Outbox,
     /// Received, and left over from its last turn.
     pub left: Vec<u8>,
@@ -121,7 +119,6 @@ impl<T> Link<T> {
             is_throttled: false,
             frame_wait: Duration::ZERO,
             reader_wait: Duration::ZERO,
-            load: Load::default(),
             outbox: Outbox::default(),
             left: Vec::new(),
             send_by: Time::NEVER,
@@ -156,10 +153,6 @@ impl<T> Link<T> {
 
     pub fn is_open(&self) -> bool {
         matches!(self.phase, Phase::Open)
-    }
-
-    pub fn is_light(&self) -> bool {
-        self.is_caller && self.is_open() && !self.load.is_heavy()
     }
 
     /// That of the next frame that it sends.

@@ -6,7 +6,6 @@
 
 mod budget;
 mod buffers;
-mod light;
 mod link;
 mod moves;
 mod open;
@@ -28,7 +27,6 @@ use budget::Accounts;
 pub use budget::FRAME_PATIENCE;
 pub use buffers::Inbox;
 use buffers::Spares;
-pub use light::Turns;
 use link::{Link, Phase};
 pub use moves::Released;
 use onecopy_auth::{Credential, Holder, Pass};
@@ -102,9 +100,7 @@ pub struct Links<T> {
     accounts: Accounts,
     received_bytes: u64,
     queued_bytes: u64,
-    /// The light links that wait for a turn.
-    light_turns: VecDeque<LinkId>,
-    /// The other links that get a turn in this round.
+    /// The links that get a turn in this round.
     turns: VecDeque<LinkId>,
     /// The links that get one in the next, without waiting for their sockets.
     next_turns: Vec<LinkId>,
@@ -152,7 +148,6 @@ impl<T: Copy> Links<T> {
             accounts: Accounts::default(),
             received_bytes: 0,
             queued_bytes: 0,
-            light_turns: VecDeque::new(),
             turns: VecDeque::new(),
             next_turns: Vec::new(),
             failed: VecDeque::new(),
@@ -214,9 +209,7 @@ impl<T: Copy> Links<T> {
 
     /// When the next round must start even if no socket is ready.
     pub fn deadline(&self) -> Time {
-        let no_turns = self.light_turns.is_empty()
-            && self.next_turns.is_empty()
-            && self.handshake_turns.is_empty();
+        let no_turns = self.next_turns.is_empty() && self.handshake_turns.is_empty();
         if !(no_turns && self.failed.is_empty() && self.unsent.is_empty()) {
             return Time::ZERO;
         }

@@ -25,9 +25,9 @@ pub enum Event {
 
 /// A loop that lets every caller in and records what it sees. Its messages are `Some(bytes)`.
 pub struct Loop {
-    pub poller: Poller,
+    poller: Poller,
     pub links: Links<()>,
-    pub inbox: Inbox,
+    inbox: Inbox,
     pub listener: TcpListener,
     pub credential: Credential,
     admin: Credential,

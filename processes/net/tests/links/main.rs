@@ -1,7 +1,6 @@
 //! Links, driven by hand against plain sockets and against each other.
 
 mod harness;
-mod light;
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};

@@ -2,7 +2,6 @@
 //! and sends the results.
 
 mod connections;
-mod interludes;
 mod marks;
 mod messages;
 mod priority;
@@ -90,7 +89,7 @@ pub struct Lane {
     priority: Priority,
     /// The ready sources that the present round serves.
     sources: Vec<Ready>,
-    /// Those that wait for a later round.
+    /// Those that wait for a round with a wider scope.
     postponed: Vec<Ready>,
 }
 

@@ -1,8 +1,9 @@
 //! A lane's loop: what it waits for, and in which order it does what it has found.
 
-use onecopy_net::{Chore, Inbox, LinkId, Links, Poller, Ready, Turns};
+use onecopy_net::{Chore, Inbox, LinkEvent, LinkId, Links, Poller, Ready};
 use onecopy_os::clock;
 use onecopy_server_rules::Server;
+use onecopy_store::StoreError;
 use onecopy_wire::Time;
 use onecopy_wire::inspect::Answer;
 
@@ -15,8 +16,6 @@ use crate::threads::EventLoop;
 /// A resync brings copies from all partners at once, and nobody waits for them. So after this many,
 /// whatever else runs on the core goes first.
 const COPIES_PER_TURN: usize = 4;
-/// So many answers from flash take about as long as a heavy link's turn.
-const READS_PER_INTERLUDE: usize = 16;
 
 /// What a lane does while it waits.
 struct Compression<'a>(&'a mut Server);
@@ -81,7 +80,7 @@ impl EventLoop for Lane {
 impl Lane {
     fn rough_deadline(&self) -> Time {
         let Machine { server, net, .. } = &self.machine;
-        match self.priority.has_postponed() || !self.postponed.is_empty() {
+        match self.priority.has_postponed() {
             true => Time::ZERO,
             false => self
                 .next_tick
@@ -103,7 +102,7 @@ impl Lane {
         let scope = self.priority.begin_round(woke, is_free);
         self.take_sources(scope);
         self.read_letters();
-        let is_long = self.serve_links(inbox)?;
+        self.serve_links(inbox)?;
         self.answer_held_hellos();
         if self.machine.server.deadline() <= woke {
             self.machine.apply(Server::on_deadline);
@@ -111,13 +110,11 @@ impl Lane {
         // The mirror's write starts before our own, so that the two overlap.
         self.machine.net.flush();
         self.machine.server.note_hits_sent(|| clock::now() - woke);
-        if is_long {
-            self.interlude(inbox)?;
-        }
         if scope == Scope::Nodes {
-            return self.run_reads(inbox);
+            self.run_reads();
+            return Ok(());
         }
-        self.run_store(inbox, is_long)?;
+        self.run_store()?;
         if clock::now() >= self.next_tick {
             self.tick();
         }
@@ -142,41 +139,38 @@ impl Lane {
         net.begin_round(sources);
     }
 
-    /// Says whether any was heavy.
-    fn serve_links(&mut self, inbox: &mut Inbox) -> Result<bool, ServerError> {
-        let mut is_long = false;
+    fn serve_links(&mut self, inbox: &mut Inbox) -> Result<(), StoreError> {
         let mut read_due = self.machine.store.read_deadline();
-        while let Some((link, remote, event)) = self.next_event(inbox, &mut Turns::All) {
-            self.on_event(link, remote, event);
-            if self.machine.net.links.is_heavy(link) {
-                is_long = true;
-                self.interlude(inbox)?;
+        while let Some((link, remote, event)) = self.next_event(inbox) {
+            match event {
+                LinkEvent::Frame(body) => self.on_frame(link, remote, body),
+                LinkEvent::Hello(_) => unreachable!("only the front accepts"),
+                LinkEvent::Connected(partner) => self.on_welcome(link, remote, partner),
+                LinkEvent::Closed(error) => self.on_closed(link, remote, &error),
             }
             // A long round must not make a read from flash late.
             if read_due.is_some_and(|due| due <= clock::now()) {
-                self.run_reads(inbox)?;
+                self.run_reads();
                 read_due = self.machine.store.read_deadline();
             }
             if self.copies_taken >= COPIES_PER_TURN {
                 self.copies_taken = 0;
-                self.run_store(inbox, false)?;
+                self.run_store()?;
                 self.poller.step_aside();
             }
         }
-        Ok(is_long)
-    }
-
-    fn run_reads(&mut self, inbox: &mut Inbox) -> Result<(), ServerError> {
-        self.machine.store.poll_reads(clock::now());
-        self.answer_reads(inbox)?;
-        self.machine.net.flush();
         Ok(())
     }
 
-    fn answer_reads(&mut self, inbox: &mut Inbox) -> Result<(), ServerError> {
-        for count in 1.. {
-            let machine = &mut self.machine;
-            let Some(read) = machine.store.next_read(clock::now()) else { break };
+    fn run_reads(&mut self) {
+        self.machine.store.poll_reads(clock::now());
+        self.answer_reads();
+        self.machine.net.flush();
+    }
+
+    fn answer_reads(&mut self) {
+        let machine = &mut self.machine;
+        while let Some(read) = machine.store.next_read(clock::now()) {
             if read.is_for_operator() {
                 self.to_front.answer(read.tag, Answer::Kept(read.kept()));
             } else {
@@ -184,20 +178,13 @@ impl Lane {
             }
             machine.store.recycle(read);
             self.poller.stay_awake(clock::now());
-            if count % READS_PER_INTERLUDE == 0 {
-                self.interlude(inbox)?;
-            }
         }
-        Ok(())
     }
 
     /// Starts the store's new work, and answers whoever waited for the work that it has finished.
-    fn run_store(&mut self, inbox: &mut Inbox, is_long: bool) -> Result<(), ServerError> {
+    fn run_store(&mut self) -> Result<(), StoreError> {
         self.machine.store.poll(clock::now())?;
-        if is_long {
-            self.interlude(inbox)?;
-        }
-        self.answer_reads(inbox)?;
+        self.answer_reads();
         while let Some(durable) = self.next_durable() {
             self.durable = durable;
             self.machine.apply(|server, io| server.on_durable(io, durable));
