@@ -1,8 +1,8 @@
 //! Copies of blocks, quick at any alignment.
 //!
-//! glibc before 2.40 copies anything over 2 KiB by `rep movsb`. That is the best way on most
-//! processors, but several times slower than vectors on a Zen 3 or 4 unless the two addresses are
-//! aligned alike, and a block in a frame begins anywhere. There we hand it shorter pieces.
+//! glibc may copy anything over 2 KiB by `rep movsb`. On a Zen 3 that takes 25 times as long when the
+//! target lies a few bytes further into its page than the source, as a block in a frame may.
+//! So that family gets shorter pieces. See journal/copies-and-the-cipher.md.
 
 use std::io;
 use std::sync::atomic::AtomicUsize;
