@@ -11,11 +11,15 @@ use onecopy_wire::ShardId;
 
 use super::window::{LEAST, MOST};
 
+/// Heartbeats are also late on a host that is short of CPU, where one floor for all shards would crawl.
+const RESYNCS_IN_FLOOR: usize = 8;
 /// The bounds of [`Link::trail`]. It also grows by the first.
 const TRAIL: (usize, usize) = (32, 512);
 
 pub(super) struct Link {
     pub open: usize,
+    /// How many resyncs it carries.
+    pub resyncs: usize,
     /// What the link has shown that it carries.
     size: usize,
     /// This link's part of the newcomer's window.
@@ -31,13 +35,22 @@ pub(super) struct Link {
 impl Default for Link {
     fn default() -> Self {
         let waiting = BTreeSet::new();
-        Self { open: 0, size: LEAST, allowed: MOST, trail: TRAIL.0, was_full: false, waiting }
+        Self {
+            open: 0,
+            resyncs: 0,
+            size: LEAST,
+            allowed: MOST,
+            trail: TRAIL.0,
+            was_full: false,
+            waiting,
+        }
     }
 }
 
 impl Link {
     pub fn room(&self) -> usize {
-        self.size.min(self.allowed.max(LEAST)).saturating_sub(self.open)
+        let floor = LEAST * self.resyncs.clamp(1, RESYNCS_IN_FLOOR);
+        self.size.min(self.allowed).max(floor).saturating_sub(self.open)
     }
 
     /// Takes a place if there is one, and otherwise has the shard wait.

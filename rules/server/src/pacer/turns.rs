@@ -92,14 +92,15 @@ impl Shards {
     fn count_transfers(&self, cx: &mut Cx<'_>) {
         let (me, pacer, lanes) = (cx.host.me, &mut cx.host.pacer, &cx.host.partners.lanes);
         let mut unused = std::mem::take(&mut pacer.links);
-        unused.values_mut().for_each(|link| link.open = 0);
+        unused.values_mut().for_each(|link| (link.open, link.resyncs) = (0, 0));
         pacer.senders.clear();
         for shard in self.by_id.active() {
             let id = shard.entry.shard;
             for (to, open) in shard.primary().into_iter().flat_map(|it| it.transfers()) {
                 let peer = lanes.locate(to, id);
                 let known = || unused.remove(&peer).unwrap_or_default();
-                pacer.links.entry(peer).or_insert_with(known).open += open;
+                let link = pacer.links.entry(peer).or_insert_with(known);
+                (link.open, link.resyncs) = (link.open + open, link.resyncs + 1);
             }
             if matches!(shard.role, Role::Mirror(_)) && shard.entry.mirror != Some(me) {
                 pacer.senders.extend(shard.entry.primary.map(|it| lanes.locate(it.server, id)));

@@ -17,6 +17,8 @@ use crate::pacer::Capped;
 use crate::primary::Primary;
 use crate::repair::cursor::Cursor;
 
+/// A batch waits for a round trip, so it has at least so many blocks.
+const LEAST_BATCH: usize = 16;
 /// A batch that takes longer may have lost a message, and is read again.
 const BATCH_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long lost blocks are asked for before a move ends without them.
@@ -118,7 +120,7 @@ impl Primary {
             && self.log.committed() >= self.check_after
     }
 
-    /// A turn, with a batch of up to `room` blocks. Says whether it wants another at once.
+    /// A turn, with one batch. Says whether it wants another at once.
     pub fn check(&mut self, cx: &mut Cx<'_>, room: usize) -> bool {
         let has_mirror = self.has_mirror(cx);
         let may_check = self.may_check(cx, has_mirror);
@@ -126,7 +128,7 @@ impl Primary {
         if pass.batch.as_ref().is_some_and(|batch| cx.now - batch.began <= BATCH_TIMEOUT) {
             return false;
         }
-        let (mut blocks, end) = pass.done.take(cx, self.shard, room);
+        let (mut blocks, end) = pass.done.take(cx, self.shard, room.max(LEAST_BATCH));
         blocks.retain(|it| pass.is_full || cx.disk.condition(self.shard, it.addr).is_unconfirmed);
         cx.host.pacer.spend(Capped::Copying, blocks.len() as f64);
         pass.batch = Some(Batch { end, unanswered: blocks.len(), began: cx.now });
