@@ -113,7 +113,6 @@ But ring works only in place, which costs a copy. The same runs as above, all ov
 | work | 81 (76-82) | 81 (76-82) | 77 (75-77) |
 | a twelfth: p99 | 188 (170-213) | 185 (176-189) | |
 
-Ring alone is within the noise, [as before](authentication.md#on-a-processor-without-avx-512), so there is still one library.
+Ring alone was within the noise, [as before](authentication.md#on-a-processor-without-avx-512).
 
-**Open:** the last column is the best lead. It had `GLIBC_TUNABLES=glibc.cpu.x86_rep_movsb_threshold=1000000`, which changes every copy, and we have not timed that without ring.
-If it gains alone, copy blocks by vectors, as 461a2e54 does. If only the pair gains, encode frames where ring can seal them, and choose the library by the processor.
+The last column had `GLIBC_TUNABLES=glibc.cpu.x86_rep_movsb_threshold=1000000`. [A finer trial](copies-and-the-cipher.md) then told the two apart, and both were taken in.
