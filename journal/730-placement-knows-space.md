@@ -80,6 +80,9 @@ The forecast for `status` takes 7 to 15 ms. A new partner costs heartbeats, so u
 - Shares first went by the file system's whole size. A disk of 52 MiB was then given shards for the 20 MiB that it keeps free (6edcc37c).
 - The planner at first also ran on a cluster of like disks as it formed, and handed shards over in one with lopsided domains. The first placement now stands until there is a reason.
 - `volume list` first took two looks 250 ms apart. Servers now keep the last second's counts, so it takes one.
+- A new leader first announced its reign and then forgot the reports, while other threads took in the answers. A server reports only news, so one whose answer came in between stayed unknown: it took no shard, and its own got no mirror.
+  With the leader and one of five servers killed together on crowded cores, 61 shards kept one copy for all of 45 s, beside a disk that was 36% full. The leader now forgets first.
+  The race is rare: a short form of that run stuck in 1 of 30 tries before, and in none of 30 after.
 
 ## Left open
 

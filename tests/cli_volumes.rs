@@ -21,6 +21,7 @@ fn a_volume_is_made_written_grown_and_deleted() {
     let made = cluster.onecopy("volume create db --size 1MB").json();
     assert_eq!((&made["blocks"], &made["victim_cache"]), (&json!(123), &json!(true)));
     let listed = cluster.onecopy("volume list").json();
+    assert_eq!(listed.as_array().unwrap().len(), 1);
     made.as_object().unwrap().iter().for_each(|(key, value)| assert_eq!(listed[0][key], *value));
 
     assert_eq!(cluster.onecopy("read db 122").bytes(), ZERO_BLOCK);

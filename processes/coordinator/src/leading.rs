@@ -46,11 +46,13 @@ pub async fn announce_reigns(node: &Node, raft: &Raft) -> Result<Infallible, Err
             }
             continue;
         }
-        let changed = node.reign.send_if_modified(|old| std::mem::replace(old, reign) != reign);
+        let changed = *node.reign.borrow() != reign;
+        if changed {
+            node.disks.ask_anew(|| _ = node.reign.send_replace(reign));
+        }
         if changed && let Some((term, id)) = reign {
             *node.lead_moved.lock() = Instant::now();
             *node.judge.lock() = Default::default();
-            node.disks.forget();
             tracing::info!("coordinator {id} leads in term {term}");
         }
         metrics.changed().await.map_err(fatal)?;

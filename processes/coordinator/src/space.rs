@@ -28,9 +28,11 @@ impl Disks {
         self.changed.notify_one();
     }
 
-    /// A reign begins, in which each server reports again.
-    pub fn forget(&self) {
+    /// Forgets the reports, and only then announces a reign. Servers answer that at once, on other
+    /// threads, and one whose disk does not change never reports again.
+    pub fn ask_anew(&self, announce: impl FnOnce()) {
         *self.reports.lock() = Arc::default();
+        announce();
     }
 
     pub fn reports(&self) -> Arc<Reports> {
@@ -49,5 +51,18 @@ pub async fn plan_while_leading(node: &Node) -> Infallible {
             // That may have failed, or have left moves for the next run.
             node.disks.changed.notify_one();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_reign_keeps_the_report_that_answers_its_announcement_and_no_earlier_one() {
+        let disks = Disks::default();
+        disks.note(ServerId(0), SpaceReport::default());
+        disks.ask_anew(|| disks.note(ServerId(1), SpaceReport::default()));
+        assert_eq!(Vec::from_iter(disks.reports().keys().copied()), [ServerId(1)]);
     }
 }

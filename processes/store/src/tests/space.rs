@@ -127,6 +127,22 @@ fn a_store_calls_itself_nearly_full_before_resyncs_bring_more_receipts_than_it_c
     assert_stored(&mut driver, last.unwrap());
 }
 
+#[test]
+fn a_full_store_takes_resyncs_whose_many_new_receipts_are_forgotten() {
+    for held in [Receipts::default(), receipts_of(0..300)] {
+        let (_, mut driver) = filled_beside(held);
+        let resync = |step| {
+            let mut receipts = receipts_of(step * 300..step * 300 + 300);
+            if driver.store.is_nearly_full() {
+                receipts = receipts.forgotten_up_to(Version(1 << 20));
+            }
+            mark(&mut driver, step, Some(receipts))
+        };
+        let last = (1..=8).map(resync).last().unwrap();
+        assert_stored(&mut driver, last);
+    }
+}
+
 fn overrun(driver: &mut Driver) -> Ticket {
     let others = |step| Some(receipts_of(step * 300..step * 300 + 300));
     (1..=8).map(|step| mark(driver, step, others(step))).last().unwrap()

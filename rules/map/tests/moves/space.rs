@@ -81,6 +81,21 @@ impl Cluster {
         Outlook::of(self.state.map(), &self.reports())
     }
 
+    /// A shard with one copy, though another domain has room for a second.
+    fn neglected(&self) -> Option<&ShardEntry> {
+        let (servers, reports) = (&self.state.map().servers, self.reports());
+        let has_room = |(&id, report): (&ServerId, &SpaceReport)| {
+            let used = report.space.used + self.shard_blocks * BLOCK_SIZE as u64;
+            let is_open = !servers.is_draining(id) && servers.standing(id) != Standing::Absent;
+            // The planner also counts the journal.
+            (is_open && Space { used, ..report.space }.fullness() < CEILING - 0.02).then_some(id)
+        };
+        self.shards().iter().filter(|it| it.mirror.is_none()).find(|entry| {
+            let domain = servers.domain(entry.primary.unwrap().server);
+            reports.iter().filter_map(has_room).any(|id| servers.domain(id) != domain)
+        })
+    }
+
     fn unprotected(&self) -> usize {
         self.shards().iter().filter(|it| it.mirror.is_none()).count()
     }
@@ -230,6 +245,7 @@ fn whatever_becomes_of_the_disks_the_moves_end_and_none_passes_the_ceiling() {
                 assert!(cluster.peak_of(newcomer) <= CEILING, "seed {seed}");
             }
             cluster.replan();
+            assert_eq!(cluster.neglected(), None, "seed {seed}");
         }
     }
 }
