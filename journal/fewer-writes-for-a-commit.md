@@ -40,3 +40,12 @@ These lost on paper:
 
 - **Always keeping the shared lock.** The writer would be first to every reserved lock, and starve the others.
 - **Taking the exclusive lock with the reserved one, or keeping it.** That makes five writes, or four. But nobody can ask for a lock meanwhile, and a writer that froze before it changed anything would stop readers.
+
+## The first change corrupted databases
+
+We had taken the commit for a transaction's last change. A review found two things that relied on the exclusive lock after it. Each has a test in `tests/sqlite/commits.rs` that failed.
+
+- **SQLite shrinks the file after its commit.** A second writer that got in between remembered the old length. If it added pages and freed them again, it neither wrote them nor extended the file.
+  The header then counted more pages than the file had, and the database was "malformed". Now the commit lowers the lock only if the header that it wrote has the file's length. One that shrinks takes a write more.
+  Shrinking in the commit's own write lost on paper: SQLite would have to agree afterwards, and the saving is rare.
+- **A commit whose answer and receipt were lost compared the files to learn its outcome.** Once the next writer had begun a journal they differed, so it committed again, and emptied that journal. Now it compares its own entry, whose beat is new in each write.

@@ -41,6 +41,11 @@ def delete_journal(*arguments):
 db = sqlite3.connect("file:db?vfs=onecopy", uri=True, isolation_level=None, timeout=60)
 db.execute("BEGIN")
 db.execute("DELETE FROM accounts")
+# Python takes one step of this pragma, which frees one page.
+for _ in range(500):
+    db.execute("PRAGMA incremental_vacuum")
+# A writer that has been alone for this long commits in fewer steps.
+time.sleep("ALONE" in os.environ)
 vfs[X_DELETE] = ctypes.cast(delete_journal, ctypes.c_void_p)
 try:
     db.execute("COMMIT")

@@ -25,10 +25,20 @@ use crate::wire::Wire;
 
 /// A process that deletes every account.
 fn committer(cluster_file: &Path, moment: &str) -> Process {
+    Process(python(cluster_file, moment).spawn().unwrap())
+}
+
+/// It has seen no other connection for a while.
+fn lone_committer(cluster_file: &Path, moment: &str) -> Process {
+    Process(python(cluster_file, moment).env("ALONE", "").spawn().unwrap())
+}
+
+fn python(cluster_file: &Path, moment: &str) -> Command {
     let mut python = Command::new("/usr/bin/python3");
     python.args(["-c", include_str!("commits.py"), &library(), moment]);
     python.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
-    Process(python.env("ONECOPY_CLUSTER", cluster_file).spawn().unwrap())
+    python.env("ONECOPY_CLUSTER", cluster_file);
+    python
 }
 
 /// It stops `moment` its journal is deleted.
@@ -67,6 +77,21 @@ fn a_commit_stands_if_the_lock_is_lost_before_the_file_has_shrunk() {
     wake(&committer);
     assert_committed(committer, &mut other);
     assert_eq!(other.run("INSERT INTO accounts VALUES (1, 2, 3); PRAGMA integrity_check;"), "ok");
+}
+
+/// SQLite does not write pages that it has freed again. It extends the file over them, unless it
+/// remembers the file as long enough.
+#[test]
+#[ignore = "needs sqlite3 and python3"]
+fn the_file_does_not_shrink_under_the_next_writer() {
+    let (cluster, mut other) = bank("PRAGMA auto_vacuum = INCREMENTAL;");
+    let committer = once_stopped(lone_committer(cluster.file_path(), "after"));
+    let grow = "PRAGMA secure_delete = 0; PRAGMA cache_size = 9999; BEGIN;
+                INSERT INTO accounts VALUES (1, 2, zeroblob(3000000)); DELETE FROM accounts;";
+    assert_eq!(other.run(grow), "0");
+    wake(&committer);
+    assert_eq!(answer_of(committer), "committed\n");
+    assert_eq!(other.run("COMMIT; PRAGMA integrity_check;"), "ok");
 }
 
 /// SQLite then takes the file for too short, and extends it.
@@ -199,6 +224,31 @@ fn a_commit_whose_credential_is_revoked_under_it_waits_for_the_next_one() {
     });
 }
 
+#[test]
+#[ignore = "needs sqlite3 and python3"]
+fn a_commit_whose_answer_and_receipt_are_lost_leaves_the_next_journal_alone() {
+    until_the_commit_is_cut(|| {
+        let (cluster, mut other) = bank("CREATE TABLE ballast AS SELECT zeroblob(6000000) AS b;");
+        let detour = Detour::new(&cluster);
+        let mut committer = lone_committer(&detour.file, "asks");
+        committer.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        detour.lose_answers();
+        writeln!(committer.0.stdin.as_mut().unwrap()).unwrap();
+        if other.run("SELECT count(*) FROM accounts;") != "0" {
+            return false;
+        }
+        let change = "PRAGMA cache_size = 9999; BEGIN; UPDATE ballast SET b = randomblob(6000000);";
+        assert_eq!(other.run(change), "");
+        displace_receipts(&cluster);
+        detour.release();
+        assert_eq!(answer_of(committer), "committed\n");
+        let control = cluster.client(0).volume("db").unwrap().scan(0).unwrap();
+        assert_ne!(number_in(&control[..], JOURNAL_LENGTH), 0);
+        assert_eq!(other.run("ROLLBACK; PRAGMA integrity_check;"), "ok");
+        true
+    });
+}
+
 fn die_in_a_transaction(cluster: &TestCluster) {
     let mut shell = Shell::open(cluster.file_path());
     let spill = "INSERT INTO transfers SELECT value FROM generate_series(1, 50000);";
@@ -262,10 +312,10 @@ fn a_lone_writers_commit_writes_the_control_block_six_times() {
     let volume = cluster.client(0).volume("db").unwrap();
     let mut control_writes = || {
         assert_eq!(shell.run("BEGIN; SELECT 1 FROM transfers WHERE 0;"), "");
-        let before = last_beat(&volume.scan(0).unwrap()[..]);
+        let before = number_in(&volume.scan(0).unwrap()[..], FIRST_BEAT);
         assert_eq!(shell.run("INSERT INTO transfers VALUES (NULL); COMMIT;"), "");
         assert_eq!(shell.run("BEGIN; SELECT 1 FROM transfers WHERE 0;"), "");
-        let after = last_beat(&volume.scan(0).unwrap()[..]);
+        let after = number_in(&volume.scan(0).unwrap()[..], FIRST_BEAT);
         assert_eq!(shell.run("COMMIT;"), "");
         after - before
     };
@@ -275,8 +325,11 @@ fn a_lone_writers_commit_writes_the_control_block_six_times() {
     }
 }
 
-/// Of the control block's only holder. Seven numbers for the files, a count and its id come first.
-fn last_beat(block: &[u8]) -> u64 {
-    let beat = block[16..].split_inclusive(|&byte| byte < 128).nth(9).unwrap();
-    beat.iter().rev().fold(0, |number, byte| number << 7 | u64::from(byte & 127))
+const JOURNAL_LENGTH: usize = 1;
+/// Seven numbers for the files, a count and the holder's id come first.
+const FIRST_BEAT: usize = 9;
+
+fn number_in(control: &[u8], place: usize) -> u64 {
+    let bytes = control[16..].split_inclusive(|&byte| byte < 128).nth(place).unwrap();
+    bytes.iter().rev().fold(0, |number, byte| number << 7 | u64::from(byte & 127))
 }

@@ -18,6 +18,8 @@ use crate::vacancy;
 const FORMATS: Range<usize> = 18..20;
 const ROLLBACK_FORMATS: [u8; 2] = [1, 1];
 const WAL_FORMATS: [u8; 2] = [2, 2];
+/// Where it says how many pages it has.
+const PAGE_COUNT: usize = 28;
 
 /// A file's writes that have not been sent.
 struct Unsent {
@@ -45,6 +47,8 @@ pub struct Database {
     /// The block last copied from in this transaction, as SQLite reads some in small pieces.
     last_read: Option<(u64, Stored)>,
     stage: Stage,
+    /// The database's length by the header that this transaction has written.
+    declared_length: Option<u64>,
     _client: Arc<Client>,
 }
 
@@ -52,9 +56,18 @@ impl Database {
     pub fn open(file: &ClusterFile, client: Arc<Client>, name: &str) -> Result<Self> {
         let volume = client.volume(name)?;
         vacancy::check(file, &volume)?;
-        let (unsent, versions, last_read) = Default::default();
+        let (unsent, versions, last_read, declared_length) = Default::default();
         let (lock, stage) = (Lock::new(volume.clone())?, Stage::Unchanged);
-        Ok(Self { lock, volume, unsent, versions, last_read, stage, _client: client })
+        Ok(Self {
+            lock,
+            volume,
+            unsent,
+            versions,
+            last_read,
+            stage,
+            declared_length,
+            _client: client,
+        })
     }
 
     /// Every write, sync and truncation is made through this.
@@ -111,6 +124,9 @@ impl Database {
 
     /// Takes care of the writes by which other journal modes would escape the fence.
     pub fn write(&mut self, file: File, offset: u64, bytes: &[u8]) -> Result<()> {
+        if (file, offset) == (File::Database, 0) {
+            self.declared_length = declared_length(bytes);
+        }
         match file {
             // That is how `PERSIST` commits.
             File::Journal if offset == 0 && bytes.iter().all(|&byte| byte == 0) => {
@@ -235,18 +251,29 @@ impl Database {
         }
         self.sync()?;
         if (file, length) == (File::Journal, 0) && self.stage == Stage::Changed {
-            self.lock.lock_entry().end_transaction()?;
-            self.stage = Stage::Ended;
-            return Ok(());
+            return self.commit();
         }
         let result = self.lock.lock_entry().publish(|files| files.set_length(file, length));
         // SQLite shrinks both files after the commit. The database's header has the size that counts.
         if self.stage == Stage::Ended { Ok(()) } else { result }
     }
 
+    /// A database that has yet to shrink keeps its lock. A newcomer would remember the old length,
+    /// and not extend the file over pages that it adds and frees again.
+    fn commit(&mut self) -> Result<()> {
+        if self.declared_length == Some(self.length(File::Database)) {
+            self.lock.lock_entry().end_transaction()?;
+        } else {
+            self.lock.lock_entry().publish(|files| files.set_length(File::Journal, 0))?;
+        }
+        self.stage = Stage::Ended;
+        Ok(())
+    }
+
     /// Ends a transaction. Whatever is still unsent was given up.
     pub fn unlock(&mut self, keep_shared: bool) {
         (self.unsent, self.last_read, self.stage) = ([None, None], None, Stage::Unchanged);
+        self.declared_length = None;
         // SQLite would report an error as a failed commit. An entry that stays is lowered by the
         // next change of the lock, or broken in time.
         drop(self.lock.release(keep_shared));
@@ -276,4 +303,9 @@ impl Database {
         }
         Ok(())
     }
+}
+
+fn declared_length(first_page: &[u8]) -> Option<u64> {
+    let count = u32::from_be_bytes(*first_page.get(PAGE_COUNT..)?.first_chunk()?);
+    Some(u64::from(count) * first_page.len() as u64)
 }

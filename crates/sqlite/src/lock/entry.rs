@@ -143,7 +143,8 @@ impl LockEntry {
         self.others().next().is_none() && clock::now() - self.alone_since > SIGN_OF_LIFE
     }
 
-    /// Empties the journal. SQLite then keeps only a shared lock, so one write can do both.
+    /// Empties the journal as a transaction's last change. SQLite then keeps only a shared lock, so
+    /// one write can do both.
     pub fn end_transaction(&mut self) -> Result<()> {
         let is_alone = self.is_alone();
         self.rewrite(|mine, files| {
@@ -237,10 +238,10 @@ impl LockEntry {
             }
             Err(onecopy_client::Error::Conflict { .. }) => self.refresh().map(|()| false),
             Err(error) if empties_journal && error.is_outcome_unknown() => {
-                // This read is final. While the entry stands, nobody else changes the journal.
+                // This read is final. Only the beat tells, as a later writer may have changed the files.
                 insist(|| self.refresh_through(patient.as_ref()))?;
                 if self.mine().is_some() {
-                    return Ok(self.files() == files);
+                    return Ok(self.mine() == entry);
                 }
                 let volume = patient.as_ref().unwrap_or(&self.volume);
                 let is_ousted =
