@@ -56,6 +56,9 @@ These are five runs of debug builds, on 3 cores of a machine with a load average
 
 The first measurement used the whole promise check, and gave up to 1.5 s. That load also kills nodes, freezes a gateway and holds its traffic, and a failover waits for a dead node's lease of 1.25 s. CI keeps that load, with its usual limit.
 
+That gateway died in one run of 24, and its log was lost. We looked for a panic, and found none. Two frozen gateways then died in a stress run, of SIGHUP: the shell that had started the run in the background had ended, and so orphaned their process group.
+A stopped `sleep` died in the same way, while a running one lived, and so did a stopped one in a group of its own. That is the likely cause, so each process of the check now has its own group.
+
 ## The record of formats
 
 | option | verdict |

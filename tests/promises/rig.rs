@@ -265,7 +265,9 @@ impl Rig {
             false => cli.command(&line),
         };
         command.arg(self.path(process, "data")).stdout(log.try_clone().unwrap()).stderr(log);
-        assert!(self.running.insert(process, command.spawn().unwrap()).is_none());
+        // In the test's own process group, a frozen one would die of SIGHUP if the test's shell ended.
+        let child = onecopy_launch::spawn_tied(command).unwrap();
+        assert!(self.running.insert(process, child).is_none());
     }
 
     /// Gives its socket.
