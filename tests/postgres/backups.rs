@@ -39,6 +39,25 @@ impl Site {
         spawn_tied(command).unwrap()
     }
 
+    /// The table comes first, and has 35 MB. A backup that gets too far unseen is begun again.
+    fn backup_frozen_in_the_table(&self, data: &str) -> Child {
+        let progress = "SELECT coalesce(max(backup_streamed), 0) FROM pg_stat_progress_basebackup";
+        let sent = || self.sql(progress).parse::<u64>().unwrap();
+        loop {
+            let mut backup = self.in_background(&format!("{BACKUP} -D {data} -r 16M"));
+            eventually("the backup has reached the table", || {
+                sent() > 100_000 || self.path(data).join("backup_manifest").exists()
+            });
+            crate::common::process::send_signal(&backup, Signal::STOP);
+            if (100_000..20_000_000).contains(&sent()) {
+                return backup;
+            }
+            crate::common::process::send_signal(&backup, Signal::CONT);
+            assert!(backup.wait().unwrap().success());
+            self.sh(&format!("rm -r {data}"));
+        }
+    }
+
     /// Waits for the standby, which must then have pgbench's tables as the primary has them.
     #[track_caller]
     fn assert_follows(&self, standby: u16, primary: u16) {
@@ -100,19 +119,13 @@ fn a_backup_outlasts_the_table_that_it_is_reading() {
     let _postgres = Instance::start(&site, FIRST);
     site.sh("createdb db; psql -c \"CREATE TABLESPACE volume LOCATION '$PWD/tablespace'\" db");
     site.sql("CREATE TABLE t (n int, filler text) TABLESPACE volume");
-    let sent = "SELECT coalesce(max(backup_streamed), 0) > 100000 FROM pg_stat_progress_basebackup";
     for (change, check, expected) in [
         ("DELETE FROM t WHERE n > 5; VACUUM t", "SELECT count(*) FROM t", "5"),
         ("DROP TABLE t", "SELECT to_regclass('t')", ""),
     ] {
         site.sql("INSERT INTO t SELECT n, repeat('x', 1000) FROM generate_series(1, 30000) AS n");
         let data = format!("data-{SECOND}");
-        let mut backup = site.in_background(&format!("{BACKUP} -D {data} -r 16M"));
-        eventually("the backup is in the table", || {
-            // If the test was too slow to catch it there, it only proves less.
-            site.sql(sent) == "t" || site.path(&data).join("backup_manifest").exists()
-        });
-        crate::common::process::send_signal(&backup, Signal::STOP);
+        let mut backup = site.backup_frozen_in_the_table(&data);
         site.sql(change);
         crate::common::process::send_signal(&backup, Signal::CONT);
         assert!(backup.wait().unwrap().success());
