@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use onecopy_protocol::guard::Guard;
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::inspect::{Answer, Query, ServerStatus};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
@@ -142,6 +143,9 @@ impl Sim {
     }
 
     fn step(&mut self, event: Event) -> Verdict {
+        // Without that guard, partners may swap two entries for ever, at the speed of their link.
+        let may_go_on = self.steps < 1 << 19 || Guard::MapNeverGoesBack.holds();
+        ensure(may_go_on, Promise::Progress, || "the partners never agree".into())?;
         ensure(
             !self.world.timeline.is_flooded(self.nodes.len() * self.servers.len()),
             Promise::Progress,
