@@ -74,3 +74,17 @@ checksums on the disk it is 2.0%, for a second read with each block. Neither was
 - An exclusive attachment looks through all grants of each shard. Going by the first table, that is about 30 ms at 192 GB.
 - A hand-over lists 32,768 slots a tick for each shard. Its pauses were not timed with a full RAM.
 - The flash cache's clock is one ring buffer, and is copied when it doubles.
+
+## With a real index and 256 shards
+
+Discards no longer cost what blocks do, so the old way to a large index had stopped measuring one. `Store::fill_with_holes` now writes a real journal for blocks that are holes in a sparse file (587ec8cb).
+
+| found with 20 million blocks, on busy cores | before | after 53232023 |
+|---|--:|--:|
+| Chunks of 16,384 leaves, and a replay thread for each shard: bytes a block | 35.8 | 23.4 |
+| Opening, with chunks of 1,024 and eight threads | 6.9 s | 5.1 s |
+
+Those two changes were timed together, once. The same commit clears RAM with a thread for each GiB, and has an audit compare equal pages without a table, several shards at once. Neither was timed alone.
+
+The one run at full size reached its time limit before the restarts. Its worst figures are a start, at about 47 s, and a pause of 25 ms while RAM fills, whose cause is not known.
+A start's profile is flat: placing stripes in the index leads, with under a fifth.
