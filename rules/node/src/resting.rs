@@ -10,6 +10,7 @@ use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::session::ToServer;
 use onecopy_wire::{BlockAddr, Time};
 
+use super::queue::Queue;
 use super::{Frames, Io, Node};
 
 /// When a node's links rest.
@@ -81,18 +82,20 @@ impl<F: Frames + ?Sized> Node<F> {
     }
 
     /// Wakes the link. Says whether the block's callers should wait for its frame to be readable again.
+    /// A write has no use for it, and a hit could pass one that waits.
     pub(super) fn awaits_renewal(
         &mut self,
         io: &mut Io<'_, F>,
         server: ServerLane,
         addr: BlockAddr,
+        queue: &Queue<F::Page>,
     ) -> bool {
         let volumes_revision = self.volumes.revision;
         let link = self.link(server);
         if link.usage == Usage::Resting {
             link.renew(io, (server, volumes_revision), Duration::ZERO);
         }
-        link.usage == Usage::Waking && self.frames.get(addr).is_some()
+        link.usage == Usage::Waking && queue.readers() > 0 && self.frames.get(addr).is_some()
     }
 
     /// Call it once a renewal has been taken in.

@@ -150,7 +150,7 @@ impl Server {
             shards.tick_primaries(cx);
             shards.plan_background(cx);
             shards.take_census(cx);
-            cx.close_silent_holders();
+            shards.close_silent_holders(cx);
             cx.forget_severed();
             shards.forget_departed_nodes(cx);
             shards.deal_credits(cx);

@@ -1,7 +1,7 @@
 //! What idle nodes send and keep, and what many shards cost a failover.
 
 use onecopy_sim::Fault::{Crash, Freeze};
-use onecopy_sim::{Config, Host, Sim, Verdict, ms};
+use onecopy_sim::{Config, Host, Op, Sim, Verdict, ms};
 use onecopy_wire::ServerId;
 use onecopy_wire::session::{Placement, Source};
 
@@ -52,6 +52,15 @@ fn a_resting_node_holds_up_no_write_and_misses_none() {
         assert_eq!(sim.read(0, BLOCK).unwrap().0, written);
         sim.finish().unwrap();
     }
+}
+
+#[test]
+fn a_write_leaves_with_the_renewal_that_wakes_its_link() {
+    let mut sim = at_rest(config()).unwrap();
+    let sent = sim.messages_of(N0);
+    sim.call(0, BLOCK, Op::Write(Placement::Keep)).unwrap();
+    assert_eq!(sim.messages_of(N0), sent + 2);
+    sim.finish().unwrap();
 }
 
 /// A quiescent shard is otherwise visited only once a second.

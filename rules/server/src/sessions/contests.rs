@@ -13,7 +13,7 @@ use onecopy_wire::session::ToNode;
 use onecopy_wire::{NodeId, NodeLane, Time};
 
 use crate::lane::host::Cx;
-use crate::{ConnId, Server, ServerIo};
+use crate::{ConnId, Server, ServerIo, Shards};
 
 /// How long a node that was idle has to answer.
 const ROLL_CALL_WAIT: Duration = Duration::from_millis(500);
@@ -105,17 +105,18 @@ impl Server {
     }
 }
 
-impl Cx<'_> {
+impl Shards {
     /// Closes the connections that stay silent in a roll call. A hello ends the node's sessions, so it
     /// waits until the process that may still be at the other end has no lease left.
-    pub(crate) fn close_silent_holders(&mut self) {
-        let (nodes, stalls) = (&mut self.host.nodes, &self.host.stalls);
+    pub(crate) fn close_silent_holders(&mut self, cx: &mut Cx<'_>) {
+        let (nodes, stalls) = (&cx.host.nodes, &cx.host.stalls);
         let is_overdue = |it: &&Contest| !it.is_late && stalls.waited(it.since) > ROLL_CALL_WAIT;
         let overdue = nodes.contests.open.values().filter(is_overdue);
         for holder in Vec::from_iter(overdue.map(|it| it.holder)) {
-            if nodes.last_heard_on(holder).is_some_and(|heard| stalls.waited(heard) > LEASE) {
-                self.net.close_node(holder);
-                nodes.disconnect(holder);
+            let heard = cx.host.nodes.last_heard_on(holder);
+            if heard.is_some_and(|heard| cx.host.stalls.waited(heard) > LEASE) {
+                cx.net.close_node(holder);
+                self.disconnect(cx, holder);
             }
         }
     }

@@ -6,10 +6,14 @@ use onecopy_sim::Promise::Fresh;
 
 use super::*;
 
+const N1: Host = Host::Node(1);
+
 /// Two nodes have read a block of server 0's first lane until they hold tickets for it.
+/// A third is stopped.
 fn heated(mut config: Config) -> Verdict<(Sim, BlockAddr)> {
     (config.server.sharing, config.server.hot_loans) = (Sharing::Ram, 0);
-    let mut sim = pair(Config { nodes: 2, ..config })?;
+    let mut sim = pair(Config { nodes: 3, ..config })?;
+    sim.inject(&[Close(2)])?;
     let addr = block_of(&sim, 0);
     sim.write(0, addr, Placement::Evict)?;
     let until = sim.now() + ms(200);
@@ -94,17 +98,33 @@ fn no_lane_lends_it_past_the_lease_of_its_own_lane_that_hangs() {
 }
 
 /// The fast fence waits only for the nodes on the roster of the block's own lane.
-#[test]
-fn a_ticket_is_refused_once_a_connection_of_its_lane_has_ended() {
+fn expect_refusal_after(end_connection: impl Fn(&mut Sim, BlockAddr) -> Verdict) {
     needs(Guard::TicketEndsWithConnection, Fresh, || {
         let (mut sim, addr) = heated(config())?;
         turn_to_sibling(&mut sim, addr)?;
-        sim.inject(&[Crash(Host::Node(1))])?;
-        sim.run_for(ms(5))?;
+        end_connection(&mut sim, addr)?;
         let lent = reads_by_lane(&mut sim)[1];
         sim.read(0, addr)?;
         let is_refused = reads_by_lane(&mut sim)[1] == lent;
         onecopy_sim::ensure(is_refused, Fresh, || "an old ticket was taken".into())?;
+        sim.inject(&[Crash(N1)])?;
         sim.finish()
+    });
+}
+
+#[test]
+fn a_ticket_is_refused_once_a_connection_of_its_lane_has_ended() {
+    expect_refusal_after(|sim, _| {
+        sim.inject(&[Crash(N1)])?;
+        sim.run_for(ms(5))
+    });
+}
+
+#[test]
+fn a_ticket_is_refused_once_a_copy_has_replaced_a_silent_node() {
+    expect_refusal_after(|sim, addr| {
+        sim.inject(&[Freeze(N1), CloneNode(1, 2)])?;
+        sim.run_for(ms(50))?;
+        sim.read(2, addr).map(drop)
     });
 }
