@@ -92,7 +92,7 @@ class Stage:
             "visitor": choose(["yes", "no"]),
             "fence": choose(["fast", "fast", "fast", "timed"]),
             "sharing": choose(["adaptive"] * 4 + ["move", "borrow", "flash", "ram"]),
-            "shards": choose(["default"] * 4 + ["32", "1024"]),
+            "shards": choose(["default", "default", "default", "32", "32", "1024"]),
         }
         self.settings |= dict(pair.split("=") for pair in os.environ.get("SET", "").split(",") if pair)
         data = disk if self.settings["medium"] == "disk" else home
