@@ -1,7 +1,7 @@
 # Every run behind the goals of 0.4.0
 
 The changes since 0.3.0 were timed one by one, on different hosts. These runs time them together: 0a347079 ("new") beside 7c9d4db (0.3.0) and the bare messages.
-[Performance](../docs/performance.md#goals) has the medians.
+Most goals ran again [at 21125170](#the-release-builds-at-21125170). [Performance](../docs/performance.md#goals) has the latest medians.
 
 ```sh
 onecopy-compare goal GOAL --duration 2s NEW/onecopy OLD/onecopy    # the peak with --ram 26MiB
@@ -161,3 +161,111 @@ Three runs each, on 32 cores of a Zen 3. PostgreSQL's figures are its speed over
 
 The longest call was 15, 16 and 20 ms with a coordinator killed, frozen and slowed. That is more than the single runs above had.
 The notes of 750 servers at a million writes a second took 2.0 to 2.3 cores of each coordinator. Their p99 was 184 to 195 ms, but the host withheld 9% of the CPU then.
+
+## The release builds, at 21125170
+
+21125170 ("new") and 0.3.0 were built as users build them, with `cargo build --release`. So both had fat LTO, and the new one was guided, by the counts of bc0890fc.
+It lacks the cheaper copies and cipher of d1c47569. Each build in turn ran all six goals, 0.3.0 first, with a new seed for each run. The bare messages ran after each build.
+
+```sh
+ONECOPY_TRIAL=1 onecopy-compare goal GOAL --runs 1 --duration 2s BUILD/onecopy    # peak, kill and freeze with --ram 26MiB
+```
+
+The host was another Zen 3 with Linux 6.18. It withheld 1.6% of the CPU during 0.3.0's first turn, when even the bare messages had a p99 of 126 ms, and 0.05 to 0.15% in the other five.
+A wrong answer or an error fails a run, and none failed.
+
+- At the peak the mean miss was shorter than 0.3.0's in every run, at 16% more reads. The medians overstate the gain: the host grew calmer, as the bare messages show.
+  Beside the run of 0.3.0 that followed it, a new run waited 36% and 37% less, and its hits' p99 was 20% and 25% **longer**.
+- A crowded `up` now pins its processes, which 0.3.0's did not. That gains only on one host, and nothing where servers have machines of their own.
+- The [single runs](#earlier-single-runs) with a mean miss of about 500 µs did not repeat. They had half the RAM, another host and earlier code. No run says which of those matters.
+- A killed server holds reads for a third as long, and a frozen one as long as before. In both, the other shards' p99 has a higher median than 0.3.0's, and the ranges overlap.
+- Two servers' rate lies within 0.3.0's range. 0a347079 led by 18%, with thin LTO on both. The two commits did not run side by side, so a loss since then is not ruled out.
+
+### The peak
+
+| | k reads/s | hit mean | p50 | p99 | miss mean | write p50 | hit % | check % | node CPU | server CPU | other CPU | all CPU | node cores | server cores |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0.3.0 | 373 | 5185 | 1363 | 47448 | 6061 | 24035 | 66.0 | 7.7 | 31.2 | 52.1 | 5.7 | 89.0 | 11.6 | 18.3 |
+| bare | 501 | 7022 | 201 | 125698 |  |  |  |  | 21.0 | 24.7 | 0.0 | 45.8 | 11.2 | 19.2 |
+| new | 440 | 1786 | 736 | 17547 | 1959 | 6296 | 67.5 | 6.4 | 26.3 | 43.4 | 3.8 | 73.5 | 11.9 | 18.5 |
+| bare | 500 | 275 | 173 | 1298 |  |  |  |  | 21.2 | 24.7 | 0.0 | 45.9 | 12.0 | 20.0 |
+| 0.3.0 | 382 | 2125 | 1038 | 14664 | 3068 | 20005 | 65.8 | 7.1 | 28.5 | 51.3 | 6.2 | 86.0 | 11.9 | 18.6 |
+| bare | 499 | 318 | 186 | 2193 |  |  |  |  | 21.3 | 25.3 | 0.0 | 46.6 | 12.0 | 19.9 |
+| new | 445 | 1202 | 517 | 13656 | 1347 | 5595 | 67.4 | 5.6 | 25.9 | 40.9 | 3.6 | 70.4 | 11.9 | 18.6 |
+| bare | 500 | 152 | 83.7 | 958 |  |  |  |  | 18.3 | 21.2 | 0.0 | 39.5 | 12.0 | 20.0 |
+| 0.3.0 | 387 | 1448 | 596 | 10912 | 2132 | 17367 | 66.2 | 6.5 | 27.2 | 46.6 | 5.7 | 79.5 | 11.9 | 18.7 |
+| bare | 499 | 117 | 75.8 | 753 |  |  |  |  | 17.6 | 22.1 | 0.0 | 39.7 | 12.0 | 19.8 |
+| new | 444 | 873 | 472 | 5698 | 1019 | 5571 | 67.5 | 5.6 | 25.4 | 41.1 | 3.6 | 70.2 | 11.9 | 18.5 |
+| bare | 501 | 154 | 102 | 782 |  |  |  |  | 19.6 | 22.6 | 0.0 | 42.2 | 12.0 | 20.0 |
+
+### The twelfth
+
+| | k reads/s | hit mean | p50 | p99 | miss mean | write p50 | hit % | check % | node CPU | server CPU | other CPU | all CPU | node cores | server cores |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0.3.0 | 39.7 | 104 | 83.2 | 351 | 180 | 7983 | 67.3 | 0.4 | 40.7 | 62.6 | 105 | 208 | 4.0 | 8.7 |
+| bare | 41.8 | 50.7 | 46.3 | 128 |  |  |  |  | 22.4 | 30.3 | 0.0 | 52.8 | 4.0 | 6.0 |
+| new | 41.3 | 63.2 | 48.5 | 265 | 120 | 2378 | 67.0 | 0.4 | 31.5 | 53.7 | 29.2 | 114 | 4.0 | 6.5 |
+| bare | 41.6 | 38.6 | 36.0 | 97.9 |  |  |  |  | 18.5 | 23.2 | 0.0 | 41.7 | 4.0 | 6.0 |
+| 0.3.0 | 40.1 | 63.6 | 53.2 | 190 | 124 | 5755 | 67.4 | 0.3 | 30.9 | 45.2 | 110 | 186 | 4.0 | 8.9 |
+| bare | 41.7 | 39.4 | 36.0 | 94.4 |  |  |  |  | 18.9 | 22.6 | 0.0 | 41.6 | 4.0 | 6.0 |
+| new | 41.1 | 63.1 | 53.2 | 186 | 123 | 2730 | 67.6 | 0.3 | 36.3 | 51.7 | 27.6 | 116 | 4.0 | 6.4 |
+| bare | 41.6 | 40.0 | 36.4 | 99.3 |  |  |  |  | 19.1 | 23.0 | 0.0 | 42.1 | 4.0 | 6.0 |
+| 0.3.0 | 40.0 | 71.9 | 59.3 | 209 | 134 | 6025 | 67.0 | 0.3 | 31.7 | 50.9 | 112 | 194 | 4.0 | 8.9 |
+| bare | 41.8 | 38.8 | 37.0 | 87.3 |  |  |  |  | 19.1 | 22.8 | 0.0 | 41.9 | 4.0 | 6.0 |
+| new | 41.1 | 54.4 | 44.8 | 170 | 110 | 2222 | 67.7 | 0.3 | 33.0 | 45.6 | 30.2 | 109 | 4.0 | 6.5 |
+| bare | 41.9 | 42.5 | 38.3 | 101 |  |  |  |  | 20.6 | 23.3 | 0.0 | 43.9 | 4.0 | 6.0 |
+
+### A server lost at the peak
+
+| | the server | k reads/s | longest read (ms) | longest write (ms) | other shards' p99 | failovers |
+|---|--:|--:|--:|--:|--:|--:|
+| 0.3.0 | calm | 380 | 99.9 | 117 | 17433 | 0 |
+| 0.3.0 | killed | 380 | 155 | 160 | 27771 | 16 |
+| 0.3.0 | frozen | 381 | 877 | 877 | 13754 | 16 |
+| new | calm | 429 | 68.0 | 96.2 | 30327 | 0 |
+| new | killed | 434 | 99.4 | 94.6 | 11182 | 16 |
+| new | frozen | 426 | 858 | 855 | 26886 | 16 |
+| 0.3.0 | calm | 397 | 69.3 | 78.1 | 7311 | 0 |
+| 0.3.0 | killed | 403 | 122 | 123 | 9757 | 16 |
+| 0.3.0 | frozen | 389 | 875 | 879 | 9486 | 16 |
+| new | calm | 442 | 41.6 | 42.8 | 8913 | 0 |
+| new | killed | 442 | 50.2 | 61.0 | 14909 | 16 |
+| new | frozen | 436 | 859 | 855 | 7172 | 16 |
+| 0.3.0 | calm | 390 | 71.3 | 88.1 | 9306 | 0 |
+| 0.3.0 | killed | 386 | 150 | 155 | 11330 | 16 |
+| 0.3.0 | frozen | 388 | 864 | 869 | 10183 | 16 |
+| new | calm | 440 | 37.0 | 44.1 | 9396 | 0 |
+| new | killed | 437 | 46.7 | 38.8 | 14959 | 16 |
+| new | frozen | 431 | 857 | 859 | 13009 | 16 |
+
+### Two servers
+
+| | k reads/s | hit mean | hit % | check % | node CPU | server CPU | other CPU | all CPU | node cores | server cores |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0.3.0 | 468 | 1018 | 67.9 | 8.3 | 24.2 | 32.6 | 5.2 | 62.0 | 12.1 | 15.3 |
+| new | 549 | 1065 | 68.3 | 8.8 | 21.8 | 26.9 | 0.8 | 49.5 | 12.2 | 15.8 |
+| 0.3.0 | 595 | 848 | 68.0 | 8.5 | 19.2 | 25.8 | 4.6 | 49.6 | 12.1 | 15.6 |
+| new | 582 | 982 | 68.3 | 8.6 | 20.5 | 25.1 | 0.8 | 46.5 | 12.1 | 15.9 |
+| 0.3.0 | 531 | 967 | 67.9 | 8.5 | 22.0 | 28.8 | 5.2 | 55.9 | 12.1 | 15.6 |
+| new | 567 | 883 | 68.2 | 8.1 | 20.9 | 26.7 | 0.7 | 48.3 | 12.2 | 16.0 |
+
+### One hit
+
+| | hit mean | p50 | p99 | server cores |
+|---|--:|--:|--:|--:|
+| 0.3.0 | 44.9 | 41.2 | 111 | 16.0 |
+| new | 28.4 | 26.1 | 74.6 | 2.2 |
+| 0.3.0 | 36.5 | 34.1 | 84.5 | 16.0 |
+| new | 28.1 | 26.5 | 74.0 | 2.2 |
+| 0.3.0 | 33.9 | 30.9 | 81.0 | 16.0 |
+| new | 31.0 | 28.4 | 79.2 | 2.4 |
+
+### Earlier single runs
+
+An earlier guided build gave these on another such host. Its peak had `--ram 13MiB`, and other tenants took 2% of the CPU then.
+
+| load | thousands of reads/s | RAM hit, mean | p99 | any miss, mean | write, p50 |
+|---|--:|--:|--:|--:|--:|
+| the twelfth | 41 | 48, 57, 50 | 138, 160, 146 | 103, 112, 104 | 2,267, 2,361, 2,222 |
+| the peak | 439, 437 | 386, 435 | 2,441, 2,760 | 488, 554 | 4,599, 4,734 |
+| the peak's cluster at `--rate 570k` | 472, 483 | 2,641, 643 | 39,845, 4,956 | 2,838, 771 | 6,533, 5,083 |
