@@ -269,3 +269,19 @@ An earlier guided build gave these on another such host. Its peak had `--ram 13M
 | the twelfth | 41 | 48, 57, 50 | 138, 160, 146 | 103, 112, 104 | 2,267, 2,361, 2,222 |
 | the peak | 439, 437 | 386, 435 | 2,441, 2,760 | 488, 554 | 4,599, 4,734 |
 | the peak's cluster at `--rate 570k` | 472, 483 | 2,641, 643 | 39,845, 4,956 | 2,838, 771 | 6,533, 5,083 |
+
+## The peak beside 0.2.0, on a busy host
+
+18332520 ("new", guided) took turns with 0.2.0 by the same method, both with thin LTO. No run failed. The host withheld too much CPU to judge the goal.
+The stolen share covers a whole turn, with its fill and the bare messages.
+
+| | stolen % | k reads/s | hit mean | p50 | p99 | miss mean | write p50 | hit % | server cores | bare p99 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0.2.0 | 7.1 | 426 | 6996 | 1518 | 75825 | 7391 | 5034 | 68.2 | 17.8 | 231997 |
+| new | 23 | 306 | 50895 | 28541 | 252707 | 54776 | 92602 | 66.6 | 11.7 | 204472 |
+| 0.2.0 | 21 | 381 | 13403 | 6271 | 109314 | 14807 | 17285 | 67.8 | 15.6 | 75891 |
+| new | 3.8 | 449 | 589 | 337 | 4008 | 725 | 5222 | 67.4 | 18.6 | 9978 |
+| 0.2.0 | 1.7 | 467 | 1630 | 695 | 14213 | 1831 | 1563 | 68.3 | 19.4 | 33063 |
+| new | 3.9 | 342 | 27938 | 15950 | 142213 | 29902 | 50627 | 66.8 | 13.3 | 652 |
+
+The new code had the shortest mean miss and the two longest. A pinned server cannot leave a core that the host takes, which may be why. That was not tested.
