@@ -79,3 +79,8 @@ and the queue grew to 15 s. A real coordinator has eight such threads for 750 se
 So a large cluster's coordinators need their cores. Leases still cost each of them by the number of servers.
 
 The full run passed all its fault phases, and was stopped after 40 minutes in the closing audit, whose search for lost blocks was quadratic in the shards. That is mended, and 50 nodes with 150 servers pass to the end. The full run has not been repeated.
+
+## A stale read of a hot block
+
+One seed in 100,000 (2000002478) borrowed a block after its discard. The hot block was withdrawn by its copy's slot, and a lane whose RAM shrinks renumbers its slots.
+A review, 699 aimed simulations and four million checked reads had missed it. It now goes by its address, and a test moves the copy first.

@@ -37,7 +37,10 @@ So the shards alone do not make that wait, though they cost CPU under an even lo
 
 ## A cost of more shards
 
-A shrink visits the shards one by one. Under load on the starved host, shrinking a volume of 2 MiB took 3 to 6 s with 32 shards, and 4 to 25 s with 256 or 320. That breaks no promise, and is not fixed.
+A shrink visits the shards one by one. Under load on the starved host, shrinking a volume of 2 MiB took 3 to 6 s with 32 shards, and 4 to 25 s with 256 or 320. That is not fixed.
+
+Two more runs were of 18332520, with no loss or wrong answer. Seed 405 shared the host with the whole test suite. It broke V4 twice, as such a shrink did not end in 100 s with 320 and 1,024 shards,
+and U3 once, by a read of 6.8 s. Seed 406 broke nothing in 1,552,251 calls, and tried 65 of the 74 promises.
 The rig waited for each shrink before its next fault, so some rounds had no fault at all. It now strikes during them too.
 
 ## What changed in the checker

@@ -39,7 +39,6 @@ impl HotBlock {
 /// A lane's own hot block. Dropping it withdraws the block.
 pub(super) struct Showing {
     pub block: Arc<HotBlock>,
-    pub slot: u32,
     ticks: u32,
     /// How often it was lent in this tick, and to whom.
     pub loans: u32,
@@ -47,8 +46,8 @@ pub(super) struct Showing {
 }
 
 impl Showing {
-    pub fn new(block: HotBlock, slot: u32) -> Self {
-        Self { block: Arc::new(block), slot, ticks: 0, loans: 0, told: FxHashSet::default() }
+    pub fn new(block: HotBlock) -> Self {
+        Self { block: Arc::new(block), ticks: 0, loans: 0, told: FxHashSet::default() }
     }
 
     pub fn tick(&mut self, leased_until: Time) {
@@ -73,8 +72,8 @@ pub(crate) struct Hottest {
 
 impl Hottest {
     /// Returns a ticket, if the borrower is due one.
-    pub fn note_loan(&mut self, slot: u32, conn: ConnId) -> Option<Token> {
-        if let Some(showing) = self.showing.as_mut().filter(|it| it.slot == slot) {
+    pub fn note_loan(&mut self, addr: BlockAddr, slot: u32, conn: ConnId) -> Option<Token> {
+        if let Some(showing) = self.showing.as_mut().filter(|it| it.block.addr == addr) {
             showing.loans += 1;
             let is_due = showing.ticks > TICKS_TO_SPREAD && showing.told.insert(conn);
             return is_due.then_some(showing.block.ticket);
@@ -95,8 +94,9 @@ impl Hottest {
         self.showing = None;
     }
 
-    pub(super) fn withdraw_slot(&mut self, slot: u32) {
-        self.showing.take_if(|it| it.slot == slot);
+    /// By its address, as a copy's slot changes when the lane's RAM shrinks.
+    pub(super) fn withdraw_block(&mut self, addr: BlockAddr) {
+        self.showing.take_if(|it| it.block.addr == addr);
     }
 
     /// The slot that was lent most since the last call, of those not shown, and how often at least.

@@ -42,12 +42,12 @@ impl Cx<'_> {
         let (ticket, version) = (self.host.next_token(), resident.version);
         let Content { checksum, bytes } = self.host.ram.content(slot, resident);
         let (bytes, shown, until) = (*bytes.0, self.now, 0.into());
-        Some(Showing::new(HotBlock { addr, version, checksum, bytes, ticket, shown, until }, slot))
+        Some(Showing::new(HotBlock { addr, version, checksum, bytes, ticket, shown, until }))
     }
 
     /// A limited node gets no ticket, as each version that it is shown needs its primary's proof.
     pub fn note_loan(&mut self, Caller { sender, addr, .. }: Caller, slot: u32) {
-        if let Some(ticket) = self.host.ram.hottest.note_loan(slot, sender.conn)
+        if let Some(ticket) = self.host.ram.hottest.note_loan(addr, slot, sender.conn)
             && sender.account.is_none()
         {
             self.net.to_node(sender.conn, &ToNode::Hot(addr, ticket));

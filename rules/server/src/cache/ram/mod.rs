@@ -264,11 +264,11 @@ impl Ram {
     }
 
     pub fn remove(&mut self, net: &mut dyn CopyObserver, slot: u32) {
-        if Guard::HotBlockGoesWithCopy.holds() {
-            self.hottest.withdraw_slot(slot);
-        }
         let Slot { resident, place } = &mut self.slots[slot as usize];
         let Resident { addr, token, .. } = resident.take().expect("it is in use");
+        if Guard::HotBlockGoesWithCopy.holds() {
+            self.hottest.withdraw_block(addr);
+        }
         let place = *place;
         match place {
             Place::Plain(frame) => self.frames.release(frame),

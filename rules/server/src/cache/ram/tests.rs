@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use onecopy_wire::block::mix;
 use onecopy_wire::map::{Share, Volume};
-use onecopy_wire::{BLOCK_SIZE, VolumeId, checksum};
+use onecopy_wire::{BLOCK_SIZE, Time, VolumeId, checksum};
 use rustc_hash::FxHashSet;
 use shuttle::rand::{Rng, thread_rng};
 
 use super::*;
+use crate::cache::hot_block::{HotBlock, Showing};
 
 pub const SHARDS: usize = 8;
 pub const VOLUME: VolumeId = VolumeId(1);
@@ -192,4 +193,25 @@ fn in_any_order_of_lanes_no_slot_is_lost_no_block_is_garbled_and_a_limit_holds()
     config.stack_size = 1 << 20;
     shuttle::Runner::new(shuttle::scheduler::RandomScheduler::new_from_seed(1, 500), config)
         .run(run);
+}
+
+#[test]
+fn a_hot_block_is_withdrawn_with_its_copy_though_that_has_changed_its_slot() {
+    let mut lane = server(64, 1, None).1.remove(0);
+    let addrs = Vec::from_iter((0..32).map(|block| BlockAddr::new(VOLUME, block)));
+    addrs.iter().for_each(|&addr| lane.evict(addr));
+    let found = addrs.iter().filter_map(|&addr| lane.ram.find(addr));
+    let (slot, Resident { addr, version, checksum, token, .. }) =
+        found.max_by_key(|it| it.0).unwrap();
+    let (bytes, shown, until) = ([0; BLOCK_SIZE], Time::ZERO, u64::MAX.into());
+    let hot = HotBlock { addr, version, checksum, bytes, ticket: token, shown, until };
+    lane.ram.hottest.showing = Some(Showing::new(hot));
+    let hot = lane.ram.hottest.shown().unwrap();
+
+    addrs.iter().filter(|&&it| it != addr).for_each(|&it| assert!(lane.read(it)));
+    lane.ram.target = 4;
+    (0..100).for_each(|_| lane.ram.approach_target(&mut lane.copies));
+    assert_ne!(lane.ram.find(addr).unwrap().0, slot);
+    assert!(hot.stands(shown) && lane.read(addr));
+    assert!(!hot.stands(shown));
 }
