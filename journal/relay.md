@@ -63,3 +63,10 @@ It has not been measured with cores for each process. A calm cluster gains no th
 ## Left
 
 A node waits if no server that it reaches can reach the primary, unless most nodes share its trouble. A path that is slow or lossy, but never silent for 500 ms, is not left.
+
+## What 100,000 seeds left
+
+Four seeds of this plan fail at c82bc969, with no wrong answer. The causes are from their traces, and no fix has tested them.
+
+- 9000001290, 9000003331 and 9000006883 end with copies in the directory that nobody holds. A resting node dies behind a socket that hears nothing, and the simulator has no keepalive to end its session.
+- 9000004490 is not healthy within 30 s. A resync and then the drain of a suspect disk run at 100 blocks a second, and moves still commit at 27 s.

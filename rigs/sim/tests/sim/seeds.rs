@@ -133,6 +133,13 @@ fn seeds_that_once_failed_pass() {
     });
 }
 
+/// A known issue: its conflict waits in the node's line while later writes pass.
+#[test]
+#[should_panic(expected = "a call waited")]
+fn a_conditional_write_is_told_of_its_conflict_soon_after_a_failover() {
+    crate::bad_links::expect_no_wait(run_seed(26_771, false).map(drop));
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {
