@@ -484,7 +484,10 @@ fn a_write_that_is_meant_for_a_lost_block_spares_one_that_was_repaired() {
     };
     let lose = || {
         (0..2).for_each(flip);
-        volume.scan(5).unwrap_err();
+        // Just after a write, a read may still get its true bytes.
+        eventually("a read meets the damage", || {
+            volume.scan(5).inspect(|page| assert!(page[..] == pattern(5, 1))).is_err()
+        });
         eventually("it is lost", || onecopy_inspect::status(cluster.file()).damage.lost_blocks > 0);
     };
     let restore = |version: Version| {
