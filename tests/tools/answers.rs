@@ -483,11 +483,10 @@ fn a_write_that_is_meant_for_a_lost_block_spares_one_that_was_repaired() {
         file.write_all_at(&[!byte[0]], offset).unwrap();
     };
     let lose = || {
-        (0..2).for_each(flip);
         // Just after a write, a read may still get its true bytes.
-        eventually("a read meets the damage", || {
-            volume.scan(5).inspect(|page| assert!(page[..] == pattern(5, 1))).is_err()
-        });
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        (0..2).for_each(flip);
+        volume.scan(5).unwrap_err();
         eventually("it is lost", || onecopy_inspect::status(cluster.file()).damage.lost_blocks > 0);
     };
     let restore = |version: Version| {
