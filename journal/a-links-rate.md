@@ -36,3 +36,8 @@ At first that held for every server that had been out, and even while it still w
 **Left.** A link that is down every other second still has no back-off. It costs changes of the map, and no call over 0.8 s.
 
 **A false alarm.** The case once reported a wrong block, and then four in twelve runs with fewer blocks. In all four histories its last node had inherited the load's share of writes and the first node's name, and so wrote one value a second time.
+
+## Short of CPU as well
+
+Four servers and three nodes, each 1,024 calls deep on 4,096 blocks, shared two busy cores. A link of 50 Mbit/s was put out after 2 s, but taken back 7 s later and kept for 23 s, and calls took up to 7.7 s.
+Even without it they took 2 s. We infer that no echo was prompt enough to speak against it. On three cores the longest call took 4.9 and 6.2 s.

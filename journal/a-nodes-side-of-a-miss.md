@@ -98,3 +98,37 @@ That would be near what a Zen 3 lacks to carry the rate, and far from either goa
 [That trial](datagrams.md) lost.
 
 Not tried: AWS-LC has no AES-GCM for VAES without AVX-512, so a Zen 3 seals with the older instructions. On a Zen 5 the cipher is 1 µs of a node's hit and eviction.
+
+## Fine points
+
+A caller who waits for a miss evicts meanwhile, so a full cache may have one frame free. At a2ec272c, that caller also sent the evicted block while RAM hits took under 100 µs, so that no request waited behind it.
+Otherwise an eviction waited for a request to share a packet with: up to 6 ms, or 0.5 s in a busy node of a large cluster. While hits queued, an unconditional write waited too, for 4 ms at most.
+
+## What bounds two servers flat out
+
+Their lead over 0.3.0 was 18% at 0a347079, and 7% on another host later. **We found no regression.** In turn on one Zen 3, with thin LTO and 2% of the CPU withheld:
+
+| | thousands of reads a second | nodes' work for each | servers' |
+|---|---|---|---|
+| ddc490c6, guided | 563, 498, 530 | 21.1, 23.6, 22.2 | 26.3, 29.5, 28.0 |
+| 0a347079 | 511, 568, 565 | 22.8, 20.9, 21.1 | 28.8, 26.6, 26.7 |
+| 0.3.0 | 391, 527, 453 | 25.9, 22.0, 24.0 | 35.3, 29.2, 32.7 |
+
+The ranges overlap, so a loss of 6% is not ruled out, and the guided build's gain does not show. We had taken the nodes for the bound. **That was wrong:** both sides are full. Single runs of ddc490c6:
+
+| | thousands of reads a second | nodes' work | servers' |
+|---|--:|--:|--:|
+| 12 nodes, 128 requests in flight at each, 16 lanes | 545 | 21.8 | 27.2 |
+| 15 nodes | 570 | 24.6 | 27.0 |
+| 64, 512 and 2,048 in flight | 498, 584, 565 | 23.4, 23.1, 25.9 | 29.1, 25.4, 26.6 |
+| 8 lanes | 384 | 22.4 | 20.6 |
+
+Deeper queues save the node nothing, and a lane's read is a quarter cheaper when fewer cores work. So we infer that the cost is now in bytes, which pass between cores that share caches and memory, and not in calls.
+A node makes 0.47 sends and 0.48 receives for a read. On a Zen 5, where it needs 14 µs, its samples were:
+
+| `send` | `recv` | other kernel | load generator | our copies | checksums | clock | rules, pool and policy | runtime, links and encoding |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 31% | 12 | 6 | 16 | 7 | 2 | 3 | 10 | 11 |
+
+No function of the product's has over 2%, but for the copy and the clock. So we changed nothing. Twice the rate would leave both sides 24 µs together, where bare TCP at the peak takes 38.
+The next thing to try is a transport that moves a block without the kernel's two copies.

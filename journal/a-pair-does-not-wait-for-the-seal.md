@@ -2,7 +2,7 @@
 
 ## The problem
 
-A write waited for three flushes in a row: its commit, the [seal](102-seal-before-acknowledging.md) and the [witness](leaderless-witness.md).
+A write waited for three flushes in a row: its commit, the [seal](bugs/102-seal-before-acknowledging.md) and the [witness](leaderless-witness.md).
 Two is the least, since a witness whose flush overlapped the data's would have to store the blocks too.
 
 The seal keeps one spoiled block from passing for a tear, which costs its whole commit. In a pair the other disk has that commit, and the witness
@@ -44,7 +44,7 @@ We had guessed at a third of the time. But a seal has no block, and under load i
 ## What it costs
 
 - If both servers crash before the seal, and each disk has spoiled some block of its last commit, the shard refuses until `accept-loss`. Before, only a block that both had spoiled was lost.
-  So it does if one disk is destroyed just as the other drops a commit. If the coordinators are lost too, a `restore` cannot see that.
+  So it does if one disk is destroyed just as the other drops a commit. If the coordinators are lost too, [`restore` names the shard](#a-restore-after-both-have-dropped-it).
 - An unreadable write of an unsealed commit may now have been acknowledged, so `restore` names it as a risk unless another disk can read it.
 - A failover waits for one flush of the survivor's disk, and a server whose disk hangs with an unsealed commit cannot go on alone.
 - A server whose proposal was lost waits for seals until the shard's entry next changes.
@@ -75,3 +75,13 @@ The store notes the left-out versions in its journal, so they outlast another re
 The unreadable write then stays, and its block fails with `Corrupt` until it is written again.
 
 `tests/damage/unsealed.rs` kills both servers under writes and spoils one disk. That disk dropped its last commit in 26 of 26 runs, and no write was lost.
+
+## A restore after both have dropped it
+
+We froze both servers just after an acknowledged write, spoiled its block on both disks, and deleted the coordinators. The plan named no risk, and the block read as before the write.
+The hosts' notes did not show it, as they are written at most every 100 ms.
+
+A survey now carries the store's note of what it left out. The plan names a shard if two disks of its last term left out writes that the best disk lacks, or one did and has no whole partner.
+Naming every dropped commit would be simpler, but any power cut can tear one, and a write that only one of a pair had was never acknowledged.
+
+The intact blocks of those two commits are still given up. Keeping them needs a start that keeps a commit with a wrong block, the last option in the table above.

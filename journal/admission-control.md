@@ -20,7 +20,7 @@ and no request or reply grew. A node's tick no longer walks its waiters: at 4,09
 | At least one write for each flow | 250 nodes on 8 lanes would queue seconds at a slow disk. So flows can take turns. |
 | The first wait seen counts as the unloaded one | Four lanes took each other's queues for it, and queued 1.3 s. |
 | Never draining | With slow syncs the unloaded wait was never learned, and deep queues ended fewer writes than shallow ones: 357 against 484. |
-| A window that grows by the age of its line | 625 writes still timed out in the test of [449](449-a-deep-queue-times-out.md). By the line's length, 180 did. |
+| A window that grows by the age of its line | 625 writes still timed out in the test of [449](bugs/449-a-deep-queue-times-out.md). By the line's length, 180 did. |
 
 ## Wrong guesses
 
@@ -55,9 +55,21 @@ A quiet 32-core EPYC, tmpfs, three servers, with other loads on its other cores.
 
 Under 3 the bulk load gets less than its equal share, so 3 stayed. It is 4 now that the witness is left out, which gave 8 and 3.4 times at 34,000 a second, in one run on a busy host.
 
+## A neighbour's comfort costs no call
+
+48 nodes queued 4,096 writes each for a cluster on one core. Alone they ended 12,000 a second, and none failed. Beside a quiet volume they were held to 7,000, and 45,000 timed out.
+So the short queue is given up once calls have waited for 10 s, or the lines would take 20 s at the present rate. The first rule alone came 10 s late, and the second alone would settle too near the timeout.
+Light links' turns end then too, as they took another 30% of that rate. The quiet volume keeps its equal share, but its writes then wait about 230 ms, and not 35.
+
 ## Left open
 
-- **The goal of three times is missed.** Credit shortens the disk's queue, but a lane's round still handles a whole batch before the next node's read. The next thing to try is
-  short turns for the links of a heavy volume. A deep stream of RAM hits is not rationed at all.
+- Credit shortens only the disk's queue. [Light links go first](bugs/721-light-links-first.md) at the processor. A deep stream of RAM hits is not rationed at all.
 - With a factor of 1.4 the scan ran no slower, so credit hardly holds a scan whose waits are the processor's.
 - A queue that is longer than the timeout still fails calls.
+
+## When a timeout makes the cluster degraded
+
+A server cannot see that a caller has given up, so under overload `status` said healthy while calls failed. Nodes now tell it how many calls have timed out.
+
+At first every call counted that was allowed over 50 ms. Then one caller with a timeout of 100 ms kept a sound cluster degraded, and `status --wait` failed in a rolling restart.
+Two fault rigs met that. Their tests were right, so the limit became 500 ms, at which the health model calls a link late. Counting only calls of 5 s would have hidden a database whose calls all fail after 2 s.

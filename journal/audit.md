@@ -85,3 +85,15 @@ An old version that a deposed primary shows for longer than its lease but for un
 
 An overlap shorter than a scan, which the copy log is for. A wrong counter in a cache whose contents change during every
 scan. Equal versions with different bytes on disk, which show only when the block is read.
+
+## How it scans in 0.4.0
+
+It can run under load. It reads the caches a slice at a time, and asks the primaries about each slice's copies. A block
+whose copy is not the one that its directory lists is looked for in every cache. So its memory depends on the number of
+processes, and not on the size of their caches. It also keeps every finding.
+
+Whatever looks wrong counts only if later scans show the very same copies: twice for a duplicate or a stale copy, and for
+4 s for the rest, which a message on its way could explain. A stale copy in a deposed primary's RAM gets 1.55 s, as that
+server shows it until its lease ends. So a brief overlap escapes it ([chaos](../docs/chaos.md) catches
+those), as does a wrong count in a cache that is busy. It compares the disks' indexes, in shards whose two servers stay together meanwhile, so its time also grows with the stored blocks.
+Reading their bytes is the [scrub](../docs/growing.md)'s job.

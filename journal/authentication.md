@@ -155,3 +155,51 @@ coordinators' log is not fuzzed.
 
 With our own records, the handshake ran again for 5.3 million inputs. The target `records` changes, cuts, repeats and moves the bytes of
 an encrypted connection, and ran 143,000 scripts. Neither found anything.
+
+## Whose word counts in 0.4.0
+
+The command tells each server and coordinator itself. After 10 s it fails, and names those that have not confirmed. Where `issued.crt` and `authority.key` are, it does not wait for the
+credential's own holder, nor for a process whose credentials are all revoked. The revocation stands either way, and spreads: coordinators pass it
+to all who dial them, and servers to their partners and nodes. Run the command again to learn when all have it.
+
+A server's word needs the signature of a coordinator or an administrator that is not known to be revoked. It counts only with a process that has heard no leading coordinator for 3 s, and only until that server's own credential is revoked.
+Against a coordinator it takes the word of two servers. None of this is stored. So stolen servers' keys cannot have anybody refused.
+
+Commands and new nodes learn of revocations from the coordinators, and believe none of those until a majority has answered and has not listed it
+as revoked. So one revoked coordinator's key misleads nobody. Without that majority, a new node waits, and a command marks what the servers say as [unverified](../docs/commands.md) and fails. Two cases remain, on a host whose
+`credentials/` lacks the latest `revoked.txt`:
+
+| who | still believes |
+|---|---|
+| a command or a new node whose cluster file leads to the revoked keys of two coordinators, or three of five | Those coordinators. Hand out the new file after each change. |
+| a node that is cut from every coordinator | A revoked server, until it hears another server. A revoked coordinator, until it hears two. |
+
+| it sends | read-write | read-only |
+|---|---|---|
+| reads | its volumes | its volumes |
+| writes, claims, attachments | its volumes | refused |
+| the bytes of an eviction, a lend or a surrender | taken | ignored; the server reloads the block from flash |
+| "I cannot reach that server" | counts towards a majority of nodes | ignored |
+| "I have seen a later write than this disk has" | believed with a server's signature, and otherwise only that node is refused the shard | the same |
+| which blocks hold data, for a trim or an export | its volumes | its volumes |
+| other inspection, orders, proposals | refused | refused |
+
+A server signs each later version that it shows such a node. That signature also counts in a copy of the cluster that has the same authority. So if a server's key
+was stolen, or nodes can reach such a copy or have a signature from before a `restore`, a node can still stop a shard until `accept-loss`. A revoked key counts only from a server's start until it is in sync with a partner.
+
+Its node id is derived from its credential's name, so it cannot displace a node of another name.
+
+What the credentials of one name can take:
+
+| of | it gets |
+|---|---|
+| a server's or a coordinator's connections | All that are free. When none is, whoever has the most gives its newest up to a newcomer with fewer. |
+| a server's memory, in unfinished frames and unread replies | 128 MiB. Past 32 MiB its connections take smaller turns, and at the limit the largest are closed. Unfinished frames of over 16 KiB get 32 MiB of it. |
+| a server's 2,048 tunnels, or fewer if it may open few files | As with connections. Each takes 64 KiB. A [relay](../docs/health.md) dials only the servers in the map, and reads nothing unless `encryption` is `never`. |
+| a shard's 512 places for writes that await a challenge or other nodes' turns | As with connections. The write that gives way is tried again by its node. |
+| a coordinator's memory, in the same | 64 MiB. A connection that would add to that is closed. |
+| grants, for a database node's credential | In each shard 131,072, which is 1 GiB of blocks, or half as many as the server's `ram` has blocks if that is more. Each takes about 64 bytes. Past that, reads are answered but not cached. An attached engine is still granted every block that has been written. |
+| an audit's time | 20 s for each node, and 0.5 ms for each block that it holds or is asked about. A node that takes longer is named as unreachable. So is one that shows 16,384 more copies that no server lists than copies that one does. |
+| a server's status | 256 bytes for each node's label, and less in a crowd |
+| the kernel's memory, in unread replies | 256 KiB for each connection |
+| time | 10 s to finish a frame. A connection that reads nothing is closed after 30 s, or 10 s at a coordinator. |

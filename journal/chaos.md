@@ -69,3 +69,12 @@ before, and 0.05 to 0.1 s after.
 
 A wrong guess on the way: with the data on tmpfs, the stalls made partners drop each other every 7 s. There a lane syncs on its own
 thread, as memory never stalls, so the injected stall froze the whole server. Slow syncs must be injected on a real file system.
+
+## Fine points in 0.4.0
+
+The manual gives the outline, and leaves these to the code.
+
+- A run with `stay-away` sets `remirror_after` to 8 s, and one with `rot` or a damage kind sets `scrub_period` to 3 s.
+- A damage kind changes bytes in one server's file four times: a tenth of its blocks, one copy of a head, and one copy of a page of the journal. It needs no debug build. The other disks stay whole, so every block keeps a good copy. Such a run also fills a second volume that the load leaves alone, where no write can hide a loss or stand in for a repair.
+- Reads have resumed when every shard has answered a read sent after the fault, and no such read still waits; likewise writes, which each node tries on up to 32 shards at once. A read that may be queued behind its own node's write counts only under `longest wait`, which also covers the healing after the fault. `--json` gives the same report.
+- For "no old copy", a deposed primary's RAM stops being readable when the last node has logged that it refuses that term, or has died. A node that lost power died where its log ends. For "one copy" it counts until its lease ends.

@@ -69,3 +69,13 @@ within a block. Halves of a block would halve that wait and lose some ratio, and
 - That random pages are best told apart in spare time. Cold, the samples are eight cache misses; on arrival the bytes are in the cache. And a
   block that never joins the queue costs its hit nothing.
 - That a sixth column fits in `top`. At 80 columns it cut off the servers' state, which a test of the screen caught.
+
+## Its costs in 0.4.0
+
+Once its RAM or the volume's limit is nearly used up, a server compresses such a volume's blocks with lz4, oldest first. The newest
+twentieth stays plain, as do blocks that are lent often. Disks and the wire carry plain blocks.
+
+A block takes about 10 µs to compress, which a lane does only while nothing waits for
+it, and 3 to 4 µs to expand. A hit that arrives meanwhile waits for it, so hits can take 5 to 10 µs longer. On a core that other threads keep busy, compressing gets a thirty-second of the time. So a server that runs
+flat out stores plain blocks, and catches up later. An expanded block is checked against its writer's checksum. If that fails, it is read
+from flash, and counted in `damaged_in_ram`.

@@ -25,3 +25,13 @@ offers an ordered stream, or behind `NodeNet` and `ServerNet` if it does not. It
 A process with a map link calls on that. A tool keeps the connection that last answered, which the coordinator closes after 2 s of quiet. An order applies once however many
 copies arrive, so the race may repeat it, and every failure is still reported by the race alone. A change of the coordinators always races, as it needs the welcomes.
 `status` still asks each coordinator on a thread and a connection of its own.
+
+## Fine points in 0.4.0
+
+The manual gives the outline, and leaves these to the code.
+
+- An end changes its key with a `KeyUpdate` after 2^20 records, or when the other asks. A record that was changed, repeated, dropped or moved ends the connection.
+- A `Probe` is followed at once by a frame of 9 KiB. If that lane runs, the server answers with the greeting `Echo`, which is as long, and takes another hello.
+- A limited node's id is the first 8 bytes of the SHA-256 of the id in its hello and its credential's name, with both ids little-endian.
+- A server that knows of revocations sends them all to each partner and node, and again when there are more. Such a frame's body is `7e`, a list of serials, and a `proof::Attestation` of up to 32,768 that covers them. It leaves out those that it has only from other servers.
+- A connection's turn is 256 KiB and 128 frames, or one frame for a tool. Four turns in a round go to handshakes. Writes get `Busy` while a partner's link has about 0.1 s unsent, and at least 512 KiB. At 256 MiB it is closed.

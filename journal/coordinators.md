@@ -157,3 +157,34 @@ to 1.8 s to stop. Ordering the systemd units would have helped only those who us
 transfer the lead before it exits. In four such stops the longest wait was 21 ms. These are from six servers in network
 namespaces, over TLS, under `bench --workload larkspur --rate 10k`.
 The simulator also passed 1,000 seeds with a resignation put before every crash.
+
+## The lead, restarts and changes in 0.4.0
+
+Only changes of the map need their leader. When it dies or freezes, the rest elect another after 1 to 1.2 s of silence. On SIGTERM
+it passes the lead on first. It also passes it to a follower for a server that reaches that one, and has had no answer from the leader for 750 ms,
+when its own disk has held an entry up for a second, and when a majority keeps taking over 300 ms to answer it, if that follower is a fifth nearer to one.
+`ONECOPY_LOG=info` shows Raft's own log, and [Disk format](../docs/disk-format.md) describes what it stores.
+
+A coordinator cannot tell whether its disk is current, so after every start it is `recovering` and
+does not vote until one of these holds:
+
+| the others | what it does |
+|---|---|
+| a majority of the whole set is voting (2 of 3, 3 of 5) | copies the map from their leader, and the shards' positions from that majority |
+| no leader can commit without it, but it stopped on SIGTERM, and those that it left its state with have run ever since (1 of 3, 2 of 5) | takes that state back, whatever its disk holds |
+| fewer are voting, but the set has just been changed, and a majority of it has run since before that | starts from the map that it was handed |
+| fewer are voting, or they have not helped for 5 s, but all of them answer | starts from the most advanced log of all, and the highest positions |
+
+A coordinator answers only the peer that it finds at that peer's address, so a copy elsewhere gets no vote.
+  Once another process has answered there, the earlier one counts no more, and exits when it hears so. Nor does a server count its promises of a lease.
+
+A change needs a majority of the old set and all of the new one, in which the newcomers must be a minority. Reads and writes
+wait for a moment, and the new set begins an [epoch](../docs/coordinators.md). If a member of the new set dies just then, a majority goes on without it.
+Once the old set has stopped witnessing writes, the change cannot be called off, and any leader finishes it.
+
+Running servers and nodes learn the new addresses from any coordinator that a majority of the old or the new set vouches for, and an address in a process's own
+file wins. A process starts from an old file as long as that lists a coordinator that runs, so hand out the new file before
+the next change. A process that is cut off until all the coordinators that it knows have stopped needs a restart.
+
+A drained coordinator never votes again, and its id is not used again. [Revoke](../docs/security.md) its credential: if all the members
+of an earlier set start on disks from before the change, they wait, unless their hosts' notes have gone back too. Then they are a cluster that was [set back](../docs/coordinators.md).

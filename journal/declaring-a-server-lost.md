@@ -21,10 +21,22 @@ Three kinds can hear a server, and each has a test in which it is the only one:
 the refusal: whoever hears the server shows that it can be stopped.
 
 What is left is a server that is frozen, or is cut off together with all its nodes. Nobody in reach hears from either.
-The lease was [added later](101-lone-primary-lease.md) for those.
+The lease was [added later](bugs/101-lone-primary-lease.md) for those.
 
 ## A mirror that was called whole
 
 A pair wrote with no witness, and both were killed. One came back on an older disk, and `declare-lost` for the other said that no acknowledged write was at risk.
 Reads were then stale. Only a mirror that has run throughout is known to have such writes, so the command now calls any other `NOT PROVEN`.
-`a_mirror_that_may_have_lost_unwitnessed_writes_is_not_called_whole` shows it. The loss itself is [the witness's exception](103-a-witness-for-every-commit.md).
+`a_mirror_that_may_have_lost_unwitnessed_writes_is_not_called_whole` shows it. The loss itself is [the witness's exception](bugs/103-a-witness-for-every-commit.md).
+
+## A false risk after a hand-over
+
+A server hands its shards over and stops, and its heir then dies with no write made. `declare-lost` calls those shards at risk, since the heir's first mark was witnessed, and so the floor is past the stopped disk.
+That errs on the safe side, and stays. None of these was built.
+
+| option | result |
+|---|---|
+| Count a floor that is only the term's start as no floor | The coordinators keep one position, so the floor before it is gone. Any old disk would pass. |
+| Work the heir's position back from the term's start | After a failover, a mirror takes writes until it learns that it has won, and may then acknowledge their retries. A disk at that position lacks them, and the map does not tell a failover from a hand-over. |
+| Witness the inherited position in place of the mark | Likely the right design. But a merge ends only at a floor past the start, and a disk from before the mark could then lead, so rules 18, 48 and 53 need proving again. |
+| The leaving server mirrors the new term until it has the mark | Safe, but each stop gains a proposal, and a failover still shows the false risk. |

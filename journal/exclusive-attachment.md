@@ -83,3 +83,8 @@ reads of 128 blocks that were each evicted at once; three runs:
 | RAM hit, median | 14.5 to 16.4 µs | 15.1 to 16.0 µs |
 | RAM hit, 99th percentile | 45 to 62 µs | 45 to 54 µs |
 | `holds`, `lease` | 31 ns, 25 to 29 ns | |
+
+## Fine points
+
+An attached volume's RAM is filled only by the engine's evictions, so one that is shed is lost. A restarted shard is warmed once the engine holds a block of it.
+With shared access, other nodes cannot borrow from an engine's buffers, and read those blocks from flash. No grant's name recurs within 2⁵⁸ grants.

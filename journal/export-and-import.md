@@ -42,7 +42,7 @@ A stream cannot be taken back, and a raw image has no end mark.
 |---|---|
 | A framed format | No. An image would stop being something that `qemu-img` or `dd` can use. |
 | A trailer that says "failed" | No help after SIGKILL. |
-| Require `--size` of every piped import | The only cure for any producer, but it breaks every script that follows 0.2.0's manual. It came [later](135-cut-streams.md). |
+| Require `--size` of every piped import | The only cure for any producer, but it breaks every script that follows 0.2.0's manual. It came [later](bugs/135-cut-streams.md). |
 | Refuse a pipe that ends inside a block | Breaks the documented rounding, and a killed writer mostly stops at a page boundary anyway. |
 | Hold one byte back | Chosen. The first write is 4,095 bytes and the rest are whole pages, so a pipe holds 4,095 modulo 4,096 whenever the writer dies, also after a compressor. The import refuses that one length unless `--size` states it. |
 

@@ -284,4 +284,122 @@ The stolen share covers a whole turn, with its fill and the bare messages.
 | 0.2.0 | 1.7 | 467 | 1630 | 695 | 14213 | 1831 | 1563 | 68.3 | 19.4 | 33063 |
 | new | 3.9 | 342 | 27938 | 15950 | 142213 | 29902 | 50627 | 66.8 | 13.3 | 652 |
 
-The new code had the shortest mean miss and the two longest. A pinned server cannot leave a core that the host takes, which may be why. That was not tested.
+The new code had the shortest mean miss and the two longest. We suspected pinning, [wrongly](a-crowded-host.md#the-collapse).
+
+## The medians at 21125170
+
+Commit 21125170 took turns with 0.3.0 on a Zen 3 with Linux 6.18. Both were built with `cargo build --release`, which is now [guided](../docs/performance.md#the-release-build), and ran with `--duration 2s`.
+`peak`, `kill` and `freeze` had `--ram 26MiB`. No run had a wrong answer or an error.
+
+A crowded `up`, as in those three goals, now pins its processes to cores, which 0.3.0's did not. That gains only where the whole cluster shares one host.
+Other tenants took 1.6% of the CPU during 0.3.0's first round, which gave most of its worst figures, and under 0.2% otherwise.
+The peak's waits fell from round to round, and 0.3.0 ran first in each, which favours the new code.
+
+| `goal` | figure | 21125170 | 0.3.0 | wanted | |
+|---|---|--:|--:|---|---|
+| `twelfth` | RAM hit, p50 | 49 (45 to 53) | 59 (53 to 83) | | |
+| | p99 | 186 (170 to 265) | 209 (190 to 351) | 1.2 times bare TCP's 99 | **missed** |
+| | any miss, mean | 120 (110 to 123) | 134 (124 to 180) | a quarter less | **missed** |
+| | write, p50 | 2,378 (2,222 to 2,730) | 6,025 (5,755 to 7,983) | 2,100 | **missed** |
+| `peak` | thousands of reads a second | 444 (440 to 445) | 382 (373 to 387) | 500 | **missed** |
+| | RAM hit, mean | 1,202 (873 to 1,786) | 2,125 (1,448 to 5,185) | half of 0.2.0's, which was 430 on another such host | **missed** |
+| | p99, ms | 13.7 (5.7 to 17.5) | 14.7 (10.9 to 47.4) | half of its 2.2 | **missed** |
+| | any miss, mean | 1,347 (1,019 to 1,959) | 3,068 (2,132 to 6,061) | | |
+| | write, p50, ms | 5.6 (5.6 to 6.3) | 20.0 (17.4 to 24.0) | | |
+| | misses that storage RAM answers | 67.5% | 66.0% | no fewer | met |
+| | CPU for a read | 70 (70 to 74) | 86 (80 to 89) | 1.25 times bare TCP's 44 | **missed** |
+| `kill` | longest read, ms | 50 (47 to 99) | 150 (122 to 155) | | |
+| | other shards' p99, ms | 14.9 (11.2 to 15.0) | 11.3 (9.8 to 27.8) | | |
+| | the same two with no fault | 42 (37 to 68) and 9.4 (8.9 to 30.3) | 71 (69 to 100) and 9.3 (7.3 to 17.4) | | |
+| `freeze` | longest read, ms | 858 (857 to 859) | 875 (864 to 877) | | |
+| | other shards' p99, ms | 13.0 (7.2 to 26.9) | 10.2 (9.5 to 13.8) | | |
+| `two-servers` | thousands of reads a second | 567 (549 to 582) | 531 (468 to 595) | twice as many | **missed** |
+| `one-hit` | p50 | 26.5 (26.1 to 28.4) | 34.1 (30.9 to 41.2) | 26 | **missed** |
+| | servers' cores | 2.2 (2.2 to 2.4) | 16 | 3 | met |
+
+At the peak the cores of both nodes and servers are full. The journal has [the profile](the-peaks-tail.md#what-is-left).
+On [a host that withheld 2 to 23% of the CPU](figures-of-0.4.0.md#the-peak-beside-020-on-a-busy-host), the mean miss of 18332520 was 30 ms (0.7 to 55), and 0.2.0's was 7.4 (1.8 to 15).
+
+The other goals were last timed at earlier commits, on other such hosts.
+
+| `goal` | commit | figure | that commit | 0.3.0 | wanted | |
+|---|---|---|--:|--:|---|---|
+| `mirror-down` | 0a347079 | write, p50 | 2,552 (2,472 to 2,839) | 5,284 (5,263 to 5,407) | 2,100 | **missed** |
+| `one-write` | 0a347079 | p50 | 994 (956 to 1,066) | 2,161 (2,152 to 2,222) | | |
+| | | bytes on all disks for each byte | 7.6 | 11.6 | 8 | met |
+| `write-if` | 0a347079 | updates a second | 993 (966 to 1,023) | 425 (421 to 433) | ten times as many | **missed** |
+| `coordinator` | 2aa7518f | longest call, ms, with the leader killed | 15 | 1,032 | 250 | met |
+| | | frozen | 16 | 1,046 | 250 | met |
+| | | slowed | 20 | 370 | 250 | met |
+| `one-server` | 783883b5 | thousands of hits a second, 8 lanes | 693 (667 to 732) | | 3 times memcached's 358 | **missed** |
+| | | one lane | 132 (129 to 140) | | 2.5 times its 121 | **missed** |
+
+The figures of `coordinator` are the worst of three runs. 0.3.0's are single runs, on another host.
+
+A ninth of the peak's arrivals are reads that wait behind a write of their own node, and reach no server. On the twelfth's one disk,
+[the flushes alone](a-writes-floor.md) take 1.2 ms for a write, and allow one caller 1,400 updates a second.
+
+## The interfaces, before the release
+
+### PostgreSQL
+
+```sh
+integrations/postgres/compare.py --arms local buffered on off    # with onecopy and PostgreSQL on the PATH
+```
+
+pgbench with data checksums and 32 MiB of `shared_buffers`, in thousands of transactions a second. Half the cores run two servers, whose flash takes 250 µs to read.
+All processes share one disk. Each figure is a single run of 2 s, and runs that write differ by up to a third.
+
+On 32 virtual cores, at scale 20, from [trials of each part of the design](postgresql-commits-and-misses.md):
+
+| clients | 1 | 8 | 64 | 200 | goal, over the disk |
+|---|--:|--:|--:|--:|---|
+| **read-only**, on the local disk with direct I/O | 4.3 | 21.4 | 50.4 | 56.0 | |
+| from the operating system's cache | 8.2 | 52.4 | 124.1 | 111.0 | |
+| on a volume, with storage RAM for all the data | 5.4 | 25.2 | 55.7 | 59.1 | 2: **missed** |
+| **read-write**, on the local disk | 0.83 | 4.3 | 10.3 | 8.4 | |
+| on a volume | 0.53 | 1.7 | 3.7 | 2.5 | 0.7, and 1 from 64 on: **missed** |
+| with `synchronous_commit = local` | 0.87 | 3.9 | 7.6 | | 1: **missed** from 8 on |
+| on a volume, with everything on tmpfs | 1.01 | 4.1 | 8.8 | 7.3 | |
+
+A commit waits 1.4 to 5.4 ms for the volume, and all but 0.5 to 1.1 ms of that is for the disk. With 1,000 clients, read-only falls to about 37. Scans of ranges read 135,000 pages a second, of a goal of 200,000.
+
+Read-only on four cores of a machine that was **busy with other work** (load average over 100), at scale 10. Such runs differ by two times:
+
+| clients | 1 | 8 | 64 | 200 |
+|---|--:|--:|--:|--:|
+| a volume, with storage RAM for all the data | 11.6 | 16.0 | 10.2 | 8.3 |
+| for 23% of it, which answers 45% of the reads | 3.0 | 11.1 | 7.6 | 6.4 |
+| with the victim cache off | 1.9 | 8.3 | 8.1 | 6.9 |
+| the local disk, with direct I/O | 4.4 | 17.4 | 11.2 | 12.7 |
+| the operating system's cache | 28.8 | 53.2 | 27.7 | 15.9 |
+
+Storage RAM gains most where clients wait for each page. Once they fill the host's cores, a volume is no faster than a quick local disk.
+On that machine, creating and dropping tables ran at 0.47 of the disk's speed, of a goal of 0.7. `COPY`, scans, an index and `VACUUM` ran at 1.1 to 2.3.
+
+### SQLite
+
+With flash at 250 µs and the data in storage RAM, one process answers 25,000 to 31,000 point queries a second, against 3,300
+with the victim cache off, on a **busy** machine. [The journal](sqlite.md#figures) has the method, and writers.
+
+A commit is nine writes in a row, and six or seven for a connection that is alone. In a loop of them on a quiet Zen 3, f5014469 took 1.6 ms with the cluster on tmpfs, and 7.5 ms with all of it on one disk.
+A file on that disk takes 1.0 ms. [Scans and bulk updates](fewer-writes-for-a-commit.md) take four to five times as long as on a cached file.
+
+## The release
+
+[Performance](../docs/performance.md) has each figure's median and, for the goals, its range, which with three runs is every run. No run failed.
+
+- The goals, encryption and the victim cache's gain are of dcf9df55. In each round 0.4.0 ran first, then 0.3.0, 0.2.0, b3e3d2f and the bare messages. A time limit cut off 0.3.0's third `one-write`, and `victim-cache` at the peak.
+- The interfaces, the plots, PostgreSQL and both coordinators' goals are of dabe8a91, on another such host. It has older counts and lacks a few lines of fixes. The notes' generator had the profile `quick`.
+  The host was busy in the first round of the interfaces, which gave most of the worst figures. The scripts for C, NBD and SQLite grew from those of fedd2fc8.
+- b3e3d2f ran through a script that took out `encryption` and `--apart-from`, which it lacks.
+
+| in the order of the runs | 0.4.0 | 0.3.0 | 0.2.0 | b3e3d2f | bare |
+|---|---|---|---|---|---|
+| the peak: mean miss | 735, 457, 433 | 1771, 1991, 1973 | 1155, 899, 656 | 7767, 10938, 26493 | |
+| hit p50 | 240, 228, 215 | 554, 598, 535 | 587, 479, 357 | 6271, 9060, 22970 | 91, 75, 110 |
+| hit p99 | 6255, 2050, 1971 | 9093, 8577, 11600 | 7008, 6169, 4080 | 26788, 36504, 80151 | 1972, 771, 35226 |
+| the twelfth: mean miss | 129, 131, 128 | 169, 135, 157 | | 224, 200, 186 | |
+| hit p99 | 238, 268, 194 | 296, 228, 270 | | 316, 269, 257 | 146, 136, 125 |
+
+In one round of the twelfth, 0.4.0's p99 was worse than 0.3.0's. At the peak, only the medians and the second round have half of 0.2.0's hit mean.

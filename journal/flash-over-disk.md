@@ -50,3 +50,23 @@ Writes stay at flash speed. The last row is poor for a reason that was not fores
 missed the nodes and storage RAM, so it has little locality left, and half of each server's flash holds blocks for shards
 that it only mirrors. That half is the price of a warm takeover. Flash also keeps copies of blocks that are in RAM above
 it. Making it exclusive of RAM, as RAM is of the nodes, is the next thing to try.
+
+## The rules in 0.4.0
+
+- **Writes** are acknowledged from durable flash. Cold blocks move to the disk in the background, and leave flash once they have been
+  read back from there. If writes outrun the disk until flash is full, they slow to the disk's pace. A full disk refuses writes, and still takes discards.
+  The lanes take turns at moving blocks, and one that hangs loses its turn after a second.
+- **A read from the disk** leaves a copy on flash, and is repeated before that copy is dropped. `status --json` counts the first as `disk_reads`. They are part of
+  `flash_reads`, and of the class `flash` in `bench`.
+- **The mirror's flash stays warm.** The primary tells it which blocks it brings to flash or keeps there, and the mirror
+  reads those from its own disk.
+- **Damage stays in its tier.** A block that flash cannot read is taken from the disk, if that has the same version. Otherwise it stays
+  on flash until the mirror has repaired it, and the disk keeps what it had.
+- **A disk that loses writes, or fails its reads,** takes nothing from flash. Once flash is full, the server counts as slow.
+- **Lanes share the cache.** Those with the most blocks on flash make room, one lane at a time, and all that wait share it.
+
+## Fine points in 0.4.0
+
+The manual gives the outline, and leaves these to the code.
+
+- The disk's blocks change in rounds. Its **stamp** is a count of rounds, 32 random bits, and whether the round has ended. Flash holds the stamp that the disk has at least reached, and that of the round that may be under way. A disk with any other stamp does not belong with that flash. So a round ends only once the disk has given back its pages, and the head that seals its last commit. While a head or a page is missing there, commits repeat the last head that came back whole, so that a start needs no salvage. If the disk is older, flash marks every shard incomplete, and keeps its two stamps for each that was complete. None of that shard's blocks moves between the tiers until it is resynced. A disk that matches those stamps makes it complete again, unless it has changed.

@@ -75,8 +75,14 @@ A block that is written every 100 ms or more often is never spread.
 ## 1,000 machines in the simulator
 
 The first model gave each coordinator one core and 25 µs for each message. Leases and keepalives took half of that, and 13,000 writes a second the rest. Late notes were then repeated and relayed,
-and the queue grew to 15 s. A real coordinator has eight such threads for 750 servers, and reads a server's notes in one call, which the model still omits. With those threads the [queue stays within 10 ms](../docs/scale.md#in-the-simulator).
+and the queue grew to 15 s. A real coordinator has eight such threads for 750 servers, and reads a server's notes in one call, which the model still omits. With those threads the queue stays within 10 ms.
 So a large cluster's coordinators need their cores. Leases still cost each of them by the number of servers.
+
+| | the leader's messages a second | its busiest thread | longest queue there | entries changed | longest call |
+|---|--:|--:|--:|--:|--:|
+| no fault | 35,000 | 13% | under 0.01 s | 0 | 0.03 s |
+| a domain of 38 servers is frozen | 39,000 | 16% | 0.01 s | 608 | 0.82 s |
+| it returns | 60,000 | 32% | 0.01 s | 912 | 0.03 s |
 
 The full run passed all its fault phases, and was stopped after 40 minutes in the closing audit, whose search for lost blocks was quadratic in the shards. That is mended, and 50 nodes with 150 servers pass to the end. The full run has not been repeated.
 
@@ -84,3 +90,18 @@ The full run passed all its fault phases, and was stopped after 40 minutes in th
 
 One seed in 100,000 (2000002478) borrowed a block after its discard. The hot block was withdrawn by its copy's slot, and a lane whose RAM shrinks renumbers its slots.
 A review, 699 aimed simulations and four million checked reads had missed it. It now goes by its address, and a test moves the copy first.
+
+## A second look at idle cost
+
+| % of a core | before | after | change |
+|---|--:|--:|---|
+| a node among 750 servers | 2.0 | 1.4 | a06138e4: a tick passes all links by, until one is changed or due |
+| a coordinator of 750 | 81 | 78 | 15ecbc99: one hash lookup for each shard instead of four in a tree, one read for each message, and one timer |
+| a coordinator of 100 with 4,096 shards, debug build, busy host | 20.4 | 15.9 | the same |
+| a server among 150 | 1.15 to 1.40 | 1.29 to 1.43 | none; built without LTO, beside another trial |
+
+All but the last are single runs, and those with 750 were not made in turn. **Both goals of 1% are still missed.**
+A coordinator's cost follows its 7,500 requests a second, each with a wake-up, far more than their shards. Over half of a server's is the kernel's, for some 200 wake-ups a second.
+Only fewer heartbeats would cut either much, and that lost above.
+
+**The hottest block, timed.** Eight nodes read one block, one read at a time, in three runs in turn. One lane served 79,000 to 87,000 a second, and four lanes 194,000 to 213,000, with the median down from 84 to 34 µs.

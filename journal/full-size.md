@@ -2,7 +2,7 @@
 
 A server is one thread, and its partners suspect it after 750 ms of silence. At 192 GB it has 23 million slots of RAM and
 200 million stored blocks, so any step that touches all of them is an outage. Tests have 64 slots, and cannot see that.
-The current figures and their commands are in [performance](../docs/performance.md#one-server-at-full-size).
+The current figures and their commands are in [the manual](../docs/background.md#one-server-at-full-size).
 
 ## Finding the pauses
 

@@ -38,7 +38,7 @@ That left a hole, which I saw only when I thought of hosts that lose power a mom
 its disk is mounted first, the two empty directories copy that map and go on, and the later disks are then shut out as another
 history. Refusing to start from a minority of disks would close it, but recovery from one good disk is promised, and nobody can tell a
 lost disk from an unmounted one. So the notes also hold the last commit, and a majority of empty directories takes no map that lacks it.
-A power cut could still hide a commit from a note, which was [mended later](160-coordinators-notes-and-recovery.md).
+A power cut could still hide a commit from a note, which was [mended later](bugs/160-coordinators-notes-and-recovery.md).
 
 ## Copies
 
@@ -67,7 +67,7 @@ written. So the server leaves as it does at SIGTERM, refuses writes, and stays u
 partner that is merely away, since that one's disk is the better copy. A coordinator has its whole state in memory, and writes it
 beside the host's notes. Recovery already treats every disk as possibly old, so the next start can take that copy with no new rule.
 
-One weakness was left, and is [now closed](114-fileless-server-defers.md). A partner that comes back restarted is resynced like any other, so for that moment the map names only the server
+One weakness was left, and is [now closed](bugs/114-fileless-server-defers.md). A partner that comes back restarted is resynced like any other, so for that moment the map names only the server
 without files. If that one dies just then, the shard refuses to serve until `declare-lost --accept-data-loss`, although no write is
 missing. I let the simulator's storms delete files for 8,000 seeds: none broke a safety check, and seed 5005 ended in this refusal. The cure is for a
 restarted member to lead beside a running one whose disk is no further on.
@@ -92,3 +92,11 @@ result under the same log id.
 
 A server could put its own domain into the map as it starts. Then a host with a stale file would move shards back, and a
 copy would take the address. So it takes a command, and a server is refused only if the change puts both copies of a shard in one domain.
+
+## Fine points in 0.4.0
+
+The manual gives the outline, and leaves these to the code.
+
+- Rule 34: Coordinators with no map found a history only if none knows of an earlier one: from its host's notes, from its directory, or from a process that has seen a map. They give those 500 ms to dial. A majority with no map takes none that lacks the last commit in their hosts' notes, and none at all if such a host went down under its coordinator. One that has lost only its positions counts as having no map. Hosts also note the positions, which count if the map has their last commit. No set starts on disks from before a change of the set that one of its hosts has noted.
+- Rule 35: A restarted coordinator catches up from a leader only once a majority of the set has found it so. Two voters that descend from no run in common refuse each other, and promises make a majority only if their givers have all met as voters. A new set starts without a member only on processes that its entry names, and only if they have seen no other.
+- Rule 36: A caller believes a leader only in an epoch that a majority of the coordinators' addresses has shown. It believes a coordinator only once a majority of the set that it knows, or of a newer one of 3 or 5, has answered and not listed that one's credential as revoked. A process that has followed the map needs no majority, unless one that answers has listed it. A server admits only nodes and partners of its own epoch, and hangs up on a partner that stays in another for 3 s. It notes no new position until its disk shows the epoch. One that has lost its mark, and holds any shard, refuses a map unless it last ran in its epoch. A restore begins a new history, past every term, version and volume on the disks that it has surveyed, and only those disks join it. It has no exact floor, so an operator always accepts a loss. A shard goes on from the complete disk with the latest term and position, and is merged as in rule 53 if anything shows that disk to be behind. A write above the floor that one disk has spoiled, and no other has stored, is noted as torn, and so undone. The volumes are as the servers last knew them, so a primary that takes an import for unfinished serves it to no node with a later list.

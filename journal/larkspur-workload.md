@@ -111,3 +111,10 @@ unacknowledged write, and anything before that must already be in the ledger.
 
 The library reports a read that queued behind another read of its block as a local hit. That gave local hits
 a p99 of 104 µs. Such a read now counts for the tier that it waited for.
+
+## Fine points in 0.4.0
+
+The manual gives the outline, and leaves these to the code.
+
+- Only the blocks that a trace touches are filled, and the default `--cache` is a share of those. Each node number gets a process. With a smaller `--nodes`, they take turns over the processes in ascending order. A node makes its accesses in order, and waits for a block that it already has in flight. It is never more than `--depth` (at most 64) times `--nodes` lines ahead of the slowest node. A rate is shared: each arrival goes to a node that is free to take its next line. The default depth is one for every 64 blocks of cache, from 1 to 16. With one node and `--depth 1`, the hits in its own cache repeat.
+- Joined nodes share no table of versions. Each has its own, and the run passes every acknowledged write on to all of them. So a read is held to the node's own reads and writes at once, and to another node's write from about 0.3 s after it was acknowledged. A shorter staleness between hosts goes unseen: `chaos record` checks that, to about one round trip. Passing writes on costs the listening host about 19 bytes for each write and node.

@@ -1,6 +1,6 @@
 # A witness for a lone primary's writes
 
-The first option below has since [replaced this](103-a-witness-for-every-commit.md), for pairs too.
+The first option below has since [replaced this](bugs/103-a-witness-for-every-commit.md), for pairs too.
 
 ## The problem
 

@@ -108,5 +108,9 @@ Unmended, some fail, and three of `restore`'s pass for nothing, since they take 
  for k in range(3):
 ```
 
-`lib/wire.py` and `security/readonly_calls_fill_coordinator_memory.py` need the hello of [docs/wire-format.md](../docs/wire-format.md), which names a range of versions.
+`lib/wire.py` and `security/readonly_calls_fill_coordinator_memory.py` need the hello of [docs/wire-format.md](../docs/wire-format.md), which names a range of versions. In the second, `Relocate` is now action 4.
 `failover/grey.py` must start its last node with `ME=50, WRITES=0, RATE=0`. With `WRITES` set, that node otherwise repeats the first one's values, which [passes for a wrong block](a-links-rate.md).
+
+`stuck/pg_stays_down.py` must run its insert on a thread of its own. The WAL is now on the volume, so that insert waits for the very space that the script frees after it.
+`stuck/discard_again_on_full_disk.py` stopped in 2 of 4 runs at its set-up's check that `status` shows `disk-full`, and in none of 10 that would have printed the details.
+A full store gives some space back by itself now and then, which is the likely cause.

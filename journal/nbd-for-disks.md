@@ -26,3 +26,13 @@ A hole must be true when it is answered, and "data" is always safe. So a connect
 | **Units of 4 MiB, and list only up to the next known data** | Chosen. |
 
 The others were not built. A range past the end of a volume that has shrunk counts as data, or a copy would end in zeros and succeed.
+
+**With 256 shards it stopped working.** A copy of 1 TiB that holds 64 MiB had not begun after 20 s. The first guess, that the shards were asked one at a time, was true but changed nothing when it was mended.
+Half of the profile was in the index: a region's listing walked on through every empty region to the next stripe, and only then saw that it had left. More shards mean more empty regions.
+
+| change | the copy, on three busy cores with a debug build |
+|---|--:|
+| End the walk at the region's end | 13 s |
+| Also let the index find the next region that has something | 17 s, so it was not kept |
+
+What is left is two wakeups in a server for each shard and request. One query for all of a lane's shards would end that. `qemu-nbd` takes 0.3 s.

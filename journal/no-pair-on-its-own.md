@@ -4,8 +4,8 @@
 
 A pair used to outlive the coordinators, and two losses came from that alone.
 
-- [101](101-lone-primary-lease.md): a pair is cut off with a node, and is started again elsewhere on replicas of its disks. Both sides serve, and 8 of 8 writes were lost.
-- [103](103-a-witness-for-every-commit.md): a pair writes with no witness, and both hosts go back.
+- [101](bugs/101-lone-primary-lease.md): a pair is cut off with a node, and is started again elsewhere on replicas of its disks. Both sides serve, and 8 of 8 writes were lost.
+- [103](bugs/103-a-witness-for-every-commit.md): a pair writes with no witness, and both hosts go back.
 
 Both entries prove that no rule closes them while pairs serve without the coordinators. The attempts had built barriers, a note on each host, and confirmed
 and withdrawn proposals. Those brought 414, 419 and 467. So bd13b7b9 withdraws the promise.
@@ -14,7 +14,7 @@ and withdrawn proposals. Those brought 414, 419 and 467. So bd13b7b9 withdraws t
 
 1. Every primary needs a lease from a majority of the coordinators, besides its mirror's.
 2. Every write waits for its witness.
-3. A server drops no partner that has not answered it in the coordinators' epoch ([166](166-a-woken-server-under-restored-coordinators.md)).
+3. A server drops no partner that has not answered it in the coordinators' epoch ([166](bugs/166-a-woken-server-under-restored-coordinators.md)).
 
 | option | verdict |
 |---|---|
@@ -59,7 +59,7 @@ But `declare-lost` refused a newcomer with no shard yet, and left an absent serv
 
 **Left open.** The backup shows a server alone, and it has heard of no later change. For example, it was cut off just as it proposed its partner, and has restarted since.
 It serves old blocks. Its disk and the coordinators' are then the same as after a power cut with the partner dead all along, where P2 says that it must serve.
-[A note on its disk](166-a-disk-names-its-nominees.md) before each such proposal has since closed that.
+[A note on its disk](bugs/166-a-disk-names-its-nominees.md) before each such proposal has since closed that.
 
 ## What went, and what had to stay
 
@@ -74,7 +74,7 @@ two timers, and now run through all four quarters of it.
 
 ## Cost
 
-Without a majority every call waits, so [410](410-two-of-three-coordinators.md) stops everything. A server that fails just as all the coordinators restart or change is waited for.
+Without a majority every call waits, so [410](bugs/410-two-of-three-coordinators.md) stops everything. A server that fails just as all the coordinators restart or change is waited for.
 
 The longest waits in one run of `tests/history/leases.rs`, on that busy machine, with three coordinators and with five:
 
@@ -96,3 +96,9 @@ No lease lapsed when one failed. After an outage, every shard had written 253 ms
 | thousands of reads a second | 407 (404 to 420) | 409 (402 to 411) |
 | a miss's mean, µs | 1,679 (1,385 to 1,929) | 1,716 (1,502 to 2,068) |
 | a RAM hit's p99, µs | 8,538 (7,393 to 11,919) | 8,815 (8,315 to 9,904) |
+
+## Fine points in 0.4.0
+
+The manual gives the outline, and leaves these to the code.
+
+- Rule 14: A mirror acknowledges and gives leases until it learns that it has won. A proposal leaves only once the coordinators have been heard since it was made. A server drops no partner that has not answered it in the present epoch, as the coordinators may be a backup that has forgotten that partner's takeover. That includes a **nominee**: one that it proposed as the mirror in an earlier epoch, in the shard's present membership. Its disk names each nominee before the proposal leaves. A primary that awaits a nominee says so, and its mirror does not take over. Only `declare-lost` of that nominee, in this epoch, ends the wait otherwise.

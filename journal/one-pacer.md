@@ -15,7 +15,7 @@ A task says what it has left, and takes a step when it gets a turn. Turns are gi
 - **Each disk sets its own.** A newcomer sizes the window of copies, and tells each sender its share.
 - **Lanes measure the calm wait together,** once a second by the clock. Otherwise each would take the others' load for calm.
 - **`resync_rate` is only a limit now,** with no default.
-- **A reread keeps its place.** What it has read counts only with the note of an orderly stop, since a crash [looks like a smeared copy](110-smeared-backup.md). After a crash it goes once round from that place.
+- **A reread keeps its place.** What it has read counts only with the note of an orderly stop, since a crash [looks like a smeared copy](bugs/110-smeared-backup.md). After a crash it goes once round from that place.
 
 | option | why it lost |
 |---|---|
@@ -46,3 +46,19 @@ A task says what it has left, and takes a step when it gets a turn. Turns are gi
 - **A refill misses the goal for p99.** On the disk, both servers shared one device, so the newcomer's writes slowed the sender's reads, which no window sees.
   On tmpfs the likely cause is copies that wait in the socket for the newcomer's core, ahead of the writes of shards that are already in sync. Only the link's limit of 25 ms bounds that queue.
 - Warming and checks were not timed on an idle machine.
+
+## A refill's p99, again
+
+Two changes, in turn on one idle machine. Both servers share a disk, with 2 GiB.
+
+| a link's queue is held to | copies may add, of a long calm wait | MB/s | reads' p99, times calm | writes' |
+|---|--:|--:|--:|--:|
+| 25 ms | 1.0 | 355, 467 | 2.2, 2.5 | 2.1, 2.3 |
+| a quarter of a copy's round trip (74731611) | 1.0 | 340 | 2.3 | 1.7 |
+| a tenth | 1.0 | 444 | 2.8 | 2.4 |
+| **a quarter** | **0.4** | 318 | 1.6 | 1.4 |
+
+So on a disk it is the device's queue that callers feel, and the link's rule does nothing there. That rule is for a newcomer whose core is the limit.
+On tmpfs and a busy host, one run each, it took writes' p99 from 18 to 10 ms at the same 310 MB/s, which is still ten times the calm one.
+
+There are so few runs because the benchmark hung on tmpfs, and used up the time: it waited to see a reread that had already ended (mended in bb5f006d).

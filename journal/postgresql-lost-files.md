@@ -44,7 +44,7 @@ Now PostgreSQL announces each change: `mkdir`, `rename`, `unlink`, `rmdir`, each
 
 ## A full disk
 
-A start replaced `onecopy_run` through a new file, which was the open half of [364](364-temporary-files-fill-the-data-disk.md). The old file and the draft now swap names, so both keep their blocks.
+A start replaced `onecopy_run` through a new file, which was the open half of [364](bugs/364-temporary-files-fill-the-data-disk.md). The old file and the draft now swap names, so both keep their blocks.
 The test fills a real tmpfs.
 
 ## What is left

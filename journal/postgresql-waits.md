@@ -1,7 +1,7 @@
 # PostgreSQL's waits for the volume can end
 
 **Problem.** A backend could not give up a request, since the agent might still write to its slot. That one fact was behind reads that ignored `statement_timeout`,
-[a rollback that waited](471-a-rollback-that-frees-pages.md) and [sessions that kept their slots](472-sessions-that-cannot-end.md). The changes are in afd467e9.
+[a rollback that waited](bugs/471-a-rollback-that-frees-pages.md) and [sessions that kept their slots](bugs/472-sessions-that-cannot-end.md). The changes are in afd467e9.
 
 | wait | now |
 |---|---|

@@ -87,3 +87,15 @@ That is no gain that would pay for a time constant and a third watermark, so it 
   that a failed start elsewhere would then keep PostgreSQL down. It now compares the version of a block that only a start or a rebuild writes.
 - The first test of a torn tail discarded the full block with a commit, and the commit survived. Its partial block was still among the spares.
 - The sparse files need no fsync, but PostgreSQL's `stats` test wants a checkpoint to count one. The volume's sync now counts.
+
+## Power cuts of the host
+
+`tests/postgres/power_cuts.rs` preloads a library that keeps what each local file held at its last flush. A cut puts back all unflushed pages, or a random half. Names and lengths stay, so lost renames are not tried.
+
+Under `synchronous_commit = local`, pgbench lost no commit, and neither did 20 commits made while the WAL had no server. With the library ignoring `fdatasync` all 20 were lost, so they were only local.
+
+**One path did lose commits, at any level.** An instance that is moved after a crash has its WAL in the skeleton, not in the log. A start wrote those segments without a flush,
+and the next start took any file of the right length for one that had grown. We rebuilt such an instance, failed its first start on `pg_hba.conf`, and cut the power.
+Recovery ended at the first lost page, and PostgreSQL came up without a committed table.
+
+Those segments are now flushed before the directory counts as the latest run's. Comparing them at every start would not do, as the last one does grow. It costs a flush for each, once.

@@ -33,7 +33,7 @@ lets a read see a write that is not durable yet, and makes a checkpoint's wait o
 A check at each buffer hit would put a clock reading on PostgreSQL's hottest path. A snapshot that was taken under a live
 lease is current, however long it is read from, so it is checked for each snapshot and after each commit. The
 first version used the executor's start, and missed `COPY TO` inside a transaction. The second used the permission check, and
-[missed large objects](129-reads-that-start-no-executor.md).
+[missed large objects](bugs/129-reads-that-start-no-executor.md).
 
 ## Figures
 

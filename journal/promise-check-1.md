@@ -43,7 +43,7 @@ updates of a hot block, which wait for commits in a row, and each commit now wai
 ## Findings
 
 **A false assurance.** Kill the coordinators, write through a pair, and kill it. Start the coordinators, and one server on a copy of its disk from before. `declare-lost` of the other said
-"no acknowledged write is at risk", and 128 of 128 reads were stale. At b4ce007 it names the risk. The reads are still stale, also if both servers start on old copies, when `status` is `healthy` ([103](103-a-witness-for-every-commit.md)).
+"no acknowledged write is at risk", and 128 of 128 reads were stale. At b4ce007 it names the risk. The reads are still stale, also if both servers start on old copies, when `status` is `healthy` ([103](bugs/103-a-witness-for-every-commit.md)).
 
 **A race in the rig.** Seed 7202049 lost 19 blocks, and 7101045 failed two reads as `Corrupt`. The rig was still spoiling a disk while its server reread it, so some damage landed behind the pass.
 It then took the disk for repaired, and erased or killed the partner, which left no good copy. With the spoiling slowed, 3 of 3 rounds lost blocks at 317d1f6 and 2 of 3 at e2a95ec. With the server frozen

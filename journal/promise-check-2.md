@@ -3,7 +3,7 @@
 Of the 103 promises that were listed at 317d1f6, 77 held at 0d4c85d and 26 were broken, 6 of them only by known issues that were not staged here. In 11 million recorded calls there was
 no wrong answer and no second copy. Staged cases gave old blocks or lost writes for bugs 101, 103, 107, 108, 165 and 166. The checker wrote none of the product's code.
 
-**0d4c85d is not the round's last commit.** Later fixes had only the short check at the end of this page.
+**0d4c85d is not the last commit.** Later fixes had only the short check at the end of this page.
 
 ## Method
 
@@ -41,16 +41,16 @@ They ran on the debug build. Of the 121 listed cases 109 held. 309's was stopped
 | 323 | 1 of 952 children failed or took over 5 s. The cause is unknown. | 0 of 15,624, with no pinning and a limit of 40 s. None took 4 s. |
 | 432 | ran out of time | held, on the release build |
 
-The scripts of this round's finds also ran, and small scripts cover the other staged promises, each once.
+The scripts of the latest finds also ran, and small scripts cover the other staged promises, each once.
 
 ## Findings
 
 Each repeated at b0b69ec, and passed without its trigger.
 
-- [107](107-a-copy-beside-a-parting-pair.md): a copy of a primary led beside its cut-off pair, and reads were stale.
-- [108](108-an-heir-skips-its-merge.md): an heir that died as its merge ended, and came back on the same old disk, overwrote its partner's newer blocks.
-- [170](170-a-mirror-missed-a-deletion.md): a mirror whose record of the map hung served a deleted volume.
-- [414](414-an-epoch-that-one-partner-missed.md): coordinators that ran for a second in an outage split a healthy pair.
+- [107](bugs/107-a-copy-beside-a-parting-pair.md): a copy of a primary led beside its cut-off pair, and reads were stale.
+- [108](bugs/108-an-heir-skips-its-merge.md): an heir that died as its merge ended, and came back on the same old disk, overwrote its partner's newer blocks.
+- [170](bugs/170-a-mirror-missed-a-deletion.md): a mirror whose record of the map hung served a deleted volume.
+- [414](bugs/414-an-epoch-that-one-partner-missed.md): coordinators that ran for a second in an outage split a healthy pair.
 
 ## Verdicts at 0d4c85d
 

@@ -53,7 +53,7 @@ Neither gave a wrong answer about a block.
   It did under 6 s after the nodes were frozen. In four more runs the cluster did not settle even before the restart, so that core is at its limit. At 9df879c the case held in 1 of 4 runs, failed in 2, and gave no verdict in the rest.
   With 100 nodes the cluster was whole after 1.8 s, and on four cores after 3.0 s.
 - **Behind** (M3). Both disks of a pair had gone back, and a node had exposed that, so the shards refused every call. `ok-to-stop` said that every shard had a current copy elsewhere, in 3 of 3 runs.
-  [507](507-healthy-while-refusing.md) leaves that so, but the manual says otherwise.
+  [507](bugs/507-healthy-while-refusing.md) leaves that so, but the manual says otherwise.
 
 ## Verdicts at 01ee0fc
 
@@ -143,10 +143,10 @@ The longest wait in an episode with a time limit was 3.4 s, beside a hung thread
 
 Two rounds ran at a time on eight cores, and the host's load average was 31 to 229, with a median of 59. That is far less load than above, so these runs alone do not show that the long waits are gone.
 
-**Reads that ride.** Since [444](444-reads-between-writes.md), a read between two writes of its node may give `Local` as its source. The judge takes such a read for a hit, and so does not check that it comes before its node's later writes (O2).
+**Reads that ride.** Since [444](bugs/444-reads-between-writes.md), a read between two writes of its node may give `Local` as its source. The judge takes such a read for a hit, and so does not check that it comes before its node's later writes (O2).
 The last run added that check, with a control that the old judge misses. No write passed such a read, in 427,308 pairs of a write and a `Local` read in flight. There 13,348 `Local` reads returned a write of their node that was in flight when they began.
 
-**Silent spare connections.** The case of [450](450-distant-coordinators.md#spare-connections-that-had-gone-silent) held in all 33 rounds. The longest call of a round took 2.3 to 3.8 s, where 6 of 33 had taken about 6 s before the fix.
+**Silent spare connections.** The case of [450](bugs/450-distant-coordinators.md) held in all 33 rounds. The longest call of a round took 2.3 to 3.8 s, where 6 of 33 had taken about 6 s before the fix.
 With only the connections between coordinators dropped it took 1.0 to 1.2 s, in four rounds with three coordinators and four with five. No call failed, and no answer was wrong.
 
 The other staged cases were not repeated, so the verdicts that rest on them are still those of 01ee0fc.

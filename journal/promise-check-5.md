@@ -20,7 +20,7 @@ The judge misjudged none of its controls. For lack of time the runs at c45776f t
 ## What was flagged
 
 All ten flags at c45776f were waits, and each call succeeded. The host has 32 cores, and its load average was 98 to 418, with a median of 311. Each call was behind others of its node on a busy block, which kept taking changes.
-That resembles 444, but the cause was not shown, and none was repeated on a quiet host. So all count as broken, and are called **waits** below. They have since been listed as [469](469-slow-updates-get-a-turn-each.md).
+That resembles 444, but the cause was not shown, and none was repeated on a quiet host. So all count as broken, and are called **waits** below. They have since been listed as [469](bugs/469-slow-updates-get-a-turn-each.md).
 
 | seed | promise | episode | call | wait | its node's earlier changes, still open | other changes that ended meanwhile | longest gap between those |
 |---|---|---|---|---|---|---|---|
@@ -146,11 +146,11 @@ The load check ran in full at 9604bd8, with the same judge. Only the SQLite exte
 | debug, 1,200 s | 97000000 on | 51 | 351 | 9,335,001 | P6 U3 D1 V1 V3 V5 V9 M1 |
 | release, 1,200 s | 98000000 on | 55 | 386 | 10,962,108 | P6 D1 V3 V9 G1 M1 |
 
-- **G1.** One read failed as corrupt, which is known issue [128](128-damage-behind-a-pass.md).
+- **G1.** One read failed as corrupt, which is known issue [128](bugs/128-damage-behind-a-pass.md).
 - **Waits.** 26 calls took 5.2 to 19.6 s, and each succeeded. All but two were updates, as in 469. Most came in the five minutes in which the runs at c45776f shared these cores.
 - **D1.** Nine calls ended up to 0.56 s past their deadlines, where the judge allows 0.5 s.
 
 Six of the debug build's flagged seeds were repeated on four cores each, and flagged nothing. Of the verdicts above, D1 is now broken, on a starved host, and V7, M2 and M6 held.
 Case 432 ran out of its 240 s twice more. When it held, its set-up alone took 188 s in the one run that was read.
 
-A search of 100,000 simulator seeds over all six ranges failed only for [466](466-a-link-that-drops-large-packets-is-tried-again.md).
+A search of 100,000 simulator seeds over all six ranges failed only for [466](bugs/466-a-link-that-drops-large-packets-is-tried-again.md).

@@ -1,7 +1,7 @@
 # Promise check 6
 
 The 103 promises that were listed at 317d1f6 were checked at 1d3f7dae, and again at 5ccbe687, after that day's fixes. 66 held at 5ccbe687, 5 more held at 1d3f7dae and were not checked again, 31 are broken, and 1 was not checked.
-No record shows a wrong answer, a lost write or a second copy. Staged cases gave wrong answers or lost data at 5ccbe687 only for known issues. One flag is new: an interrupted `add-coordinator` hung when it was run again. That is [365](365-add-coordinator-overtaken-by-its-first-run.md), whose fix came after this check.
+No record shows a wrong answer, a lost write or a second copy. Staged cases gave wrong answers or lost data at 5ccbe687 only for known issues. One flag is new: an interrupted `add-coordinator` hung when it was run again. That is [365](bugs/365-add-coordinator-overtaken-by-its-first-run.md), whose fix came after this check.
 The checkers wrote none of the product's code. The SQLite and PostgreSQL extensions changed after 5ccbe687, up to c74a913d, and this check does not cover that.
 
 ## Method
@@ -35,8 +35,8 @@ It was seen once. 38 staged tries, in four forms, did not repeat it, nor did 85 
 The last of those was flagged for another cause: the killed run had done all its work, and the next said "there is no coordinator 14", which the judge does not take for success.
 The hang is in no known issue.
 
-At 1d3f7dae there were four waits of 5.1 to 6.4 s, on slow or narrow links. Case 431 moved healthy leads in 4 of 10 bursts when short of CPU, and in 0 of 20 otherwise, which is now [473](473-a-starved-lane-loses-its-lead.md).
-Other tests of that commit found [219](219-revocations-of-format-1.md), which broke X3, B4 and UP1, and the check met [542](542-a-dry-run-saw-no-risk.md). Both have been fixed, and their own cases were not run here.
+At 1d3f7dae there were four waits of 5.1 to 6.4 s, on slow or narrow links. Case 431 moved healthy leads in 4 of 10 bursts when short of CPU, and in 0 of 20 otherwise, which is now [473](bugs/473-a-starved-lane-loses-its-lead.md).
+Other tests of that commit found [219](bugs/219-revocations-of-format-1.md), which broke X3, B4 and UP1, and the check met [542](bugs/542-a-dry-run-saw-no-risk.md). Both have been fixed, and their own cases were not run here.
 
 ## Staged cases
 
@@ -49,7 +49,7 @@ A drain that was throttled to 1 MiB/s had 8 of 16 shards left to move when its c
 Two changes to the cases were made at 1d3f7dae, and read by the second checker:
 
 - The cases that speak the protocol themselves say wire version 4, as the product does. Their limits and loads are the same. Case 206 does not look at the greeting, so it was run with a count: all 1,500 links were welcomed, and it held.
-- Case 144 reads the volume under the name that `volume list` gives, since a restore [now keeps it](146-restore-forgets-the-map.md). It compares every block as before, but no longer the name, which was the original one at both commits.
+- Case 144 reads the volume under the name that `volume list` gives, since a restore [now keeps it](bugs/146-restore-forgets-the-map.md). It compares every block as before, but no longer the name, which was the original one at both commits.
 
 ## Verdicts
 

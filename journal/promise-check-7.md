@@ -132,4 +132,4 @@ No record judges C1, C2, C4, G3 to G7, M5, M7, M8, or those of identity, backups
 
 Seed 204 ran 337 episodes and 10.0 million calls, with no lost write, wrong answer or second copy. The machine had a load of about 100, from a search of seeds.
 It flagged five waits, all of updates of the hot block. Two took 6.7 and 6.8 s beside a slow server (V9). Three took 5.7 to 9.4 s in one round, 204037, the first with no fault (U3, V8, P6).
-That looks like [469](469-slow-updates-get-a-turn-each.md), but the cause was not traced.
+That looks like [469](bugs/469-slow-updates-get-a-turn-each.md), but the cause was not traced.

@@ -43,6 +43,9 @@ Two more runs were of 18332520, with no loss or wrong answer. Seed 405 shared th
 and U3 once, by a read of 6.8 s. Seed 406 broke nothing in 1,552,251 calls, and tried 65 of the 74 promises.
 The rig waited for each shrink before its next fault, so some rounds had no fault at all. It now strikes during them too.
 
+Seed 407 then played 28 episodes in 7 rounds, with no loss or wrong answer in 1,386,943 calls. It left 15 of the 74 promises untried, and **broke V4**:
+in 407002, one shard of 320 was [not handed back](bugs/v4-a-shard-that-never-went-back.md) within 60 s. That was the product's fault, and f8641eb3 is its fix.
+
 ## What changed in the checker
 
 | promise | episode | does the fault reach it? |
@@ -112,7 +115,7 @@ Counts are of run 403, unless a seed is named. "Held" speaks only for these reco
 | V1 | P6 holds if the leading coordinator fails or is out of reach too | held | 2 episodes, in 402014 |
 | V2 | Without a majority calls wait, and go on within 5 s of its return | held | 2,152 calls that V2 bars, 2 episodes |
 | V3 | SIGTERM hands a server's shards over | held | 4 episodes, in 402014 |
-| V4 | The cluster settles after each fault, and no process exits | flagged by the rig's fault | 66 episodes in all |
+| V4 | The cluster settles after each fault, and no process exits | broken in 407002; flagged in 403 by the rig's fault | 66 episodes in all |
 | V5 | A hung disk or lane fails over | held | 3 episodes, 13 lanes on another's thread as an episode began |
 | V6 | Load alone causes no failover | held | 4 episodes, in 402014 |
 | V7 | An absent server's shards are mirrored again | held | 1 episodes, in 402015 |

@@ -72,3 +72,13 @@ The gap between tmpfs and the disk suggests what is left: the store reads each 8
 
 - The simulator, at seed 1000000008: a node whose attachment had not started had a block staged that its predecessor still trusted.
 - `read_many(0..130)` read on past 130, and took blocks out of storage RAM for nothing. Batches no longer feed the detector.
+
+## Fine points
+
+A node follows 32 runs for each thread, over gaps of three blocks, and reads only as far as seven in eight of that thread's runs went. A batch and a `prefetch` start no run.
+Blocks that other nodes hold are left alone, and so are those in storage RAM if the run is a scan. `cached` does not see a fetched block. Without the victim cache nothing is staged, and `Auto` fetches.
+
+- A block read ahead is the one cached copy, and is in the directory. It waits outside the replacement policies, in a bounded buffer where it displaces only the oldest of its kind, and none that is under 50 ms old.
+- Rule 70: A hint frees no grant and recalls nothing. It is skipped if a node holds, reads or writes the block, if the block is shared in RAM, or if it is in RAM and the run is a scan. It is dropped if three quarters of the link's window are in use, if 256 loads are under way, or if the disk lags by 100 ms.
+- Rule 71: A fetch is answered with a grant or without the bytes, and yields the grant to any reader who wants it. The fetched block is read only under its session's lease. It goes with that session, on any recall, and before its node's next request for the block. One that came from RAM returns there unless a reader keeps it.
+- Rule 72: A block is staged under rules 2 and 12, and serves one read. It ends at a commit, with its term, and before any other copy is made, also while it is being loaded. A node has none staged that it holds, even in a hidden frame or, if attached, without a grant. Until its attachment starts it has none staged at all.

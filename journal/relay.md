@@ -3,8 +3,8 @@
 ## Problem
 
 A node that could not reach a primary complained, and the lead moved to the mirror. Each patch of that left another case:
-readers and crossed cuts ([423](423-one-node-cut-from-a-server.md)), a last copy ([425](425-some-connections-stall.md)), `ok-to-stop` ([439](439-a-partner-that-a-node-cannot-reach.md))
-and drains ([443](443-a-cut-stalls-a-drain.md)). The trouble belongs to one path, and the remedy changed the map for everybody.
+readers and crossed cuts ([423](bugs/423-one-node-cut-from-a-server.md)), a last copy ([425](bugs/425-some-connections-stall.md)), `ok-to-stop` ([439](bugs/439-a-partner-that-a-node-cannot-reach.md))
+and drains ([443](bugs/443-a-cut-stalls-a-drain.md)). The trouble belongs to one path, and the remedy changed the map for everybody.
 
 ## Design (22028eaf)
 
@@ -70,3 +70,8 @@ Four seeds of this plan fail at c82bc969, with no wrong answer. The causes are f
 
 - 9000001290, 9000003331 and 9000006883 end with copies in the directory that nobody holds. A resting node dies behind a socket that hears nothing, and the simulator has no keepalive to end its session.
 - 9000004490 is not healthy within 30 s. A resync and then the drain of a suspect disk run at 100 blocks a second, and moves still commit at 27 s.
+
+The simulator now has keepalives (e224ef2a), which ends the first kind. The last seed passes too, but only because its timings have moved.
+
+In 9000001048 a call waited for 5.4 s. Every node reached a primary through its mirror, which froze. They found other relays for the lane that had calls, but their idle connections to another lane stayed stalled.
+A node's lag was its worst at any lane, so the primary seemed to serve nobody, and had to wait 3 s for its verdict. The lane that asks now counts by itself too.

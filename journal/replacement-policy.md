@@ -121,3 +121,28 @@ LRU it had 60.
 - **Not shipping the bytes that RAM will decline.** `larkspur` has 3% of its evictions declined, too few to pay.
 - **Reading ahead.** Scans make over a quarter of `larkspur`'s flash reads, and no replacement policy can save those. But a
   scan is promised to cache nothing. On the traces it would also flatter us, as OLTP numbers its blocks in order of first use.
+
+## The policy in 0.4.0
+
+**A server** remembers six blocks for each 8 KiB of its RAM, cached or not: how often each was read, how long it
+last stayed away, and whether its last holder hit it. That sorts blocks into classes. The server keeps counting how
+soon each class comes back, and values a block by the hits that it promises for its further time in RAM. So
+a scan's blocks lose to those in use, a loop that does not fit is kept in part, and a hot set that has gone quiet
+makes way. A block that was written and never read is worth little, and nothing once such blocks outnumber the others. So a bulk
+load fills free RAM, and displaces nothing that is in use.
+
+While RAM has room, every evicted block lands there. When it is full, a block replaces the least valuable of 48
+others, or is **declined** if it is worth less than all of them. That is no dropped population: `status` counts it
+as `declined`. A read that is marked as a scan changes nothing.
+
+A forecast is wrong for a while when the load changes. So a server also keeps a score against plain LRU. Unless the
+forecast is ahead, it gives up sooner the blocks that LRU would have dropped. On loads that suit LRU best, such as a hot
+set that is replaced all at once, expect the flash reads of DEMOTE or up to 6% more, and up to 10% more for scans that
+run back and forth. With less than about 10 MiB of RAM in a server, or none, the gap can be wider.
+
+**A node** puts a new block on probation, in a sixteenth of its cache, and keeps it only if it is hit there. A block
+that came back soon last time skips that, on the word of its grant. So do new blocks, while their server's forecast
+is not ahead of LRU. The notice of a block's eviction returns its hits.
+
+The history lives in memory. A new primary gets only [the list](../docs/protocol.md) of the blocks that were in RAM, with how
+often each was read.

@@ -38,3 +38,9 @@ The simulator's `resync_hints` has disks that were set back, torn, rotten or hav
 a copy from before an accepted loss, which has seen writes commit that the cluster gave up, and an index that loses blocks unnoticed.
 
 The test of `OvertakingWriteCommitsFirst` stopped noticing that its guard was off. Counting showed that only 8 or 9 timings in 100 do, and it tried 20. It now tries 100.
+
+## Fine points in 0.4.0
+
+The manual gives the outline, and leaves these to the code.
+
+- Rule 16: Resync marks the newcomer's disk incomplete, streams every new write to it, and compares the rest by 256 region digests. Of a region that differs, both list only the versions after the last that the newcomer saw commit. That is a hint: once those blocks are copied, both take their digests at one point of the stream, and a region that still differs is listed whole. A copy is sent only if its version is still current. Writes that only the newcomer holds are undone. The primary proposes it once its disk is durably complete. Commits do not wait for it until it has every copy, though writers are pushed back if it trails by 8 to 512 writes, the fewer the longer its heartbeats take. Then they do, and its disk is marked complete once it has flushed every write ordered before. That also waits until every write that took a copy's place has committed, as the newcomer lacks the version to undo it to. Copies are paced, and one that fails its checksum ends the attempt. A newcomer with no room for a record gives up. A disk that is 99% full gets only the discards that it missed, notes the receipts as forgotten, and stays incomplete.

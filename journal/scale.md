@@ -1,6 +1,6 @@
 # From one machine to a thousand
 
-The figures are in [docs/scale.md](../docs/scale.md). This is how we got them, and what we got wrong.
+The figures are in [machines-of-0.2.0.md](machines-of-0.2.0.md). This is how we got them, and what we got wrong.
 The sections up to the second round are of 0.1.0.
 
 ## Driving many hosts

@@ -96,3 +96,41 @@ Two seeds failed, and neither for a rule of the lanes:
 - 2156: a repair kept the bytes that it replaced, and the check counted them as a last copy. Repairs now free them at once.
 - 2000002416: the model showed a clock's jump to a paused lane only when that woke, and the ledger took its RAM for readable meanwhile.
   A lane checks the clock before each event, so no read could have seen it. The model now shows it at once, as it does to a process.
+
+## Lanes in 0.4.0
+
+While the load is light, one thread runs up to 16 lanes and the others rest. A lane takes its own thread back as soon as its requests wait over 2 µs
+on average for the other lanes. So one caller keeps one core of a server busy.
+
+Reads go first. While they fill a lane's core, each step of a write waits for a free moment, or 2 ms at most, and such steps are done in batches.
+If another busy thread shares that core, the coordinators hear of the writes only every 5 ms. A lane that serves no reads delays nothing.
+
+Without `threads`, a server runs 1, 2, 3, 4 or 8 lanes, which are the numbers that spread its 8 partners' shards evenly. It takes the most that these allow:
+
+| limit | |
+|---|---|
+| its share of the cores | The cores that its affinity and CPU quota allow, divided by the file's servers with the same host. On a loopback address half are left to the database nodes. |
+| 256 lanes in the cluster | Every node has a connection and a lease with every lane. So 36 servers get 4 each at most, and over 128 servers one. |
+| 4 MiB of `ram`, and 1,024 open files, for each lane | A server with several `threads` does not start if its open files leave a lane room for under 32 nodes. With one it starts, and logs how many fit. |
+
+So `up` on 32 cores gives 2 servers 8 lanes each, 3 servers 4, and 36 servers one. Lanes past the eighth only mirror until a partner fails.
+Set `threads` if a server shares its host with a database, or with servers under other names.
+
+`ram` is the whole server's. It moves between the lanes by the shards that they lead, and a full lane borrows what another leaves vacant.
+
+## Fine points in 0.4.0
+
+The manual gives the outline, and leaves these to the code.
+
+- Rule 55: A server's **table** gives every shard a lane, and is fixed for the incarnation. The shards that it should lead when it starts are dealt round, and so are the others that it stores. One that arrives later goes by its number, which is less even until the next start. A hello names a lane and the table that the caller goes by. If that is not the server's, the process answers with its own, and the caller replaces all its links with that server. A lane has one link with each lane of a partner that has one of its shards.
+
+| Rule | From the reports |
+|--:|---|
+| 11 | The first lane that runs asks the coordinators for the lease of every lane's shards. |
+| 14, 20 | A server hears as many nodes as the lane that hears most, until the last of those has been silent for 600 ms. All lanes probe their nodes when one has a dispute |
+| 20 | A disk that hangs or is slow for one lane does so for all. Any lane's commits are progress for all |
+| 16 | The lanes that are copying share the pace of a resync equally |
+| 17 | A hand-back waits until every lane of the mirror has caught up |
+| 27 | A server says that it has returned only while all its lanes run |
+| 30 | It has been dialled if any lane has |
+| 50 | Each lane counts its own failed reads, and tries its blocks while another's fail |

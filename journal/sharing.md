@@ -66,3 +66,9 @@ a loan, where a long round trip used to merge those into one. That was not measu
 
 On 12 + 36 with 32 EPYC cores, checks were [switched on and off within a run](node-cpu.md#changing-one-thing-while-it-runs).
 Without them the mean miss was 10% longer at the Larkspur peak, 4% at 350k, and 28% and 9% under `hot-block` at 300k and 450k.
+
+## Fine points in 0.4.0
+
+The manual gives the outline, and leaves these to the code.
+
+- A block belongs in a node while that node makes most of its reads. The primary compares the holder's hits with other nodes' reads. When the others win, the block moves to the one other reader, or stays in storage RAM and is lent from there until one node's reads lead all the rest by six.

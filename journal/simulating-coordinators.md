@@ -27,7 +27,7 @@ Without `CoordinatorRecovers` or `LastEntryEndsSet`, the history splits within t
 | Recovery keeps the image's vote, not the highest | none |
 | Recovery does not ask twice whether a peer restarted | none |
 
-The last three got [scripted tests](160-coordinators-notes-and-recovery.md) later. `RequestsNameSet` is between: without it seed 200 split the history at a6449b3. Then an
+The last three got [scripted tests](bugs/160-coordinators-notes-and-recovery.md) later. `RequestsNameSet` is between: without it seed 200 split the history at a6449b3. Then an
 unrelated change of timing hid that for 2,000 seeds, and aiming the ends of faults as well as their starts brought it back only to
 one seed in 1,000. So the test looks for the crossing request itself. By 0.2.0 none of the first 4,000 seeds split, so a list of
 lucky seeds would not last. `sim/straggler.rs` scripts the case instead: it splits in 101 of 300 seeds without the guard, and in none with it.

@@ -111,3 +111,10 @@ What grows with the cluster:
   runs. Nothing then tells it from one whose partner is mute. Its shards wait until it hears again, and lose nothing.
   With several partners this was reproduced and closed: a server that hears none of them and no node proposes nothing.
 - The seeds never shrink a volume, and never start a process on an outdated map.
+
+## Fine points in 0.4.0
+
+The manual gives the outline, and leaves these to the code.
+
+- In seeds from 6,000,000,000 on, the failure detectors lie, alone or in a storm. A verdict only permits a proposal, so a wrong one may cost time and never a right answer. Each lane leaves 2 to 100% of its verdicts to chance: whether a partner has failed, is live or has stayed away, and whether its own disk hangs or is slow. As many of the leader's verdicts are falsified on their way. So two healthy partners may throw each other out, or wait for a dead one. Service must return when the lies end. A release build has no code for this.
+- A message that waits to share a packet waits 3 ms at most here, and up to 0.5 s in a real node.

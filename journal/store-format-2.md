@@ -91,3 +91,14 @@ commit, moving the journal's start a commit after the sweep, and dropping a salv
 
 Those three seemed caught, by a test that had nothing to do with them. It was failing by itself: another test ran `tar`, and the child held
 every open store's lock until it had started. The samples are now unpacked in the process.
+
+## Fine points in 0.4.0
+
+The manual gives the outline, and leaves these to the code.
+
+- Blocks and pages go to free slots. A slot that commit *n* stops using is free once a durable head says that *n* is durable, and no read of it is under way. A write keeps the slot of the version that it replaced until the server knows that the write has committed. The entry that says so goes with the next commit that has records, or gets its own after 100 ms. So the extra space is that of the last few hundred milliseconds of overwrites at most, or a lease's worth while one write waits for a frozen node.
+- A commit **reads its new pages back**. One that has no good copy is written again before each later commit, and replaced by a compaction if its slots keep failing. Until then the journal's start stays where it is. The scrub reads both copies of every head and page, on both tiers, at least once in each `scrub_period`. A bad head is written again within eight commits, which an idle store starts at once. A bad page starts a compaction, which replaces it from memory even if both copies are bad. `bookkeeping_repairs` counts the copies replaced, with the heads that a start found bad. A power cut may add one or two.
+- Four times a second a server checks that its file has not shrunk, that the last commit's head has not given way to an older one, and that its two **canaries** are there. Each is two otherwise free slots, 256 KiB apart. If it has committed since the last check, it writes one of them anew. It puts that off for 10 s while half of one is gone. A backup that is copied over the file fails one of these, and the server leaves with `files-gone`.
+- The file grows by `fallocate`, in steps of 2 MiB (128 KiB on tmpfs), and holds a reserve of free slots: 16 MiB, and room for a compaction. That is about 70 bytes for each block, discarded ones too, and for each receipt, and at least 1/128 of the slots in use. A journal that has used up the 16 MiB is compacted early. The file leaves the last 4 MiB of the file system to others, such as a coordinator. When it cannot restore the reserve, the disk counts as full. Writes already on their way take the reserve, and reads go on. Discarding blocks, deleting a volume or freeing space on the file system ends that. No block takes the reserve's last 1 MiB, so those can always be recorded. A burst that gets that far waits for the file to grow. If it cannot, a primary fails the writes, and a mirror leaves the in-sync set until it has space again. A store that an earlier release filled may have no room for a compaction. Once its journal is down to 256 KiB, the same goes for discards that free nothing.
+- The first slot is overwritten at every change. Before the server acts on a change to the volumes, or on its shard's loss of a mirror, both are written and synced in turn, so a tear leaves one. A failed write ends the process. If the file is missing or both slots are damaged, the server starts only in its last epoch.
+- A change to the volumes or the servers is synced to one half before the server acts on it, and then copied to the other. So is a revocation, which takes effect at once. A change to an entry is not synced. The halves have room to spare and are overwritten in place. If the record outgrows them on a full disk, it keeps only the epochs and the revocations.

@@ -26,7 +26,7 @@ The losers were weighed on paper only.
 that lane can hold it back while it reads it, and a read takes no lock at all. The price is that only a lane can repeat its part in a compaction. They
 take turns, and each commit gives the one whose turn it is some bytes to spend. The rounds of a flash cache go in turns too, since the disk has one stamp.
 
-A lane that hangs during its turn holds those two up until the server [is restarted](314-hung-lanes-and-cgroups.md): the journal grows, and a full flash cache holds writes back. Commits go on.
+A lane that hangs during its turn holds those two up until the server [is restarted](bugs/314-hung-lanes-and-cgroups.md): the journal grows, and a full flash cache holds writes back. Commits go on.
 
 The timers for seals, growth and the scrub belong to whichever lane last had work. Giving them to lane 0 would have woken it for every other lane's seal.
 
@@ -141,3 +141,10 @@ deadlocked. It does not model weak memory, so all that crosses threads goes unde
 
 Miri needs a nightly toolchain, which was not to be had, and could not run AIO's system calls. The tests of `aio.rs` ran under Valgrind 3.19, built with
 `--features rustix/use-libc-auxv`. Its only reports are of events past the ring's first page. The kernel maps three pages for a depth of 8 there, and Valgrind seems to know of one.
+
+## Fine points in 0.4.0
+
+The manual gives the outline, and leaves these to the code.
+
+- A lane submits its reads with Linux AIO, up to 64 at a time, and collects them in its own loop. A read that would make it wait, for a file system's lock or a full queue, or that gives only part of its block, goes to one of 16 threads. So do all, on a file system that cannot tell. A lane can still wait while the file system reads its own metadata. If the disk hangs just then, the lane fails over as a hung one does. One more thread writes the commits. `flash_latency` and its queue of 128 reads stand for one device, whatever the number of lanes.
+- A **compaction** keeps the journal short. It repeats the shards' states and the whole index in the journal, a little with each commit and one lane after another, then moves the journal's start to where it began. One starts when the journal exceeds 256 KiB, plus 28 bytes for each block, 36 for each 16-block stripe that has been written, and about 28 for each receipt. On a full disk it waits until the receipts fit. If a lane hangs for 2 s in its turn, its shards are replayed from the journal and repeated for it, from where it had come to. That reads the journal once for each, and takes the memory of one shard's index.

@@ -37,3 +37,8 @@ Debug builds on four busy cores, with four servers of 256 MiB that were 95% full
 
 - A lane loads at most 512 blocks in a tick, or 160 MiB a second, with up to 64 reads under way. That does not follow the disk's idle rate, and its cost to callers was not measured.
 - A node that closes does not yet evict its cache. Its blocks come from flash once more.
+
+## An idle engine (f8641eb3)
+
+The runs above had few shards. With 320, an engine that made 20 calls a second kept 47% of storage RAM. Blocks were offered only in a shard where it had a session, which showed that it had started and knew the term.
+It now names those shards as it renews its attachment, and offers go to that connection. It kept 100%.

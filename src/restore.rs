@@ -57,13 +57,13 @@ pub struct PlanOptions {
     out: PathBuf,
     /// Accept that the writes which no surveyed disk has are lost. No plan is written without it
     // Required, as only the coordinators could tell a disk from an older copy of it. Without it, the
-    // command only names the risks. See journal/140-restore-takes-an-outdated-disk.md.
+    // command only names the risks. See journal/bugs/140-restore-takes-an-outdated-disk.md.
     #[arg(long)]
     accept_data_loss: bool,
     /// Take disks that last ran under different starts of the coordinators. One from a copy of the
     /// cluster would overwrite the original's blocks
-    // Admits a disk whose kinship cannot be shown; no gain was measured. Off, as a copy's would
-    // win. Use it if the cluster was never cloned. See journal/143-restore-across-epochs.md.
+    // Admits a disk whose origin cannot be shown; no gain was measured. Off, as a copy's would
+    // win. Use it if the cluster was never cloned. See journal/bugs/143-restore-across-epochs.md.
     #[arg(long)]
     no_disk_is_a_copy: bool,
     /// What `restore survey` wrote, for every server

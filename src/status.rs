@@ -63,7 +63,7 @@ pub fn look(file: &ClusterFile) -> Result<Status> {
     status.refusal().map_or(Ok(status), |cause| Err(anyhow!(cause)))
 }
 
-pub fn verdict(Status { verdict, verified, shards, damage, .. }: &Status) -> String {
+pub fn verdict(Status { verdict, verified, shards, damage, servers, .. }: &Status) -> String {
     let total = shards.total;
     match verdict {
         Verdict::Healthy => format!("HEALTHY: all {total} shards have both copies in sync"),
@@ -72,8 +72,13 @@ pub fn verdict(Status { verdict, verified, shards, damage, .. }: &Status) -> Str
             let lone = format!("{count} of {total} shards serve from their only current copy");
             let full =
                 format!("{} of {total} shards take no writes, as a disk is full", shards.full);
-            let causes =
-                [damage.summary(), (shards.full > 0).then_some(full), (count > 0).then_some(lone)];
+            let late = servers.iter().any(|it| it.has_timeouts).then(|| "calls time out".into());
+            let causes = [
+                damage.summary(),
+                (shards.full > 0).then_some(full),
+                (count > 0).then_some(lone),
+                late,
+            ];
             let causes = causes.into_iter().flatten();
             format!("DEGRADED: {}", Vec::from_iter(causes).join("; "))
         }

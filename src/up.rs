@@ -7,7 +7,7 @@ use std::{env, thread};
 use anyhow::{Context, Result};
 use onecopy_cluster::{MAX_THREADS, parse_size, parse_time};
 use onecopy_inspect::Status;
-use onecopy_launch::{LaunchError, LocalCluster, Spec, Stop, Threads, cores};
+use onecopy_launch::{Dealer, LaunchError, LocalCluster, Spec, Stop, Threads, cores};
 
 use crate::output::{remark, write_out};
 
@@ -66,7 +66,9 @@ pub fn run(Options { dir, servers, settings }: Options) -> Result<()> {
     if is_crowded {
         // The servers come first, so that the coordinators get the cores that have fewer of them.
         let children = cluster.processes().into_iter().rev().filter_map(|it| cluster.pid(it));
-        cores::deal(children).context("cannot choose cores")?;
+        let dealer = Dealer::new(children).context("cannot choose cores")?;
+        let file = cluster.file().clone();
+        thread::spawn(move || dealer.follow_load(&file));
     }
     if !stop.is_asked() {
         let (servers, path) = (cluster.file().servers.len(), cluster.file_path().display());

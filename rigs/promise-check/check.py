@@ -55,6 +55,8 @@ def verdicts(rounds: list[dict]) -> int:
         f"\n{len(broken)} of {len(PROMISES)} promises broken in {len(rounds)} rounds, {counts['episodes in all']:,} episodes and {counts['calls']:,} calls"
     )
     print(counts[untimed := "episodes not timed, as the machine's disk was slow"], untimed)
+    unplayed = {name for report in rounds for name in report["episodes"] if not counts[f"episode {name}"]}
+    print("never played:", ", ".join(sorted(unplayed)) or "none")
     return len(broken)
 
 

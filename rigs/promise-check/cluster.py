@@ -266,7 +266,7 @@ class Cluster:
 
     @contextmanager
     def sick_disk(self, name: str, fault: str) -> Iterator[None]:
-        """One of the injected faults of docs/disk-format.md. After a failed sync the server stops, and is started
+        """One of the injected faults of docs/testing.md. After a failed sync the server stops, and is started
         again."""
         self.note(f"the disk of {name} gets: {fault}")
         if fault.startswith("fail-reads"):

@@ -499,12 +499,10 @@ def slow_coordinator(stage: Stage) -> None:
     time.sleep(2)  # both as in one_coordinator
 
 
-@episode(9, "P1 S5 S9")
+@episode(3, "P1 S5 S9")
 def pairs_set_back(stage: Stage) -> None:
     """One coordinator misses writes that every server's disk then loses, and another may lose its own disk.
     Nothing old may be served until the true disks are back."""
-    if stage.cluster.shards > 32:  # the load must write every one
-        raise Skip
     cluster, lagging = stage.cluster, stage.coordinator()
     stage.errors += [record.CORRUPT, record.REFUSED]
     with ExitStack() as restart:
@@ -513,7 +511,8 @@ def pairs_set_back(stage: Stage) -> None:
                 time.sleep(0.05)
                 for name in cluster.servers:
                     cluster.copy_disk(name, f"{name}.old")
-            time.sleep(4)  # a shard that nobody wrote meanwhile would go on from its old disks
+            time.sleep(4)
+            stage.write_every_shard()  # one that nobody wrote meanwhile would go on from its old disks
             restart.enter_context(cluster.killed(*cluster.servers, *cluster.coordinators))
         for name in cluster.servers:
             cluster.copy_disk(name, f"{name}.true")
@@ -528,6 +527,8 @@ def pairs_set_back(stage: Stage) -> None:
         for name in cluster.servers:
             cluster.erase(name)
             (cluster.data / f"{name}.true").rename(cluster.data / name)
+    cluster.settle()
+    stage.insist("volume", "delete", "stripes", "--yes", done="no volume")
 
 
 @episode(1, "V8 V10 V12", "V8")
@@ -574,6 +575,31 @@ def sick_node(stage: Stage) -> None:
         time.sleep(1.5)
         with stage.fault("kill", stage.server()) if stage.one_of("alone", "and a kill") != "alone" else nullcontext():
             time.sleep(2)
+
+
+@episode(3, "M10")
+def calls_time_out(stage: Stage) -> None:
+    """A node is too far away for calls of 510 ms. Nothing else is wrong, so only its word can tell `status`."""
+    timeout = 510_000  # the other nodes' are too short to count
+    stage.node(DOOMED, "pool", LONGEST_HASTE=timeout)
+    time.sleep(1)
+    with stage.cluster.delayed(DOOMED, *stage.one_of((275, 275), (550, 0), (0, 550))):
+        time.sleep(4)
+        asked, status, answered = time.monotonic_ns(), stage.cluster.status(), time.monotonic_ns()
+    stage.kill_node_now(DOOMED)
+    time.sleep(1.5)  # for its lease to end
+    timeouts = [
+        call
+        for call in record.load(stage.home / f"{stage.numbers[DOOMED]}.calls")
+        if call.volume <= record.COLD
+        and call.kind not in (record.UPDATE, record.DECLINE)  # a wait for a turn does not count
+        and call.status in (record.UNAVAILABLE, record.OUTCOME_UNKNOWN)
+        and call.end - call.start >= 1000 * call.timeout == 1000 * timeout
+        and answered - 5 * record.SECOND < call.end < asked - record.SECOND
+    ]
+    stage.counts["statuses after a timeout"] += bool(timeouts)
+    if timeouts and (status["healthy"] or all(it["code"] != "calls-time-out" for it in status["warnings"])):
+        stage.fail("M10", f"{status['verdict']}, with {status['warnings']}, after {len(timeouts)} like {timeouts[-1]}")
 
 
 @episode(5, "")

@@ -71,7 +71,7 @@ enum { ROOT = 1000 };  // of MAIN, as in record.py
 enum { BUFFERS = 24, DEPTH = 2048, CAPACITY = 1 << 21, HASTES = 8, RING = 16, PATIENT = 30000000 };
 static const char *NAMES[] = {"main", "cold", "elastic", "owned", "temp"};
 static const u32 BLOCKS[] = {MAIN_BLOCKS, 1024, 256, 256, TEMP_BLOCKS};
-static const u32 TIMEOUTS[HASTES] = {PATIENT, 0, 100, 300, 1000, 5000, 50000, 400000};  // microseconds
+static u32 TIMEOUTS[HASTES] = {PATIENT, 0, 100, 300, 1000, 5000, 50000, 400000};  // microseconds
 #define TORN UINT64_MAX
 #define MAGIC 0x6b636f6c62747365ull
 #define UPDATED (1ull << 31)
@@ -674,6 +674,7 @@ static void *map(const char *path, size_t size) {
 }
 
 int main(int count, char **words) {
+  TIMEOUTS[HASTES - 1] = setting("LONGEST_HASTE", TIMEOUTS[HASTES - 1]);
   if (count != 6 || onecopy_abi_version() != 1) return fprintf(stderr, "usage, or another ABI than 1\n"), 2;
   const char *mode = words[1];
   node = atoi(words[2]), seed = atoll(words[3]), cluster = getenv("ONECOPY_CLUSTER");

@@ -16,7 +16,8 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import faults  # noqa: F401 (it registers its episodes)
+import exports  # noqa: F401 (it registers its episodes)
+import faults  # noqa: F401
 import history
 import record
 import relays  # noqa: F401
@@ -165,6 +166,7 @@ class Round(Stage):
             background = [pool.submit(self.change_volumes), pool.submit(self.watch_the_disk)]
             try:
                 self.one_episode("calm")
+                self.one_episode(allowed[self.seed % len(allowed)])  # so that a long run leaves none out
                 while time.monotonic() < deadline and not any(task.done() for task in background):
                     self.one_episode(self.random.choices(allowed, [EPISODES[name].weight or 1 for name in allowed])[0])
             finally:
@@ -237,6 +239,7 @@ def main() -> None:
             {
                 "seed": seed,
                 "settings": game.settings,
+                "episodes": list(EPISODES),
                 "counts": game.counts + judge.tally(),
                 "longest": judge.longest,
                 "failures": failures,

@@ -130,6 +130,8 @@ PROMISES = {
     "M4": Promise("So can `healthy`, and no sound disk is called suspect", ["episodes"]),
     "M6": Promise("Coordinators come and go under load", ["episodes"]),
     "M9": Promise("A change of their set holds calls for 2 s at most", ["episodes"]),
+    "M10": Promise("`status` is not healthy while calls time out", ["statuses after a timeout", "episodes"]),
+    "B2": Promise("A fuzzy export's blocks are whole and fresh", ["exported blocks", "exports that a fault met"]),
     "E1": Promise("An attachment shuts everyone else out", ["attachments", "calls refused as attached"]),
     "E2": Promise("An attached engine's buffers are fresh", ["uses of an attached engine's buffer"]),
     "E3": Promise("So are those that a shared engine holds", ["uses of a shared engine's buffer"]),

@@ -21,7 +21,7 @@ from cluster import HERE, Broken, Cluster, Json, address
 from record import Call, Episode, Failure, Outage
 
 T = TypeVar("T")
-BLOCK = 8192
+BLOCK, STRIPE_BLOCKS = 8192, 16
 NODES = {
     "n1": "pool",
     "n2": "pool",
@@ -132,7 +132,8 @@ class Stage:
             "read_ahead": choose(["auto", "auto", "fetch", "stage"]),
             "population": choose(["by-load", "ship", "reload"]),
         }
-        threads = choose([2, 3]) if mode == "sharer" else choose([24, 40]) if name == "n1" else choose([6, 8, 9, 14])
+        is_large = mode == "pool" and name in ("n1", DOOMED)
+        threads = choose([2, 3]) if mode == "sharer" else choose([24, 40]) if is_large else choose([6, 8, 9, 14])
         env |= {
             "THREADS": threads,
             "CACHE": choose([0, 3, 16, 48, 48, 128, 128, 512, 512]) or 8 * (mode in ("sharer", "owner")),
@@ -169,6 +170,14 @@ class Stage:
         self.node(SWEEPER, mode, **env)
         if self.cluster.processes[SWEEPER].wait(100) and not env:
             raise Broken(f"P1: the {mode} failed: {self.cluster.log(SWEEPER)[-300:]}")
+
+    def write_every_shard(self) -> None:
+        """Imports a volume with one block in each stripe. With 20 stripes to a shard, none is left out."""
+        with open(image := self.home / "stripes", "wb") as file:
+            for stripe in range(20 * self.cluster.shards):
+                os.pwrite(file.fileno(), b"x" * BLOCK, stripe * STRIPE_BLOCKS * BLOCK)
+        self.insist("volume", "import", "stripes", image, "--raw", done="exists")
+        image.unlink()
 
     def hold(self, seconds: float | None = None) -> None:
         """Lets a fault last. In a long one, a new node reads every block meanwhile."""

@@ -33,7 +33,7 @@ pub struct Options {
     restore_from: Option<u32>,
     /// Do not ask first
     // Lets a script go on; no gain was measured. Off, as the bytes may be older than the last
-    // write. Give it once you have seen them. See journal/133-recover-and-drained-servers.md.
+    // write. Give it once you have seen them. See journal/bugs/133-recover-and-drained-servers.md.
     #[arg(long, requires = "restore_from")]
     yes: bool,
 }

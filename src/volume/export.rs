@@ -32,7 +32,7 @@ pub struct Options {
     image: PathBuf,
     /// Write the volume's bytes and nothing else, for other programs. Nothing shows damage to those
     // Gives what `qemu-img` and `dd` read. Off, as an import cannot check it. Use it to leave
-    // onecopy, or to go back to 0.3.0. See journal/135-a-backup-proves-itself.md.
+    // onecopy, or to go back to 0.3.0. See journal/bugs/135-a-backup-proves-itself.md.
     #[arg(long)]
     raw: bool,
     /// Accept an image whose blocks are of different moments, if something writes meanwhile
@@ -48,7 +48,7 @@ pub struct Options {
     salvage: bool,
     /// Overwrite a block device without asking. With no terminal, that needs this
     // Lets a script go on; no gain was measured. Off, as a wrong path would destroy a device. Give
-    // it where the path is certain. See journal/137-destroying-without-a-terminal.md.
+    // it where the path is certain. See journal/bugs/137-destroying-without-a-terminal.md.
     #[arg(long, short)]
     yes: bool,
 }

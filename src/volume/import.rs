@@ -33,7 +33,7 @@ pub struct Options {
     size: Option<u64>,
     /// Take the bytes as a raw image, whatever they hold. A raw image on a block device needs it
     // Imports a disk; it gains no speed. Off, as a damaged backup would pass. Use it for what is
-    // known to be raw. See journal/135-a-backup-proves-itself.md.
+    // known to be raw. See journal/bugs/135-a-backup-proves-itself.md.
     #[arg(long)]
     raw: bool,
     #[command(flatten)]

@@ -72,7 +72,7 @@ pub enum Command {
         /// Shrink without asking. With no terminal, a shrink needs this
         // Lets a script go on; no gain was measured. Off, as a forgotten unit once emptied a
         // volume. Give it only where data is meant to go. See
-        // journal/137-destroying-without-a-terminal.md.
+        // journal/bugs/137-destroying-without-a-terminal.md.
         #[arg(long, short)]
         yes: bool,
     },
@@ -129,7 +129,7 @@ pub enum Command {
         /// Go ahead without asking. With no terminal, it needs this
         // Lets a script go on; no gain was measured. Off, as a forgotten unit once emptied a
         // volume. Give it only where data is meant to go. See
-        // journal/137-destroying-without-a-terminal.md.
+        // journal/bugs/137-destroying-without-a-terminal.md.
         #[arg(long, short)]
         yes: bool,
     },
@@ -140,7 +140,7 @@ pub struct CompressionFlags {
     /// Let its blocks be compressed in storage RAM. The time that takes can reveal their contents
     // RAM held 1.35 to 1.8 times as many of PostgreSQL's pages, for 4 to 11 µs more a hit. Off, as
     // the timing can leak a secret. Turn it on if no page mixes secrets with strangers' input. See
-    // journal/compressed-ram.md and journal/211-compression-by-default.md.
+    // journal/compressed-ram.md and journal/bugs/211-compression-by-default.md.
     #[arg(long)]
     compression: bool,
     /// The default

@@ -40,20 +40,14 @@ pub fn finish(file: &ClusterFile, control: &Control, mut volume: Volume) -> Resu
 
 fn sweep(file: &ClusterFile, shrunk: &Volume, revision: u64) -> Result<()> {
     let (volume, progress) = (crate::block::open_again(file, shrunk)?, progress(None)?);
-    Lister::new(file, PRIMARY_TIMEOUT)?.each_shard(|lister, shard| {
-        let mut clear_to = None;
-        loop {
-            let left = lister.past_end((shard, shrunk.id), revision, &mut clear_to)?;
-            if left.is_empty() {
-                return Ok(());
-            }
-            // If this process stalls, another may finish the shrink and grow the volume again.
-            let discards = left.iter().map(|&(addr, at)| Request::DiscardIf(addr.block(), at));
-            volume.batch(discards).into_iter().try_for_each(|result| match result {
-                Err(Error::Conflict { .. }) => Ok(()),
-                result => result.map(drop),
-            })?;
-            progress.inc((left.len() * BLOCK_SIZE) as u64);
-        }
+    Lister::new(file, PRIMARY_TIMEOUT)?.clear_past_end(shrunk.id, revision, |left| {
+        // If this process stalls, another may finish the shrink and grow the volume again.
+        let discards = left.iter().map(|&(addr, at)| Request::DiscardIf(addr.block(), at));
+        volume.batch(discards).into_iter().try_for_each(|result| match result {
+            Err(Error::Conflict { .. }) => Ok(()),
+            result => result.map(drop),
+        })?;
+        progress.inc((left.len() * BLOCK_SIZE) as u64);
+        Ok(())
     })
 }

@@ -69,6 +69,7 @@ fn make_every_call(volume: &Volume) {
     assert_times_out(|| hurried.read_many(0..2000));
     assert_times_out(|| hurried.discard_range(100..1 << 36));
     assert_times_out(|| hurried.settle());
+    assert_times_out(|| runtime.block_on(hurried.settle_async()));
     assert_times_out(|| runtime.block_on(hurried.read_async(0)));
     assert_times_out(|| runtime.block_on(hurried.read_many_async(0..2000)));
 

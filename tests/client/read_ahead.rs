@@ -159,3 +159,19 @@ fn runs_see_every_acknowledged_write_while_a_server_fails_and_returns() {
     assert!(setup.cluster.total("reads_ahead_used") > 0);
     setup.cluster.assert_audit_is_clean();
 }
+
+#[test]
+fn a_run_in_an_interleaved_file_is_followed_past_the_other_files_stripes() {
+    for (method, _) in METHODS {
+        let setup = cold();
+        let volume = node(&setup, method, 1024).interleaved(2.try_into().unwrap());
+        let has_copy = |block| {
+            !locate(setup.cluster.file(), BlockAddr::new(volume.id(), block)).copies.is_empty()
+        };
+        for block in (0..16 * 16).filter(|it| it / 16 % 2 == 1) {
+            assert_holds(&volume.read(block).unwrap(), &pattern(block, 0));
+        }
+        eventually("the file's next stripe is read ahead", || has_copy(17 * 16));
+        assert!(!has_copy(16 * 16));
+    }
+}

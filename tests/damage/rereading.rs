@@ -53,7 +53,7 @@ fn a_restart_does_not_end_the_search() {
     cluster.settle();
     rot(&cluster, 0, BLOCKS.filter(|block| block % 2 == 1));
     common::assert_holds(&cluster.client(0).volume("db").unwrap(), 0..BLOCKS.end / 4, 0);
-    eventually("the search has begun", || logs(cluster.dir()).contains("reading all the others"));
+    eventually("the search has begun", || logs(cluster.dir()).contains("reading every block"));
 
     restart_at_rate(&mut cluster, SLOW);
     eventually("it is back", || cluster.onecopy("status").json()["servers"][0]["pid"].is_u64());

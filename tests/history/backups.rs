@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use onecopy_client::{Client, Options, Placement};
+use onecopy_client::{Client, Error, Failure, Options, Placement};
 use onecopy_cluster::CoordinatorState;
 use onecopy_cluster::{Control, HostNotes, ServerEntry};
 use onecopy_launch::{LocalCluster, Process, Role, Spec, spawn_tied};
@@ -917,4 +917,31 @@ fn a_restore_keeps_the_blocks_of_a_disk_tier_whose_flash_is_gone() {
     let volume = cluster.client(0).volume("v").unwrap();
     moved.into_iter().for_each(|block| assert_holds(&volume, block..block + 1, 2));
     assert!(String::from_utf8_lossy(&unvouched.stderr).contains("from a copy"));
+}
+
+/// If the host stalls until the seal, the block is found damaged instead.
+#[test]
+fn a_plan_names_a_write_that_both_disks_have_dropped_with_its_unsealed_commit() {
+    let mut cluster = filled(TestCluster::start(2));
+    let (disks, volume) = ([0, 1].map(server), cluster.client(0).volume("v").unwrap());
+    back_up(&cluster);
+    // The hosts note the first at once, and so not the second.
+    (2..=3).for_each(|round| fill(&volume, 0..1, round, Placement::Uncached));
+    cluster.freeze_together(disks).unwrap();
+    lose_coordinators(&mut cluster);
+    drop(volume);
+    for role in disks {
+        onecopy_store::damage_blocks(cluster.data_dir(role), |addr| addr.block() == 0).unwrap();
+    }
+    let said = plan(&cluster, &backup(&cluster), &[0, 1]).arg("--accept-data-loss").ok();
+    apply_all(&cluster);
+    cluster.start_all().unwrap();
+    match cluster.client(0).volume("v").unwrap().read(0) {
+        Ok(page) => {
+            assert!(page[..] == pattern(0, 2) && said.contains("AT RISK: no disk"), "{said}")
+        }
+        Err(error) => {
+            assert!(matches!(error, Error::Failed { cause: Failure::Corrupt, .. }), "{error}")
+        }
+    }
 }

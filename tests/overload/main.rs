@@ -273,3 +273,19 @@ fn status_names_a_server_whose_link_is_too_narrow_for_its_calls() {
         warnings.iter().any(|it| it.code == "calls-queue" && it.cause.starts_with("server 0"))
     });
 }
+
+#[test]
+fn status_is_degraded_for_as_long_as_calls_time_out() {
+    let cluster = TestCluster::start(2);
+    let blocks = stored_blocks_of_first(&cluster);
+    let volume = open(&Narrow::new(cluster.file(), Some(ServerId(1)), 500_000).file);
+    let hasty = volume.with_timeout(Duration::from_millis(600));
+    eventually("status tells of the timeouts", || {
+        flood(&hasty, &blocks, |queue, block| queue.submit(&hasty, block, Request::Scan(block)));
+        let status = onecopy_inspect::status(cluster.file());
+        let warns = status.warnings.iter().any(|it| it.code == "calls-time-out");
+        assert!(!(warns && status.healthy));
+        warns
+    });
+    eventually("it is healthy again", || onecopy_inspect::status(cluster.file()).healthy);
+}

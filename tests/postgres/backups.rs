@@ -43,7 +43,7 @@ impl Site {
     fn backup_frozen_in_the_table(&self, data: &str) -> Child {
         let progress = "SELECT coalesce(max(backup_streamed), 0) FROM pg_stat_progress_basebackup";
         let sent = || self.sql(progress).parse::<u64>().unwrap();
-        loop {
+        for _ in 0..20 {
             let mut backup = self.in_background(&format!("{BACKUP} -D {data} -r 16M"));
             eventually("the backup has reached the table", || {
                 sent() > 100_000 || self.path(data).join("backup_manifest").exists()
@@ -56,6 +56,7 @@ impl Site {
             assert!(backup.wait().unwrap().success());
             self.sh(&format!("rm -r {data}"));
         }
+        panic!("no backup was caught in the table");
     }
 
     /// Waits for the standby, which must then have pgbench's tables as the primary has them.

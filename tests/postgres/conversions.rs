@@ -166,7 +166,7 @@ fn a_killed_instance_of_format_2_converts_through_mistakes_and_crashes() {
         eventually("it has begun", || !postgres.log().is_empty());
         thread::sleep(delay);
         assert!(!postgres.has_ended());
-        postgres.end(Signal::KILL);
+        postgres.leave_orphans();
         delay *= 3;
     }
     eventually("its processes are gone", || Instance::try_start(&site, FIRST, &[]).is_some());

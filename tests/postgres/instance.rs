@@ -185,6 +185,12 @@ impl Instance {
         });
     }
 
+    /// Kills the postmaster, and does not wait for its children.
+    pub fn leave_orphans(mut self) {
+        self.signal(Signal::KILL);
+        self.postmaster.wait().unwrap();
+    }
+
     /// Keeps the locks that it has left stale. PostgreSQL takes one for live once any process has its
     /// id, and the tests go through all ids in seconds.
     fn retire_id(&self) {

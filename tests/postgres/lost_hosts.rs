@@ -63,7 +63,7 @@ fn again_in_recovery(site: &mut Site, postgres: Instance) {
     let again = Instance::launch(site, FIRST, site.postgres(FIRST));
     eventually("it recovers", || again.log()[before..].contains("redo starts"));
     some_moments();
-    again.end(Signal::KILL);
+    again.leave_orphans();
     site.rebuild(FIRST, "pg");
 }
 

@@ -18,6 +18,7 @@ mod lost_files;
 mod lost_hosts;
 mod outages;
 mod patroni;
+mod power_cuts;
 mod rebuilds;
 mod refusals;
 mod regression;

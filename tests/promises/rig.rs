@@ -164,7 +164,10 @@ impl Rig {
         let mut rig = Self::beside(Cli { file: Path::new("").into() });
         rig.settings = settings;
         // With a loopback address of its own, no other program takes a dead process's port.
-        let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 2);
+        let byte = || rand::random_range(1..255);
+        let mut hosts = (0..100).map(|_| Ipv4Addr::new(127, byte(), byte(), byte()));
+        let is_free = |&host: &Ipv4Addr| std::net::TcpStream::connect((host, 7300)).is_err();
+        let host = hosts.find(is_free).expect("a program listens on port 7300 of every address");
         let members = (0..3).map(Coordinator).chain((0..servers).map(Server));
         rig.members = members.zip((7300..).map(|port| (host, port).into())).collect();
         rig.cli.file = rig.dir.path().join("cluster.toml").into();

@@ -158,16 +158,25 @@ fn a_command_that_reaches_only_a_revoked_server_refuses_it() {
     });
     let path = cluster.dir().join("astray.toml");
     file.save(&path).unwrap();
-    let report = |command: &str| {
-        let printed =
-            cluster.onecopy(&format!("{command} --json")).cluster(&path).fails("unverified");
-        serde_json::from_str::<serde_json::Value>(&printed).unwrap()
+    let unverified = |command: &str| {
+        let mut printed = String::new();
+        // A command gives up on a server that is short of CPU. It must fail then too.
+        eventually("the command has heard the server", || {
+            let output = cluster.onecopy(command).cluster(&path).output();
+            printed = String::from_utf8(output.stdout).unwrap();
+            assert!(!output.status.success(), "{printed}");
+            String::from_utf8_lossy(&output.stderr).contains("unverified")
+        });
+        printed
+    };
+    let report = |command: &str| -> serde_json::Value {
+        serde_json::from_str(&unverified(&format!("{command} --json"))).unwrap()
     };
     let status = report("status");
     assert!(status["servers"][0]["pid"].is_number(), "it was not heard: {status}");
     assert_eq!([&status["verified"], &status["healthy"], &status["settled"]], [false; 3]);
     assert_eq!([&report("audit")["verified"], &report("lost-blocks")["verified"]], [false; 2]);
-    assert!(cluster.onecopy("status").cluster(&path).fails("unverified").contains("UNVERIFIED"));
+    assert!(unverified("status").contains("UNVERIFIED"));
     let options =
         onecopy_client::Options { connect_timeout: Duration::from_secs(2), ..Default::default() };
     assert!(onecopy_client::Client::connect(&file, options).is_err());

@@ -68,7 +68,12 @@ fn samples(map: &ClusterMap, volume: &str) -> Vec<Vec<u8>> {
             seen: version,
             proof: Some(Proof { version, signature: vec![0x30; 80] }),
         },
-        ToServer::Attend(Attend { volume, asked: Time(1), uncleared: vec![shard] }),
+        ToServer::Attend(Attend {
+            volume,
+            asked: Time(1),
+            uncleared: vec![shard],
+            takes_offers: vec![shard],
+        }),
     ];
     let all = reads.into_iter().chain(writes).map(request).chain(others);
     all.map(|message| framed(&message).split_off(PREFIX)).collect()

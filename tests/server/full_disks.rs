@@ -218,3 +218,36 @@ fn a_coordinator_that_is_upgraded_on_a_full_disk_waits_for_room_while_the_others
     disk.empty();
     eventually("it converts its log", || log() != stored);
 }
+
+#[test]
+fn a_full_disk_that_cannot_note_its_damage_finds_it_again_before_its_partner_may_stop() {
+    let Some(disk) = SmallDisk::new(64) else { return };
+    let mut cluster = TestCluster::start(2);
+    cluster.onecopy("volume create db --size 1MiB").ok();
+    fill(&cluster.client(0).volume("db").unwrap(), 0..128, 0, Placement::Uncached);
+    cluster.freeze_together([0, 1].map(server)).unwrap();
+    (0..2).for_each(|id| cluster.kill(server(id)));
+    let (dir, volume) = (cluster.dir().join("server-0"), Control::new(cluster.file()).volume("db"));
+    let addr = onecopy_wire::BlockAddr::new(volume.unwrap().id, 0);
+    assert!(onecopy_store::damage_block(&dir, addr).unwrap());
+    disk.take(&dir);
+    // So the store has no reserve left.
+    assert!(
+        Command::new("fallocate").arg("-d").arg(dir.join("blocks")).status().unwrap().success()
+    );
+    disk.fill(disk.free_bytes() - (512 << 10));
+    cluster.start_all().unwrap();
+    eventually("it has read all its blocks", || {
+        let damage = onecopy_inspect::status(cluster.file()).damage;
+        damage.damaged_copies == 1 && damage.rereading.is_empty()
+    });
+
+    cluster.terminate(server(0)).unwrap();
+    disk.empty();
+    cluster.restart(server(0)).unwrap();
+    eventually("its partner may stop", || {
+        cluster.onecopy("ok-to-stop 1").output().status.success()
+    });
+    cluster.kill(server(1));
+    assert_holds(&cluster.client(0).volume("db").unwrap(), 0..128, 0);
+}

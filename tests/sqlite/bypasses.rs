@@ -1,6 +1,8 @@
 //! The ways to make SQLite read without asking for a lock. None may give an old answer.
 
-use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::{env, fs};
 
 use rustix::process::Signal;
 
@@ -68,6 +70,46 @@ fn a_uri_that_turns_locks_off_is_refused() {
         let (said, _) = across_a_freeze(&format!(".open file:db?vfs=onecopy&{parameter}=1"), "");
         assert!(said.contains(&format!("`{parameter}`")), "{said}");
     }
+}
+
+/// The bindings' package has it.
+fn sqlite_source() -> PathBuf {
+    let usual = || env::home_dir().unwrap().join(".cargo");
+    let cargo = env::var_os("CARGO_HOME").map_or_else(usual, PathBuf::from);
+    let list = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().map(|it| it.unwrap().path());
+    let packages = list(cargo.join("registry/src")).flat_map(list);
+    packages.map(|it| it.join("sqlite3/sqlite3.c")).find(|it| it.exists()).unwrap()
+}
+
+/// What `never_unlocks.py` printed, and then what it and the extension complained of.
+fn never_unlocks(cluster_file: &Path, case: &str) -> String {
+    let mut python = Command::new("/usr/bin/python3");
+    python.args(["-c", include_str!("never_unlocks.py"), &library(), case]);
+    python.env("LD_LIBRARY_PATH", cluster_file.parent().unwrap());
+    let output = python.env("ONECOPY_CLUSTER", cluster_file).output().unwrap();
+    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+}
+
+#[test]
+#[ignore = "needs sqlite3, python3 and cc"]
+fn an_sqlite_that_is_built_to_keep_its_locks_is_refused() {
+    let (cluster, mut other) = bank("");
+    let mut cc = Command::new("cc");
+    cc.args(["-shared", "-fPIC", "-DSQLITE_DEFAULT_LOCKING_MODE=(1)"]).arg(sqlite_source());
+    assert!(cc.arg("-o").arg(cluster.dir().join("libsqlite3.so.0")).status().unwrap().success());
+    let said = never_unlocks(cluster.file_path(), "built");
+    assert!(said.contains("`SQLITE_DEFAULT_LOCKING_MODE=1`"), "{said}");
+    assert_eq!(other.run(COUNT), "0");
+}
+
+#[test]
+#[ignore = "needs sqlite3 and python3"]
+fn a_connection_whose_pragma_went_unseen_cannot_write_under_a_shared_lock() {
+    let (cluster, mut other) = bank("");
+    let said = never_unlocks(cluster.file_path(), "unseen");
+    assert!(said.contains("locking_mode must be NORMAL"), "{said}");
+    assert_eq!(other.run(COUNT), said.matches("committed").count().to_string());
+    assert_sound(&mut other);
 }
 
 /// In a shared cache, a transaction begins under whatever lock another connection has.

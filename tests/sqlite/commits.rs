@@ -34,8 +34,12 @@ fn lone_committer(cluster_file: &Path, moment: &str) -> Process {
 }
 
 fn python(cluster_file: &Path, moment: &str) -> Command {
+    python_with(include_str!("commits.py"), cluster_file, moment)
+}
+
+fn python_with(script: &str, cluster_file: &Path, argument: &str) -> Command {
     let mut python = Command::new("/usr/bin/python3");
-    python.args(["-c", include_str!("commits.py"), &library(), moment]);
+    python.args(["-c", script, &library(), argument]);
     python.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     python.env("ONECOPY_CLUSTER", cluster_file);
     python
@@ -122,6 +126,26 @@ fn an_outage_at_the_moment_of_a_commit_does_not_make_it_look_failed() {
             });
         }
     });
+}
+
+/// The lock's own thread may learn the outcome first, so several programs try.
+#[test]
+#[ignore = "needs sqlite3 and python3"]
+fn a_write_takes_its_lock_again_after_an_unlock_that_timed_out() {
+    let cluster = TestCluster::start(2);
+    let detour = Detour::new(&cluster);
+    let mut writers = ["a", "b", "c", "d", "e", "f"].map(|volume| {
+        cluster.onecopy(&format!("volume create {volume} --size 8MiB")).ok();
+        let mut python = python_with(include_str!("unlock_in_doubt.py"), &detour.file, volume);
+        let mut writer = Process(python.stderr(Stdio::inherit()).spawn().unwrap());
+        writer.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        writer
+    });
+    detour.lose_answers();
+    writers.iter_mut().for_each(|it| writeln!(it.0.stdin.as_mut().unwrap()).unwrap());
+    thread::sleep(Options::default().timeout + Duration::from_secs(2));
+    detour.release();
+    assert_eq!(writers.map(answer_of), ["committed\n"; 6]);
 }
 
 /// Has more nodes write to the control block's shard than it keeps receipts for.

@@ -1,9 +1,11 @@
 """A transaction loses its lock, and its commit fails in a full-text table. No later answer may be old.
 
 The case is one of the functions below. With `spilt_` before its name the transaction has written to the database,
-so the table fails with a handle open, which keeps SQLite from unlocking. Only then may later statements fail.
+so the table fails with a handle open, which keeps SQLite from unlocking. A `refused` statement leaves one open
+too, before the lock is lost. Only in those cases may later statements fail.
 """
 
+import contextlib
 import sqlite3
 
 from volumes import CASE, answer, connect, freeze_during
@@ -11,13 +13,14 @@ from volumes import CASE, answer, connect, freeze_during
 CHANGE = "PRAGMA user_version = 2; CREATE TABLE later (a); UPDATE notes SET body = 'new'"
 FRESH = {"PRAGMA user_version": [(2,)], "SELECT * FROM notes": [("new",)], "SELECT * FROM later": []}
 HAS_SPILT = CASE.startswith("spilt_")
+MAY_FAIL = HAS_SPILT or CASE.startswith("refused")
 
 
 def assert_nothing_is_old() -> None:
     for sql, fresh in FRESH.items():
         said = answer(db, sql)
         is_refused = said == "disk I/O error" or "BEGIN; ROLLBACK" in said
-        assert said == fresh or HAS_SPILT and is_refused, f"the answer is old: {sql}: {said}"
+        assert said == fresh or MAY_FAIL and is_refused, f"the answer is old: {sql}: {said}"
 
 
 def query() -> None:
@@ -71,6 +74,39 @@ def reset_and_new_table() -> None:
 def new_table() -> None:
     query()
     assert answer(db, "SELECT * FROM later") == [], "the schema is old"
+
+
+def break_a_constraint() -> None:
+    db.executescript("""
+        CREATE TABLE IF NOT EXISTS names (name UNIQUE);
+        CREATE TRIGGER IF NOT EXISTS indexing AFTER INSERT ON names BEGIN INSERT INTO words VALUES (new.name); END
+    """)
+    with contextlib.suppress(sqlite3.IntegrityError):
+        db.execute("INSERT INTO names SELECT body FROM notes UNION ALL SELECT body FROM notes")
+
+
+def refused() -> None:
+    break_a_constraint()
+    db.execute("PRAGMA user_version").fetchall()
+    break_a_constraint()
+    freeze_during(CHANGE)
+
+
+def refused_rows_first() -> None:
+    refused()
+    assert answer(db, "SELECT * FROM notes") in ("disk I/O error", [("new",)]), "the rows are old"
+
+
+def refused_and_tables() -> None:
+    refused()
+    assert answer(db, "SELECT 1 FROM sqlite_master WHERE name = 'later'") != [], "the schema is old"
+
+
+def refused_and_not_frozen() -> None:
+    for sql, rows in {"PRAGMA user_version": [(1,)], "SELECT * FROM notes": [("old",)]}.items():
+        break_a_constraint()
+        assert answer(db, sql) == rows
+    freeze_during(CHANGE)
 
 
 def beside_a_cursor() -> None:

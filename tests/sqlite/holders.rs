@@ -1,6 +1,8 @@
 //! Holders of a lock that die or freeze.
 
 use std::process::Command;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
@@ -81,4 +83,37 @@ fn a_journal_that_stayed_open_under_a_cursor_keeps_nothing_of_a_dead_writers() {
     python.args(["-c", include_str!("open_journal.py"), &library(), BINARY]);
     let output = python.env("ONECOPY_CLUSTER", cluster.file_path()).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_writer_gives_way_to_one_that_it_has_passed_over_but_not_for_ever() {
+    const TURN: Duration = Duration::from_millis(240);
+    let (cluster, mut busy) = bank("");
+    let mut newcomer = Shell::open(cluster.file_path());
+    let begin = "BEGIN EXCLUSIVE;\nINSERT INTO transfers VALUES (NULL);";
+    for _ in 0..2 {
+        assert_eq!(busy.run(begin), "");
+        assert!(newcomer.run(".timeout 0\nBEGIN IMMEDIATE;").contains("locked"));
+        thread::sleep(TURN);
+        assert_eq!(busy.run("COMMIT;"), "");
+    }
+    let began = Instant::now();
+    assert_eq!(busy.run(begin), "");
+    assert!(began.elapsed() >= TURN, "it did not wait for the newcomer");
+    assert_eq!(busy.run("COMMIT; SELECT count(*) FROM transfers;"), "3");
+}
+
+/// Such a statement asks for the reserved lock at once, under which no journal looks hot.
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_repeated_write_first_rolls_back_what_a_dead_writer_has_left() {
+    let (cluster, mut shell) = bank("");
+    let insert = "INSERT INTO transfers VALUES (NULL);";
+    assert_eq!(shell.run(insert), "");
+    let mut dying = Shell::open(cluster.file_path());
+    assert_eq!(dying.run("PRAGMA cache_size = 8; BEGIN; UPDATE accounts SET balance = 0;"), "");
+    signal(dying.pid(), Signal::KILL);
+    assert_eq!(shell.run(insert), "");
+    assert_sound(&mut shell);
 }

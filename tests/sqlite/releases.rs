@@ -18,7 +18,7 @@ fn assert_whole(shell: &mut Shell) {
     assert_eq!(shell.run(check), "ok\n1|1");
 }
 
-fn load(release: &str, name: &str) -> TestCluster {
+fn load(release: &str, layout: u8, name: &str) -> TestCluster {
     let cluster = TestCluster::start(2);
     let mut tar = Command::new("tar");
     tar.args([
@@ -30,16 +30,16 @@ fn load(release: &str, name: &str) -> TestCluster {
     ]);
     assert!(tar.current_dir(cluster.dir()).status().unwrap().success());
     let image = fs::read(cluster.dir().join(name)).unwrap();
-    assert!(image.starts_with(b"onecopy sqlite\n\x01"));
+    assert_eq!(image.strip_prefix(b"onecopy sqlite\n").unwrap()[0], layout);
     cluster.onecopy("volume create db --size 4MiB").ok();
     let volume = cluster.client(0).volume("db").unwrap();
     volume.write_many((0..).zip(image.chunks(BLOCK_SIZE)), Placement::Uncached).unwrap();
     cluster
 }
 
-fn check(release: &str) {
+fn check(release: &str, layout: u8) {
     for name in ["closed", "killed", "full-closed", "full-killed"] {
-        let cluster = load(release, name);
+        let cluster = load(release, layout, name);
         let mut reader = read_only(&cluster);
         assert_whole(&mut reader);
         // This snapshot lasts through the recovery, the change of layout and a commit.
@@ -64,17 +64,23 @@ fn check(release: &str) {
 #[test]
 #[ignore = "needs sqlite3"]
 fn those_of_0_2_0_do() {
-    check("0.2.0");
+    check("0.2.0", 1);
 }
 
 #[test]
 #[ignore = "needs sqlite3"]
 fn those_of_317d1f6_do() {
-    check("317d1f6");
+    check("317d1f6", 1);
 }
 
 #[test]
 #[ignore = "needs sqlite3"]
 fn those_of_0_3_0_do() {
-    check("0.3.0");
+    check("0.3.0", 1);
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn those_of_0_4_0_do() {
+    check("0.4.0", 2);
 }

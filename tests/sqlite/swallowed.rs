@@ -151,6 +151,17 @@ fn so_does_a_dump_that_is_refused_and_a_later_one_is_not_blamed() {
 
 #[test]
 #[ignore = "needs sqlite3"]
+fn so_does_one_in_a_shell_of_another_name() {
+    let (cluster, _shell) = bank("");
+    let job = job(cluster.file_path(), "file:misspelt?vfs=onecopy", &[".dump"]);
+    let mut renamed = Command::new("sh");
+    renamed.args(["-c", r#"cp "$(command -v sqlite3)" nightly && exec ./nightly "$@""#, "sh"]);
+    renamed.args(job.get_args()).env("ONECOPY_CLUSTER", cluster.file_path());
+    assert_incomplete(&renamed.current_dir(cluster.dir()).output().unwrap());
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
 fn a_transaction_that_looks_like_a_dump_writes_only_if_nobody_has_since() {
     let (cluster, mut other) = bank("");
     let mut shell = Shell::open(cluster.file_path());
@@ -296,10 +307,24 @@ fn nor_does_one_that_had_spilt_pages() {
     after_a_failed_commit(&["spilt_traced", "spilt_begin", "spilt_advised"]);
 }
 
+#[test]
+#[ignore = "needs python3"]
+fn nor_does_a_freeze_after_a_full_text_write_that_broke_a_constraint() {
+    after_a_failed_commit(&["refused", "refused_rows_first", "refused_and_not_frozen"]);
+}
+
 /// A known issue: SQLite makes no call as it fails to prepare a statement.
 #[test]
 #[ignore = "needs python3"]
 #[should_panic(expected = "the schema is old\\n")]
 fn a_new_table_is_found_after_a_spilt_commit_has_failed() {
     after_a_failed_commit(&["spilt_new_table"]);
+}
+
+/// Nor does it make one to read the first page.
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "the schema is old\\n")]
+fn a_new_table_is_listed_after_a_refused_full_text_write_and_a_freeze() {
+    after_a_failed_commit(&["refused_and_tables"]);
 }

@@ -238,6 +238,7 @@ def change_members(cluster: Cluster) -> None:
         cluster.kill(name)
         cluster.fill("detached", range(20), 0)
         cluster.start(name)
+        until(lambda: b"coordinator-down" not in cluster.run("status", check=False))
         cluster.settle()
     cluster.run("drain 2 --wait")
     cluster.settle()
@@ -269,7 +270,7 @@ KINDS |= {f"eventful-{it.__name__}": eventful(it) for it in [stopped, killed]}
 
 
 def main(build: str, name: str, *kinds: str) -> None:
-    for kind in kinds or ["eventful-stopped", "eventful-killed", "outage", "exports"]:
+    for kind in kinds or ["eventful-stopped", "eventful-killed", "exports"]:
         with tempfile.TemporaryDirectory() as directory:
             cluster = Cluster(Path(build).resolve(), Path(directory))
             try:

@@ -474,19 +474,19 @@ fn a_write_that_is_meant_for_a_lost_block_spares_one_that_was_repaired() {
     let cluster = TestCluster::start(2);
     let volume = filled(&cluster);
     let version = volume.write_with(5, &pattern(5, 1), Placement::Uncached).unwrap();
-    let flip = |id| {
+    let page = pattern(5, 1);
+    let set_first_byte = |id, byte| {
         let (dir, addr) = (cluster.data_dir(server(id)), BlockAddr::new(volume.id(), 5));
         let offset = offsets_of(dir, Target::Block(addr)).unwrap()[0];
-        let file = File::options().read(true).write(true).open(dir.join("blocks")).unwrap();
-        let mut byte = [0];
-        file.read_exact_at(&mut byte, offset).unwrap();
-        file.write_all_at(&[!byte[0]], offset).unwrap();
+        let file = File::options().write(true).open(dir.join("blocks")).unwrap();
+        file.write_all_at(&[byte], offset).unwrap();
     };
     let lose = || {
-        // Just after a write, a read may still get its true bytes.
-        std::thread::sleep(std::time::Duration::from_millis(500));
-        (0..2).for_each(flip);
-        volume.scan(5).unwrap_err();
+        // Until a write or a repair is sealed, the block is read from memory, and may move on disk.
+        eventually("a read meets the damage", || {
+            (0..2).for_each(|id| set_first_byte(id, !page[0]));
+            volume.scan(5).inspect(|read| assert!(read[..] == page)).is_err()
+        });
         eventually("it is lost", || onecopy_inspect::status(cluster.file()).damage.lost_blocks > 0);
     };
     let restore = |version: Version| {
@@ -495,7 +495,8 @@ fn a_write_that_is_meant_for_a_lost_block_spares_one_that_was_repaired() {
     };
     lose();
     assert!(matches!(restore(version.next()), Err(Error::Conflict { .. })));
-    flip(1 - cluster.onecopy("where db 5").json()["primary"].as_u64().unwrap() as u32);
+    let mirror = 1 - cluster.onecopy("where db 5").json()["primary"].as_u64().unwrap() as u32;
+    set_first_byte(mirror, page[0]);
     eventually("it reads again", || volume.scan(5).is_ok());
     assert!(matches!(restore(version), Err(Error::Conflict { .. })));
     assert!(volume.scan(5).unwrap()[..] == pattern(5, 1));

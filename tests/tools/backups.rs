@@ -196,3 +196,17 @@ fn a_device_gives_its_latest_backup_or_none() {
     cluster.onecopy("volume import raw --raw").arg(path).ok();
     assert_holds(&volume.client().volume("raw").unwrap(), 0..1024, 1);
 }
+
+/// A known issue: what is left is exactly the raw image of a smaller volume.
+#[test]
+#[should_panic(expected = "half an image was imported")]
+fn a_raw_image_that_is_cut_at_a_blocks_end_makes_no_volume() {
+    let cluster = TestCluster::start(2);
+    let path = cluster.dir().join("cut");
+    cluster.onecopy("volume create db --size 2MiB").ok();
+    cluster.onecopy("volume export db --raw").arg(&path).ok();
+    File::options().write(true).open(&path).unwrap().set_len(1 << 20).unwrap();
+    cluster.onecopy("volume import copy --size 2MiB").arg(&path).fails("--size says");
+    let status = cluster.onecopy("volume import copy").arg(&path).output().status;
+    assert!(!status.success(), "half an image was imported");
+}

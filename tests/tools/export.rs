@@ -146,15 +146,15 @@ fn a_shard_that_gets_another_primary_while_it_is_listed_is_listed_again() {
     let mut lister = Lister::new(cluster.file(), PATIENCE).unwrap();
     let shards = Control::new(cluster.file()).map().unwrap().shards;
     let mut visits = vec![0; shards.len()];
-    let visit = |_: &mut _, shard: ShardId| {
-        visits[shard.0 as usize] += 1;
+    let visit = |_: &mut _, group: &[ShardId]| {
+        group.iter().for_each(|shard| visits[shard.0 as usize] += 1);
         if cluster.pid(server(0)).is_some() {
             cluster.kill(server(0));
             cluster.wait_until(PATIENCE, |it| it.shards.not_serving.is_empty()).unwrap();
         }
         Ok::<_, ListError>(())
     };
-    lister.each_shard(visit).unwrap();
+    lister.each_group(visit).unwrap();
     assert_eq!(
         visits,
         Vec::from_iter(shards.iter().map(|it| if it.home[0].0 == 0 { 2 } else { 1 }))

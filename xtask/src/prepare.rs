@@ -28,7 +28,7 @@ pub fn all() -> Result<()> {
             side_by_side(&[
                 ("PostgreSQL", build_postgres),
                 ("Prometheus", unpack_prometheus),
-                ("Ruff, mypy and the promise check's controls", check_python),
+                ("links, Ruff, mypy and the promise check's controls", check_python),
             ])
         }),
     ])
@@ -142,6 +142,7 @@ fn unpack_prometheus(sh: &Shell) -> Result<()> {
 }
 
 fn check_python(sh: &Shell) -> Result<()> {
+    cmd!(sh, "tests/links.py .").run()?;
     let venv = TARGET.join("ruff");
     cmd!(sh, "/usr/bin/python3 -m venv {venv}").run()?;
     cmd!(sh, "{venv}/bin/pip install --quiet ruff==0.17.8 mypy==2.5.0").run()?;

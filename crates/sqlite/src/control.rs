@@ -1,5 +1,7 @@
 //! The volume's layout, and its first block: the files' lengths and who holds which lock.
 
+use std::num::NonZeroU8;
+
 use onecopy_client::{BLOCK_SIZE, Block, Volume};
 use onecopy_wire::block::STRIPE_BLOCKS;
 use serde::{Deserialize, Serialize};
@@ -20,6 +22,8 @@ pub enum File {
 }
 
 impl File {
+    pub const COUNT: NonZeroU8 = NonZeroU8::new(2).unwrap();
+
     /// Where the file's block number `index` lies. The two files take stripes in turn, so neither
     /// moves when the volume grows.
     pub fn block(self, index: u64) -> u64 {
@@ -62,6 +66,13 @@ impl Holder {
     }
 }
 
+/// A connection that others have passed over, and the lock that it waits for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    pub id: u64,
+    pub level: Level,
+}
+
 /// The writers whose lock was broken before they had emptied their journal.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Ousted {
@@ -101,6 +112,7 @@ pub struct Control {
     pub files: Files,
     pub holders: Vec<Holder>,
     pub ousted: Ousted,
+    pub claim: Option<Claim>,
 }
 
 impl Control {
@@ -128,6 +140,7 @@ impl Control {
             files: Files { longest: files.length(File::Database), ..files },
             holders,
             ousted,
+            claim: None,
         })
     }
 

@@ -54,7 +54,7 @@ pub struct Database {
 
 impl Database {
     pub fn open(file: &ClusterFile, client: Arc<Client>, name: &str) -> Result<Self> {
-        let volume = client.volume(name)?;
+        let volume = client.volume(name)?.interleaved(File::COUNT);
         vacancy::check(file, &volume)?;
         let (unsent, versions, last_read, declared_length) = Default::default();
         let (lock, stage) = (Lock::new(volume.clone())?, Stage::Unchanged);
@@ -154,6 +154,7 @@ impl Database {
     }
 
     fn buffer(&mut self, file: File, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.lock.lock_entry().refuse_reader()?;
         self.stage = Stage::Changed;
         // Half, so that a page of several blocks still fits the group.
         let batch = self.ring().largest_group() as usize / 2;

@@ -14,7 +14,7 @@ use onecopy_wire::{Serial, ServerId};
 use crate::{Holder, Pass};
 
 /// A leader speaks every second, and tells of a revocation before anything else.
-const LEADER_SILENCE: Duration = Duration::from_secs(3);
+const NEWS_LIFETIME: Duration = Duration::from_secs(3);
 /// The most serials kept on the word of one credential.
 const MAX_HEARSAY: usize = 1 << 16;
 
@@ -87,7 +87,7 @@ impl Revocations {
         match pass.holder {
             // Only they can set a lie right, and the leader that is heard may be the revoked one.
             Holder::Coordinator(_) => accusers.any(|other| other != first),
-            _ => self.leader_heard.is_none_or(|at| at.elapsed() > LEADER_SILENCE),
+            _ => self.leader_heard.is_none_or(|at| at.elapsed() > NEWS_LIFETIME),
         }
     }
 }

@@ -20,6 +20,8 @@ pub const NAME: &str = "onecopy";
 /// The application protocol in which TLS ends after the handshake.
 pub const CLEAR: &[u8] = b"onecopy-clear";
 const SEALED: &[u8] = b"onecopy";
+/// All but database nodes also offer this, so that their handshakes go first. It is never chosen.
+pub const URGENT: &[u8] = b"onecopy-urgent";
 
 /// Each pair is indexed by whether the connection may go on in the clear.
 pub struct Settings {

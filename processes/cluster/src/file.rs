@@ -42,7 +42,7 @@ pub struct ClusterFile {
     pub open_metrics: bool,
     /// Data directories may be in memory. See [`Self::is_trial`].
     // On, tests and benchmarks need no disk. Off, as a reboot then loses saved writes. Turn it on
-    // if the data does not matter. See journal/704-data-in-memory.md.
+    // if the data does not matter. See journal/bugs/704-data-in-memory.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub trial: bool,
     /// How many shards the cluster forms with, if that is more than 8 for each server.

@@ -33,6 +33,8 @@ pub const LEADER_SILENCE: Duration = Duration::from_millis(1000);
 
 /// How many edits one request brings a follower, unless one entry has more.
 pub const EDITS_AT_ONCE: usize = 32 << 10;
+/// A snapshot is also due after this many edits, however few entries hold them.
+pub const EDITS_PER_SNAPSHOT: usize = 2 * EDITS_AT_ONCE;
 
 pub fn voters(file: &ClusterFile) -> BTreeSet<u32> {
     file.coordinators.iter().map(|entry| entry.id).collect()
@@ -57,6 +59,17 @@ pub fn config() -> Config {
         ..Config::default()
     };
     config.validate().expect("these constants are consistent")
+}
+
+/// Bounds the log's size, where openraft bounds only its entries. One may raise every shard's floor.
+pub async fn compact_by_size(raft: &Raft, machine: &Machine) -> Result<Infallible, Error> {
+    loop {
+        machine.snapshot_due.notified().await;
+        // The entries since the last snapshot stay, for a follower that lags a little.
+        let last = machine.store.image().snapshot.position();
+        raft.trigger().purge_log(last).await.map_err(fatal)?;
+        raft.trigger().snapshot().await.map_err(fatal)?;
+    }
 }
 
 /// Campaigns as soon as a silent leader's lease has ended. openraft would add a whole election timeout.

@@ -1,6 +1,10 @@
 //! Frames on an asynchronous, authenticated connection.
 
+use std::future::poll_fn;
 use std::io;
+use std::mem::MaybeUninit;
+use std::pin::Pin;
+use std::task::{Poll, ready};
 use std::time::Duration;
 
 use onecopy_auth::{AuthError, Channel, Credential, Holder, Pass};
@@ -10,7 +14,7 @@ use onecopy_wire::frame::FrameError;
 use onecopy_wire::version::{Build, Mismatch, Party};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -193,14 +197,17 @@ impl Framed {
 
     /// Reads from the socket once. Cancelling this loses nothing.
     async fn fill(&mut self) -> Result<(), Ended> {
-        unless_displaced(self.permit.as_ref(), self.stream.readable()).await??;
-        let mut wire = [0; 16 << 10];
-        match self.stream.try_read(&mut wire) {
-            Ok(0) => Err(io::Error::other("it hung up").into()),
-            Ok(count) => Ok(self.framer.feed(&wire[..count])?),
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(()),
-            Err(error) => Err(error.into()),
-        }
+        // Unlike `try_read`, this needs no second call to learn that the socket is empty.
+        let read = poll_fn(|context| {
+            let mut room = [MaybeUninit::uninit(); 16 << 10];
+            let mut wire = ReadBuf::uninit(&mut room);
+            ready!(Pin::new(&mut self.stream).poll_read(context, &mut wire))?;
+            Poll::Ready(match wire.filled() {
+                [] => Err(io::Error::other("it hung up").into()),
+                wire => Ok(self.framer.feed(wire)?),
+            })
+        });
+        unless_displaced(self.permit.as_ref(), read).await?
     }
 
     async fn write(&mut self, wire: Vec<u8>) -> Result<(), Ended> {

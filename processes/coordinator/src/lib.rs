@@ -7,6 +7,7 @@
 //! When the set of coordinators changes, the old and the new never both commit (see `succession`).
 //! Writes are witnessed outside Raft, by each coordinator for itself (see `note_lanes` and `witness`).
 
+mod answering;
 mod builds;
 mod calls;
 mod changes;
@@ -31,6 +32,7 @@ mod log_file;
 mod machine;
 mod node;
 mod note_lanes;
+mod note_pace;
 mod notes;
 mod obstacle;
 mod peers;

@@ -2,6 +2,7 @@
 //! proposals and calls.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
@@ -114,6 +115,8 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
     let mut calls = FuturesUnordered::new();
     let mut pleas = FuturesUnordered::new();
     let mut gathered = Vec::new();
+    // Setting a timer for each message would cost more than most messages do.
+    let mut quiet = pin!(sleep(KEEPALIVE));
     link.announce().await?;
     loop {
         // They were meant for an earlier reign, or rest on another history.
@@ -184,7 +187,12 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
             }
             () = sleep_until(link.floors_told + FLOOR_PERIOD),
                 if matches!(link.watch, Some((Interest::Everything, _))) => link.push_floors().await?,
-            () = sleep_until(link.last_sent + KEEPALIVE) => link.keep_alive().await?,
+            () = &mut quiet => {
+                if link.last_sent.elapsed() >= KEEPALIVE {
+                    link.keep_alive().await?;
+                }
+                quiet.as_mut().reset(link.last_sent + KEEPALIVE);
+            }
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::framed::{Ended, Framed};
 use crate::node::Node;
 use crate::note_lanes::NoteLanes;
 use crate::permits::Permits;
-use crate::{Error, calls, links, peers, rights};
+use crate::{Error, calls, links, rights};
 
 const MAX_CALLERS: u64 = 8192;
 /// Connections that callers cannot take, so that a crowd never locks the other coordinators out.
@@ -83,7 +83,7 @@ impl Door {
             let _held = socket;
             let Ok(mut framed) = framed.await else { return };
             let result = match purpose {
-                Purpose::Peer => peers::serve(&node, &mut framed).await,
+                Purpose::Peer => crate::answering::serve(&node, &mut framed).await,
                 Purpose::Link => links::serve(&node, &mut framed).await,
                 Purpose::Call => calls::serve(&node, &mut framed).await,
                 Purpose::Notes => return drop(note_lanes.serve(framed).await),

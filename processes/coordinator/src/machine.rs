@@ -15,7 +15,7 @@ use openraft::{
 use tokio::sync::{Notify, watch};
 
 use crate::command::Command;
-use crate::consensus::{LogId, Types, Vote};
+use crate::consensus::{EDITS_PER_SNAPSHOT, LogId, Types, Vote};
 use crate::image::Image;
 use crate::ledger::{Applied, Ledger};
 use crate::store::Store;
@@ -27,6 +27,9 @@ pub struct Machine {
     pub epoch: watch::Sender<Epoch>,
     /// Told of every entry that is applied.
     pub applied: Arc<Notify>,
+    pub snapshot_due: Arc<Notify>,
+    /// Only Raft's own clone counts them.
+    pub edits_since_snapshot: usize,
     pub store: Store,
     /// It is told of every revocation in the ledger.
     pub credential: Credential,
@@ -91,6 +94,10 @@ impl RaftStateMachine<Types> for Machine {
                     return std::future::pending().await;
                 }
             }
+            self.edits_since_snapshot += command.as_ref().map_or(0, |it| it.command.edits().len());
+            if self.edits_since_snapshot > EDITS_PER_SNAPSHOT {
+                self.snapshot_due.notify_one();
+            }
             let mut applied = Applied::Void;
             self.ledger.send_if_modified(|ledger| {
                 let known = ledger.state.map().revoked.len();
@@ -110,6 +117,7 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn get_snapshot_builder(&mut self) -> Self {
+        self.edits_since_snapshot = 0;
         self.clone()
     }
 

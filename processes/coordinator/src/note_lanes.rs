@@ -13,7 +13,7 @@ use std::{io, thread};
 use onecopy_auth::Holder;
 use onecopy_cluster::messages::{FromWitness, KEEPALIVE, Reply, ToWitness};
 use onecopy_net::{Connection, Poller, Waker};
-use onecopy_os::clock;
+use onecopy_os::{clock, spin};
 use onecopy_protocol::timing::{HEARTBEAT, TICK};
 use onecopy_wire::{ServerId, Time};
 use parking_lot::Mutex;
@@ -23,6 +23,7 @@ use tokio::time::timeout;
 
 use crate::framed::{Ended, Framed, unless_displaced};
 use crate::node::Node;
+use crate::note_pace::shortest_round;
 use crate::notes::{self, Arrival};
 use crate::witness::Writer;
 
@@ -30,10 +31,6 @@ use crate::witness::Writer;
 const MAX_FRAME: usize = 16 << 10;
 /// A connection on which nothing has been read for this long is closed.
 const SILENCE: Duration = KEEPALIVE.saturating_mul(5);
-/// A round lasts at least this long for each server after its first. That is more than a note costs,
-/// so rounds grow while many servers write at once, and a lone writer never waits.
-const PACE: Duration = Duration::from_micros(50);
-const LONGEST_PACED_ROUND: Duration = Duration::from_micros(500);
 /// On a slow disk a round first waits for this share of a flush. The rest of a burst would otherwise
 /// wait for a whole one more.
 const LINGER_SHARE: u32 = 8;
@@ -139,11 +136,12 @@ impl Lane {
     fn run(mut self) {
         while let Some(mut batches) = self.receive() {
             let began = clock::now();
-            let others = batches.len().saturating_sub(1) as u32;
+            let servers = batches.len();
             batches.extend(self.take_timely(began));
             self.answer(&batches);
             self.keep_early(began, batches);
-            thread::sleep(began + LONGEST_PACED_ROUND.min(PACE * others) - clock::now());
+            let end = began + shortest_round(servers, spin::let_others_work);
+            thread::sleep(end - clock::now());
         }
     }
 

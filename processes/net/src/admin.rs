@@ -16,7 +16,7 @@ pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A status lists every node of every lane.
 const MAX_ANSWER: usize = 32 << 20;
 
-/// Asks one server questions, one at a time. After an error, connect again.
+/// Asks one server questions. After an error, connect again.
 pub struct ServerClient {
     connection: Connection,
     timeout: Duration,
@@ -71,8 +71,20 @@ impl ServerClient {
 
     /// Sends a query and waits for its answer.
     pub fn ask(&mut self, query: &Query) -> Result<Answer, NetError> {
-        let (connection, deadline) = (&self.connection, Instant::now() + self.timeout);
-        let answer = connection.send(query).and_then(|()| connection.receive(MAX_ANSWER, deadline));
+        self.send(query)?;
+        self.receive()
+    }
+
+    /// The server answers in order, but a query for a node gives way to the next one. Send no more
+    /// ahead than the socket holds.
+    pub fn send(&mut self, query: &Query) -> Result<(), NetError> {
+        self.connection.send(query).inspect_err(|_| self.connection.hang_up())
+    }
+
+    /// Waits for the answer to the oldest open query.
+    pub fn receive(&mut self) -> Result<Answer, NetError> {
+        let connection = &self.connection;
+        let answer = connection.receive(MAX_ANSWER, Instant::now() + self.timeout);
         // Otherwise a late answer could pass for that of the next query.
         let answer = answer.inspect_err(|_| connection.hang_up())?;
         handshake::check_not_dismissed(&answer)?;

@@ -41,7 +41,9 @@ pub use chores::Chore;
 pub use connection::Connection;
 pub use error::NetError;
 pub use framer::Framer;
-pub use links::{FRAME_PATIENCE, HANDSHAKE_TIMEOUT, Inbox, LinkEvent, LinkId, Links, Released};
+pub use links::{
+    FRAME_PATIENCE, HANDSHAKE_TIMEOUT, Inbox, LinkEvent, LinkId, Links, Released, Turns,
+};
 pub use loop_set::LoopSet;
 pub use poller::{Poller, Ready, Waker};
 pub use strangers::Strangers;

@@ -21,12 +21,12 @@ use crate::wakefulness::Wakefulness;
 const MAX_READY: usize = 256;
 /// The key of the poller's own timer and bell, which it never reports.
 const OWN_KEY: u64 = u64::MAX;
-/// A yield that lasts longer has let another thread do real work.
+/// A yield that lasts longer has let another thread run.
 const QUICK_YIELD: Duration = Duration::from_micros(5);
 const NO_TIME: Timespec = Timespec { tv_sec: 0, tv_nsec: 0 };
 
 /// A source that can make progress.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ready {
     /// The key that it is watched under.
     pub key: u64,
@@ -162,6 +162,13 @@ impl Poller {
         Ok(self.end_wait())
     }
 
+    /// The sources that have become ready during a round. A wake-up is left for the next wait.
+    pub fn glance(&mut self) -> io::Result<&[Ready]> {
+        self.ready.clear();
+        self.collect(Some(&NO_TIME))?;
+        Ok(&self.ready)
+    }
+
     /// Returns once a source is ready, a [`Waker`] was called or `deadline` has come.
     pub fn wait(&mut self, deadline: Time) -> io::Result<&[Ready]> {
         self.wait_exactly(Time::NEVER, deadline)
@@ -283,7 +290,7 @@ impl Poller {
 
     fn give_way(&mut self, now: Time) {
         self.turn_began = spin::give_way(now);
-        if self.turn_began - now > 2 * QUICK_YIELD {
+        if self.turn_began - now > spin::SHARED_YIELD {
             self.last_shared = self.turn_began;
         }
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use onecopy_os::{clock, fork};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::Errno;
+use rustix::io::{Errno, fcntl_dupfd_cloexec};
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -17,6 +17,8 @@ pub use crate::names::look_up;
 
 /// Room for every node of a large cluster to dial at once. The kernel may cap it.
 const BACKLOG: i32 = 4096;
+/// Few processes open more.
+const USUAL_FILES: u64 = 16_384;
 /// A silent connection is probed this often, so that a vanished caller's place is freed.
 const KEEPALIVE: Duration = Duration::from_secs(10);
 /// Without a limit, the kernel keeps up to 4 MiB for each caller that does not read.
@@ -121,7 +123,10 @@ pub fn end_when_dead(socket: &impl AsFd) -> io::Result<()> {
 pub fn raise_open_files_limit() -> io::Result<u64> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
-    Ok(maximum.unwrap_or(u64::MAX))
+    let limit = maximum.unwrap_or(u64::MAX);
+    // Each doubling of the kernel's table would pause the thread that causes it, for tens of ms.
+    fcntl_dupfd_cloexec(io::stderr(), limit.min(USUAL_FILES) as i32 - 1)?;
+    Ok(limit)
 }
 
 /// Connects within `patience`, and gives a socket that blocks. No forked child shares it.

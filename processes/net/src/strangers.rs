@@ -1,6 +1,6 @@
 //! Chooses which unproven connection to end when a listener has too many.
 
-use std::collections::HashMap;
+use std::cmp::Reverse;
 use std::net::IpAddr;
 
 /// The connections that may not have said hello yet, oldest first.
@@ -38,26 +38,13 @@ impl<T> Strangers<T> {
         if self.0.len() < limit {
             return None;
         }
-        let counts = self.count_by_host();
-        let most = counts.values().max()?;
-        let (begun, fresh): (Vec<_>, Vec<_>) = (0..self.0.len())
-            .filter(|&at| counts[&self.0[at].0] == *most)
-            .partition(|&at| has_begun(&self.0[at].1));
-        let oldest = if begun.len() > fresh.len() { begun[0] } else { fresh[0] };
+        let (begun, fresh): (Vec<_>, Vec<_>) =
+            (0..self.0.len()).partition(|&at| has_begun(&self.0[at].1));
+        let mut majority = if begun.len() > fresh.len() { begun } else { fresh };
+        majority.sort_by_key(|&at| self.0[at].0);
+        let hosts = majority.chunk_by(|&one, &other| self.0[one].0 == self.0[other].0);
+        let oldest = hosts.min_by_key(|places| (Reverse(places.len()), places[0]))?[0];
         Some(self.0.remove(oldest).1)
-    }
-
-    /// Whether one address has more than half of them.
-    pub fn are_mostly_from_one_host(&self) -> bool {
-        self.count_by_host().values().any(|count| 2 * count > self.0.len())
-    }
-
-    fn count_by_host(&self) -> HashMap<IpAddr, usize> {
-        let mut counts = HashMap::new();
-        for run in self.0.chunk_by(|a, b| a.0 == b.0) {
-            *counts.entry(run[0].0).or_insert(0) += run.len();
-        }
-        counts
     }
 }
 
@@ -97,15 +84,6 @@ mod tests {
             let finished = finished_in(400, hosts);
             assert!(finished >= 400, "{finished} finished with {hosts} hosts");
         }
-    }
-
-    #[test]
-    fn a_crowd_is_told_from_one_hosts_flood() {
-        let mut strangers = Strangers::default();
-        (0..256).for_each(|it| strangers.push(Ipv4Addr::from(it / 8).into(), ()));
-        assert!(!strangers.are_mostly_from_one_host());
-        (0..257).for_each(|_| strangers.push(Ipv4Addr::LOCALHOST.into(), ()));
-        assert!(strangers.are_mostly_from_one_host());
     }
 
     #[test]

@@ -20,6 +20,8 @@ use crate::{clock, work};
 
 /// A loop that always finds work still yields this often, so that others on its core take turns.
 pub const LONGEST_TURN: Duration = Duration::from_micros(100);
+/// A yield that lasts longer has let another thread do real work, and not only poll.
+pub const SHARED_YIELD: Duration = Duration::from_micros(10);
 /// Another event loop gives the core back sooner than this. A time slice lasts longer.
 const LONG_YIELD: Duration = Duration::from_millis(1);
 /// The longest rest after each of a series of long yields, in milliseconds. Each divides the next.
@@ -52,6 +54,12 @@ pub fn give_way(now: Time) -> Time {
     REST.set(REST.get().after_yield(now, back));
     work::next_turn(now, back);
     back
+}
+
+/// Offers the core to other event loops, and says whether any had work.
+pub fn let_others_work() -> bool {
+    let now = clock::now();
+    pays(now) && give_way(now) - now > SHARED_YIELD
 }
 
 /// For a loop that found nothing: gives way and says to poll again, unless it is `end` or polling

@@ -8,22 +8,20 @@
 
 mod arena;
 mod bookmark;
-mod complaints;
+mod connection_limits;
 mod directories;
 mod error;
 mod front;
 mod health_files;
-mod known;
+mod known_map;
 mod labels;
 mod lane;
 mod mail;
 mod map_ancestry;
 mod network;
 mod orderly_stop;
-mod original;
 mod origins;
 mod partners;
-mod places;
 mod positions;
 mod process;
 mod ram_lists;
@@ -31,8 +29,10 @@ mod record;
 mod reread_file;
 pub mod restore;
 mod rights;
+mod running_copy;
 mod start;
 mod threads;
+mod throttled_log;
 
 use std::io;
 use std::os::fd::AsFd;
@@ -40,11 +40,11 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
 
+pub use connection_limits::{MAX_LISTERS, MAX_STRANGERS, MAX_TOOLS};
 pub use error::ServerError;
 use onecopy_cluster::ClusterFile;
 pub use onecopy_store::DISK_DIR;
 use onecopy_wire::ServerId;
-pub use places::{MAX_LISTERS, MAX_STRANGERS, MAX_TOOLS};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 
 use self::directories::Directories;

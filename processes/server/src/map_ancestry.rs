@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use crate::ServerError;
 use crate::bookmark::{self, Bookmark};
 use crate::directories::Directories;
-use crate::known::{self, KnownFile};
+use crate::known_map::{self, KnownFile};
 
 /// Shared by the lanes, which never wait for it, and the threads that write the bookmark.
 pub struct MapAncestry {
@@ -53,7 +53,7 @@ impl MapAncestry {
         let found = bookmark::read(directories.data.path())?;
         let seen = found.starting_mark(directories.history()?);
         let seen = seen.map_err(|objection| explain(objection, &directories))?;
-        let known = known::read(directories.data.path())?.unwrap_or_default().lasting();
+        let known = known_map::read(directories.data.path())?.unwrap_or_default().lasting();
         let known = Mutex::new((known, None));
         let (bookmark, told, bell, durable, failure) = Default::default();
         Ok(Arc::new(Self {

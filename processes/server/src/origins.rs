@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use onecopy_net::LinkId;
 
-use crate::places::MAX_STRANGERS;
+use crate::connection_limits::MAX_STRANGERS;
 
 #[derive(Default)]
 pub struct Origins(BTreeMap<LinkId, SocketAddr>);

@@ -12,13 +12,13 @@ use onecopy_wire::notes::Promise;
 use onecopy_wire::{LaneId, Member};
 use parking_lot::Mutex;
 
-use crate::complaints::Complaints;
+use crate::connection_limits::Places;
 use crate::health_files::HealthFiles;
 use crate::mail::{Letter, Mailbox};
 use crate::map_ancestry::MapAncestry;
-use crate::places::Places;
 use crate::positions::NoteSender;
 use crate::ram_lists::RamLists;
+use crate::throttled_log::Complaints;
 
 pub struct Process {
     pub me: Member,

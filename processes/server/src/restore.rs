@@ -23,7 +23,7 @@ use crate::bookmark;
 use crate::directories::Directories;
 use crate::map_ancestry::MapAncestry;
 use crate::start::tier_options;
-use crate::{ServerError, known, positions, record};
+use crate::{ServerError, known_map, positions, record};
 
 /// The file with the mark of the last plan that had writes of this disk to undo, and those writes.
 const UNDONE: &str = "restore.undone";
@@ -156,7 +156,7 @@ fn read(file: &ClusterFile, id: ServerId, dirs: &Directories) -> Result<Survey, 
     let before = origin_before_plan(dirs)?;
     let (history, epoch, mark) = before.map_or_else(|| origin(dirs), Ok)?;
     let plans = before.map(|it| plans_from(dirs, it)).transpose()?.unwrap_or_default();
-    let mut known = known::read(dirs.data.path())?.unwrap_or_default();
+    let mut known = known_map::read(dirs.data.path())?.unwrap_or_default();
     // An earlier release has run here since, or the disk had no room.
     if known.epochs.last().is_none_or(|it| Some(it.epoch.id) != epoch) {
         known = known.lasting();
@@ -267,7 +267,18 @@ fn copy_of(store: &Tiers, shard: ShardId) -> ShardCopy {
         }
     }
     let (latest, lost) = (Vec::from_iter(latest), gaps.lost);
-    ShardCopy { complete, term, position, latest, merged, lost, ends, ..ShardCopy::default() }
+    let left_out = store.left_out(shard).unwrap_or_default();
+    ShardCopy {
+        complete,
+        term,
+        position,
+        latest,
+        merged,
+        lost,
+        left_out,
+        ends,
+        ..ShardCopy::default()
+    }
 }
 
 /// See [`ShardCopy::unreadable`]. `bad` are its torn writes.

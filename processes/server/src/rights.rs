@@ -94,7 +94,8 @@ pub fn screen(
         | ToServer::Present(_)
         | ToServer::Pass(_)
         | ToServer::Echo(..)
-        | ToServer::Queued
+        | ToServer::Queued(_)
+        | ToServer::TimedOut(_)
         | ToServer::Demand(..)
         | ToServer::Sibling(_)
         | ToServer::WhoLeads(_)

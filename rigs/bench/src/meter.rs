@@ -40,6 +40,7 @@ impl<'a> Meter<'a> {
         let result = thread::scope(|scope| {
             let ((_working, done), meter) = (channel::<()>(), &mut meter);
             scope.spawn(move || {
+                meter.local.iter().for_each(|(local, _)| local.keep_off_nodes());
                 while done.recv_timeout(PERIOD) == Err(RecvTimeoutError::Timeout) {
                     meter.read();
                 }

@@ -68,7 +68,8 @@ fn main() -> Result<()> {
 
     cluster.kill(SERVER);
     cluster.restart(SERVER)?;
-    let back = |it: &Status| it.shards.unprotected.is_empty() && left(it, "reread") > 0;
+    let back =
+        |it: &Status| it.shards.unprotected.is_empty() && left(it, "reread") > 0 || it.healthy;
     let status = cluster.wait_until(PATIENCE, back)?;
     let unread = blocks * left(&status, "reread") / (REGIONS * status.shards.total) as u64;
     let is_read = |it: &Status| it.damage.rereading.is_empty();

@@ -53,7 +53,12 @@ enum Command {
     /// Time one speed goal, scaled down to the cores that this may use
     Goal(goals::Options),
     /// Send the messages of the Larkspur load over TCP with no protocol, and print JSON
-    Bare(bare::Options),
+    Bare {
+        #[command(flatten)]
+        options: bare::Options,
+        #[command(flatten)]
+        hosts: bare::hosts::Hosts,
+    },
     /// Run the loads whose counts guide a release build
     Train {
         /// An `onecopy` that counts, with the example `waits` of the same build
@@ -94,7 +99,12 @@ fn main() -> Result<()> {
     let options = Options::parse();
     match options.command {
         Some(Command::Goal(options)) => goals::run(options),
-        Some(Command::Bare(options)) => bare::run(options).map(|report| println!("{report:#}")),
+        Some(Command::Bare { options, hosts }) => {
+            let report =
+                if hosts.are_given() { hosts.run(options)? } else { Some(bare::run(options)?) };
+            report.inspect(|report| println!("{report:#}"));
+            Ok(())
+        }
         Some(Command::Train { build, disk }) => training::run(&Build::at(build), &disk),
         None => compare_and_draw(options),
     }

@@ -22,11 +22,15 @@ pub struct Sampler {
 impl Sampler {
     pub fn start(mut meter: UsageMeter) -> Self {
         let ((running, ended), start) = (channel(), Instant::now());
-        let sample = move || {
-            let goes_on = ended.recv_timeout(PERIOD) == Err(RecvTimeoutError::Timeout);
-            goes_on.then(|| (start.elapsed().as_secs_f64(), meter.read()))
-        };
-        Self { running, thread: thread::spawn(|| std::iter::from_fn(sample).collect()) }
+        let thread = thread::spawn(move || {
+            meter.keep_off_nodes();
+            let sample = || {
+                let goes_on = ended.recv_timeout(PERIOD) == Err(RecvTimeoutError::Timeout);
+                goes_on.then(|| (start.elapsed().as_secs_f64(), meter.read()))
+            };
+            std::iter::from_fn(sample).collect()
+        });
+        Self { running, thread }
     }
 
     /// Adds rates to the report of the run that has just ended, unless that was too short.

@@ -1,7 +1,7 @@
 //! Feeds arbitrary bytes to every parser that reads from a socket or from a user's file.
 //!
 //! No input may panic, hang or take memory without a limit. `cargo test` tries seeded changes to
-//! valid inputs, and docs/security.md tells how to run the same targets under libFuzzer.
+//! valid inputs, and the README here tells how to run the same targets under libFuzzer.
 
 mod files;
 mod handshake;

@@ -227,6 +227,12 @@ impl Sim {
         self.after_step(Host::Node(node))
     }
 
+    /// A caller who has lost a conditional write will not try again.
+    pub fn concede(&mut self, node: usize, addr: BlockAddr) -> Verdict {
+        self.nodes[node].drive(&mut self.world, addr, |node, io| node.concede(io, addr));
+        self.after_step(Host::Node(node))
+    }
+
     /// From now on these failures, and no others, may reach callers. With none, P6 is checked too.
     pub fn excuse(&mut self, failures: &[Failure]) {
         self.callers.excused = failures.to_vec();

@@ -114,6 +114,16 @@ impl Sim {
         self.nodes[node].open_dials()
     }
 
+    /// How many of a node's probes have yet to end.
+    pub fn open_probes(&self, node: usize) -> usize {
+        self.nodes[node].open_probes()
+    }
+
+    /// How many connections a server would serve before the others.
+    pub fn light_callers(&self, server: usize) -> usize {
+        self.servers[server].light_callers(self.world.clock(Host::Server(server)))
+    }
+
     /// A running server's status.
     pub fn status(&mut self, server: usize) -> Option<ServerStatus> {
         match self.ask(server, &Query::Status)? {

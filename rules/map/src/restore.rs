@@ -88,6 +88,9 @@ pub struct ShardCopy {
     /// The last version that a node has shown it to lack.
     #[serde(default)]
     pub lost: Version,
+    /// The last write of an unsealed commit that it has dropped, as one of its blocks was spoiled.
+    #[serde(default)]
+    pub left_out: Version,
     /// For each volume, the size that takes in its last block with bytes.
     pub ends: BTreeMap<VolumeId, u64>,
 }

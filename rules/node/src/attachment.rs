@@ -196,7 +196,8 @@ impl<F: Frames + ?Sized> Node<F> {
             let led =
                 awaited.filter(|shard| self.shards[shard.0 as usize].primary() == Some(server));
             let uncleared = if it.is_in_map() { led.collect() } else { Vec::new() };
-            let attend = Attend { volume: it.volume, asked: io.now, uncleared };
+            let takes_offers = if self.is_attached() { self.led_by(server) } else { Vec::new() };
+            let attend = Attend { volume: it.volume, asked: io.now, uncleared, takes_offers };
             io.net.send(server, &ToServer::Attend(attend));
             self.link(server).asked(io.now);
         }

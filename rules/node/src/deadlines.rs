@@ -8,9 +8,11 @@ use std::time::Duration;
 
 use onecopy_wire::{BlockAddr, Time};
 
+use super::link_table::LinkTable;
 use super::queue::Queue;
 use super::shard::Shard;
 use super::{Frames, Io, Node, NodeIo};
+use onecopy_protocol::health::LATE;
 use onecopy_protocol::timing::TICK;
 
 /// A tick may be a little late.
@@ -66,8 +68,8 @@ impl<F: Frames + ?Sized> Node<F> {
         while let Some(&(_, addr)) = self.deadlines.near.first().filter(|it| it.0 <= io.now) {
             self.deadlines.near.pop_first();
             let Some(mut queue) = self.queues.remove(&addr) else { continue };
-            let shard = self.shard(self.shard_of(addr));
-            fail_expired(io, shard, &mut queue, io.now);
+            let shard = self.shard_of(addr).0 as usize;
+            fail_expired(io, &mut self.shards[shard], &mut self.links, &mut queue, io.now);
             if queue.in_flight.is_none() && !queue.awaits_checks() && !queue.is_deferred {
                 self.advance(io, addr, queue);
             } else if !queue.is_idle() {
@@ -90,7 +92,7 @@ impl<F: Frames + ?Sized> Node<F> {
         deadlines.first_far = Time::NEVER;
         self.queues.retain(|&addr, queue| {
             let shard = addr.shard(shards.len());
-            fail_expired(io, &mut shards[shard.0 as usize], queue, by);
+            fail_expired(io, &mut shards[shard.0 as usize], &mut self.links, queue, by);
             queue.waiters.iter().for_each(|it| deadlines.note(io.now, it.deadline, addr));
             !queue.is_idle()
         });
@@ -108,8 +110,22 @@ impl<F: Frames + ?Sized> Node<F> {
 }
 
 /// Their request stays in flight, so the block's next write cannot pass one that was given up.
-fn fail_expired<P>(io: &mut NodeIo<'_, P>, shard: &mut Shard, queue: &mut Queue<P>, by: Time) {
+fn fail_expired<P>(
+    io: &mut NodeIo<'_, P>,
+    shard: &mut Shard,
+    links: &mut LinkTable,
+    queue: &mut Queue<P>,
+    by: Time,
+) {
     while let Some(at) = queue.waiters.iter().position(|waiter| waiter.deadline <= by) {
+        let waiter = &queue.waiters[at];
+        // A caller that allows less says nothing about the cluster.
+        if (waiter.called + LATE..=io.now).contains(&waiter.deadline)
+            && !waiter.is_given_up
+            && let Some(link) = shard.primary().and_then(|it| links.get_mut(&it))
+        {
+            link.note_timeout();
+        }
         let is_kept = queue.give_up(io, at) && queue.waiters[at].deadline > by;
         if !is_kept && let Some(write) = queue.remove(at).write {
             shard.confirm(write.number);

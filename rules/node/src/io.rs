@@ -96,6 +96,8 @@ pub trait NodeNet<P> {
     fn connect_by(&mut self, way: Way, server: ServerLane, dial: u64, route: Route);
     /// Closes the probes on which no hello was said.
     fn drop_probes(&mut self, server: ServerLane);
+    /// How many of this lane's probes have yet to end.
+    fn open_probes(&self) -> usize;
     /// Whether any of the node's lanes has made this dial, and has not given it up.
     fn is_dialling(&self, server: ServerLane, dial: u64) -> bool;
     /// Closes a connection or gives up a dial. No event of it may follow, not even its end.

@@ -26,7 +26,7 @@ impl<F: Frames + ?Sized> Node<F> {
         }
         let stored = self.drop_links(io, server);
         self.lanes.learn(server, table);
-        self.leaders.clear();
+        self.forget_leaders();
         for &shard in &stored {
             self.link(self.lanes.locate(server, shard)).shards.push(shard);
             self.locate_primary(shard);
@@ -55,7 +55,7 @@ impl<F: Frames + ?Sized> Node<F> {
     pub(super) fn relink(&mut self, old: &ShardEntry) {
         let ShardEntry { shard, home, .. } = self.shard(old.shard).entry;
         if home[0] != old.home[0] {
-            self.leaders.clear();
+            self.forget_leaders();
         }
         if !self.has_shard(shard) {
             return;

@@ -17,10 +17,12 @@ mod deadlines;
 mod emptying;
 mod flows;
 mod frames;
+mod handshakes;
 mod idle;
 mod io;
 mod lanes;
 mod lines;
+mod link_table;
 mod links;
 mod pipeline;
 mod queue;
@@ -29,6 +31,7 @@ mod reclaim;
 mod replies;
 mod requests;
 mod resting;
+mod retries;
 mod riders;
 mod shard;
 mod shares;
@@ -46,7 +49,7 @@ pub use io::{NodeIo, NodeNet, OpId, Operation, Outcome};
 use onecopy_wire::lanes::{KnownLanes, ServerLane};
 use onecopy_wire::map::{ClusterMap, MapUpdate, ShardEntry, Volumes};
 use onecopy_wire::session::{ToNode, ToServer};
-use onecopy_wire::{Block, BlockAddr, NodeLane, ShardId, Time};
+use onecopy_wire::{Block, BlockAddr, NodeLane, ServerId, ShardId, Time};
 pub use resting::Resting;
 use rustc_hash::{FxHashMap, FxHashSet};
 pub use shares::{MAX_NODE_LANES, Rank, Shares};
@@ -59,10 +62,12 @@ use self::borrowing::HotBlocks;
 use self::deadlines::Deadlines;
 use self::idle::IdleWork;
 use self::lines::Lines;
+use self::link_table::LinkTable;
 use self::links::Link;
 use self::queue::Queue;
 use self::races::Races;
 use self::reclaim::Reclaimer;
+use self::retries::Retries;
 use self::shard::Shard;
 use self::traffic::Traffic;
 use self::ways::Relays;
@@ -100,9 +105,12 @@ pub struct Node<F: Frames + ?Sized> {
     frames: Box<F>,
     volumes: Volumes,
     shards: Vec<Shard>,
-    links: FxHashMap<ServerLane, Link>,
+    links: LinkTable,
     lanes: KnownLanes,
     relays: Relays,
+    retries: FxHashMap<ServerId, Retries>,
+    /// The links that are being dialled, and some that lately were.
+    dialling: FxHashSet<ServerLane>,
     shares: Shares,
     lane: NodeLane,
     /// The servers' lanes that should lead a shard, of any lane. Empty from a change until a tick.
@@ -152,9 +160,11 @@ impl<F: Frames + ?Sized> Node<F> {
             frames,
             volumes: map.volumes,
             shards: map.shards.into_iter().map(Shard::new).collect(),
-            links: FxHashMap::default(),
+            links: LinkTable::default(),
             lanes,
             relays: Relays::default(),
+            retries: FxHashMap::default(),
+            dialling: FxHashSet::default(),
             shares,
             lane,
             leaders: FxHashSet::default(),
@@ -216,7 +226,8 @@ impl<F: Frames + ?Sized> Node<F> {
                 self.send_deferred(io, server);
             }
             ToNode::Saturated => self.link(server).congestion.note_saturated(io.now),
-            ToNode::Renewed { asked, leases, .. } => {
+            ToNode::Renewed { asked, leases, is_crowded, .. } => {
+                self.link(server).is_crowded = is_crowded;
                 self.link(server).note_renewal(asked, io.now);
                 for (shard, lease) in leases {
                     if self.has_session(shard, server, lease.session) {

@@ -202,6 +202,13 @@ impl<P> Lines<P> {
         requests
     }
 
+    /// Their place in the primary's line is gone, and they may have waited through a failover.
+    pub fn tell_losers(&mut self, io: &mut NodeIo<'_, P>, is_chosen: impl Fn(BlockAddr) -> bool) {
+        for (_, line) in self.0.iter_mut().filter(|(addr, _)| is_chosen(**addr)) {
+            line.dismiss(io, Failure::Unavailable, |it| it.purpose() == Purpose::Retry);
+        }
+    }
+
     /// The rest of the batch waits for the next turn.
     pub fn cut_batch(&mut self, addr: BlockAddr) {
         self.0.get_mut(&addr).expect("it has a batch").step = Step::Closing;

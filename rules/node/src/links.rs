@@ -10,7 +10,9 @@ use onecopy_wire::{LogicalTime, ServerId, ShardId, Time};
 use super::congestion::Congestion;
 use super::credit::WriteTime;
 use super::flows::Flows;
+use super::handshakes::MOST_IDLE;
 use super::resting::Usage;
+use super::retries::Retries;
 use super::traffic::Traffic;
 use super::ways::{Way, Ways};
 use super::{Frames, Io, Node, NodeIo, Rank};
@@ -40,6 +42,8 @@ pub(super) const MAX_IDLE_BACK_OFF: Duration = Duration::from_secs(30);
 enum State {
     #[default]
     Unwanted,
+    /// It is wanted, and waits for room for its first dial.
+    Queued,
     Dialling(Time),
     Up,
     /// It has said its last word to leave a relay, and waits for the server to hang up.
@@ -54,11 +58,13 @@ pub(super) struct Link {
     state: State,
     /// See [`MAX_IDLE_BACK_OFF`].
     rests_until: Time,
-    /// It was dialled for a purpose, not just to know it.
-    is_needed: bool,
+    /// When it was last wanted for a purpose, not just to know it.
+    needed: Option<Time>,
     /// Since when it owes an answer, or a welcome.
     pub silent_since: Option<Time>,
     pub ways: Ways,
+    /// When it was last dialled or probed.
+    pub tried: Time,
     /// How many requests are in flight.
     pub requests: usize,
     /// The last that the server has told on this connection.
@@ -69,9 +75,13 @@ pub(super) struct Link {
     pub flows: Flows,
     pub write_time: WriteTime,
     pub usage: Usage,
+    /// By the server's word.
+    pub is_crowded: bool,
     /// It is asked for no other lane's hot block until then.
     pub lends_from: Time,
     is_hurried: bool,
+    /// The calls that have run out of time, and that the server has not been told of.
+    timed_out: u32,
     /// Its sessions need no look before this, unless the server speaks.
     calm_until: Time,
     /// When the first lease that has frames ends, as of the last look since a renewal.
@@ -95,6 +105,15 @@ impl Link {
 
     pub fn is_up(&self) -> bool {
         self.state == State::Up
+    }
+
+    pub fn is_dialling(&self) -> bool {
+        matches!(self.state, State::Dialling(_))
+    }
+
+    /// A call that waits asks for its link at each tick.
+    pub fn is_awaited(&self, now: Time) -> bool {
+        self.requests > 0 || self.needed.is_some_and(|at| now - at < MAX_BACK_OFF)
     }
 
     pub fn is_parting(&self) -> bool {
@@ -182,6 +201,10 @@ impl Link {
         }
     }
 
+    pub fn calm_until(&self) -> Time {
+        self.calm_until
+    }
+
     /// Whether a tick can pass it by, as it does most links of a large cluster.
     fn is_calm(&self, now: Time) -> bool {
         let is_idle = self.silent_since.is_none() && self.requests == 0 && !self.is_in_doubt;
@@ -198,10 +221,19 @@ impl Link {
         self.requests > 0 && is_quiet || self.flows.has_waiters()
     }
 
-    /// The server cannot see a wait for credit.
-    fn tell_of_waits<P>(&self, io: &mut NodeIo<'_, P>, server: ServerLane) {
-        if self.flows.longest_wait(io.now) > Some(LONG_QUEUE) {
-            io.net.send(server, &ToServer::Queued);
+    pub fn note_timeout(&mut self) {
+        if self.is_up() {
+            (self.timed_out, self.is_in_doubt) = (self.timed_out.saturating_add(1), true);
+        }
+    }
+
+    /// The server cannot see a wait for credit, nor that a caller has given up.
+    fn tell_of_waits<P>(&mut self, io: &mut NodeIo<'_, P>, server: ServerLane) {
+        if self.timed_out > 0 {
+            io.net.send(server, &ToServer::TimedOut(std::mem::take(&mut self.timed_out)));
+        }
+        if let Some(wait) = self.flows.longest_wait(io.now).filter(|&wait| wait > LONG_QUEUE) {
+            io.net.send(server, &ToServer::Queued(wait));
         }
     }
 
@@ -223,6 +255,8 @@ impl Link {
 impl<F: Frames + ?Sized> Node<F> {
     /// A server welcomed the dial.
     pub fn on_connected(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
+        let way = self.link(server).ways.in_use;
+        self.retries(server).dials.success = Some(way);
         let link = self.link(server);
         if let State::Dialling(at) = link.state {
             link.note_round_trip(io.now - at);
@@ -231,6 +265,7 @@ impl<F: Frames + ?Sized> Node<F> {
         (link.state, link.time) = (State::Up, LogicalTime::default());
         link.heard();
         link.flows.note_connected();
+        link.timed_out = 0;
         link.usage = Usage::Used(io.now);
         link.ways.note_connected(io.now);
         if let Way::Relay(relay) = link.ways.in_use {
@@ -249,12 +284,16 @@ impl<F: Frames + ?Sized> Node<F> {
         let link = self.link(server);
         let was_up = link.state == State::Up;
         let away = io.now - *link.silent_since.get_or_insert(io.now);
-        if matches!(link.state, State::Dialling(at) if io.now - at > MAX_BACK_OFF) {
+        let down = State::DownUntil(io.now + away.min(MAX_BACK_OFF));
+        if let State::Dialling(at) = std::mem::replace(&mut link.state, down)
+            && io.now - at > MAX_BACK_OFF + link.quickest.unwrap_or_default()
+        {
             // At random, or a crowd would come back all at once.
             let part = f64::from(io.net.nonce()) / f64::from(u32::MAX);
             link.rests_until = io.now + (8 * away).min(MAX_IDLE_BACK_OFF).mul_f64(part);
+            // A full server ends the oldest dials. That must not bring the next any sooner.
+            self.retries(server).dials.put_off(at + REDIAL);
         }
-        link.state = State::DownUntil(io.now + away.min(MAX_BACK_OFF));
         if was_up {
             // The next hello tells the server that these sessions are over.
             self.forget_primary(io, &self.led_by(server));
@@ -313,15 +352,25 @@ impl<F: Frames + ?Sized> Node<F> {
     /// Whether the server is connected. If it was never needed before, it is dialled.
     pub(super) fn reach(&mut self, io: &mut Io<'_, F>, server: ServerLane) -> bool {
         let link = self.link(server);
-        link.is_needed = true;
+        link.needed = Some(io.now);
         let state = link.state;
         if state == State::Unwanted {
-            self.dial(io, server);
+            self.dial_or_queue(io, server);
         }
         state == State::Up
     }
 
+    fn dial_or_queue(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
+        match self.has_room_to_dial(self.links[&server].is_awaited(io.now)) {
+            true => self.dial(io, server),
+            false => self.link(server).state = State::Queued,
+        }
+    }
+
     pub(super) fn tend_links(&mut self, io: &mut Io<'_, F>) {
+        if self.links.is_calm(io.now) {
+            return;
+        }
         // A server that stores nothing has no session and no request, and may be gone for good.
         let lends = |at: &ServerLane| self.hot.values().any(|it| it.server == at.server);
         for (server, _) in self.links.extract_if(|at, link| link.shards.is_empty() && !lends(at)) {
@@ -330,43 +379,57 @@ impl<F: Frames + ?Sized> Node<F> {
         // Two partners that lose each other tell by their nodes which of them is cut off, so a node
         // that stays comes to know every server, one in each tick.
         let is_new = |node: &Self, it| !node.links[&it].is_wanted() && node.keeps_in_touch(it);
-        if self.may_get_in_touch()
-            && let Some((first, _)) =
-                self.links.iter().find(|(server, link)| !link.is_wanted() && is_new(self, **server))
-        {
+        let may_dial = self.may_get_in_touch();
+        let find = || self.links.iter().find(|(at, link)| !link.is_wanted() && is_new(self, **at));
+        let first_new = may_dial.then(find).flatten().map(|(&at, _)| at);
+        if let Some(first) = first_new {
             for lane in self.links_with(first.server) {
                 if is_new(self, lane) {
-                    self.dial(io, lane);
+                    self.dial_or_queue(io, lane);
                 }
             }
         }
         let wanted =
             self.links.iter().filter(|(_, link)| link.is_wanted() && !link.is_calm(io.now));
-        for server in wanted.map(|(&server, _)| server).collect::<Vec<_>>() {
-            let link = &self.links[&server];
-            let silence = link.silent_since.map_or(Duration::ZERO, |at| self.stalls.waited(at));
-            let dial_time = (silence > UNREACHABLE).then(|| self.dial_time()).flatten();
-            // A node that reaches nobody may be far from all.
-            let patience = REDIAL + dial_time.unwrap_or(2 * REDIAL);
-            match link.state {
-                State::Up | State::Parting if silence > patience => self.hang_up(io, server),
-                State::Up => {
-                    self.tell_demands(io, server);
-                    self.tend_leases(io, server);
-                }
-                State::Dialling(at) if self.stalls.waited(at) > patience => {
-                    self.hang_up(io, server)
-                }
-                State::DownUntil(_) if io.now < link.rests_until && !self.is_in_sync(server) => {}
-                State::DownUntil(at) if io.now >= at => self.dial(io, server),
-                _ => {}
-            }
-            self.tend_ways(io, server, silence);
-            self.send_deferred(io, server);
-            if silence > UNREACHABLE + dial_time.unwrap_or_default() {
-                self.ask_partners(io, server);
-            }
+        let mut due = Vec::from_iter(wanted.map(|(&server, _)| server));
+        if due.is_empty() && may_dial && first_new.is_none() && self.retries.is_empty() {
+            self.links.calm_down();
         }
+        // With room for only some handshakes, those that have waited longest go first.
+        if due.len() > MOST_IDLE {
+            due.sort_by_cached_key(|server| self.links[server].tried);
+        }
+        due.into_iter().for_each(|server| self.tend_link(io, server));
+        self.retries.retain(|_, it| it.end_tick(io.now));
+    }
+
+    fn tend_link(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
+        let link = &self.links[&server];
+        let silence = link.silent_since.map_or(Duration::ZERO, |at| self.stalls.waited(at));
+        let dial_time = (silence > UNREACHABLE).then(|| self.dial_time()).flatten();
+        // A node that reaches nobody may be far from all.
+        let patience = REDIAL + dial_time.unwrap_or(2 * REDIAL);
+        match link.state {
+            State::Up | State::Parting if silence > patience => self.hang_up(io, server),
+            State::Up => {
+                self.tell_demands(io, server);
+                self.tend_leases(io, server);
+            }
+            State::Dialling(at) if self.stalls.waited(at) > patience => self.hang_up(io, server),
+            State::Queued => self.dial_or_queue(io, server),
+            State::DownUntil(_) if io.now < link.rests_until && !self.is_in_sync(server) => {}
+            State::DownUntil(at) if io.now >= at => self.redial(io, server, silence),
+            _ => {}
+        }
+        self.tend_ways(io, server, silence);
+        self.send_deferred(io, server);
+        if silence > UNREACHABLE + dial_time.unwrap_or_default() {
+            self.ask_partners(io, server);
+        }
+    }
+
+    pub(super) fn retries(&mut self, at: ServerLane) -> &mut Retries {
+        self.retries.entry(at.server).or_default()
     }
 
     /// Lets the servers free all its grants, even those of sessions that it has yet to hear of.
@@ -390,7 +453,7 @@ impl<F: Frames + ?Sized> Node<F> {
     pub(super) fn links_in_use(&self) -> usize {
         match self.shares.count() {
             1 => self.links.len(),
-            _ => self.links.values().filter(|link| link.is_wanted()).count(),
+            _ => self.links.wanted(),
         }
     }
 
@@ -404,10 +467,34 @@ impl<F: Frames + ?Sized> Node<F> {
         shards.any(|shard| self.shards[shard.0 as usize].entry.has_in_sync(server.server))
     }
 
+    fn redial(&mut self, io: &mut Io<'_, F>, server: ServerLane, silence: Duration) {
+        // Nodes begin at different lanes, so that those fill together.
+        let lane = self.ticks % self.lanes.of(server.server).lanes().count();
+        let is_awaited = self.links[&server].is_awaited(io.now);
+        // Once the server has welcomed one, calls wait for no more dials than their own.
+        let is_freed = is_awaited && self.retries(server).dials.success.is_some();
+        if (usize::from(server.lane.0) == lane || is_awaited)
+            && self.has_room_to_dial(is_awaited)
+            && (is_freed || !self.is_behind_a_dial(io.now, server))
+            && self.retries(server).dials.take(io.now, server.lane, silence.min(MAX_BACK_OFF))
+        {
+            self.dial(io, server);
+        }
+    }
+
+    /// Whether a link that is down lets a dial of its server end first, so that a slow one sets the
+    /// pace. A call waits only behind another call's.
+    pub(super) fn is_behind_a_dial(&self, now: Time, server: ServerLane) -> bool {
+        let is_awaited = self.links[&server].is_awaited(now);
+        let mut siblings = self.links_with(server.server).into_iter().map(|it| &self.links[&it]);
+        siblings.any(|it| it.is_dialling() && it.is_awaited(now) >= is_awaited)
+    }
+
     fn dial(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
         let dial = self.lane.dial(self.next_number());
+        self.dialling.insert(server);
         let link = self.link(server);
-        link.state = State::Dialling(io.now);
+        (link.state, link.tried) = (State::Dialling(io.now), io.now);
         link.asked(io.now);
         let (probed, route) = (link.ways.note_dial(io.now), self.lanes.route_to(server));
         let Some(way) = probed else { return io.net.connect(server, dial, route) };
@@ -471,16 +558,20 @@ impl<F: Frames + ?Sized> Node<F> {
         }
     }
 
+    /// Only while a call waits, and until it knows that they have taken over.
     fn ask_partners(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
         let link = self.link(server);
-        if !link.is_needed || io.now - link.asked_partners < ASKING_GAP {
+        if !link.is_awaited(io.now) || io.now - link.asked_partners < ASKING_GAP {
             return;
         }
         link.asked_partners = io.now;
         let mut partners = BTreeMap::<ServerLane, Vec<ShardId>>::new();
         for &shard in &self.links[&server].shards {
-            let partner = self.shards[shard.0 as usize].entry.partner_of(server.server);
-            partners.entry(self.lanes.locate(partner, shard)).or_default().push(shard);
+            let entry = &self.shards[shard.0 as usize].entry;
+            let partner = entry.partner_of(server.server);
+            if entry.primary.is_none_or(|it| it.server != partner) {
+                partners.entry(self.lanes.locate(partner, shard)).or_default().push(shard);
+            }
         }
         for (partner, shards) in partners {
             if self.reach(io, partner) {

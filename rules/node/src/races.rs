@@ -151,6 +151,13 @@ impl<F: Frames + ?Sized> Node<F> {
         }
     }
 
+    /// The loser whose turn it is will not try again, so the others need not wait for that.
+    pub fn concede(&mut self, io: &mut Io<'_, F>, addr: BlockAddr) {
+        if self.lines.end_retry(addr) {
+            self.tend_row(io, addr);
+        }
+    }
+
     /// Tells the winners, unless others have yet to win.
     pub(super) fn tend_race(&mut self, io: &mut Io<'_, F>, addr: BlockAddr) {
         if let Some(race) = self.races.0.get_mut(&addr)

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use onecopy_protocol::copies::LeaseKey;
+use onecopy_protocol::timing::MANY_LINKS;
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::session::ToServer;
 use onecopy_wire::{BlockAddr, Time};
@@ -16,7 +17,7 @@ use super::{Frames, Io, Node};
 /// When a node's links rest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Resting {
-    /// Only if it has more than this many. A cluster keeps to so many lanes for as long as it can.
+    /// Only if it has more than this many, or the server's lane is crowded.
     pub above_links: usize,
     /// After this long with no request and no hit.
     pub after: Duration,
@@ -24,7 +25,7 @@ pub struct Resting {
 
 impl Default for Resting {
     fn default() -> Self {
-        Self { above_links: 256, after: Duration::from_secs(3) }
+        Self { above_links: MANY_LINKS, after: Duration::from_secs(3) }
     }
 }
 
@@ -66,7 +67,8 @@ impl<F: Frames + ?Sized> Node<F> {
     /// Call it when a renewal is due. Says whether the link rests instead.
     pub(super) fn try_rest(&mut self, io: &mut Io<'_, F>, server: ServerLane) -> bool {
         let Resting { above_links, after } = self.settings.resting;
-        if self.links.len().max(self.leaders.len()) <= above_links {
+        if self.links.len().max(self.leaders.len()) <= above_links && !self.link(server).is_crowded
+        {
             return false;
         }
         let link = self.links.get_mut(&server).expect("it is being tended");

@@ -191,5 +191,6 @@ impl<F: Frames + ?Sized> Node<F> {
             self.shard(shard).ended = None;
         }
         self.abandon_requests(shards);
+        self.lines.tell_losers(io, |addr| shards.contains(&addr.shard(self.shards.len())));
     }
 }

@@ -163,6 +163,12 @@ impl<F: Frames + ?Sized> Node<F> {
         self.leaders.len() <= FEW_LINKS || self.ticks % self.shares.count() == self.lane.0.into()
     }
 
+    /// It may then have other servers to keep in touch with.
+    pub(super) fn forget_leaders(&mut self) {
+        self.leaders.clear();
+        self.links.wake();
+    }
+
     pub(super) fn rank_of(&self, server: ServerLane) -> Rank {
         Rank { is_on_demand: !self.keeps_in_touch(server), server, lane: self.lane }
     }

@@ -54,8 +54,6 @@ pub(super) struct Ways {
     /// Since when it has probed, with the server in sync all the while.
     sought_since: Option<Time>,
     next_probe: Time,
-    /// The relays that this search has probed.
-    tried: Vec<ServerId>,
     /// A probe that has come back, and when it is to be used.
     found: Option<(Way, Time)>,
     /// When the direct way is next probed, while a relay works.
@@ -100,6 +98,7 @@ impl<F: Frames + ?Sized> Node<F> {
     /// A probe has come back.
     pub fn on_probed(&mut self, io: &mut Io<'_, F>, server: ServerLane, way: Way) {
         let Some(link) = self.links.get_mut(&server) else { return io.net.drop_probes(server) };
+        self.retries.entry(server.server).or_default().probes.success = Some(way);
         let is_stalled = link.ways.silence.is_some() && link.ways.silence == link.silent_since;
         let is_relayed = link.is_up() && link.ways.in_use != Way::Direct;
         match way {
@@ -123,12 +122,14 @@ impl<F: Frames + ?Sized> Node<F> {
         if link.ways.silence.take_if(|began| Some(*began) != link.silent_since).is_some() {
             (link.ways.found, link.ways.sought_since, link.ways.next_probe) =
                 (None, None, Time::ZERO);
-            link.ways.tried.clear();
             io.net.drop_probes(server);
         }
         if silence > LATE + link.round_trip.min(LATE) {
             self.search(io, server, silence);
-        } else if link.is_up() && link.ways.in_use != Way::Direct && io.now >= link.ways.next_return
+        } else if link.is_up()
+            && link.ways.in_use != Way::Direct
+            && io.now >= link.ways.next_return
+            && Self::has_room_to_probe(io, false)
         {
             link.ways.next_return = io.now + REDIAL;
             self.probe(io, server, Way::Direct);
@@ -144,44 +145,62 @@ impl<F: Frames + ?Sized> Node<F> {
     }
 
     fn search(&mut self, io: &mut Io<'_, F>, server: ServerLane, silence: Duration) {
-        let is_sought = self.is_in_sync(server) && Guard::CutNodeIsRelayed.holds();
+        let link = &self.links[&server];
+        let is_idle = !link.is_up() && !link.is_awaited(io.now);
+        let awaits_dial = is_idle && !self.is_cut_from(server.server);
+        let is_held = is_idle && self.is_behind_a_dial(io.now, server);
+        let is_sought = !awaits_dial && self.is_in_sync(server) && Guard::CutNodeIsRelayed.holds();
         let link = self.link(server);
         if link.ways.has_found(io.now) {
             return self.hang_up(io, server);
         } else if !is_sought {
-            // One that rejoins is dialled first.
+            // One that rejoins, or answers on other links, is dialled first.
             (link.ways.sought_since, link.ways.next_probe) = (None, io.now + LAGGING);
             return;
-        } else if io.now < link.ways.next_probe || link.ways.found.is_some() {
+        } else if is_held || io.now < link.ways.next_probe || link.ways.found.is_some() {
+            return;
+        } else if !Self::has_room_to_probe(io, link.is_awaited(io.now)) {
+            // With so many searches at once, one that fails shows nothing about its server.
+            link.ways.sought_since = None;
             return;
         }
         link.ways.silence = link.silent_since;
         link.ways.sought_since.get_or_insert(io.now);
-        link.ways.next_probe = io.now + (silence / 4).clamp(LAGGING, REDIAL);
+        let gap = (silence / 4).clamp(LAGGING, REDIAL);
+        if !self.retries(server).probes.take(io.now, server.lane, gap) {
+            return;
+        }
+        let link = self.link(server);
+        link.ways.next_probe = io.now + gap;
         // It may be only this one connection that has stalled.
         if link.is_up() {
             self.probe(io, server, Way::Direct);
         }
-        if let Some(relay) = self.next_relay(server, io.net.nonce()) {
-            self.probe(io, server, Way::Relay(relay));
+        match self.next_relay(server, io.net.nonce()) {
+            Some(relay) => self.probe(io, server, Way::Relay(relay)),
+            // A node that reaches nobody must not blame this server once the first other is back.
+            None => self.link(server).ways.sought_since = None,
         }
     }
 
     /// Each in turn that is not silent itself. The server's partners come first, as they are known
     /// to reach it. Chance spreads the nodes over them.
     fn next_relay(&mut self, server: ServerLane, chance: u32) -> Option<ServerId> {
+        if let Some(Way::Relay(proven)) = self.retries(server).probes.success {
+            return Some(proven);
+        }
         let entries = self.shards.iter().map(|it| &it.entry);
         let pairs = entries.filter(|it| it.has_in_sync(server.server)).flat_map(|it| it.in_sync());
         let others = self.relays.all.iter().map(|&(id, is_leaving)| (1 + u8::from(is_leaving), id));
         let all = pairs.map(|it| (0, it.server)).chain(others);
-        let tried = &self.links[&server].ways.tried;
+        let tried = &self.retries[&server.server].tried;
         let (_, relay) = all
             .filter(|&(_, id)| id != server.server && !self.is_cut_from(id))
             .min_by_key(|&(rank, id)| {
                 let last_try = tried.iter().position(|&it| it == id);
                 (last_try, rank, mix(u64::from(chance) << 32 | u64::from(id.0)))
             })?;
-        let tried = &mut self.link(server).ways.tried;
+        let tried = &mut self.retries(server).tried;
         tried.retain(|&it| it != relay);
         tried.push(relay);
         Some(relay)
@@ -198,7 +217,8 @@ impl<F: Frames + ?Sized> Node<F> {
         cuts.min().unwrap_or(false)
     }
 
-    fn probe(&self, io: &mut Io<'_, F>, server: ServerLane, way: Way) {
+    fn probe(&mut self, io: &mut Io<'_, F>, server: ServerLane, way: Way) {
+        self.link(server).tried = io.now;
         io.net.probe(server, way, self.lanes.route_to(server));
     }
 }

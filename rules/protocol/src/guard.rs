@@ -310,7 +310,8 @@ pub enum Guard {
     MendYieldsToWrite,
     /// 45: a repair is flushed and read back before it replaces a block's bytes.
     RepairIsReadBack,
-    /// 45: a resync's copy of a version that the newcomer has kept is stored as a repair.
+    /// 45: a resync's copy of a version that the newcomer has kept is stored as a repair, and one that
+    /// the primary cannot read leaves the newcomer's alone.
     ResyncSparesOwnCopy,
     /// 45: a block leaves flash only once its copy has been read back from the disk behind.
     DemotionIsReadBack,

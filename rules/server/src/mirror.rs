@@ -218,6 +218,14 @@ impl Mirror {
                 }
                 None => self.tell(cx, ToPrimary::Diverged),
             },
+            // A write has brought it that version meanwhile, whose bytes may yet read.
+            ToMirror::SyncMissing(addr, version)
+                if version > Version::ZERO
+                    && cx.disk.version(self.shard, addr) == version
+                    && Guard::ResyncSparesOwnCopy.holds() =>
+            {
+                self.tell_copied(cx, 1);
+            }
             ToMirror::SyncMissing(addr, version) => {
                 self.acknowledge(cx.apply_missing(self.shard, addr, version), Ack::Copy);
             }

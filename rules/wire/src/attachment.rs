@@ -22,6 +22,8 @@ pub struct Attend {
     pub asked: Time,
     /// The shards that have yet to shut all other nodes out.
     pub uncleared: Vec<ShardId>,
+    /// The shards of which it would clear offered blocks: none until the attachment has started.
+    pub takes_offers: Vec<ShardId>,
 }
 
 /// Answers [`Attend`].

@@ -112,6 +112,8 @@ pub struct Beat {
     pub traffic: Option<Traffic>,
     /// Some of its disk's work is late.
     pub is_disk_late: bool,
+    /// A node has told it that no way leads to the receiver.
+    pub is_missed: bool,
     /// It has caught up on all that it can, and is willing to lead.
     pub fit_to_lead: bool,
     /// It has been asked to stop.

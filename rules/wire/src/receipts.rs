@@ -168,7 +168,9 @@ impl Receipts {
     pub fn confirm_all(&mut self, node: NodeId) {
         if let Some(writer) = self.writers.get_mut(&node) {
             self.total -= writer.unconfirmed.len();
-            let ends = writer.unconfirmed.drain(..).map(|it| it.number.saturating_add(1));
+            let ends = std::mem::take(&mut writer.unconfirmed)
+                .into_iter()
+                .map(|it| it.number.saturating_add(1));
             writer.confirmed_below = ends.fold(writer.confirmed_below, u64::max);
         }
     }

@@ -94,7 +94,7 @@ pub enum ToServer<'a> {
     /// The last message of a node that has hidden every frame, and takes no grant that is on its way.
     Goodbye,
     /// Comes with a renewal, if calls have waited for seconds for their turn on this connection.
-    Queued,
+    Queued(Duration),
     /// How many of a flow's requests are open or wait. Told from when it lacks credit until it is idle.
     Demand(FlowId, u16),
     /// The first message of a connection that goes through this other server.
@@ -106,6 +106,8 @@ pub enum ToServer<'a> {
     NoWay(ServerLane),
     /// The node renews no lease until it needs one, and would like to keep its sessions.
     Rest,
+    /// So many calls for this lane's shards have run out of time since it last said so.
+    TimedOut(u32),
 }
 
 impl ToServer<'_> {
@@ -311,6 +313,8 @@ pub enum ToNode<'a> {
         time: LogicalTime,
         /// The leases that could be extended.
         leases: Vec<(ShardId, Lease)>,
+        /// The lane has so many links that the unused ones should rest.
+        is_crowded: bool,
     },
     /// The session is over, or must end now. The node hides its frames and says that it left.
     Ended(ShardId, SessionId),

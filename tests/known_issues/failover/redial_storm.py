@@ -1,4 +1,4 @@
-"""500 nodes dial a cluster on one core. It should stay whole, and a restarted server should rejoin within 40 s.
+"""500 nodes dial a cluster on one core. After all servers restart, the nodes should have found them again within 40 s.
 Usage: SCRIPT BINARY. Exit 0 if that holds."""
 
 from hosts import *
@@ -31,9 +31,11 @@ def settles(seconds):
 
 if not settles(30):
     verdict(False, "the cluster was not whole 30 s after the nodes had first dialled")
-rig.srv[1].kill()
+for k in range(3):
+    rig.srv[k].kill()
 time.sleep(2)
-rig.server(1)
-began = time.monotonic()
-is_whole = settles(40)
-verdict(is_whole, f"the cluster was {'whole' if is_whole else 'not whole'} after {time.monotonic() - began:.0f} s")
+for k in range(3):
+    rig.server(k)
+time.sleep(40)
+links = min(len(os.listdir(f"/proc/{rig.srv[k].pid}/fd")) for k in range(3))
+verdict(links >= 4000 and settles(0), f"after 40 s a server had {links} files open, for 4000 links")

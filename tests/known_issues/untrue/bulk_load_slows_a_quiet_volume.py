@@ -1,4 +1,4 @@
-"""Beside another volume's bulk load, a quiet volume's p99 of reads should stay within 3 times its calm value.
+"""Beside another volume's bulk load, a quiet volume's p99 of writes should stay within 3 times its calm value.
 Usage: SCRIPT BINARY. Exit 0 if that holds."""
 
 from hosts import *
@@ -11,7 +11,7 @@ rig.fill(BLOCKS)
 
 
 def quiet_p99():
-    return rig.done(rig.load(BLOCKS=BLOCKS, DEPTH=64, RATE=5000, WRITES=0.05, SECS=4))["r"]["p99_ms"]
+    return rig.done(rig.load(BLOCKS=BLOCKS, DEPTH=64, RATE=5000, WRITES=0.05, SECS=4))["w"]["p99_ms"]
 
 
 alone = min(quiet_p99() for _ in range(3))
@@ -20,4 +20,4 @@ time.sleep(3)
 beside = quiet_p99()
 if any(rig.done(it)["errors"] for it in loaders):
     sys.exit("set-up failed: the bulk load had errors")
-verdict(beside <= 3 * alone, f"p99 of reads: {alone} ms alone, {beside} ms beside a bulk load")
+verdict(beside <= 3 * alone, f"p99 of writes: {alone} ms alone, {beside} ms beside a bulk load")

@@ -31,7 +31,7 @@ def make(name: str, rows: int) -> None:
         blank = f"UPDATE notes SET body = printf('%1000d', 0) WHERE id < {rows} * 0.9"
         lines += [f"PRAGMA cache_size = 8; BEGIN; {blank}", ".shell kill -KILL $PPID"]
     assert subprocess.run(["sqlite3", "-bail", ":memory:", *lines], check=False).returncode == -9 * is_killed
-    onecopy("volume", "export", name, name)
+    onecopy("volume", "export", "--raw", name, name)
 
 
 with tempfile.TemporaryDirectory() as directory:

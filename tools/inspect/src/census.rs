@@ -57,6 +57,13 @@ pub struct Census {
     pub map: ClusterMap,
 }
 
+/// The file may have more or fewer servers than the cluster was formed with.
+pub fn resize(map: &mut ClusterMap, shards: u32) {
+    let unknown = |id| ShardEntry::unformed(ShardId(id), Default::default());
+    map.shards.truncate(shards as usize);
+    map.shards.extend((map.shards.len() as u32..shards).map(unknown));
+}
+
 impl Census {
     pub fn take(file: &ClusterFile, patience: Duration) -> Self {
         let ask = |entry: &ServerEntry| {
@@ -71,11 +78,8 @@ impl Census {
         };
         let answers = parallel::map(&file.servers, |entry| (entry.id, ask(entry)));
         let mut map = file.initial_map().unwrap_or_default();
-        // The file may have more or fewer servers than the cluster was formed with.
         if let Some(status) = answers.iter().find_map(|(_, answer)| answer.as_ref().ok()) {
-            let unknown = |id| ShardEntry::unformed(ShardId(id), Default::default());
-            map.shards.truncate(status.shard_count as usize);
-            map.shards.extend((map.shards.len() as u32..status.shard_count).map(unknown));
+            resize(&mut map, status.shard_count);
         }
         Self::of(map, answers.into_iter().collect())
     }

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Range;
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{mem, thread};
 
 use onecopy_cluster::{ClusterFile, Control, ControlError};
 use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
-use onecopy_wire::inspect::{Answer, Query};
+use onecopy_wire::inspect::{Answer, PAGE, Query};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Version, VolumeId};
 use roaring::RoaringTreemap;
@@ -18,6 +18,8 @@ use crate::census::{Silence, dial};
 const RETRY: Duration = Duration::from_millis(50);
 /// How often a shard is visited while its primary keeps changing.
 const VISITS: usize = 10;
+/// So many shards are asked at once. Their queries fit a socket's buffer.
+const AT_ONCE: usize = 128;
 
 /// Why a volume's blocks cannot be listed.
 #[derive(Debug, thiserror::Error)]
@@ -48,6 +50,15 @@ struct ShardSummary {
 }
 
 impl Listing {
+    fn add(&mut self, shard: ShardId, page: &Page) {
+        let summary = &mut self.shards[shard.0 as usize];
+        summary.digest ^= page.digest;
+        for &(addr, version) in &page.rows {
+            self.with_data.insert(addr.block());
+            summary.newest = summary.newest.max(version);
+        }
+    }
+
     /// Whether no block was written or discarded between the two listings. A discarded block keeps
     /// a version and no version recurs, so a change that was undone shows too.
     pub fn is_same_as(&self, later: &Self) -> bool {
@@ -100,38 +111,60 @@ impl Lister {
     pub fn list(&mut self, volume: VolumeId, blocks: Range<u64>) -> Result<Listing, ListError> {
         let shards = vec![ShardSummary::default(); self.map.shards.len()];
         let mut listing = Listing { with_data: RoaringTreemap::new(), shards };
-        self.each_shard(|lister, shard| {
-            let (mut summary, mut after) = (ShardSummary::default(), None);
-            loop {
-                let query = Query::Stored { shard, volume, blocks: blocks.clone(), after };
-                let Page { rows, last, digest } = lister.ask(shard, volume, &query)?;
-                summary.digest ^= digest;
-                for (addr, version) in rows {
-                    listing.with_data.insert(addr.block());
-                    summary.newest = summary.newest.max(version);
-                }
-                after = last;
-                if after.is_none() {
-                    listing.shards[shard.0 as usize] = summary;
-                    return Ok::<_, ListError>(());
+        self.each_group(|lister, group| {
+            group.iter().for_each(|it| listing.shards[it.0 as usize] = ShardSummary::default());
+            let mut cursors = Cursors::from_iter(group.iter().map(|&shard| (shard, None)));
+            let query =
+                |shard, after| Query::Stored { shard, volume, blocks: blocks.clone(), after };
+            while !cursors.is_empty() {
+                for (shard, page) in lister.ask(volume, mem::take(&mut cursors), query)? {
+                    listing.add(shard, &page);
+                    cursors.extend(page.last.map(|_| (shard, page.last)));
                 }
             }
+            Ok::<_, ListError>(())
         })?;
         Ok(listing)
     }
 
-    /// Visits every shard, and again if it got another primary meanwhile: a deposed one goes on
-    /// answering tools until its lease ends, while its successor already takes writes.
-    pub fn each_shard<E: From<ListError>>(
+    /// Has `discard` called with the blocks that hold data past the end of a volume that has shrunk,
+    /// a page at a time, until none is left.
+    pub fn clear_past_end<E: From<ListError>>(
         &mut self,
-        mut visit: impl FnMut(&mut Self, ShardId) -> Result<(), E>,
+        volume: VolumeId,
+        volumes_revision: u64,
+        mut discard: impl FnMut(&[(BlockAddr, Version)]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let query = |shard, after| Query::PastEnd { shard, volume, volumes_revision, after };
+        self.each_group(|lister, group| {
+            let mut clear_to = Cursors::from_iter(group.iter().map(|&shard| (shard, None)));
+            while !clear_to.is_empty() {
+                let mut left = Vec::new();
+                for (shard, page) in lister.ask(volume, clear_to.clone(), query)? {
+                    match (page.rows.is_empty(), page.last) {
+                        (false, _) => left.extend(page.rows),
+                        (true, None) => _ = clear_to.remove(&shard),
+                        (true, last) => _ = clear_to.insert(shard, last),
+                    }
+                }
+                left.chunks(PAGE).try_for_each(&mut discard)?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Visits every shard, many at once, and again if it got another primary meanwhile: a deposed
+    /// one goes on answering tools until its lease ends, while its successor already takes writes.
+    pub fn each_group<E: From<ListError>>(
+        &mut self,
+        mut visit: impl FnMut(&mut Self, &[ShardId]) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut left = Vec::from_iter(self.map.shards.iter().map(|entry| entry.shard));
         for _ in 0..VISITS {
             let mut visited = Vec::new();
-            for shard in left {
-                visited.push((shard, self.term(shard)));
-                visit(self, shard)?;
+            for group in left.chunks(AT_ONCE) {
+                visited.extend(group.iter().map(|&shard| (shard, self.term(shard))));
+                visit(self, group)?;
             }
             self.map = self.control.map().map_err(ListError::from)?;
             visited.retain(|&(shard, term)| term != self.term(shard));
@@ -143,59 +176,78 @@ impl Lister {
         Err(ListError::Unsteady(left[0]).into())
     }
 
-    /// Some of a shard's blocks that hold data past the end of a volume that has shrunk, or none if
-    /// none is left. `clear_to` starts as `None`, and moves past each page that has no data.
-    pub fn past_end(
-        &mut self,
-        (shard, volume): (ShardId, VolumeId),
-        volumes_revision: u64,
-        clear_to: &mut Option<BlockAddr>,
-    ) -> Result<Vec<(BlockAddr, Version)>, ListError> {
-        loop {
-            let query = Query::PastEnd { shard, volume, volumes_revision, after: *clear_to };
-            let Page { rows, last, .. } = self.ask(shard, volume, &query)?;
-            if !rows.is_empty() || last.is_none() {
-                return Ok(rows);
-            }
-            *clear_to = last;
-        }
-    }
-
     fn term(&self, shard: ShardId) -> Term {
         self.map.shards[shard.0 as usize].term
     }
 
-    fn ask(&mut self, shard: ShardId, volume: VolumeId, query: &Query) -> Result<Page, ListError> {
-        let started = Instant::now();
+    /// Gets the next page of each shard.
+    fn ask(
+        &mut self,
+        volume: VolumeId,
+        mut left: Cursors,
+        query: impl Fn(ShardId, Option<BlockAddr>) -> Query,
+    ) -> Result<BTreeMap<ShardId, Page>, ListError> {
+        let (mut pages, mut progressed) = (BTreeMap::new(), Instant::now());
         loop {
-            match self.ask_primary(shard, query) {
-                Ok(page) => return Ok(page),
-                Err(_) if self.map.volumes.is_deleted(volume) => return Err(ListError::Deleted),
-                Err(_) if started.elapsed() < self.patience => thread::sleep(RETRY),
-                Err(why) => return Err(ListError::Silent(shard, why.to_string())),
-            }
+            let take = |shard, page| (_, progressed) = (pages.insert(shard, page), Instant::now());
+            let Err((shard, why)) = self.ask_primaries(&left, &query, take) else {
+                return Ok(pages);
+            };
+            left.retain(|it, _| !pages.contains_key(it));
+            // They may owe answers.
             self.links.clear();
+            if self.map.volumes.is_deleted(volume) {
+                return Err(ListError::Deleted);
+            }
+            if progressed.elapsed() >= self.patience {
+                return Err(ListError::Silent(shard, why.to_string()));
+            }
+            thread::sleep(RETRY);
             self.map = self.control.map()?;
         }
     }
 
-    fn ask_primary(&mut self, shard: ShardId, query: &Query) -> Result<Page, Silence> {
+    /// Sends every query before it waits for an answer.
+    fn ask_primaries(
+        &mut self,
+        cursors: &Cursors,
+        query: impl Fn(ShardId, Option<BlockAddr>) -> Query,
+        mut take: impl FnMut(ShardId, Page),
+    ) -> Result<(), (ShardId, Silence)> {
+        for (&shard, &after) in cursors {
+            let sent = self.link(shard).and_then(|it| Ok(it.send(&query(shard, after))?));
+            sent.map_err(|why| (shard, why))?;
+        }
+        for &shard in cursors.keys() {
+            take(shard, self.receive(shard).map_err(|why| (shard, why))?);
+        }
+        Ok(())
+    }
+
+    fn receive(&mut self, shard: ShardId) -> Result<Page, Silence> {
+        match self.link(shard)?.receive()? {
+            Answer::Blocks { rows, last, digest } => Ok(Page { rows, last, digest }),
+            other => Err(other.into()),
+        }
+    }
+
+    /// That to the shard's primary.
+    fn link(&mut self, shard: ShardId) -> Result<&mut ServerClient, Silence> {
         let none = || Silence::Declined("it has none".into());
         let primary = self.map.shards[shard.0 as usize].primary.ok_or_else(none)?.server;
-        let link = match self.links.entry(primary) {
+        Ok(match self.links.entry(primary) {
             Entry::Occupied(link) => link.into_mut(),
             Entry::Vacant(place) => {
                 let file = self.file.as_of(&self.map);
                 let entry = file.server(primary).map_err(|_| none())?;
                 place.insert(dial(&file, entry, self.patience.min(DEFAULT_TIMEOUT))?)
             }
-        };
-        match link.ask(query)? {
-            Answer::Blocks { rows, last, digest } => Ok(Page { rows, last, digest }),
-            other => Err(other.into()),
-        }
+        })
     }
 }
+
+/// The block after which each shard's next page begins.
+type Cursors = BTreeMap<ShardId, Option<BlockAddr>>;
 
 /// See [`Answer::Blocks`].
 struct Page {

@@ -37,6 +37,8 @@ pub struct ServerReport {
     /// Calls have waited for seconds for its link or its disk.
     #[serde(skip)]
     pub has_long_queue: bool,
+    /// A node has said in the last seconds that calls to it ran out of time.
+    pub has_timeouts: bool,
     /// Its running partners that some node has lately been unable to reach.
     #[serde(skip)]
     pub unreached_partners: Vec<ServerId>,
@@ -147,6 +149,7 @@ impl ServerReport {
                 .and_then(|(place, seconds_ago)| (seconds_ago < COPY_SECONDS).then_some(place)),
             misses_coordinators: status.is_some_and(|status| status.misses_coordinators),
             has_long_queue: status.is_some_and(|status| status.has_long_queue),
+            has_timeouts: status.is_some_and(|status| status.has_timeouts),
             unreached_partners: status
                 .iter()
                 .flat_map(|it| it.unreached_partners.clone())

@@ -12,7 +12,7 @@ use onecopy_wire::{ServerId, ShardId};
 use serde::Serialize;
 
 use crate::background::{Background, background};
-use crate::census::Census;
+use crate::census::{Census, resize};
 use crate::damage::Damage;
 use crate::placement::Placement;
 use crate::server_report::{ServerReport, ServerState};
@@ -35,7 +35,7 @@ pub struct Status {
     /// A majority of the coordinators gave the map. Without it, a revoked server may pass for a true one.
     pub verified: bool,
     /// It is verified, and every shard has both copies in sync, on servers that answered, know of no damage
-    /// and take calls.
+    /// and answer calls in time.
     pub healthy: bool,
     /// It is healthy, every shard is in full service at its usual primary, none is moving, no node
     /// misses a server, and the coordinators have a leader that every server hears, and none that is
@@ -75,7 +75,7 @@ pub struct Status {
 pub enum Verdict {
     /// It has both copies in sync.
     Healthy,
-    /// It serves from one copy, has damage, or takes no writes.
+    /// It serves from one copy, has damage, takes no writes, or lets calls time out.
     Degraded,
     /// It does not serve, for want of a copy or of the coordinators.
     Unavailable,
@@ -143,6 +143,9 @@ pub fn status(file: &ClusterFile) -> Status {
 
 /// Adds the map's entries. A copy that is newer than its server's answer would pass for a missing one.
 pub(crate) fn catch_up(file: &ClusterFile, mut census: Census, entries: &[ShardEntry]) -> Census {
+    if !entries.is_empty() {
+        resize(&mut census.map, entries.len() as u32);
+    }
     census.learn(entries.iter().copied());
     for _ in 0..RETAKES {
         if census.predates_a_move() {
@@ -166,8 +169,11 @@ impl Status {
             let primary = census.map.shards[shard.0 as usize].primary;
             !has_leader || census.status_of(primary).is_some_and(|it| it.misses_coordinators)
         });
-        let healthy =
-            shards.unprotected.is_empty() && damage.is_empty() && shards.full == 0 && !is_halted;
+        let healthy = shards.unprotected.is_empty()
+            && damage.is_empty()
+            && shards.full == 0
+            && !is_halted
+            && !census.present().any(|it| it.has_timeouts);
         let stopped = |shard| shards.not_serving.binary_search(shard).is_ok();
         let reported = match (healthy, is_halted || shards.unprotected.iter().any(stopped)) {
             (true, _) => Verdict::Healthy,

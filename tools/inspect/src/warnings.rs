@@ -137,6 +137,7 @@ pub(crate) fn warnings(status: &Status, census: &Census) -> Vec<Warning> {
         all.extend(troubled("coordinator", &coordinators, &[OUT_OF_THE_MAJORITY]));
         all.extend(cut_off(status));
     }
+    all.extend(timeouts(status));
     all.extend(long_queue(status));
     all.extend(unreached(status).or_else(|| relayed(census)));
     all.extend(refused_map(status));
@@ -209,6 +210,16 @@ fn cut_off(status: &Status) -> Option<Warning> {
         code: "server-cut-off",
         cause: format!("{names}: cannot hear the coordinators, so can take no shard over"),
         remedy: "stop no other server; check its log, its cluster file and the network",
+    })
+}
+
+fn timeouts(status: &Status) -> Option<Warning> {
+    let late = status.servers.iter().filter(|it| it.has_timeouts);
+    let names = name_some("server", late.map(|it| it.id))?;
+    Some(Warning {
+        code: "calls-time-out",
+        cause: format!("{names}: database nodes' calls have timed out in the last 5 s"),
+        remedy: "see the other warnings; if there are none, lower the load or raise the nodes' `timeout`",
     })
 }
 

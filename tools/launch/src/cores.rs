@@ -2,8 +2,7 @@
 //!
 //! The kernel takes a server that polls for as busy as a node that works, and so makes nodes share
 //! cores, though a node has three servers' traffic. So a crowded cluster keeps off some cores, and
-//! nodes that find cores left that way take one each. For the same reason it would put three servers
-//! on a core now and then, so they are dealt to theirs.
+//! nodes that find cores left that way take one each.
 
 use std::{fs, io};
 
@@ -21,14 +20,18 @@ pub fn leave_some_for_nodes(servers: usize) -> io::Result<bool> {
     keep_to(&cores[left..]).map(|()| left > 0)
 }
 
-/// Keeps each of these children to one of this thread's cores, in turn. Some may have ended.
-pub fn deal(children: impl IntoIterator<Item = u32>) -> io::Result<()> {
-    for (child, core) in children.into_iter().zip(allowed(None)?.into_iter().cycle()) {
-        let threads = fs::read_dir(format!("/proc/{child}/task")).into_iter().flatten().flatten();
-        let ids = threads.filter_map(|it| Pid::from_raw(it.file_name().to_str()?.parse().ok()?));
-        ids.for_each(|id| _ = sched_setaffinity(Some(id), &set_of(&[core])));
-    }
-    Ok(())
+/// Keeps all threads of a process on one core. It may have ended.
+pub(crate) fn move_to(process: u32, core: usize) {
+    let threads = fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten();
+    let ids = threads.filter_map(|it| Pid::from_raw(it.file_name().to_str()?.parse().ok()?));
+    ids.for_each(|id| _ = sched_setaffinity(Some(id), &set_of(&[core])));
+}
+
+/// Keeps this thread, and all that it starts from now on, on the cores that these processes use.
+pub fn keep_beside(processes: impl IntoIterator<Item = u32>) -> io::Result<()> {
+    let (mut cores, left) = (allowed(None)?, left_by(processes)?);
+    cores.retain(|core| !left.contains(core));
+    keep_to(&cores)
 }
 
 /// The cores that this thread may run on, and none of these processes.
@@ -52,7 +55,7 @@ fn set_of(cores: &[usize]) -> CpuSet {
     set
 }
 
-fn allowed(process: Option<Pid>) -> io::Result<Vec<usize>> {
+pub(crate) fn allowed(process: Option<Pid>) -> io::Result<Vec<usize>> {
     let set = sched_getaffinity(process)?;
     Ok((0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect())
 }
@@ -72,20 +75,6 @@ mod tests {
         assert_eq!(cores_for_nodes(32, 36), 12);
         for (cores, servers) in [(1, 2), (2, 3), (32, 3), (64, 36), (16, 36), (32, 1000)] {
             assert_eq!(cores_for_nodes(cores, servers), 0, "{servers} servers on {cores} cores");
-        }
-    }
-
-    #[test]
-    fn children_are_dealt_to_the_cores_in_turn() {
-        let cores = Vec::from_iter(allowed(None).unwrap().into_iter().cycle().take(3));
-        let children = Vec::from_iter(cores.iter().map(|_| {
-            let mut cat = std::process::Command::new("cat");
-            cat.stdin(std::process::Stdio::piped());
-            crate::Process(crate::spawn_tied(cat).unwrap())
-        }));
-        deal(children.iter().map(|it| it.0.id())).unwrap();
-        for (child, core) in children.iter().zip(cores) {
-            assert_eq!(allowed(Some(Pid::from_child(&child.0))).unwrap(), [core]);
         }
     }
 

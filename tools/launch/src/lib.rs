@@ -6,6 +6,7 @@
 mod child;
 mod cluster;
 pub mod cores;
+mod dealer;
 mod directory;
 mod freeze;
 mod ports;
@@ -24,6 +25,7 @@ pub use onecopy_cluster::Role;
 use onecopy_cluster::{DataDirError, FileError};
 
 pub use self::cluster::LocalCluster;
+pub use self::dealer::Dealer;
 pub use self::directory::{Spec, Threads};
 pub use self::freeze::freeze;
 pub use self::ports::Port;

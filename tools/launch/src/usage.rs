@@ -4,7 +4,10 @@ use std::fs;
 use std::ops::{Add, Sub};
 use std::path::PathBuf;
 
+use onecopy_os::spin;
 use rustix::param::clock_ticks_per_second;
+
+use crate::cores;
 
 /// How the threads that run a server's lanes are named.
 const LANE_THREADS: &str = "lane-";
@@ -58,6 +61,7 @@ impl Sub for Usage {
 pub struct UsageMeter(Vec<Watched>);
 
 struct Watched {
+    pid: u32,
     dir: PathBuf,
     /// `None` for a coordinator.
     lanes: Option<Vec<PathBuf>>,
@@ -71,9 +75,18 @@ impl UsageMeter {
         Self(servers.chain(coordinators.iter().map(|&pid| Watched::new(pid, false))).collect())
     }
 
+    /// Keeps the calling thread, and all that it starts, off any cores that are left to nodes. Those
+    /// have no time to spare.
+    pub fn keep_off_nodes(&self) {
+        // A process may have ended, which costs only the measurement some calm.
+        _ = cores::keep_beside(self.0.iter().map(|it| it.pid));
+    }
+
     /// The totals so far.
     pub fn read(&mut self) -> Usage {
         self.0.iter_mut().fold(Usage::default(), |sum, it| {
+            // All in one go would take a core from its servers for milliseconds.
+            spin::let_others_work();
             it.last = it.read().unwrap_or(it.last);
             sum + it.last
         })
@@ -88,7 +101,7 @@ impl Watched {
             fs::read_to_string(thread.join("comm")).is_ok_and(|it| it.starts_with(LANE_THREADS))
         };
         let lanes = is_server.then(|| threads.map(|it| it.path()).filter(runs_lanes).collect());
-        Self { dir, lanes, last: Usage::default() }
+        Self { pid, dir, lanes, last: Usage::default() }
     }
 
     fn read(&self) -> Option<Usage> {

@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use onecopy_net::{LinkEvent, LinkId, NetError};
+use onecopy_net::{LinkEvent, LinkId, NetError, Turns};
 use onecopy_node_rules::{Node, NodeNet};
 use onecopy_os::clock;
 use onecopy_protocol::timing::TICK;
@@ -20,7 +20,8 @@ impl Runtime {
         loop {
             // A link's turn reads all its bytes first, so one reading of the clock serves them all.
             let World { links, now, .. } = &mut self.world;
-            let next = links.next_event_previewed(&mut self.inbox, |_, _| *now = clock::now());
+            let next = links
+                .next_event_previewed(&mut self.inbox, &mut Turns::All, |_, _| *now = clock::now());
             let Some((link, server, event)) = next else { break };
             if !self.world.closed {
                 on_event(&mut self.node, &mut self.world, (link, server), event);

@@ -20,6 +20,10 @@ impl Probes {
         self.0.push(Probe { link, server, way, is_back: false });
     }
 
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     /// A link has been answered. Gives its way, if it is a probe.
     pub fn note_answer(&mut self, link: LinkId) -> Option<Way> {
         let probe = self.0.iter_mut().find(|it| it.link == link)?;

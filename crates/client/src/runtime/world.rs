@@ -156,6 +156,10 @@ impl NodeNet<Page> for World {
         self.probes.take_all(server).for_each(|link| self.links.close(link));
     }
 
+    fn open_probes(&self) -> usize {
+        self.probes.count()
+    }
+
     fn is_dialling(&self, server: ServerLane, dial: u64) -> bool {
         self.common.dials.lock().contains(&(server, dial))
     }

@@ -6,6 +6,7 @@ mod calls;
 mod settle;
 mod update;
 
+use std::num::NonZeroU8;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -32,6 +33,7 @@ pub struct Volume {
     watch: Arc<Watch>,
     recording: Option<Recording>,
     limit: Limit,
+    files: NonZeroU8,
 }
 
 /// A request after the steps that need no lock.
@@ -44,7 +46,14 @@ pub(crate) enum Prepared<'a> {
 impl Volume {
     pub(crate) fn new(client: Client, id: VolumeId, name: &str) -> Self {
         let watch = client.0.hub.common.catalog.lock().watch(id);
-        Self { client, id, name: name.into(), watch, recording: None, limit: Limit::default() }
+        let (limit, files) = (Limit::default(), NonZeroU8::MIN);
+        Self { client, id, name: name.into(), watch, recording: None, limit, files }
+    }
+
+    /// The same volume, for a caller whose `files` take its stripes of 16 blocks in turn.
+    /// Read-ahead then follows a run from a stripe to the next of the same file.
+    pub fn interleaved(&self, files: NonZeroU8) -> Self {
+        Self { files, ..self.clone() }
     }
 
     /// The same volume, with every read, scan and write through it added to a trace, hits too.
@@ -143,6 +152,18 @@ impl Volume {
         }
     }
 
+    /// Says that the caller will not write `block` again after its [`Error::Conflict`]. Other writers
+    /// of a contested block otherwise wait up to 32 ms for that second try.
+    pub fn concede(&self, block: u64) {
+        let hub = self.hub();
+        if let Some(addr) = self.addr(block).filter(|_| !hub.is_inherited()) {
+            hub.with_lane(hub.shares.index_of(addr), |it| {
+                it.drive(|node, io| node.concede(io, addr));
+                it.flush();
+            });
+        }
+    }
+
     /// See [`Hub::submit`].
     pub(crate) fn submit(
         &self,
@@ -164,7 +185,7 @@ impl Volume {
         let is_read = is_scan || matches!(operation, Operation::Read);
         let mut lanes = self.submit(addr, operation, recipient);
         if is_read {
-            lanes |= self.hub().note_miss((addr, self.watch.blocks()), is_scan);
+            lanes |= self.hub().note_miss((addr, self.watch.blocks()), self.files, is_scan);
         }
         lanes
     }

@@ -3,13 +3,32 @@
 //! They are known by `PRAGMA writable_schema`, which is on while they run. They get a copy of the
 //! whole database in place of a lock, and wait until it is made.
 
-use std::{env, process, thread};
+use std::{process, ptr, thread};
+
+use libsqlite3_sys::*;
 
 use super::shared::SharedDatabase;
 use super::swallowed::RETRY;
 use crate::control::Level;
 use crate::error::{Error, Result, say};
 use crate::lock::Lock;
+
+/// Who has set `writable_schema`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Dumper {
+    Shell,
+    Program,
+}
+
+impl Dumper {
+    /// Whatever its file is called, the shell gives its connections this function.
+    pub unsafe fn of(db: *mut sqlite3) -> Self {
+        let (sql, mut statement) = (c"SELECT shell_add_schema(0, 0, 0)", ptr::null_mut());
+        let code = sqlite3_prepare_v2(db, sql.as_ptr(), -1, &raw mut statement, ptr::null_mut());
+        sqlite3_finalize(statement);
+        if code == SQLITE_OK { Self::Shell } else { Self::Program }
+    }
+}
 
 /// It may join a transaction.
 pub fn begin(database: &SharedDatabase) -> Result<()> {
@@ -20,16 +39,22 @@ pub fn begin(database: &SharedDatabase) -> Result<()> {
     Ok(())
 }
 
-pub fn lock(database: &SharedDatabase) -> Result<()> {
+pub fn lock(database: &SharedDatabase, dumper: Dumper) -> Result<()> {
     if has_copied(database, Lock::begin_with_copy) {
         return Ok(());
     }
-    wait_for(database, |it| it.acquire(Level::Shared))
+    loop {
+        match wait_for(database, |it| it.enter(Level::Shared)) {
+            Err(Error::Busy) if dumper == Dumper::Shell => say("a dump waits for a writer"),
+            result => return result,
+        }
+        thread::sleep(RETRY);
+    }
 }
 
 /// Ends SQLite's shell if it has passed over an error, since nothing else sets its exit status.
-pub fn end(database: &SharedDatabase) {
-    if database.take_failure() && is_shell() {
+pub fn end(database: &SharedDatabase, dumper: Dumper) {
+    if database.take_failure() && dumper == Dumper::Shell {
         say("the dump or clone is incomplete; mend the error above, and run it again");
         drop(database.unlock(false));
         process::exit(1);
@@ -45,13 +70,8 @@ fn wait_for(database: &SharedDatabase, step: fn(&Lock) -> Result<()>) -> Result<
     loop {
         match database.attempt(|it| step(&it.lock)) {
             Err(error) if error.is_outage() => say(&format!("a dump waits for storage: {error}")),
-            Err(Error::Busy) if is_shell() => say("a dump waits for a writer"),
             result => return result,
         }
         thread::sleep(RETRY);
     }
-}
-
-fn is_shell() -> bool {
-    env::current_exe().is_ok_and(|it| it.ends_with("sqlite3"))
 }

@@ -8,9 +8,12 @@ use onecopy_client::{BLOCK_SIZE, Page};
 use onecopy_os::thread::without_cancellation;
 
 use super::alone::Alone;
+use super::dump::Dumper;
 use super::registry::Registration;
 use super::shared::SharedDatabase;
-use super::{closing_code, code, dump, pragmas, running_statements, swallowed};
+use super::{
+    closing_code, code, dump, pragmas, running_statements, sole_writer, stranded, swallowed,
+};
 use crate::control::{File, Level};
 use crate::database::Database;
 use crate::error::{Error, Result};
@@ -23,22 +26,29 @@ pub struct Handle {
     pinned: Vec<Page>,
     /// It lasts as long as the lock.
     alone: Option<Alone>,
-    is_dumping: bool,
+    dumper: Option<Dumper>,
+    /// A write has begun, and has not committed.
+    is_uncommitted: bool,
     /// The open could not read the header, and no statement has run since.
     has_guessed_page_size: bool,
+    /// The statement that last asked to write. If it comes again, as in a busy timeout, it skips
+    /// the shared lock, which a rival's commit would have to wait for.
+    last_writer: Option<Box<[u8]>>,
 }
 
 impl Handle {
     pub fn new(database: SharedDatabase, file: File, registration: Option<Registration>) -> Self {
-        let (pinned, alone, is_dumping, has_guessed_page_size) = Default::default();
+        let (pinned, alone, dumper, is_uncommitted, has_guessed_page_size) = Default::default();
         Self {
             _registration: registration,
             database,
             file,
             pinned,
             alone,
-            is_dumping,
+            dumper,
+            is_uncommitted,
             has_guessed_page_size,
+            last_writer: None,
         }
     }
 
@@ -55,10 +65,13 @@ impl Handle {
                 return Err(Error::GuessedPageSize);
             }
             self.database.with(|it| it.lock.begin_with_copy())?;
-        } else if self.is_dumping {
-            dump::lock(&self.database).inspect_err(note_failure)?;
+        } else if let Some(dumper) = self.dumper {
+            dump::lock(&self.database, dumper).inspect_err(note_failure)?;
         } else {
-            self.database.with(|it| it.lock.acquire(Level::Shared))?;
+            let will_write =
+                self.last_writer.as_deref().is_some_and(|it| Some(it) == sole_writer(db));
+            let wanted = if will_write { Level::Reserved } else { Level::Shared };
+            self.database.with(|it| it.lock.enter(wanted))?;
         }
         self.has_guessed_page_size =
             self.has_guessed_page_size && running_statements(db).next().is_none();
@@ -193,14 +206,23 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
         SQLITE_LOCK_RESERVED => Level::Reserved,
         _ => Level::Exclusive,
     };
-    // A dump begins no write, though it may spill an earlier one.
-    handle(file).is_dumping &= level != Level::Reserved;
-    code(with(file, |it, _| it.lock.acquire(level)), SQLITE_IOERR_LOCK)
+    if level == Level::Reserved {
+        let handle = handle(file);
+        // A dump begins no write, though it may spill an earlier one.
+        handle.dumper = None;
+        handle.last_writer = sole_writer(handle.database.connection()).map(Box::from);
+    }
+    let locked = with(file, |it, _| it.lock.acquire(level));
+    handle(file).is_uncommitted |= level == Level::Reserved && locked.is_ok();
+    code(locked, SQLITE_IOERR_LOCK)
 }
 
 unsafe extern "C" fn unlock(file: *mut sqlite3_file, level: c_int) -> c_int {
     let (handle, keep_shared) = (handle(file), level == SQLITE_LOCK_SHARED);
     handle.alone.take_if(|_| !keep_shared);
+    if mem::take(&mut handle.is_uncommitted) && keep_shared {
+        stranded::note_rollback(&handle.database);
+    }
     closing_code(handle.database.unlock(keep_shared), SQLITE_IOERR_UNLOCK)
 }
 
@@ -228,9 +250,13 @@ unsafe extern "C" fn control(
         // This comes before each commit, even with `synchronous = OFF`.
         SQLITE_FCNTL_SYNC if argument.is_null() => sync(file, 0),
         SQLITE_FCNTL_SYNC => code(Err(Error::Attached), SQLITE_IOERR_FSYNC),
+        SQLITE_FCNTL_COMMIT_PHASETWO => {
+            handle(file).is_uncommitted = false;
+            SQLITE_OK
+        }
         SQLITE_FCNTL_PRAGMA => {
-            let Handle { database, is_dumping, .. } = handle(file);
-            pragmas::hear(database, is_dumping, &mut *argument.cast())
+            let Handle { database, dumper, .. } = handle(file);
+            pragmas::hear(database, dumper, &mut *argument.cast())
         }
         _ => SQLITE_NOTFOUND,
     }

@@ -8,10 +8,12 @@ mod alone;
 mod copies;
 mod dump;
 mod file;
+mod locking_mode;
 mod pragmas;
 mod registry;
 mod schemas;
 mod shared;
+mod stranded;
 mod swallowed;
 mod vfs;
 
@@ -44,6 +46,9 @@ unsafe extern "C" fn sqlite3_onecopysqlite_init(
     if rusqlite_extension_init2(api).is_err() {
         return SQLITE_ERROR;
     }
+    if let failure @ 1.. = locking_mode::ask() {
+        return failure;
+    }
     if sqlite3_vfs_find(vfs::NAME.as_ptr()).is_null() {
         schemas::init(api);
         sqlite3_vfs_register(vfs::create(), 0);
@@ -71,6 +76,14 @@ unsafe fn running_statements(db: *mut sqlite3) -> impl Iterator<Item = *mut sqli
     let next = move |after| Some(sqlite3_next_stmt(db, after)).filter(|it| !it.is_null());
     let all = iter::successors(next(ptr::null_mut()), move |&it| next(it));
     all.filter(|&it| sqlite3_stmt_busy(it) != 0)
+}
+
+/// The text of the only statement that runs, if that may write.
+unsafe fn sole_writer<'a>(db: *mut sqlite3) -> Option<&'a [u8]> {
+    let mut running = running_statements(db);
+    let sole =
+        running.next().filter(|&it| running.next().is_none() && sqlite3_stmt_readonly(it) == 0);
+    sole.map(|it| text_of(it)).filter(|it| !it.is_empty())
 }
 
 /// A blob handle is a statement with no text.

@@ -1,25 +1,24 @@
 //! SQLite shows a VFS each pragma as it is prepared, and lets it refuse.
 
 use std::ffi::{CStr, CString, c_char, c_int};
-use std::mem;
 
 use libsqlite3_sys::*;
 
-use super::dump;
+use super::dump::{self, Dumper};
 use super::shared::SharedDatabase;
 use crate::error::{Error, Result};
 
-/// Sets `is_dumping` from `writable_schema`, which the shell has on during `.dump` and `.clone`.
+/// Sets `dumper` from `writable_schema`, which the shell has on during `.dump` and `.clone`.
 pub unsafe fn hear(
     database: &SharedDatabase,
-    is_dumping: &mut bool,
+    dumper: &mut Option<Dumper>,
     [error, name, value]: &mut [*mut c_char; 3],
 ) -> c_int {
     let text = |it: *mut c_char| {
         (!it.is_null()).then(|| CStr::from_ptr(it).to_bytes().to_ascii_lowercase())
     };
     let (name, value) = (text(*name).unwrap_or_default(), text(*value));
-    let Err(refusal) = vet(database, is_dumping, &name, value.as_deref()) else {
+    let Err(refusal) = vet(database, dumper, &name, value.as_deref()) else {
         return SQLITE_NOTFOUND;
     };
     let message = CString::new(format!("onecopy: {refusal}")).unwrap_or_default();
@@ -30,24 +29,25 @@ pub unsafe fn hear(
     SQLITE_ERROR
 }
 
-fn vet(
+unsafe fn vet(
     database: &SharedDatabase,
-    is_dumping: &mut bool,
+    dumper: &mut Option<Dumper>,
     name: &[u8],
     value: Option<&[u8]>,
 ) -> Result<()> {
     // It fails in a forked child.
     database.if_open(|_| ())?;
     if let (b"writable_schema", Some(value)) = (name, value) {
-        let was_dumping = mem::replace(is_dumping, value == b"on");
-        if *is_dumping {
+        if value == b"on" {
+            *dumper = Some(Dumper::of(database.connection()));
             dump::begin(database)?;
-        } else if was_dumping {
-            dump::end(database);
+        } else if let Some(dumper) = dumper.take() {
+            dump::end(database, dumper);
         }
     }
+    let is_lost = || database.if_open(|it| it.lock.is_stranded_and_lost());
     match (name, value) {
-        _ if database.is_stale() => Err(Error::Stale),
+        _ if database.is_stale() || is_lost()? == Some(true) => Err(Error::Stale),
         // Under the others another node could not recover, or private pages would live on.
         (b"journal_mode", Some(b"delete" | b"truncate" | b"persist")) => Ok(()),
         (b"journal_mode", Some(_)) => Err(Error::NoJournal),

@@ -131,7 +131,7 @@ impl Drop for SharedDatabase {
 /// After a failed commit, a full-text table can keep SQLite from unlocking. It then refuses every
 /// page, but answers pragmas from the old header. So these must be prepared anew, and be refused.
 /// A change to any setting does that, so one that only concerns `EXPLAIN` goes there and back.
-unsafe fn expire_statements(db: *mut sqlite3) {
+pub unsafe fn expire_statements(db: *mut sqlite3) {
     let mut setting: c_int = 0;
     sqlite3_db_config(db, SQLITE_DBCONFIG_TRIGGER_EQP, -1, &raw mut setting);
     for value in [1 - setting, setting] {

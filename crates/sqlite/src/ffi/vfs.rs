@@ -11,7 +11,7 @@ use libsqlite3_sys::*;
 use super::file::{Handle, OpenFile};
 use super::registry::Registry;
 use super::shared::SharedDatabase;
-use super::{closing_code, code};
+use super::{closing_code, code, locking_mode};
 use crate::connect::Uri;
 use crate::control::File;
 use crate::error::{Error, Result};
@@ -90,9 +90,8 @@ unsafe fn open_database(name: *const c_char) -> Handle {
 
 unsafe fn unlocked_setting(name: *const c_char) -> Option<&'static CStr> {
     let is_set = |key: &&CStr| sqlite3_uri_boolean(name, key.as_ptr(), 0) != 0;
-    let is_built_in = |option: &&CStr| sqlite3_compileoption_used(option.as_ptr()) != 0;
     ([c"immutable", c"nolock"].into_iter().find(is_set))
-        .or(Some(c"SQLITE_DEFAULT_LOCKING_MODE=1").filter(is_built_in))
+        .or((!locking_mode::is_normal()).then_some(c"SQLITE_DEFAULT_LOCKING_MODE=1"))
 }
 
 unsafe fn open_journal(database: SharedDatabase, flags: c_int) -> Result<Handle> {

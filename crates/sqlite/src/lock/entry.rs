@@ -11,8 +11,9 @@ use onecopy_os::{LeaseClock, clock, random};
 use onecopy_wire::Time;
 use rustc_hash::FxHashMap;
 
-use super::{SIGN_OF_LIFE, ousted};
-use crate::control::{CONTROL_BLOCK, Control, File, Files, Holder, Level, MAX_HOLDERS};
+use super::turns::Turns;
+use super::{SIGN_OF_LIFE, Step, ousted};
+use crate::control::{CONTROL_BLOCK, Claim, Control, File, Files, Holder, Level, MAX_HOLDERS};
 use crate::error::{Error, Result, say};
 
 const TRUST: Duration = Duration::from_millis(2400);
@@ -36,6 +37,7 @@ pub struct LockEntry {
     /// It has seen no other holder since then.
     alone_since: Time,
     lease_clock: LeaseClock,
+    turns: Turns,
     /// For how long each holder's beat has been watched.
     silences: FxHashMap<(u64, u64), Duration>,
     /// The files when the entry was last seen to stand, unless the database was being changed.
@@ -55,6 +57,7 @@ impl LockEntry {
             written,
             alone_since: clock::now(),
             lease_clock,
+            turns: Turns::default(),
             silences,
             last_sound: None,
         };
@@ -115,6 +118,11 @@ impl LockEntry {
         if self.is_trusted() { Ok(()) } else { self.renew() }
     }
 
+    /// [`Self::confirm`] would not tell, as an unlock that timed out may have lowered the entry.
+    pub(super) fn surely_holds(&mut self, level: Level) -> bool {
+        self.is_trusted() && self.mine().is_some_and(|it| it.level == level)
+    }
+
     fn is_trusted(&mut self) -> bool {
         // The machine may have been paused, with its clock standing still.
         if let Some(jump) = self.lease_clock.jump(clock::now()) {
@@ -135,7 +143,18 @@ impl LockEntry {
         if files == self.files() && self.is_trusted() {
             return Ok(());
         }
+        if files != self.files() {
+            self.refuse_reader()?;
+        }
         self.rewrite(|_, files| change(files))
+    }
+
+    /// A commit may lower the lock unasked, so an SQLite that never unlocks would write as a reader.
+    pub fn refuse_reader(&self) -> Result<()> {
+        match self.mine() {
+            Some(Holder { level: Level::Shared, .. }) => Err(Error::LockingMode),
+            _ => Ok(()),
+        }
     }
 
     /// Only then may a writer skip steps between its transactions, as those are the others' chances.
@@ -166,24 +185,25 @@ impl LockEntry {
     }
 
     /// Takes `level` unless it is blocked. Returns the holders that are in the way.
-    pub fn raise(&mut self, level: Level) -> Result<Vec<Holder>> {
+    pub(super) fn raise(&mut self, Step { level, is_first }: Step) -> Result<Vec<Holder>> {
         if self.volume.client().is_read_only() {
             return Err(Error::ReadOnly);
         }
         let mut is_fresh = false;
         loop {
-            let mine = self.mine();
-            if level > Level::Shared && mine.is_none() {
+            if !is_first && self.mine().is_none() {
                 return Err(Error::LockLost);
             }
-            // Then all are in the way, and those that have died are found out by watching them.
-            let is_full = mine.is_none() && self.others().count() >= MAX_HOLDERS;
-            let blockers = Vec::from_iter(self.others().filter(|it| is_full || it.blocks(level)));
+            let blockers = self.blockers(level);
             if blockers.is_empty() {
+                // SQLite would take a journal that it found under a reserved lock for a live writer's.
+                let may_be_hot = is_first && self.files().length(File::Journal) > 0;
+                let level = if may_be_hot { Level::Shared } else { level };
                 let owns_journal =
                     level == Level::Reserved || level > Level::Reserved && self.owns_journal();
                 let entry = Holder { id: self.id, beat: 0, level, owns_journal };
                 if self.swap(Some(entry), self.files())? {
+                    self.turns = Turns::default();
                     return Ok(blockers);
                 }
             } else if is_fresh {
@@ -193,6 +213,19 @@ impl LockEntry {
             }
             is_fresh = true;
         }
+    }
+
+    fn blockers(&mut self, level: Level) -> Vec<Holder> {
+        // Then all are in the way, and those that have died are found out by watching them.
+        let is_full = self.mine().is_none() && self.others().count() >= MAX_HOLDERS;
+        let mut blockers = Vec::from_iter(self.others().filter(|it| is_full || it.blocks(level)));
+        if let Some(claim) = self.control.claim.filter(|it| it.id != self.id)
+            && level == Level::Reserved
+            && blockers.is_empty()
+        {
+            blockers.extend(self.turns.claimant(claim));
+        }
+        blockers
     }
 
     /// Keeps only a shared lock, or none.
@@ -206,8 +239,33 @@ impl LockEntry {
         Ok(())
     }
 
+    /// Call it after a refusal. Says whether it has claimed the next turn.
+    pub(super) fn claim_if_passed_over(&mut self, level: Level) -> Result<bool> {
+        let claim = Some(Claim { id: self.id, level });
+        while self.turns.is_passed_over(self.files()) && self.control.claim.is_none() {
+            if self.swap_with(self.mine(), self.files(), claim)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Says whether it won. If not, the control block has been read again.
     fn swap(&mut self, entry: Option<Holder>, files: Files) -> Result<bool> {
+        let [before, after] = [self.mine(), entry].map(|it| it.map(|it| it.level));
+        let is_spent = |claim: &Claim| match claim.id == self.id {
+            true => after >= Some(claim.level),
+            false => after == Some(Level::Reserved) && before < after,
+        };
+        self.swap_with(entry, files, self.control.claim.filter(|it| !is_spent(it)))
+    }
+
+    fn swap_with(
+        &mut self,
+        entry: Option<Holder>,
+        files: Files,
+        claim: Option<Claim>,
+    ) -> Result<bool> {
         self.beat += 1;
         let mut ousted = self.control.ousted;
         let is_dead_writer = |it: &&Holder| it.level > Level::Shared && self.is_dead(it);
@@ -219,7 +277,7 @@ impl LockEntry {
             }
         }
         let entry = entry.map(|entry| Holder { beat: self.beat, ..entry });
-        let next = Control { files, holders: self.others().chain(entry).collect(), ousted };
+        let next = Control { files, holders: self.others().chain(entry).collect(), ousted, claim };
         // In storage RAM, the block has no holder that a writer would have to wait for.
         let options = WriteOptions { placement: Placement::Evict, if_version: Some(self.version) };
         // It commits a transaction, whose caller must learn whether it did, however long that takes.

@@ -3,6 +3,7 @@
 mod entry;
 mod ousted;
 mod reads;
+mod turns;
 
 use std::sync::Arc;
 use std::thread;
@@ -14,7 +15,7 @@ use onecopy_os::sync::{Condvar, MappedMutexGuard, Mutex, MutexGuard};
 use onecopy_os::thread::Thread;
 use onecopy_wire::Time;
 
-use crate::control::{Holder, Level};
+use crate::control::{CONTROL_BLOCK, Holder, Level};
 use crate::error::{Error, Result};
 use crate::snapshot::Snapshot;
 use entry::LockEntry;
@@ -43,6 +44,23 @@ enum Use {
     Closed,
 }
 
+/// A level to take, and whether the transaction begins with it.
+#[derive(Clone, Copy)]
+struct Step {
+    level: Level,
+    is_first: bool,
+}
+
+impl Step {
+    fn first(level: Level) -> Self {
+        Self { level, is_first: true }
+    }
+
+    fn next(level: Level) -> Self {
+        Self { level, is_first: false }
+    }
+}
+
 /// The live holders that a call has given up on. SQLite asks again and again, and takes each
 /// answer to come at once.
 struct Refusal {
@@ -60,6 +78,8 @@ struct State {
     refusal: Option<Refusal>,
     /// Takes the place of the entry until the transaction ends.
     snapshot: Option<(Snapshot, Cause)>,
+    /// See [`Lock::strand`].
+    is_stranded: bool,
 }
 
 pub struct Lock {
@@ -71,7 +91,13 @@ pub struct Lock {
 impl Lock {
     pub fn new(volume: Volume) -> Result<Self> {
         let lock_entry = LockEntry::new(volume.clone())?;
-        let state = State { lock_entry, usage: Use::Unlocked, refusal: None, snapshot: None };
+        let state = State {
+            lock_entry,
+            usage: Use::Unlocked,
+            refusal: None,
+            snapshot: None,
+            is_stranded: false,
+        };
         let shared = Arc::new((Mutex::new(state), Condvar::new()));
         let kept = Arc::clone(&shared);
         let keeper = onecopy_os::thread::spawn("onecopy-lock", move || keep(&kept.0, &kept.1));
@@ -95,12 +121,13 @@ impl Lock {
         self.lock_entry().mine().is_some_and(|it| it.level > Level::Shared)
     }
 
-    /// A reader that cannot write its entry gets a snapshot.
-    fn acquire_shared(&self) -> Result<()> {
+    /// Takes a shared lock or, if it is `wanted` and saves a step, a reserved one. A connection
+    /// that cannot write its entry gets a snapshot.
+    pub fn enter(&self, wanted: Level) -> Result<()> {
         if self.state().resume()? {
             return Ok(());
         }
-        let cause = match self.wait_for(Level::Shared) {
+        let cause = match self.wait_for(Step::first(wanted)) {
             Err(Error::ReadOnly) => Cause::ReadOnly,
             Err(error) if error.is_disk_full() => Cause::NoRoom,
             result => return result,
@@ -108,11 +135,12 @@ impl Lock {
         Snapshot::latest(&self.volume).map(|it| self.begin(it, cause))
     }
 
+    /// Takes a level above the shared one.
     pub fn acquire(&self, level: Level) -> Result<()> {
-        if level == Level::Shared {
-            return self.acquire_shared();
-        }
         self.state().require_entry()?;
+        if level == Level::Reserved && self.lock_entry().surely_holds(level) {
+            return Ok(());
+        }
         // Pending keeps new readers out while the old ones finish. It is not needed if there are none.
         let (is_pending, has_company) = {
             let lock_entry = self.lock_entry();
@@ -124,16 +152,17 @@ impl Lock {
         if level == Level::Exclusive && !is_pending {
             // Readers may have begun to linger since.
             self.state().refusal = None;
-            if !has_company && self.try_raise(level)?.is_empty() {
+            if !has_company && self.try_raise(Step::next(level))?.is_empty() {
                 return Ok(());
             }
-            self.wait_for(Level::Pending)?;
+            self.wait_for(Step::next(Level::Pending))?;
         }
-        self.wait_for(level)
+        self.wait_for(Step::next(level))
     }
 
     pub fn release(&self, keep_shared: bool) -> Result<()> {
         let mut state = self.state();
+        state.is_stranded &= keep_shared;
         let Use::Locked { has_written } = state.usage else { return Ok(()) };
         if state.snapshot.is_some() {
             if !keep_shared {
@@ -158,9 +187,9 @@ impl Lock {
 
     /// Gives up only on a holder that is seen to live, or a caller that never retries would be
     /// shut out for good by a dead one.
-    fn wait_for(&self, level: Level) -> Result<()> {
+    fn wait_for(&self, step @ Step { level, is_first }: Step) -> Result<()> {
         let began = clock::now();
-        let first = self.try_raise(level)?;
+        let first = self.try_raise(step)?;
         if self.state().is_refused_again(level, &first, began) {
             return Err(Error::Busy);
         }
@@ -174,10 +203,10 @@ impl Lock {
             };
             let gives_up = match level {
                 // The writer needs this connection's shared lock to go.
-                Level::Reserved | Level::Pending => {
+                Level::Reserved | Level::Pending if !is_first => {
                     is_alive || blockers.iter().any(|it| it.level >= Level::Pending)
                 }
-                Level::Shared | Level::Exclusive => is_alive && clock::now() - began > HOLDER_WAIT,
+                _ => is_alive && clock::now() - began > HOLDER_WAIT,
             };
             if gives_up {
                 if is_alive {
@@ -189,17 +218,22 @@ impl Lock {
             thread::sleep(pause);
             pause = LONGEST_PAUSE.min(pause * 2);
             looked = clock::now();
-            blockers = self.try_raise(level)?;
+            blockers = self.try_raise(step)?;
         }
         Ok(())
     }
 
-    fn try_raise(&self, level: Level) -> Result<Vec<Holder>> {
+    fn try_raise(&self, step: Step) -> Result<Vec<Holder>> {
         let mut state = self.state();
-        let blockers = state.lock_entry.raise(level)?;
+        let blockers = state.lock_entry.raise(step)?;
         if blockers.is_empty() {
-            state.usage = Use::Locked { has_written: level > Level::Shared };
+            state.usage = Use::Locked { has_written: step.level > Level::Shared };
             self.shared.1.notify_one();
+        } else if step.is_first && state.lock_entry.claim_if_passed_over(step.level)? {
+            // It holds nobody up, so it can stay to watch for its turn.
+            state.refusal = None;
+        } else {
+            self.volume.concede(CONTROL_BLOCK);
         }
         Ok(blockers)
     }

@@ -1,6 +1,6 @@
 //! What a transaction reads: the stored blocks while it has its entry, and otherwise a snapshot.
 
-use super::{Lock, State, Use};
+use super::{Lock, State, Step, Use};
 use crate::control::{File, Level};
 use crate::error::{Error, Result};
 use crate::snapshot::{Snapshot, Stored};
@@ -70,6 +70,7 @@ impl Lock {
         let mut state = self.state();
         if state.snapshot().is_none()
             && matches!(state.usage, Use::Locked { .. })
+            && !state.is_stranded
             && state.lock_entry.mine().is_some_and(|it| it.level == Level::Shared)
             && let Some(files) = state.lock_entry.last_sound
         {
@@ -89,6 +90,17 @@ impl Lock {
         self.state().snapshot().map_or(Ok(()), Snapshot::follow)
     }
 
+    /// The transaction has outlasted the program's own, so it reads only while it has its entry.
+    pub fn strand(&self) {
+        let mut state = self.state();
+        (state.is_stranded, state.snapshot) = (true, None);
+    }
+
+    pub fn is_stranded_and_lost(&self) -> bool {
+        let mut state = self.state();
+        state.is_stranded && state.lock_entry.confirm().is_err()
+    }
+
     pub(super) fn begin(&self, snapshot: Snapshot, cause: Cause) {
         let mut state = self.state();
         // The last transaction's entry may linger. If it stays, it is broken in time.
@@ -104,6 +116,7 @@ impl State {
     pub(super) fn snapshot(&mut self) -> Option<&mut Snapshot> {
         if self.snapshot.is_none()
             && matches!(self.usage, Use::Locked { .. })
+            && !self.is_stranded
             && self.lock_entry.mine().is_none()
             && let Some(files) = self.lock_entry.last_sound
         {
@@ -120,7 +133,7 @@ impl State {
             Some((_, Cause::NoRoom)) => Err(Error::NoRoom),
             Some((_, Cause::LockLost)) => Err(Error::LockLost),
             Some((snapshot, Cause::Copied)) => {
-                let blockers = self.lock_entry.raise(Level::Shared)?;
+                let blockers = self.lock_entry.raise(Step::first(Level::Shared))?;
                 if !blockers.is_empty() || !snapshot.is_current(self.lock_entry.files()) {
                     return self.lock_entry.lower(false).and(Err(Error::Busy));
                 }

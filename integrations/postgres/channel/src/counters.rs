@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::thread::sched_getcpu;
 
-/// One row. docs/postgresql.md says what each counts.
+/// One row. docs/postgresql-monitoring.md says what each counts.
 #[derive(Clone, Copy, Debug)]
 #[allow(missing_docs, reason = "the names say it")]
 pub enum Counter {

@@ -148,16 +148,6 @@ fn in_database(tablespace: u32, database: u32, name: &str) -> Kind {
     }
 }
 
-/// The path of a fork's first file.
-pub fn first_file(Fork { tablespace, database, relation, number }: Fork) -> String {
-    let path = match tablespace {
-        GLOBAL_TABLESPACE => format!("global/{relation}"),
-        DEFAULT_TABLESPACE => format!("base/{database}/{relation}"),
-        _ => format!("{TABLESPACES}/{tablespace}/{CONTENTS}/{database}/{relation}"),
-    };
-    if number == 0 { path } else { format!("{path}_{}", FORKS[number as usize]) }
-}
-
 /// The path of a fork's file with this index, given that of its first.
 pub fn relation_file(first: &str, index: u32) -> String {
     if index == 0 { first.into() } else { format!("{first}.{index}") }

@@ -10,6 +10,7 @@ mod tests;
 
 use std::mem;
 use std::net::{IpAddr, Ipv4Addr};
+use std::sync::Arc;
 
 use handshake::Handshake;
 use records::Records;
@@ -46,20 +47,40 @@ pub struct Channel {
 impl Channel {
     /// For a connection that we make to `wanted`, at `remote`.
     pub fn dial(credential: &Credential, remote: IpAddr, wanted: Holder) -> Self {
+        let mut config = credential.dialling(remote);
+        Arc::make_mut(&mut config).alpn_protocols.push(crate::tls::URGENT.to_vec());
+        Self::dial_with(config, credential, wanted)
+    }
+
+    /// The same for a database node, which [claims no urgency](Self::claims_urgency).
+    pub fn dial_as_node(credential: &Credential, remote: IpAddr, wanted: Holder) -> Self {
+        Self::dial_with(credential.dialling(remote), credential, wanted)
+    }
+
+    fn dial_with(
+        config: Arc<rustls::ClientConfig>,
+        credential: &Credential,
+        wanted: Holder,
+    ) -> Self {
         let mut unsent = Vec::new();
-        let handshake = Handshake::dial(credential.dialling(remote), &mut unsent);
+        let handshake = Handshake::dial(config, &mut unsent);
         Self { unsent, ..Self::new(handshake, credential, Some(wanted)) }
     }
 
     /// The same, through a relay. Even one on this host is a third party, and so counts as remote.
     pub fn dial_relayed(credential: &Credential, wanted: Holder) -> Self {
-        Self::dial(credential, Ipv4Addr::UNSPECIFIED.into(), wanted)
+        Self::dial_as_node(credential, Ipv4Addr::UNSPECIFIED.into(), wanted)
     }
 
     /// For a connection from `remote`. The caller may hold a revoked credential: look with
     /// [`Self::check_peer`] at its first message, so that it can be told.
     pub fn accept(credential: &Credential, remote: IpAddr) -> Self {
         Self::new(Handshake::accept(credential.accepting(remote)), credential, None)
+    }
+
+    /// Whether a caller's first bytes say that it is no database node. Anyone can send that.
+    pub fn claims_urgency(first_bytes: &[u8]) -> bool {
+        first_bytes.windows(crate::tls::URGENT.len()).any(|it| it == crate::tls::URGENT)
     }
 
     fn new(handshake: Handshake, credential: &Credential, wanted: Option<Holder>) -> Self {

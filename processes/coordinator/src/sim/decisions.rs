@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use onecopy_cluster::messages::{Answer, Call};
-use onecopy_map_rules::{Action, Order};
+use onecopy_map_rules::{Action, MapEdit, Order};
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
 use onecopy_wire::{Incarnation, Member, Serial, ShardId};
 use tokio::time::{Instant, sleep};
@@ -15,6 +15,7 @@ use super::restarts::{calm, expect};
 use super::world::with;
 use super::{operators, repeat};
 use crate::command::{Command, Decision};
+use crate::consensus::EDITS_PER_SNAPSHOT;
 use crate::node::Node;
 
 const SYNC: Duration = Duration::from_millis(300);
@@ -139,6 +140,28 @@ pub async fn distant_follower() {
         sleep(3 * ROUND_TRIP).await;
         let stored = follower.machine.store.image().last().index;
         expect(stored >= committed, &format!("behind: at {stored} of {committed}"));
+    }
+    pass();
+}
+
+/// Each entry raises as many floors as a large cluster's writes do in a second.
+pub async fn large_entries() {
+    const FLOORS: usize = 6000;
+    let ids = calm(3).await;
+    let leader = with(|world| world.leader()).expect("a calm cluster has a leader");
+    for _ in 0..4 * EDITS_PER_SNAPSHOT / FLOORS {
+        let floor = entry(&leader, 0).floor.next();
+        let edits = vec![MapEdit::Floor { shard: ShardId(0), floor, ends_merge: false }; FLOORS];
+        let read_at = leader.machine.ledger.borrow().position();
+        let decision = Decision { read_at, has_proposals: true, edits };
+        assert!(leader.commit(Command::Decide(decision)).await.is_ok());
+        sleep(SYNC).await;
+    }
+    for id in ids {
+        let node = with(|world| world.machine(id).node.clone()).expect("it runs");
+        let edits = node.machine.store.image().commands_after(0).flat_map(Command::edits).count();
+        expect(edits < 3 * EDITS_PER_SNAPSHOT, &format!("long: the log has {edits} edits"));
+        expect(entry(&node, 0) == entry(&leader, 0), "behind: a floor is missing");
     }
     pass();
 }

@@ -18,7 +18,7 @@ use super::world::with;
 use crate::consensus::PEER_TIMEOUT;
 use crate::framed::Ended;
 use crate::node::Node;
-use crate::peers::{self, Request, Sender};
+use crate::peers::{Request, Sender};
 
 /// How often TCP tries again across a cut.
 const RETRANSMIT: Duration = Duration::from_millis(200);
@@ -61,7 +61,7 @@ impl Line {
             }
             let is_foreign = generation != node.voter_set.generation
                 && !matches!(request, Request::Progress(_) | Request::RunIn(_));
-            let answer = peers::answer(&node, sender, request).await?;
+            let answer = crate::answering::answer(&node, sender, request).await?;
             if is_foreign && !with(|world| world.may_cross) {
                 with(|world| world.broken(format!("crossed: {} served set {generation}", node.id)));
             }

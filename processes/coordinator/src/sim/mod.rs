@@ -335,6 +335,11 @@ fn a_distant_follower_keeps_up_with_steady_writes() {
 }
 
 #[test]
+fn a_log_of_few_large_entries_stays_short() {
+    always(decisions::large_entries);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     (0..8).into_par_iter().for_each(|seed| {
         let first = run(seed, None);

@@ -8,10 +8,12 @@ use onecopy_wire::lanes::Route;
 use onecopy_wire::version::{Build, ClusterVersion};
 use onecopy_wire::{ServerId, Time};
 use rustix::io::Errno;
+use serde::Serialize;
 
 use super::LinkId;
 use super::budget::{Account, Accounts};
-use super::buffers::{Outbox, RECEIVE_BYTES};
+use super::buffers::{Outbox, RECEIVE_BYTES, Spares};
+use super::handshake_turns::Queue;
 use super::tcp::Tcp;
 use crate::{NetError, Waker, handshake};
 
@@ -80,6 +82,7 @@ pub(super) struct Link<T> {
     /// Its owner takes no more frames from it for now.
     pub is_deferred: bool,
     pub turn_frames: usize,
+    pub is_light: bool,
     pub outbox: Outbox,
     /// Received, and left over from its last turn.
     pub left: Vec<u8>,
@@ -119,6 +122,7 @@ impl<T> Link<T> {
             is_throttled: false,
             frame_wait: Duration::ZERO,
             reader_wait: Duration::ZERO,
+            is_light: false,
             outbox: Outbox::default(),
             left: Vec::new(),
             send_by: Time::NEVER,
@@ -155,9 +159,20 @@ impl<T> Link<T> {
         matches!(self.phase, Phase::Open)
     }
 
-    /// That of the next frame that it sends.
-    pub fn sending_version(&self) -> ClusterVersion {
-        if self.awaits_greeting { ClusterVersion::FIRST } else { self.version }
+    pub fn handshake_queue(&self) -> Queue {
+        let is_fresh = !self.was_served && matches!(self.phase, Phase::AwaitingHello);
+        match self.socket.as_ref().filter(|_| is_fresh) {
+            None => Queue::Begun,
+            Some(socket) if Channel::claims_urgency(socket.peek(&mut [0; 2048])) => Queue::Urgent,
+            Some(_) => Queue::Fresh,
+        }
+    }
+
+    pub fn push(&mut self, message: &impl Serialize, spares: &mut Spares) {
+        let version = if self.awaits_greeting { ClusterVersion::FIRST } else { self.version };
+        // One whose host is still being looked up has no channel either.
+        let is_clear = self.channel.is_none() && self.is_open();
+        self.outbox.push(message, version, !is_clear, spares);
     }
 
     pub fn frame_limit(&self) -> usize {

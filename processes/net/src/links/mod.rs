@@ -6,6 +6,8 @@
 
 mod budget;
 mod buffers;
+mod handshake_turns;
+mod light;
 mod link;
 mod moves;
 mod open;
@@ -27,6 +29,8 @@ use budget::Accounts;
 pub use budget::FRAME_PATIENCE;
 pub use buffers::Inbox;
 use buffers::Spares;
+use handshake_turns::HandshakeTurns;
+pub use light::Turns;
 use link::{Link, Phase};
 pub use moves::Released;
 use onecopy_auth::{Credential, Holder, Pass};
@@ -92,7 +96,7 @@ pub struct Links<T> {
     /// When the open links' credentials are next checked.
     next_check: Time,
     /// The links that wait for a turn in their handshake, in the order in which they came.
-    handshake_turns: VecDeque<LinkId>,
+    handshake_turns: HandshakeTurns,
     waker: Waker,
     group: u64,
     resolver: Resolver,
@@ -100,7 +104,10 @@ pub struct Links<T> {
     accounts: Accounts,
     received_bytes: u64,
     queued_bytes: u64,
-    /// The links that get a turn in this round.
+    light: Vec<LinkId>,
+    /// Those of them that wait for a turn.
+    light_turns: VecDeque<LinkId>,
+    /// The other links that get a turn in this round.
     turns: VecDeque<LinkId>,
     /// The links that get one in the next, without waiting for their sockets.
     next_turns: Vec<LinkId>,
@@ -140,7 +147,7 @@ impl<T: Copy> Links<T> {
             holder: credential.holder(),
             credential,
             next_check: Time::ZERO,
-            handshake_turns: VecDeque::new(),
+            handshake_turns: HandshakeTurns::default(),
             waker: poller.waker(),
             group: 0,
             resolver: Resolver::new(),
@@ -148,6 +155,8 @@ impl<T: Copy> Links<T> {
             accounts: Accounts::default(),
             received_bytes: 0,
             queued_bytes: 0,
+            light: Vec::new(),
+            light_turns: VecDeque::new(),
             turns: VecDeque::new(),
             next_turns: Vec::new(),
             failed: VecDeque::new(),
@@ -209,7 +218,9 @@ impl<T: Copy> Links<T> {
 
     /// When the next round must start even if no socket is ready.
     pub fn deadline(&self) -> Time {
-        let no_turns = self.next_turns.is_empty() && self.handshake_turns.is_empty();
+        let no_turns = self.light_turns.is_empty()
+            && self.next_turns.is_empty()
+            && self.handshake_turns.is_empty();
         if !(no_turns && self.failed.is_empty() && self.unsent.is_empty()) {
             return Time::ZERO;
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use onecopy_auth::{Channel, Credential, Holder};
 use onecopy_os::clock;
 use onecopy_wire::frame::{Caller, Greeting};
-use onecopy_wire::version::{Build, ClusterVersion};
+use onecopy_wire::version::Build;
 use onecopy_wire::{Member, ServerId, Time};
 
 use super::budget::Accounts;
@@ -24,7 +24,7 @@ impl<T: Copy> Links<T> {
     pub fn dial(&mut self, address: &str, server: ServerId, caller: Caller, tag: T) -> LinkId {
         let id = self.add(tag, Phase::Resolving(address.to_owned(), server));
         let hello = handshake::hello(&self.credential, caller);
-        self.table.0[id.slot()].outbox.push(&hello, ClusterVersion::FIRST, true, &mut self.spares);
+        self.table.0[id.slot()].push(&hello, &mut self.spares);
         let started = match address.parse() {
             Ok(address) => self.connect(id, server, address),
             Err(_) => self.resolver.look_up(address, &self.waker).map_err(NetError::from),
@@ -86,7 +86,9 @@ impl<T: Copy> Links<T> {
     }
 
     fn connect(&mut self, id: LinkId, server: ServerId, to: SocketAddr) -> Result<(), NetError> {
-        let channel = Channel::dial(&self.credential, to.ip(), Holder::Server(server));
+        let is_server = matches!(self.credential.holder(), Holder::Server(_));
+        let dial = if is_server { Channel::dial } else { Channel::dial_as_node };
+        let channel = dial(&self.credential, to.ip(), Holder::Server(server));
         self.attach(id, Tcp::dial(to)?, channel)?;
         self.table.0[id.slot()].phase = Phase::AwaitingGreeting(server);
         self.transmit(id);

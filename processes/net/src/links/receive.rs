@@ -1,16 +1,12 @@
 //! Gives each link its turn, and turns what it received into events.
 
-use std::iter;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::light::SHORT_TURN;
 use super::link::Phase;
-use super::{Inbox, LinkEvent, LinkId, Links, revocations};
+use super::{Inbox, LinkEvent, LinkId, Links, Turns, revocations};
 use crate::{NetError, Ready, handshake};
-
-/// The most turns in a round that go to handshakes. Each takes about 0.1 ms, and a crowd of them
-/// must not hold up the links that are open.
-const HANDSHAKE_TURNS: usize = 4;
 
 /// An event that does not borrow the inbox yet.
 enum Step {
@@ -24,35 +20,37 @@ impl<T: Copy> Links<T> {
     /// Starts a round with what the poller found. Keys that are no link's are ignored.
     pub fn begin_round(&mut self, ready: &[Ready]) {
         self.connect_resolved();
-        for ready in ready {
-            let id = LinkId(ready.key);
-            if ready.writable {
-                self.transmit(id);
-            }
-            let Some(link) = self.table.live(id).filter(|_| ready.readable) else { continue };
-            link.socket.iter_mut().for_each(|socket| socket.note_readable(ready.has_ended));
-            if !std::mem::replace(&mut link.queued, true) {
-                let queue =
-                    if link.is_open() { &mut self.turns } else { &mut self.handshake_turns };
-                queue.push_back(id);
-            }
-        }
+        ready.iter().for_each(|ready| self.note_ready(ready));
         self.turns.extend(self.next_turns.drain(..));
-        let waiting = iter::from_fn(|| self.handshake_turns.pop_front());
-        let live = waiting.filter(|&id| self.table.live(id).is_some());
-        self.turns.extend(live.take(HANDSHAKE_TURNS));
+        self.handshake_turns.deal(&mut self.turns, |id| self.table.live(id).is_some());
+    }
+
+    pub(super) fn note_ready(&mut self, ready: &Ready) {
+        let id = LinkId(ready.key);
+        if ready.writable {
+            self.transmit(id);
+        }
+        let Some(link) = self.table.live(id).filter(|_| ready.readable) else { return };
+        link.socket.iter_mut().for_each(|socket| socket.note_readable(ready.has_ended));
+        match std::mem::replace(&mut link.queued, true) {
+            true => {}
+            false if link.is_light => self.light_turns.push_back(id),
+            false if link.is_open() => self.turns.push_back(id),
+            false => self.handshake_turns.push(link.handshake_queue(), id),
+        }
     }
 
     /// The round's next event, with its link and that link's tag. Call it until it gives `None`,
     /// always with the same inbox. A clock read after it returns is later than the bytes' arrival.
     pub fn next_event<'a>(&mut self, inbox: &'a mut Inbox) -> Option<(LinkId, T, LinkEvent<'a>)> {
-        self.next_event_previewed(inbox, |_, _| {})
+        self.next_event_previewed(inbox, &mut Turns::All, |_, _| {})
     }
 
-    /// As [`Self::next_event`]. When a link's turn begins, `preview` sees what it has sent.
+    /// As [`Self::next_event`], for those `turns`. When one begins, `preview` sees what its link has sent.
     pub fn next_event_previewed<'a>(
         &mut self,
         inbox: &'a mut Inbox,
+        turns: &mut Turns,
         mut preview: impl FnMut(T, &Inbox),
     ) -> Option<(LinkId, T, LinkEvent<'a>)> {
         loop {
@@ -80,7 +78,7 @@ impl<T: Copy> Links<T> {
                     return Some((id, link.tag, LinkEvent::Closed(error)));
                 }
             } else {
-                let id = self.turns.pop_front()?;
+                let id = self.next_turn(turns)?;
                 if let Err(error) = self.begin_turn(id, inbox) {
                     self.reject(id, error);
                 } else if let Some(link) = self.table.get(id) {
@@ -94,11 +92,15 @@ impl<T: Copy> Links<T> {
         let Some(link) = self.table.live(id) else { return Ok(()) };
         (link.queued, link.was_served) = (false, true);
         link.is_throttled = link.account.is_some_and(|it| self.accounts.is_throttled(it));
-        let (limit, most) = (link.frame_limit(), link.read_limit());
+        let (limit, mut frames, mut most) =
+            (link.frame_limit(), link.turn_frames, link.read_limit());
+        if !self.light.is_empty() {
+            (frames, most) = (frames.min(SHORT_TURN.0), most.min(SHORT_TURN.1));
+        }
         if let Some(socket) = &mut link.socket {
             let channel = link.channel.as_deref_mut();
             inbox.fill(socket, channel, &mut link.left, limit, most, &mut self.spares)?;
-            inbox.turn = Some((id, link.turn_frames));
+            inbox.turn = Some((id, frames));
         }
         Ok(())
     }
@@ -138,7 +140,7 @@ impl<T: Copy> Links<T> {
         Ok(Some((link.tag, step)))
     }
 
-    fn end_turn(&mut self, id: LinkId, inbox: &mut Inbox) {
+    pub(super) fn end_turn(&mut self, id: LinkId, inbox: &mut Inbox) {
         inbox.turn = None;
         let Some(link) = self.table.live(id) else { return };
         inbox.leave(&mut link.left, &mut self.spares);

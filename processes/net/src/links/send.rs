@@ -26,7 +26,7 @@ impl<T: Copy> Links<T> {
     pub fn send_within(&mut self, id: LinkId, message: &impl Serialize, patience: Duration) {
         let Some(link) = self.table.live(id) else { return };
         let before = link.outbox.len();
-        link.outbox.push(message, link.sending_version(), link.channel.is_some(), &mut self.spares);
+        link.push(message, &mut self.spares);
         self.queued_bytes += (link.outbox.len() - before) as u64;
         let is_blocked = link.blocked;
         if link.is_stalled() {

@@ -108,6 +108,12 @@ impl Tcp {
         Ok(count)
     }
 
+    /// What the next read would begin with. An error is left for that to find, as the stream's end.
+    pub fn peek<'a>(&self, room: &'a mut [u8]) -> &'a [u8] {
+        let count = net::recv(&self.socket, &mut *room, RecvFlags::PEEK).map_or(0, |it| it.0);
+        &room[..count]
+    }
+
     /// Sends once, and counts the bytes that were taken.
     pub fn send(&self, bytes: &[u8]) -> Result<usize, Errno> {
         match net::send(&self.socket, bytes, SendFlags::NOSIGNAL) {

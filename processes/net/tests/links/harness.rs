@@ -25,9 +25,9 @@ pub enum Event {
 
 /// A loop that lets every caller in and records what it sees. Its messages are `Some(bytes)`.
 pub struct Loop {
-    poller: Poller,
+    pub poller: Poller,
     pub links: Links<()>,
-    inbox: Inbox,
+    pub inbox: Inbox,
     pub listener: TcpListener,
     pub credential: Credential,
     admin: Credential,
@@ -65,6 +65,13 @@ impl Loop {
             answer: None,
             holds_hellos: false,
         }
+    }
+
+    /// A loop of the same cluster, with its administrator's credential.
+    pub fn other_end(&self) -> Self {
+        let other = Self::new();
+        let (credential, admin) = (self.admin.clone(), self.admin.clone());
+        Self { links: Links::new(&other.poller, admin.clone()), credential, admin, ..other }
     }
 
     pub fn round(&mut self) {

@@ -1,6 +1,8 @@
 //! Links, driven by hand against plain sockets and against each other.
 
+mod crowds;
 mod harness;
+mod light;
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -330,4 +332,23 @@ fn a_later_version_ends_the_links_of_older_servers_and_spares_those_of_nodes() {
     errors.extend([server.next_error(), server.next_error()]);
     assert!(errors.iter().all(|it| it.to_string().contains("is too old")), "{errors:?}");
     assert!(server.links.peer(node).is_some());
+}
+
+#[test]
+fn a_probe_comes_back_from_a_host_whose_name_must_first_be_looked_up() {
+    let mut server = Loop::with(Encryption::Always);
+    server.holds_hellos = true;
+    let mut node = server.other_end();
+    let address = format!("localhost:{}", server.listener.local_addr().unwrap().port());
+    let probe = node.links.probe(&address, (SERVER.server, Default::default()), ());
+    node.run_until(|this| this.links.remote_address(probe).is_some());
+    server.accept();
+    node.run_until(|this| {
+        server.round();
+        if let Some((link, Event::Hello)) = server.seen.pop() {
+            server.links.echo(link, SERVER);
+        }
+        !this.seen.is_empty()
+    });
+    assert!(matches!(node.seen[..], [(_, Event::Open)]), "{:?}", node.seen);
 }

@@ -6,11 +6,12 @@ use std::os::fd::{AsFd, BorrowedFd};
 
 use onecopy_net::{LinkId, Links, Strangers};
 
+use crate::connection_limits::{Full, MAX_STRANGERS};
 use crate::network::Remote;
 use crate::origins::Origins;
-use crate::places::{Full, MAX_STRANGERS};
 
-/// The most connections accepted in one round.
+/// The most connections accepted in one round. It is far more than a round serves, so that a crowd
+/// does not wait in the kernel's queue, where no partner could pass it.
 const ACCEPTS_PER_ROUND: usize = 16;
 
 /// The listening socket.
@@ -34,14 +35,7 @@ impl Gate {
     pub fn accept(&mut self, links: &mut Links<Remote>) -> std::io::Result<()> {
         for _ in 0..ACCEPTS_PER_ROUND {
             match self.listener.accept() {
-                Ok((socket, origin)) => {
-                    let has_displaced = self.let_in(socket, origin, links);
-                    // A crowd that is refused only dials again, so it waits in the kernel's queue.
-                    // One host's flood must not fill that, and is turned away at full speed.
-                    if has_displaced && !self.strangers.are_mostly_from_one_host() {
-                        break;
-                    }
-                }
+                Ok((socket, origin)) => self.let_in(socket, origin, links),
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
                 Err(error) => {
                     self.knocked = false;
@@ -57,8 +51,7 @@ impl Gate {
         self.knocked |= self.jammed;
     }
 
-    /// Tells whether it took the place of another.
-    fn let_in(&mut self, socket: TcpStream, origin: SocketAddr, links: &mut Links<Remote>) -> bool {
+    fn let_in(&mut self, socket: TcpStream, origin: SocketAddr, links: &mut Links<Remote>) {
         let is_waiting = |&link: &LinkId| links.tag(link) == Some(Remote::Stranger);
         let has_begun = |&link: &LinkId| links.was_served(link);
         let displaced = self.strangers.displace_sparing(MAX_STRANGERS, is_waiting, has_begun);
@@ -68,7 +61,6 @@ impl Gate {
         let link = links.accept(socket, Remote::Stranger);
         self.strangers.push(origin.ip(), link);
         self.origins.note(link, origin);
-        displaced.is_some()
     }
 }
 

@@ -16,7 +16,7 @@ use onecopy_wire::lanes::Route;
 use super::Front;
 use crate::mail::Letter;
 use crate::network::Remote;
-use crate::{places, rights};
+use crate::{connection_limits, rights};
 
 impl Front {
     pub(super) fn on_hello(&mut self, link: LinkId, caller: Caller) {
@@ -90,7 +90,7 @@ impl Front {
         let remote = if is_lister { Remote::Lister } else { Remote::Tool };
         match self.process.places.find(link, remote, &self.links) {
             Ok(displaced) => {
-                displaced.inspect(|&other| self.refuse(other, &places::DISPLACED));
+                displaced.inspect(|&other| self.refuse(other, &connection_limits::DISPLACED));
                 self.links.welcome(link, me, remote);
             }
             Err(full) => self.refuse(link, &full),

@@ -29,7 +29,7 @@ use crate::lane::Lane;
 use crate::mail::News;
 use crate::network::Remote;
 use crate::process::Process;
-use crate::{ServerError, orderly_stop, original};
+use crate::{ServerError, orderly_stop, running_copy};
 
 const STOP_KEY: u16 = 0;
 const GATE_KEY: u16 = 1;
@@ -150,7 +150,7 @@ impl Front {
     fn tick(&mut self) -> Result<(), ServerError> {
         let now = clock::now();
         self.next_tick = now + TICK;
-        original::check_not_displaced(&self.process.own_run)?;
+        running_copy::check_not_displaced(&self.process.own_run)?;
         self.process.map_ancestry.check_written()?;
         if let Some(gone) =
             self.process.map_ancestry.directories.gone().filter(|_| !self.is_evacuating)

@@ -20,7 +20,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::task::{AbortHandle, spawn_blocking};
 use tokio::time::timeout;
 
-use crate::places::Full;
+use crate::connection_limits::Full;
 
 /// Each direction of a tunnel has one.
 const BUFFER_BYTES: usize = 32 << 10;

@@ -10,8 +10,8 @@ use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::{Member, NodeId};
 
 use super::Lane;
+use crate::connection_limits::DISPLACED;
 use crate::network::{Network, Remote};
-use crate::places::DISPLACED;
 use crate::rights;
 
 const STILL_LINKED: &str =

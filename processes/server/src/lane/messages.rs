@@ -1,6 +1,6 @@
 //! What nodes and partners say on an open link.
 
-use onecopy_net::{Inbox, LinkEvent, LinkId};
+use onecopy_net::{Inbox, LinkEvent, LinkId, Turns};
 use onecopy_server_rules::ConnId;
 use onecopy_wire::inspect::Answer;
 use onecopy_wire::lanes::ServerLane;
@@ -16,9 +16,10 @@ impl Lane {
     pub(super) fn next_event<'a>(
         &mut self,
         inbox: &'a mut Inbox,
+        turns: &mut Turns,
     ) -> Option<(LinkId, Remote, LinkEvent<'a>)> {
         let Self { machine: Machine { server, net, .. }, upcoming, .. } = self;
-        net.links.next_event_previewed(inbox, |remote, inbox| {
+        net.links.next_event_previewed(inbox, turns, |remote, inbox| {
             if remote == Remote::Node {
                 upcoming.clear();
                 upcoming.extend(inbox.frames().filter_map(ToServer::peek_addr));
@@ -27,7 +28,16 @@ impl Lane {
         })
     }
 
-    pub(super) fn on_frame(&mut self, link: LinkId, remote: Remote, body: &[u8]) {
+    pub(super) fn on_event(&mut self, link: LinkId, remote: Remote, event: LinkEvent<'_>) {
+        match event {
+            LinkEvent::Frame(body) => self.on_frame(link, remote, body),
+            LinkEvent::Hello(_) => unreachable!("only the front accepts"),
+            LinkEvent::Connected(partner) => self.on_welcome(link, remote, partner),
+            LinkEvent::Closed(error) => self.on_closed(link, remote, &error),
+        }
+    }
+
+    fn on_frame(&mut self, link: LinkId, remote: Remote, body: &[u8]) {
         let version = self.machine.net.links.version(link);
         let handled = match remote {
             Remote::Node => version.decode(body).map(|message| self.on_node_message(link, message)),

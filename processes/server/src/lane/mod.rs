@@ -2,6 +2,7 @@
 //! and sends the results.
 
 mod connections;
+mod interludes;
 mod marks;
 mod messages;
 mod priority;
@@ -89,7 +90,7 @@ pub struct Lane {
     priority: Priority,
     /// The ready sources that the present round serves.
     sources: Vec<Ready>,
-    /// Those that wait for a round with a wider scope.
+    /// Those that wait for a later round.
     postponed: Vec<Ready>,
 }
 
@@ -197,6 +198,7 @@ impl Lane {
             self.lose_partner(partner, &"it has gone silent");
         }
         let Network { partners, links, .. } = &mut self.machine.net;
+        links.set_light(self.machine.server.light_callers(now).map(|conn| LinkId(conn.0)));
         partners.dial(now, links);
         links.check_credentials(now);
         self.relays.expire(now);

@@ -1,9 +1,8 @@
 //! A lane's loop: what it waits for, and in which order it does what it has found.
 
-use onecopy_net::{Chore, Inbox, LinkEvent, LinkId, Links, Poller, Ready};
+use onecopy_net::{Chore, Inbox, LinkId, Links, Poller, Ready, Turns};
 use onecopy_os::clock;
 use onecopy_server_rules::Server;
-use onecopy_store::StoreError;
 use onecopy_wire::Time;
 use onecopy_wire::inspect::Answer;
 
@@ -16,6 +15,8 @@ use crate::threads::EventLoop;
 /// A resync brings copies from all partners at once, and nobody waits for them. So after this many,
 /// whatever else runs on the core goes first.
 const COPIES_PER_TURN: usize = 4;
+/// So many answers from flash take about as long as a heavy link's turn.
+const READS_PER_INTERLUDE: usize = 16;
 
 /// What a lane does while it waits.
 struct Compression<'a>(&'a mut Server);
@@ -57,7 +58,10 @@ impl EventLoop for Lane {
         let Machine { server, net, store, .. } = &mut self.machine;
         let exactly = store.deadline().unwrap_or(Time::NEVER);
         let ready = self.poller.wait_doing(exactly, roughly, &mut Compression(server))?;
-        let is_calm = |ready: &[Ready]| !ready.iter().any(|it| is_urgent(&net.links, it));
+        let is_calm = |ready: &[Ready]| {
+            !ready.iter().any(|it| is_urgent(&net.links, it))
+                && store.read_deadline().is_none_or(|due| due > clock::now())
+        };
         let is_free = is_calm(ready)
             && self.priority.is_reading(clock::now())
             && !self.poller.let_others_work()?
@@ -80,7 +84,7 @@ impl EventLoop for Lane {
 impl Lane {
     fn rough_deadline(&self) -> Time {
         let Machine { server, net, .. } = &self.machine;
-        match self.priority.has_postponed() {
+        match self.priority.has_postponed() || !self.postponed.is_empty() {
             true => Time::ZERO,
             false => self
                 .next_tick
@@ -110,11 +114,11 @@ impl Lane {
         // The mirror's write starts before our own, so that the two overlap.
         self.machine.net.flush();
         self.machine.server.note_hits_sent(|| clock::now() - woke);
+        self.interlude(inbox)?;
         if scope == Scope::Nodes {
-            self.run_reads();
-            return Ok(());
+            return self.run_reads(inbox);
         }
-        self.run_store()?;
+        self.run_store(inbox)?;
         if clock::now() >= self.next_tick {
             self.tick();
         }
@@ -129,6 +133,8 @@ impl Lane {
         for &source in poller.ready() {
             match is_urgent(&net.links, &source) {
                 true => sources.push(source),
+                // A coordinator's answer is reported again and again until it is read.
+                false if postponed.contains(&source) => {}
                 false => postponed.push(source),
             }
         }
@@ -139,38 +145,38 @@ impl Lane {
         net.begin_round(sources);
     }
 
-    fn serve_links(&mut self, inbox: &mut Inbox) -> Result<(), StoreError> {
+    fn serve_links(&mut self, inbox: &mut Inbox) -> Result<(), ServerError> {
         let mut read_due = self.machine.store.read_deadline();
-        while let Some((link, remote, event)) = self.next_event(inbox) {
-            match event {
-                LinkEvent::Frame(body) => self.on_frame(link, remote, body),
-                LinkEvent::Hello(_) => unreachable!("only the front accepts"),
-                LinkEvent::Connected(partner) => self.on_welcome(link, remote, partner),
-                LinkEvent::Closed(error) => self.on_closed(link, remote, &error),
+        while let Some((link, remote, event)) = self.next_event(inbox, &mut Turns::All) {
+            self.on_event(link, remote, event);
+            if self.machine.net.links.has_light() && !self.machine.net.links.is_light(link) {
+                self.interlude(inbox)?;
             }
             // A long round must not make a read from flash late.
             if read_due.is_some_and(|due| due <= clock::now()) {
-                self.run_reads();
+                self.run_reads(inbox)?;
                 read_due = self.machine.store.read_deadline();
             }
             if self.copies_taken >= COPIES_PER_TURN {
                 self.copies_taken = 0;
-                self.run_store()?;
+                self.run_store(inbox)?;
                 self.poller.step_aside();
             }
         }
         Ok(())
     }
 
-    fn run_reads(&mut self) {
+    fn run_reads(&mut self, inbox: &mut Inbox) -> Result<(), ServerError> {
         self.machine.store.poll_reads(clock::now());
-        self.answer_reads();
+        self.answer_reads(inbox)?;
         self.machine.net.flush();
+        Ok(())
     }
 
-    fn answer_reads(&mut self) {
-        let machine = &mut self.machine;
-        while let Some(read) = machine.store.next_read(clock::now()) {
+    fn answer_reads(&mut self, inbox: &mut Inbox) -> Result<(), ServerError> {
+        for count in 1.. {
+            let machine = &mut self.machine;
+            let Some(read) = machine.store.next_read(clock::now()) else { break };
             if read.is_for_operator() {
                 self.to_front.answer(read.tag, Answer::Kept(read.kept()));
             } else {
@@ -178,13 +184,18 @@ impl Lane {
             }
             machine.store.recycle(read);
             self.poller.stay_awake(clock::now());
+            if count % READS_PER_INTERLUDE == 0 {
+                self.interlude(inbox)?;
+            }
         }
+        Ok(())
     }
 
     /// Starts the store's new work, and answers whoever waited for the work that it has finished.
-    fn run_store(&mut self) -> Result<(), StoreError> {
+    fn run_store(&mut self, inbox: &mut Inbox) -> Result<(), ServerError> {
         self.machine.store.poll(clock::now())?;
-        self.answer_reads();
+        self.interlude(inbox)?;
+        self.answer_reads(inbox)?;
         while let Some(durable) = self.next_durable() {
             self.durable = durable;
             self.machine.apply(|server, io| server.on_durable(io, durable));

@@ -27,17 +27,17 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 
 use self::lanes::{Parts, Site};
 use self::map_feed::follow_map;
-use crate::complaints::Complaints;
+use crate::connection_limits::Places;
 use crate::directories::Directories;
 use crate::front::{Front, Relay};
 use crate::health_files::HealthFiles;
 use crate::mail::Mailbox;
 use crate::map_ancestry::MapAncestry;
-use crate::original::{self, Search};
-use crate::places::Places;
 use crate::process::{Flags, Process};
 use crate::ram_lists::RamLists;
-use crate::{ServerError, arena, known, labels, orderly_stop, positions, restore};
+use crate::running_copy::{self, Search};
+use crate::throttled_log::Complaints;
+use crate::{ServerError, arena, known_map, labels, orderly_stop, positions, restore};
 
 /// How often a server that has no map yet looks whether it should stop.
 const STOP_CHECK: Duration = Duration::from_millis(100);
@@ -58,7 +58,7 @@ pub fn start(
     let credential = file.credential_of(Role::Server(id))?;
     credential.follow_file()?;
     // Before it dials anyone, as a revoked key may answer.
-    credential.note_revoked(&known::read(directories.data.path())?.unwrap_or_default().revoked);
+    credential.note_revoked(&known_map::read(directories.data.path())?.unwrap_or_default().revoked);
     credential.note_version(directories.version());
     let cannot_listen = |cause| ServerError::Listen { address, cause };
     let port = socket::ClosedPort::claim(address).map_err(cannot_listen)?;
@@ -227,7 +227,7 @@ fn wait_for_map(
 ) -> Result<Option<ClusterMap>, ServerError> {
     let mut checks = 0u64;
     while !is_readable(stop)? {
-        original::check_not_displaced(own_run)?;
+        running_copy::check_not_displaced(own_run)?;
         map_ancestry
             .directories
             .gone()

@@ -117,10 +117,9 @@ impl Index {
 
     /// The blocks of a region that are not unwritten, at or above `from.addr`.
     pub fn region(&self, from: Cursor) -> impl Iterator<Item = (BlockAddr, Place)> {
-        self.stripes(from)
-            .take_while(move |(at, _)| (at.shard, at.region) == (from.shard, from.region))
-            .flat_map(|(at, places)| addresses(at.addr).zip(places))
-            .filter(move |&(addr, place)| addr >= from.addr && !place.is_unwritten())
+        let shard = self.shards.get(&from.shard).into_iter();
+        (shard.flat_map(move |shard| shard.region((from.region, from.addr), |_| true)))
+            .filter(|(_, place)| !place.is_unwritten())
     }
 
     /// Those of them whose versions are later than `after`.

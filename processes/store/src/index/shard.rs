@@ -142,11 +142,21 @@ impl ShardIndex {
         from: Order,
         after: Version,
     ) -> impl Iterator<Item = (BlockAddr, Place)> {
+        self.region(from, move |leaf| self.leaves.newest(leaf) > after)
+            .filter(move |(_, place)| place.version > after)
+    }
+
+    /// The places from `from` to the end of its region, in the leaves that are wanted.
+    pub fn region(
+        &self,
+        from: Order,
+        is_wanted: impl Fn(LeafId) -> bool,
+    ) -> impl Iterator<Item = (BlockAddr, Place)> {
         (self.regions.get(from.0).into_iter().flatten())
             .flat_map(move |run| run.leaves(from.0, from))
-            .filter(move |&(_, leaf)| self.leaves.newest(leaf) > after)
+            .filter(move |&(_, leaf)| is_wanted(leaf))
             .flat_map(|((_, first), leaf)| addresses(first).zip(self.leaves.places(leaf)))
-            .filter(move |&(addr, place)| addr >= from.1 && place.version > after)
+            .filter(move |&(addr, _)| addr >= from.1)
     }
 
     pub fn damaged(&self, after: Option<Order>) -> impl Iterator<Item = BlockAddr> {

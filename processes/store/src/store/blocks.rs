@@ -174,6 +174,7 @@ impl Store {
             // There is one for every block of a migrated store, which would use the reserve up.
             Amendment::Confirm(_) => self.has_room(),
         };
+        self.has_unstored_flaw |= !has_room && old.flaw.is_none() && place.flaw.is_some();
         if has_room && self.catalog.staged_place(shard, addr).is_none() {
             self.add_entry(&Entry::Stripe {
                 shard: shard.into(),

@@ -43,6 +43,7 @@ impl Store {
             reads: Reads::new(slow_tier, loader),
             blank: ShardState::default(),
             needs_rereading,
+            has_unstored_flaw: false,
             staged: Ticket(0),
             flushed: Ticket(0),
             durable: Ticket(0),

@@ -77,6 +77,8 @@ pub struct Store {
     /// The state of a shard that has no record.
     blank: ShardState,
     needs_rereading: bool,
+    /// The journal had no room for one.
+    pub(crate) has_unstored_flaw: bool,
     staged: Ticket,
     flushed: Ticket,
     durable: Ticket,

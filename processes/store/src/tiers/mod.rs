@@ -254,7 +254,12 @@ impl Tiers {
     }
 
     /// See [`Store::close`].
-    pub fn close(self) -> Result<(), StoreError> {
+    pub fn close(mut self) -> Result<(), StoreError> {
+        // As after a crash, the next start must find that damage before the disk counts as sound.
+        if self.stores().any(|it| it.has_unstored_flaw) {
+            self.set_needs_rereading(true);
+            self.health.outdate_passes_before(u32::MAX);
+        }
         self.flash.close()?;
         self.backing.map_or(Ok(()), |backing| backing.disk.close())
     }

@@ -4,6 +4,7 @@
 //! One in ten brings a write, which goes to a server and its mirror, and is acknowledged the same
 //! way back. Every node and server is a process that polls, and each node has a core to itself.
 
+pub mod hosts;
 mod link;
 mod process;
 
@@ -57,22 +58,27 @@ pub fn run(options: Options) -> Result<Value> {
         match unsafe { libc::fork() } {
             0 => {
                 drop((sockets, children, ours));
-                let outcome = serve(options, me, own, theirs);
+                let outcome =
+                    pin(options, me).and_then(|()| serve(options, me, own, theirs, |it| it));
                 std::process::exit(outcome.inspect_err(|it| eprintln!("{it:#}")).is_err().into());
             }
             pid => ensure!(pid > 0, "cannot fork: {}", std::io::Error::last_os_error()),
         }
         children.push(ours);
     }
+    let report = conduct(options, children)?;
+    while rustix::process::wait(rustix::process::WaitOptions::empty()).is_ok() {}
+    Ok(report)
+}
+
+fn conduct(options: Options, mut children: Vec<impl Read + Write>) -> Result<Value> {
     // All start together, so that no backlog from a slow start is measured.
     children.iter_mut().try_for_each(|child| child.read_exact(&mut [0]))?;
     let start = clock::now();
     children.iter_mut().try_for_each(|child| child.write_all(&start.0.to_le_bytes()))?;
     let tally = |child| serde_json::from_reader(std::io::BufReader::new(child));
-    let tallies = children.iter().map(tally).collect::<Result<Vec<Tally>, _>>();
-    let tallies = tallies.context("a process failed")?;
-    while rustix::process::wait(rustix::process::WaitOptions::empty()).is_ok() {}
-    report(options, &tallies)
+    let tallies = children.into_iter().map(tally).collect::<Result<Vec<Tally>, _>>();
+    report(options, &tallies.context("a process failed")?)
 }
 
 /// For each process, nodes first, its socket to each other. Nodes have none to each other.
@@ -85,31 +91,41 @@ fn connect_all(Options { nodes, servers, .. }: Options) -> Result<Vec<Vec<Option
         for caller in 0..server {
             let ends = [TcpStream::connect(listener.local_addr()?)?, listener.accept()?.0];
             for (end, (own, other)) in ends.into_iter().zip([(caller, server), (server, caller)]) {
-                end.set_nodelay(true)?;
-                end.set_nonblocking(true)?;
-                set_tcp_congestion(&end, "reno")?;
-                sockets[own][other] = Some(end);
+                sockets[own][other] = Some(tuned(end)?);
             }
         }
     }
     Ok(sockets)
 }
 
-fn serve(
-    options: Options,
-    me: usize,
-    sockets: Vec<Option<TcpStream>>,
-    mut parent: UnixStream,
-) -> Result<()> {
+fn tuned(socket: TcpStream) -> Result<TcpStream> {
+    socket.set_nodelay(true)?;
+    socket.set_nonblocking(true)?;
+    set_tcp_congestion(&socket, "reno")?;
+    Ok(socket)
+}
+
+fn pin(options: Options, me: usize) -> Result<()> {
     let (cores, nodes) = (cores::left_by([])?, usize::from(options.nodes));
     if cores.len() > nodes {
         cores::keep_to(if me < nodes { &cores[me..=me] } else { &cores[nodes..] })?;
     }
+    Ok(())
+}
+
+/// `on_own_clock` translates the time at which the parent started the run.
+fn serve(
+    options: Options,
+    me: usize,
+    sockets: Vec<Option<TcpStream>>,
+    mut parent: impl Read + Write,
+    on_own_clock: fn(Time) -> Time,
+) -> Result<()> {
     let process = Process::new(options, me, sockets)?;
     let mut start = [0; 8];
     parent.write_all(&[0])?;
     parent.read_exact(&mut start)?;
-    let start = Time(u64::from_le_bytes(start));
+    let start = on_own_clock(Time(u64::from_le_bytes(start)));
     let tally = process.run(start, start + WARMUP..start + WARMUP + options.duration)?;
     Ok(parent.write_all(&serde_json::to_vec(&tally)?)?)
 }
@@ -124,11 +140,13 @@ fn report(options: Options, tallies: &[Tally]) -> Result<Value> {
     let cpu = |side: &[Tally]| side.iter().map(|it| it.cpu.as_secs_f64()).sum::<f64>();
     let work = |side: &[Tally]| side.iter().map(|it| it.work.as_secs_f64()).sum::<f64>();
     let (reads, seconds) = (waits.len() as f64, options.duration.as_secs_f64());
+    let rate = |it: &Tally| it.waits.iter().map(|&(_, count)| count as f64).sum::<f64>() / seconds;
     let micros = |quantile| waits.value_at_quantile(quantile) as f64 / 1e3;
     let hit = json!({ "mean": waits.mean() / 1e3, "p50": micros(0.5), "p99": micros(0.99) });
     Ok(json!({
         "seconds": seconds,
         "reads_per_s": reads / seconds,
+        "reads_per_s_by_node": Vec::from_iter(nodes.iter().map(rate)),
         "latency_us": { "ram_hit": hit },
         "node_cpu_seconds": cpu(nodes),
         "server_cpu_seconds": cpu(servers),

@@ -320,6 +320,26 @@ impl World {
         }
     }
 
+    /// The kernel finds a host's connections that their nodes no longer have, after a while.
+    pub fn send_keepalives(&mut self, host: Host) {
+        for end in self.network.ends_of(host) {
+            let Socket { state, host, .. } = self.network.sockets[end.far().0];
+            if state == State::Closed && matches!(host, Host::Node(_)) {
+                // One that hears nothing times out.
+                let socket = &mut self.network.sockets[end.0];
+                socket.deaf &= !socket.incoming.is_empty();
+                self.reset(end, ms(8000));
+            }
+        }
+    }
+
+    /// Whether `host` still has a connection on which it will never hear `from` again.
+    pub fn is_deaf_to(&self, host: Host, from: Host) -> bool {
+        let is_deaf = |end: End| self.network.sockets[end.0].deaf;
+        let mut ends = self.network.ends_of(host).into_iter();
+        ends.any(|end| is_deaf(end) && self.network.host_of(end.far()) == from)
+    }
+
     pub fn hang_up(&mut self, from: Host, at: Host) {
         for end in self.network.ends_of(at) {
             if self.network.host_of(end.far()) == from {

@@ -135,6 +135,10 @@ impl NodeHost {
         self.outputs.connections.values().filter(|it| !it.welcomed).count()
     }
 
+    pub fn open_probes(&self) -> usize {
+        self.outputs.probes.len()
+    }
+
     pub fn on_packet(&mut self, world: &mut World, end: End, packet: Packet) {
         if self.outputs.probes.contains_key(&end) {
             return self.on_probe_packet(world, end, packet);

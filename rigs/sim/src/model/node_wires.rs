@@ -127,6 +127,10 @@ impl NodeNet<Page> for NodeWires<'_> {
         }
     }
 
+    fn open_probes(&self) -> usize {
+        self.outputs.probes.values().filter(|it| it.pair.0 == self.lane).count()
+    }
+
     fn is_dialling(&self, server: ServerLane, dial: u64) -> bool {
         let lane = NodeLane::of_dial(dial).0.into();
         self.outputs.connections.get(&(lane, server)).is_some_and(|it| it.dial == dial)

@@ -173,6 +173,10 @@ impl ServerProcess {
         }
     }
 
+    pub fn light_callers(&self, now: onecopy_wire::Time) -> usize {
+        self.lanes.iter().map(|lane| lane.server.light_callers(now).count()).sum()
+    }
+
     /// The checks see even into a lane that is paused.
     pub fn ask(&mut self, world: &mut World, disk: &mut SimDisk, query: &Query) -> Answer {
         self.lanes[0].note_reach(&mut self.shared, Reach::Others);

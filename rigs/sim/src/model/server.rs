@@ -164,6 +164,10 @@ impl ServerHost {
         }
     }
 
+    pub fn light_callers(&self, now: Time) -> usize {
+        self.process.as_ref().map_or(0, |it| it.light_callers(now))
+    }
+
     pub fn ask(&mut self, world: &mut World, query: &Query) -> Option<Answer> {
         Some(self.process.as_mut()?.ask(world, &mut self.disk, query))
     }

@@ -274,16 +274,25 @@ impl Sim {
         ensure(self.ruined.is_empty(), Promise::Saved, || {
             format!("shards {:?} went on from a lost disk without an operator", self.ruined)
         })?;
-        for addr in self.lost_blocks() {
+        // All are judged at one moment, as a repair may end while another is rewritten.
+        let lost = self.lost_blocks();
+        for &addr in &lost {
             ensure(self.is_doomed(addr), Promise::Saved, || {
                 format!("{addr:?} is lost, though no fault took its last good copy")
             })?;
+        }
+        for addr in lost {
             self.perform(0, addr, Op::Write(Placement::Keep))?;
         }
         let live = |addr: &BlockAddr| !self.map().volumes.is_deleted(addr.volume());
         let blocks: Vec<_> = self.world.history.blocks().filter(live).collect();
         for (index, addr) in blocks.into_iter().enumerate() {
             self.call(index % self.nodes.len(), addr, Op::Read)?;
+        }
+        // Nothing else ends the session of a node that lost its power while it rested.
+        if self.world.config.node.resting.above_links == 0 {
+            (0..self.servers.len())
+                .for_each(|at| self.world.send_keepalives(crate::Host::Server(at)));
         }
         self.await_clean_audit()
     }

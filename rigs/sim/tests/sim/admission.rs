@@ -102,6 +102,29 @@ fn a_quiet_volume_waits_little_for_a_bulk_load_which_keeps_about_half_of_the_dis
 }
 
 #[test]
+fn a_quiet_node_passes_a_bulk_load_only_if_that_is_of_another_volume() -> Verdict {
+    for (volume, light) in [(1, 1), (2, 0)] {
+        let (mut sim, quiet) = (slow_pair(2, 1)?, Writer { volume, ..QUIET });
+        keep_writing(&mut sim, &[quiet, crowd(1, 200)[0]], ms(500))?;
+        assert_eq!(sim.light_callers(0), light);
+        keep_writing(&mut sim, &[quiet], ms(1500))?;
+        assert_eq!(sim.light_callers(0), 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_bulk_load_whose_calls_might_time_out_gets_the_whole_disk() -> Verdict {
+    let writers = [&[QUIET], &crowd(4, 3000)[..]].concat();
+    let mut sim = slow_pair(5, 1)?;
+    let waits = keep_writing(&mut sim, &writers, ms(11_000))?;
+    assert_eq!(sim.light_callers(0), 0);
+    let rate = waits[1..].concat().len() / 11;
+    assert!(rate > 850 && mean(&waits[0]) < ms(300), "{rate} a second");
+    Ok(())
+}
+
+#[test]
 fn disks_whose_syncs_are_slow_get_enough_writes_for_each() -> Verdict {
     let config = Config {
         volumes: vec![true; 2],

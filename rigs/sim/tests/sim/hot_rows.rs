@@ -355,6 +355,50 @@ fn race_ends_in_line(config: Config) -> Verdict {
     sim.finish()
 }
 
+/// How long another node's update waits after a loser has been given the turn.
+fn wait_after_a_loss(concedes: bool) -> Verdict<Duration> {
+    let mut sim = calm(config())?;
+    let old = Op::WriteIf(sim.write(1, BLOCK, Keep)?);
+    sim.write(1, BLOCK, Keep)?;
+    for _ in 0..4 {
+        sim.perform(0, BLOCK, old)?;
+    }
+    if concedes {
+        sim.concede(0, BLOCK)?;
+    }
+    let began = sim.now();
+    sim.call(2, BLOCK, QUICK)?;
+    sim.run_to(|sim| sim.function_runs() == 1)?;
+    let wait = sim.now() - began;
+    sim.finish().map(|()| wait)
+}
+
+#[test]
+fn a_loser_that_concedes_is_not_waited_for() -> Verdict {
+    let (conceded, silent) = (wait_after_a_loss(true)?, wait_after_a_loss(false)?);
+    assert!(conceded + ms(1) < silent, "{conceded:?} against {silent:?}");
+    Ok(())
+}
+
+#[test]
+fn a_loser_whose_primary_is_gone_waits_for_no_new_turn() -> Verdict {
+    let mut sim = calm(config())?;
+    let old = Op::WriteIf(sim.write(1, BLOCK, Keep)?);
+    sim.write(1, BLOCK, Keep)?;
+    for _ in 0..3 {
+        sim.perform(0, BLOCK, old)?;
+    }
+    sim.call(2, BLOCK, update(ms(90), Ending::Write))?;
+    sim.run_to(|sim| sim.function_runs() == 1)?;
+    let loser = sim.call(0, BLOCK, old)?;
+    sim.run_for(ms(30))?;
+    assert_eq!(sim.result(loser), None);
+    sim.inject(&[LoseLeader, Crash(S0)])?;
+    sim.run_for(ms(1000))?;
+    assert!(matches!(sim.result(loser), Some(Done::Conflict(_))));
+    sim.finish()
+}
+
 /// A cluster whose nodes are all `round_trip` milliseconds from the servers.
 fn distant(config: Config, round_trip: u64) -> Verdict<Sim> {
     let nodes = 0..config.nodes;

@@ -1,5 +1,6 @@
 //! Servers with several lanes, of which one hangs, or whose number changes.
 
+mod crowds;
 mod hot_block;
 mod process;
 

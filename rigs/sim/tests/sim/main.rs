@@ -29,6 +29,7 @@ mod lanes;
 mod late_writes;
 #[cfg(debug_assertions)]
 mod majority;
+mod many_servers;
 #[cfg(debug_assertions)]
 mod merges;
 mod moves;

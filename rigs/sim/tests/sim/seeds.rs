@@ -49,6 +49,8 @@ const REGRESSIONS: &[u64] = &[
     4_000_001_230,
     4_000_004_195,
     5_007_702_439,
+    9_000_001_048,
+    9_000_006_883,
 ];
 
 fn run_all(seeds: impl ParallelIterator<Item = u64>) -> Totals {
@@ -133,9 +135,7 @@ fn seeds_that_once_failed_pass() {
     });
 }
 
-/// A known issue: its conflict waits in the node's line while later writes pass.
 #[test]
-#[should_panic(expected = "a call waited")]
 fn a_conditional_write_is_told_of_its_conflict_soon_after_a_failover() {
     crate::bad_links::expect_no_wait(run_seed(26_771, false).map(drop));
 }

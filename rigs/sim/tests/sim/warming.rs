@@ -49,6 +49,18 @@ fn a_server_that_leads_again_loads_the_newest_versions_of_what_it_held() -> Verd
 }
 
 #[test]
+fn a_shard_is_warmed_though_its_engine_holds_and_asks_for_nothing_there() -> Verdict {
+    let mut sim = deposed(1)?;
+    sim.run_for(ms(500))?;
+    sim.evict(0, block(2))?;
+    lead_again(&mut sim)?;
+    sim.run_for(ms(500))?;
+    assert_eq!(sim.holders(BLOCK)?, [S0]);
+    sim.dismiss_engines()?;
+    sim.finish()
+}
+
+#[test]
 fn an_engine_clears_nothing_that_it_holds_without_a_grant() {
     needs(Guard::HintSkipsOwnBuffers, OneCopy, || {
         let mut sim = deposed(1)?;

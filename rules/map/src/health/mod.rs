@@ -122,6 +122,7 @@ impl Judge {
             failed_partners: [near.server, dispute.partner.server].map(|server| {
                 BTreeSet::from_iter(self.recent(now, server).flat_map(|it| &it.failed)).len()
             }),
+            least_own: self.lanes[&near].observers.iter().map(|it| it.1).min(),
             near: self.lags(now, near.server, |it| &it.observers),
             far_is_out_for: self.records.keeps_out(now, dispute.partner),
             far: self.lags(now, dispute.partner.server, |it| &it.observers),

@@ -13,6 +13,9 @@ const SLOW: Shortfall = Shortfall { resource: Resource::Writes, rate: 1, baselin
 struct Court {
     judge: Judge,
     now: Time,
+    /// The lane that asks, and its nodes.
+    lane: LaneId,
+    observers: Observations,
 }
 
 impl Court {
@@ -22,7 +25,7 @@ impl Court {
         let info =
             |id: u32| ServerInfo { domain: Some((id / 2).to_string()), ..Default::default() };
         let by_id = (0..6).map(|id| (ServerId(id), info(id))).collect();
-        let (lane, answers, has_failed) = (LaneId(0), self.now, shortfall.is_none());
+        let (lane, answers, has_failed) = (self.lane, self.now, shortfall.is_none());
         self.now = self.now + TICK;
         let dispute = Dispute {
             missed_by: 0,
@@ -40,7 +43,7 @@ impl Court {
             sent: self.now,
             answers,
             disputes: vec![dispute],
-            observers: Vec::new(),
+            observers: self.observers.clone(),
             least_lags: Vec::new(),
         };
         let judgement = self.judge.hear(self.now, &report, &Servers { revision: 1, by_id });
@@ -73,4 +76,15 @@ fn a_silent_end_is_out_with_no_back_off_but_not_for_a_pause_of_the_leader() {
     court.now = court.now + FIRST_BACK_OFF;
     let verdicts = [(); 3].map(|()| court.ask(0, 2, None));
     assert_eq!(verdicts, [None, None, Some(Verdict::Out(Duration::ZERO))]);
+}
+
+#[test]
+fn a_lane_that_serves_its_nodes_does_not_wait_for_anothers_stalled_connections() {
+    let mut court = Court::default();
+    let mut ask_by = |lane, lag| {
+        (court.lane, court.observers) = (LaneId(lane), vec![(NodeId(1), lag)]);
+        court.ask(0, 2, None).is_some()
+    };
+    let verdicts = [(); 20].map(|()| [ask_by(0, Duration::ZERO), ask_by(1, 2 * LATE)]);
+    assert_eq!(verdicts.last(), Some(&[true, false]));
 }

@@ -21,6 +21,8 @@ pub(super) struct Case {
     pub failed_partners: [usize; 2],
     /// What another dispute has shown.
     pub far_is_out_for: Option<Evidence>,
+    /// The least lag of the lane that asks. Another lane may have only idle connections that have stalled.
+    pub least_own: Option<Duration>,
     pub near: Lags,
     pub far: Lags,
     /// The best of the last few to the far end, of those whose calls wait.
@@ -38,7 +40,9 @@ impl Case {
         }
         // An end that serves no node may be the sick one. The other gets time to have the lead moved,
         // in case it is cut only from this coordinator.
-        let patience = if self.serves_within(LAGGING) { LATE } else { 2 * LASTING };
+        let is_serving =
+            self.serves_within(LAGGING) || self.least_own.is_some_and(|it| it < LAGGING);
+        let patience = if is_serving { LATE } else { 2 * LASTING };
         let (against_near, against_far) =
             (votes(&self.near, &self.far), votes(&self.far, &self.near));
         if against_near.len() > against_far.len() {

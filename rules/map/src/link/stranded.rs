@@ -9,7 +9,7 @@ use onecopy_wire::Time;
 use super::proposals::PROPOSAL_LIFE;
 
 /// How long proposals wait for the leader's voice, and how soon the next coordinator is asked.
-const LEADER_SILENCE: Duration = Duration::from_millis(750);
+const ASK_NEXT_AFTER: Duration = Duration::from_millis(750);
 
 /// An unbroken run of proposals during which no leader was heard.
 #[derive(Default)]
@@ -24,7 +24,7 @@ impl Stranded {
     pub fn note_proposal(&mut self, now: Time, knows_leader: bool) {
         // After a longer gap, it may be this process that stood still.
         if self.last_proposal.replace(now).is_none_or(|last| now - last >= PROPOSAL_LIFE) {
-            self.next_plea = if knows_leader { now + LEADER_SILENCE } else { now };
+            self.next_plea = if knows_leader { now + ASK_NEXT_AFTER } else { now };
             self.pleas = 0;
         }
     }
@@ -32,7 +32,7 @@ impl Stranded {
     /// Which follower to ask now, counted round. They are asked in turn, as one may be unfit to lead.
     pub fn take_plea(&mut self, now: Time) -> Option<usize> {
         (now >= self.next_plea).then(|| {
-            (self.next_plea, self.pleas) = (now + LEADER_SILENCE, self.pleas + 1);
+            (self.next_plea, self.pleas) = (now + ASK_NEXT_AFTER, self.pleas + 1);
             self.pleas - 1
         })
     }

@@ -153,6 +153,19 @@ fn is_behind(entry: &ShardEntry, best: &ShardCopy, holders: &[Holder<'_>]) -> bo
         || holders.iter().any(is_later)
         || was_left
         || holders.iter().any(knows_loss)
+        || has_left_out_a_saved_write(best, holders)
+}
+
+/// A pair acknowledges what both have flushed, and a lone server only what it has sealed. So a commit
+/// that one disk has dropped is no loss beside a whole partner that never had it.
+fn has_left_out_a_saved_write(best: &ShardCopy, holders: &[Holder<'_>]) -> bool {
+    let copies = || holders.iter().map(|&(_, it)| it).filter(|it| it.term == best.term);
+    let has_left_out = |it: &ShardCopy| it.left_out > best.position;
+    match copies().filter(|it| has_left_out(it)).count() {
+        0 => false,
+        1 => copies().all(|it| has_left_out(it) || !it.complete),
+        _ => true,
+    }
 }
 
 #[cfg(test)]
@@ -234,6 +247,21 @@ mod tests {
             let (entry, is_risk) = restored(|[a, b]| (a.torn, b.torn) = (at(&[torn]), at(&[6])));
             assert_eq!((entry.awaits_merge, is_risk), (merges, false));
             assert_eq!(entry.loss_accepted_below, entry.start);
+        }
+    }
+
+    #[test]
+    fn a_dropped_commit_is_a_risk_unless_a_whole_partner_has_it_or_never_had_it() {
+        for (left_out, is_whole, expected) in [
+            ([9, 9], true, true),
+            ([9, 0], false, true),
+            ([9, 0], true, false),
+            ([9, 8], true, false),
+        ] {
+            let (_, is_risk) = restored(|[a, b]| {
+                ([a.left_out, b.left_out], b.complete) = (left_out.map(Version), is_whole);
+            });
+            assert_eq!(is_risk, expected, "{left_out:?}");
         }
     }
 

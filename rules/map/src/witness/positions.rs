@@ -1,29 +1,28 @@
 //! What a coordinator takes of a note, and what it answers.
 
-use std::collections::BTreeMap;
-
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::map::{Change, ClusterMap, Proposal, ShardEntry};
 use onecopy_wire::notes::{Note, ShardNote, ShardPromise};
 use onecopy_wire::{ServerId, ShardId, Version};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
 
 use super::floor_of;
 
 /// The highest position of each shard. A coordinator has one in memory, and one that it has flushed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Positions(BTreeMap<ShardId, Version>);
+pub struct Positions(FxHashMap<ShardId, Version>);
 
 impl Positions {
     /// Of no shard.
-    pub const NONE: Self = Self(BTreeMap::new());
+    pub const NONE: Self = Self(FxHashMap::with_hasher(FxBuildHasher));
 
     /// Zero for a shard that it has not heard of.
     pub fn of(&self, shard: ShardId) -> Version {
         self.0.get(&shard).copied().unwrap_or_default()
     }
 
-    /// All of them.
+    /// All of them, in no order.
     pub fn iter(&self) -> impl Iterator<Item = (ShardId, Version)> {
         self.0.iter().map(|(&shard, &position)| (shard, position))
     }
@@ -61,18 +60,19 @@ impl Positions {
                 || entry.term == part.term && entry.primary != Some(note.author);
             let position =
                 part.position.filter(|_| !is_unknown || !Guard::GiverKnowsPrimary.holds());
-            self.raise(part.shard, position.unwrap_or_default());
-            Some(ShardPromise {
-                taken: ShardNote { position, ..*part },
-                highest: self.of(part.shard),
-            })
+            let known = self.of(part.shard);
+            let highest = known.max(position.unwrap_or_default());
+            if highest > known {
+                self.0.insert(part.shard, highest);
+            }
+            Some(ShardPromise { taken: ShardNote { position, ..*part }, highest })
         };
         note.shards.iter().filter_map(answer).collect()
     }
 
     /// Whether it has every position that an answer says was taken.
     pub fn covers(&self, answer: &[ShardPromise]) -> bool {
-        answer.iter().all(|it| it.taken.position <= Some(self.of(it.taken.shard)))
+        answer.iter().all(|it| it.taken.position.is_none_or(|at| at <= self.of(it.taken.shard)))
             || !Guard::AnswerFollowsFlush.holds()
     }
 
@@ -81,6 +81,7 @@ impl Positions {
         for part in answer.iter_mut().filter(|it| !self.covers(&[**it])) {
             part.taken.position = Some(self.of(part.taken.shard));
         }
+        debug_assert!(self.covers(answer), "an answer promises a position that is not flushed");
     }
 
     /// What copies a shard's position into the map, if that would raise its floor.

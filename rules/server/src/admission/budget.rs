@@ -10,7 +10,7 @@ use onecopy_protocol::timing::{LEASE, TICK};
 use onecopy_wire::Time;
 use onecopy_wire::activity::Waits;
 
-use super::LIGHT;
+use super::{LIGHT, OVERDUE};
 
 /// The work that is let in.
 const QUEUE_TIME: Duration = Duration::from_millis(200);
@@ -59,6 +59,8 @@ pub(super) struct Pressure {
     pub flows: usize,
     pub has_light_volume: bool,
     pub siblings: LaneLoad,
+    /// Calls have waited for [`OVERDUE`].
+    pub is_overdue: bool,
 }
 
 #[derive(Default)]
@@ -80,6 +82,7 @@ pub(super) struct Budget {
     short_since: Option<Time>,
     ration: Option<Ration>,
     is_draining: bool,
+    may_time_out: bool,
     has_light_volume: bool,
 }
 
@@ -95,6 +98,10 @@ impl Budget {
 
     pub fn is_rationed(&self) -> bool {
         self.ration.is_some()
+    }
+
+    pub fn may_time_out(&self) -> bool {
+        self.may_time_out
     }
 
     pub fn is_draining(&self) -> bool {
@@ -142,7 +149,10 @@ impl Budget {
     /// Begins to ration once a queue has stood for a while, and ends when all can have what they want.
     pub fn revise(&mut self, now: Time, pressure: &Pressure) {
         self.has_light_volume = pressure.has_light_volume;
-        let target = self.target(self.has_light_volume || pressure.siblings.has_light_volume);
+        let is_shared = self.has_light_volume || pressure.siblings.has_light_volume;
+        let in_time = self.meter.rate().map(|rate| rate * (2 * OVERDUE).as_secs_f64());
+        self.may_time_out = pressure.is_overdue || in_time.is_some_and(|it| pressure.demand > it);
+        let target = self.target(is_shared && !self.may_time_out);
         let demand = pressure.demand.max(self.open);
         let least = self.done_in(target).max(self.floor(pressure));
         let Some(Ration { credit, followed, .. }) = self.ration else {

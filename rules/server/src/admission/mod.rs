@@ -22,7 +22,7 @@ use self::pool::{Census, Pool};
 use crate::lane::host::Cx;
 use crate::lane::shards::Shards;
 use crate::sessions::Caller;
-use crate::{ConnId, ServerNet};
+use crate::{ConnId, Server, ServerNet};
 
 /// Volumes whose ids differ by a multiple of this are not told apart as users.
 const VOLUME_SLOTS: usize = 256;
@@ -30,6 +30,9 @@ const VOLUME_SLOTS: usize = 256;
 const LIGHT: f64 = 8.0;
 /// For so long after its last request, a volume or a flow counts as in use.
 const IN_USE: Duration = Duration::from_secs(1);
+/// Once calls have waited for a third of the default timeout, or are bound to wait twice that, a
+/// light volume no longer slows them.
+const OVERDUE: Duration = Duration::from_secs(10);
 /// The most writes that get credit besides their flows' shares.
 const MOST_PARKED: usize = 1024;
 
@@ -51,6 +54,7 @@ pub(crate) struct Admission {
     ordered: u64,
     /// How long writes took to reach all their disks.
     stored: Waits,
+    overdue_until: Time,
 }
 
 fn slot_of(volume: VolumeId) -> usize {
@@ -65,6 +69,7 @@ impl Admission {
             last_asked,
             ordered: 0,
             stored: Waits::default(),
+            overdue_until: Time::ZERO,
         }
     }
 
@@ -72,6 +77,12 @@ impl Admission {
     #[inline]
     pub fn note_request(&mut self, now: Time, volume: VolumeId) {
         self.last_asked[slot_of(volume)] = now;
+    }
+
+    pub fn note_queue(&mut self, now: Time, wait: Duration) {
+        if wait > OVERDUE {
+            self.overdue_until = now + IN_USE;
+        }
     }
 
     pub fn note_ordered(&mut self) {
@@ -96,6 +107,18 @@ impl Admission {
         for ((volume, conn), credit) in self.pools[direction as usize].take_news() {
             net.to_node(conn, &ToNode::Credit(FlowId { volume, direction }, credit));
         }
+    }
+}
+
+impl Server {
+    /// The connections whose volume is in use beside a heavy one. So nodes that share a volume never
+    /// pass each other.
+    pub fn light_callers(&self, now: Time) -> impl Iterator<Item = ConnId> {
+        let heavy = || self.host.admission.pools.iter().flat_map(Pool::heavy);
+        let callers = heavy().take(1).flat_map(|_| self.host.nodes.last_requests());
+        let light = callers
+            .filter(move |&(_, at, volume)| now - at < IN_USE && heavy().all(|it| it != volume));
+        light.map(|(conn, ..)| conn)
     }
 }
 
@@ -147,7 +170,7 @@ impl Shards {
         let stored = host.admission.stored;
         let kinds = [(reads, Vec::new(), &host.activity.flash), (writes, parked, &stored)];
         for (direction, (open, parked, waits)) in Direction::ALL.into_iter().zip(kinds) {
-            let Admission { pools, last_asked, .. } = &mut host.admission;
+            let Admission { pools, last_asked, overdue_until, .. } = &mut host.admission;
             let has_other_user = |volumes: &[VolumeId]| {
                 let is_other = |slot| volumes.iter().all(|&it| slot_of(it) != slot);
                 let is_used = |at: Time| at > Time::ZERO && now - at < IN_USE;
@@ -158,6 +181,7 @@ impl Shards {
                 open: &open,
                 parked: &parked,
                 waits,
+                is_overdue: now < *overdue_until,
                 siblings: loads.fold(LaneLoad::default(), LaneLoad::and),
             };
             let pool = &mut pools[direction as usize];

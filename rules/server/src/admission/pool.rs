@@ -30,6 +30,7 @@ pub(super) struct Census<'a> {
     /// Of all that have ever ended.
     pub waits: &'a Waits,
     pub siblings: LaneLoad,
+    pub is_overdue: bool,
 }
 
 #[derive(Default)]
@@ -109,6 +110,8 @@ pub(super) struct Pool {
     flows: BTreeMap<Key, Flow>,
     /// Until then a light volume counts as waiting behind a heavy one.
     shared_until: Time,
+    /// The volumes that have lately been heavy, and when. None, while their calls may time out.
+    heavy: BTreeMap<VolumeId, Time>,
     /// The credits that their nodes have yet to be sent.
     news: Vec<(Key, Credit)>,
 }
@@ -117,10 +120,10 @@ impl Pool {
     pub fn new(direction: Direction) -> Self {
         let (budget, standing) =
             (Budget::new(MOST[direction as usize]), direction.standing_credit());
-        let (claims, flows, shared_until, news) = Default::default();
+        let (claims, flows, shared_until, heavy, news) = Default::default();
         let terms =
             Terms { standing, claims, level: budget.credit(), is_rationed: false, slack: LIGHT };
-        Self { budget, terms, flows, shared_until, news }
+        Self { budget, terms, flows, shared_until, heavy, news }
     }
 
     pub fn load(&self) -> LaneLoad {
@@ -129,6 +132,10 @@ impl Pool {
 
     pub fn is_rationed(&self) -> bool {
         self.budget.is_rationed()
+    }
+
+    pub fn heavy(&self) -> impl Iterator<Item = VolumeId> {
+        self.heavy.keys().copied()
     }
 
     pub fn take_news(&mut self) -> impl Iterator<Item = (Key, Credit)> {
@@ -167,7 +174,7 @@ impl Pool {
     pub fn tick(
         &mut self,
         now: Time,
-        Census { open, parked, waits, siblings }: Census<'_>,
+        Census { open, parked, waits, siblings, is_overdue }: Census<'_>,
         has_other_user: impl Fn(&[VolumeId]) -> bool,
     ) {
         let is_calm = self.flows.is_empty() && open.len() as f64 <= LIGHT;
@@ -184,6 +191,7 @@ impl Pool {
             flows: claims().map(|it| it.flows).sum(),
             has_light_volume: now < self.shared_until,
             siblings,
+            is_overdue,
         };
         self.budget.observe(now, waits, open.len(), &pressure);
         self.budget.revise(now, &pressure);
@@ -192,6 +200,8 @@ impl Pool {
         self.terms.level = fair_level(credit, claims().map(|it| it.demand));
         (self.terms.is_rationed, self.terms.slack) = (self.budget.is_rationed(), slack);
         self.deal(now);
+        self.heavy.extend(heavy.iter().map(|&volume| (volume, now)));
+        self.heavy.retain(|_, at| now - *at < IN_USE && !self.budget.may_time_out());
         heavy.into_iter().for_each(|volume| self.give_turns(now, volume));
     }
 

@@ -1,6 +1,6 @@
 //! Reports lagging links and slow partners to the leading coordinator, and takes its verdicts.
 
-use onecopy_protocol::health::{FIRST_BACK_OFF, LAGGING, LASTING};
+use onecopy_protocol::health::{FIRST_BACK_OFF, LAGGING, LASTING, LATE};
 use onecopy_wire::Member;
 use onecopy_wire::health::{Dispute, Judgement, Report, Shortfall, Verdict};
 use onecopy_wire::lanes::ServerLane;
@@ -19,7 +19,10 @@ impl Shards {
         cx.host.health.has_dispute = !disputes.is_empty();
         // The lane with the dispute may have no node.
         let is_asked = cx.host.siblings.fresh().any(|it| it.has_dispute);
-        if (disputes.is_empty() && !is_asked) || cx.host.health.disk().is_hung() {
+        // Nodes whose links rest are heard only if they are asked.
+        let mut misses = cx.host.partners.links.values().filter_map(|it| it.told_of_miss);
+        let is_missed = misses.any(|told| cx.now - told < LATE);
+        if (disputes.is_empty() && !is_asked && !is_missed) || cx.host.health.disk().is_hung() {
             return;
         }
         cx.probe_observers();
@@ -59,7 +62,8 @@ impl Shards {
         };
         let (began, _) = *health.dispute.get_or_insert((cx.now, None));
         let narrow = narrow.map(|it| (it, cx.link_width()));
-        let missed_by = if is_missed { cx.count_missing(peer) } else { 0 };
+        // The partner first gets time to ask its own nodes.
+        let missed_by = if is_missed && cx.now - began > LATE { cx.count_missing(peer) } else { 0 };
         Some(Dispute {
             partner,
             lane: peer.lane,

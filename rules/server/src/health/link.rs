@@ -112,7 +112,11 @@ impl LinkHealth {
     }
 
     pub fn may_lead(&self, now: Time) -> bool {
-        self.dispute.is_none() && !self.is_on_probation(now)
+        self.verdict().is_none() && !self.is_on_probation(now)
+    }
+
+    pub fn is_in_dispute(&self) -> bool {
+        self.dispute.is_some()
     }
 
     pub(super) fn is_on_probation(&self, now: Time) -> bool {

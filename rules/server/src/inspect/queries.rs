@@ -18,7 +18,7 @@ use crate::shard::{Role, Shard};
 use crate::{Server, ServerIo};
 
 /// After this long without a leader or a majority, a server says that it is cut off. It outlasts an election.
-const LEADER_SILENCE: Duration = Duration::from_secs(2);
+const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
 
 /// A cursor into the directory below this is a slot of RAM. From here on it counts parts of the
 /// shards' holdings.
@@ -153,9 +153,10 @@ impl Server {
             cpu_micros: 0,
             work_micros: 0,
             device: String::new(),
-            misses_coordinators: host.stalls.waited(io.net.coordinators_due()) >= LEADER_SILENCE,
+            misses_coordinators: host.stalls.waited(io.net.coordinators_due()) >= CUT_OFF_AFTER,
             has_long_queue: host.nodes.has_long_queue(io.now)
                 || host.health.disk().has_queue_over(DISK_PATIENCE),
+            has_timeouts: host.nodes.has_timeouts(io.now),
             unreached_partners: Vec::from_iter(BTreeSet::from_iter(
                 self.unfound_movers().chain(self.missed_partners()),
             )),

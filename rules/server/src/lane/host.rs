@@ -16,7 +16,7 @@ use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::{BlockAddr, LaneId, Member, ServerId, ShardId, Time, Token};
 
 use crate::admission::Admission;
-use crate::cache::Ram;
+use crate::cache::{Ram, RamWalk};
 use crate::disk::Disk;
 use crate::health::Health;
 use crate::inspect::VolumeCounters;
@@ -57,6 +57,7 @@ pub(crate) struct Host {
     pub volumes: Volumes,
     pub presence: Presence,
     pub ram: Ram,
+    pub ram_walk: RamWalk,
     pub hedges: Hedges,
     pub work: DiskWork,
     pub health: Health,
@@ -109,6 +110,7 @@ impl Host {
             shard_count: map.shards.len(),
             volumes: map.volumes.clone(),
             presence: Presence::new(&map.servers),
+            ram_walk: RamWalk::default(),
             ram: Ram::new(arena, &map.volumes, map.shards.len()),
             hedges: Hedges::default(),
             work: DiskWork::new(),

@@ -71,6 +71,7 @@ impl Shards {
     pub fn tick_primaries(&mut self, cx: &mut Cx<'_>) {
         self.by_id
             .for_each_active(|shard| shard.primary_mut().into_iter().for_each(|it| it.tick(cx)));
+        cx.host.ram_walk.advance(&cx.host.ram);
         let favoured = cx.disk.take_favoured();
         if !favoured.is_empty() {
             self.primaries().for_each(|primary| primary.share_favoured(cx, &favoured));

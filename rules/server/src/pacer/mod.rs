@@ -30,8 +30,8 @@ use crate::lane::host::Cx;
 
 /// By what share background work may lengthen a disk's slower reads.
 const READ_SLACK: f64 = 0.5;
-/// And its commits. One takes twice as long as an empty one when the disk has half of its top rate.
-const WRITE_SLACK: f64 = 1.0;
+/// And its commits. More would also double the wait of its slower reads.
+const WRITE_SLACK: f64 = 0.4;
 /// So many copies cost a commit hardly more than one does.
 const LEAST_WRITES: usize = 16;
 /// The floor is one job for so many of the callers' that are open.
@@ -134,7 +134,7 @@ impl Pacer {
     /// Gives places back, perhaps with the newcomer's latest allowance.
     pub fn free_places(&mut self, peer: ServerLane, count: u32, allowance: Option<u16>) {
         let link = self.links.entry(peer).or_default();
-        link.open = link.open.saturating_sub(count as usize);
+        link.free_places(count as usize);
         link.allowed = allowance.map_or(link.allowed, usize::from);
         for shard in (0..link.room()).map_while(|_| link.waiting.pop_first()) {
             self.lines[Task::Resync as usize].add(shard);
@@ -143,8 +143,8 @@ impl Pacer {
     }
 
     /// See [`Link::note_queue`].
-    pub fn note_queue(&mut self, peer: ServerLane, queue: Duration) {
-        self.links.get_mut(&peer).into_iter().for_each(|link| link.note_queue(queue));
+    pub fn note_queue(&mut self, now: Time, peer: ServerLane, queue: Duration) {
+        self.links.get_mut(&peer).into_iter().for_each(|link| link.note_queue(now, queue));
     }
 
     /// See [`Link::trail`].

@@ -28,7 +28,6 @@ use self::repair::check::Check;
 use self::replication::absence::Absences;
 use self::replication::follower::{Follower, SyncState};
 use self::replication::hand_over::HandOver;
-pub(super) use self::replication::hand_over::listing_time;
 use self::replication::log::Log;
 use self::replication::witness::Witnessing;
 use self::sessions::leases::Session;

@@ -135,7 +135,9 @@ impl Cx<'_> {
         let is_first = self.host.lane.0 == 0;
         if self.host.rereading.begin(self.disk.is_suspect(), &self.host.siblings) {
             if is_first {
-                tracing::warn!("some blocks are damaged or in doubt; reading all the others too");
+                tracing::warn!(
+                    "reading every block, as the disk has shown damage or its last stop is not known to be orderly"
+                );
             }
             self.begin_walks(shards.clone());
         } else if !self.host.rereading.is_under_way() {

@@ -92,6 +92,7 @@ impl Shards {
             rates: cx.host.health.disk().rates(),
             traffic: cx.host.traffic(),
             is_disk_late: cx.host.health.disk().wait() > LATE,
+            is_missed: cx.host.health.nodes_missing(peer).next().is_some(),
             fit_to_lead,
             is_leaving,
         }
@@ -142,7 +143,7 @@ impl Shards {
         let Leased { asked, roster_revision, changes, from_majority } = leased;
         let partner = cx.host.partners.link_mut(peer);
         partner.health.note_answer(cx.now, asked);
-        cx.host.pacer.note_queue(peer, partner.health.queue());
+        cx.host.pacer.note_queue(cx.now, peer, partner.health.queue());
         let mut held = std::mem::take(&mut partner.leases.held);
         for (shard, term) in changes {
             match term {

@@ -13,8 +13,8 @@ use onecopy_protocol::timing::HEARTBEAT;
 use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::{Member, ServerId, ShardId, Time};
 
+use crate::cache::RamWalk;
 use crate::lane::host::{Cx, Host};
-use crate::primary::listing_time;
 use crate::{Server, ServerIo};
 
 /// Enough for a frozen node's lease to run out. Without coordinators no wait would be enough.
@@ -54,7 +54,7 @@ impl Server {
             shard.entry.mirror.is_some() && shard.entry.in_sync().any(|member| member == host.me)
         });
         host.health.disk().is_hung()
-            || now - since > HAND_OVER_TIMEOUT + listing_time(&host.ram)
+            || now - since > HAND_OVER_TIMEOUT + RamWalk::lap_time(&host.ram)
             || !paired.any(|shard| host.can_relieve(&shard.entry))
     }
 }

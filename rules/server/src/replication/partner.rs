@@ -43,7 +43,11 @@ pub(crate) struct Partner {
     pub roster_sent: Option<u64>,
     /// The nodes that it could answer.
     pub roster: Arc<[NodeId]>,
+    /// The most that it has had on the present link, and since when.
+    most_nodes: (usize, Time),
     pub nodes_heard: u32,
+    /// When it last said that a node finds no way to this lane.
+    pub told_of_miss: Option<Time>,
     pub disk_full: bool,
     pub is_nearly_full: bool,
     pub fails_reads: bool,
@@ -69,6 +73,7 @@ impl Partner {
         (self.link, self.link_changed, self.beat_due) = (link, now, true);
         (self.roster_sent, self.leaving_since) = (None, None);
         (self.fit_to_lead, self.rates, self.traffic, self.leases) = Default::default();
+        self.most_nodes = (0, now);
         self.health.note_connection();
     }
 
@@ -90,7 +95,7 @@ impl Partner {
         (self.nodes_heard, self.disk_full) = (beat.nodes_heard, beat.disk_full);
         self.is_nearly_full = beat.is_nearly_full;
         (self.fit_to_lead, self.rates) = (beat.fit_to_lead, beat.rates);
-        self.traffic = beat.traffic;
+        (self.traffic, self.told_of_miss) = (beat.traffic, beat.is_missed.then_some(now));
         if beat.is_disk_late {
             self.health.prolong_probation(now);
         }
@@ -99,6 +104,9 @@ impl Partner {
         (self.epoch, self.in_doubt) = (Some(beat.epoch), std::mem::take(&mut beat.in_doubt));
         self.leaving_since = beat.is_leaving.then(|| self.leaving_since.unwrap_or(now));
         if let Some(roster) = beat.roster.take() {
+            if roster.len() > self.most_nodes.0 {
+                self.most_nodes = (roster.len(), now);
+            }
             self.roster = roster.into();
         }
     }
@@ -129,6 +137,11 @@ impl Partner {
     /// One that none of this server's nodes has found may be a copy, at another address.
     pub fn is_found(&self, own_nodes_heard: impl FnOnce() -> u32) -> bool {
         !self.roster.is_empty() || self.nodes_heard > 0 || own_nodes_heard() == 0
+    }
+
+    /// Whether nodes are still arriving at it. Their calls would wait behind the others' handshakes.
+    pub fn is_filling(&self, now: Time, own_nodes: usize) -> bool {
+        self.most_nodes.0 < own_nodes && now - self.most_nodes.1 < REDIAL
     }
 
     /// How long the present link has brought nothing.

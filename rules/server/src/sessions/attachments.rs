@@ -16,7 +16,7 @@ pub(super) const GONE: Duration = Duration::from_secs(3);
 
 impl Shards {
     pub(crate) fn on_attend(&mut self, cx: &mut Cx<'_>, sender: Sender, attend: Attend) {
-        let Attend { volume, asked, uncleared } = attend;
+        let Attend { volume, asked, uncleared, takes_offers } = attend;
         let attachment = cx.host.volumes.attachment(volume);
         let heard = attachment.and_then(|it| cx.host.nodes.last_heard(it.node));
         let mut answer = Attended {
@@ -34,6 +34,9 @@ impl Shards {
             for primary in self.primaries() {
                 // A newer attachment waits for this shard, or for the fence that outlasts its lease.
                 answer.is_renewed |= primary.is_leased(cx.now) || !Guard::RenewerIsLeased.holds();
+                if takes_offers.contains(&primary.shard()) {
+                    primary.note_taker(volume, sender);
+                }
                 if uncleared.contains(&primary.shard())
                     && let Some(term) = primary.clear_for(cx, sender.node, volume)
                 {

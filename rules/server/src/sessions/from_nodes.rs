@@ -55,7 +55,11 @@ impl Server {
     /// A node sent a message.
     pub fn on_node_message(&mut self, io: &mut ServerIo<'_>, conn: ConnId, message: ToServer<'_>) {
         self.handle(io, |shards, cx| {
-            let asks = matches!(message, ToServer::Request(_) | ToServer::Attend(_));
+            let asks = match &message {
+                ToServer::Request(request) => Some(request.addr.volume()),
+                ToServer::Attend(attend) => Some(attend.volume),
+                _ => None,
+            };
             if let Some(sender) = cx.host.nodes.hear(cx.now, conn, asks) {
                 shards.on_node_message(cx, sender, message);
             }
@@ -151,7 +155,15 @@ impl Shards {
             }
             ToServer::Echo(distance, wait, _) => cx.hear_echo(sender.conn, distance, wait),
             ToServer::Demand(flow, demand) => cx.on_demand(sender.conn, flow, demand),
-            ToServer::Queued => cx.host.nodes.note_queue(cx.now),
+            ToServer::Queued(wait) => {
+                cx.host.nodes.note_queue(cx.now);
+                cx.host.admission.note_queue(cx.now, wait);
+            }
+            ToServer::TimedOut(calls) => {
+                let total = &mut cx.host.counters.timed_out;
+                *total = total.saturating_add(calls.into());
+                cx.host.nodes.note_timeout(cx.now);
+            }
             // The process around this machine passes these on to the tool that asked.
             ToServer::Inspected(..) | ToServer::LastHeard(..) => {}
         }
@@ -183,7 +195,7 @@ impl Shards {
     fn on_renew(&mut self, cx: &mut Cx<'_>, sender: Sender, asked: Time) {
         let leases = self.primaries().filter_map(|it| Some((it.shard(), it.renew(cx, sender)?)));
         let leases = leases.collect();
-        let renewed = ToNode::Renewed { asked, time: cx.host.nodes.time(), leases };
-        cx.net.to_node(sender.conn, &renewed);
+        let (time, is_crowded) = (cx.host.nodes.time(), cx.host.nodes.is_crowded());
+        cx.net.to_node(sender.conn, &ToNode::Renewed { asked, time, leases, is_crowded });
     }
 }

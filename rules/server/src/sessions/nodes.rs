@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::MANY_LINKS;
 use onecopy_wire::health::MAX_OBSERVERS;
 use onecopy_wire::inspect::NodeStatus;
 use onecopy_wire::map::Volumes;
 use onecopy_wire::session::{LeasedGrant, Reply, ToNode};
 use onecopy_wire::{
-    BlockAddr, LogicalTime, NodeId, NodeLane, ServerId, SessionId, ShardId, Time, Version,
+    BlockAddr, LogicalTime, NodeId, NodeLane, ServerId, SessionId, ShardId, Time, Version, VolumeId,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -19,6 +20,8 @@ use crate::lane::host::Cx;
 
 /// A node that holds frames speaks at least this often.
 const LATELY: Duration = Duration::from_millis(600);
+/// How long `status` tells of a call that has timed out.
+const TIMEOUT_SHOWN: Duration = Duration::from_secs(5);
 /// How long a node's word counts that its calls queue. It repeats that.
 const WORD_LIFE: Duration = Duration::from_millis(500);
 /// How often quiet nodes are told the logical time, while it moves.
@@ -93,7 +96,8 @@ struct Connection {
     claimed: FxHashSet<ShardId>,
     /// What it says it has seen of each shard, until the primary has found that on its disk.
     unproved: FxHashMap<ShardId, Version>,
-    has_asked: bool,
+    /// When it last asked for something, and of which volume.
+    asked: Option<(Time, VolumeId)>,
     /// It lets its leases lapse until it needs them, and its sessions are kept.
     is_resting: bool,
     /// The server that passes its bytes on, by the node's word.
@@ -124,6 +128,8 @@ impl LastDeletion {
 #[derive(Default)]
 pub(crate) struct Nodes {
     roster: BTreeMap<NodeId, Listing>,
+    /// Those of the roster that may have no connection left.
+    departing: FxHashSet<NodeId>,
     connections: FxHashMap<ConnId, Connection>,
     pub(super) contests: Contests,
     /// The relayed connections that have ended, and still count as open and silent.
@@ -143,6 +149,7 @@ pub(crate) struct Nodes {
     heard_until: Time,
     /// Until when some node's calls are known to have waited for seconds for their turn.
     queue_until: Time,
+    timeouts_until: Time,
     recent: FxHashSet<NodeId>,
     /// Who was asked to come back. They do so at their next tick, unless told sooner.
     turned_away: FxHashSet<(ShardId, ConnId)>,
@@ -189,6 +196,10 @@ impl Nodes {
         self.last_resize = revision;
     }
 
+    pub(super) fn is_crowded(&self) -> bool {
+        self.connections.len() > MANY_LINKS
+    }
+
     pub fn is_resting(&self, conn: ConnId) -> bool {
         self.connections.get(&conn).is_some_and(|it| it.is_resting)
     }
@@ -200,6 +211,14 @@ impl Nodes {
     pub fn next_session(&mut self) -> SessionId {
         self.last_session.0 += 1;
         self.last_session
+    }
+
+    pub fn has_timeouts(&self, now: Time) -> bool {
+        now < self.timeouts_until
+    }
+
+    pub(super) fn note_timeout(&mut self, now: Time) {
+        self.timeouts_until = now + TIMEOUT_SHOWN;
     }
 
     pub(super) fn note_queue(&mut self, now: Time) {
@@ -238,19 +257,18 @@ impl Nodes {
             self.last_of_others = before;
         }
         let sender = Sender { node, lane, conn, listed, connected: self.time, account: None };
-        let (heard, told) = (now, self.time);
         self.connections.insert(
             conn,
             Connection {
                 sender,
-                heard,
-                told,
+                heard: now,
+                told: self.time,
                 told_deletion: 0,
                 told_saturated: Time::ZERO,
                 proved: FxHashMap::default(),
                 claimed: FxHashSet::default(),
                 unproved: FxHashMap::default(),
-                has_asked: false,
+                asked: None,
                 relay: None,
                 is_resting: false,
             },
@@ -268,21 +286,30 @@ impl Nodes {
             && let Some((_, conn)) = listing.lanes.get_mut(&sender.lane)
         {
             *conn = None;
+            self.departing.insert(sender.node);
         }
     }
 
     /// Drops the disconnected nodes that have no session.
     pub(super) fn forget_departed(&mut self, mut has_session: impl FnMut(NodeId) -> bool) {
         let before = self.roster.len();
-        self.roster.retain(|&node, listing| listing.is_connected() || has_session(node));
+        self.departing.retain(|node| !self.roster[node].is_connected());
+        for node in self.departing.extract_if(|&node| !has_session(node)) {
+            self.roster.remove(&node);
+        }
         self.revision += u64::from(self.roster.len() != before);
     }
 
     /// Notes that a connection spoke, and says whose it is.
-    pub(super) fn hear(&mut self, now: Time, conn: ConnId, asks: bool) -> Option<Sender> {
-        let Connection { sender, heard, has_asked, .. } = self.connections.get_mut(&conn)?;
+    pub(super) fn hear(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        asks: Option<VolumeId>,
+    ) -> Option<Sender> {
+        let Connection { sender, heard, asked, .. } = self.connections.get_mut(&conn)?;
         *heard = now;
-        if asks && !std::mem::replace(has_asked, true) {
+        if asks.is_some_and(|volume| asked.replace((now, volume)).is_none()) {
             self.roster.get_mut(&sender.node).expect("a connected node is listed").has_asked = true;
         }
         Some(*sender)
@@ -361,6 +388,16 @@ impl Nodes {
         trusted.chain(all.filter(is_limited)).take(MAX_OBSERVERS).collect()
     }
 
+    pub fn last_requests(&self) -> impl Iterator<Item = (ConnId, Time, VolumeId)> {
+        self.connections
+            .iter()
+            .filter_map(|(&conn, it)| it.asked.map(|(at, volume)| (conn, at, volume)))
+    }
+
+    pub fn count(&self) -> usize {
+        self.roster.len()
+    }
+
     pub fn ids(&self) -> Vec<NodeId> {
         self.roster.keys().copied().collect()
     }
@@ -408,14 +445,15 @@ impl Cx<'_> {
     }
 
     /// Keeps the logical time of quiet nodes fresh. Replies and renewals do that for the others.
+    /// In a crowd it would cost far more than the challenges that it saves.
     pub fn tell_time(&mut self) {
         let nodes = &mut self.host.nodes;
-        if self.now - nodes.told_at < TELL_GAP {
+        if self.now - nodes.told_at < TELL_GAP || nodes.is_crowded() {
             return;
         }
         nodes.told_at = self.now;
         for (&conn, it) in &mut nodes.connections {
-            if it.told < nodes.time && self.now - it.heard >= LATELY {
+            if it.told < nodes.time && self.now - it.heard >= LATELY && !it.is_resting {
                 it.told = nodes.time;
                 self.net.to_node(conn, &ToNode::Time(nodes.time));
             }
@@ -429,7 +467,7 @@ impl Cx<'_> {
             return;
         }
         for (&conn, it) in &mut self.host.nodes.connections {
-            if it.has_asked && it.heard - it.told_saturated >= SATURATED_GAP {
+            if it.asked.is_some_and(|(at, _)| at - it.told_saturated >= SATURATED_GAP) {
                 it.told_saturated = self.now;
                 self.net.to_node(conn, &ToNode::Saturated);
             }

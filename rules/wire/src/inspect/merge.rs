@@ -22,6 +22,7 @@ impl ServerStatus {
         self.volumes_revision = self.volumes_revision.min(lane.volumes_revision);
         self.misses_coordinators &= lane.misses_coordinators;
         self.has_long_queue |= lane.has_long_queue;
+        self.has_timeouts |= lane.has_timeouts;
         self.unreached_partners.extend(lane.unreached_partners);
         lane.volumes.into_iter().for_each(|(id, it)| *self.volumes.entry(id).or_default() += it);
         self.disk_full |= lane.disk_full;
@@ -66,7 +67,7 @@ impl Counters {
             ram_hits, version_checks, peer_hits, flash_reads, disk_reads, loans, writes, recalls,
             challenges, dropped_writes, evictions, late_notices, populations, declined, reloads,
             dropped_overload, dropped_overtaken, dropped_checksum, reclaims, busy, failed_reads,
-            compressions, expansions, damaged_in_ram,
+            compressions, expansions, damaged_in_ram, timed_out,
             repairs, scrubbed, resync_copies, resync_listed, failovers, reads_ahead,
             reads_ahead_used, reads_ahead_wasted, reads_ahead_dropped
         }

@@ -39,6 +39,8 @@ pub struct ServerStatus {
     pub misses_coordinators: bool,
     /// Calls have waited for seconds for its link or its disk, which are at work.
     pub has_long_queue: bool,
+    /// A node has said in the last seconds that calls to it ran out of time.
+    pub has_timeouts: bool,
     /// The running partners that some node reaches by no way, or whose moves wait as none has found them.
     pub unreached_partners: Vec<ServerId>,
     /// Its disk's size and use.
@@ -265,6 +267,8 @@ pub struct Counters {
     pub reclaims: u64,
     /// Requests pushed back.
     pub busy: u64,
+    /// Calls to it that ran out of time, by their nodes' word.
+    pub timed_out: u64,
     /// Reads of its disk that ended in an error, or in other bytes than were written.
     pub failed_reads: u64,
     /// Damaged blocks repaired from another holder.

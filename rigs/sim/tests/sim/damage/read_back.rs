@@ -4,7 +4,9 @@ use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Wear::*;
 use onecopy_sim::{Host, Op, Promise, Sim, Verdict, ms};
-use onecopy_wire::session::Placement;
+use onecopy_wire::BlockAddr;
+use onecopy_wire::inspect::Duty;
+use onecopy_wire::session::{Failure, Placement};
 
 use super::replaced::{after_a_takeover, finish_at, resync};
 use crate::guards::needs;
@@ -74,4 +76,31 @@ fn a_newcomer_that_loses_power_while_a_write_is_undone_is_whole_when_it_rejoins(
         sim.inject(&[PowerCut(S0), Start(S0)])?;
         sim.finish()
     })
+}
+
+/// The resync comes to the block after the write, when neither disk can read it.
+#[test]
+fn a_resync_that_cannot_read_a_block_spares_the_write_that_its_newcomer_has() {
+    needs(Guard::ResyncSparesOwnCopy, Promise::Saved, || {
+        for_each_timing(10, |mut config| {
+            config.server.resync_blocks_per_s = 4;
+            let mut sim = Sim::healthy(config)?;
+            sim.excuse(&[Failure::Corrupt]);
+            sim.inject(&[Crash(S1)])?;
+            let stripe = Vec::from_iter((0..16).map(|at| BlockAddr(BLOCK.0 / 16 * 16 + at)));
+            for &addr in &stripe {
+                sim.write(0, addr, Placement::Uncached)?;
+            }
+            sim.inject(&[Start(S1)])?;
+            sim.run_to(|sim| sim.good_holders(stripe[0]) == [0, 1])?;
+            sim.inject(&[Wear(0, LoseWrites(100)), Wear(1, FailReads(100))])?;
+            let version = sim.write(0, stripe[15], Placement::Uncached)?;
+            assert_eq!(sim.duty(1), Duty::CatchingUp);
+            sim.run_for(ms(6000))?;
+            sim.inject(&[Wear(0, LoseWrites(0)), Wear(1, FailReads(0))])?;
+            sim.run_to(|sim| sim.good_holders(stripe[15]) == [0, 1])?;
+            assert_eq!(sim.read(1, stripe[15])?.0, version);
+            sim.finish()
+        })
+    });
 }

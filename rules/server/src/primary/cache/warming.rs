@@ -7,13 +7,15 @@ use onecopy_protocol::guard::Guard;
 use onecopy_wire::inspect::Task;
 use onecopy_wire::session::ToNode;
 use onecopy_wire::{BlockAddr, VolumeId};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::ConnId;
 use crate::cache::WarmList;
 use crate::lane::host::Cx;
 use crate::lane::purpose::Purpose;
 use crate::lane::shards::Shards;
 use crate::primary::Primary;
+use crate::sessions::Sender;
 
 /// The most blocks that a lane has on offer. A node answers only for those that it clears, so the
 /// others count until the next tick.
@@ -26,6 +28,8 @@ pub(in crate::primary) struct Warming {
     cleared: FxHashSet<BlockAddr>,
     /// It has cleared these, and they wait for a turn.
     unloaded: Vec<BlockAddr>,
+    /// Who has last said that it takes offers of each volume.
+    takers: FxHashMap<VolumeId, Sender>,
 }
 
 impl Warming {
@@ -51,14 +55,25 @@ impl Warming {
     }
 }
 
+/// The connection of the attached node's lane that has the shard.
+fn taker(takers: &FxHashMap<VolumeId, Sender>, cx: &Cx<'_>, volume: VolumeId) -> Option<ConnId> {
+    let (taker, holder) = (takers.get(&volume)?, cx.host.volumes.attachment(volume)?.node);
+    (taker.node == holder && cx.host.nodes.is_open(taker.conn)).then_some(taker.conn)
+}
+
 impl Shards {
     /// Call it at each tick.
     pub(crate) fn count_cleared(&mut self, cx: &mut Cx<'_>) {
-        cx.host.offered = self.primaries().map(|it| it.warming.unloaded.len()).sum();
+        let primaries = self.by_id.active().filter_map(|it| it.primary());
+        cx.host.offered = primaries.map(|it| it.warming.unloaded.len()).sum();
     }
 }
 
 impl Primary {
+    pub fn note_taker(&mut self, volume: VolumeId, taker: Sender) {
+        self.warming.takers.insert(volume, taker);
+    }
+
     pub fn yet_to_warm(&self) -> &WarmList {
         &self.warming.list
     }
@@ -87,8 +102,8 @@ impl Primary {
     fn load_or_offer(&mut self, cx: &mut Cx<'_>, most: usize) -> bool {
         let listed = self.warming.list.len();
         let holder = |cx: &Cx<'_>, id: VolumeId| cx.host.volumes.attachment(id).map(|it| it.node);
-        // A holder that has a session here has started, and knows this term.
-        let is_ready = |id| holder(cx, id).is_none_or(|node| self.sessions.contains_key(&node));
+        let is_ready =
+            |id| holder(cx, id).is_none() || taker(&self.warming.takers, cx, id).is_some();
         let blocks = self.warming.list.take(most, is_ready);
         for run in blocks.chunk_by(|(one, _), (other, _)| one.volume() == other.volume()) {
             if !cx.host.caches(run[0].0) {
@@ -99,7 +114,9 @@ impl Primary {
             addrs.retain(|&addr| {
                 addr.shard(cx.host.shard_count) == self.shard && self.is_absent(cx, addr)
             });
-            match holder(cx, run[0].0.volume()).map(|node| cx.host.nodes.connection_of(node)) {
+            match holder(cx, run[0].0.volume())
+                .map(|_| taker(&self.warming.takers, cx, run[0].0.volume()))
+            {
                 None => addrs.into_iter().for_each(|addr| self.reload(cx, addr, Purpose::Warm)),
                 Some(Some(conn)) => {
                     cx.host.offered += addrs.len();

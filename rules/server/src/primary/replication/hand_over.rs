@@ -6,12 +6,11 @@
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::timing::TICK;
 use onecopy_wire::Time;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::ToMirror;
 
-use crate::cache::Ram;
+use crate::cache::RamWalk;
 use crate::lane::host::Cx;
 use crate::primary::Primary;
 
@@ -20,19 +19,12 @@ const YIELD_PATIENCE: Duration = Duration::from_millis(500);
 /// Each failed attempt doubles the wait before the next, since each one hides the nodes' frames.
 const FIRST_BACK_OFF: Duration = Duration::from_secs(1);
 const MAX_DOUBLINGS: u32 = 4;
-/// How many slots of RAM are listed in a tick.
-const LIST_STEP: usize = 32_768;
-
-/// How long it takes to list what RAM holds.
-pub(crate) fn listing_time(ram: &Ram) -> Duration {
-    TICK * ram.high_water().div_ceil(LIST_STEP) as u32
-}
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Step {
     #[default]
     Idle,
-    /// Telling the mirror what RAM holds, from this slot on.
+    /// Telling the mirror what RAM holds, of which so many slots are done.
     Listing(usize),
     /// Granting nothing, until every session has ended.
     Releasing,
@@ -76,7 +68,12 @@ impl Primary {
     pub(in crate::primary) fn review_hand_over(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
         let partner = cx.host.partners.of(self.shard, self.partner);
         let is_found = partner.is_found(|| cx.host.nodes_heard());
-        let is_fit = partner.fit_to_lead && partner.health.may_lead(cx.now) && is_found;
+        // A busy link is in dispute again and again, so only a verdict calls off what has begun.
+        let is_early = self.hand_over.is_idle()
+            && (partner.health.is_in_dispute()
+                || partner.is_filling(cx.now, cx.host.nodes.count()));
+        let is_fit =
+            partner.fit_to_lead && partner.health.may_lead(cx.now) && is_found && !is_early;
         let is_wanted = (is_fit && self.should_partner_lead(cx, entry)
             || cx.leaves_to(self.shard, self.partner))
             && self.has_mirror(cx)
@@ -116,11 +113,10 @@ impl Primary {
     pub(in crate::primary) fn send_warm_list(&mut self, cx: &mut Cx<'_>) {
         let Step::Listing(from) = self.hand_over.step else { return };
         let ram = &cx.host.ram;
-        let to = from + LIST_STEP;
-        let addrs =
-            ram.blocks_in(from..to).filter(|addr| addr.shard(cx.host.shard_count) == self.shard);
+        let to = from + RamWalk::STEP;
+        let addrs = cx.host.ram_walk.take(ram, self.shard, cx.host.shard_count).into_iter();
         let mut blocks = Vec::from_iter(addrs.map(|addr| (addr, ram.bequest(addr))));
-        blocks.extend(self.warming.list.take(LIST_STEP - blocks.len(), |_| true));
+        blocks.extend(self.warming.list.take(RamWalk::STEP - blocks.len(), |_| true));
         let is_last = to >= ram.high_water();
         self.tell(cx, self.partner, ToMirror::Warm(blocks));
         self.hand_over.step = if is_last { Step::Releasing } else { Step::Listing(to) };

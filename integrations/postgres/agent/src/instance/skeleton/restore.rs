@@ -1,5 +1,5 @@
-//! Makes the working directory match the skeleton. It changes only what differs, and flushes
-//! nothing, as the next start does all this again.
+//! Makes the working directory match the skeleton. It changes only what differs, and flushes only
+//! WAL segments, as the next start compares all the rest again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -33,6 +33,10 @@ impl Skeleton {
                         if kind == Kind::Segment && local.length == contents.digest.length =>
                     {
                         Ok(())
+                    }
+                    // The next start goes by its length, and recovery would end at a lost page.
+                    _ if kind == Kind::Segment => {
+                        durable::replace(path.as_ref(), &contents.read(blocks)?, 0o666)
                     }
                     _ => fs::write(path, contents.read(blocks)?),
                 },

@@ -1,53 +1,0 @@
-# 701, 159, 169: what the plain VFS had left
-
-[The plain VFS](701-sqlite-snapshots.md) left three things, which 9144578b changes. Nine of its tests were run against the library from just before it, and all failed.
-The options that lost were judged from SQLite's source, and not built.
-
-## A dump that misses rows
-
-`.dump` still exited 0 after a pause inside an earlier transaction. It also gave no row at all while anything was attached, or beside a writer if it had no room for its copy.
-A file makes none of these routine.
-
-A dump now waits for the writer. If SQLite is given any error between the shell's `writable_schema=ON` and its `OFF`, the extension ends the process with status 1.
-That had been rejected, since a library must not end its host. But the shell takes its status from nothing that a dump does, so no error code can reach it.
-The exit is kept to a program named `sqlite3`. It comes at the end, so a damaged database still gives up what it can, and before the dump's `COMMIT`, so it restores nothing by mistake.
-
-| option | against |
-|---|---|
-| A recipe with a query after the dump | That runs in a new transaction, and succeeds. |
-| Only advise `.backup` | Existing jobs use `.dump`. |
-| Wait for ever | Every program that sets `writable_schema` would hang where it now gets an error. |
-
-## `PRAGMA page_count`
-
-It was refused inside a transaction, which stopped any program that checks its size, and any that serializes its own changes.
-Both work again. The pragma fails only if the transaction can read no more, which costs no call while the lock is trusted.
-After that nothing can fail `sqlite3_serialize`, but its statement can be seen, so a failed read or spill is repeated.
-
-| option | against |
-|---|---|
-| Zeros, as on a file whose read fails | A pause of 3 s would spoil an image silently. |
-| Expire the statement, to see its text as it is prepared again | SQLite clears the mark as it finishes preparing. |
-| Answer the pragma from the VFS | The answer would be text, under another column name. |
-| Look for the caller on the stack | It depends on how SQLite was built, and still refuses harmless calls. |
-
-**Cost.** A call that loses its lock or snapshot half way, inside an earlier transaction, says so and never returns.
-
-## A failed commit
-
-With the trace gone, statements failed after a commit had failed in a full-text table, and its test had been loosened to allow that.
-The first guess was that a file in WAL mode does the same. With its commit failed by a limit on file size, it gave fresh answers.
-The difference is when the failure comes. Each buffered write of the journal confirmed the lock, so the table failed as it flushed, with a handle open.
-Only a buffer's first write needs that. The failure now comes at the exclusive lock, after the table has closed its handle, and the test is as strict as it was.
-
-**Left.** A transaction that has spilt pages has no snapshot, so the table's flush can fail in a read. Rows and pragmas are then refused, but a table made meanwhile is
-"no such table" until another query has run. SQLite makes no call for that answer. `a_new_table_is_found_after_a_spilt_commit_has_failed` is expected to fail.
-
-## Under faults
-
-Three writers, three readers and two copiers ran for 530 s in all, on volumes of 24 MiB to 1 GiB. The writers rolled back, vacuumed, and changed the page size and the journal mode.
-There were 77 kills and 158 freezes of clients, 17 kills of a server, and 5 outages of all coordinators, one of 45 s. None of 287 commits was lost, and no failed one appeared.
-All 2,593 snapshots and copies that could be opened matched their digests. Four reads failed on a lapped ring.
-
-Three serialized images were malformed. The two that were examined had been cut to an earlier page size: SQLite takes it before it locks, and a file gives the same.
-That showed a case of our own. An open that cannot read the header now succeeds, and leaves SQLite with its default size. Such a connection's first call to serialize now fails.

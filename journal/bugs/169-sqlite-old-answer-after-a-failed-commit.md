@@ -1,0 +1,49 @@
+# 169: SQLite gave an old answer just after a failed commit
+
+**How it showed.** A transaction wrote a full-text table, froze, and lost its lock. Its `COMMIT` failed, and the next statement answered from before the other writer's commit.
+
+**Cause.** A full-text table or an R*Tree can have a blob handle open as the commit fails. SQLite rolls back the databases before the virtual tables, so it keeps a read transaction for that handle.
+The next statement takes no new lock, and reads the first page or a cached one with no call to the VFS.
+
+**Fix.** The trace also sees each statement end. If that leaves a read transaction with no `BEGIN` and no running statement, it runs `PRAGMA user_version`, whose end unlocks the databases.
+SQLite sets the failed statement's error afterwards, so the program still gets it.
+
+A commit that fails as its statement is reset, such as that of an unfinished `INSERT ... RETURNING`, is followed by no call. So a statement that starts alone in such a transaction
+confirms the locks, and is interrupted if one is lost. That comes before any of its work, unlike the interrupt of [174](174-sqlite-kept-a-failed-insert.md).
+Confirming only queries was built first. It passes over `BEGIN`, which carries the old pages into the next transaction.
+
+**Tests.** `a_failed_commit_leaves_no_old_answer` and the two after it failed before.
+
+**Cost.** SQLite reads the clock twice for each statement. Without storage, such a failed commit can wait out further timeouts as it confirms and unlocks. A program's authorizer sees the pragma.
+
+**Left.** A program's own trace replaces this one, and SQLite makes no other call after the commit or before the answer. `nor_does_a_failed_commit_under_the_programs_own_trace` is expected to fail.
+A blob handle that is opened first after a failed reset is not stopped, which was read from the code and not run.
+
+**A comparison with plain SQLite** over 670 random cases differed in four, before the fix and after it. In two a blob write to a local database was undone at its close, and in one a transaction at a cursor's close.
+Python seems to drop the result of both calls, which was not checked. In the fourth a query was interrupted once.
+
+**What the fix broke.** If an authorizer ignored pragmas, that one ended nothing and was traced in turn, until the stack overflowed. A reviewer saw that by reading. It now runs once, and
+`nor_does_one_whose_authorizer_ignores_pragmas` crashed before. It also caused [381](381-sqlite-interrupted-every-ping.md), and made [380](380-sqlite-crashed-under-a-default-shim.md) worse.
+
+## Beside a cursor
+
+**How it showed.** A separate check tried the fix on the real system. With a cursor open on a temporary table or `json_each`, statements after a lost lock gave old answers, with no full-text table and no trace of the program's.
+At the default settings only the first page was old. With `page_size = 16384` or `mmap_size = 0`, rows were too. SQLite 3.37.1 also let `BEGIN` pass the interrupt after a failed reset.
+
+**Cause.** SQLite ends no read transaction while any statement runs, so the next takes no lock and finds its pages in SQLite's cache.
+
+**Tried, and undone.** Outside `BEGIN`, the trace dropped those pages as a statement started, and a query that named the header or the schema confirmed the locks, as did a blob handle.
+A second check showed that it could not drop the pages that a cursor holds, so old rows remained, and that it refused an overtaken reader its temporary full-text tables and blobs.
+Worse, another thread's statement dropped the pages under `sqlite3_serialize`: 16 of 3,430 images had zeroed pages, and 2 of 18 runs crashed. With it undone, none of 7,260 had.
+Confirming the locks at every statement was not built. It would refuse an overtaken reader all its temporary tables.
+
+**Left.** Each test is expected to fail. SQLite 3.37.1's `BEGIN` has none, as the tests use the system's SQLite.
+
+| case | test | why |
+|---|---|---|
+| Statements and blobs beside a cursor | `a_failed_commit_leaves_no_old_answer_beside_a_cursor` and the two after it | See above. |
+| The header or a blob, under the program's own progress handler | `nor_does_it_get_an_old_header_under_its_own_progress_handler` | An interrupt would end the cursor and stop `ROLLBACK`, and expiry stops no pragma, as [154](154-sqlite-lost-read-lock.md) found. |
+| A backup, if SQLite has every page in its cache | `nor_does_it_back_up_old_pages` | It makes no call. Dropping the pages as each statement ends would miss a query that is reset, and was not built. |
+| The schema is old, so a new table is not found. After a failed reset, that lasts until any statement has run | `a_new_table_is_found_after_a_commit_has_failed_in_a_reset` | SQLite makes no call as it fails to prepare a statement. |
+
+Found by: a separate check of the clients, and the cursor's case by a separate check of the fix.

@@ -1,0 +1,27 @@
+# 416: receipts of programs that are long gone held a deep writer after a failover
+
+**How it showed.** 200 programs each queued 128 writes to one shard and closed. A primary was killed 12 s later, and another program's longest write took 5.4 to 5.8 s.
+
+**Cause.** A node that closes never confirms its last writes. Since the fix of [401](401-receipts-behind-a-slow-write.md), a new primary took every receipt for recent for 5 s, and deep writers waited for room.
+
+**Fix.** A primary's heartbeat says up to which version its receipts are old, and a mirror that comes to lead goes on from that. Only committed writes grow old.
+For its first 1.25 s a term still takes all for recent, since the old primary may have been cut from its nodes for long before it failed.
+
+**What lost.** Undoing the fix of 401 would again end writes as unknown. A confirmation in `Goodbye` leaves killed programs. A mirror that aged receipts by itself
+would know nothing at a hand-back, which follows its resync at once.
+
+**Tests.** `nodes_that_closed_long_ago_do_not_hold_a_deep_writer_after_a_failover` and `nor_after_a_hand_back_to_a_server_that_has_restarted`.
+
+**Cost.** A version in each heartbeat, for each shard. With such receipts, a writer is held to 8 writes at a time for 1.25 s of a new term, and for 5 s after both servers have restarted.
+
+**Left open.** Receipts that programs left in the last 10 s hold a deep writer with no failover at all: 4,096 writes took 9.4 s in the simulator.
+`nodes_that_have_just_closed_do_not_hold_a_deep_writer` is expected to fail. A primary could count a node that said `Goodbye` as old, but a full table drops its
+oldest writer, which may be one that will retry. Dropping the closed one first needs a new record on both disks. Neither was built.
+
+Letting a writer keep 64 receipts and not 8, out of half of the room that is kept for further writers, was tried. The test took the same 9.4 s, so that limit alone is not what holds the writer.
+The cause of that was not traced, and the change was left out.
+
+Found by: a separate check of the clients' fixes.
+
+**Since then.** Once a table is crowded, both disks drop the receipts of the nodes that said `Goodbye`. A mark already stores a whole table, so that needed no new record, and the test passes.
+Programs that are killed still leave theirs for up to 10 s.

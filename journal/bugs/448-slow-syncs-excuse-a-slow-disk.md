@@ -1,0 +1,25 @@
+# One partner's slow syncs excuse another server's slow disk
+
+**Shown by** a disk that fell to 200 operations a second under 400 writes a second, while a third server's syncs took 600 ms under 20 writes a second.
+The disk was not dropped in 24 s, and writes took up to 7.5 s. It is new with the fix for [442](442-a-queue-of-writes.md).
+
+**Cause.** Any partner with long commits excused a queue of writes, even one that had none of them.
+
+**Fix.** That partner must also take at most three times as long per block, so long commits of few blocks excuse nothing.
+The disk was then dropped, and the longest write took 3.3 s. Equal disks made no change of members with 2,048 writes in flight to one pair, or 4,096 to all. Each is one run.
+
+**Test.** `the_slow_syncs_of_a_partner_with_few_writes_excuse_no_slow_disk`.
+
+**Cost.** A disk with a queue is no longer excused by a partner that is over three times slower than itself.
+
+**Left open.** A partner with slow syncs still excuses the disk if it writes at least a third as many blocks.
+`the_slow_syncs_of_a_partner_with_many_other_writes_excuse_no_slow_disk` is expected to fail. These options lost, on paper.
+
+| option | why it lost |
+|---|---|
+| Only the partners of the shards whose writes wait are asked | Writes are spread over all shards, so the one with slow syncs is nearly always among them. And a server whose busy partner has just failed would be dropped for load alone. |
+| A partner with as many writes and far shorter commits ends the excuse | Two equal disks look like that when one has a little more than it can store, and the other a little less. |
+
+A review of the fix found no fault in its rule, but [one with lanes](456-lanes-and-a-queue-of-writes.md) in the rule that it narrows.
+
+Found by: a separate check of the fix.
