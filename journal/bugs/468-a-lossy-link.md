@@ -7,6 +7,6 @@ No call failed, and no answer was wrong. 317d1f6 was worse, with up to 12.3 s.
 
 **Not fixed.** No fix was tried.
 
-**Test.** `tests/known_issues/failover/lossy_server.py` is expected to fail. It depends on chance, and did in 2 of 4 runs.
+**Test.** `tests/cases/failover/lossy_server.py` is expected to fail. It depends on chance, and did in 2 of 4 runs.
 
 Found by: the check of the promises under load.

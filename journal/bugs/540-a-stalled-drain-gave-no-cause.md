@@ -12,6 +12,6 @@ The case then showed the warning. `a_drain_that_waits_for_a_newcomer_that_no_nod
 
 **Limit (541, part of [423](423-one-node-cut-from-a-server.md)).** If the cut comes after the node has connected to the newcomer, that still lists it, and counts as found. The drain ends,
 `status` is healthy, and the node's calls fail, as it reaches neither server. No write is lost. It is not fixed: a fix needs fresh word that each node reaches the newcomer,
-which changes when every move may end. `tests/known_issues/failover/drain_beside_a_late_cut.py` is expected to fail. The same steps failed no call in the simulator.
+which changes when every move may end. `tests/cases/failover/drain_beside_a_late_cut.py` is expected to fail. The same steps failed no call in the simulator.
 
 Found by: a separate check of the fix for 443, and 541 by a separate check of this one.

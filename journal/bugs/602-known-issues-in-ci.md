@@ -1,6 +1,6 @@
 # 602: open bugs in CI, and faults that it never ran
 
-**Expected failures.** Each open bug has a row in the README and a test in `tests/known_issues/cases.txt`. Where a deterministic test can show it,
+**Expected failures.** Each open bug has a row in the README and a test in `tests/cases/open.txt`. Where a deterministic test can show it,
 that is marked `should_panic`, so its fix cannot pass unnoticed. The others are scripts on real processes, which depend on timing. Their runner reports
 one that passes or breaks, and fails only if the README and the list disagree, so that chance cannot block CI.
 

@@ -12,6 +12,7 @@ use onecopy_wire::frame::{self, PREFIX, framed};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::proof::Proof;
 use onecopy_wire::session::{Action, Notice, Reason, Request, ToServer, Write};
+use onecopy_wire::version::Since;
 use onecopy_wire::{
     BlockAddr, Bytes, Content, LogicalTime, ServerId, SessionId, Time, Token, UNREAD, ZERO_BLOCK,
 };
@@ -72,7 +73,7 @@ fn samples(map: &ClusterMap, volume: &str) -> Vec<Vec<u8>> {
             volume,
             asked: Time(1),
             uncleared: vec![shard],
-            takes_offers: vec![shard],
+            takes_offers: Since(Some(vec![shard])),
         }),
     ];
     let all = reads.into_iter().chain(writes).map(request).chain(others);

@@ -10,8 +10,9 @@ use xshell::{Shell, cmd};
 
 use crate::{TARGET, next, shell};
 
-const PACKAGES: &str = "bison fio flex gdb iproute2 libssl-dev nftables patchelf pkg-config python3 \
-                        python3-venv qemu-utils sqlite3 strace valgrind xfsprogs";
+const PACKAGES: &str = "bison fio flex fuse3 gdb iproute2 libfuse3-dev libssl-dev nftables patchelf \
+                        pkg-config python3 python3-libnbd python3-venv \
+                        qemu-utils sqlite3 strace valgrind xfsprogs";
 const POSTGRES_OPTIONS: &str = "--with-ssl=openssl --without-icu --without-readline --without-zlib";
 
 type Job = (&'static str, fn(&Shell) -> Result<()>);
@@ -150,5 +151,5 @@ fn check_python(sh: &Shell) -> Result<()> {
     cmd!(sh, "{venv}/bin/mypy --cache-dir {venv}/cache --disallow-untyped-defs {rig} {timer}")
         .run()?;
     cmd!(sh, "{venv}/bin/python -B {rig}/controls.py").run()?;
-    Ok(cmd!(sh, "{venv}/bin/ruff check --no-cache . tests/known_issues/run").run()?)
+    Ok(cmd!(sh, "{venv}/bin/ruff check --no-cache . tests/cases/run").run()?)
 }

@@ -9,8 +9,11 @@ use libtest_mimic::{Arguments, Trial};
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/..");
 const BINARY: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/../debug/onecopy");
 const POSTGRES: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/postgres/install");
-const CASES: &str = include_str!("../../tests/known_issues/cases.txt");
-const KNOWN_ISSUES: &str = "tests/known_issues/run";
+const CASES: [(&str, &str); 2] = [
+    ("known_issues", include_str!("../../tests/cases/open.txt")),
+    ("fixed_bugs", include_str!("../../tests/cases/fixed.txt")),
+];
+const RUN_CASES: &str = "tests/cases/run";
 
 fn main() -> ExitCode {
     let mut tests = vec![
@@ -19,12 +22,13 @@ fn main() -> ExitCode {
             "packaging/debian/test",
             &[BINARY, POSTGRES],
         ),
-        script("the_manual_and_the_cases_name_the_same_issues", KNOWN_ISSUES, &["--check"]),
+        script("the_manual_and_the_cases_name_the_same_issues", RUN_CASES, &["--check"]),
     ];
-    for line in CASES.lines().filter(|line| !line.starts_with('#')) {
-        if let Some(case) = line.split(' ').find(|it| it.ends_with(".py") || it.ends_with(".sh")) {
-            let name = format!("known_issues::{case}");
-            tests.push(script(&name, KNOWN_ISSUES, &["--binary", BINARY, case]));
+    for (module, list) in CASES {
+        let words = list.lines().filter(|it| !it.starts_with('#')).flat_map(|it| it.split(' '));
+        for case in words.filter(|it| it.ends_with(".py") || it.ends_with(".sh")) {
+            let name = format!("{module}::{case}");
+            tests.push(script(&name, RUN_CASES, &["--binary", BINARY, case]));
         }
     }
     // One test runs every case of its script.

@@ -112,6 +112,8 @@ pub struct Control {
     pub files: Files,
     pub holders: Vec<Holder>,
     pub ousted: Ousted,
+    /// Since version 6. It follows the rest, where earlier releases write zeros and read nothing.
+    #[serde(skip)]
     pub claim: Option<Claim>,
 }
 
@@ -123,7 +125,9 @@ impl Control {
     pub fn decode(block: &Block) -> Result<Self> {
         match block.strip_prefix(MAGIC) {
             Some([1, body @ ..]) => Self::decode_layout_1(body).map_err(|_| Error::Foreign),
-            Some([LAYOUT, body @ ..]) => postcard::from_bytes(body).map_err(|_| Error::Foreign),
+            Some([LAYOUT, body @ ..]) => postcard::from_bytes(body)
+                .map(|(rest, claim)| Self { claim, ..rest })
+                .map_err(|_| Error::Foreign),
             Some([later, ..]) => Err(Error::LaterLayout(*later)),
             _ if block.iter().all(|&byte| byte == 0) => Ok(Self::default()),
             _ => Err(Error::Foreign),
@@ -147,7 +151,8 @@ impl Control {
     /// An earlier release may have let more than [`MAX_HOLDERS`] in.
     pub fn encode(&self) -> Result<Block> {
         let mut block = [0; BLOCK_SIZE];
-        postcard::to_slice(&(MAGIC, LAYOUT, self), &mut block).map_err(|_| Error::Busy)?;
+        postcard::to_slice(&(MAGIC, LAYOUT, self, self.claim), &mut block)
+            .map_err(|_| Error::Busy)?;
         Ok(block)
     }
 

@@ -17,6 +17,7 @@ use onecopy_server_rules::disk::{Disk, ShardState, Torn};
 use onecopy_store::Tiers;
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::history::{Epoch, HistoryId, MapMark};
+use onecopy_wire::version::Since;
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Version, VolumeId};
 
 use crate::bookmark;
@@ -267,7 +268,7 @@ fn copy_of(store: &Tiers, shard: ShardId) -> ShardCopy {
         }
     }
     let (latest, lost) = (Vec::from_iter(latest), gaps.lost);
-    let left_out = store.left_out(shard).unwrap_or_default();
+    let left_out = Since(store.left_out(shard).unwrap_or_default());
     ShardCopy {
         complete,
         term,

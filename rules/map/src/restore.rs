@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::history::{HistoryId, MapMark};
 use onecopy_wire::map::{ClusterMap, ShardEntry, Standing};
-use onecopy_wire::version::ClusterVersion;
+use onecopy_wire::version::{ClusterVersion, Since};
 use onecopy_wire::{ServerId, ShardId, Term, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -90,7 +90,7 @@ pub struct ShardCopy {
     pub lost: Version,
     /// The last write of an unsealed commit that it has dropped, as one of its blocks was spoiled.
     #[serde(default)]
-    pub left_out: Version,
+    pub left_out: Since<6, Version>,
     /// For each volume, the size that takes in its last block with bytes.
     pub ends: BTreeMap<VolumeId, u64>,
 }

@@ -9,6 +9,7 @@ use onecopy_wire::attachment::{Attend, Attended};
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::session::ToServer;
+use onecopy_wire::version::Since;
 use onecopy_wire::{ShardId, Time, VolumeId};
 
 use super::{Frames, Io, Node};
@@ -197,6 +198,7 @@ impl<F: Frames + ?Sized> Node<F> {
                 awaited.filter(|shard| self.shards[shard.0 as usize].primary() == Some(server));
             let uncleared = if it.is_in_map() { led.collect() } else { Vec::new() };
             let takes_offers = if self.is_attached() { self.led_by(server) } else { Vec::new() };
+            let takes_offers = Since(Some(takes_offers));
             let attend = Attend { volume: it.volume, asked: io.now, uncleared, takes_offers };
             io.net.send(server, &ToServer::Attend(attend));
             self.link(server).asked(io.now);

@@ -227,7 +227,7 @@ impl<F: Frames + ?Sized> Node<F> {
             }
             ToNode::Saturated => self.link(server).congestion.note_saturated(io.now),
             ToNode::Renewed { asked, leases, is_crowded, .. } => {
-                self.link(server).is_crowded = is_crowded;
+                self.link(server).is_crowded = is_crowded.0;
                 self.link(server).note_renewal(asked, io.now);
                 for (shard, lease) in leases {
                     if self.has_session(shard, server, lease.session) {

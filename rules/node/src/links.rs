@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::session::{Action, Request, ToNode, ToServer};
+use onecopy_wire::version::Since;
 use onecopy_wire::{LogicalTime, ServerId, ShardId, Time};
 
 use super::congestion::Congestion;
@@ -233,7 +234,7 @@ impl Link {
             io.net.send(server, &ToServer::TimedOut(std::mem::take(&mut self.timed_out)));
         }
         if let Some(wait) = self.flows.longest_wait(io.now).filter(|&wait| wait > LONG_QUEUE) {
-            io.net.send(server, &ToServer::Queued(wait));
+            io.net.send(server, &ToServer::Queued(Since(wait)));
         }
     }
 

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::version::Since;
 use crate::{NodeId, ShardId, Term, Time, VolumeId};
 
 /// The one node that may read and write a volume.
@@ -23,7 +24,8 @@ pub struct Attend {
     /// The shards that have yet to shut all other nodes out.
     pub uncleared: Vec<ShardId>,
     /// The shards of which it would clear offered blocks: none until the attachment has started.
-    pub takes_offers: Vec<ShardId>,
+    /// An older node does not say, and takes them wherever it has a session.
+    pub takes_offers: Since<6, Option<Vec<ShardId>>>,
 }
 
 /// Answers [`Attend`].

@@ -10,6 +10,7 @@ use crate::inspect::Damage;
 use crate::map::{ShardEntry, Volumes};
 use crate::notes::{Note, Promise};
 use crate::receipts::{Receipts, WriteId};
+use crate::version::Since;
 use crate::{BlockAddr, Bytes, Checksum, Content, NodeId, ShardId, Term, Time, Version};
 
 /// A message between partners.
@@ -113,7 +114,7 @@ pub struct Beat {
     /// Some of its disk's work is late.
     pub is_disk_late: bool,
     /// A node has told it that no way leads to the receiver.
-    pub is_missed: bool,
+    pub is_missed: Since<6, bool>,
     /// It has caught up on all that it can, and is willing to lead.
     pub fit_to_lead: bool,
     /// It has been asked to stop.

@@ -12,6 +12,7 @@ use crate::lanes::ServerLane;
 use crate::map::{ShardEntry, Volumes};
 use crate::proof::Proof;
 use crate::sequence::{Predecessor, Purpose, Sequence};
+use crate::version::{ClusterVersion, Since};
 use crate::{
     BlockAddr, Bytes, Checksum, Content, LogicalTime, ServerId, SessionId, ShardId, Term, Time,
     Token, Version,
@@ -94,7 +95,7 @@ pub enum ToServer<'a> {
     /// The last message of a node that has hidden every frame, and takes no grant that is on its way.
     Goodbye,
     /// Comes with a renewal, if calls have waited for seconds for their turn on this connection.
-    Queued(Duration),
+    Queued(Since<6, Duration>),
     /// How many of a flow's requests are open or wait. Told from when it lacks credit until it is idle.
     Demand(FlowId, u16),
     /// The first message of a connection that goes through this other server.
@@ -107,10 +108,19 @@ pub enum ToServer<'a> {
     /// The node renews no lease until it needs one, and would like to keep its sessions.
     Rest,
     /// So many calls for this lane's shards have run out of time since it last said so.
+    /// Since version 6.
     TimedOut(u32),
 }
 
 impl ToServer<'_> {
+    /// The first version that has this kind of message.
+    pub fn since(&self) -> ClusterVersion {
+        match self {
+            Self::TimedOut(_) => ClusterVersion(6),
+            _ => ClusterVersion::FIRST,
+        }
+    }
+
     /// The block that an encoded request, notice or loan is about, without decoding the rest.
     pub fn peek_addr(body: &[u8]) -> Option<BlockAddr> {
         /// Those are the first variants, and each begins with its block.
@@ -314,7 +324,7 @@ pub enum ToNode<'a> {
         /// The leases that could be extended.
         leases: Vec<(ShardId, Lease)>,
         /// The lane has so many links that the unused ones should rest.
-        is_crowded: bool,
+        is_crowded: Since<6, bool>,
     },
     /// The session is over, or must end now. The node hides its frames and says that it left.
     Ended(ShardId, SessionId),

@@ -149,7 +149,7 @@ impl ServerReport {
                 .and_then(|(place, seconds_ago)| (seconds_ago < COPY_SECONDS).then_some(place)),
             misses_coordinators: status.is_some_and(|status| status.misses_coordinators),
             has_long_queue: status.is_some_and(|status| status.has_long_queue),
-            has_timeouts: status.is_some_and(|status| status.has_timeouts),
+            has_timeouts: status.is_some_and(|status| status.has_timeouts.0),
             unreached_partners: status
                 .iter()
                 .flat_map(|it| it.unreached_partners.clone())

@@ -173,7 +173,7 @@ impl Status {
             && damage.is_empty()
             && shards.full == 0
             && !is_halted
-            && !census.present().any(|it| it.has_timeouts);
+            && !census.present().any(|it| it.has_timeouts.0);
         let stopped = |shard| shards.not_serving.binary_search(shard).is_ok();
         let reported = match (healthy, is_halted || shards.unprotected.iter().any(stopped)) {
             (true, _) => Verdict::Healthy,

@@ -221,7 +221,7 @@ fn add_totals(metrics: &mut Metrics, it: &Counters) {
         ("expansions", "Reads that found their block compressed", it.expansions),
         ("damaged_in_ram", "Compressed blocks that failed their check", it.damaged_in_ram),
         ("busy_replies", "Requests pushed back", it.busy),
-        ("timed_out_calls", "Calls to it that ran out of time in their nodes", it.timed_out),
+        ("timed_out_calls", "Calls to it that ran out of time in their nodes", it.timed_out.0),
         ("scrubbed_blocks", "Stored blocks that the scrub has read", it.scrubbed),
         ("resync_blocks", "Blocks sent to resync partners", it.resync_copies),
         ("resync_listed_blocks", "Versions listed to find what partners lack", it.resync_listed),

@@ -69,7 +69,8 @@ impl Outline {
             let (since, kind) = as_since(&field.ty).unwrap_or((0, text(&field.ty)));
             let name = field.ident.as_ref().map_or(String::new(), |it| format!("{it}: "));
             let serde = attributes_named("serde", &field.attrs).replace("#[serde(borrow)]", "");
-            (since <= self.version).then(|| format!("{serde}{name}{kind}"))
+            let is_laid_apart = serde == "#[serde(skip)]" && self.is_later(&field.attrs);
+            (since <= self.version && !is_laid_apart).then(|| format!("{serde}{name}{kind}"))
         }));
         if shown.is_empty() { String::new() } else { format!("({})", shown.join(", ")) }
     }

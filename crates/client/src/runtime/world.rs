@@ -175,7 +175,9 @@ impl NodeNet<Page> for World {
     }
 
     fn send_within(&mut self, server: ServerLane, message: &ToServer<'_>, patience: Duration) {
-        if let Some(link) = self.route(server, message) {
+        if let Some(link) = self.route(server, message)
+            && message.since() <= self.links.version(link)
+        {
             self.links.send_within(link, message, patience);
         }
     }

@@ -160,7 +160,7 @@ fn is_behind(entry: &ShardEntry, best: &ShardCopy, holders: &[Holder<'_>]) -> bo
 /// that one disk has dropped is no loss beside a whole partner that never had it.
 fn has_left_out_a_saved_write(best: &ShardCopy, holders: &[Holder<'_>]) -> bool {
     let copies = || holders.iter().map(|&(_, it)| it).filter(|it| it.term == best.term);
-    let has_left_out = |it: &ShardCopy| it.left_out > best.position;
+    let has_left_out = |it: &ShardCopy| it.left_out.0 > best.position;
     match copies().filter(|it| has_left_out(it)).count() {
         0 => false,
         1 => copies().all(|it| has_left_out(it) || !it.complete),
@@ -259,7 +259,7 @@ mod tests {
             ([9, 8], true, false),
         ] {
             let (_, is_risk) = restored(|[a, b]| {
-                ([a.left_out, b.left_out], b.complete) = (left_out.map(Version), is_whole);
+                ([a.left_out.0, b.left_out.0], b.complete) = (left_out.map(Version), is_whole);
             });
             assert_eq!(is_risk, expected, "{left_out:?}");
         }

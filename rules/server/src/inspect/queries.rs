@@ -10,6 +10,7 @@ use onecopy_wire::inspect::{
     Answer, DamagedBlock, DirectoryRow, Duty, FramePage, FrameRow, LaneStatus, PAGE, Query, Scope,
     ServerStatus, ShardStatus,
 };
+use onecopy_wire::version::Since;
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Time, Version};
 
 use crate::cache::Staged;
@@ -156,7 +157,7 @@ impl Server {
             misses_coordinators: host.stalls.waited(io.net.coordinators_due()) >= CUT_OFF_AFTER,
             has_long_queue: host.nodes.has_long_queue(io.now)
                 || host.health.disk().has_queue_over(DISK_PATIENCE),
-            has_timeouts: host.nodes.has_timeouts(io.now),
+            has_timeouts: Since(host.nodes.has_timeouts(io.now)),
             unreached_partners: Vec::from_iter(BTreeSet::from_iter(
                 self.unfound_movers().chain(self.missed_partners()),
             )),

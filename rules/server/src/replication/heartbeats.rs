@@ -6,6 +6,7 @@
 use onecopy_protocol::health::{HEARTBEAT, LATE, SUSPECT};
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::peer::{Beat, Leased, PeerMessage, ShardBeat};
+use onecopy_wire::version::Since;
 use onecopy_wire::{Bytes, Member, ShardId, Term, ZERO_BLOCK};
 use rustc_hash::FxHashMap;
 
@@ -92,7 +93,7 @@ impl Shards {
             rates: cx.host.health.disk().rates(),
             traffic: cx.host.traffic(),
             is_disk_late: cx.host.health.disk().wait() > LATE,
-            is_missed: cx.host.health.nodes_missing(peer).next().is_some(),
+            is_missed: Since(cx.host.health.nodes_missing(peer).next().is_some()),
             fit_to_lead,
             is_leaving,
         }

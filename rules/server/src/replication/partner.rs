@@ -95,7 +95,7 @@ impl Partner {
         (self.nodes_heard, self.disk_full) = (beat.nodes_heard, beat.disk_full);
         self.is_nearly_full = beat.is_nearly_full;
         (self.fit_to_lead, self.rates) = (beat.fit_to_lead, beat.rates);
-        (self.traffic, self.told_of_miss) = (beat.traffic, beat.is_missed.then_some(now));
+        (self.traffic, self.told_of_miss) = (beat.traffic, beat.is_missed.0.then_some(now));
         if beat.is_disk_late {
             self.health.prolong_probation(now);
         }

@@ -34,7 +34,11 @@ impl Shards {
             for primary in self.primaries() {
                 // A newer attachment waits for this shard, or for the fence that outlasts its lease.
                 answer.is_renewed |= primary.is_leased(cx.now) || !Guard::RenewerIsLeased.holds();
-                if takes_offers.contains(&primary.shard()) {
+                let is_taker = match &takes_offers.0 {
+                    Some(shards) => shards.contains(&primary.shard()),
+                    None => primary.has_session(sender.node),
+                };
+                if is_taker {
                     primary.note_taker(volume, sender);
                 }
                 if uncleared.contains(&primary.shard())

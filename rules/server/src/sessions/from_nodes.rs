@@ -2,6 +2,7 @@
 
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::session::{Action, Reply, Request, ToNode, ToServer};
+use onecopy_wire::version::Since;
 use onecopy_wire::{NodeId, NodeLane, ShardId, Time};
 
 use crate::lane::host::Cx;
@@ -155,12 +156,12 @@ impl Shards {
             }
             ToServer::Echo(distance, wait, _) => cx.hear_echo(sender.conn, distance, wait),
             ToServer::Demand(flow, demand) => cx.on_demand(sender.conn, flow, demand),
-            ToServer::Queued(wait) => {
+            ToServer::Queued(Since(wait)) => {
                 cx.host.nodes.note_queue(cx.now);
                 cx.host.admission.note_queue(cx.now, wait);
             }
             ToServer::TimedOut(calls) => {
-                let total = &mut cx.host.counters.timed_out;
+                let total = &mut cx.host.counters.timed_out.0;
                 *total = total.saturating_add(calls.into());
                 cx.host.nodes.note_timeout(cx.now);
             }
@@ -195,7 +196,7 @@ impl Shards {
     fn on_renew(&mut self, cx: &mut Cx<'_>, sender: Sender, asked: Time) {
         let leases = self.primaries().filter_map(|it| Some((it.shard(), it.renew(cx, sender)?)));
         let leases = leases.collect();
-        let (time, is_crowded) = (cx.host.nodes.time(), cx.host.nodes.is_crowded());
+        let (time, is_crowded) = (cx.host.nodes.time(), Since(cx.host.nodes.is_crowded()));
         cx.net.to_node(sender.conn, &ToNode::Renewed { asked, time, leases, is_crowded });
     }
 }

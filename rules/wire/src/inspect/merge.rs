@@ -1,6 +1,7 @@
 //! Adds up the statuses of a server's lanes.
 
 use super::{Counters, LaneStatus, ServerStatus};
+use crate::version::Since;
 
 impl ServerStatus {
     /// The lanes that have hung.
@@ -22,7 +23,7 @@ impl ServerStatus {
         self.volumes_revision = self.volumes_revision.min(lane.volumes_revision);
         self.misses_coordinators &= lane.misses_coordinators;
         self.has_long_queue |= lane.has_long_queue;
-        self.has_timeouts |= lane.has_timeouts;
+        self.has_timeouts.0 |= lane.has_timeouts.0;
         self.unreached_partners.extend(lane.unreached_partners);
         lane.volumes.into_iter().for_each(|(id, it)| *self.volumes.entry(id).or_default() += it);
         self.disk_full |= lane.disk_full;
@@ -58,6 +59,7 @@ impl Counters {
             ($($counter:ident),*) => {
                 *self = Self {
                     $($counter: self.$counter + lane.$counter,)*
+                    timed_out: Since(self.timed_out.0.saturating_add(lane.timed_out.0)),
                     // Every lane reports those of the one store.
                     bookkeeping_repairs: self.bookkeeping_repairs.max(lane.bookkeeping_repairs),
                 }
@@ -67,7 +69,7 @@ impl Counters {
             ram_hits, version_checks, peer_hits, flash_reads, disk_reads, loans, writes, recalls,
             challenges, dropped_writes, evictions, late_notices, populations, declined, reloads,
             dropped_overload, dropped_overtaken, dropped_checksum, reclaims, busy, failed_reads,
-            compressions, expansions, damaged_in_ram, timed_out,
+            compressions, expansions, damaged_in_ram,
             repairs, scrubbed, resync_copies, resync_listed, failovers, reads_ahead,
             reads_ahead_used, reads_ahead_wasted, reads_ahead_dropped
         }

@@ -9,7 +9,7 @@ use super::{Damage, Progress, Task};
 use crate::activity::Activity;
 use crate::map::ShardEntry;
 use crate::space::Space;
-use crate::version::Builds;
+use crate::version::{Builds, Since};
 use crate::{Member, NodeId, ServerId, Version, VolumeId};
 
 /// A server's state.
@@ -40,7 +40,7 @@ pub struct ServerStatus {
     /// Calls have waited for seconds for its link or its disk, which are at work.
     pub has_long_queue: bool,
     /// A node has said in the last seconds that calls to it ran out of time.
-    pub has_timeouts: bool,
+    pub has_timeouts: Since<6, bool>,
     /// The running partners that some node reaches by no way, or whose moves wait as none has found them.
     pub unreached_partners: Vec<ServerId>,
     /// Its disk's size and use.
@@ -268,7 +268,7 @@ pub struct Counters {
     /// Requests pushed back.
     pub busy: u64,
     /// Calls to it that ran out of time, by their nodes' word.
-    pub timed_out: u64,
+    pub timed_out: Since<6, u64>,
     /// Reads of its disk that ended in an error, or in other bytes than were written.
     pub failed_reads: u64,
     /// Damaged blocks repaired from another holder.

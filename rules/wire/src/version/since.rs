@@ -38,12 +38,6 @@ impl<'a, const V: u16, T: Deserialize<'a> + Default> Deserialize<'a> for Since<V
 
 #[inline]
 pub(super) fn speaking<T>(version: ClusterVersion, code: impl FnOnce() -> T) -> T {
-    // No field is later than the first version, so the compiler drops all of this.
-    if ClusterVersion::NEWEST.is_first() { code() } else { with_spoken(version, code) }
-}
-
-#[inline]
-fn with_spoken<T>(version: ClusterVersion, code: impl FnOnce() -> T) -> T {
     let outer = SPOKEN.replace(version);
     let result = code();
     SPOKEN.set(outer);
@@ -63,7 +57,7 @@ mod tests {
 
     #[test]
     fn a_message_has_the_very_bytes_that_an_earlier_version_gave_it() {
-        let sent = |version| with_spoken(ClusterVersion(version), || framed(&entries(9, "new")));
+        let sent = |version| speaking(ClusterVersion(version), || framed(&entries(9, "new")));
         assert_eq!(sent(5), framed(&vec![(1u8, 2u8); 2]));
         assert_eq!(sent(6), framed(&vec![(1u8, "new", 2u8); 2]));
         assert_eq!(sent(7), framed(&vec![(1u8, 9u64, "new", 2u8); 2]));
@@ -72,7 +66,7 @@ mod tests {
             [(5, entries(0, "")), (6, entries(0, "new")), (7, entries(9, "new"))]
         {
             let read = || frame::decode::<Vec<Entry>>(&sent(version)[PREFIX..]).unwrap();
-            assert_eq!(with_spoken(ClusterVersion(version), read), expected);
+            assert_eq!(speaking(ClusterVersion(version), read), expected);
         }
     }
 }

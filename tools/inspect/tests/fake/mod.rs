@@ -322,7 +322,7 @@ impl World {
             fails_reads: false,
             misses_coordinators: false,
             has_long_queue: false,
-            has_timeouts: false,
+            has_timeouts: Default::default(),
             unreached_partners: Vec::new(),
             is_suspect: false,
             is_rereading: false,
