@@ -134,7 +134,11 @@ check_part(const char *path, int part, const void *bytes, size_t size)
 static ssize_t
 write_page(const char *path, int fd, const void *page, off_t offset)
 {
-	errno = onecopy_write_page(agent, bytes_of(path), fd, page, offset / BLCKSZ);
+	PGAlignedBlock copy;
+
+	/* Others set bits in the page while it is written, and its checksum must be the file's. */
+	memcpy(copy.data, page, BLCKSZ);
+	errno = onecopy_write_page(agent, bytes_of(path), fd, copy.data, offset / BLCKSZ);
 	return errno ? -1 : BLCKSZ;
 }
 

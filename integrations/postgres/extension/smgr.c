@@ -47,7 +47,10 @@ volume_nblocks(SMgrRelation rel, ForkNumber fork)
 static void
 volume_zeroextend(SMgrRelation rel, ForkNumber fork, BlockNumber first, int count, bool skip_fsync)
 {
-	BlockNumber old_size = mdnblocks(rel, fork);
+	/* A file that is too long must not hide a growth.  The agent refuses one that is too short. */
+	BlockNumber of_file = mdnblocks(rel, fork);
+	BlockNumber on_volume = volume_nblocks(rel, fork);
+	BlockNumber old_size = Min(of_file, on_volume);
 
 	if ((uint64) first + count >= InvalidBlockNumber)
 		check(ERROR, "the relation has reached PostgreSQL's largest size");

@@ -1,12 +1,16 @@
 /* The names of the waits for the volume, what ends them early, and the wait for the lease. */
 #include "postgres.h"
 
+#include "access/parallel.h"
 #include "access/xact.h"
+#include "access/xlog.h"
+#include "access/xlogutils.h"
 #include "catalog/namespace.h"
 #include "executor/executor.h"
 #include "libpq/libpq.h"
 #include "miscadmin.h"
 #include "storage/ipc.h"
+#include "storage/proc.h"
 #include "utils/guc.h"
 
 #include "onecopy.h"
@@ -32,18 +36,33 @@ begin_wait(Wait wait)
 }
 
 /* Without a lease a wait may last for hours, which a session whose client has gone must not. */
-bool
-is_interrupted(void)
+static bool
+has_interrupt(void)
 {
 	uint32		wait = *my_wait_event_info;
 
 	if (!INTERRUPTS_CAN_BE_PROCESSED())
 		return false;
-	if (MyProcPort && !onecopy_lease_is_live(agent) && !pq_check_connection())
+	if (MyProcPort && (CheckClientConnectionPending || !onecopy_lease_is_live(agent)) &&
+		!pq_check_connection())
 		ClientConnectionLost = InterruptPending = true;
 	/* The check counts as a wait of its own, and clears the name of ours. */
 	pgstat_report_wait_start(wait);
 	return InterruptPending;
+}
+
+/*
+ * Whether a read should give up.  Its caller is ready for an error, but not for what
+ * other interrupts do: a barrier closes the files that a truncation has just counted.
+ * The last two may raise no error, but neither a standby nor a parallel query truncates.
+ */
+bool
+is_interrupted(void)
+{
+	return has_interrupt() &&
+		(ProcDiePending || ClientConnectionLost || QueryCancelPending ||
+		 (TransactionTimeoutPending && TransactionTimeout > 0) ||
+		 (RecoveryInProgress() && !InRecovery) || (ParallelMessagePending && IsInParallelMode()));
 }
 
 /*
@@ -74,7 +93,7 @@ await_lease(void)
 	while (!onecopy_lease_is_live(agent) &&
 		   waits_for_lease && !IsInitProcessingMode())
 	{
-		if (is_interrupted())
+		if (has_interrupt())
 			CHECK_FOR_INTERRUPTS();
 		WAIT_FOR(WAIT_LEASE, pg_usleep(10000));
 	}

@@ -76,6 +76,9 @@ pub fn checked(path: &str) -> Checked {
         _ if path.starts_with("pg_wal/archive_status/") || path.ends_with(".backup") => {
             Checked::Nothing
         }
+        // Several processes replace and remove these at once, so their letters come in any order.
+        // Each has a checksum of its own, and decoding does without one that is missing.
+        _ if path.starts_with("pg_logical/snapshots/") => Checked::Nothing,
         // These grow for as long as a table is rewritten.
         _ if path.starts_with("pg_logical/mappings/") => Checked::Existence,
         _ if SLRUS.iter().any(|it| path.starts_with(it)) => Checked::Pages,

@@ -242,7 +242,7 @@ extern "C" fn onecopy_end_change(agent: &Agent, path: Bytes, change: PathChange)
     agent.end_change(path.get(), change);
 }
 
-/// Gives an `errno`, or zero.
+/// Gives an `errno`, or zero. Nobody may change the page meanwhile.
 #[unsafe(no_mangle)]
 extern "C" fn onecopy_write_page(
     agent: &Agent,
