@@ -150,6 +150,11 @@ pub fn domain_of(address: &Address, file: &ClusterFile) -> Option<String> {
     }
 }
 
+/// That of the servers at the host's other ports.
+pub fn domain_of_neighbours(address: &Address, file: &ClusterFile) -> Option<String> {
+    neighbours(address, file).find(|it| it.address != *address)?.domain.clone()
+}
+
 /// Fails if the server's host has another in a different domain, which could be its mirror.
 pub fn check_neighbours(server: &ServerEntry, file: &ClusterFile) -> Result<()> {
     let mut others = neighbours(&server.address, file);

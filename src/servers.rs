@@ -108,6 +108,8 @@ fn try_add(host: &Host, replaces: Option<u32>, global: &Global) -> Result<Option
     let map = control.map()?;
     file.learn_servers(&map.servers);
     let next_id = file.servers.iter().map(|entry| entry.id.0.saturating_add(1)).max();
+    // The host may have moved since a drained server at this address had its domain.
+    let domain = domain.or_else(|| host::domain_of_neighbours(&address, &file.as_of(&map)));
     // One that has left both the cluster and the file has no claim to its address, unless it returns.
     let asked =
         ServerEntry { domain: domain.clone(), ..ServerEntry::new(ServerId(0), address.clone()) };

@@ -50,7 +50,10 @@ pub enum Refusal {
     ServerExists(ServerId),
     #[error("server {0} has that address; give each server its own port")]
     AddressTaken(ServerId),
-    #[error("either every server has a failure domain or none has; check --domain")]
+    #[error(
+        "either every server has a failure domain or none has, and a host's servers share one; \
+         check --domain, or the domains in the cluster file"
+    )]
     DomainMismatch,
     #[error("that would leave fewer than two failure domains; add a server first")]
     TooFewDomains,

@@ -34,6 +34,7 @@ impl MapState {
             self.check_new(new, &servers)?;
             let NewServer { id, address, domain } = new.clone();
             servers.by_id.insert(id, ServerInfo { address, domain, ..ServerInfo::default() });
+            self.check_neighbours(id, &servers)?;
         }
         let moving = self.replace_servers(servers, update)?;
         drain.iter().for_each(|&id| self.list_as_former(id, update));
@@ -72,7 +73,17 @@ impl MapState {
         if has_domain.len() > 1 {
             return Err(Refusal::DomainMismatch);
         }
+        moved.iter().try_for_each(|it| self.check_neighbours(it.id, &servers))?;
         self.replace_servers(servers, update)
+    }
+
+    /// A host that is in two domains could get both copies of a shard.
+    fn check_neighbours(&self, id: ServerId, servers: &Servers) -> Result<(), Refusal> {
+        let own = &servers.by_id[&id];
+        let is_split = servers.by_id.iter().any(|(&other, it)| {
+            it.shares_host(own) && it.domain != own.domain && !self.map.has_retired(other)
+        });
+        if is_split { Err(Refusal::DomainMismatch) } else { Ok(()) }
     }
 
     /// Returns the shards that are moving then.

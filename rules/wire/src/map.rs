@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 
@@ -91,6 +92,12 @@ impl ShardEntry {
     /// The [`membership`] of its revision.
     pub fn membership(&self) -> u64 {
         membership(self.revision)
+    }
+
+    /// Whether no acknowledged write can be past its floor. Releases that counted no memberships
+    /// may have reported the floor late, or never.
+    pub fn has_witnessed_floor(&self) -> bool {
+        self.membership() > 0
     }
 
     /// Raises its revision to the next membership.
@@ -284,6 +291,16 @@ pub struct ServerInfo {
 }
 
 impl ServerInfo {
+    /// Whether both are on one machine. On loopback, each server stands for a host of its own.
+    pub fn shares_host(&self, other: &Self) -> bool {
+        let [own, its] = [self, other].map(|it| Some(it.address.rsplit_once(':')?.0));
+        own.zip(its).is_some_and(|(own, its)| {
+            let ip = own.trim_matches(['[', ']']).parse::<IpAddr>();
+            let is_loopback = own == "localhost" || ip.is_ok_and(|it| it.is_loopback());
+            own == its && !is_loopback
+        })
+    }
+
     /// Whether it is given no shard.
     pub fn is_absent(&self) -> bool {
         self.standing == Standing::Absent

@@ -14,16 +14,17 @@ use crate::words::{count, name_some};
 pub struct Placement {
     /// The servers whose address or domain in the cluster file is not the one in the map.
     pub relocated: Vec<ServerId>,
-    /// The shards whose two servers are in one domain, by the cluster file or by the map.
+    /// The shards whose two servers are on one host or in one domain, by the cluster file or by the map.
     pub same_domain: Vec<ShardId>,
 }
 
 impl Placement {
     pub(crate) fn of(file: &ClusterFile, map: &ClusterMap) -> Self {
-        let domain = |id| map.servers.by_id.get(&id).and_then(|info| info.domain.as_ref());
         let same = map.shards.iter().filter(|entry| {
-            let [first, second] = entry.home.map(domain);
-            first.is_some() && first == second || file.share_a_domain(entry.home)
+            let [first, second] = entry.home.map(|id| map.servers.by_id.get(&id));
+            first.zip(second).is_some_and(|(one, other)| {
+                one.shares_host(other) || one.domain.is_some() && one.domain == other.domain
+            }) || file.share_a_domain(entry.home)
         });
         Self {
             relocated: file.relocated(map).map(|entry| entry.id).collect(),
@@ -36,7 +37,7 @@ pub(crate) fn warnings(Status { placement, .. }: &Status) -> impl Iterator<Item 
     let same = (!placement.same_domain.is_empty()).then(|| Warning {
         code: "same-domain",
         cause: format!(
-            "both copies of {} are in one failure domain",
+            "both copies of {} are on one host or in one failure domain",
             count(placement.same_domain.len(), "shard")
         ),
         remedy: "run `onecopy update-servers` if the cluster file has changed, and wait for the moves",

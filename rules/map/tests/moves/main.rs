@@ -301,3 +301,21 @@ fn a_shard_that_has_nowhere_else_to_go_is_given_to_a_suspect_disk() {
     cluster.settle();
     assert_eq!(cluster.loads(0..3)[1], [24, 24, 0]);
 }
+
+#[test]
+fn no_host_gets_servers_in_two_domains() {
+    let mut cluster = Cluster::new(3, 3);
+    let on_host_0 = |id| NewServer { address: format!("host0:740{id}"), ..new_server(id, 3) };
+    assert_eq!(cluster.order(Some(on_host_0(4)), &[]), Err(Refusal::DomainMismatch));
+    assert_eq!(cluster.order(Some(on_host_0(3)), &[]), Ok(()));
+    let mut relocate = |moved: &[NewServer]| {
+        let action = Action::Relocate(moved.to_vec());
+        let basis = cluster.state.basis(&action);
+        let id = u64::MAX - u64::from(moved[0].id.0);
+        cluster.decide(&[], &[Order { id, basis, action }]).remove(0).map(drop)
+    };
+    let in_rack_9 = |id| NewServer { domain: Some("rack9".into()), ..on_host_0(id) };
+    assert_eq!(relocate(&[on_host_0(1)]), Err(Refusal::DomainMismatch));
+    assert_eq!(relocate(&[in_rack_9(3)]), Err(Refusal::DomainMismatch));
+    assert_eq!(relocate(&[0, 3].map(in_rack_9)), Ok(()));
+}
