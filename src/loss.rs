@@ -114,7 +114,7 @@ impl Stakes {
 
 pub fn declare_lost(declare: DeclareOptions, global: &Global) -> Result<()> {
     let DeclareOptions { options, accept_data_loss } = declare;
-    let (file, server) = (global.current_cluster_file()?, ServerId(options.server));
+    let (file, server) = (global.cluster_file_with_keepers()?, ServerId(options.server));
     let control = Control::new(&file);
     let mut shown = Stakes::look(&file, &control, server)?;
     let text = declared_stakes(&shown, accept_data_loss);
@@ -145,7 +145,7 @@ pub fn declare_lost(declare: DeclareOptions, global: &Global) -> Result<()> {
         }
         _ => format!(
             "to have two copies again, start server {server}, on an empty directory if need be; \
-             keep any disk that it had until `onecopy status` shows every shard served"
+             keep any disk that it had until `onecopy status` says healthy"
         ),
     };
     shown.print(global, true, &format!("server {server} is declared lost; {next}"))
@@ -159,7 +159,8 @@ fn declared_stakes(stakes: &Stakes, accept_data_loss: bool) -> String {
     let mut lines = vec![format!("{whole} shards go on from their mirror, whole")];
     lines.extend(name_some("shard", unproven).map(|shards| {
         format!(
-            "NOT PROVEN whole, as their mirror does not answer or has a suspect disk: {shards}\n  \
+            "NOT PROVEN whole, as their mirror does not answer, or has a damaged, unchecked or \
+             suspect disk: {shards}\n  \
              they go on while it runs, unless it lacks a write; keep the lost server's disk, for \
              blocks that it cannot read"
         )
@@ -280,7 +281,5 @@ impl Options {
 }
 
 fn state(file: &ClusterFile, server: ServerId) -> Result<ServerState> {
-    file.server(server)?;
-    let mut servers = onecopy_inspect::status(file).servers.into_iter();
-    Ok(servers.find(|report| report.id == server).expect("it is in the file").state)
+    Ok(ServerState::ask(file, file.server(server)?))
 }

@@ -160,6 +160,8 @@ fn a_drain_waits_for_a_holder_whose_reads_fail_for_a_while() {
     eventually("the moves have ended", || control.map().unwrap().has_retired(ServerId(1)));
     assert!(control.map().unwrap().shards.iter().any(|it| it.former.contains(ServerId(1))));
     cluster.onecopy("drain 1 --wait").fails("erase no directory yet");
+    cluster.onecopy("accept-loss 1 --dry-run").fails("there is no loss to accept");
+    cluster.onecopy("declare-lost 1 --yes").fails("server 1 is running");
     inject(&cluster, 0, "");
     cluster.clear_and_settle();
     assert!(cluster.onecopy("drain 1 --wait").ok().contains("drained server 1"));

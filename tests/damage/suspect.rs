@@ -130,3 +130,19 @@ fn the_drain_of_a_suspect_disks_partner_does_not_end_until_that_is_replaced_too(
     [0, 1].into_iter().for_each(|id| cluster.kill(server(id)));
     assert_whole(&cluster);
 }
+
+#[test]
+fn declare_lost_names_a_shard_whose_only_good_block_is_on_the_outdated_mirror() {
+    let mut cluster = filled(2);
+    let control = Control::new(cluster.file());
+    cluster.kill(server(1));
+    eventually("it is dropped", || {
+        control.map().unwrap().shards.iter().all(|it| it.mirror.is_none())
+    });
+    let said = || cluster.onecopy("declare-lost 1 --dry-run").ok();
+    assert!(said().contains("no acknowledged write is at risk"));
+    assert_eq!(rot(&cluster, 0, [3]), 1);
+    assert!(cluster.client(0).volume("db").unwrap().read(3).is_err());
+    eventually("the disk has been read", || status(cluster.file()).damage.rereading.is_empty());
+    assert!(said().contains("NOT PROVEN") && !said().contains("no acknowledged write"));
+}

@@ -7,6 +7,7 @@ use onecopy_wire::{Incarnation, Member, ServerId, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::members::assert_stays_valid;
+use super::succession::reaches_every_write;
 use super::{MapState, Refusal, Source, Succession, set_members};
 use onecopy_protocol::versions;
 
@@ -130,7 +131,7 @@ impl MapState {
 /// A floor changes no revision, so it may have passed a disk since the operator looked.
 fn fits(entry: &ShardEntry, succession: &Succession) -> bool {
     entry.may_be_on(succession.heir)
-        && !matches!(succession.source, Source::WholeDisk { position } if position < entry.floor)
+        && !matches!(succession.source, Source::WholeDisk { position } if !reaches_every_write(entry, position))
 }
 
 /// Only one of the pair can lead, so any other heir takes the second's place, as a move would.

@@ -81,10 +81,13 @@ impl Succession {
                 None => without.push(id),
             }
         }
-        // An accepted loss clears the floor, and no disk is whole again until its heir has led.
-        let floor = floor.max(entry.loss_accepted_below);
         let whole = left.iter().find_map(|&(id, it)| {
-            Some((id, it.position.filter(|&at| at >= floor && !it.has_lost_some)?))
+            Some((
+                id,
+                it.position.filter(|&at| {
+                    at >= floor && reaches_every_write(entry, at) && !it.has_lost_some
+                })?,
+            ))
         });
         if let Some((heir, position)) = whole.filter(|_| Guard::WholeDiskLeads.holds()) {
             return Self { shard: entry.shard, heir, source: Source::WholeDisk { position } };
@@ -129,6 +132,12 @@ impl Succession {
     }
 }
 
+/// Whether a complete disk at `position` is known to have had every acknowledged write.
+pub(super) fn reaches_every_write(entry: &ShardEntry, position: Version) -> bool {
+    // An accepted loss clears the floor, and no disk is whole again until its heir has led.
+    entry.has_witnessed_floor() && position >= entry.floor.max(entry.loss_accepted_below)
+}
+
 #[cfg(test)]
 mod tests {
     use onecopy_wire::map::{Change, Proposal, ServerInfo};
@@ -149,6 +158,7 @@ mod tests {
             ..ShardEntry::unformed(ShardId(0), [LOST, ServerId(1)])
         };
         entry.former.push_front(ServerId(3));
+        entry.begin_membership();
         let mut map = ClusterMap { shards: vec![entry], ..ClusterMap::default() };
         map.servers.by_id.extend((0..4).map(|id| (ServerId(id), ServerInfo::default())));
         MapState::new(map)
@@ -199,8 +209,19 @@ mod tests {
         let mut state = moving();
         let succession = choose(&state, [None, at(10), None, None]);
         let change = Change::Floor(FLOOR.next());
-        state.propose(&[Proposal { shard: ShardId(0), revision: 0, change }], 0);
+        let revision = state.map().shards[0].revision;
+        state.propose(&[Proposal { shard: ShardId(0), revision, change }], 0);
         assert_eq!(accept(&mut state, succession), Err(Refusal::Stale));
+    }
+
+    #[test]
+    fn no_disk_is_whole_against_the_floor_of_an_earlier_release() {
+        let disks = [None, at(10), None, None];
+        let (whole, mut map) = (choose(&moving(), disks), moving().map().clone());
+        map.shards[0].revision = 7;
+        let mut converted = MapState::new(map);
+        assert!(whole.is_whole() && !choose(&converted, disks).is_whole());
+        assert_eq!(accept(&mut converted, whole), Err(Refusal::Stale));
     }
 
     #[test]

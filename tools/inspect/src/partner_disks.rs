@@ -15,7 +15,7 @@ use crate::status::ANSWER_TIMEOUT;
 pub struct PartnerDisks {
     /// Shards that count as mirrored, on a disk that has come back old, empty or incomplete.
     pub behind: Vec<ShardId>,
-    /// The shards whose mirror does not answer, or that would go on from a suspect disk alone.
+    /// The shards that would go on with no disk that is known to be sound.
     pub unproven: Vec<ShardId>,
     /// How each shard would go on that only the server held, unless it still leads that.
     pub successions: Vec<Succession>,
@@ -30,17 +30,19 @@ pub fn partner_disks(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> 
         let status = census.servers.get(&server)?.as_ref().ok()?;
         status.shards.iter().find(|it| it.entry.shard == shard)
     };
-    let is_suspect = |id| matches!(census.servers.get(&id), Some(Ok(it)) if it.is_suspect);
+    let is_sound = |id, shard| matches!(census.servers.get(&id), Some(Ok(it)) if census.is_sound(it.member, shard));
     let mut found = PartnerDisks::default();
-    for entry in map.shards.iter().filter(|entry| entry.has_in_sync(server)) {
-        let (shard, own) = (entry.shard, disk(server, entry.shard));
-        // No acknowledged write is past this.
-        let floor = entry.floor;
-        if let Some(mirror) = entry.in_sync().find(|member| member.server != server) {
+    // Even an outdated copy may be the only good one of some block.
+    for entry in map.shards.iter().filter(|it| it.primary.is_some() && it.may_be_on(server)) {
+        let (shard, own, floor) = (entry.shard, disk(server, entry.shard), entry.floor);
+        let others = || entry.in_sync().map(|it| it.server).filter(|&id| id != server);
+        if others().next().is_some() {
             let is_behind = |it: &ShardStatus| it.position.is_none_or(|at| at < floor);
-            if disk(mirror.server, shard).is_some_and(is_behind) {
+            let is_behind = |&id: &ServerId| disk(id, shard).is_some_and(is_behind);
+            let mut current = others().filter(|id| !is_behind(id)).peekable();
+            if entry.has_in_sync(server) && current.peek().is_none() {
                 found.behind.push(shard);
-            } else if disk(mirror.server, shard).is_none() || is_suspect(mirror.server) {
+            } else if !entry.has_witnessed_floor() || !current.any(|id| is_sound(id, shard)) {
                 found.unproven.push(shard);
             }
             continue;
@@ -53,7 +55,7 @@ pub fn partner_disks(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> 
             false => census.present().any(|it| it.member.server == id).then(Holding::default),
         };
         let succession = Succession::choose((entry, &map.servers), server, floor, holding);
-        if succession.is_whole() && is_suspect(succession.heir) {
+        if succession.is_whole() && !is_sound(succession.heir, shard) {
             found.unproven.push(shard);
         }
         let mut holdings = entry.home.into_iter().chain(entry.newcomer).filter_map(holding);

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use onecopy_cluster::{Address, ServerEntry};
+use onecopy_cluster::{Address, ClusterFile, ServerEntry};
 use onecopy_net::NetError;
 use onecopy_wire::ServerId;
 use onecopy_wire::activity::Activity;
@@ -11,8 +11,9 @@ use onecopy_wire::map::ShardEntry;
 use onecopy_wire::space::Space;
 use serde::Serialize;
 
-use crate::census::Silence;
+use crate::census::{Census, Silence};
 use crate::damage::damaged_copies;
+use crate::status::ANSWER_TIMEOUT;
 
 /// A copy that its service manager keeps starting is refused more often than this.
 const COPY_SECONDS: u64 = 600;
@@ -172,6 +173,14 @@ impl ServerReport {
 }
 
 impl ServerState {
+    /// Asks one server, even a drained one.
+    pub fn ask(file: &ClusterFile, server: &ServerEntry) -> Self {
+        let mut alone = file.clone();
+        alone.servers = vec![server.clone()];
+        let census = Census::take(&alone, ANSWER_TIMEOUT);
+        ServerReport::of(server, &census.servers[&server.id]).state
+    }
+
     /// The state of a server that answered.
     pub fn of(status: &ServerStatus) -> Self {
         let has = |duty| status.shards.iter().any(|shard| shard.duty == duty);
