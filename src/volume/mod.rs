@@ -194,7 +194,11 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
             ("changed", control.set_ram_limit(&control.volume(&name)?, limit)?)
         }
         Command::Resize { name, blocks, yes } => {
-            let resized = resize(&control, &control.volume(&name)?, blocks, yes)?;
+            let volume = control.volume(&name)?;
+            if blocks > volume.blocks && !volume.shrinking {
+                shrink::redo_after_losses(&file, &control, &volume)?;
+            }
+            let resized = resize(&control, &volume, blocks, yes)?;
             ("resized", shrink::finish(&file, &control, resized)?)
         }
         Command::Detach { name, take_over } => {

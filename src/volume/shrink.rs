@@ -8,8 +8,8 @@ use anyhow::{Context, Result};
 use onecopy_client::{Error, Request};
 use onecopy_cluster::{ClusterFile, Control, ControlError, Refusal};
 use onecopy_inspect::{Lister, await_leases};
-use onecopy_wire::BLOCK_SIZE;
-use onecopy_wire::map::Volume;
+use onecopy_wire::map::{ShardEntry, Volume};
+use onecopy_wire::{BLOCK_SIZE, Version};
 
 use super::{PRIMARY_TIMEOUT, progress};
 
@@ -21,7 +21,7 @@ pub fn finish(file: &ClusterFile, control: &Control, mut volume: Volume) -> Resu
         let revision = map.volumes.revision;
         let now = map.volumes.by_id.get(&volume.id).cloned();
         volume = now.ok_or(Refusal::VolumeDeleted(volume.name))?;
-        sweep(file, &volume, revision).context(
+        sweep(file, &volume, revision, |_| true).context(
             "the volume has its new size, but cannot grow until the same command is run again \
              and finishes",
         )?;
@@ -38,9 +38,32 @@ pub fn finish(file: &ClusterFile, control: &Control, mut volume: Volume) -> Resu
     Ok(volume)
 }
 
-fn sweep(file: &ClusterFile, shrunk: &Volume, revision: u64) -> Result<()> {
-    let (volume, progress) = (crate::block::open_again(file, shrunk)?, progress(None)?);
-    Lister::new(file, PRIMARY_TIMEOUT)?.clear_past_end(shrunk.id, revision, |left| {
+/// Call it before a volume grows. An earlier shrink's discards may be among the writes of a loss.
+pub fn redo_after_losses(file: &ClusterFile, control: &Control, volume: &Volume) -> Result<()> {
+    let has_lost = |entry: &ShardEntry| entry.loss_accepted_below > Version::ZERO;
+    let map = control.map()?;
+    if map.shards.iter().any(has_lost) {
+        sweep(file, volume, map.volumes.revision, has_lost).context(
+            "the volume was not grown, as an accepted loss may have left old blocks past its end; \
+             try again once every shard serves, and no engine has it attached",
+        )?;
+    }
+    Ok(())
+}
+
+fn sweep(
+    file: &ClusterFile,
+    shrunk: &Volume,
+    revision: u64,
+    is_wanted: fn(&ShardEntry) -> bool,
+) -> Result<()> {
+    // An attached volume cannot be opened, and usually has nothing to discard.
+    let (mut opened, progress) = (None, progress(None)?);
+    Lister::new(file, PRIMARY_TIMEOUT)?.clear_past_end(shrunk.id, revision, is_wanted, |left| {
+        let volume = match &opened {
+            Some(volume) => volume,
+            None => opened.insert(crate::block::open_again(file, shrunk)?),
+        };
         // If this process stalls, another may finish the shrink and grow the volume again.
         let discards = left.iter().map(|&(addr, at)| Request::DiscardIf(addr.block(), at));
         volume.batch(discards).into_iter().try_for_each(|result| match result {

@@ -221,3 +221,21 @@ fn a_wrong_address_in_the_file_does_not_make_a_running_server_lost() {
     fs::write(&path, swapped).unwrap();
     Onecopy::new("declare-lost 0 --yes").cluster(&path).fails("server 0 is running");
 }
+
+#[test]
+fn a_volume_gains_zeros_though_the_discards_of_its_shrink_were_lost() {
+    let mut cluster = filled(TestCluster::start(2));
+    cluster.kill(server(1));
+    cluster.onecopy("volume resize v --size 8KiB --yes").ok();
+    swap_disk(&mut cluster, server(0));
+    cluster.start_all().unwrap();
+    await_state(&cluster, 0, ServerState::Behind);
+    eventually("both disks answer, and the loss is accepted", || {
+        cluster.onecopy("accept-loss 0 --yes").output().status.success()
+    });
+    supervise(&mut cluster);
+    cluster.onecopy("volume resize v --size 4MiB").ok();
+    let bytes = cluster.onecopy("volume export v - --raw").bytes();
+    let (kept, gained) = bytes.split_at(onecopy_wire::BLOCK_SIZE);
+    assert!(kept == pattern(0, 1) && gained.iter().all(|&byte| byte == 0));
+}

@@ -9,7 +9,7 @@ use std::{mem, thread};
 use onecopy_cluster::{ClusterFile, Control, ControlError};
 use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
 use onecopy_wire::inspect::{Answer, PAGE, Query};
-use onecopy_wire::map::ClusterMap;
+use onecopy_wire::map::{ClusterMap, ShardEntry};
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Version, VolumeId};
 use roaring::RoaringTreemap;
 
@@ -128,16 +128,18 @@ impl Lister {
     }
 
     /// Has `discard` called with the blocks that hold data past the end of a volume that has shrunk,
-    /// a page at a time, until none is left.
+    /// a page at a time, until none is left in the wanted shards.
     pub fn clear_past_end<E: From<ListError>>(
         &mut self,
         volume: VolumeId,
         volumes_revision: u64,
+        is_wanted: fn(&ShardEntry) -> bool,
         mut discard: impl FnMut(&[(BlockAddr, Version)]) -> Result<(), E>,
     ) -> Result<(), E> {
         let query = |shard, after| Query::PastEnd { shard, volume, volumes_revision, after };
         self.each_group(|lister, group| {
-            let mut clear_to = Cursors::from_iter(group.iter().map(|&shard| (shard, None)));
+            let wanted = group.iter().filter(|it| is_wanted(&lister.map.shards[it.0 as usize]));
+            let mut clear_to = Cursors::from_iter(wanted.map(|&shard| (shard, None)));
             while !clear_to.is_empty() {
                 let mut left = Vec::new();
                 for (shard, page) in lister.ask(volume, clear_to.clone(), query)? {
