@@ -1,6 +1,7 @@
 //! Every tool knows of a disk that fails its reads, and of a block that is lost on both disks.
 
 use std::fs;
+use std::process::Command;
 
 use onecopy_client::{Error, Failure};
 use onecopy_cluster::Control;
@@ -8,7 +9,7 @@ use onecopy_store::damage_block;
 use onecopy_wire::{BLOCK_SIZE, BlockAddr};
 use serde_json::{Value, json};
 
-use crate::common::{TestCluster, assert_holds, eventually, pattern, server};
+use crate::common::{BINARY, TestCluster, assert_holds, eventually, pattern, server};
 use crate::{WRITTEN, assert_fails, filled, image};
 
 fn warnings(status: &Value) -> Vec<&str> {
@@ -134,4 +135,19 @@ fn a_lost_block_that_has_moved_is_not_exported_as_zeros_and_keeps_the_drained_di
     volume.write(700, &pattern(700, 0)).unwrap();
     let drain = || cluster.onecopy(&format!("drain {} --wait", home[0])).output();
     eventually("the disk is no longer needed", || drain().status.success());
+}
+
+#[test]
+fn the_runbooks_line_puts_a_block_back_from_a_backup() {
+    let mut lines = include_str!("../../docs/operations.md").lines();
+    let line = lines.find(|it| it.ends_with("onecopy write ledger 17")).unwrap();
+    let cluster = TestCluster::start(2);
+    cluster.onecopy("volume import ledger - --size 1MiB").stdin(&image(0..128, 1)).ok();
+    cluster.onecopy("volume export ledger").arg(cluster.dir().join("ledger.backup")).ok();
+    cluster.onecopy("write ledger 17").stdin(&pattern(17, 2)).ok();
+    let mut shell = Command::new("sh");
+    shell.args(["-c", &line.replace("onecopy", "\"$0\""), BINARY]);
+    shell.env("ONECOPY_CLUSTER", cluster.file_path()).current_dir(cluster.dir());
+    assert!(shell.status().unwrap().success());
+    assert_holds(&cluster.client(0).volume("ledger").unwrap(), 0..128, 1);
 }
