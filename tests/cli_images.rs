@@ -32,14 +32,17 @@ fn a_huge_thin_volume_goes_through_a_sparse_file_while_a_server_dies() {
     assert!(about.blocks() * 512 < 16 << 20);
     cluster.onecopy("volume export db").arg(&image).fails("exists");
 
-    assert_eq!(cluster.onecopy("volume import copy").arg(&image).json()["data_blocks"], 1142);
+    assert_eq!(
+        cluster.onecopy("volume import copy --size 1TiB").arg(&image).json()["data_blocks"],
+        1142
+    );
     let copy = client.volume("copy").unwrap();
     assert_eq!(copy.blocks(), LAST + 1);
     for range in [0..100, 19_000..20_000, ranges[1].clone(), ranges[2].clone()] {
         assert_holds(&copy, range, 1);
     }
     assert!(*copy.read(100).unwrap() == ZERO_BLOCK);
-    cluster.onecopy("volume import copy").arg(&image).fails("exists");
+    cluster.onecopy("volume import copy --size 1TiB").arg(&image).fails("exists");
 }
 
 #[test]
@@ -56,7 +59,10 @@ fn an_image_of_any_length_goes_through_pipes() {
 
     let hollow = cluster.dir().join("hollow");
     File::create(&hollow).unwrap().set_len(1 << 30).unwrap();
-    assert_eq!(cluster.onecopy("volume import hollow").arg(&hollow).json()["size"], 1 << 30);
+    assert_eq!(
+        cluster.onecopy("volume import hollow --size 1GiB").arg(&hollow).json()["size"],
+        1 << 30
+    );
     File::create(&hollow).unwrap().write_all_at(b"x", 5).unwrap();
     assert_eq!(
         cluster.onecopy("volume import tiny --size 6").arg(&hollow).json()["data_blocks"],

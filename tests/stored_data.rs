@@ -159,8 +159,8 @@ fn check_cluster(archive: &str, prepare: fn(&Path), check: fn(&LocalCluster)) {
 
 fn check_exports(archive: &str) {
     let (dir, cluster) = (unpack(archive), TestCluster::start(2));
-    cluster.onecopy("volume import file").arg(dir.path().join("file")).ok();
-    cluster.onecopy("volume import saved").arg(dir.path().join("stream")).ok();
+    cluster.onecopy("volume import file --size 1MiB").arg(dir.path().join("file")).ok();
+    cluster.onecopy("volume import saved --size 1MiB").arg(dir.path().join("stream")).ok();
     let stream = fs::read(dir.path().join("stream")).unwrap();
     cluster.onecopy("volume import piped - --size 1MiB").stdin(&stream).ok();
     for name in ["file", "saved", "piped"] {

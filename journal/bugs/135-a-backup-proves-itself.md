@@ -58,3 +58,9 @@ Reading and checking alone runs at 3.5 GB/s from the page cache, which bounds th
 
 **Tests.** `src/volume/backup/tests.rs` cuts a backup at every byte and flips a bit in every byte. `tests/tools/backups.rs` does each kind of damage
 through files, pipes and a loop device. `tests/stored` has each release's exports (c1f3b851).
+
+## Closed
+
+An independent review of 0.4.0 (case loss/cut_raw_image_imports.py) showed the rest: a raw file that was cut at a block's end imported with exit 0.
+Nothing in the file can show that, so every raw import now needs `--size`, and no message suggests the file's own length. That breaks scripts that import raw files without it.
+`a_raw_image_that_is_cut_at_a_blocks_end_makes_no_volume` was an expected failure, and now passes.

@@ -176,7 +176,7 @@ class Stage:
         with open(image := self.home / "stripes", "wb") as file:
             for stripe in range(20 * self.cluster.shards):
                 os.pwrite(file.fileno(), b"x" * BLOCK, stripe * STRIPE_BLOCKS * BLOCK)
-        self.insist("volume", "import", "stripes", image, "--raw", done="exists")
+        self.insist("volume", "import", "stripes", image, "--raw", "--size", f"{image.stat().st_size}B", done="exists")
         image.unlink()
 
     def hold(self, seconds: float | None = None) -> None:

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use onecopy_client::Placement;
 use onecopy_cluster::{ClusterFile, Control, parse_size};
 use onecopy_wire::map::Volume;
-use onecopy_wire::{BLOCK_SIZE, BlockAddr, ZERO_BLOCK};
+use onecopy_wire::{BLOCK_SIZE, ZERO_BLOCK};
 
 use super::backup::Header;
 use super::show::{Copied, ensure_none_lost};
@@ -28,7 +28,7 @@ pub struct Options {
     name: String,
     /// A file, a pipe or a device; or - for standard input
     image: PathBuf,
-    /// Fail unless it holds a volume of exactly this size. A raw image in a pipe needs it
+    /// Fail unless it holds a volume of exactly this size. A raw image needs it
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     size: Option<u64>,
     /// Take the bytes as a raw image, whatever they hold. A raw image on a block device needs it
@@ -57,7 +57,7 @@ pub fn run(options: &Options, file: &ClusterFile, global: &Global) -> Result<()>
     let not_imported = || format!("{name} was not imported");
     let image = Image::open(options).with_context(not_imported)?;
     let header = image.header().cloned();
-    let volume = control.begin_import(name, image.blocks().unwrap_or(BlockAddr::MAX_BLOCKS))?;
+    let volume = control.begin_import(name, image.blocks())?;
     let volume = options.compression.apply(&control, volume)?;
     let contents = fill(file, &volume, image)
         .inspect_err(|_| drop(control.clone().with_timeout(CLEAN_UP).delete_volume(&volume)))
@@ -75,7 +75,7 @@ pub fn run(options: &Options, file: &ClusterFile, global: &Global) -> Result<()>
 /// Succeeds only if the whole image has passed its checks.
 fn fill(file: &ClusterFile, record: &Volume, mut image: Image) -> Result<Contents> {
     let volume = crate::block::open_again(file, record)?;
-    let (progress, mut data_blocks) = (progress(image.blocks())?, 0);
+    let (progress, mut data_blocks) = (progress(Some(image.blocks()))?, 0);
     while let Some(batch) = image.next_batch()? {
         ensure!(
             batch.end() <= record.blocks,
@@ -115,10 +115,10 @@ impl Image {
         }
     }
 
-    /// The volume's size, if that is known before the end.
-    fn blocks(&self) -> Option<u64> {
+    /// The volume's size.
+    fn blocks(&self) -> u64 {
         match self {
-            Self::Backup(backup) => Some(backup.header().blocks),
+            Self::Backup(backup) => backup.header().blocks,
             Self::Raw(raw) => raw.blocks(),
         }
     }

@@ -1,7 +1,7 @@
-//! Reads a raw image. Nothing vouches for one but its length, so that is checked as far as it can be.
+//! Reads a raw image. Nothing vouches for one but its length, so the user must state that.
 
 use std::fs::{File, Metadata};
-use std::io::{self, Read};
+use std::io::{self, BufReader, Read};
 use std::mem;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -16,7 +16,7 @@ use super::{BATCH, Batch};
 const BLOCK: u64 = BLOCK_SIZE as u64;
 
 pub struct Reader {
-    input: File,
+    input: BufReader<File>,
     /// The first bytes, until a batch has taken them.
     peeked: Vec<u8>,
     opened: Metadata,
@@ -24,7 +24,7 @@ pub struct Reader {
     skips_holes: bool,
     /// How many bytes have been handed out or skipped.
     position: u64,
-    stated_size: Option<u64>,
+    stated_size: u64,
     /// Whether the user says that it is raw. If not, it may be a backup that has lost its header.
     is_declared: bool,
 }
@@ -32,14 +32,13 @@ pub struct Reader {
 impl Reader {
     pub fn new(source: Source, stated_size: Option<u64>, is_declared: bool) -> Result<Self> {
         ensure!(
-            stated_size.is_some() || !source.is_stream(),
-            "a raw stream that is cut short looks whole, and a backup with a damaged header looks \
-             raw; if this is raw, give the image's size with --size"
-        );
-        ensure!(
             is_declared || !source.is_block_device(),
             "the device holds no backup, or one with a damaged header; for a raw image, add --raw"
         );
+        let stated_size = stated_size.context(
+            "a raw image that is cut short looks whole, and a backup with a damaged header looks \
+             raw; if this is raw, give the image's size with --size, as its source had it",
+        )?;
         let Source { input, peeked, opened, is_named } = source;
         let skips_holes = is_named && opened.is_file();
         let reader =
@@ -50,10 +49,9 @@ impl Reader {
         Ok(reader)
     }
 
-    /// The volume's size, if that is known before the end.
-    pub fn blocks(&self) -> Option<u64> {
-        let bytes = self.skips_holes.then_some(self.opened.len()).or(self.stated_size);
-        bytes.map(|bytes| bytes.div_ceil(BLOCK))
+    /// The volume's size.
+    pub fn blocks(&self) -> u64 {
+        self.stated_size.div_ceil(BLOCK)
     }
 
     /// `None` at the end. Zeros fill up the last block.
@@ -79,7 +77,8 @@ impl Reader {
     pub fn finish(self) -> Result<u64> {
         let stamp = |file: &Metadata| (file.len(), file.modified().ok());
         ensure!(
-            !self.opened.is_file() || stamp(&self.input.metadata()?) == stamp(&self.opened),
+            !self.opened.is_file()
+                || stamp(&self.input.get_ref().metadata()?) == stamp(&self.opened),
             "the image changed while it was read; import it once nothing writes to it"
         );
         self.check_length(self.position)?;
@@ -90,34 +89,26 @@ impl Reader {
     fn read(&mut self) -> io::Result<Vec<u8>> {
         let mut bytes = mem::take(&mut self.peeked);
         if self.skips_holes {
-            self.position = match seek(&self.input, SeekFrom::Data(self.position)) {
+            self.position = match seek(self.input.get_ref(), SeekFrom::Data(self.position)) {
                 Err(Errno::NXIO) => self.opened.len().max(self.position),
                 data => data? / BLOCK * BLOCK,
             };
-            seek(&self.input, SeekFrom::Start(self.position))?;
+            seek(self.input.get_ref(), SeekFrom::Start(self.position))?;
             bytes.clear();
         }
         let wanted = BATCH * BLOCK_SIZE - bytes.len();
         bytes.reserve_exact(wanted);
-        (&self.input).take(wanted as u64).read_to_end(&mut bytes)?;
+        (&mut self.input).take(wanted as u64).read_to_end(&mut bytes)?;
         Ok(bytes)
     }
 
-    /// Neither a backup nor a raw export that failed is a whole number of blocks long.
     fn check_length(&self, bytes: u64) -> Result<()> {
-        match self.stated_size {
-            Some(stated) => ensure!(
-                bytes == stated,
-                "the image has {bytes} bytes, and --size says {stated}; it is a raw image of \
-                 another size, or a backup with a damaged header"
-            ),
-            None => ensure!(
-                bytes.is_multiple_of(BLOCK),
-                "the image ends inside a block, as does a backup with a damaged header, or a raw \
-                 export or copy that was interrupted; use another copy, or if it is a whole raw \
-                 image, add --size {bytes}"
-            ),
-        }
+        let stated = self.stated_size;
+        ensure!(
+            bytes == stated,
+            "the image has {bytes} bytes, and --size says {stated}; it is a raw image of another \
+             size, an export or copy that was interrupted, or a backup with a damaged header"
+        );
         Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! The file, pipe or device that a backup or a raw image is read from.
 
 use std::fs::{File, Metadata};
-use std::io::{self, Chain, Cursor, IsTerminal, Read};
+use std::io::{self, BufReader, Chain, Cursor, IsTerminal, Read};
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
@@ -10,10 +10,14 @@ use anyhow::{Context, Result, ensure};
 
 use super::backup::{self, MAGIC};
 
-pub type Backup = backup::Reader<Chain<Cursor<Vec<u8>>, File>>;
+/// More than any export writes at once.
+const LONGEST_RECORD: usize = 8 << 20;
+
+pub type Backup = backup::Reader<Chain<Cursor<Vec<u8>>, BufReader<File>>>;
 
 pub struct Source {
-    pub input: File,
+    /// It buffers nothing of a regular file, whose holes are skipped by seeking.
+    pub input: BufReader<File>,
     /// The first bytes, which have been taken from `input` to tell the format.
     pub peeked: Vec<u8>,
     pub opened: Metadata,
@@ -39,7 +43,10 @@ impl Source {
             false => io::stdin().as_fd().try_clone_to_owned()?.into(),
         };
         let (opened, mut peeked) = (input.metadata()?, Vec::new());
-        (&input).take(MAGIC.len() as u64).read_to_end(&mut peeked)?;
+        // A tape gives a record only to a read that has room for all of it.
+        let mut input =
+            BufReader::with_capacity(if opened.is_file() { 0 } else { LONGEST_RECORD }, input);
+        (&mut input).take(MAGIC.len() as u64).read_to_end(&mut peeked)?;
         Ok(Self { input, peeked, opened, is_named })
     }
 
@@ -49,11 +56,6 @@ impl Source {
 
     pub fn is_block_device(&self) -> bool {
         self.opened.file_type().is_block_device()
-    }
-
-    /// Whether its end may be that of the program that feeds it, and not that of the image.
-    pub fn is_stream(&self) -> bool {
-        !self.opened.is_file() && !self.is_block_device()
     }
 
     pub fn into_backup(self) -> Result<Backup> {

@@ -9,7 +9,8 @@ use std::os::unix::fs::FileTypeExt;
 use onecopy_os::durable::sync_parent;
 use onecopy_wire::ZERO_BLOCK;
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
-use rustix::io::retry_on_intr;
+use rustix::io::{Errno, retry_on_intr};
+use rustix::ioctl::{Opcode, Setter, ioctl, opcode};
 use rustix::net::{SendFlags, send};
 
 use super::destination::{BUFFER, link_to};
@@ -92,6 +93,9 @@ impl Stream {
     }
 
     fn sync(&self) -> io::Result<()> {
+        if self.kind.is_char_device() {
+            return flush_tape(&self.out);
+        }
         let is_stored = self.kind.is_file() || self.kind.is_block_device();
         if is_stored { self.out.sync_all() } else { Ok(()) }
     }
@@ -102,6 +106,26 @@ impl Drop for Stream {
         if let Some(flags) = self.appending {
             let _ = fcntl_setfl(&self.out, flags);
         }
+    }
+}
+
+/// Writing no file marks makes a drive empty its buffer. It would otherwise report its last errors
+/// only to whoever closes it last, which may be the shell.
+fn flush_tape(device: &File) -> io::Result<()> {
+    /// `struct mtop` of st(4).
+    #[repr(C)]
+    struct Operation {
+        code: i16,
+        count: i32,
+    }
+    const MTIOCTOP: Opcode = opcode::write::<Operation>(b'm', 1);
+    const MTWEOF: i16 = 5;
+    let operation = Operation { code: MTWEOF, count: 0 };
+    // SAFETY: `MTIOCTOP` only reads such a struct.
+    match unsafe { ioctl(device, Setter::<MTIOCTOP, _>::new(operation)) } {
+        // It is no tape.
+        Err(Errno::NOTTY | Errno::INVAL) => Ok(()),
+        flushed => Ok(flushed?),
     }
 }
 

@@ -28,6 +28,12 @@ fn assert_no_volume_from(cluster: &TestCluster, path: &Path, input: &[u8], cause
     assert!(!cluster.onecopy("volume list").ok().contains("copy"));
 }
 
+/// With the file's own length as its `--size`.
+fn import_whole(cluster: &TestCluster, words: &str, path: &Path) -> Onecopy {
+    let size = fs::metadata(path).unwrap().len();
+    cluster.onecopy(&format!("volume import {words} --size {size}B")).arg(path)
+}
+
 /// Both as a file and in a pipe.
 #[track_caller]
 fn assert_refused(cluster: &TestCluster, bytes: &[u8], cause: &str) {
@@ -103,7 +109,7 @@ fn nor_does_one_that_a_shell_has_printed_a_line_before() {
     assert!(bytes.len().is_multiple_of(2 * PAGE));
     let path = cluster.dir().join("backup");
     fs::write(&path, bytes).unwrap();
-    cluster.onecopy("volume import copy").arg(&path).fails("record at byte 1 ");
+    import_whole(&cluster, "copy", &path).fails("record at byte 1 ");
 }
 
 #[test]
@@ -145,12 +151,12 @@ fn a_raw_image_may_hold_a_backup() {
     let (inner, path) = ([backup(&cluster), vec![0]].concat(), cluster.dir().join("image"));
     let further_in = [image(0..1, 0), inner.clone()].concat();
     fs::write(&path, &further_in).unwrap();
-    assert!(cluster.onecopy("volume import further").arg(&path).json()["backup"].is_null());
+    assert!(import_whole(&cluster, "further", &path).json()["backup"].is_null());
     assert!(cluster.onecopy("volume export further - --raw").bytes() == further_in);
 
     fs::write(&path, &inner).unwrap();
     cluster.onecopy("volume import first").arg(&path).fails("more follows");
-    cluster.onecopy("volume import first --raw").arg(&path).ok();
+    import_whole(&cluster, "first --raw", &path).ok();
     assert!(cluster.onecopy("volume export first - --raw").bytes() == inner);
 }
 
@@ -193,13 +199,12 @@ fn a_device_gives_its_latest_backup_or_none() {
     assert_no_volume_from(&cluster, path, &[], "header");
 
     cluster.onecopy("volume export db --raw --yes").arg(path).ok();
-    cluster.onecopy("volume import raw --raw").arg(path).ok();
+    cluster.onecopy("volume import raw --raw --size 32MiB").arg(path).ok();
     assert_holds(&volume.client().volume("raw").unwrap(), 0..1024, 1);
 }
 
-/// A known issue: what is left is exactly the raw image of a smaller volume.
+/// What is left is exactly the raw image of a smaller volume.
 #[test]
-#[should_panic(expected = "half an image was imported")]
 fn a_raw_image_that_is_cut_at_a_blocks_end_makes_no_volume() {
     let cluster = TestCluster::start(2);
     let path = cluster.dir().join("cut");

@@ -128,7 +128,7 @@ fn an_image_of_another_size_than_stated_makes_no_volume() {
     import("1MiB").stdin(&image(0..1024, 0)).fails("longer");
     let cut = cluster.dir().join("cut");
     fs::write(&cut, &image(0..2, 0)[..2 * BLOCK_SIZE - 1]).unwrap();
-    cluster.onecopy("volume import db").arg(&cut).fails("add --size 16383");
+    cluster.onecopy("volume import db").arg(&cut).fails("give the image's size");
     cluster.onecopy("volume import db --size 16KiB").arg(&cut).fails("--size says");
     assert_eq!(cluster.onecopy("volume list").json(), json!([]));
 
@@ -143,7 +143,7 @@ fn a_file_that_is_cut_while_it_is_read_makes_no_volume() {
     let path = cluster.dir().join("image");
     fs::write(&path, image(WRITTEN, 0)).unwrap();
     cluster.freeze_together((0..2).map(server)).unwrap();
-    let import = cluster.onecopy("volume import db").arg(&path).spawn();
+    let import = cluster.onecopy("volume import db --size 16MiB").arg(&path).spawn();
     eventually("it has begun", || cluster.onecopy("volume list").ok().contains("db"));
     File::options().write(true).open(&path).unwrap().set_len(8 << 20).unwrap();
     (0..2).for_each(|id| cluster.thaw(server(id)).unwrap());
@@ -152,7 +152,7 @@ fn a_file_that_is_cut_while_it_is_read_makes_no_volume() {
 }
 
 #[test]
-fn a_stream_needs_its_size_and_a_file_does_not() {
+fn a_raw_stream_needs_its_size() {
     let (cluster, image) = (TestCluster::start(2), image(0..100, 0));
     for line in ["volume import db -", "volume import db /dev/stdin"] {
         cluster.onecopy(line).stdin(&image[..60 * BLOCK_SIZE]).fails("give the image's size");
@@ -161,7 +161,7 @@ fn a_stream_needs_its_size_and_a_file_does_not() {
 
     let path = cluster.dir().join("image");
     fs::write(&path, &image).unwrap();
-    let mut redirected = cluster.onecopy("volume import db -").command;
+    let mut redirected = cluster.onecopy("volume import db - --size 800KiB").command;
     assert!(redirected.stdin(File::open(&path).unwrap()).output().unwrap().status.success());
     let export = cluster.onecopy("volume export db - --raw").output();
     assert!(export.stdout == image);

@@ -8,6 +8,7 @@ use std::os::unix::net::UnixStream;
 use std::process::{Child, Command, Stdio};
 
 use onecopy_launch::spawn_tied;
+use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 
 use crate::common::{BINARY, TestCluster};
 use crate::{WRITTEN, filled, image};
@@ -42,7 +43,7 @@ fn a_redirected_file_that_can_grow_no_more_is_not_imported() {
             shell.output().unwrap().status.success()
         };
         assert!(!export("4800"));
-        cluster.onecopy("volume import copy").arg(&path).fails("was interrupted");
+        cluster.onecopy("volume import copy --size 32MiB").arg(&path).fails("was interrupted");
         assert!(export("unlimited") && fs::read(&path).unwrap() == whole());
     }
 }
@@ -88,4 +89,31 @@ fn a_socket_whose_exporter_is_killed_ends_a_byte_short_of_a_page() {
             assert!(stream.len() % 4096 == 4095 || stream.len() == SIZE, "{}", stream.len());
         }
     }
+}
+
+/// Like a tape, such a socket gives a record only to a read that has room for it.
+#[test]
+fn a_backup_is_read_in_whole_records() {
+    let cluster = TestCluster::start(2);
+    filled(&cluster);
+    let (written, read) =
+        socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None).unwrap();
+    let mut export = cluster.onecopy("volume export db -").command;
+    export.stdout(written);
+    let mut export = spawn_tied(export).unwrap();
+    let import = cluster.onecopy("volume import copy -").command.stdin(read).output().unwrap();
+    assert!(import.status.success() && export.wait().unwrap().success(), "{import:?}");
+}
+
+#[test]
+#[ignore = "needs strace"]
+fn an_export_fails_if_a_tape_drive_cannot_empty_its_buffer() {
+    let cluster = TestCluster::start(2);
+    filled(&cluster);
+    let mut traced = Command::new("strace");
+    traced.args("-o /dev/null -P /dev/zero -e inject=ioctl:error=EIO".split(' '));
+    traced.args([BINARY, "volume", "export", "db", "/dev/zero"]);
+    let output = traced.env("ONECOPY_CLUSTER", cluster.file_path()).output().unwrap();
+    crate::assert_fails(&output, "Input/output error");
+    cluster.onecopy("volume export db /dev/zero").ok();
 }
