@@ -23,3 +23,10 @@ The disk was then dropped, and the longest write took 3.3 s. Equal disks made no
 A review of the fix found no fault in its rule, but [one with lanes](456-lanes-and-a-queue-of-writes.md) in the rule that it narrows.
 
 Found by: a separate check of the fix.
+
+## Since then
+
+The health model dropped no disk that had a quarter of a baseline, and the tests above went with the old detectors. Now a disk whose work has waited 2.25 s is slow if a partner's present rate is twice its own.
+The two expected failures pass, and the deleted cases are back in rules/server/src/health/device/tests.rs and processes/store/src/tests/tier_health.rs, in the model's terms.
+
+**Still open.** Credit keeps a server's queue short, so calls can wait in the nodes while no work is overdue at the disk. The nodes' waits were not used, as under overload they would let noise put an equal disk out. That was not tried.

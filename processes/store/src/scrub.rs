@@ -79,12 +79,14 @@ pub struct Scrub {
     damaged: BTreeMap<Part, Check>,
     /// How many damaged copies have been replaced.
     pub mended: u64,
+    /// How many it has found.
+    pub failed_reads: u64,
 }
 
 impl Scrub {
     pub fn new(period: Duration, mended: u64) -> Self {
         let due = (!period.is_zero()).then_some(Time::ZERO);
-        Self { period, next: Part::Head(0), due, damaged: BTreeMap::new(), mended }
+        Self { period, next: Part::Head(0), due, damaged: BTreeMap::new(), mended, failed_reads: 0 }
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -114,6 +116,7 @@ impl Scrub {
         let is_damaged =
             check.bad_copies > 0 && check.part.settled(journal) == Some(check.expected);
         let is_news = is_damaged && self.damaged.insert(check.part, check).is_none();
+        self.failed_reads += if is_news { check.bad_copies } else { 0 };
         let slots = check.expected.slots;
         let warning = is_news.then(|| {
             format!("mending the store's bookkeeping: a copy of it is damaged, in slots {slots:?}")

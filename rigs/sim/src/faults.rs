@@ -110,6 +110,8 @@ pub enum Fault {
     StallBookmark(usize),
     /// A server's disk still works, but takes most of a second for each record.
     SlowDisk(usize),
+    /// A disk does one read at a time, in this many milliseconds. If all fail, they do so at once.
+    SerialReads(usize, u64),
     /// Ends stalls and slowness.
     ResumeDisk(usize),
     /// Fills a server's disk, or frees space on it.
@@ -309,6 +311,7 @@ impl Sim {
             Fault::StallReads(at) => self.servers[at].reads_stall = true,
             Fault::StallSyncs(at) => self.servers[at].syncs_stall = true,
             Fault::SlowDisk(at) => self.servers[at].is_slow = true,
+            Fault::SerialReads(at, each) => self.servers[at].serial_reads = Some(crate::ms(each)),
             Fault::StallBookmark(at) => {
                 let machine = world.machine_mut(Host::Server(at));
                 machine.stalled_bookmark.get_or_insert(machine.epoch);

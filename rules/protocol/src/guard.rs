@@ -258,6 +258,10 @@ pub enum Guard {
     MapNeverGoesBack,
     /// 20: a server whose disk hangs or is slow leaves service.
     HungDiskFails,
+    /// 20: no verdict leaves a worse disk alone in place of a better one.
+    WorseDiskAccusesNobody,
+    /// 20: a disk that fails its reads orders no write unless a mirror takes it too.
+    FailingDiskNeedsMirror,
     /// 30: only one process of a server may propose, and a second one exits.
     OneRunProposes,
     /// 30: a server keeps the link with a partner that speaks, whoever else dials in its name.

@@ -89,7 +89,12 @@ impl Meter {
 
     /// Its jobs in a second of busy time, up to the last that it ended. `None` until it has ended one.
     pub fn rate(&self) -> Option<f64> {
-        let (jobs, seconds) = self.recent;
+        self.rate_after(Duration::ZERO)
+    }
+
+    /// The same, if it has since `spent` that long without ending any. A usual batch changes nothing.
+    pub fn rate_after(&self, spent: Duration) -> Option<f64> {
+        let (jobs, seconds) = (self.recent.0, self.recent.1.max(spent.as_secs_f64()));
         (seconds > 0.0).then(|| jobs / seconds)
     }
 

@@ -198,13 +198,21 @@ impl<'a> Loaded<'a> {
 pub struct Queueing {
     /// Of flash, and of the disk behind it.
     pub service: [Service; 2],
-    /// Of the device that takes new records.
-    pub commits: Commits,
+    /// Likewise.
+    pub commits: [Commits; 2],
+    /// This lane has records on flash that wait for the disk to make room there.
+    pub holds_back: bool,
+    /// The device that takes new records does not give back the journal that it was last given.
+    pub loses_writes: bool,
 }
 
 /// What one device has committed for all lanes since the start.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Commits {
+    /// How many have ended.
+    pub count: u64,
+    /// Another is at the device.
+    pub is_open: bool,
     /// How many blocks they had.
     pub blocks: u64,
     /// How long they took.
@@ -214,6 +222,7 @@ pub struct Commits {
 impl Commits {
     /// Counts one more.
     pub fn add(&mut self, blocks: u32, took: std::time::Duration) {
+        self.count += 1;
         self.blocks += u64::from(blocks);
         self.busy += took;
     }
@@ -222,12 +231,27 @@ impl Commits {
 /// What one device has done for all lanes since the start.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Service {
-    /// How many reads it has ended.
+    /// How many reads have ended with the right bytes.
     pub reads: u64,
+    /// How many have ended without.
+    pub failed: u64,
+    /// How many it has answered, though a simulated latency may still hold some back.
+    pub answered: u64,
+    /// It owes this lane an answer.
+    pub is_open: bool,
     /// For how long it had any.
     pub busy: std::time::Duration,
     /// This lane has work that waits for its turn there.
     pub has_queue: bool,
+}
+
+/// Failed reads of which no caller was told.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct OwnFailures {
+    /// Of blocks that the store moved between its tiers, or then found in the other one.
+    pub blocks: u64,
+    /// Of its heads and its journal.
+    pub bookkeeping: u64,
 }
 
 /// A crash-safe store of blocks. No method blocks or fails; results come later, as events.
@@ -257,6 +281,11 @@ pub trait Disk {
     /// Starts to read the version that is published now, whatever is published later and even if it
     /// is not durable yet. The result comes back with `tag`.
     fn read(&mut self, shard: ShardId, addr: BlockAddr, tag: u64);
+
+    /// As [`Self::read`], only to see that the block is intact. That earns it no place on flash.
+    fn read_to_check(&mut self, shard: ShardId, addr: BlockAddr, tag: u64) {
+        self.read(shard, addr, tag);
+    }
 
     /// Notes that the published writes with these versions have committed, as have all before them.
     ///
@@ -374,6 +403,9 @@ pub trait Disk {
     /// Counts a failed read, and says whether it is the one that makes the disk suspect. The count
     /// is of all lanes, and is durable soon.
     fn note_failed_read(&mut self) -> bool;
+
+    /// Those since the last call. Each is given to one lane, which is to count it.
+    fn take_own_failures(&mut self) -> OwnFailures;
 
     /// Whether [`SUSPECT_AFTER`] reads have failed since the disk was new, or an operator cleared it.
     fn is_suspect(&self) -> bool;

@@ -116,7 +116,7 @@ impl Mirror {
     ) -> Option<Change> {
         let primary = entry.primary.filter(|_| entry.mirror == Some(cx.host.me))?;
         assert_eq!(entry.term, self.term, "a mirror lasts one term");
-        let has_failed = cx.host.has_failed(self.shard, primary, Part::Primary);
+        let has_failed = cx.has_failed(self.shard, primary, Part::Primary);
         if !has_failed && primary_reported_role != Some(ReportedRole::Yielded) {
             self.first_claim = None;
             return None;

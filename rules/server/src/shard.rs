@@ -132,11 +132,11 @@ impl Shard {
         }
     }
 
-    /// Whether its files have gone, and it leaves the lead to a partner that has restarted with
-    /// every acknowledged write. `None` until that partner has told its position, and
+    /// Whether its files have gone or fail, and it leaves the lead to a partner that has restarted
+    /// with every acknowledged write. `None` until that partner has told its position, and
     /// a majority of the coordinators theirs.
     fn defers(&self, cx: &Cx<'_>) -> Option<bool> {
-        if !cx.is_fileless_beside_restarted(&self.entry) {
+        if !cx.is_unfit_beside_restarted(&self.entry) {
             return Some(false);
         }
         let ReportedRole::Outside { position, .. } = *self.reported_roles.get(&self.partner())?

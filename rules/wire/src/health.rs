@@ -103,6 +103,15 @@ pub struct Rate {
 /// One for each [`Resource`].
 pub type Rates = [Rate; Resource::ALL.len()];
 
+/// The rest of how quickly a server's devices write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteRates {
+    /// The blocks that the disk behind flash commits.
+    pub disk_blocks: Rate,
+    /// Commits of any size in 1,000 seconds: on flash, and on the disk behind it.
+    pub commits: [Rate; 2],
+}
+
 /// A saturated resource that is far slower than it should be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shortfall {

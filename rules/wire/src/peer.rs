@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::health::{Rates, Traffic};
+use crate::health::{Rates, Traffic, WriteRates};
 use crate::history::{Epoch, MapMark};
 use crate::inspect::Damage;
 use crate::map::{ShardEntry, Volumes};
@@ -109,6 +109,10 @@ pub struct Beat {
     pub may_hide_damage: bool,
     /// How quickly its disk works.
     pub rates: Rates,
+    /// The same, of its commits.
+    pub write_rates: Since<6, WriteRates>,
+    /// Its disk's work has waited for as long as a hung disk's may.
+    pub is_disk_overdue: Since<6, bool>,
     /// That of its whole process, if all its lanes run.
     pub traffic: Option<Traffic>,
     /// Some of its disk's work is late.

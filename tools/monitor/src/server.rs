@@ -70,6 +70,8 @@ fn ask(
 fn health(status: &ServerStatus) -> Health {
     let why = match ServerState::of(status) {
         ServerState::Up if damaged_copies(status) > 0 => "it has damaged blocks to repair",
+        ServerState::Up if status.is_suspect => "its disk is suspect",
+        ServerState::Up if status.is_rereading => "it is reading all of its disk, to find damage",
         ServerState::Up if status.shards.iter().all(|it| it.duty != Duty::Starting) => {
             return Health::Ready;
         }

@@ -31,6 +31,7 @@ pub struct Attempt {
     has_given_up: bool,
     pub fallback: Option<Fallback>,
     has_seen_head: bool,
+    failed_reads: u64,
 }
 
 impl Attempt {
@@ -48,6 +49,7 @@ impl Attempt {
             let mut tried = 0..count;
             self.missing.retain(|it| tried.next().is_none() || !is_there(device, it.place));
             if self.missing.len() == before {
+                self.failed_reads += 1;
                 break;
             }
         }
@@ -62,9 +64,12 @@ impl Attempt {
         pages: impl Iterator<Item = WrittenPage>,
         (head, written): (&Head, PageRef),
     ) {
+        let before = self.missing.len();
         self.missing.extend(pages.filter(|it| !is_there(device, it.place)));
-        self.has_seen_head =
-            (self.fallback.is_some() || !self.missing.is_empty()) && is_there(device, written);
+        let reads_head = self.fallback.is_some() || !self.missing.is_empty();
+        self.has_seen_head = reads_head && is_there(device, written);
+        self.failed_reads +=
+            (self.missing.len() - before) as u64 + u64::from(reads_head && !self.has_seen_head);
         if let Some(fallback) = &mut self.fallback {
             fallback.note(head, self.has_seen_head, self.missing.is_empty());
         }
@@ -86,6 +91,8 @@ pub struct ReadBack {
     /// Only a store behind flash uses its fallback, as no other may give up a durable commit.
     reads_heads: bool,
     fallback: Fallback,
+    /// Since the start.
+    pub failed_reads: u64,
 }
 
 impl ReadBack {
@@ -99,6 +106,7 @@ impl ReadBack {
             has_seen_head,
             reads_heads,
             fallback: Fallback::new(head),
+            failed_reads: 0,
         }
     }
 
@@ -113,11 +121,13 @@ impl ReadBack {
             has_given_up: self.given_up.is_some(),
             fallback: self.reads_heads.then(|| self.fallback.clone()),
             has_seen_head: false,
+            failed_reads: 0,
         }
     }
 
     /// For a commit whose journal begins with the page `first`.
     pub fn finish(&mut self, attempt: Attempt, first: u64) {
+        self.failed_reads += attempt.failed_reads;
         let works = attempt.has_seen_head && self.has_seen_head;
         (self.missing, self.has_seen_head) = (attempt.missing, attempt.has_seen_head);
         attempt.fallback.into_iter().for_each(|fallback| self.fallback = fallback);

@@ -48,6 +48,7 @@ impl Reads {
     pub fn advance(&mut self, now: Time, buffers: &mut Buffers, mut unpin: impl FnMut(Slot)) {
         loop {
             while let Some(read) = self.loader.next_loaded() {
+                self.slow_tier.throughput.note_answer();
                 read.pinned.into_iter().for_each(&mut unpin);
                 self.hold(read);
             }
@@ -81,7 +82,7 @@ impl Reads {
         let read = self.loaded.pop_front_if(|read| read.due <= now)?;
         self.in_service -= 1;
         if read.pinned.is_some() {
-            self.slow_tier.leave(read.due, now);
+            self.slow_tier.leave(read.due, now, read.has_failed());
         }
         Some(read)
     }
@@ -92,7 +93,11 @@ impl Reads {
 
     /// `holds_up_writes` says that records wait for its reads.
     pub fn service(&self, holds_up_writes: bool) -> Service {
-        self.slow_tier.throughput.service(holds_up_writes || !self.waiting.is_empty())
+        Service {
+            has_queue: holds_up_writes || !self.waiting.is_empty(),
+            is_open: self.in_service > self.loaded.len(),
+            ..self.slow_tier.throughput.service()
+        }
     }
 
     pub fn is_busy(&self) -> bool {

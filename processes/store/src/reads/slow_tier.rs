@@ -30,8 +30,8 @@ impl SlowTier {
     }
 
     /// Counts a read of the device that was `due` then, and has ended.
-    pub fn leave(&self, due: Time, now: Time) {
-        self.throughput.note_read(Time(due.0 - self.floor.as_nanos() as u64), now);
+    pub fn leave(&self, due: Time, now: Time, has_failed: bool) {
+        self.throughput.note_read(Time(due.0 - self.floor.as_nanos() as u64), now, has_failed);
     }
 
     /// When a read that arrives now is due.

@@ -1,5 +1,6 @@
 //! Blocks as the store and its tiers handle them, with their whole places.
 
+use std::mem;
 use std::sync::Arc;
 
 use onecopy_server_rules::disk::{Commits, Flaw, Intact, Ticket};
@@ -59,7 +60,25 @@ impl Store {
 
     /// How many blocks the device has committed, and in what time. It takes the shared lock.
     pub(crate) fn commit_totals(&self) -> Commits {
-        self.shared.with(|state| state.journal.commits)
+        self.shared.with(|it| Commits { is_open: it.journal.is_committing(), ..it.journal.commits })
+    }
+
+    /// Whether the device has yet to give back a page of the journal. It takes the shared lock.
+    pub(crate) fn loses_writes(&self) -> bool {
+        self.shared.with(|state| state.journal.read_back.is_missing_pages())
+    }
+
+    /// How many reads of heads and pages have failed since any lane asked. It takes the shared lock.
+    pub(crate) fn take_failed_checks(&self) -> u64 {
+        self.shared.with(|state| {
+            let total = state.scrub.failed_reads + state.journal.read_back.failed_reads;
+            total - mem::replace(&mut state.failures_taken, total)
+        })
+    }
+
+    /// How many of those that follow commits have failed since the start.
+    pub(crate) fn failed_read_backs(&self) -> u64 {
+        self.shared.with(|state| state.journal.read_back.failed_reads)
     }
 
     /// The block's published place.

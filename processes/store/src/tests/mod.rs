@@ -7,6 +7,7 @@ mod lane_rig;
 mod medium;
 mod model;
 mod sample;
+mod tier_health;
 mod tier_rig;
 
 mod buffers;

@@ -54,9 +54,9 @@ fn a_queued_read_keeps_its_version_through_any_number_of_overwrites() {
 fn a_device_is_busy_only_while_it_has_reads_and_once_for_those_that_overlap() {
     let (tier, at) = (SlowTier::new(FLOOR, 4), |floors| Time::ZERO + FLOOR * floors);
     for began in [0, 0, 0, 10, 20] {
-        tier.leave(tier.enter(at(began)), at(began + 1));
+        tier.leave(tier.enter(at(began)), at(began + 1), false);
     }
-    let service = tier.throughput.service(false);
+    let service = tier.throughput.service();
     assert_eq!((service.reads, service.busy), (5, 3 * FLOOR));
 }
 
@@ -66,7 +66,7 @@ fn commits_count_their_blocks_and_their_time() {
     let mut driver = Driver::in_dir(dir.path(), StoreOptions::default());
     driver.write(0..600);
     driver.idle();
-    let commits = driver.store.queueing().commits;
+    let commits = driver.store.queueing().commits[0];
     assert_eq!(commits.blocks, 600);
     assert!(commits.busy > Duration::ZERO);
 }

@@ -32,6 +32,8 @@ fn a_block_that_flash_cannot_give_stays_there_and_is_damaged() {
     flip();
     (0..3).for_each(|_| rig.write(1..100));
     assert_eq!(rig.tiers.condition(shard, addr).flaw.map(|it| it.cause), Some(Cause::Unreadable));
+    assert_eq!(rig.tiers.take_own_failures().blocks, 1, "it is counted, and only once");
+    assert_eq!(rig.tiers.queueing().service[0].failed, 1);
     assert_eq!(find_damage(&dir.path().join(DISK_DIR)).unwrap(), Default::default());
 
     flip();

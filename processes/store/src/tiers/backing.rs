@@ -31,7 +31,9 @@ pub struct Resident {
 
 pub struct Backing {
     pub disk: Store,
-    /// For all lanes together.
+    /// How many blocks flash may hold, for all lanes together.
+    pub limit: Option<usize>,
+    /// That, or fewer than it has while its file system is full.
     pub capacity: usize,
     pub share: Share,
     /// A tree, as a hash table of this size would stall the server for seconds when it grows.
@@ -56,6 +58,8 @@ pub struct Backing {
     /// While flash is over its limit, a record is acknowledged for each block that leaves.
     pub credit: usize,
     pub look: Option<Look>,
+    /// Those that reached no caller, and that the lane has yet to count.
+    pub failed_reads: u64,
 }
 
 impl Resident {
@@ -66,10 +70,11 @@ impl Resident {
 }
 
 impl Backing {
-    pub fn new(flash: &Store, disk: Store, share: Share, capacity: usize) -> Self {
+    pub fn new(flash: &Store, disk: Store, share: Share, limit: Option<usize>) -> Self {
         let mut backing = Self {
             disk,
-            capacity,
+            limit,
+            capacity: limit.unwrap_or(usize::MAX),
             share,
             residents: BTreeMap::new(),
             clock: VecDeque::new(),
@@ -86,6 +91,7 @@ impl Backing {
             acknowledged: Ticket::default(),
             credit: 0,
             look: None,
+            failed_reads: 0,
         };
         for (shard, addr, place) in flash.index().blocks() {
             if !backing.held.keep(shard, addr) {
@@ -204,6 +210,8 @@ impl Backing {
 
     pub fn poll(&mut self, flash: &mut Store, now: Time) -> Result<(), StoreError> {
         self.share.count(self.residents.len());
+        let fitting = flash.is_full().then(|| self.occupancy().saturating_sub(1));
+        self.capacity = self.limit.into_iter().chain(fitting).min().unwrap_or(usize::MAX);
         self.read_favoured();
         self.disk.poll(now)?;
         self.purge.may_find_discards |= flash.take_has_released();
@@ -245,6 +253,7 @@ impl Backing {
                 }
                 Owner::Demotion => self.copy_down(flash, &read),
             }
+            self.count_if_failed(&read);
             flash.recycle(read);
         }
         while let Some(mut read) = self.disk.next_read(now) {
@@ -258,9 +267,15 @@ impl Backing {
                 read.tag = tag;
                 return Some(read);
             }
+            self.count_if_failed(&read);
             self.disk.recycle(read);
         }
         None
+    }
+
+    /// A block that is known to be damaged has been counted.
+    fn count_if_failed(&mut self, read: &FinishedRead) {
+        self.failed_reads += u64::from(read.has_failed() && read.request.place.flaw.is_none());
     }
 
     /// Whether the oldest record that has yet to be reported is flushed on flash.

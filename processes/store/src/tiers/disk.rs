@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use onecopy_server_rules::disk::{
-    Condition, Disk, Flaw, Intact, RereadPlace, SUSPECT_AFTER, ScrubPlace, ShardState, Stored,
-    Ticket, Torn,
+    Condition, Disk, Flaw, Intact, OwnFailures, RereadPlace, SUSPECT_AFTER, ScrubPlace, ShardState,
+    Stored, Ticket, Torn,
 };
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::peer::Record;
@@ -12,6 +12,7 @@ use onecopy_wire::space::Space;
 use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Version, VolumeId};
 
 use super::Tiers;
+use crate::Store;
 use crate::format::{Place, Sum};
 use crate::index::Cursor;
 use crate::store::{Amendment, listed};
@@ -65,6 +66,13 @@ impl Disk for Tiers {
     fn read(&mut self, shard: ShardId, addr: BlockAddr, tag: u64) {
         match &mut self.backing {
             Some(backing) => backing.read(&mut self.flash, shard, addr, tag),
+            None => self.flash.read(shard, addr, tag),
+        }
+    }
+
+    fn read_to_check(&mut self, shard: ShardId, addr: BlockAddr, tag: u64) {
+        match &mut self.backing {
+            Some(backing) => backing.read_to_check(&mut self.flash, shard, addr, tag),
             None => self.flash.read(shard, addr, tag),
         }
     }
@@ -226,6 +234,13 @@ impl Disk for Tiers {
         self.health.note_failed_read()
     }
 
+    fn take_own_failures(&mut self) -> OwnFailures {
+        OwnFailures {
+            blocks: self.backing.as_mut().map_or(0, |it| std::mem::take(&mut it.failed_reads)),
+            bookkeeping: self.stores().map(Store::take_failed_checks).sum(),
+        }
+    }
+
     fn is_suspect(&self) -> bool {
         self.health.failed_reads() >= SUSPECT_AFTER
     }
@@ -282,7 +297,7 @@ impl Disk for Tiers {
     }
 
     fn has_room_to_discard(&self, shard: ShardId, addr: BlockAddr) -> bool {
-        self.flash.has_room_for_entries() || self.place(shard, addr).slot().is_some()
+        self.flash.has_room_for_entries() || self.flash.place(shard, addr).slot().is_some()
     }
 
     fn take_favoured(&mut self) -> Vec<BlockAddr> {

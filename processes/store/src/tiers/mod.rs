@@ -22,7 +22,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use onecopy_os::{durable, file_system};
-use onecopy_server_rules::disk::{Disk, Queueing, Synced, Ticket};
+use onecopy_server_rules::disk::{Disk, Queueing, Service, Synced, Ticket};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 
@@ -44,7 +44,7 @@ pub struct TierOptions {
     pub flash: StoreOptions,
     /// The slow tier.
     pub disk: StoreOptions,
-    /// How many blocks flash holds. Without a limit, none moves to the disk.
+    /// How many blocks flash holds. Without a limit, none moves between the tiers until flash is full.
     pub flash_blocks: Option<usize>,
 }
 
@@ -81,9 +81,7 @@ impl Tiers {
         }
         flash.keep_space();
         disk.read_heads_back();
-        let (share, capacity) =
-            (Share::of(Cache::new(1)), options.flash_blocks.unwrap_or(usize::MAX));
-        let backing = Backing::new(&flash, disk, share, capacity);
+        let backing = Backing::new(&flash, disk, Share::of(Cache::new(1)), options.flash_blocks);
         Some(Self { backing: Some(Box::new(backing)), ..Self::of(flash) })
     }
 
@@ -110,10 +108,10 @@ impl Tiers {
         let Some(backing) = self.backing else {
             return Ok(flashes.map(|flash| lane(flash, None)).collect());
         };
-        let Backing { disk, capacity, .. } = *backing;
+        let Backing { disk, limit, .. } = *backing;
         let (disks, cache) = (disk.into_lanes(count, &lane_of)?, Cache::new(count));
         let pair = |flash: Store, disk| {
-            let backing = Backing::new(&flash, disk, Share::of(cache.clone()), capacity);
+            let backing = Backing::new(&flash, disk, Share::of(cache.clone()), limit);
             lane(flash, Some(Box::new(backing)))
         };
         Ok(thread::scope(|scope| {
@@ -146,13 +144,19 @@ impl Tiers {
         self.synced().durable
     }
 
-    /// Which waits so far were spent in the store's own queues, behind a device that kept up.
+    /// What each device has done, and what waits for it.
     pub fn queueing(&self) -> Queueing {
         let held_back = self.backing.as_ref().filter(|it| it.is_holding_back(&self.flash));
         let disk = self.backing.as_ref().map(|it| it.disk.reads.service(held_back.is_some()));
+        // A disk that does not give its head back is not even asked for the blocks.
+        let disk =
+            disk.map(|it| Service { failed: it.failed + self.lowest().failed_read_backs(), ..it });
+        let commits = self.backing.as_ref().map(|it| it.disk.commit_totals());
         Queueing {
             service: [self.flash.reads.service(false), disk.unwrap_or_default()],
-            commits: self.flash.commit_totals(),
+            commits: [self.flash.commit_totals(), commits.unwrap_or_default()],
+            holds_back: held_back.is_some(),
+            loses_writes: self.flash.loses_writes(),
         }
     }
 

@@ -22,6 +22,13 @@ struct DiskRead {
     above: Place,
     /// The caller's tag, unless it follows a hint.
     tag: Option<u64>,
+    only_checks: bool,
+}
+
+impl DiskRead {
+    fn new(above: Place, tag: Option<u64>) -> Self {
+        Self { above, tag, only_checks: false }
+    }
 }
 
 #[derive(Default)]
@@ -48,17 +55,24 @@ impl Backing {
             resident.is_referenced = true;
         }
         let above = flash.place(shard, addr);
-        if !above.is_unwritten() || !self.read_disk(shard, addr, DiskRead { above, tag: Some(tag) })
-        {
+        if !above.is_unwritten() || !self.read_disk(shard, addr, DiskRead::new(above, Some(tag))) {
             return flash.read(shard, addr, tag);
         }
         self.promotions.misses += 1;
         self.promotions.note_favoured(addr);
     }
 
+    pub fn read_to_check(&mut self, flash: &mut Store, shard: ShardId, addr: BlockAddr, tag: u64) {
+        let read = DiskRead { above: flash.place(shard, addr), tag: Some(tag), only_checks: true };
+        match read.above.is_unwritten() && self.read_disk(shard, addr, read) {
+            true => self.promotions.misses += 1,
+            false => flash.read(shard, addr, tag),
+        }
+    }
+
     /// Reads the disk's version of a block that flash shadows.
     pub fn read_shadowed(&mut self, shard: ShardId, addr: BlockAddr, tag: u64) {
-        let read = DiskRead { above: Place::default(), tag: Some(tag) };
+        let read = DiskRead::new(Place::default(), Some(tag));
         assert!(self.read_disk(shard, addr, read), "the disk has the version");
     }
 
@@ -67,7 +81,7 @@ impl Backing {
         let Request { shard, addr, place: above, .. } = read.request;
         read.has_failed()
             && is_copy(self.disk.place(shard, addr), above)
-            && self.read_disk(shard, addr, DiskRead { above, tag: Some(read.tag) })
+            && self.read_disk(shard, addr, DiskRead::new(above, Some(read.tag)))
     }
 
     pub fn favour(&mut self, shard: ShardId, addr: BlockAddr) {
@@ -81,8 +95,12 @@ impl Backing {
 
     pub fn can_read_favoured(&self) -> bool {
         let Promotions { hinted, reads, .. } = &self.promotions;
-        let room = self.capacity.saturating_sub(self.occupancy());
-        !hinted.is_empty() && reads.len() < HINT_BELOW.min(room)
+        !hinted.is_empty() && reads.len() < HINT_BELOW.min(self.room())
+    }
+
+    /// How many more copies flash takes. Without a limit none would leave again.
+    fn room(&self) -> usize {
+        self.limit.map_or(0, |_| self.capacity.saturating_sub(self.occupancy()))
     }
 
     pub fn read_favoured(&mut self) {
@@ -90,18 +108,18 @@ impl Backing {
             && let Some((shard, addr)) = self.promotions.hinted.pop_front()
         {
             if !self.residents.contains_key(&addr) {
-                self.read_disk(shard, addr, DiskRead { above: Place::default(), tag: None });
+                self.read_disk(shard, addr, DiskRead::new(Place::default(), None));
             }
         }
     }
 
     /// Copies a block from the disk to flash, if that is still right. Returns its caller's tag.
     pub fn promote(&mut self, flash: &mut Store, read: &FinishedRead) -> Option<u64> {
-        let DiskRead { above, tag } = self.promotions.reads.remove(read.tag as usize);
+        let DiskRead { above, tag, only_checks } = self.promotions.reads.remove(read.tag as usize);
         let Request { shard, addr, place, .. } = read.request;
         let is_wanted = match self.residents.get(&addr) {
             Some(resident) => !above.is_unwritten() && resident.unpublished == 0,
-            None => !above.is_unwritten() || self.occupancy() < self.capacity,
+            None => !above.is_unwritten() || !only_checks && self.room() > 0,
         };
         // A caller's next miss tries again, but a hint comes only once.
         if tag.is_none() && !is_wanted && !self.residents.contains_key(&addr) {

@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use onecopy_server_rules::disk::{
-    Buffer, Condition, Disk, Flaw, Intact, RereadPlace, SUSPECT_AFTER, ScrubPlace, ShardState,
-    Stored, Ticket, Torn,
+    Buffer, Condition, Disk, Flaw, Intact, OwnFailures, RereadPlace, SUSPECT_AFTER, ScrubPlace,
+    ShardState, Stored, Ticket, Torn,
 };
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::inspect::Damage;
@@ -82,6 +82,7 @@ pub struct SimDisk {
     /// For the host to take: a partner has named a block for that cache.
     pub was_hinted: bool,
     pub commits: onecopy_server_rules::disk::Commits,
+    pub read_meter: reads::ReadMeter,
     /// The lane that is using it.
     pub lane: LaneId,
     table: LaneTable,
@@ -520,6 +521,10 @@ impl Disk for SimDisk {
     fn note_failed_read(&mut self) -> bool {
         self.durable.failed_reads += 1;
         self.durable.failed_reads == SUSPECT_AFTER
+    }
+
+    fn take_own_failures(&mut self) -> OwnFailures {
+        OwnFailures { blocks: 0, bookkeeping: std::mem::take(&mut self.read_meter.failed_checks) }
     }
 
     fn is_suspect(&self) -> bool {

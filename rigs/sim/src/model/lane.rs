@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use onecopy_map_rules::runs::Reach;
 use onecopy_map_rules::witness::Outbox;
-use onecopy_server_rules::disk::Queueing;
 use onecopy_server_rules::{Arena, LaneReport, Lies, Ruling, Server, ServerIo};
 use onecopy_wire::frame::{Caller, Greeting, PartnerHello};
 use onecopy_wire::lanes::{LaneTable, ServerLane};
@@ -115,7 +114,8 @@ impl Lane {
             self.links.close(at.world, end);
             self.on_closed(at, end, Some(Role::Peer(peer)));
         }
-        self.server.note_disk(Queueing { commits: at.disk.commits, ..Queueing::default() }, None);
+        at.disk.check_bookkeeping(at.world.timeline.now());
+        self.server.note_disk(at.disk.queueing(self.id), None);
         self.drive(at, Server::tick);
         let Shared { host, me, ref table, .. } = *at.shared;
         let hello = |route| PartnerHello { member: me, table: table.clone(), lane: self.id, route };

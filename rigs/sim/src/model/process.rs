@@ -102,7 +102,8 @@ impl ServerProcess {
             LaneInput::Map(update) => lane.drive(at, |it, io| it.on_map(io, (*update).clone())),
             LaneInput::Durable(synced) => lane.drive(at, |it, io| it.on_durable(io, synced)),
             LaneInput::Loaded(tag) => {
-                let read = at.disk.finish_read(&mut at.world.dice, (id, tag));
+                let read =
+                    at.disk.finish_read(at.world.timeline.now(), &mut at.world.dice, (id, tag));
                 at.world.trace(at.shared.host, format_args!("lane {id} loaded {read:?}"));
                 lane.drive(at, |it, io| it.on_loaded(io, tag, read.loaded()));
             }

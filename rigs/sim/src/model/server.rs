@@ -41,6 +41,8 @@ pub struct ServerHost {
     pub syncs_stall: bool,
     /// It syncs one record at a time, slowly.
     pub is_slow: bool,
+    /// It does one read at a time, each in this time.
+    pub serial_reads: Option<Duration>,
     /// How many records the last sync to begin has, and how long it takes.
     last_sync: (u32, Duration),
     /// What the disk would have finished, but for a stall.
@@ -67,6 +69,7 @@ impl ServerHost {
             reads_stall: false,
             syncs_stall: false,
             is_slow: false,
+            serial_reads: None,
             last_sync: Default::default(),
             stalled: Vec::new(),
             syncing: false,
@@ -250,8 +253,10 @@ impl ServerHost {
 
     /// Starts the disk work that the last step asked for, and tells whether it misused the disk.
     pub fn start_disk_work(&mut self, world: &mut World) -> Verdict {
-        for (lane, tag) in self.disk.new_reads.drain(..) {
+        for (lane, tag) in std::mem::take(&mut self.disk.new_reads) {
             let delay = world.dice.around(world.config.read_delay);
+            let delay =
+                self.disk.time_read(world.timeline.now(), (lane, tag), delay, self.serial_reads);
             world.wake(self.host, delay, Input::Lane(lane, LaneInput::Loaded(tag)));
         }
         if !self.syncing && self.disk.unsynced() > 0 {

@@ -1,5 +1,6 @@
 //! Damaged disks on every path that copies, frees or overwrites a block.
 
+mod failing;
 mod full_journal;
 mod read_back;
 mod replaced;

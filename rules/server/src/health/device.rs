@@ -2,19 +2,21 @@
 
 mod gauge;
 mod rates;
+#[cfg(test)]
+mod tests;
+mod tier;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::health::{DISK_PATIENCE, SUSPECT};
-use onecopy_protocol::meter::Work;
+use onecopy_protocol::health::{DISK_PATIENCE, LATE, SUSPECT};
 use onecopy_protocol::timing::Stalls;
 use onecopy_wire::Time;
-use onecopy_wire::health::{Rates, Resource, Shortfall};
+use onecopy_wire::health::{Rate, Rates, Resource, Shortfall, WriteRates};
 
 use self::gauge::Gauge;
-use self::rates::Throughput;
+use self::tier::Tier;
 use crate::Server;
 use crate::disk::{Queueing, Ticket};
 use crate::health::failed_reads::FailedReads;
@@ -40,7 +42,10 @@ pub(crate) struct Device {
     own_waits: [Duration; 2],
     /// The longest of those, of any lane.
     wait: Duration,
-    throughputs: [Throughput; Resource::ALL.len()],
+    /// Flash, and the disk behind it.
+    tiers: [Tier; 2],
+    /// When its work was last late, unless it then came to hang.
+    last_late: Option<Time>,
     gauge: Gauge,
     /// Since when the server has been writing its record of the map, behind which all changes wait.
     recording_since: Option<Time>,
@@ -58,6 +63,15 @@ impl Device {
     pub(super) fn note_work(&mut self, work: Progress) {
         let writes_moved = work.writes_moved.max(self.work.writes_moved);
         self.work = Progress { writes_moved, ..work };
+    }
+
+    fn note_queueing(&mut self, queueing: Queueing) {
+        // All lanes' writes are in one line, so this lane's may wait for the whole of it. But those
+        // that are held back wait for the disk, whatever flash does.
+        if queueing.commits[0].blocks > self.queueing.commits[0].blocks && !queueing.holds_back {
+            self.work.writes_moved = self.now;
+        }
+        self.queueing = queueing;
     }
 
     pub fn is_hung(&self) -> bool {
@@ -78,11 +92,25 @@ impl Device {
     }
 
     pub fn nears_saturation(&self) -> bool {
-        self.throughputs.iter().any(Throughput::nears_saturation)
+        self.tiers.iter().any(Tier::nears_saturation)
     }
 
     pub fn wait(&self) -> Duration {
         self.wait
+    }
+
+    /// Whether some work has waited for as long as a hung disk's may.
+    pub fn is_overdue(&self) -> bool {
+        self.wait > DISK_PATIENCE
+    }
+
+    pub fn was_slow_within(&self, time: Duration) -> bool {
+        self.last_late.is_some_and(|it| self.now - it < time)
+    }
+
+    /// Whether what it is given now may well not come back.
+    pub(super) fn fails_now(&self) -> bool {
+        self.failed_reads.fails_now() || self.queueing.loses_writes
     }
 
     /// Notes how far behind the disk is. It may be far behind and still make progress.
@@ -97,42 +125,61 @@ impl Device {
         self.wait = read.max(write);
         self.measure_rates((now, stalls.waited(self.now)), [read, write]);
         self.is_record_late = self.recording_since.is_some_and(|it| stalls.waited(it) > SUSPECT);
+        if self.is_hung || self.wait > LATE {
+            self.last_late = (!self.is_hung).then_some(now);
+        }
         self.now = now;
         self.liar.tick(now);
     }
 
     fn measure_rates(&mut self, tick: (Time, Duration), [read_wait, write_wait]: [Duration; 2]) {
-        let (Queueing { service, commits, .. }, [tiers @ .., writes]) =
-            (self.queueing, &mut self.throughputs);
+        let Queueing { service, commits, holds_back, .. } = self.queueing;
         // A read's wait does not show its tier, so it is put down to the last, and to any with a queue.
         let last = service.iter().rposition(|it| it.reads > 0);
-        for (at, (tier, service)) in tiers.iter_mut().zip(service).enumerate() {
-            let wait = match service.has_queue {
+        for (at, tier) in self.tiers.iter_mut().enumerate() {
+            let wait = match service[at].has_queue {
                 true => self.wait,
                 false if last == Some(at) => read_wait,
                 false => Duration::ZERO,
             };
-            tier.note(tick, Work { done: service.reads, busy: service.busy }, wait);
+            tier.note_reads(tick, service[at], wait);
+            let wait = if at == 0 || holds_back { write_wait } else { Duration::ZERO };
+            tier.note_commits(tick, commits[at], wait);
         }
-        writes.note(tick, Work { done: commits.blocks, busy: commits.busy }, write_wait);
     }
 
     /// What its partners are told.
     pub fn rates(&self) -> Rates {
-        let mut rates = self.throughputs.map(|it| it.report());
-        if self.liar.answer(Question::DiskIsSlow, None, self.is_record_late) {
-            rates[Resource::Writes as usize].saturated = Some(0);
+        let [flash, disk] = &self.tiers;
+        [flash.reads.report(), disk.reads.report(), self.unless_recording(flash.blocks.report())]
+    }
+
+    /// And the rest of that.
+    pub fn write_rates(&self) -> WriteRates {
+        let [flash, disk] = &self.tiers;
+        let commits = [self.unless_recording(flash.commit_rate()), disk.commit_rate()];
+        WriteRates { disk_blocks: disk.blocks.report(), commits }
+    }
+
+    fn unless_recording(&self, rate: Rate) -> Rate {
+        match self.liar.answer(Question::DiskIsSlow, None, self.is_record_late) {
+            true => Rate { saturated: Some(0), ..rate },
+            false => rate,
         }
-        rates
     }
 
     /// The first of a partner's devices that is sick, where this disk's is not.
-    pub fn shortfall_of(&self, partner: &Rates) -> Option<Shortfall> {
-        let of =
-            |it: Resource| self.throughputs[it as usize].shortfall_of(it, partner[it as usize]);
-        Resource::ALL
-            .into_iter()
-            .find_map(of)
+    pub fn shortfall_of(
+        &self,
+        [flash_reads, disk_reads, blocks]: Rates,
+        WriteRates { disk_blocks, commits }: WriteRates,
+        is_overdue: bool,
+    ) -> Option<Shortfall> {
+        let [flash, disk] = &self.tiers;
+        (flash.reads.shortfall_of(Resource::FlashReads, flash_reads, is_overdue))
+            .or_else(|| disk.reads.shortfall_of(Resource::DiskReads, disk_reads, is_overdue))
+            .or_else(|| flash.shortfall_in_writes([blocks, commits[0]], is_overdue))
+            .or_else(|| disk.shortfall_in_writes([disk_blocks, commits[1]], is_overdue))
             .filter(|_| !self.is_record_late && Guard::HungDiskFails.holds())
     }
 
@@ -144,7 +191,8 @@ impl Device {
         let stuck = |has_work, moved| has_work && stalls.waited(moved) > DISK_PATIENCE;
         self.is_stuck = Guard::HungDiskFails.holds()
             && (stuck(self.work.staged > self.work.durable, self.work.writes_moved)
-                || stuck(self.work.oldest_load.is_some(), self.work.loads_moved));
+                || stuck(self.work.oldest_load.is_some(), self.work.loads_moved)
+                || self.tiers.iter().any(|it| it.silence > DISK_PATIENCE));
         let cannot_record =
             self.recording_since.is_some_and(|since| stuck(!self.is_in_sync, since));
         let is_hung = self.is_stuck || elsewhere.is_stuck || cannot_record;
@@ -164,31 +212,8 @@ impl Server {
     /// writing its record of the map, if it is. Say so before each tick.
     pub fn note_disk(&mut self, queueing: Queueing, recording_since: Option<Time>) {
         let (me, device) = (self.host.me.server, &mut self.host.health.device);
-        // All lanes' writes are in one line, so this lane's may wait for the whole of it.
-        if queueing.commits.blocks > device.queueing.commits.blocks {
-            device.work.writes_moved = device.now;
-        }
-        (device.queueing, device.recording_since) = (queueing, recording_since);
+        device.note_queueing(queueing);
+        device.recording_since = recording_since;
         device.is_in_sync = self.shards.by_id.values().any(|it| it.entry.has_in_sync(me));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use onecopy_protocol::timing::TICK;
-
-    use super::*;
-
-    #[test]
-    fn a_record_of_the_map_that_hangs_silences_no_lane_that_is_in_sync_and_judges_nobody() {
-        let (recording_since, mut stalls) = (Some(Time::ZERO), Stalls::default());
-        let mut device = Device { recording_since, is_in_sync: true, ..Device::default() };
-        for now in (1..200).map(|tick| Time::ZERO + TICK * tick) {
-            stalls.tick(now);
-            device.measure_lag(now, &stalls, DiskHealth::default());
-            device.check_progress(&stalls, DiskHealth::default());
-        }
-        assert!(!device.is_hung() && device.shortfall_of(&device.rates()).is_none());
-        assert!(Device::default().shortfall_of(&device.rates()).is_some());
     }
 }

@@ -39,22 +39,31 @@ impl Shards {
     }
 
     fn review_link(&self, cx: &mut Cx<'_>, peer: ServerLane) -> Option<Dispute> {
+        let may_accuse = !cx.is_worse_than(peer);
+        if !may_accuse {
+            cx.host.partners.link_mut(peer).health.pardon();
+        }
         let (link, stalls) = (&cx.host.partners.links[&peer], &cx.host.stalls);
         let (lag, has_failed) = (link.health.lag(stalls), link.has_failed(stalls));
         let is_late = has_failed && link.speaker(stalls).is_some() && link.health.queue() > LAGGING;
-        let narrow = queued_traffic(link).filter(|_| link.health.has_standing_queue());
+        let narrow =
+            queued_traffic(link).filter(|_| may_accuse && link.health.has_standing_queue());
         let is_outpaced = cx.is_outpaced(link);
-        let shortfall = cx.lasting_shortfall(peer);
+        let shortfall = cx.lasting_shortfall(peer).filter(|_| may_accuse);
         // One that only mirrors needs no node.
-        let is_missed =
-            cx.host.health.nodes_missing(peer).next().is_some() && self.is_led_from(cx, peer);
+        let is_missed = may_accuse
+            && cx.host.health.nodes_missing(peer).next().is_some()
+            && self.is_led_from(cx, peer);
         let is_unwell =
             lag > LAGGING || has_failed || shortfall.is_some() || narrow.is_some() || is_missed;
         let partner = is_unwell.then(|| self.partner_in_sync(cx, peer)).flatten();
         let health = &mut cx.host.partners.link_mut(peer).health;
         let Some(partner) = partner else {
             // A newcomer is dropped with no verdict.
-            if is_late || shortfall.is_some() || is_outpaced {
+            if shortfall.is_some() {
+                health.relapse(cx.now);
+            }
+            if is_late && may_accuse || shortfall.is_some() || is_outpaced {
                 health.keep_out(cx.now, FIRST_BACK_OFF);
             }
             health.dispute = None;
@@ -102,7 +111,11 @@ impl Cx<'_> {
 
     fn lasting_shortfall(&mut self, peer: ServerLane) -> Option<Shortfall> {
         let link = self.host.partners.link_mut(peer);
-        let shortfall = self.host.health.disk().shortfall_of(&link.rates);
+        let shortfall = self.host.health.disk().shortfall_of(
+            link.rates,
+            link.write_rates,
+            link.is_disk_overdue,
+        );
         link.health.short_since = shortfall.map(|_| link.health.short_since.unwrap_or(self.now));
         let lasted = self.host.stalls.waited(link.health.short_since?);
         shortfall.filter(|_| lasted > LASTING)

@@ -10,7 +10,7 @@ use onecopy_wire::block::{REGIONS, mix};
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{BlockAddr, ShardId, Time};
 
-use crate::disk::{Loaded, Stored};
+use crate::disk::{Loaded, OwnFailures, Stored};
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
 
@@ -84,6 +84,17 @@ impl Cx<'_> {
                 false => tracing::info!("the disk reads well again"),
             }
             self.host.beat_all_now();
+        }
+    }
+
+    /// Counts the reads that the store has seen fail. Its good ones are not told, so all together
+    /// only begin the trials, which show how many fail.
+    pub fn count_own_failures(&mut self) {
+        let OwnFailures { blocks, bookkeeping } = self.disk.take_own_failures();
+        self.host.counters.failed_reads += blocks;
+        if blocks + bookkeeping > 0 {
+            (1..blocks + bookkeeping).for_each(|_| self.note_failed_read());
+            self.count_read(Loaded::Unreadable);
         }
     }
 

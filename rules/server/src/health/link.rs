@@ -5,7 +5,9 @@
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::health::{FIRST_BACK_OFF, HEARTBEAT, LASTING, QUEUED, SICK, smoothed};
+use onecopy_protocol::health::{
+    FIRST_BACK_OFF, HEARTBEAT, LASTING, LONGEST_BACK_OFF, QUEUED, SICK, smoothed,
+};
 use onecopy_protocol::timing::{LEASE, Stalls, after_drift};
 use onecopy_wire::Time;
 use onecopy_wire::health::Verdict;
@@ -33,6 +35,8 @@ pub(crate) struct LinkHealth {
     pub(super) was_narrow: bool,
     out_until: Time,
     leads_from: Time,
+    /// The last one that it got as a newcomer, on which the leader does not rule.
+    back_off: Duration,
 }
 
 impl LinkHealth {
@@ -95,6 +99,21 @@ impl LinkHealth {
         }
     }
 
+    /// A newcomer's disk is too slow. Each time that it fails its trial, it stays out twice as long.
+    pub(super) fn relapse(&mut self, now: Time) {
+        if !self.is_out(now) {
+            let doubled =
+                if self.is_on_probation(now) { 2 * self.back_off } else { Duration::ZERO };
+            self.back_off = doubled.clamp(FIRST_BACK_OFF, LONGEST_BACK_OFF);
+            self.keep_out(now, self.back_off);
+        }
+    }
+
+    /// Ends its back-off and its probation.
+    pub(super) fn pardon(&mut self) {
+        (self.out_until, self.leads_from) = (Time::ZERO, Time::ZERO);
+    }
+
     pub fn is_out(&self, now: Time) -> bool {
         now < self.out_until
     }
@@ -119,7 +138,7 @@ impl LinkHealth {
         self.dispute.is_some()
     }
 
-    pub(super) fn is_on_probation(&self, now: Time) -> bool {
+    pub fn is_on_probation(&self, now: Time) -> bool {
         now < self.leads_from
     }
 }

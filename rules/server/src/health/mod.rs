@@ -1,10 +1,10 @@
 //! Evidence that a disk, a link or a partner is failing.
 //!
 //! A verdict only permits a proposal. Leases, fences and the map keep the promises, so a wrong one
-//! costs time and never data.
+//! costs time and never data. None leaves a failing disk alone.
 //!
 //! Its state is [`Health`], which only this folder changes. The rest of the lane passes evidence in,
-//! and reads verdicts: on its disk from [`Device`], and on a partner from `Host::has_failed` and
+//! and reads verdicts: on its disk from [`Device`], and on a partner from `Cx::has_failed` and
 //! `Host::live_partner`. This folder reads blocks and sends echoes to gather evidence, and reports
 //! it to the leading coordinator. It writes no record, grants nothing and proposes nothing.
 
@@ -14,6 +14,7 @@ mod failed_reads;
 mod lies;
 mod link;
 mod observers;
+mod soundness;
 mod traffic;
 mod verdicts;
 
@@ -35,6 +36,8 @@ use crate::lane::host::Host;
 #[derive(Default)]
 pub(crate) struct Health {
     device: Device,
+    /// Most of another lane's reads fail.
+    fails_elsewhere: bool,
     traffic: TrafficMeter,
     observers: Observers,
     /// When each node last said that no way leads to a partner's lane.
@@ -72,6 +75,7 @@ impl Host {
 
     /// Call it at each tick.
     pub fn review_health(&mut self, now: Time) {
+        self.health.fails_elsewhere = self.siblings.disk().fails_reads;
         let Health { device, observers, missed, .. } = &mut self.health;
         device.note_work(self.work.progress());
         device.measure_lag(now, &self.stalls, self.siblings.disk());

@@ -1,11 +1,12 @@
 //! What the rest of a lane may ask about a partner.
 
+use onecopy_protocol::guard::Guard;
 use onecopy_protocol::timing::{REDIAL, SUSPECT};
 use onecopy_wire::health::Verdict;
 use onecopy_wire::{Member, ServerId, ShardId, Time};
 
 use crate::health::lies::Question;
-use crate::lane::host::Host;
+use crate::lane::host::{Cx, Host};
 
 /// What a partner is to a shard.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -13,6 +14,33 @@ pub(crate) enum Part {
     Primary,
     Mirror,
     Newcomer,
+}
+
+impl Cx<'_> {
+    /// Whether to carry on without this process. A wrong yes costs a resync, and nothing else.
+    pub fn has_failed(&self, shard: ShardId, member: Member, part: Part) -> bool {
+        let host = &*self.host;
+        let partner = host.partners.of(shard, member.server);
+        // Alone it could serve nobody, and would only put the better copy out of date.
+        if part != Part::Newcomer && host.disk_fails_now() && Guard::WorseDiskAccusesNobody.holds()
+        {
+            return partner.has_replaced(member);
+        }
+        let peer = || host.partners.lanes.locate(member.server, shard);
+        let is_out = match partner.health.verdict() {
+            _ if part == Part::Newcomer => {
+                partner.has_failed(&host.stalls) || partner.health.is_out(host.health.device.now)
+            }
+            Some(Verdict::Out(_) | Verdict::Narrow(_)) => {
+                partner.has_failed(&host.stalls) || !self.is_worse_than(peer())
+            }
+            // Nothing else tells the two apart, so the better disk goes on, or else the primary.
+            Some(Verdict::Tie) if part == Part::Mirror => !self.is_worse_than(peer()),
+            Some(Verdict::Tie) => self.is_better_than(peer()),
+            None => false,
+        };
+        host.verdict(Question::HasFailed, member.server, is_out || partner.has_ended(member))
+    }
 }
 
 impl Host {
@@ -43,20 +71,6 @@ impl Host {
     pub fn nodes_heard(&self) -> u32 {
         let elsewhere = self.siblings.fresh().map(|report| self.siblings.nodes_heard(report));
         elsewhere.fold(self.nodes.heard_lately(), u32::max)
-    }
-
-    /// Whether to carry on without this process. A wrong yes costs a resync, and nothing else.
-    pub fn has_failed(&self, shard: ShardId, member: Member, part: Part) -> bool {
-        let partner = self.partners.of(shard, member.server);
-        let is_out = match partner.health.verdict() {
-            _ if part == Part::Newcomer => {
-                partner.has_failed(&self.stalls) || partner.health.is_out(self.health.device.now)
-            }
-            Some(Verdict::Out(_) | Verdict::Narrow(_)) => true,
-            Some(Verdict::Tie) => part == Part::Mirror,
-            None => false,
-        };
-        self.verdict(Question::HasFailed, member.server, is_out || partner.has_ended(member))
     }
 
     /// Whether nothing is amiss with this server, its disk or the links of this lane.

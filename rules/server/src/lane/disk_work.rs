@@ -61,6 +61,8 @@ pub(crate) struct DiskWork {
     was_full: [bool; 2],
     /// The disk may hold blocks of deleted volumes.
     purge_due: bool,
+    /// About how many damaged blocks its shards are asking other servers for.
+    pub searches: usize,
 }
 
 impl DiskWork {
@@ -263,6 +265,7 @@ impl Cx<'_> {
         let tag = self.note_load(load);
         match load.purpose.is_of_replaced() {
             true => self.disk.read_replaced(shard, load.addr, load.version, tag),
+            false if load.purpose.only_checks() => self.disk.read_to_check(shard, load.addr, tag),
             false => self.disk.read(shard, load.addr, tag),
         }
     }

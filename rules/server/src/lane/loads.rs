@@ -69,6 +69,8 @@ impl Shards {
     }
 
     pub(crate) fn tend_repairs(&mut self, cx: &mut Cx<'_>) {
+        cx.count_own_failures();
+        cx.host.work.searches = self.by_id.active().map(|it| it.repairs.open_searches()).sum();
         self.by_id.for_each_active(|shard| {
             shard.repairs.expire(cx, &shard.entry);
             shard.inherited.read_back(cx, &shard.entry);
@@ -96,6 +98,9 @@ impl Shard {
         is_confirmed: bool,
     ) {
         self.repairs.note_read_back(wanted);
+        if it.content().is_none() {
+            cx.count_read(it);
+        }
         if let Role::Mirror(mirror) = &self.role {
             mirror.undo_to_copy(cx, wanted, it);
         }
@@ -188,6 +193,7 @@ impl Shard {
 
     fn end_search(&mut self, cx: &mut Cx<'_>, ended: Option<Ended<'_>>) {
         if let Some((loads, bytes)) = ended {
+            cx.host.work.searches = cx.host.work.searches.saturating_sub(1);
             loads.into_iter().for_each(|load| self.finish_load(cx, load, bytes));
             self.walk_damaged(cx);
         }

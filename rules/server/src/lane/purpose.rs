@@ -54,6 +54,11 @@ impl Purpose {
         matches!(self, Warm | Resync(_) | Scrub(_) | MirrorScrub | Reread)
     }
 
+    /// Whether it is part of a walk through all blocks, of which nobody wants the bytes.
+    pub fn only_checks(self) -> bool {
+        matches!(self, Self::Scrub(_) | Self::MirrorScrub | Self::Compare(_) | Self::Reread)
+    }
+
     /// Whether it reads a version that a write has replaced.
     pub fn is_of_replaced(self) -> bool {
         matches!(self, Self::SupplyReplaced { .. } | Self::Unmirrored { is_replaced: true })

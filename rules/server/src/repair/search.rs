@@ -29,6 +29,8 @@ const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SEARCHES: usize = 1024;
 /// Past this many, the walk through the damaged blocks waits.
 const WALK_BELOW: usize = 8;
+/// The same for all of a lane's shards, whose suppliers have callers too.
+const LANE_WALKS_BELOW: usize = 32;
 /// It also waits while this many repairs are being read back.
 const READ_BACK_BELOW: usize = 64;
 /// The pause between two walks doubles between these.
@@ -119,6 +121,9 @@ impl Repairs {
     pub fn walk(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
         while cx.now >= self.next_walk
             && self.searches.len() < WALK_BELOW
+            // Where a repair can last, no shard waits for the others.
+            && (cx.host.work.searches < LANE_WALKS_BELOW
+                || self.searches.is_empty() && !cx.host.disk_fails_now())
             && self.reading_back.len() < READ_BACK_BELOW
             && cx.disk.damage(entry.shard).damaged > 0
             && cx.held_until(Capped::Copying).is_none()
@@ -129,6 +134,7 @@ impl Repairs {
                 let wanted = (addr, cx.disk.version(entry.shard, addr));
                 if !self.reading_back.contains(&wanted) {
                     cx.host.pacer.spend(Capped::Copying, 1.0);
+                    cx.host.work.searches += usize::from(!self.searches.contains_key(&wanted));
                     self.search(cx, entry, wanted);
                 }
             } else {
@@ -138,6 +144,10 @@ impl Repairs {
                 self.next_walk = cx.now + self.pause;
             }
         }
+    }
+
+    pub fn open_searches(&self) -> usize {
+        self.searches.len()
     }
 
     pub fn is_idle(&self) -> bool {

@@ -91,6 +91,8 @@ impl Shards {
             fails_reads: cx.host.health.disk().reads().is_failing(),
             may_hide_damage: cx.may_hide_damage(),
             rates: cx.host.health.disk().rates(),
+            write_rates: Since(cx.host.health.disk().write_rates()),
+            is_disk_overdue: Since(cx.host.health.disk().is_overdue()),
             traffic: cx.host.traffic(),
             is_disk_late: cx.host.health.disk().wait() > LATE,
             is_missed: Since(cx.host.health.nodes_missing(peer).next().is_some()),

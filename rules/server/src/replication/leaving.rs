@@ -78,12 +78,13 @@ impl Cx<'_> {
                 && (!entry.has_in_sync(partner) || self.host.can_relieve(entry))
     }
 
-    /// Throwing that partner out for a resync would leave only deleted files in sync meanwhile.
-    pub fn is_fileless_beside_restarted(&self, entry: &ShardEntry) -> bool {
+    /// Throwing that partner out for a resync would leave only deleted files in sync meanwhile,
+    /// or a disk that fails its reads.
+    pub fn is_unfit_beside_restarted(&self, entry: &ShardEntry) -> bool {
         let has_restarted = |member: Member| {
             self.host.live_partner(entry.shard, member.server).is_some_and(|live| live != member)
         };
-        self.host.is_fileless
+        (self.host.is_fileless || self.host.disk_fails_now())
             && entry.in_sync().any(|it| it == self.host.me)
             && entry.in_sync().any(|it| it != self.host.me && has_restarted(it))
             && Guard::FilelessServerDefers.holds()

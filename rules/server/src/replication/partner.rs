@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use onecopy_protocol::health::LAGGING;
 use onecopy_protocol::timing::{REDIAL, SUSPECT, Stalls};
-use onecopy_wire::health::{Rates, Traffic};
+use onecopy_wire::health::{Rates, Traffic, WriteRates};
 use onecopy_wire::history::Epoch;
 use onecopy_wire::peer::{Beat, ReportedRole};
 use onecopy_wire::{Member, NodeId, ServerId, ShardId, Time};
@@ -53,6 +53,8 @@ pub(crate) struct Partner {
     pub fails_reads: bool,
     pub may_hide_damage: bool,
     pub rates: Rates,
+    pub write_rates: WriteRates,
+    pub is_disk_overdue: bool,
     pub traffic: Option<Traffic>,
     pub fit_to_lead: bool,
     /// Since when it has said that it is stopping.
@@ -73,6 +75,7 @@ impl Partner {
         (self.link, self.link_changed, self.beat_due) = (link, now, true);
         (self.roster_sent, self.leaving_since) = (None, None);
         (self.fit_to_lead, self.rates, self.traffic, self.leases) = Default::default();
+        (self.write_rates, self.is_disk_overdue) = Default::default();
         self.most_nodes = (0, now);
         self.health.note_connection();
     }
@@ -95,6 +98,7 @@ impl Partner {
         (self.nodes_heard, self.disk_full) = (beat.nodes_heard, beat.disk_full);
         self.is_nearly_full = beat.is_nearly_full;
         (self.fit_to_lead, self.rates) = (beat.fit_to_lead, beat.rates);
+        (self.write_rates, self.is_disk_overdue) = (beat.write_rates.0, beat.is_disk_overdue.0);
         (self.traffic, self.told_of_miss) = (beat.traffic, beat.is_missed.0.then_some(now));
         if beat.is_disk_late {
             self.health.prolong_probation(now);
@@ -161,6 +165,11 @@ impl Partner {
 
     /// Whether this process has hung up or been replaced, which needs no judge.
     pub fn has_ended(&self, member: Member) -> bool {
-        self.was_reset || self.last_linked.is_some_and(|linked| linked != member)
+        self.was_reset || self.has_replaced(member)
+    }
+
+    /// Whether another process has taken its place.
+    pub fn has_replaced(&self, member: Member) -> bool {
+        self.last_linked.is_some_and(|linked| linked != member)
     }
 }

@@ -49,6 +49,8 @@ pub struct State {
     pub space: Space,
     pub compaction: Compaction,
     pub scrub: Scrub,
+    /// How many failed reads of heads and pages the lanes have been given to count.
+    pub failures_taken: u64,
     pub growth: Growth,
     pub facts: Facts,
     /// How many shards the lanes have in [`crate::catalog::Catalog::inherited`].
@@ -96,6 +98,7 @@ impl State {
             space,
             compaction: Compaction::default(),
             scrub,
+            failures_taken: 0,
             growth: Growth::default(),
             facts,
             shards_in_doubt: 0,

@@ -1,9 +1,12 @@
 //! What a read of the simulated disk comes to.
 
 use std::fmt;
+use std::time::Duration;
 
-use onecopy_server_rules::disk::Loaded;
-use onecopy_wire::{Block, BlockAddr, Content, LaneId};
+use onecopy_protocol::meter::Jobs;
+use onecopy_server_rules::disk::{Commits, Loaded, Queueing, Service};
+use onecopy_wire::{Block, BlockAddr, Content, LaneId, Time};
+use rustc_hash::FxHashSet;
 
 use super::SimDisk;
 use crate::damage::Fate;
@@ -18,8 +21,79 @@ pub struct Read {
     bytes: Option<Block>,
 }
 
+/// A device that fails every read says so at once.
+const QUICK_ERROR: Duration = Duration::from_micros(20);
+/// The time between two reads of the store's own bookkeeping.
+const CHECK_GAP: Duration = Duration::from_secs(1);
+
+/// What the device has read, as the store counts it. An unwritten block takes no device.
+#[derive(Default)]
+pub struct ReadMeter {
+    jobs: Jobs,
+    open: FxHashSet<(LaneId, u64)>,
+    totals: Service,
+    /// When a device that does one read at a time has ended all that it has.
+    free_at: Time,
+    next_check: Time,
+    pub failed_checks: u64,
+}
+
 impl SimDisk {
-    pub fn finish_read(&mut self, dice: &mut Dice, tag: (LaneId, u64)) -> Read {
+    /// How long a read takes that would `usually` take so long. With `serial`, the device does one at
+    /// a time, each in that time.
+    pub fn time_read(
+        &mut self,
+        now: Time,
+        tag: (LaneId, u64),
+        usually: Duration,
+        serial: Option<Duration>,
+    ) -> Duration {
+        let meter = &mut self.read_meter;
+        if self.reads.get(&tag).is_none_or(|(_, it)| it.stamp.is_none() || it.is_barred()) {
+            return usually;
+        }
+        meter.jobs.begin(now);
+        meter.open.insert(tag);
+        match serial {
+            None => usually,
+            Some(_) if self.unreliability.fails_reads == 1.0 => QUICK_ERROR,
+            Some(each) => {
+                meter.free_at = meter.free_at.max(now) + each;
+                meter.free_at - now
+            }
+        }
+    }
+
+    /// The store reads its own bookkeeping now and then, and so meets a device that is dead.
+    pub fn check_bookkeeping(&mut self, now: Time) {
+        if now >= self.read_meter.next_check {
+            self.read_meter.next_check = now + CHECK_GAP;
+            self.read_meter.failed_checks += u64::from(self.unreliability.fails_reads == 1.0);
+        }
+    }
+
+    pub fn queueing(&self, lane: LaneId) -> Queueing {
+        let is_open = self.read_meter.open.iter().any(|it| it.0 == lane);
+        Queueing {
+            service: [Service { is_open, ..self.read_meter.totals }, Service::default()],
+            commits: [self.commits, Commits::default()],
+            ..Queueing::default()
+        }
+    }
+
+    pub fn finish_read(&mut self, now: Time, dice: &mut Dice, tag: (LaneId, u64)) -> Read {
+        let (read, meter) = (self.outcome(dice, tag), &mut self.read_meter);
+        if meter.open.remove(&tag) {
+            meter.jobs.end(now, 1);
+            let (totals, is_good) =
+                (&mut meter.totals, !read.is_unreadable && read.bytes.is_some());
+            *if is_good { &mut totals.reads } else { &mut totals.failed } += 1;
+            (totals.answered, totals.busy) = (totals.answered + 1, meter.jobs.work(now).busy);
+        }
+        read
+    }
+
+    fn outcome(&mut self, dice: &mut Dice, tag: (LaneId, u64)) -> Read {
         let (addr, mut cell) = self.reads.remove(&tag).unwrap_or_default();
         if let Some(shard) = self.spare_reads.remove(&tag) {
             cell.version = self.visible.shard(shard).cell(addr).version;

@@ -17,11 +17,20 @@ pub(super) struct Throughput {
     queued: Duration,
     is_saturated: bool,
     baseline: f64,
+    /// The time that it has spent since its last good work.
+    fruitless: Duration,
 }
 
 impl Throughput {
     /// Takes the device's totals and the age of its oldest work, after this process has `run` a while.
-    pub fn note(&mut self, (now, run): (Time, Duration), work: Work, wait: Duration) {
+    pub fn note(
+        &mut self,
+        (now, run): (Time, Duration),
+        work: Work,
+        fruitless: Duration,
+        wait: Duration,
+    ) {
+        self.fruitless = fruitless;
         self.device.note(now, work);
         self.queued += if wait >= PROMPT { run } else { Duration::ZERO };
         self.queue.note(now, Work { done: 0, busy: self.queued });
@@ -32,19 +41,33 @@ impl Throughput {
     }
 
     pub fn report(&self) -> Rate {
-        let saturated = self.device.rate().filter(|_| self.is_saturated);
+        let saturated = self.device.rate_after(self.fruitless).filter(|_| self.is_saturated);
         Rate { baseline: self.baseline as u32, saturated: saturated.map(|it| it as u32) }
     }
 
     /// Whether a partner's device is sick, and this one would do better.
-    pub fn shortfall_of(&self, resource: Resource, partner: Rate) -> Option<Shortfall> {
+    pub fn shortfall_of(
+        &self,
+        resource: Resource,
+        partner: Rate,
+        is_overdue: bool,
+    ) -> Option<Shortfall> {
         let rate = partner.saturated?;
+        // Calls are about to time out, so a smaller gain is worth a failover if it is a sure one.
+        if is_overdue && rate.saturating_mul(2) <= self.rate() && self.rate() > 0 {
+            return Some(Shortfall { resource, rate, baseline: self.rate() });
+        }
         // With little work a device shows less than it can do. With a queue, it has no such excuse.
         let baseline = match self.has_queue() {
             true => self.rate(),
             false => partner.baseline.max(self.baseline as u32).max(1),
         };
         (rate.saturating_mul(SICK) < baseline).then_some(Shortfall { resource, rate, baseline })
+    }
+
+    /// Whether this device did less than twice as much, when it last had work.
+    pub fn excuses(&self, rate: u32) -> bool {
+        self.device.rate().is_some() && self.rate() < rate.saturating_mul(2)
     }
 
     /// Whether work has queued for most of the time that would make it saturated.
@@ -57,7 +80,7 @@ impl Throughput {
     }
 
     fn rate(&self) -> u32 {
-        self.device.rate().unwrap_or_default() as u32
+        self.device.rate_after(self.fruitless).unwrap_or_default() as u32
     }
 }
 
@@ -76,19 +99,23 @@ mod tests {
         for &(rate, wait) in phases.iter().flat_map(|phase| [phase; 120]) {
             (now, work) =
                 (now + TICK, Work { done: work.done + rate / 40, busy: work.busy + TICK });
-            it.note((now, TICK), work, wait);
+            it.note((now, TICK), work, NONE, wait);
         }
         it
     }
 
     fn is_sick(it: Throughput, partner: Throughput) -> bool {
-        partner.shortfall_of(Resource::Writes, it.report()).is_some()
+        partner.shortfall_of(Resource::Writes, it.report(), false).is_some()
+    }
+
+    fn is_sick_once_overdue(it: Throughput, partner: Throughput) -> bool {
+        partner.shortfall_of(Resource::Writes, it.report(), true).is_some()
     }
 
     #[test]
     fn a_disk_with_far_more_writes_than_each_of_its_equals_is_not_dropped() {
-        assert!(!is_sick(after(&[(600, QUEUE)]), after(&[(500, NONE)])));
-        assert!(!is_sick(after(&[(600, QUEUE)]), Throughput::default()));
+        assert!(!is_sick_once_overdue(after(&[(600, QUEUE)]), after(&[(500, NONE)])));
+        assert!(!is_sick_once_overdue(after(&[(600, QUEUE)]), Throughput::default()));
     }
 
     #[test]
@@ -97,17 +124,14 @@ mod tests {
         assert_eq!(partners.map(|it| is_sick(after(&[(200, QUEUE)]), it)), [false, true]);
     }
 
-    /// A known issue: only a rate under a quarter of another's counts, however long calls wait.
     #[test]
-    #[should_panic(expected = "it stays")]
     fn nor_do_those_of_its_only_partner() {
-        assert!(is_sick(after(&[(200, QUEUE)]), after(&[(400, QUEUE)])), "it stays");
+        assert!(is_sick_once_overdue(after(&[(200, QUEUE)]), after(&[(400, QUEUE)])), "it stays");
     }
 
     #[test]
-    #[should_panic(expected = "it stays")]
     fn a_disk_that_is_nearly_four_times_slower_than_its_partner_is_dropped() {
-        assert!(is_sick(after(&[(160, QUEUE)]), after(&[(600, NONE)])), "it stays");
+        assert!(is_sick_once_overdue(after(&[(160, QUEUE)]), after(&[(600, NONE)])), "it stays");
     }
 
     #[test]

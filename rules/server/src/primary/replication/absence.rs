@@ -24,7 +24,12 @@ impl Primary {
         let follows =
             |id| self.followers.iter().any(|it| it.member.server == id && it.takes_writes());
         let missing = Vec::from_iter(entry.peers_of(cx.host.me.server).filter(|&id| !follows(id)));
-        self.absences.retain(|id, _| missing.contains(id));
+        // One that was put out is back only once it is in sync. Its resync may run to its end.
+        let is_on_trial = |id| {
+            !entry.has_in_sync(id)
+                && cx.host.partners.of(self.shard, id).health.is_on_probation(cx.now)
+        };
+        self.absences.retain(|&id, _| missing.contains(&id) || follows(id) && is_on_trial(id));
         let patience = cx.host.settings.remirror_after;
         missing.into_iter().find_map(|id| {
             let due = self.absences.entry(id).or_insert(cx.now + patience);

@@ -80,7 +80,7 @@ impl Follower {
         let part = if self.is_in_sync() { Part::Mirror } else { Part::Newcomer };
         self.has_diverged
             || !self.is_in_sync() && self.is_full(cx, shard)
-            || cx.host.has_failed(shard, self.member, part)
+            || cx.has_failed(shard, self.member, part)
             || cx.is_left_by(shard, self.member.server)
     }
 }
@@ -107,6 +107,11 @@ impl Primary {
                 && !it.has_diverged
                 && cx.host.live_partner(self.shard, self.partner) == Some(it.member)
         })
+    }
+
+    /// Whether a write would be only on a disk that does not give blocks back.
+    pub(in crate::primary) fn lacks_a_working_disk(&self, cx: &Cx<'_>) -> bool {
+        cx.host.disk_fails_now() && !self.has_mirror(cx) && Guard::FailingDiskNeedsMirror.holds()
     }
 
     /// No write past this has committed, as the in-sync mirror has not stored it.

@@ -36,7 +36,11 @@ impl Primary {
         held: Option<LogicalTime>,
         refusal: Option<Reply<'static>>,
     ) {
-        if self.phase != Phase::Open || !self.hand_over.allows_writes() || cx.host.is_fileless {
+        if self.phase != Phase::Open
+            || !self.hand_over.allows_writes()
+            || cx.host.is_fileless
+            || self.lacks_a_working_disk(cx)
+        {
             return cx.turn_away(caller, Reply::Busy);
         }
         let id = id_of(caller, &write);
