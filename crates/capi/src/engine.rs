@@ -101,6 +101,7 @@ pub extern "C" fn onecopy_engine_detach(engine: Option<&OnecopyEngine>) -> Oneco
 }
 
 /// Frees an engine. Unless it was detached, its volume stays attached, as after a crash.
+/// If `on_recall` uses a handle, free that one last, after the engine's other handles and queues.
 #[unsafe(no_mangle)]
 pub extern "C" fn onecopy_engine_free(engine: Option<Box<OnecopyEngine>>) {
     without_cancellation(|| drop(engine));

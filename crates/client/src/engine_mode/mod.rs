@@ -35,11 +35,12 @@ use crate::{Block, Counters, NodeId, Request, Result, Volume, WriteOptions};
 /// thread may call it. Requests for one block take effect in the order submitted.
 #[derive(Clone)]
 pub struct EngineVolume {
+    /// Is dropped first, which waits for a callback that may be using the rest.
+    _callback: Option<Arc<callback::Callback>>,
     volume: Volume,
     checker: Checker,
     /// What is left to give up: nothing with shared access, or after a detach.
     attached: Option<Arc<Attached>>,
-    _callback: Option<Arc<callback::Callback>>,
 }
 
 impl EngineVolume {

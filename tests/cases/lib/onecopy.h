@@ -1,0 +1,1 @@
+../../../crates/capi/include/onecopy.h
