@@ -18,11 +18,11 @@ pub fn run(options: &[&str], selection: &[&str]) -> Result<()> {
     let runner =
         format!("target.'cfg(unix)'.runner = [{:?}, 'runner']", TARGET.join("debug/xtask"));
     let tests = cmd!(sh, "cargo nextest run --workspace {options...} {selection...}");
-    let tested = tests.args(["--config", &runner]).run();
-    if selection.is_empty() {
-        cmd!(sh, "cargo test --quiet --workspace --doc").run()?;
-    }
-    Ok(tested?)
+    // These come first, so that the output ends with the causes of any failures.
+    let examples =
+        selection.is_empty().then(|| cmd!(sh, "cargo test --quiet --workspace --doc").run());
+    tests.args(["--config", &runner]).run()?;
+    Ok(examples.unwrap_or(Ok(()))?)
 }
 
 fn install_nextest(sh: &Shell) -> Result<()> {
