@@ -123,3 +123,17 @@ fn a_write_that_is_under_way_as_the_sound_disk_restarts_is_not_left_on_the_dead_
     }
     Ok(())
 }
+
+/// Known issue 448. Credit keeps the disk's own queue short, so its work is never overdue.
+#[test]
+#[should_panic(expected = "it stays")]
+fn a_disk_that_is_too_slow_for_calls_that_wait_in_nodes_gives_way_to_a_quicker_one() {
+    let mut sim = filled(config()).unwrap();
+    sim.excuse(&OUTAGE);
+    sim.inject(&[SerialReads(0, 15), SerialReads(1, 5)]).unwrap();
+    for addr in (0..20).flat_map(|_| blocks()) {
+        sim.call(1, addr, Op::Scan).unwrap();
+        sim.run_for(ms(10)).unwrap();
+    }
+    assert!(sim.counters(1).failovers > 0, "it stays");
+}
