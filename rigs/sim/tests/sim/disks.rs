@@ -205,6 +205,13 @@ fn the_shard_of_a_disk_that_is_too_slow_to_catch_up_is_mirrored_elsewhere() -> V
     let mut sim = busy(config, Load::default())?;
     sim.inject(&[SlowDisk(1)])?;
     sim.run_to(|sim| sim.in_sync() == [S0])?;
-    assert!(sim.run_until(ms(75_000), |sim| sim.in_sync() == [S0, S2])?);
-    Ok(())
+    // It ends its backlog while it is out, so it is invited again and again.
+    for _ in 0..660 {
+        let is_left_alone = sim.status(0).unwrap().shards[0].resync.is_none();
+        sim.inject(&[if is_left_alone { ResumeDisk(1) } else { SlowDisk(1) }])?;
+        if sim.run_until(ms(100), |sim| sim.in_sync() == [S0, S2])? {
+            return Ok(());
+        }
+    }
+    panic!("the shard still has one copy")
 }

@@ -65,10 +65,11 @@ impl Cx<'_> {
         let standing = self.own_standing(mapped);
         // Only load shows that a slow disk has mended, so its shards first get time to move.
         let rest = self.host.settings.remirror_after.saturating_mul(2);
+        let rests = mapped == Standing::Absent && self.host.health.disk().was_slow_within(rest);
         let may_return = || {
             self.host.siblings.all_run()
                 && !self.host.health.disk().is_hung()
-                && !(mapped == Standing::Absent && self.host.health.disk().was_slow_within(rest))
+                && !rests
                 && !self.disk.is_nearly_full()
         };
         if standing != mapped && (!mapped.is_given_up() || may_return()) {
