@@ -6,7 +6,7 @@ use std::thread;
 use onecopy_auth::{Credential, Stream};
 use onecopy_wire::frame::{self, Caller, Greeting, Hello, PartnerHello};
 use onecopy_wire::peer::PeerMessage;
-use onecopy_wire::version::Build;
+use onecopy_wire::version::{Build, ClusterVersion};
 use onecopy_wire::{Incarnation, Member};
 
 use crate::common::{TestCluster, eventually, server};
@@ -39,7 +39,7 @@ fn expect_heartbeat(wire: &mut Wire) {
     let body = wire.next_body().unwrap();
     assert!(matches!(frame::decode(&body).unwrap(), PeerMessage::Ballast(_)));
     let body = wire.next_body().unwrap();
-    assert!(matches!(frame::decode(&body).unwrap(), PeerMessage::Beat(_)));
+    assert!(matches!(ClusterVersion::NEWEST.decode(&body).unwrap(), PeerMessage::Beat(_)));
 }
 
 /// These tests play a partner with one lane, and follow its one link.

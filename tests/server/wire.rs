@@ -8,7 +8,7 @@ use onecopy_auth::{Credential, Holder, Stream};
 use onecopy_cluster::{ClusterFile, Role};
 use onecopy_wire::frame::{self, Caller, Greeting, Hello, PartnerHello, framed};
 use onecopy_wire::lanes::LaneTable;
-use onecopy_wire::version::Build;
+use onecopy_wire::version::{Build, ClusterVersion};
 use onecopy_wire::{LaneId, NodeId, ServerId, ShardId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -132,7 +132,7 @@ impl Wire {
 
     #[track_caller]
     pub fn receive<M: DeserializeOwned>(&mut self) -> M {
-        frame::decode(&self.next_body().unwrap()).unwrap()
+        ClusterVersion::NEWEST.decode(&self.next_body().unwrap()).unwrap()
     }
 
     /// The greeting must be a refusal that names `cause`, and the last frame.
