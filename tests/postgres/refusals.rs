@@ -15,6 +15,11 @@ fn tools_that_copy_files_are_refused_and_their_alternatives_work() {
     let sql = |statement| site.psql(FIRST, "postgres", statement);
 
     fails(&mut sql("SELECT pg_backup_start('x')"), &["would lack the pages", "pg_basebackup"]);
+    // A stock pg_rewind reads these.
+    for path in ["'global/pg_control'", "pg_relation_filepath('t')", "'./global/1262'"] {
+        let read = format!("SELECT pg_read_binary_file({path})");
+        fails(&mut site.psql(FIRST, "db", &read), &["would lack the pages", "pg_basebackup"]);
+    }
 
     ok(&mut sql("CREATE DATABASE moved TEMPLATE db TABLESPACE pg_default; CREATE DATABASE dumped"));
     ok(&mut site.command("pg_dump --format=custom --file=dump db"));

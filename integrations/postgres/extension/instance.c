@@ -12,6 +12,8 @@
 #include "onecopy.h"
 
 StaticAssertDecl(offsetof(ControlFileData, xlog_seg_size) == 228, "a conversion reads it from there");
+StaticAssertDecl(offsetof(ControlFileData, state) == 16 && offsetof(ControlFileData, checkPointCopy.redo) == 40,
+				 "the agent reads them from there");
 
 static Bytes
 bytes_of(const char *text)
@@ -35,25 +37,23 @@ try_start(bool is_restart, bool *is_refused)
 		return "set wal_level to replica or logical";
 	join_path_components(program, my_exec_path, "../onecopy-postgres-agent");
 	canonicalize_path(program);
-	return onecopy_start(&agent, program, GetConfigOption("onecopy.cluster", false, false),
-						 GetConfigOption("onecopy.volume", false, false), NBuffers, is_restart,
+	return onecopy_start(&agent, program, cluster_path(), volume_name(), NBuffers, is_restart,
 						 ShutdownIsPending, is_refused);
 }
 
 static void
 start_first(void)
 {
-	int			buffers = NBuffers;
+	char	   *settings = read_settings();
 	bool		is_refused;
 
 	check(FATAL, try_start(false, &is_refused));
 
-	/* An old directory has just been given the volume's settings. */
-	ProcessConfigFile(PGC_POSTMASTER);
-	if (NBuffers != buffers || wal_level == WAL_LEVEL_MINIMAL)
+	/* An old directory has just been given the volume's settings, too late for this process. */
+	if (strcmp(settings, read_settings()) != 0)
 	{
 		onecopy_stop(&agent);
-		check(FATAL, try_start(true, &is_refused));
+		VolumeRepeatCommand();
 	}
 }
 
@@ -152,6 +152,8 @@ const VolumeInstance onecopy_instance = {
 	.start = start,
 	.has_failed = has_failed,
 	.had_wal = had_wal,
+	.continues_wal = continues_wal,
+	.hurry_wal = hurry_wal,
 	.follow_wal = follow_wal,
 	.found_wal = found_wal,
 	.wrote_wal = wrote_wal,

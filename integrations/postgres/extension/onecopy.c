@@ -14,9 +14,6 @@ PG_FUNCTION_INFO_V1(onecopy_record);
 
 Agent	   *agent;
 
-static char *cluster;
-static char *volume;
-
 void
 check(int elevel, Failure failure)
 {
@@ -34,11 +31,7 @@ _PG_init(void)
 				errmsg("pg_upgrade would miss the pages that are on the onecopy volume"),
 				errhint("Use pg_dumpall or logical replication."));
 
-	DefineCustomStringVariable("onecopy.cluster", "The path of the cluster file.", NULL,
-							   &cluster, "", PGC_POSTMASTER, GUC_SUPERUSER_ONLY,
-							   NULL, NULL, NULL);
-	DefineCustomStringVariable("onecopy.volume", "The name of the volume.", NULL,
-							   &volume, "", PGC_POSTMASTER, 0, NULL, NULL, NULL);
+	set_up_settings();
 	set_up_waits();
 	set_up_wal();
 	MarkGUCPrefixReserved("onecopy");

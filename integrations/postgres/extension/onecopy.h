@@ -40,6 +40,8 @@ extern uint32 onecopy_length(Agent *, Fork, uint32 of_file);
 extern Failure onecopy_drop_database(Agent *, uint32 tablespace, uint32 database);
 extern Failure onecopy_sync(Agent *);
 extern bool onecopy_had_wal(Agent *, uint32 timeline, uint64 end);
+extern bool onecopy_continues_wal(Agent *, uint32 timeline, uint64 origin);
+extern void onecopy_hurry_wal(Agent *);
 extern void onecopy_follow_wal(Agent *, uint32 timeline, uint64 origin);
 extern void onecopy_found_wal(Agent *, uint64 end);
 extern void onecopy_wrote_wal(Agent *, uint64 start, Bytes pages);
@@ -64,9 +66,17 @@ extern ssize_t read_segment(const VolumeSegment *, int fd, char *bytes, size_t l
 extern off_t measure_segment(const VolumeSegment *, off_t of_file);
 extern void check(int elevel, Failure);
 
+/* settings.c */
+extern void set_up_settings(void);
+extern const char *cluster_path(void);
+extern const char *volume_name(void);
+extern char *read_settings(void);
+
 /* wal.c */
 extern void set_up_wal(void);
 extern bool had_wal(TimeLineID, XLogRecPtr end);
+extern bool continues_wal(TimeLineID, XLogRecPtr from);
+extern void hurry_wal(void);
 extern void follow_wal(TimeLineID, XLogRecPtr from);
 extern void found_wal(XLogRecPtr end);
 extern void wrote_wal(const char *pages, XLogRecPtr start, XLogRecPtr end);

@@ -11,6 +11,7 @@
 #include "miscadmin.h"
 #include "storage/ipc.h"
 #include "storage/proc.h"
+#include "tcop/utility.h"
 #include "utils/guc.h"
 
 #include "onecopy.h"
@@ -28,6 +29,7 @@ static uint32 wait_events[lengthof(wait_names)];
 static bool waits_for_lease = true;
 static shmem_startup_hook_type next_shmem_startup;
 static ExecutorRun_hook_type next_run_query;
+static ProcessUtility_hook_type next_run_utility;
 
 void
 begin_wait(Wait wait)
@@ -132,6 +134,20 @@ run_query(QueryDesc *query, ScanDirection direction, uint64 count, bool execute_
 	next_run_query(query, direction, count, execute_once);
 }
 
+/* These take no snapshot, and even their errors tell which transactions exist. */
+static void
+run_utility(PlannedStmt *plan, const char *text, bool is_read_only, ProcessUtilityContext context,
+			ParamListInfo parameters, QueryEnvironment *environment, DestReceiver *receiver,
+			QueryCompletion *completion)
+{
+	TransactionStmt *statement = (TransactionStmt *) plan->utilityStmt;
+
+	if (IsA(statement, TransactionStmt) &&
+		(statement->kind == TRANS_STMT_COMMIT_PREPARED || statement->kind == TRANS_STMT_ROLLBACK_PREPARED))
+		await_lease();
+	next_run_utility(plan, text, is_read_only, context, parameters, environment, receiver, completion);
+}
+
 static void
 transaction_event(XactEvent event, void *arg)
 {
@@ -177,4 +193,6 @@ set_up_waits(void)
 	shmem_startup_hook = name_waits;
 	next_run_query = ExecutorRun_hook ? ExecutorRun_hook : standard_ExecutorRun;
 	ExecutorRun_hook = run_query;
+	next_run_utility = ProcessUtility_hook ? ProcessUtility_hook : standard_ProcessUtility;
+	ProcessUtility_hook = run_utility;
 }

@@ -23,6 +23,18 @@ had_wal(TimeLineID timeline, XLogRecPtr end)
 	return onecopy_had_wal(agent, timeline, end);
 }
 
+bool
+continues_wal(TimeLineID timeline, XLogRecPtr from)
+{
+	return onecopy_continues_wal(agent, timeline, from);
+}
+
+void
+hurry_wal(void)
+{
+	onecopy_hurry_wal(agent);
+}
+
 void
 follow_wal(TimeLineID timeline, XLogRecPtr from)
 {

@@ -11,6 +11,8 @@ mod relay;
 mod space;
 
 use std::convert::Infallible;
+use std::fmt::Display;
+use std::io::Write;
 use std::os::fd::AsFd;
 use std::os::unix::process::parent_id;
 use std::path::{self, PathBuf};
@@ -21,7 +23,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
 use crossbeam_channel::{Receiver, Sender};
 use onecopy_client::{ClusterFile, EngineVolume, Error, Lease};
-use onecopy_cluster::ControlError;
+use onecopy_cluster::{ControlError, FileError};
 use onecopy_inspect::ListError;
 use onecopy_postgres_channel::{Channel, REFUSED, Reply, Request, SLOTS};
 use rustix::process::{Signal, getppid, kill_process, set_parent_process_death_signal};
@@ -115,6 +117,7 @@ fn may_pass(error: &anyhow::Error) -> bool {
         Some(Error::UnknownVolume(_) | Error::Superseded) => false,
         Some(_) => true,
         None if cause.is::<Occupied>() => true,
+        None if matches!(cause.downcast_ref(), Some(FileError::Read { .. })) => true,
         None => cause.is::<ListError>() || cause.is::<ControlError>() || cause.is::<io::Error>(),
     })
 }
@@ -163,8 +166,13 @@ fn spawn<T: Send + 'static>(
     Ok(sender)
 }
 
+/// A log that is full or closed must not end the agent.
+fn log(message: impl Display) {
+    let _ = writeln!(io::stderr(), "onecopy: {message}");
+}
+
 fn stop(volume: &EngineVolume, error: &anyhow::Error) -> ! {
-    eprintln!("onecopy: {error:#}");
+    log(format_args!("{error:#}"));
     if let (Lease::Ended, Some(postmaster)) = (volume.lease(), getppid()) {
         // An immediate shutdown, which writes nothing and is not followed by a restart.
         let _ = kill_process(postmaster, Signal::QUIT);

@@ -8,6 +8,7 @@ pub const CONTROL: &str = "global/pg_control";
 /// A PostgreSQL without the patches does not start beside it. They know its first sentence.
 pub const GUARD: &str = "recovery.conf";
 pub const WAL: &str = "pg_wal";
+pub const SLOTS: &str = "pg_replslot";
 pub const TABLESPACES: &str = "pg_tblspc";
 /// A tablespace's subdirectory, which has this name in every release of PostgreSQL 17.
 pub const CONTENTS: &str = "PG_17_202406281";
@@ -24,7 +25,7 @@ const SLRUS: [&str; 3] = ["pg_commit_ts", "pg_multixact", "pg_xact"];
 const STATE: [&str; 10] = [
     WAL,
     "pg_logical",
-    "pg_replslot",
+    SLOTS,
     "pg_stat",
     "pg_dynshmem",
     "pg_notify",
@@ -107,14 +108,14 @@ pub fn kind(path: &str) -> Kind {
         ["pg_multixact", "members" | "offsets"]
         | ["pg_logical", "mappings" | "snapshots"]
         | [WAL, "archive_status" | "summaries"]
-        | ["pg_replslot", _] => Kind::Directory,
+        | [SLOTS, _] => Kind::Directory,
         [WAL, name] if name.len() == 24 && u128::from_str_radix(name, 16).is_ok() => Kind::Segment,
         [WAL, _] if ["history", "partial", "backup"].contains(&ending) => Kind::State,
         ["PG_VERSION" | "backup_label"]
         | ["pg_xact" | "pg_commit_ts" | "pg_twophase", _]
         | ["pg_multixact" | "pg_logical" | WAL, _, _]
         | ["pg_logical", "replorigin_checkpoint"]
-        | ["pg_replslot", _, "state"]
+        | [SLOTS, _, "state"]
         | ["pg_stat", "pgstat.stat"] => Kind::State,
         ["standby.signal" | "recovery.signal"] => Kind::Settings,
         [_] if ending == "conf" => Kind::Settings,

@@ -1,6 +1,8 @@
 //! How far PostgreSQL has written its WAL, and how far the agent has stored it on the volume.
 //!
-//! Positions are PostgreSQL's LSNs. Commits wait here, and not at the relay.
+//! An LSN may be written twice: over a torn record, or on another timeline. So the watermarks count
+//! in positions, which run ahead of the LSNs by as much as those have gone back. Commits wait here,
+//! and not at the relay.
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
@@ -66,6 +68,7 @@ pub struct Wal {
     pub synced: Watermark,
     timeline: AtomicU32,
     origin: AtomicU64,
+    lead: AtomicU64,
     found_timeline: AtomicU32,
     found_since: AtomicU64,
     found_until: AtomicU64,
@@ -102,29 +105,41 @@ impl Wal {
         self.extend(start + bytes.len() as u64);
     }
 
-    /// Says that the local files have valid WAL up to `end`.
-    pub fn extend(&self, end: u64) {
+    /// The position of an LSN in the files that are followed.
+    pub fn position(&self, lsn: u64) -> u64 {
+        lsn.saturating_add(self.lead.load(SeqCst))
+    }
+
+    /// The reverse of [`Self::position`].
+    pub fn lsn(&self, position: u64) -> u64 {
+        position.saturating_sub(self.lead.load(SeqCst))
+    }
+
+    /// Says that the local files have valid WAL up to this LSN.
+    pub fn extend(&self, lsn: u64) {
+        let end = self.position(lsn.max(self.origin.load(SeqCst)));
         self.written.raise(end);
         if end >= self.wanted.get() + Self::GROUP_BYTES {
             self.wanted.raise(end);
         }
     }
 
-    /// Hurries the WAL up to `end`, which is written. Tells whether it is stored, after one bounded
-    /// sleep if it was not.
+    /// Hurries the WAL up to a position that is written. Tells whether it is stored, after one
+    /// bounded sleep if it was not.
     pub fn store(&self, end: u64) -> bool {
         self.wanted.raise(end);
         self.stored.reaches(end)
     }
 
-    /// That of the page with this position, which must not be stored yet.
-    pub fn seal(&self, position: u64) -> Seal {
-        Seal(self.seal_place(position).load(SeqCst))
+    /// That of the page with this LSN, which must not be stored yet.
+    pub fn seal(&self, lsn: u64) -> Seal {
+        Seal(self.seal_place(lsn).load(SeqCst))
     }
 
-    /// The WAL that a reboot could lose.
+    /// The LSNs that a reboot could lose.
     pub fn volatile(&self) -> Range<u64> {
-        self.stored.get().max(self.synced.get()).max(self.origin.load(SeqCst))..self.written.get()
+        let durable = self.lsn(self.stored.get().max(self.synced.get()));
+        durable.max(self.origin.load(SeqCst))..self.lsn(self.written.get())
     }
 
     fn seal_place(&self, position: u64) -> &AtomicU64 {
@@ -134,6 +149,7 @@ impl Wal {
     /// Says whose files have the WAL from `origin` on. All that was written must be stored.
     pub fn follow(&self, timeline: u32, origin: u64) {
         assert!(self.stored.get() >= self.written.get(), "the agent still reads the last timeline");
+        self.lead.fetch_max(self.written.get().saturating_sub(origin), SeqCst);
         self.origin.store(origin, SeqCst);
         self.timeline.store(timeline, SeqCst);
     }
@@ -143,7 +159,7 @@ impl Wal {
         (self.timeline.load(SeqCst), self.origin.load(SeqCst))
     }
 
-    /// Says at a start that the volume's WAL ends with this range of this timeline's files.
+    /// Says at a start that the volume's whole records end with this range of this timeline's files.
     pub fn set_found(&self, timeline: u32, range: Range<u64>) {
         self.found_timeline.store(timeline, SeqCst);
         self.found_since.store(range.start, SeqCst);

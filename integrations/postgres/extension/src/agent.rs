@@ -104,11 +104,11 @@ impl Agent {
     /// Waits until the WAL is stored up to `end`, as far as it was written. Returns how far it is.
     pub fn await_wal(&self, end: u64) -> u64 {
         let wal = self.channel.wal();
-        let end = end.min(wal.written.get());
+        let end = wal.position(end).min(wal.written.get());
         while !wal.store(end) {
             self.crash_if_gone();
         }
-        wal.stored.get()
+        wal.lsn(wal.stored.get())
     }
 
     pub fn exchange(&self, slot: Slot<'_>) -> Result<(), String> {

@@ -176,6 +176,17 @@ extern "C" fn onecopy_had_wal(agent: &Agent, timeline: u32, end: u64) -> bool {
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn onecopy_continues_wal(agent: &Agent, timeline: u32, origin: u64) -> bool {
+    agent.channel.wal().continues_found(timeline, origin)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_hurry_wal(agent: &Agent) {
+    let wal = agent.channel.wal();
+    wal.wanted.raise(wal.written.get());
+}
+
+#[unsafe(no_mangle)]
 extern "C" fn onecopy_follow_wal(agent: &Agent, timeline: u32, origin: u64) {
     agent.channel.wal().follow(timeline, origin);
 }
@@ -199,7 +210,8 @@ extern "C" fn onecopy_volatile_wal(agent: &Agent) -> WalRange {
 
 #[unsafe(no_mangle)]
 extern "C" fn onecopy_synced_wal(agent: &Agent, end: u64) {
-    agent.channel.wal().synced.raise(end);
+    let wal = agent.channel.wal();
+    wal.synced.raise(wal.position(end));
 }
 
 #[unsafe(no_mangle)]

@@ -52,7 +52,7 @@ impl Blocks {
             match self.space.resize(fork, self.space.length(fork), size) {
                 Err(error) if error.is::<Full>() => {
                     if !std::mem::replace(&mut has_warned, true) {
-                        eprintln!("onecopy: commits and checkpoints wait, as {error}");
+                        crate::log(format_args!("commits and checkpoints wait, as {error}"));
                     }
                     thread::sleep(Duration::from_millis(100));
                 }

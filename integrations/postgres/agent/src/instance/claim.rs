@@ -67,10 +67,13 @@ impl Claim {
             let is_instance = about.attachment.is_some() || outside.is_marked()?;
             bail!(if is_instance { other_directory() } else { OTHER_DATA.into() });
         }
+        let has_begun = known.is_some();
         let this = Self { run: known.unwrap_or_else(|| Run::draft(id)), stamp, is_restart };
         ensure!(this.run.volume == id, other_volume());
         match (&about.attachment, &this.stamp) {
             (None, _) => this.check(&Label::read(&reader)?, about.blocks)?,
+            // The conversion has checked this volume once, and does so again when it has attached.
+            (Some(_), Some(stamp)) if has_begun && stamp.volume.is_some_and(|it| it != id) => {}
             (Some(_), Some(stamp)) => {
                 ensure!(stamp.volume.is_none_or(|it| it == id), other_volume());
                 let (block, version) = stamp.witness;
@@ -88,7 +91,7 @@ impl Claim {
     /// Fails unless a volume with this label and size is the directory's.
     pub fn check(&self, label: &Label, blocks: u64) -> Result<()> {
         let found = match label {
-            Label::Head(head) => {
+            Label::Head(head, _) => {
                 // A copy that was made during the conversion has pages, and perhaps a life, of its own.
                 let is_left_behind = !self.run.is_converted && head.runs > 0;
                 ensure!(head.instance == self.run.instance && !is_left_behind, other_directory());

@@ -11,6 +11,7 @@ use std::{env, thread};
 use anyhow::{Context, Result, bail, ensure};
 use onecopy_client::{ClusterFile, EngineVolume};
 use onecopy_cluster::Control;
+use onecopy_os::durable;
 
 use super::blocks::Blocks;
 use super::claim::Claim;
@@ -26,6 +27,8 @@ use crate::space::Space;
 const HOLDER_PATIENCE: Duration = Duration::from_secs(5);
 /// PostgreSQL reads it last, and the last value of a name counts.
 const SETTINGS: &str = "postgresql.auto.conf";
+/// What this host uses in place of the settings that lead to a volume. The extension reads it.
+const HOST: &str = "onecopy_host";
 const LIBRARIES: &str = "shared_preload_libraries";
 const NO_INSTANCE: &str = "the volume holds no whole instance of PostgreSQL; one of 0.3.0 or earlier \
                            must first be started once, from its own data directory";
@@ -40,7 +43,7 @@ pub fn rebuild(cluster: &Path, name: &str, directory: &Path) -> Result<()> {
     ensure!(Outside::new(&file, &about)?.is_marked()?, NO_INSTANCE);
 
     let volume = attach(&file, name)?;
-    let Label::Head(head) = Label::read(&volume)? else { bail!(NO_INSTANCE) };
+    let Label::Head(head, _) = Label::read(&volume)? else { bail!(NO_INSTANCE) };
     // The old host must not take the volume back after a crash.
     marks::write(&volume)?;
     let mut blocks = Blocks::new(&volume, &Space::open(&volume)?)?;
@@ -48,7 +51,9 @@ pub fn rebuild(cluster: &Path, name: &str, directory: &Path) -> Result<()> {
     env::set_current_dir(directory)?;
     let _lock = run::lock()?;
     let draft = Run::draft((file.id, about.id));
-    let mut run = Run { instance: head.instance, runs: head.runs, is_converted: true, ..draft };
+    // It has no WAL of another run, so the first start keeps what is brought to it.
+    let (instance, runs, ids) = (head.instance, head.runs, vec![head.wal.run]);
+    let mut run = Run { instance, runs, ids, is_converted: true, ..draft };
     // It comes first, so that half a directory is never taken for one with pages of its own.
     run.save()?;
     super::make_directory(&mut blocks, &head, &skeleton, &mut run)?;
@@ -91,13 +96,23 @@ fn attach(file: &ClusterFile, name: &str) -> Result<EngineVolume> {
 
 /// Adds the settings that lead to the volume, unless those in the directory do.
 fn point_at(cluster: &Path, file: &ClusterFile, name: &str) -> Result<()> {
-    let named = setting("onecopy.cluster")?.and_then(|path| ClusterFile::load(path).ok());
-    if named.is_none_or(|it| it.id != file.id) {
-        set("onecopy.cluster", &cluster.to_string_lossy())?;
+    let (path, volume) = (setting("onecopy.cluster")?, setting("onecopy.volume")?);
+    let named = path.as_ref().and_then(|path| ClusterFile::load(path).ok());
+    let is_readable = setting(LIBRARIES)?.is_some();
+    let mut host = String::new();
+    for (key, is_right, old, new) in [
+        ("cluster", named.is_some_and(|it| it.id == file.id), &path, &*cluster.to_string_lossy()),
+        ("volume", volume.as_deref() == Some(name), &volume, name),
+    ] {
+        if !is_readable {
+            // Nothing tells what the value would be in place of.
+            set(&format!("onecopy.{key}"), new)?;
+        } else if !is_right {
+            host += &line(key, new);
+            host += &line(&format!("{key}_in_place_of"), old.as_deref().unwrap_or(""));
+        }
     }
-    if setting("onecopy.volume")?.as_deref() != Some(name) {
-        set("onecopy.volume", name)?;
-    }
+    durable::replace(Path::new(HOST), host.as_bytes(), 0o666).context(HOST)?;
     // A rebuilt directory may include files that this host has yet to get. Its list is right already.
     let Some(libraries) = setting(LIBRARIES)? else { return Ok(()) };
     let listed = || libraries.split(',').map(str::trim).filter(|it| !it.is_empty());
@@ -117,6 +132,10 @@ fn setting(name: &str) -> Result<Option<String>> {
 
 fn set(name: &str, value: &str) -> Result<()> {
     let mut file = File::options().append(true).create(true).open(SETTINGS).context(SETTINGS)?;
-    writeln!(file, "\n{name} = '{}'", value.replace('\\', "\\\\").replace('\'', "''"))?;
+    write!(file, "\n{}", line(name, value))?;
     Ok(file.sync_all()?)
+}
+
+fn line(name: &str, value: &str) -> String {
+    format!("{name} = '{}'\n", value.replace('\\', "\\\\").replace('\'', "''"))
 }

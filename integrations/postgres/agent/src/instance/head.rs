@@ -5,6 +5,7 @@ use onecopy_client::{BLOCK_SIZE, EngineVolume, Placement};
 use onecopy_wire::ZERO_BLOCK;
 use serde::{Deserialize, Serialize};
 
+use super::blocks::Blocks;
 use super::{skeleton, wal};
 
 /// It is in the extent of the first table, where earlier releases kept their stamp.
@@ -12,6 +13,11 @@ const BLOCK: u64 = 1;
 const PRODUCT: &[u8] = b"onecopy for PostgreSQL, format ";
 const STAMP: &[u8] = b"1, stamp ";
 const HEAD: &[u8] = b"3\n";
+/// Where `pg_control` has the instance's state, and its last checkpoint's redo point.
+const STATE: usize = 16;
+const REDO: usize = 40;
+/// The states after a clean stop of a primary and of a standby.
+const SHUT_DOWN: [u32; 2] = [1, 2];
 
 pub const OTHER_DATA: &str = "it holds other data; make a new one with `onecopy volume create`";
 
@@ -29,10 +35,35 @@ pub struct Head {
     pub control: Vec<u8>,
 }
 
+/// It follows the head in its block. 0.4.0 passes over it, and leaves zeros in its place.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Trailer {
+    /// So many groups of extents have a list.
+    pub lists: u64,
+}
+
 impl Head {
-    pub fn write(&mut self, volume: &EngineVolume) -> Result<()> {
+    /// The LSN at which recovery starts.
+    pub fn redo(&self) -> u64 {
+        u64::from_ne_bytes(self.control_field(REDO))
+    }
+
+    pub fn redo_segment(&self) -> u64 {
+        self.redo() - self.wal.segments.offset(self.redo())
+    }
+
+    pub fn is_shut_down(&self) -> bool {
+        SHUT_DOWN.contains(&u32::from_ne_bytes(self.control_field(STATE)))
+    }
+
+    fn control_field<const N: usize>(&self, offset: usize) -> [u8; N] {
+        self.control.get(offset..).and_then(<[u8]>::first_chunk).copied().unwrap_or([0; N])
+    }
+
+    pub fn write(&mut self, Blocks { volume, space, .. }: &Blocks) -> Result<()> {
         self.blocks = volume.blocks();
-        let mut block = postcard::to_extend(self, [PRODUCT, HEAD].concat())?;
+        let trailer = Trailer { lists: space.placement().listed_groups };
+        let mut block = postcard::to_extend(&(&*self, trailer), [PRODUCT, HEAD].concat())?;
         assert!(block.len() <= BLOCK_SIZE, "pg_control fits a sector");
         block.resize(BLOCK_SIZE, 0);
         volume.write(BLOCK, &block, Placement::Uncached)?;
@@ -45,7 +76,7 @@ pub enum Label {
     Blank,
     /// The volume has a tablespace of 0.3.0 or earlier.
     Stamp(String),
-    Head(Head),
+    Head(Head, Trailer),
 }
 
 impl Label {
@@ -59,7 +90,9 @@ impl Label {
         match (rest.strip_prefix(STAMP), rest.strip_prefix(HEAD)) {
             (Some(stamp), _) => Ok(Self::Stamp(String::from_utf8_lossy(stamp).trim_end().into())),
             (_, Some(head)) => {
-                postcard::from_bytes(head).map(Self::Head).context("its first blocks are damaged")
+                let (head, trailer) =
+                    postcard::from_bytes(head).context("its first blocks are damaged")?;
+                Ok(Self::Head(head, trailer))
             }
             _ => bail!("it was written by a later version of onecopy"),
         }

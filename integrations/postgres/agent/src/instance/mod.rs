@@ -4,7 +4,8 @@
 //! These stay true:
 //! - Nothing reaches the volume before the WAL that it rests on. So the volume is at all times what
 //!   a disk could be after a power cut, and recovery makes it whole.
-//! - A start uses nothing of the directory but edits to its settings, and WAL of the latest run.
+//! - A start uses nothing of the directory but edits to its settings and, if it had the latest run,
+//!   its WAL and the slots that were added to it.
 //! - The skeleton takes only the changes that are in the [register], and no file gives a relation's size.
 //! - A directory that is refused has not attached the volume, as far as that can be told from outside.
 
@@ -39,7 +40,7 @@ use head::{Head, Label};
 use register::Register;
 use run::Run;
 use saver::Saver;
-use skeleton::Skeleton;
+use skeleton::{Kept, Skeleton};
 pub use wal::Groups;
 use wal::Shipper;
 
@@ -77,16 +78,18 @@ impl Instance {
         make_directory(&mut blocks, &head, &skeleton, &mut run)?;
         convert::Stamp::retire(&volume)?;
         space.reset(&skeleton.lengths())?;
-        let log = wal::restore(&mut blocks, &head.wal, &skeleton, random::number())?;
+        let log = wal::restore(&mut blocks, &head.wal, &skeleton, head.redo(), random::number())?;
         skeleton.forget_unused_segments();
         let register = Arc::new(Register::take_stock(channel)?);
         channel.wal().set_found(log.found.0, log.found.1);
-        begin_run(&volume, &mut head, &mut run, log.anchor)?;
+        begin_run(&blocks, &mut head, &mut run, log.anchor)?;
 
         let chunks = Arc::new(log.chunks);
         let shipper = Shipper::new(Blocks::new(&volume, &space)?, Arc::clone(&chunks), &head.wal);
-        let saver =
+        let mut saver =
             Saver { channel, blocks, head, skeleton, chunks, register, run, _directory_lock: lock };
+        // PostgreSQL is about to act on edits, such as a new `standby.signal`.
+        saver.save_files(false)?;
         Ok(Self { volume, space, register: Arc::clone(&saver.register), saver, shipper })
     }
 }
@@ -95,10 +98,11 @@ impl Instance {
 fn take_head(blocks: &mut Blocks, claim: &Claim) -> Result<Head> {
     let label = Label::read(&blocks.volume)?;
     claim.check(&label, blocks.volume.blocks())?;
-    if let Label::Head(head) = label {
+    if let Label::Head(head, trailer) = label {
+        blocks.space.require_lists(trailer.lists)?;
         return Ok(head);
     }
-    eprintln!("onecopy: copying the data directory onto the volume");
+    crate::log("copying the data directory onto the volume");
     claim.run.save()?;
     convert::convert(blocks, &claim.run, claim.stamp.as_ref())
 }
@@ -110,7 +114,8 @@ fn make_directory(
     skeleton: &Skeleton,
     run: &mut Run,
 ) -> Result<()> {
-    skeleton.restore(blocks, run.ids.contains(&head.wal.run))?;
+    let wal = run.ids.contains(&head.wal.run);
+    skeleton.restore(blocks, Kept { wal, slots: wal && head.is_shut_down() })?;
     skeleton.merge_settings(blocks, &run.settings)?;
     run.settings = skeleton.settings();
     run::write_guard()?;
@@ -122,18 +127,14 @@ fn make_directory(
 }
 
 /// The directory names both runs while the head changes, so that a crash costs it no WAL.
-fn begin_run(
-    volume: &EngineVolume,
-    head: &mut Head,
-    run: &mut Run,
-    next: wal::Anchor,
-) -> Result<()> {
+fn begin_run(blocks: &Blocks, head: &mut Head, run: &mut Run, next: wal::Anchor) -> Result<()> {
     // No power cut may bring back the WAL of another run.
     File::open(layout::WAL)?.sync_all()?;
     (run.ids, run.runs, run.mark) = (vec![head.wal.run, next.run], head.runs, None);
     run.save()?;
     (head.wal, head.runs) = (next, head.runs + 1);
-    head.write(volume)?;
-    (run.ids, run.runs, run.mark) = (vec![next.run], head.runs, Some(marks::write(volume)?));
+    head.write(blocks)?;
+    (run.ids, run.runs, run.mark) =
+        (vec![next.run], head.runs, Some(marks::write(&blocks.volume)?));
     run.save()
 }

@@ -47,13 +47,13 @@ impl Saver {
         }
     }
 
-    fn save_files(&mut self, with_relations: bool) -> Result<()> {
+    pub(super) fn save_files(&mut self, with_relations: bool) -> Result<()> {
         self.await_wal();
         let (register, log_block) = (&*self.register, self.chunks.last());
         let occasion = Occasion::Running { with_relations, register, log_block };
         self.head.skeleton = self.skeleton.save(&mut self.blocks, occasion)?;
         let oldest = self.skeleton.oldest_wal(self.head.wal.segments);
-        self.head.wal.first = self.chunks.first_needed(oldest);
+        self.head.wal.first = self.chunks.first_needed(oldest.min(self.head.redo_segment()));
         self.switch()?;
         self.chunks.trim(&self.blocks, self.head.wal.first)?;
 
@@ -68,7 +68,7 @@ impl Saver {
     /// Writes the head, once the volume has all WAL that it may rest on.
     fn switch(&mut self) -> Result<()> {
         self.await_wal();
-        self.head.write(&self.blocks.volume)
+        self.head.write(&self.blocks)
     }
 
     fn await_wal(&self) {

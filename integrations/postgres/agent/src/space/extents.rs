@@ -2,7 +2,8 @@
 //!
 //! The volume is cut into groups of 512 extents of 1 MiB. The first block of a group lists its
 //! extents, and the rest of that extent holds no pages. A free extent reads as zeros. Changes reach
-//! the volume in the order that they were made, so after a crash no fork has a gap.
+//! the volume in the order that they were made, so after a crash no fork has a gap. No list that has
+//! been written is all zeros, so one that is lost does not pass for a free group.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,6 +18,8 @@ use crate::attachment::STORAGE_TIMEOUT;
 pub const EXTENT: u64 = 128;
 const ENTRY_BYTES: usize = 16;
 const GROUP: u64 = (BLOCK_SIZE / ENTRY_BYTES) as u64;
+/// The entry of a wholly free group's own extent. It reads as free.
+const ALL_FREE: &[u8; ENTRY_BYTES] = b"all are free\0\0\0\0";
 const READS_AT_ONCE: usize = 256;
 
 pub fn first_block(extent: u64) -> u64 {
@@ -70,13 +73,16 @@ pub struct Extents {
     garbage: BTreeSet<u64>,
     /// The one group that may differ from the volume.
     unsaved: Option<u64>,
+    /// The groups that have a list on the volume, and whether it has any extent in use.
+    lists: BTreeMap<u64, bool>,
 }
 
 impl Extents {
     pub fn load(volume: &EngineVolume) -> Result<Self> {
-        let (free, garbage) = Default::default();
-        let mut this = Self { volume: volume.clone(), uses: vec![], free, garbage, unsaved: None };
+        let (uses, free, garbage, unsaved, lists) = Default::default();
+        let mut this = Self { volume: volume.clone(), uses, free, garbage, unsaved, lists };
         for (group, list) in read_lists(volume)? {
+            this.lists.insert(group, !list.starts_with(ALL_FREE));
             while (this.uses.len() as u64) < group * GROUP {
                 this.push(Use::Free);
             }
@@ -85,6 +91,31 @@ impl Extents {
             }
         }
         Ok(this)
+    }
+
+    /// How many groups have a list, without a gap, up to the last that is in use.
+    pub fn listed_groups(&self) -> u64 {
+        (0..self.used_groups()).take_while(|group| self.lists.contains_key(group)).count() as u64
+    }
+
+    /// Fails unless so many groups have a list. Writes those that 0.4.0 has left out.
+    pub fn require_lists(&mut self, groups: u64) -> Result<()> {
+        if let Some(lost) = (0..groups).find(|group| !self.lists.contains_key(group)) {
+            bail!(
+                "it has lost block {}, which says where some of its pages are; restore a backup",
+                first_block(lost * GROUP)
+            );
+        }
+        for group in 0..self.used_groups() {
+            if !self.lists.contains_key(&group) {
+                self.set(group * GROUP, Use::Free)?;
+            }
+        }
+        self.save()
+    }
+
+    fn used_groups(&self) -> u64 {
+        self.lists.iter().rfind(|(_, is_used)| **is_used).map_or(0, |(group, _)| group + 1)
     }
 
     /// Every extent of a fork, with the fork and its index there.
@@ -128,7 +159,12 @@ impl Extents {
     pub fn save(&mut self) -> Result<()> {
         if let Some(group) = self.unsaved.take() {
             let uses = &self.uses[(group * GROUP) as usize..][..GROUP as usize];
-            let list = Vec::from_iter(uses.iter().flat_map(|used| used.encode()));
+            let mut list = Vec::from_iter(uses.iter().flat_map(|used| used.encode()));
+            let is_used = list != ZERO_BLOCK;
+            if !is_used {
+                list[..ENTRY_BYTES].copy_from_slice(ALL_FREE);
+            }
+            self.lists.insert(group, is_used);
             self.volume.write(first_block(group * GROUP), &list, Placement::Uncached)?;
         }
         Ok(())

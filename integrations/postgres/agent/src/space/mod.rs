@@ -55,6 +55,13 @@ impl Space {
         Ok(Self { volume: volume.clone(), table, placement })
     }
 
+    /// Fails unless the table is as whole as it was when [`Placement::listed_groups`] was this.
+    pub fn require_lists(&self, groups: u64) -> Result<()> {
+        let mut table = self.table.lock();
+        table.require_lists(groups)?;
+        self.list(&mut table)
+    }
+
     /// The relay takes it for every page, so never hold it across a call on the volume.
     pub fn placement(&self) -> MutexGuard<'_, Placement> {
         self.placement.lock()
@@ -163,7 +170,10 @@ impl Space {
 
     fn list(&self, table: &mut Extents) -> Result<()> {
         self.note_changes(table)?;
-        table.save()
+        table.save()?;
+        let groups = table.listed_groups();
+        self.placement().listed_groups = groups;
+        Ok(())
     }
 
     fn note_changes(&self, table: &mut Extents) -> Result<()> {

@@ -35,6 +35,8 @@ pub struct Placement {
     pub in_use: u64,
     /// Those of the agent's own forks.
     pub own: u64,
+    /// So many of the table's first groups are sure to have their lists on the volume.
+    pub listed_groups: u64,
     /// How many of each fork's requests wait for the keeper. Later ones must not pass them.
     queued: FxHashMap<Fork, u32>,
 }

@@ -76,12 +76,15 @@ pub fn convert(blocks: &mut Blocks, run: &Run, stamp: Option<&Stamp>) -> Result<
     let size = u32::from_ne_bytes(*control[SEGMENT_SIZE..].first_chunk().expect("it is longer"));
     ensure!(size.is_power_of_two(), "{CONTROL} is damaged");
     let segments = Segments(size.into());
-    let skeleton = Skeleton::default().save(blocks, Occasion::Conversion(segments))?;
+    let mut stored = Skeleton::default();
+    let skeleton = stored.save(blocks, Occasion::Conversion(segments))?;
+    // The first start must tell a file that was deleted since from one that it never had.
+    Run { settings: stored.settings(), ..run.clone() }.save()?;
     let wal = wal::Anchor { segments, first: 0, run: run.ids[0], run_start: 0 };
     let mut head = Head { instance: run.instance, runs: 0, blocks: 0, wal, skeleton, control };
     run::write_guard()?;
     marks::write(&blocks.volume)?;
-    head.write(&blocks.volume)?;
+    head.write(blocks)?;
     Ok(head)
 }
 

@@ -19,6 +19,7 @@ use super::blocks::{Area, Blocks};
 use super::layout::{BULK, Kind, kind};
 use super::register::Register;
 use super::wal::Segments;
+pub use restore::Kept;
 use scan::{Scan, Seen};
 
 const HEAP: Fork = Area::Contents.fork(0);
@@ -68,6 +69,9 @@ impl Contents {
     }
 
     fn read(&self, blocks: &mut Blocks) -> Result<Vec<u8>> {
+        let count = self.runs.iter().map(|run| run.len() as u64).sum::<u64>();
+        let is_ascending = self.runs.iter().flat_map(|run| [run.start, run.end]).is_sorted();
+        ensure!(is_ascending && count == self.digest.length.div_ceil(BLOCK_SIZE as u64), DAMAGED);
         self.digest.unpad(blocks.read_fork(HEAP, self.blocks())?)
     }
 }
@@ -80,6 +84,21 @@ enum Entry {
     /// A segment whose bytes are in the log. One from before the log began is a file.
     Segment,
     File(Contents),
+}
+
+impl Entry {
+    /// Whether a scan could have listed it. Nothing else may be written, as it could lead anywhere.
+    fn may_be_at(&self, path: &str) -> bool {
+        let is_inside = path.split('/').all(|name| !["", ".", ".."].contains(&name));
+        is_inside
+            && matches!(
+                (self, kind(path)),
+                (Self::Directory, Kind::Directory | Kind::SettingsDirectory)
+                    | (Self::Relation(_), Kind::Relation(_, 0))
+                    | (Self::Segment, Kind::Segment)
+                    | (Self::File(_), Kind::State | Kind::Settings | Kind::Segment)
+            )
+    }
 }
 
 /// By path, so a directory comes before what is in it.
@@ -121,7 +140,9 @@ impl Skeleton {
         let root = anchor.digest.unpad(blocks.read_fork(fork, 0..anchor.digest.blocks())?)?;
         let root: Root = postcard::from_bytes(&root).context(DAMAGED)?;
         let bulk = postcard::from_bytes(&root.bulk.read(blocks)?).context(DAMAGED)?;
-        Ok(Self { anchor, root, bulk, ..Self::default() })
+        let this = Self { anchor, root, bulk, ..Self::default() };
+        ensure!(this.entries().all(|(path, entry)| entry.may_be_at(path)), DAMAGED);
+        Ok(this)
     }
 
     /// Stores the directory as it is now. The head must take the result before the next call.
@@ -199,5 +220,20 @@ impl Skeleton {
             _ => None,
         });
         files.chain([&self.root.bulk]).flat_map(Contents::blocks).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_listing_names_only_what_a_scan_could_have() {
+        let file = Entry::File(Contents::default());
+        assert!(file.may_be_at("pg_xact/0000") && file.may_be_at("conf.d/memory.conf"));
+        for path in ["/home/key", "../other.conf", "pg_wal/../..", "pg_xact/", "server.key", "base"]
+        {
+            assert!(!file.may_be_at(path), "{path}");
+        }
     }
 }

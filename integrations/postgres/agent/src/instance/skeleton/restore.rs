@@ -14,13 +14,22 @@ use super::scan::NEEDED_SETTINGS;
 use super::{Digest, Entry, Skeleton};
 use crate::instance::blocks::Blocks;
 use crate::instance::layout::{
-    FILE_BLOCKS, Kind, TABLESPACES, children, kind, relation_file, unless_missing,
+    FILE_BLOCKS, Kind, SLOTS, TABLESPACES, children, kind, relation_file, unless_missing,
 };
+
+/// What stays in the directory, even if the skeleton lacks it.
+#[derive(Clone, Copy)]
+pub struct Kept {
+    /// Segments, and timelines' histories.
+    pub wal: bool,
+    /// Patroni copies these into a stopped standby.
+    pub slots: bool,
+}
 
 impl Skeleton {
     /// Leaves out the settings, and the segments that are in the log.
-    pub fn restore(&self, blocks: &mut Blocks, keeps_wal: bool) -> Result<()> {
-        self.prune("", keeps_wal)?;
+    pub fn restore(&self, blocks: &mut Blocks, kept: Kept) -> Result<()> {
+        self.prune("", kept)?;
         for (path, entry) in self.entries() {
             let made = match (entry, kind(path)) {
                 (Entry::Segment, _) | (_, Kind::Settings) => Ok(()),
@@ -74,26 +83,32 @@ impl Skeleton {
     }
 
     /// Removes what is PostgreSQL's, and not in the skeleton.
-    fn prune(&self, directory: &str, keeps_wal: bool) -> Result<()> {
+    fn prune(&self, directory: &str, kept: Kept) -> Result<()> {
         for path in children(directory)? {
             let is_link = || Path::new(&path).is_symlink();
             let stays = match kind(&path) {
                 // Where it leads, another instance may be at work.
                 Kind::Directory if directory == TABLESPACES && is_link() => false,
-                Kind::Directory if self.has(&path) => {
-                    self.prune(&path, keeps_wal).map(|()| true)?
+                Kind::Directory if self.has(&path) => self.prune(&path, kept).map(|()| true)?,
+                Kind::Directory => {
+                    kept.slots && directory == SLOTS && Path::new(&path).join("state").exists()
                 }
-                Kind::Directory => false,
+                Kind::State if kept.wal && path.ends_with(".history") => true,
                 Kind::State | Kind::Relation(_, 0) => self.has(&path),
                 Kind::Relation(_, index) => {
                     let first = path.rsplit_once('.').and_then(|it| self.get(it.0));
                     matches!(first, Some(Entry::Relation(it)) if index < it.div_ceil(FILE_BLOCKS))
                 }
-                Kind::Segment => keeps_wal,
+                Kind::Segment => kept.wal,
                 Kind::Temporary => is_link(),
                 Kind::Settings | Kind::SettingsDirectory | Kind::Local => true,
             };
             if !stays {
+                if directory == SLOTS || path.ends_with(".history") {
+                    crate::log(format_args!(
+                        "removing {path}, which the volume's instance does not have"
+                    ));
+                }
                 let removed = fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path));
                 removed.with_context(|| format!("cannot remove {path}"))?;
             }

@@ -6,14 +6,18 @@
 //! - Only an unbroken prefix counts. Each block names its run, so what an earlier run left beyond a
 //!   gap is never taken for more of the log, and needs no erasing.
 //! - Writing the pieces to their files, in order, gives the WAL back, whatever its timelines.
+//!   A piece may go back, and replace the torn record that ended the last [stretch].
 
 mod chunks;
+mod files;
+mod gaps;
 mod groups;
 mod piece;
 mod reader;
 mod restore;
 mod segment;
 mod shipper;
+mod stretch;
 
 use std::ops::Range;
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::instance::layout::WAL;
 
 /// Where a page's header has the page's own LSN.
-const PAGE_ADDRESS: u64 = 8;
+pub const PAGE_ADDRESS: u64 = 8;
 
 /// Segments of this many bytes.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -37,4 +37,9 @@ impl Segments {
         file.read_at(&mut address, PAGE_ADDRESS)?;
         Ok((u64::from_ne_bytes(address) == self.start(path)).then_some(file))
     }
+}
+
+/// The file that says that the segment with this path is due for the archive.
+pub fn ready_status(path: &str) -> String {
+    format!("{WAL}/archive_status{}.ready", &path[WAL.len()..])
 }

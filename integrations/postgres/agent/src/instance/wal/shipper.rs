@@ -21,6 +21,8 @@ pub struct Shipper {
     blocks: Blocks,
     chunks: Arc<Chunks>,
     segments: Segments,
+    /// The timeline, LSN and position from which it has been reading.
+    followed: Option<(u32, u64, u64)>,
     /// The block that is being filled.
     piece: Piece,
     /// The next group's writes.
@@ -31,7 +33,8 @@ pub struct Shipper {
 impl Shipper {
     pub fn new(blocks: Blocks, chunks: Arc<Chunks>, anchor: &Anchor) -> Self {
         let piece = Piece { run: anchor.run, number: anchor.run_start, ..Piece::default() };
-        Self { blocks, chunks, segments: anchor.segments, piece, group: Vec::new(), groups: 0 }
+        let segments = anchor.segments;
+        Self { blocks, chunks, segments, followed: None, piece, group: Vec::new(), groups: 0 }
     }
 
     pub fn run(mut self, wal: &Wal, groups: &Groups, mut queue: SharedQueue) -> Result<Infallible> {
@@ -53,13 +56,11 @@ impl Shipper {
 
     /// Returns how far the WAL is stored once the group counts.
     fn cut_group(&mut self, reader: &mut Reader, wal: &Wal) -> Result<u64> {
-        let ((timeline, origin), written) = (wal.followed(), wal.written.get());
-        if timeline != self.piece.timeline {
+        let ((timeline, origin), written) = (wal.followed(), wal.lsn(wal.written.get()));
+        let followed = (timeline, origin, wal.position(origin));
+        if self.followed.replace(followed) != Some(followed) {
             self.seal()?;
-            // A timeline's first file starts with a copy of its parent's WAL.
-            let goes_on = self.groups == 0 && wal.continues_found(timeline, origin);
-            self.piece.start = origin - if goes_on { 0 } else { self.segments.offset(origin) };
-            self.piece.timeline = timeline;
+            (self.piece.timeline, self.piece.start) = (timeline, origin);
         }
         let end = written.min(self.piece.end() + Wal::GROUP_BYTES);
         let is_large = end >= self.piece.end() + CAPACITY as u64 / 2;
@@ -83,7 +84,7 @@ impl Shipper {
             self.add_piece(TAILS.start + self.groups % (TAILS.end - TAILS.start));
         }
         self.groups += 1;
-        Ok(end)
+        Ok(wal.position(end))
     }
 
     fn add_piece(&mut self, block: u64) {

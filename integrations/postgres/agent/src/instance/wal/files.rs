@@ -1,0 +1,184 @@
+//! Writes the log's pieces to the WAL's local files, which may have newer WAL of the last run.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::mem;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use anyhow::{Context, Result};
+
+use super::Segments;
+use super::piece::Piece;
+use super::segment::ready_status;
+use super::stretch::Stretch;
+use crate::instance::layout::{Kind, WAL, children, kind, unless_missing};
+use crate::instance::skeleton::Skeleton;
+
+struct Written {
+    /// Whether it has only what the log has.
+    is_new: bool,
+    is_full: bool,
+}
+
+/// Its first file starts with a copy of its parent's WAL. Recovery prefers that file to the parent's,
+/// so it is made only once the copy is whole.
+struct Timeline {
+    copy_end: u64,
+    held: Vec<Piece>,
+}
+
+pub struct Files<'a> {
+    segments: Segments,
+    skeleton: &'a Skeleton,
+    stretch: Option<Stretch>,
+    timelines: BTreeMap<u32, Timeline>,
+    open: Option<(String, File)>,
+    written: BTreeMap<String, Written>,
+    found: (u32, Range<u64>),
+}
+
+impl<'a> Files<'a> {
+    pub fn new(segments: Segments, skeleton: &'a Skeleton) -> Self {
+        let (stretch, timelines, open, written, found) = Default::default();
+        Self { segments, skeleton, stretch, timelines, open, written, found }
+    }
+
+    /// Takes the log's next piece.
+    pub fn add(&mut self, piece: Piece) -> Result<()> {
+        match &mut self.stretch {
+            Some(stretch) if stretch.is_continued_by(&piece) => stretch.push(piece),
+            stretch => {
+                let last = stretch.as_ref().map(Stretch::last);
+                let goes_back =
+                    |last: &Piece| piece.timeline == last.timeline && piece.start < last.end();
+                let is_replaced = last.is_some_and(goes_back);
+                self.end_stretch(is_replaced)?;
+                self.stretch = Some(Stretch::new(piece));
+            }
+        }
+        Ok(())
+    }
+
+    /// Call it now and then, so that few pieces are held.
+    pub fn write_settled(&mut self) -> Result<()> {
+        let settled = self.stretch.as_mut().map(Stretch::take_settled);
+        settled.into_iter().flatten().try_for_each(|piece| self.write_whole(piece))
+    }
+
+    /// Gives the timeline and the range with which the whole records end.
+    pub fn finish(mut self) -> Result<(u32, Range<u64>)> {
+        self.end_stretch(false)?;
+        self.remove_outdated()?;
+        // A segment from an archive is stored only as far as it was replayed.
+        for (path, _) in self.written.iter().filter(|(_, it)| it.is_new && !it.is_full) {
+            let status = ready_status(path);
+            unless_missing(fs::remove_file(&status)).context(status)?;
+        }
+        Ok(self.found)
+    }
+
+    fn end_stretch(&mut self, is_replaced: bool) -> Result<()> {
+        let Some([whole, torn]) = self.stretch.take().map(Stretch::finish) else { return Ok(()) };
+        whole.into_iter().try_for_each(|piece| self.write_whole(piece))?;
+        for piece in torn {
+            // A file that was here may have commits in the torn record's place, which the log lacks.
+            let path = self.segments.path(piece.timeline, piece.start);
+            let may_be_newer = is_replaced && !self.is_new(&path)?;
+            if piece.timeline == self.found.0 && !may_be_newer {
+                self.write(&piece)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn write_whole(&mut self, piece: Piece) -> Result<()> {
+        if !self.timelines.contains_key(&piece.timeline) {
+            let timeline = Timeline { copy_end: self.copy_end(&piece)?, held: Vec::new() };
+            self.timelines.insert(piece.timeline, timeline);
+        }
+        let timeline = self.timelines.get_mut(&piece.timeline).expect("it was added");
+        let is_copying = piece.end() < timeline.copy_end;
+        timeline.held.push(piece);
+        if is_copying {
+            return Ok(());
+        }
+        timeline.copy_end = 0;
+        for piece in mem::take(&mut timeline.held) {
+            let goes_on = piece.timeline == self.found.0;
+            let since = if goes_on { self.found.1.start } else { piece.start };
+            self.found = (piece.timeline, since..piece.end());
+            self.write(&piece)?;
+        }
+        Ok(())
+    }
+
+    /// Where the timeline of this piece, which is its first, branches off.
+    fn copy_end(&self, first: &Piece) -> Result<u64> {
+        let path = format!("{WAL}/{:08X}.history", first.timeline);
+        Ok(match unless_missing(fs::read(&path)).context(path)? {
+            Some(history) => last_switch(&String::from_utf8_lossy(&history)).unwrap_or(0),
+            None if self.timelines.is_empty() || first.timeline < self.found.0 => 0,
+            // A promotion stores the copy first, and has not come as far as the history.
+            None => (first.start + 1).next_multiple_of(self.segments.0),
+        })
+    }
+
+    fn write(&mut self, piece: &Piece) -> Result<()> {
+        let path = self.segments.path(piece.timeline, piece.start);
+        // PostgreSQL has removed it, and would archive it again.
+        if piece.number < self.skeleton.log_block() && !self.skeleton.has(&path) {
+            return Ok(());
+        }
+        let file = match self.open.take() {
+            Some((open, file)) if open == path => file,
+            _ => self.create(&path).with_context(|| format!("cannot make {path}"))?,
+        };
+        let (offset, mut local) = (self.segments.offset(piece.start), vec![0; piece.bytes.len()]);
+        // Most are there already, and PostgreSQL would have to flush them again.
+        if file.read_exact_at(&mut local, offset).is_err() || local != piece.bytes {
+            file.write_all_at(&piece.bytes, offset)
+                .with_context(|| format!("cannot write {path}"))?;
+        }
+        let written = self.written.get_mut(&path).expect("it was opened");
+        written.is_full |= self.segments.offset(piece.end()) == 0;
+        self.open = Some((path, file));
+        Ok(())
+    }
+
+    fn is_new(&self, path: &str) -> Result<bool> {
+        Ok(self.written.get(path).is_some_and(|it| it.is_new) || !fs::exists(path)?)
+    }
+
+    fn create(&mut self, path: &str) -> Result<File> {
+        let written = Written { is_new: self.is_new(path)?, is_full: false };
+        self.written.entry(path.into()).or_insert(written);
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        file.set_len(self.segments.0)?;
+        Ok(file)
+    }
+
+    /// An old copy of the directory has segments that PostgreSQL has removed since.
+    fn remove_outdated(&self) -> Result<()> {
+        let last = self.segments.path(self.found.0, self.found.1.end);
+        for path in children(WAL)? {
+            let is_kept =
+                path >= last || self.written.contains_key(&path) || self.skeleton.has(&path);
+            if kind(&path) == Kind::Segment && !is_kept {
+                fs::remove_file(&path).context(path)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Each line of a history has a parent, the LSN at which that was left, and a reason.
+fn last_switch(history: &str) -> Option<u64> {
+    history.lines().rev().find_map(|line| {
+        let mut words = line.split_whitespace();
+        words.next()?.parse::<u32>().ok()?;
+        let (high, low) = words.next()?.split_once('/')?;
+        Some(u64::from_str_radix(high, 16).ok()? << 32 | u64::from_str_radix(low, 16).ok()?)
+    })
+}

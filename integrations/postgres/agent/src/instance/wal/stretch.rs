@@ -1,0 +1,146 @@
+//! Finds the last whole record in consecutive pieces. PostgreSQL may write over what follows it.
+
+use std::collections::VecDeque;
+
+use onecopy_client::BLOCK_SIZE;
+
+use super::piece::Piece;
+use super::segment::PAGE_ADDRESS;
+
+const PAGE: u64 = BLOCK_SIZE as u64;
+/// Where a page's header has its flags, and the length of the rest of an earlier page's record.
+const PAGE_FLAGS: u64 = 2;
+const PAGE_REMAINDER: u64 = 16;
+const HAS_LONG_HEADER: u16 = 2;
+
+/// Pieces of one timeline, each of which starts where the last ended.
+pub struct Stretch {
+    /// Those that have not been taken. The last always stays.
+    pieces: VecDeque<Piece>,
+    /// No record before this LSN is torn. A record or a page starts here.
+    whole: u64,
+}
+
+impl Stretch {
+    pub fn new(first: Piece) -> Self {
+        Self { whole: first.start, pieces: [first].into() }
+    }
+
+    pub fn last(&self) -> &Piece {
+        self.pieces.back().expect("the last stays")
+    }
+
+    pub fn is_continued_by(&self, next: &Piece) -> bool {
+        (next.timeline, next.start) == (self.last().timeline, self.last().end())
+    }
+
+    pub fn push(&mut self, next: Piece) {
+        assert!(self.is_continued_by(&next));
+        self.pieces.push_back(next);
+    }
+
+    /// Takes pieces that have nothing of a torn record, whatever follows.
+    pub fn take_settled(&mut self) -> Vec<Piece> {
+        self.whole = self.whole_until();
+        let settled = self.pieces.partition_point(|it| it.end() < self.whole);
+        self.pieces.drain(..settled).collect()
+    }
+
+    /// The pieces of whole records, and those of the torn one.
+    pub fn finish(self) -> [Vec<Piece>; 2] {
+        let (at, mut parts) = (self.whole_until(), [Vec::new(), Vec::new()]);
+        for mut piece in self.pieces {
+            let start = at.clamp(piece.start, piece.end());
+            let bytes = piece.bytes.split_off((start - piece.start) as usize);
+            parts[1].push(Piece { start, bytes, ..piece });
+            parts[0].push(piece);
+        }
+        parts.iter_mut().for_each(|part| part.retain(|it| !it.bytes.is_empty()));
+        parts
+    }
+
+    /// Lengths alone tell it, as each byte was valid WAL when it was stored.
+    fn whole_until(&self) -> u64 {
+        let end = self.last().end();
+        for page in (self.whole / PAGE..end.div_ceil(PAGE)).rev().map(|it| it * PAGE) {
+            let limit = end.min(page + PAGE);
+            let first = if page < self.whole { Some(self.whole) } else { self.first_record(page) };
+            let Some(mut next) = first.filter(|&it| it <= limit) else { continue };
+            while next < limit
+                && let Some(length) = self.bytes(next).map(u32::from_ne_bytes)
+            {
+                match next + u64::from(length).next_multiple_of(8) {
+                    // Zeros fill the rest of a segment that was ended early.
+                    _ if length == 0 => return limit,
+                    after if after <= limit => next = after,
+                    _ => break,
+                }
+            }
+            return next;
+        }
+        self.whole
+    }
+
+    /// It is past the page's end if no record starts there. Gives none if the header is cut short.
+    fn first_record(&self, page: u64) -> Option<u64> {
+        if u64::from_ne_bytes(self.bytes(page + PAGE_ADDRESS)?) != page {
+            return Some(page);
+        }
+        let is_long = u16::from_ne_bytes(self.bytes(page + PAGE_FLAGS)?) & HAS_LONG_HEADER != 0;
+        let remainder = u64::from(u32::from_ne_bytes(self.bytes(page + PAGE_REMAINDER)?));
+        Some(page + if is_long { 40 } else { 24 } + remainder.next_multiple_of(8))
+    }
+
+    /// No field lies in two pieces, as both are aligned.
+    fn bytes<const N: usize>(&self, at: u64) -> Option<[u8; N]> {
+        let piece = self.pieces.get(self.pieces.partition_point(|it| it.end() <= at))?;
+        piece.bytes[at.checked_sub(piece.start)? as usize..].first_chunk().copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// WAL from the LSN `PAGE` on, and where each record starts and ends.
+    fn wal(lengths: &[u32]) -> (Vec<u8>, Vec<(u64, u64)>) {
+        let (mut words, mut records) = (Vec::<u64>::new(), Vec::new());
+        let lsn = |words: &Vec<u64>| PAGE + 8 * words.len() as u64;
+        for length in lengths.iter().map(|&it| u64::from(it)) {
+            let mut start = 0;
+            for done in (0..length).step_by(8) {
+                if lsn(&words) % PAGE == 0 {
+                    words.extend([1, lsn(&words), if done == 0 { 0 } else { length - done }]);
+                }
+                start = if done == 0 { lsn(&words) } else { start };
+                words.push(if done == 0 { length } else { done % 16 });
+            }
+            records.push((start, lsn(&words)));
+        }
+        (words.into_iter().flat_map(u64::to_le_bytes).collect(), records)
+    }
+
+    #[test]
+    fn wherever_the_wal_is_cut_only_its_last_record_is_torn() {
+        let (bytes, records) = wal(&[50, 8112, 30, 20_000, 114, 4000, 600, 24]);
+        for length in (8..=bytes.len()).step_by(8) {
+            let mut pieces = bytes[..length]
+                .chunks(1000)
+                .zip((PAGE..).step_by(1000))
+                .map(|(bytes, start)| Piece { start, bytes: bytes.into(), ..Piece::default() });
+            let (mut stretch, mut whole) = (Stretch::new(pieces.next().unwrap()), Vec::new());
+            for piece in pieces {
+                stretch.push(piece);
+                whole.extend(stretch.take_settled());
+            }
+            let [rest, torn] = stretch.finish();
+            whole.extend(rest);
+            assert!(whole.iter().chain(&torn).flat_map(|it| &it.bytes).eq(&bytes[..length]));
+
+            let (until, end) = (whole.last().map_or(PAGE, Piece::end), PAGE + length as u64);
+            for &(start, after) in &records {
+                assert!(if after <= end { after <= until } else { until <= start }, "{length}");
+            }
+        }
+    }
+}

@@ -1,0 +1,11 @@
+# 868: A host's own settings travelled with the instance
+
+- **Found by.** An independent review of 0.4.0, case postgres/pg_stays_down_after_fail_back.py and postgres/pg_patroni_gets_no_replica_after_a_move.py
+  and postgres/pg_directory_rebuilt_earlier_undoes_newer_settings.py.
+- **How it showed.** It stayed down after a fail-back, Patroni got no replica, and a spare directory undid newer settings.
+- **Cause.** `move` and `rebuild` wrote the cluster file and volume to `postgresql.auto.conf`.
+- **Fix.** They write `onecopy_host`, which neither the volume nor a backup takes. It names the values that it replaces, so a later edit still counts.
+  A restart also outlasts an unreadable cluster file.
+- **Test.** `tests/cases/run 868`.
+- **Cost.** To go back to 0.4.0 after a `move` or `rebuild`, add the two settings by hand.
+- **Left.** Lines that 0.4.0 wrote still travel, as do those of a `rebuild` whose settings include a file that is missing.
