@@ -2,7 +2,7 @@
 
 The case is one of the functions below. With `spilt_` before its name the transaction has written to the database,
 so the table fails with a handle open, which keeps SQLite from unlocking. A `refused` statement leaves one open
-too, before the lock is lost. Only in those cases may later statements fail.
+too, before the lock is lost. Only in those cases, and beside a cursor, may later statements fail.
 """
 
 import contextlib
@@ -13,13 +13,17 @@ from volumes import CASE, answer, connect, freeze_during
 CHANGE = "PRAGMA user_version = 2; CREATE TABLE later (a); UPDATE notes SET body = 'new'"
 FRESH = {"PRAGMA user_version": [(2,)], "SELECT * FROM notes": [("new",)], "SELECT * FROM later": []}
 HAS_SPILT = CASE.startswith("spilt_")
-MAY_FAIL = HAS_SPILT or CASE.startswith("refused")
+MAY_FAIL = HAS_SPILT or CASE.startswith(("refused", "beside"))
+
+
+def has_ended(said) -> bool:
+    return "too big" in said or "too large" in said or said == "interrupted"
 
 
 def assert_nothing_is_old() -> None:
     for sql, fresh in FRESH.items():
         said = answer(db, sql)
-        is_refused = said == "disk I/O error" or "BEGIN; ROLLBACK" in said
+        is_refused = said == "disk I/O error" or has_ended(said)
         assert said == fresh or MAY_FAIL and is_refused, f"the answer is old: {sql}: {said}"
 
 
@@ -29,13 +33,13 @@ def query() -> None:
         db.execute("PRAGMA cache_size = 1")
         db.execute("INSERT INTO notes VALUES (?)", [bytes(300_000)])
     freeze_during(CHANGE)
-    assert answer(db, "COMMIT") == "disk I/O error"
+    assert answer(db, "COMMIT") in ("disk I/O error", "query aborted")
     assert not db.in_transaction
 
 
 def begin() -> None:
     query()
-    db.execute("BEGIN")
+    assert answer(db, "BEGIN") == [] or MAY_FAIL
 
 
 def traced() -> None:
@@ -73,7 +77,7 @@ def reset_and_new_table() -> None:
 
 def new_table() -> None:
     query()
-    assert answer(db, "SELECT * FROM later") == [], "the schema is old"
+    assert has_ended(answer(db, "SELECT * FROM later")), "the schema is old"
 
 
 def break_a_constraint() -> None:
@@ -112,19 +116,13 @@ def refused_and_not_frozen() -> None:
 def beside_a_cursor() -> None:
     cursor = db.execute("SELECT value FROM json_each('[1, 2, 3]')")
     query()
-    for sql in ["", "BEGIN"]:
-        db.execute(sql)
-        assert "BEGIN; ROLLBACK" in answer(db, "PRAGMA user_version")
-        assert answer(db, "SELECT * FROM notes") == "disk I/O error"
+    assert all(has_ended(answer(db, sql)) for sql in FRESH)
     cursor.close()
-    db.rollback()
 
 
 def advised() -> None:
     query()
-    assert "BEGIN; ROLLBACK" in answer(db, "PRAGMA user_version")
-    db.executescript("BEGIN; ROLLBACK")
-    assert {sql: answer(db, sql) for sql in FRESH} == FRESH
+    assert all(has_ended(answer(db, sql)) for sql in FRESH)
 
 
 db = connect()
@@ -139,6 +137,9 @@ db.executescript("""
 assert answer(db, "PRAGMA user_version") == [(1,)]
 globals()[CASE.removeprefix("spilt_")]()
 assert_nothing_is_old()
+if MAY_FAIL:
+    db.close()
+    db = connect()
 db.rollback()
 assert {sql: answer(db, sql) for sql in FRESH} == FRESH
 assert answer(db, "SELECT * FROM words") == [("a",)]

@@ -50,7 +50,7 @@ fn a_woken_holder_is_told_that_its_lock_is_gone_and_not_to_wait() {
         signal(frozen.pid(), Signal::CONT);
         let said = frozen.run(after);
         assert!(said.contains("another took its lock"), "{before} {said}");
-        frozen.run("ROLLBACK;");
+        frozen.reopen();
         assert_eq!(frozen.run("SELECT id FROM transfers;"), "2");
     }
 }

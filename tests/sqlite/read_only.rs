@@ -181,6 +181,7 @@ fn fail_on_a_disk_that_the_lock_is_not_on() -> (TestCluster, Shell) {
         (0..64).any(|stripe| volume.write(stripe * 16, &[1; BLOCK_SIZE]).is_err())
     });
     assert!(shell.run("UPDATE accounts SET balance = 1; COMMIT;").contains("full"));
+    shell.reopen();
     (cluster, shell)
 }
 

@@ -152,11 +152,10 @@ def lost():
     db.executescript("BEGIN; SELECT * FROM transfers")
     writer.executescript(SPILL)
     freeze_during(RAISE * 60)
-    for connection in [db, writer]:
+    for connection, uri in [(db, READ_ONLY), (writer, WRITABLE)]:
         connection.set_trace_callback(lambda _: None)
         assert total(connection) is None
-        answer(connection, "ROLLBACK")
-        assert total(connection) == 800_000
+        assert total(connect(uri)) == 800_000
 
 
 def waits(start, fault, mend):
@@ -177,14 +176,14 @@ def waits(start, fault, mend):
         mend()
         last = select.select([said], [], [], 15)[0] and said.readline()
     os.kill(child, signal.SIGKILL)
-    assert b"and waits" in first, (first, last)
-    return last
+    return first, last
 
 
 def spilling():
     start = "BEGIN; UPDATE accounts SET balance = 7 WHERE id > 2500; PRAGMA cache_size = 8"
-    assert waits(start, lambda: freeze_during(RAISE), overtake) == []
-    assert total(db) == 505_000
+    assert waits(start, lambda: freeze_during(RAISE), overtake)[0] == b"267500\n"
+    assert waits(SPILL, lambda: freeze_during(RAISE), overtake)[0] == b"35000\n"
+    assert total(db) == 510_000
 
 
 def outage():
@@ -195,7 +194,8 @@ def outage():
             os.kill(server["pid"], number)
 
     start = "BEGIN; SELECT * FROM transfers"
-    assert waits(start, lambda: tell_servers(signal.SIGSTOP), lambda: tell_servers(signal.SIGCONT)) == b"500000\n"
+    first, last = waits(start, lambda: tell_servers(signal.SIGSTOP), lambda: tell_servers(signal.SIGCONT))
+    assert b"and waits" in first and last == b"500000\n", (first, last)
 
 
 globals()[CASE]()

@@ -41,6 +41,11 @@ impl Shell {
         shell
     }
 
+    /// As a program must after an error that has ended its connection.
+    pub fn reopen(&mut self) {
+        self.run(".open file:db?vfs=onecopy&pool=1MiB\n.timeout 60000");
+    }
+
     /// What it printed, or `None` if it has died.
     pub fn try_run(&mut self, lines: &str) -> Option<String> {
         self.ask(lines).ok()

@@ -99,7 +99,7 @@ fn one_that_is_frozen_while_the_ring_comes_round_fails_and_reports_no_damage() {
         let said = reader.run(line);
         assert!(said.contains("before it could copy") && said.contains(*error), "{said}");
         assert!(!said.contains("in database main") && !said.contains("120"), "{said}");
-        reader.run("ROLLBACK;");
+        reader.reopen();
         assert_eq!(reader.run(BALANCES), "120");
     }
 }

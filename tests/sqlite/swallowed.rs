@@ -273,7 +273,7 @@ fn a_transaction_that_can_read_no_more_is_not_serialized() {
 
 #[test]
 #[ignore = "needs python3"]
-fn a_spill_that_fails_gives_no_image_and_keeps_no_writer_out() {
+fn a_spill_that_fails_spoils_no_image_and_keeps_no_writer_out() {
     serialize("spilling");
 }
 
@@ -313,15 +313,13 @@ fn nor_does_a_freeze_after_a_full_text_write_that_broke_a_constraint() {
     after_a_failed_commit(&["refused", "refused_rows_first", "refused_and_not_frozen"]);
 }
 
-/// A known issue: SQLite makes no call as it fails to prepare a statement.
 #[test]
 #[ignore = "needs python3"]
-#[should_panic(expected = "the schema is old\\n")]
-fn a_new_table_is_found_after_a_spilt_commit_has_failed() {
+fn a_new_table_is_not_denied_after_a_spilt_commit_has_failed() {
     after_a_failed_commit(&["spilt_new_table"]);
 }
 
-/// Nor does it make one to read the first page.
+/// A known issue: SQLite makes no call to read the first page.
 #[test]
 #[ignore = "needs python3"]
 #[should_panic(expected = "the schema is old\\n")]

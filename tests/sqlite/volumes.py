@@ -28,5 +28,5 @@ def answer(db: sqlite3.Connection, sql: str) -> list | str:
     """The rows, or the error."""
     try:
         return db.execute(sql).fetchall()
-    except sqlite3.OperationalError as error:
+    except sqlite3.DatabaseError as error:
         return str(error)

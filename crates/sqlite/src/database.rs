@@ -1,17 +1,17 @@
 //! The database and its journal as two files of bytes, on one volume's blocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use onecopy_client::{BLOCK_SIZE, Block, Client, ClusterFile, Failure, Page, Placement, Volume};
 
 use crate::blocks::{self, BLOCK, Versions, pieces};
-use crate::control::File;
+use crate::control::{File, Files};
 use crate::error::{Error, Result};
 use crate::lock::Lock;
 use crate::ring::{self, Ring};
-use crate::snapshot::Stored;
+use crate::snapshot::{Snapshot, Stored};
 use crate::vacancy;
 
 /// Where a database's header says which kind of journal it has.
@@ -49,6 +49,10 @@ pub struct Database {
     stage: Stage,
     /// The database's length by the header that this transaction has written.
     declared_length: Option<u64>,
+    /// The blocks of the database that this transaction has sent.
+    spilt: BTreeSet<u64>,
+    /// What a writer would go on reading without its lock. See [`Self::prepare_view`].
+    view: Option<Snapshot>,
     _client: Arc<Client>,
 }
 
@@ -66,6 +70,8 @@ impl Database {
             last_read,
             stage,
             declared_length,
+            spilt: BTreeSet::new(),
+            view: None,
             _client: client,
         })
     }
@@ -88,6 +94,15 @@ impl Database {
 
     pub fn length(&self, file: File) -> u64 {
         self.unsent(file).map_or_else(|| self.lock.length(file), |unsent| unsent.length)
+    }
+
+    /// The length for SQLite, which would undo nothing if it were given a later writer's empty journal.
+    pub fn measure(&self, file: File) -> Result<u64> {
+        let length = self.length(file);
+        if self.stage == Stage::Changed {
+            self.lock.confirm()?;
+        }
+        Ok(length)
     }
 
     /// Fills `into`, with zeros past the end. Says whether the file had all of it.
@@ -237,8 +252,42 @@ impl Database {
             files.set_length(file, length);
             files.ring = ring;
         })?;
-        self.unsent[file as usize] = None;
+        if let (Some(sent), File::Database) = (self.unsent[file as usize].take(), file) {
+            self.spilt.extend(sent.blocks.keys());
+            // The lock's own record of the files may be a later writer's by now.
+            let mut files = Files::default();
+            files.ring = ring;
+            files.set_length(file, length);
+            let blocks = sent.blocks.iter().map(|(&index, bytes)| (index, &**bytes));
+            self.view.take_if(|it| it.advance(files, blocks).is_err());
+        }
         Ok(())
+    }
+
+    /// Lets a transaction read all that it sees now, even if it then loses its lock. A writer copies
+    /// what it has spilt, since the rollback would save that nowhere.
+    pub fn prepare_view(&mut self) -> Result<()> {
+        if self.view.is_none() && self.lock.lock_entry().owns_journal() {
+            let files = self.lock.lock_entry().files();
+            let mut view = Snapshot::at(&self.volume, files);
+            let copy =
+                |&index| view.advance(files, [(index, &*self.lock.read(File::Database, index)?)]);
+            match self.spilt.iter().try_for_each(copy).and_then(|()| self.lock.confirm()) {
+                Ok(()) => self.view = Some(view),
+                // A mere count of the pages must not need room.
+                Err(Error::Copy(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        self.lock.require_readable()
+    }
+
+    /// Gives up the lock if the transaction can go on reading without it.
+    pub fn keep_only_view(&mut self) {
+        match self.view.take() {
+            Some(view) => self.lock.exchange_for(view),
+            None => drop(self.lock.copy_the_rest()),
+        }
     }
 
     /// Emptying the journal is what commits a transaction.
@@ -274,7 +323,7 @@ impl Database {
     /// Ends a transaction. Whatever is still unsent was given up.
     pub fn unlock(&mut self, keep_shared: bool) {
         (self.unsent, self.last_read, self.stage) = ([None, None], None, Stage::Unchanged);
-        self.declared_length = None;
+        (self.declared_length, self.spilt, self.view) = Default::default();
         // SQLite would report an error as a failed commit. An entry that stays is lowered by the
         // next change of the lock, or broken in time.
         drop(self.lock.release(keep_shared));

@@ -1,5 +1,7 @@
 //! Why a call of the VFS fails.
 
+use std::sync::Arc;
+
 use onecopy_client::Failure;
 use onecopy_cluster::{ControlError, FileError};
 
@@ -23,10 +25,10 @@ pub enum Error {
     #[error("cannot keep this transaction's pages in a temporary file; set TMPDIR: {0}")]
     Copy(std::io::Error),
     #[error(
-        "a transaction has failed, and SQLite still has its old pages; \
-         close the connection's cursors and run `BEGIN; ROLLBACK`, or reopen it"
+        "{cause}. Close this connection and open another first: \
+         its statements now fail, also as \"too big\" or \"too large\""
     )]
-    Stale,
+    Fatal { cause: Arc<Self>, is_inside_write: bool },
     #[error(
         "a transaction that failed must be rolled back first; \
          open the database with a credential that may write, and with room on the disks"
@@ -85,6 +87,11 @@ impl Error {
 
     pub fn is_disk_full(&self) -> bool {
         self.failure() == Some(Failure::DiskFull)
+    }
+
+    /// Whether it only denies a lock, before anything has been done under that.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Busy | Self::ReadOnly | Self::NoRoom | Self::Inherited)
     }
 
     /// Whether it ends by itself once the cluster is back.

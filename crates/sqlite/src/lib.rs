@@ -5,6 +5,7 @@
 //!   change no page that matters.
 //! - A transaction reads the database as one commit left it, with or without its lock.
 //! - A page that SQLite copied answers no read in a later transaction.
+//! - An error that SQLite could pass over ends its connection.
 //! - It sets no trace, handler or hook in its host, and changes no other VFS.
 //!
 //! All `unsafe` code is in the `ffi` module.
@@ -19,4 +20,5 @@ mod lock;
 mod originals;
 mod ring;
 mod snapshot;
+mod spool;
 mod vacancy;

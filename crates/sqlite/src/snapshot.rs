@@ -4,23 +4,20 @@
 //! reader follows the ring, and takes a private copy of each block as it is first overwritten. That
 //! needs the database's size at most, however much is written.
 
-use std::io::{Read, Seek, SeekFrom, Write};
 use std::ops::Deref;
 
 use onecopy_client::{BLOCK_SIZE, Block, Page, Version, Volume};
 use rustc_hash::FxHashMap;
-use tempfile::SpooledTempFile;
 
 use crate::blocks::{self, BLOCK};
 use crate::control::{Control, File, Files, Level};
 use crate::error::{Error, Result};
 use crate::originals::Originals;
 use crate::ring::{self, Ring};
+use crate::spool::Spool;
 
 /// How many blocks are read at once.
 const BATCH: u64 = 256;
-/// Copies beyond this many bytes go to a temporary file.
-const IN_MEMORY: usize = 16 << 20;
 
 /// A block as a transaction sees it.
 pub enum Stored {
@@ -50,9 +47,7 @@ pub struct Snapshot {
     /// The version of the journal's first block, from before a look that found no writer. Each
     /// writer changes that block before the database, and unlike the control block it can be cached.
     quiet: Option<Version>,
-    copies: SpooledTempFile,
-    /// By a block's index, where `copies` has it.
-    offsets: FxHashMap<u64, u64>,
+    copies: Spool,
 }
 
 impl Snapshot {
@@ -64,8 +59,7 @@ impl Snapshot {
             journals: files.journals,
             position: files.ring.head,
             quiet: None,
-            copies: SpooledTempFile::new(IN_MEMORY),
-            offsets: FxHashMap::default(),
+            copies: Spool::default(),
         }
     }
 
@@ -99,6 +93,16 @@ impl Snapshot {
         Ok(())
     }
 
+    /// For a writer's view of its own transaction: these blocks were written, which left `files`.
+    pub fn advance<'a>(
+        &mut self,
+        files: Files,
+        written: impl IntoIterator<Item = (u64, &'a Block)>,
+    ) -> Result<()> {
+        (self.length, self.position) = (files.length(File::Database), files.ring.head);
+        written.into_iter().try_for_each(|(index, block)| self.keep(index, block))
+    }
+
     pub fn length(&self) -> u64 {
         self.length
     }
@@ -106,11 +110,13 @@ impl Snapshot {
     /// Whether the stored database is still just this.
     pub fn is_current(&self, files: Files) -> bool {
         files.journals == self.journals && files.length(File::Journal) == 0
+ // A file shrinks after its commit.
+ && files.length(File::Database) == self.length
     }
 
     /// Whether it has a copy of every block, and so needs the volume no more.
     pub fn is_complete(&self) -> bool {
-        self.offsets.len() as u64 == self.length.div_ceil(BLOCK)
+        self.copies.count() == self.length.div_ceil(BLOCK)
     }
 
     pub fn complete(&mut self) -> Result<()> {
@@ -176,24 +182,18 @@ impl Snapshot {
     }
 
     fn lacks(&self, index: u64) -> bool {
-        index < self.length.div_ceil(BLOCK) && !self.offsets.contains_key(&index)
+        index < self.length.div_ceil(BLOCK) && !self.copies.has(index)
     }
 
     fn keep(&mut self, index: u64, block: &Block) -> Result<()> {
-        let new = self.lacks(index).then(|| self.offsets.len() as u64 * BLOCK);
-        let Some(offset) = self.offsets.get(&index).copied().or(new) else { return Ok(()) };
-        let found = self.copies.seek(SeekFrom::Start(offset));
-        found.and_then(|_| self.copies.write_all(block)).map_err(Error::Copy)?;
-        self.offsets.insert(index, offset);
-        Ok(())
+        if index >= self.length.div_ceil(BLOCK) {
+            return Ok(());
+        }
+        self.copies.put(index, block).map_err(Error::Copy)
     }
 
-    fn copy_of(&mut self, index: u64) -> Result<Option<Stored>> {
-        let Some(&offset) = self.offsets.get(&index) else { return Ok(None) };
-        let mut block = Box::new([0; BLOCK_SIZE]);
-        let found = self.copies.seek(SeekFrom::Start(offset));
-        found.and_then(|_| self.copies.read_exact(&mut *block)).map_err(Error::Copy)?;
-        Ok(Some(Stored::Copied(block)))
+    fn copy_of(&self, index: u64) -> Result<Option<Stored>> {
+        Ok(self.copies.get(index).map_err(Error::Copy)?.map(Stored::Copied))
     }
 }
 

@@ -15,6 +15,7 @@ use libsqlite3_sys::sqlite3_api_routines;
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use super::EntryPoint;
+use crate::spool::above_standard_streams;
 use onecopy_os::slots::Slots;
 
 /// The address of the functions of the SQLite that this copy serves, and where this copy is.
@@ -39,7 +40,7 @@ unsafe fn own_path() -> Option<PathBuf> {
 }
 
 unsafe fn load_copy(path: &Path) -> io::Result<EntryPoint> {
-    let mut copy = File::from(memfd_create("libonecopy_sqlite", MemfdFlags::CLOEXEC)?);
+    let mut copy = above_standard_streams(memfd_create("libonecopy_sqlite", MemfdFlags::CLOEXEC)?)?;
     io::copy(&mut File::open(path)?, &mut copy)?;
     let name = CString::new(format!("/proc/self/fd/{}", copy.as_raw_fd()))?;
     let library = libc::dlopen(name.as_ptr(), libc::RTLD_NOW | libc::RTLD_LOCAL);

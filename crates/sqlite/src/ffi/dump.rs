@@ -1,77 +1,84 @@
-//! The shell's `.dump` and `.clone`, which take a failed lock or read for the end of a table.
+//! The shell's `.dump` and `.clone`, whose errors never reach its exit status.
 //!
 //! They are known by `PRAGMA writable_schema`, which is on while they run. They get a copy of the
 //! whole database in place of a lock, and wait until it is made.
 
-use std::{process, ptr, thread};
+use std::ptr;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use libsqlite3_sys::*;
 
-use super::shared::SharedDatabase;
-use super::swallowed::RETRY;
+use super::shared::{SharedDatabase, pause};
 use crate::control::Level;
 use crate::error::{Error, Result, say};
 use crate::lock::Lock;
 
-/// Who has set `writable_schema`.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Dumper {
-    Shell,
-    Program,
+static IS_SHELL: AtomicBool = AtomicBool::new(false);
+static HAS_FAILED: AtomicBool = AtomicBool::new(false);
+
+/// Takes the connection that loads the extension. Whatever its file is called, the shell has given
+/// that this function.
+pub unsafe fn init(db: *mut sqlite3) {
+    let (sql, mut statement) = (c"SELECT shell_add_schema(0, 0, 0)", ptr::null_mut());
+    if sqlite3_prepare_v2(db, sql.as_ptr(), -1, &raw mut statement, ptr::null_mut()) == SQLITE_OK {
+        sqlite3_finalize(statement);
+        IS_SHELL.store(true, Relaxed);
+        libc::atexit(set_exit_status);
+    } else {
+        // This clears the error, which would fail a connection that is being opened.
+        sqlite3_exec(db, c"".as_ptr(), None, ptr::null_mut(), ptr::null_mut());
+    }
 }
 
-impl Dumper {
-    /// Whatever its file is called, the shell gives its connections this function.
-    pub unsafe fn of(db: *mut sqlite3) -> Self {
-        let (sql, mut statement) = (c"SELECT shell_add_schema(0, 0, 0)", ptr::null_mut());
-        let code = sqlite3_prepare_v2(db, sql.as_ptr(), -1, &raw mut statement, ptr::null_mut());
-        sqlite3_finalize(statement);
-        if code == SQLITE_OK { Self::Shell } else { Self::Program }
+/// Has the shell exit with status 1 in the end, as it does after a statement's error.
+pub fn note_failure() {
+    HAS_FAILED.store(true, Relaxed);
+}
+
+extern "C" fn set_exit_status() {
+    if HAS_FAILED.load(Relaxed) {
+        say("a connection has failed, so any dump or clone of it is incomplete; \
+             mend the error above, and run it again");
+        // SAFETY: these are the last steps of `exit`, which may not be called again.
+        unsafe {
+            libc::fflush(ptr::null_mut());
+            libc::_exit(1);
+        }
     }
 }
 
 /// It may join a transaction.
 pub fn begin(database: &SharedDatabase) -> Result<()> {
-    database.take_failure();
     if database.if_open(|_| ())?.is_some() {
         has_copied(database, Lock::copy_the_rest);
     }
     Ok(())
 }
 
-pub fn lock(database: &SharedDatabase, dumper: Dumper) -> Result<()> {
+pub unsafe fn lock(database: &SharedDatabase) -> Result<()> {
     if has_copied(database, Lock::begin_with_copy) {
         return Ok(());
     }
     loop {
-        match wait_for(database, |it| it.enter(Level::Shared)) {
-            Err(Error::Busy) if dumper == Dumper::Shell => say("a dump waits for a writer"),
+        match database.with(|it| it.lock.enter(Level::Shared)) {
+            Err(Error::Busy) if IS_SHELL.load(Relaxed) => say("a dump waits for a writer"),
             result => return result,
         }
-        thread::sleep(RETRY);
-    }
-}
-
-/// Ends SQLite's shell if it has passed over an error, since nothing else sets its exit status.
-pub fn end(database: &SharedDatabase, dumper: Dumper) {
-    if database.take_failure() && dumper == Dumper::Shell {
-        say("the dump or clone is incomplete; mend the error above, and run it again");
-        drop(database.unlock(false));
-        process::exit(1);
+        pause();
     }
 }
 
 fn has_copied(database: &SharedDatabase, copy: fn(&Lock) -> Result<()>) -> bool {
-    let warn = |error: &Error| say(&format!("a dump goes on without a copy of its own: {error}"));
-    wait_for(database, copy).inspect_err(warn).is_ok()
-}
-
-fn wait_for(database: &SharedDatabase, step: fn(&Lock) -> Result<()>) -> Result<()> {
     loop {
-        match database.attempt(|it| step(&it.lock)) {
+        match database.attempt(|it| copy(&it.lock)) {
+            Ok(()) => return true,
             Err(error) if error.is_outage() => say(&format!("a dump waits for storage: {error}")),
-            result => return result,
+            Err(error) => {
+                say(&format!("a dump goes on without a copy of its own: {error}"));
+                return false;
+            }
         }
-        thread::sleep(RETRY);
+        pause();
     }
 }

@@ -8,11 +8,10 @@ use onecopy_client::{BLOCK_SIZE, Page};
 use onecopy_os::thread::without_cancellation;
 
 use super::alone::Alone;
-use super::dump::Dumper;
 use super::registry::Registration;
 use super::shared::SharedDatabase;
 use super::{
-    closing_code, code, dump, pragmas, running_statements, sole_writer, stranded, swallowed,
+    closing_code, code, dump, pragmas, running_statements, serialize, sole_writer, stranded,
 };
 use crate::control::{File, Level};
 use crate::database::Database;
@@ -26,9 +25,7 @@ pub struct Handle {
     pinned: Vec<Page>,
     /// It lasts as long as the lock.
     alone: Option<Alone>,
-    dumper: Option<Dumper>,
-    /// A write has begun, and has not committed.
-    is_uncommitted: bool,
+    is_dumping: bool,
     /// The open could not read the header, and no statement has run since.
     has_guessed_page_size: bool,
     /// The statement that last asked to write. If it comes again, as in a busy timeout, it skips
@@ -38,15 +35,14 @@ pub struct Handle {
 
 impl Handle {
     pub fn new(database: SharedDatabase, file: File, registration: Option<Registration>) -> Self {
-        let (pinned, alone, dumper, is_uncommitted, has_guessed_page_size) = Default::default();
+        let (pinned, alone, is_dumping, has_guessed_page_size) = Default::default();
         Self {
             _registration: registration,
             database,
             file,
             pinned,
             alone,
-            dumper,
-            is_uncommitted,
+            is_dumping,
             has_guessed_page_size,
             last_writer: None,
         }
@@ -55,18 +51,18 @@ impl Handle {
     unsafe fn begin_transaction(&mut self) -> Result<()> {
         let db = self.database.connection();
         self.alone = None;
-        let note_failure = |_: &Error| self.database.note_failure();
-        let alone = Alone::require(db).inspect_err(note_failure)?;
+        self.database.require_alive()?;
+        let alone = Alone::require(db)?;
         // SQLite's private pages would be second copies, so each transaction starts without any.
         sqlite3_db_release_memory(db);
-        if swallowed::is_serializing(db) {
+        if serialize::has_begun(db) {
             // The call takes the size before it reads the schema.
             if mem::take(&mut self.has_guessed_page_size) {
                 return Err(Error::GuessedPageSize);
             }
             self.database.with(|it| it.lock.begin_with_copy())?;
-        } else if let Some(dumper) = self.dumper {
-            dump::lock(&self.database, dumper).inspect_err(note_failure)?;
+        } else if self.is_dumping {
+            dump::lock(&self.database)?;
         } else {
             let will_write =
                 self.last_writer.as_deref().is_some_and(|it| Some(it) == sole_writer(db));
@@ -76,6 +72,7 @@ impl Handle {
         self.has_guessed_page_size =
             self.has_guessed_page_size && running_statements(db).next().is_none();
         self.alone = Some(alone);
+        self.database.note_lock();
         Ok(())
     }
 }
@@ -133,15 +130,9 @@ unsafe fn change(
     file: *mut sqlite3_file,
     mut work: impl FnMut(&mut Database, File) -> Result<()>,
 ) -> Result<()> {
-    with(file, |it, file| it.change(|it| work(it, file)))
-}
-
-/// As [`code`], for a read of `file`.
-unsafe fn read_code(file: *mut sqlite3_file, result: Result<()>, otherwise: c_int) -> c_int {
-    if let Err(error) = &result {
-        swallowed::stop_check_after(error, handle(file).database.connection());
-    }
-    code(result, otherwise)
+    let changed = with(file, |it, file| it.change(|it| work(it, file)));
+    // SQLite keeps a page in memory if its spill is refused.
+    if serialize::is_cut_off(&handle(file).database, &changed) { Err(Error::Busy) } else { changed }
 }
 
 unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
@@ -164,9 +155,10 @@ unsafe extern "C" fn read(
         handle(file).has_guessed_page_size = peeked != SQLITE_OK;
         return SQLITE_OK;
     }
-    match with(file, |it, file| it.read(file, offset as u64, into)) {
+    let Handle { database, file, .. } = handle(file);
+    match serialize::read(database, |it| it.read(*file, offset as u64, into)) {
         Ok(false) => SQLITE_IOERR_SHORT_READ,
-        result => read_code(file, result.map(drop), SQLITE_IOERR_READ),
+        result => code(result.map(drop), SQLITE_IOERR_READ),
     }
 }
 
@@ -192,9 +184,11 @@ unsafe extern "C" fn sync(file: *mut sqlite3_file, _: c_int) -> c_int {
 }
 
 unsafe extern "C" fn size(file: *mut sqlite3_file, length: *mut i64) -> c_int {
-    let found = match with(file, |it, file| Ok(it.length(file))) {
+    let found = match with(file, |it, file| it.measure(file)) {
         // An `immutable` file is measured as it is opened. This makes SQLite read it, which fails.
         Err(Error::Unlocked(_)) => Ok(BLOCK_SIZE as u64),
+        // A rollback begins here. Only an I/O error makes SQLite distrust the pages that it keeps.
+        Err(Error::Fatal { cause, .. }) => Err(Error::Fatal { cause, is_inside_write: false }),
         found => found,
     };
     closing_code(found.map(|found| *length = found as i64), SQLITE_IOERR_FSTAT)
@@ -202,25 +196,40 @@ unsafe extern "C" fn size(file: *mut sqlite3_file, length: *mut i64) -> c_int {
 
 unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
     let level = match level {
-        SQLITE_LOCK_SHARED => return code(handle(file).begin_transaction(), SQLITE_IOERR_LOCK),
+        SQLITE_LOCK_SHARED => {
+            let begun = handle(file).begin_transaction();
+            if begun.is_err() && handle(file).is_dumping {
+                dump::note_failure();
+            }
+            return code(begun, SQLITE_IOERR_LOCK);
+        }
         SQLITE_LOCK_RESERVED => Level::Reserved,
         _ => Level::Exclusive,
     };
     if level == Level::Reserved {
         let handle = handle(file);
         // A dump begins no write, though it may spill an earlier one.
-        handle.dumper = None;
+        handle.is_dumping = false;
         handle.last_writer = sole_writer(handle.database.connection()).map(Box::from);
     }
-    let locked = with(file, |it, _| it.lock.acquire(level));
-    handle(file).is_uncommitted |= level == Level::Reserved && locked.is_ok();
+    let locked = with(file, |it, _| match it.lock.acquire(level) {
+        Err(error) if error.is_disk_full() && level == Level::Reserved => Err(Error::NoRoom),
+        locked => locked,
+    });
+    // The spill's next step is refused instead, with no busy timeout.
+    if serialize::is_cut_off(&handle(file).database, &locked) {
+        return SQLITE_OK;
+    }
+    if level == Level::Reserved && locked.is_ok() {
+        handle(file).database.set_write_lock(true);
+    }
     code(locked, SQLITE_IOERR_LOCK)
 }
 
 unsafe extern "C" fn unlock(file: *mut sqlite3_file, level: c_int) -> c_int {
     let (handle, keep_shared) = (handle(file), level == SQLITE_LOCK_SHARED);
     handle.alone.take_if(|_| !keep_shared);
-    if mem::take(&mut handle.is_uncommitted) && keep_shared {
+    if handle.database.set_write_lock(false) && keep_shared {
         stranded::note_rollback(&handle.database);
     }
     closing_code(handle.database.unlock(keep_shared), SQLITE_IOERR_UNLOCK)
@@ -251,12 +260,13 @@ unsafe extern "C" fn control(
         SQLITE_FCNTL_SYNC if argument.is_null() => sync(file, 0),
         SQLITE_FCNTL_SYNC => code(Err(Error::Attached), SQLITE_IOERR_FSYNC),
         SQLITE_FCNTL_COMMIT_PHASETWO => {
-            handle(file).is_uncommitted = false;
-            SQLITE_OK
+            handle(file).database.set_write_lock(false);
+            // It is the only call of a commit whose changes never reached a page.
+            code(handle(file).database.require_alive(), SQLITE_IOERR_FSYNC)
         }
         SQLITE_FCNTL_PRAGMA => {
-            let Handle { database, dumper, .. } = handle(file);
-            pragmas::hear(database, dumper, &mut *argument.cast())
+            let Handle { database, is_dumping, .. } = handle(file);
+            pragmas::hear(database, is_dumping, &mut *argument.cast())
         }
         _ => SQLITE_NOTFOUND,
     }
@@ -279,12 +289,12 @@ unsafe extern "C" fn fetch(
 ) -> c_int {
     *at = ptr::null_mut();
     let Handle { database, pinned, .. } = handle(file);
-    let page = database.with(|it| it.pin(offset as u64, size as usize));
+    let page = serialize::read(database, |it| it.pin(offset as u64, size as usize));
     let lend = |page: Page| {
         *at = page[offset as usize % BLOCK_SIZE..].as_ptr().cast_mut().cast();
         pinned.push(page);
     };
-    read_code(file, page.map(|page| page.map_or((), lend)), SQLITE_IOERR_MMAP)
+    code(page.map(|page| page.map_or((), lend)), SQLITE_IOERR_MMAP)
 }
 
 unsafe extern "C" fn unfetch(file: *mut sqlite3_file, _: i64, at: *mut c_void) -> c_int {

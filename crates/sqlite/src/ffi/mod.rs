@@ -7,14 +7,15 @@
 mod alone;
 mod copies;
 mod dump;
+mod fatal;
 mod file;
 mod locking_mode;
 mod pragmas;
 mod registry;
 mod schemas;
+mod serialize;
 mod shared;
 mod stranded;
-mod swallowed;
 mod vfs;
 
 use std::ffi::{CStr, CString, c_char, c_int};
@@ -51,6 +52,7 @@ unsafe extern "C" fn sqlite3_onecopysqlite_init(
     }
     if sqlite3_vfs_find(vfs::NAME.as_ptr()).is_null() {
         schemas::init(api);
+        dump::init(db);
         sqlite3_vfs_register(vfs::create(), 0);
         sqlite3_auto_extension(Some(mem::transmute::<EntryPoint, unsafe extern "C" fn()>(on_open)));
     }
@@ -76,6 +78,16 @@ unsafe fn running_statements(db: *mut sqlite3) -> impl Iterator<Item = *mut sqli
     let next = move |after| Some(sqlite3_next_stmt(db, after)).filter(|it| !it.is_null());
     let all = iter::successors(next(ptr::null_mut()), move |&it| next(it));
     all.filter(|&it| sqlite3_stmt_busy(it) != 0)
+}
+
+/// Has each statement prepared anew before it next runs. A change to any setting does that, so one
+/// that only concerns `EXPLAIN` goes there and back.
+unsafe fn expire_statements(db: *mut sqlite3) {
+    let mut setting: c_int = 0;
+    sqlite3_db_config(db, SQLITE_DBCONFIG_TRIGGER_EQP, -1, &raw mut setting);
+    for value in [1 - setting, setting] {
+        sqlite3_db_config(db, SQLITE_DBCONFIG_TRIGGER_EQP, value, ptr::null_mut());
+    }
 }
 
 /// The text of the only statement that runs, if that may write.
@@ -108,16 +120,23 @@ unsafe fn code(result: Result<()>, otherwise: c_int) -> c_int {
         Err(Error::Busy) => return SQLITE_BUSY,
         Err(error) => error,
     };
-    let code = match (&error, error.failure()) {
+    let code = code_of(&error, otherwise);
+    let message = format!("onecopy: {error}");
+    say(&error.to_string());
+    sqlite3_log(code, c"%s".as_ptr(), CString::new(message).unwrap_or_default().as_ptr());
+    code
+}
+
+fn code_of(error: &Error, otherwise: c_int) -> c_int {
+    match (error, error.failure()) {
+        // After an I/O error SQLite would roll back, perhaps unseen, and leave no commit to fail.
+        (Error::Fatal { is_inside_write: true, .. }, _) => SQLITE_ABORT,
+        (Error::Fatal { cause, .. }, _) => code_of(cause, otherwise),
         (Error::NoRoom, _) | (_, Some(Failure::OutOfRange { .. } | Failure::DiskFull)) => {
             SQLITE_FULL
         }
         (Error::ReadOnly, _) => SQLITE_READONLY,
         (Error::Attached, _) => SQLITE_CANTOPEN,
         _ => otherwise,
-    };
-    let message = format!("onecopy: {error}");
-    say(&error.to_string());
-    sqlite3_log(code, c"%s".as_ptr(), CString::new(message).unwrap_or_default().as_ptr());
-    code
+    }
 }

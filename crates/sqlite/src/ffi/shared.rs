@@ -3,21 +3,24 @@
 //! An open never fails, since SQLite's shell would go on in memory and lose what it is given. The
 //! volume is opened by the first call that needs it, and by each later one until that succeeds.
 
-use std::ffi::c_int;
-use std::ptr;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicPtr};
+use std::sync::{Arc, OnceLock};
+use std::thread;
+use std::time::Duration;
 
 use libsqlite3_sys::*;
 use onecopy_os::fork::Origin;
 use onecopy_os::sync::Mutex;
 use onecopy_os::thread::without_cancellation;
 
-use super::swallowed;
+use super::fatal::{self, Caller};
+use super::{dump, serialize};
 use crate::connect::Uri;
 use crate::database::Database;
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, say};
+
+const RETRY: Duration = Duration::from_secs(1);
 
 struct Shared {
     uri: Uri,
@@ -25,10 +28,12 @@ struct Shared {
     database: Mutex<Option<Database>>,
     /// Null until SQLite has opened the file.
     connection: AtomicPtr<sqlite3>,
-    /// A transaction has lost its lock or failed as it wrote, and SQLite has yet to unlock.
-    is_stale: AtomicBool,
-    /// SQLite has been given an error since [`SharedDatabase::take_failure`].
-    has_failed: AtomicBool,
+    /// Until it has had a lock, SQLite knows nothing of the database that an error could spoil.
+    has_locked: AtomicBool,
+    /// As SQLite sees it, a write has begun and has not ended.
+    has_write_lock: AtomicBool,
+    /// What has ended the connection. See [`fatal`].
+    fatal: OnceLock<Arc<Error>>,
 }
 
 #[derive(Clone)]
@@ -36,14 +41,15 @@ pub struct SharedDatabase(Arc<Shared>);
 
 impl SharedDatabase {
     pub fn new(uri: Uri) -> Self {
-        let (database, connection, is_stale, has_failed) = Default::default();
+        let (database, connection, has_locked, has_write_lock, fatal) = Default::default();
         Self(Arc::new(Shared {
             uri,
             origin: Origin::here(),
             database,
             connection,
-            is_stale,
-            has_failed,
+            has_locked,
+            has_write_lock,
+            fatal,
         }))
     }
 
@@ -55,38 +61,61 @@ impl SharedDatabase {
         self.0.connection.store(db, Relaxed);
     }
 
-    pub fn is_stale(&self) -> bool {
-        self.0.is_stale.load(Relaxed)
+    pub fn note_lock(&self) {
+        self.0.has_locked.store(true, Relaxed);
     }
 
-    pub fn note_failure(&self) {
-        self.0.has_failed.store(true, Relaxed);
+    /// Gives the earlier value.
+    pub fn set_write_lock(&self, is_held: bool) -> bool {
+        self.0.has_write_lock.swap(is_held, Relaxed)
     }
 
-    /// A stale connection stays failed, as SQLite refuses its pages with no call here.
-    pub fn take_failure(&self) -> bool {
-        self.0.has_failed.swap(self.is_stale(), Relaxed)
-    }
-
-    /// For work whose error goes to SQLite.
+    /// For work whose error goes to SQLite. An outage that would end the connection is waited out.
     pub unsafe fn with<T>(&self, mut work: impl FnMut(&mut Database) -> Result<T>) -> Result<T> {
-        let error = match self.attempt(&mut work) {
-            done @ (Ok(_) | Err(Error::Inherited)) => return done,
-            Err(error) => error,
-        };
-        self.note_failure();
-        if matches!(error, Error::Busy) {
-            return Err(error);
+        self.require_alive()?;
+        let mut has_said = false;
+        loop {
+            let error = match self.attempt(&mut work) {
+                Err(error) if self.is_ended_by(&error) => error,
+                result => return result,
+            };
+            if !error.is_outage() {
+                return Err(self.end(error));
+            }
+            if !std::mem::replace(&mut has_said, true) {
+                say(&format!("a statement has no storage, and waits: {error}"));
+            }
+            pause();
         }
-        if swallowed::would_give_zeros(self.connection()) {
-            return swallowed::wait_for_serialize(self, &error, work);
-        }
-        let is_stale = matches!(error, Error::LockLost)
-            || self.if_open(|it| it.lock.is_writing())? == Some(true);
-        if is_stale && !self.0.is_stale.swap(true, Relaxed) {
-            expire_statements(self.connection());
-        }
-        Err(error)
+    }
+
+    unsafe fn end(&self, cause: Error) -> Error {
+        let is_serializing = serialize::cannot_fail(self.connection());
+        drop(
+            self.if_open(|it| if is_serializing { it.keep_only_view() } else { it.unlock(false) }),
+        );
+        dump::note_failure();
+        self.refuse(self.0.fatal.get_or_init(|| Arc::new(cause)))
+    }
+
+    pub unsafe fn require_alive(&self) -> Result<()> {
+        self.0.fatal.get().map_or(Ok(()), |cause| Err(self.refuse(cause)))
+    }
+
+    unsafe fn is_ended_by(&self, error: &Error) -> bool {
+        !error.is_refusal()
+            && self.0.has_locked.load(Relaxed)
+            && self.caller() != Caller::WholeTransaction
+    }
+
+    unsafe fn refuse(&self, cause: &Arc<Error>) -> Error {
+        fatal::refuse_statements(self.connection());
+        let is_inside_write = self.caller() == Caller::InsideWrite;
+        Error::Fatal { cause: Arc::clone(cause), is_inside_write }
+    }
+
+    unsafe fn caller(&self) -> Caller {
+        Caller::of(self.connection(), self.0.has_write_lock.load(Relaxed))
     }
 
     pub fn attempt<T>(&self, work: impl FnOnce(&mut Database) -> Result<T>) -> Result<T> {
@@ -102,7 +131,6 @@ impl SharedDatabase {
     }
 
     pub fn unlock(&self, keep_shared: bool) -> Result<()> {
-        self.0.is_stale.fetch_and(keep_shared, Relaxed);
         self.if_open(|it| it.unlock(keep_shared)).map(drop)
     }
 
@@ -128,13 +156,7 @@ impl Drop for SharedDatabase {
     }
 }
 
-/// After a failed commit, a full-text table can keep SQLite from unlocking. It then refuses every
-/// page, but answers pragmas from the old header. So these must be prepared anew, and be refused.
-/// A change to any setting does that, so one that only concerns `EXPLAIN` goes there and back.
-pub unsafe fn expire_statements(db: *mut sqlite3) {
-    let mut setting: c_int = 0;
-    sqlite3_db_config(db, SQLITE_DBCONFIG_TRIGGER_EQP, -1, &raw mut setting);
-    for value in [1 - setting, setting] {
-        sqlite3_db_config(db, SQLITE_DBCONFIG_TRIGGER_EQP, value, ptr::null_mut());
-    }
+/// Between the tries of something that is waited for.
+pub fn pause() {
+    without_cancellation(|| thread::sleep(RETRY));
 }

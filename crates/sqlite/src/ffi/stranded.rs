@@ -6,8 +6,8 @@
 
 use libsqlite3_sys::*;
 
-use super::shared::{SharedDatabase, expire_statements};
-use super::{running_statements, text_of};
+use super::shared::SharedDatabase;
+use super::{expire_statements, running_statements, text_of};
 
 /// Call it as a rollback ends.
 pub unsafe fn note_rollback(database: &SharedDatabase) {

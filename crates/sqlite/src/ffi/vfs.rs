@@ -68,7 +68,7 @@ unsafe extern "C" fn open(
     if let Some(granted) = granted.as_mut() {
         *granted = flags;
     }
-    code(handle.map(|handle| OpenFile::init(file, handle)), SQLITE_CANTOPEN)
+    code(handle.map(|handle| OpenFile::init(file, handle)), SQLITE_IOERR_WRITE)
 }
 
 unsafe fn open_database(name: *const c_char) -> Handle {

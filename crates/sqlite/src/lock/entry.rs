@@ -12,7 +12,7 @@ use onecopy_wire::Time;
 use rustc_hash::FxHashMap;
 
 use super::turns::Turns;
-use super::{SIGN_OF_LIFE, Step, ousted};
+use super::{HEARTBEAT, SIGN_OF_LIFE, Step, ousted};
 use crate::control::{CONTROL_BLOCK, Claim, Control, File, Files, Holder, Level, MAX_HOLDERS};
 use crate::error::{Error, Result, say};
 
@@ -21,7 +21,7 @@ const SILENCE: Duration = Duration::from_secs(3);
 // The holder's clock may run at 0.9 times the true rate, and the watcher's at 1.1.
 const _: () = assert!(TRUST.as_millis() * 11 < SILENCE.as_millis() * 9);
 /// Longer gaps between looks count as this much, since a holder cannot write while storage stalls.
-const LONGEST_LOOK: Duration = Duration::from_millis(100);
+const LONGEST_LOOK: Duration = HEARTBEAT;
 const RETRY: Duration = Duration::from_millis(100);
 
 pub struct LockEntry {
@@ -84,7 +84,7 @@ impl LockEntry {
     }
 
     /// Whether it is in a transaction that writes, as opposed to rolling another's back.
-    fn owns_journal(&self) -> bool {
+    pub fn owns_journal(&self) -> bool {
         self.mine().is_some_and(|it| it.owns_journal)
     }
 
@@ -99,18 +99,24 @@ impl LockEntry {
     }
 
     fn refresh_through(&mut self, patient: Option<&Volume>) -> Result<()> {
-        let watched = (clock::now() - self.seen).min(LONGEST_LOOK);
+        let began = clock::now();
         let page = patient.unwrap_or(&self.volume).scan(CONTROL_BLOCK)?;
         let has_changed = page.version() != self.version;
         (self.control, self.version) = (Control::decode(&page)?, page.version());
-        self.seen = clock::now();
-        let beats = self.control.holders.iter().map(|holder| (holder.id, holder.beat));
-        let silence = |beat| self.silences.get(&beat).map_or(Duration::ZERO, |&it| it + watched);
-        self.silences = beats.map(|beat| (beat, silence(beat))).collect();
+        self.note_look(began);
         if has_changed || self.others().next().is_some() {
             self.alone_since = self.seen;
         }
         Ok(())
+    }
+
+    /// The control block has just been read or written, by a call that `began` then.
+    fn note_look(&mut self, began: Time) {
+        let watched = (began - self.seen).min(LONGEST_LOOK);
+        self.seen = clock::now();
+        let beats = self.control.holders.iter().map(|holder| (holder.id, holder.beat));
+        let silence = |beat| self.silences.get(&beat).map_or(Duration::ZERO, |&it| it + watched);
+        self.silences = beats.map(|beat| (beat, silence(beat))).collect();
     }
 
     /// Proves that nobody has broken the lock up to now, at no cost while it is trusted.
@@ -277,7 +283,13 @@ impl LockEntry {
             }
         }
         let entry = entry.map(|entry| Holder { beat: self.beat, ..entry });
-        let next = Control { files, holders: self.others().chain(entry).collect(), ousted, claim };
+        let mut next =
+            Control { files, holders: self.others().chain(entry).collect(), ousted, claim };
+        // A writer that never had the exclusive lock leaves nothing to roll back.
+        let is_harmless = |it: &Holder| it.owns_journal && it.level < Level::Exclusive;
+        if next.has_hot_journal() && self.control.holders.iter().any(is_harmless) {
+            next.files.set_length(File::Journal, 0);
+        }
         // In storage RAM, the block has no holder that a writer would have to wait for.
         let options = WriteOptions { placement: Placement::Evict, if_version: Some(self.version) };
         // It commits a transaction, whose caller must learn whether it did, however long that takes.
@@ -291,7 +303,8 @@ impl LockEntry {
                     self.last_sound = is_sound.then_some(files);
                 }
                 (self.control, self.version) = (next, version);
-                (self.written, self.seen) = (began, clock::now());
+                self.written = began;
+                self.note_look(began);
                 Ok(true)
             }
             Err(onecopy_client::Error::Conflict { .. }) => self.refresh().map(|()| false),

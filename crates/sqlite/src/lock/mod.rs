@@ -21,7 +21,7 @@ use crate::snapshot::Snapshot;
 use entry::LockEntry;
 use reads::Cause;
 
-const HEARTBEAT: Duration = Duration::from_millis(250);
+pub const HEARTBEAT: Duration = Duration::from_millis(250);
 /// A shared lock is kept this long after a transaction, so that a run of them takes it once.
 const LINGER: Duration = Duration::from_millis(2);
 /// Such a reader looks this often for a writer that waits.
@@ -117,10 +117,6 @@ impl Lock {
         self.lock_entry().confirm()
     }
 
-    pub fn is_writing(&self) -> bool {
-        self.lock_entry().mine().is_some_and(|it| it.level > Level::Shared)
-    }
-
     /// Takes a shared lock or, if it is `wanted` and saves a step, a reserved one. A connection
     /// that cannot write its entry gets a snapshot.
     pub fn enter(&self, wanted: Level) -> Result<()> {
@@ -194,7 +190,9 @@ impl Lock {
             return Err(Error::Busy);
         }
         let (mut blockers, mut pause, mut looked) = (first.clone(), FIRST_PAUSE, began);
+        let mut fewest = (blockers.len(), clock::now());
         while !blockers.is_empty() {
+            fewest = fewest.min((blockers.len(), clock::now()));
             let has_beaten = |blocker| !first.contains(blocker);
             let is_alive = match blockers.iter().all(|it| it.blocks(level)) {
                 true => blockers.iter().any(has_beaten),
@@ -205,6 +203,10 @@ impl Lock {
                 // The writer needs this connection's shared lock to go.
                 Level::Reserved | Level::Pending if !is_first => {
                     is_alive || blockers.iter().any(|it| it.level >= Level::Pending)
+                }
+                // SQLite would let them all in again. They cannot read, and leave one write at a time.
+                Level::Exclusive if !self.lock_entry().owns_journal() => {
+                    is_alive && clock::now() - fewest.1 > SIGN_OF_LIFE
                 }
                 _ => is_alive && clock::now() - began > HOLDER_WAIT,
             };
@@ -303,8 +305,10 @@ fn keep(state: &Mutex<State>, changed: &Condvar) {
             Use::Locked { .. } | Use::Lingering(_) => {
                 if let Some(snapshot) = state.snapshot() {
                     drop(snapshot.follow());
-                } else if clock::now() - state.lock_entry.written > HEARTBEAT {
-                    drop(state.lock_entry.renew());
+                } else if clock::now() - state.lock_entry.written > HEARTBEAT
+                    && state.lock_entry.renew().is_err_and(|it| it.is_disk_full())
+                {
+                    drop(state.confirm_or_take_snapshot());
                 }
                 MutexGuard::unlocked(&mut state, || thread::sleep(LINGER));
             }

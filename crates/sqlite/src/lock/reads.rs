@@ -22,9 +22,10 @@ impl Lock {
                 File::Database => self.volume.read(file.block(index))?,
                 File::Journal => self.volume.scan(file.block(index))?,
             };
-            match self.confirm() {
-                Err(Error::LockLost) => {}
-                confirmed => return confirmed.map(|()| Stored::Current(page)),
+            let mut state = self.state();
+            state.confirm_or_take_snapshot()?;
+            if state.snapshot.is_none() {
+                return Ok(Stored::Current(page));
             }
         }
         let mut state = self.state();
@@ -43,14 +44,16 @@ impl Lock {
 
     /// Proves that [`Self::length`] has been the transaction's own up to now.
     pub fn confirm_lengths(&self) -> Result<()> {
-        let mut state = self.state();
-        let confirmed = if state.snapshot.is_some() { Ok(()) } else { state.lock_entry.confirm() };
-        if state.snapshot().is_some() { Ok(()) } else { confirmed }
+        self.state().confirm_or_take_snapshot()
     }
 
     /// Takes the place of a shared lock, beside a journal that cannot be rolled back.
     pub fn begin_without_room(&self) -> Result<()> {
         Snapshot::latest(&self.volume).map(|it| self.begin(it, Cause::NoRoom))
+    }
+
+    pub fn exchange_for(&self, view: Snapshot) {
+        self.begin(view, Cause::LockLost);
     }
 
     /// Takes the place of a shared lock, such that no later read needs the volume.
@@ -68,16 +71,7 @@ impl Lock {
     /// The same for a transaction that has begun, unless it writes.
     pub fn copy_the_rest(&self) -> Result<()> {
         let mut state = self.state();
-        if state.snapshot().is_none()
-            && matches!(state.usage, Use::Locked { .. })
-            && !state.is_stranded
-            && state.lock_entry.mine().is_some_and(|it| it.level == Level::Shared)
-            && let Some(files) = state.lock_entry.last_sound
-        {
-            state.snapshot = Some((Snapshot::at(&self.volume, files), Cause::Copied));
-            // An entry that stays is broken in time.
-            drop(state.lock_entry.lower(false));
-        }
+        state.leave_shared_lock(Cause::Copied);
         state.snapshot().map_or(Ok(()), Snapshot::complete)
     }
 
@@ -96,9 +90,9 @@ impl Lock {
         (state.is_stranded, state.snapshot) = (true, None);
     }
 
-    pub fn is_stranded_and_lost(&self) -> bool {
+    pub fn confirm_if_stranded(&self) -> Result<()> {
         let mut state = self.state();
-        state.is_stranded && state.lock_entry.confirm().is_err()
+        if state.is_stranded { state.lock_entry.confirm() } else { Ok(()) }
     }
 
     pub(super) fn begin(&self, snapshot: Snapshot, cause: Cause) {
@@ -123,6 +117,29 @@ impl State {
             self.snapshot = Some((Snapshot::at(&self.lock_entry.volume, files), Cause::LockLost));
         }
         self.snapshot.as_mut().map(|it| &mut it.0)
+    }
+
+    /// A reader that has lost its lock, or has no room to renew it, goes on without.
+    pub(super) fn confirm_or_take_snapshot(&mut self) -> Result<()> {
+        let confirmed = if self.snapshot.is_some() { Ok(()) } else { self.lock_entry.confirm() };
+        if confirmed.as_ref().is_err_and(Error::is_disk_full) {
+            self.leave_shared_lock(Cause::NoRoom);
+        }
+        if self.snapshot().is_some() { Ok(()) } else { confirmed }
+    }
+
+    /// Gives a reader a snapshot in place of its entry.
+    fn leave_shared_lock(&mut self, cause: Cause) {
+        if self.snapshot().is_none()
+            && matches!(self.usage, Use::Locked { .. })
+            && !self.is_stranded
+            && self.lock_entry.mine().is_some_and(|it| it.level == Level::Shared)
+            && let Some(files) = self.lock_entry.last_sound
+        {
+            self.snapshot = Some((Snapshot::at(&self.lock_entry.volume, files), cause));
+            // An entry that stays is broken in time.
+            drop(self.lock_entry.lower(false));
+        }
     }
 
     /// Call it before a transaction asks to write.

@@ -1,0 +1,11 @@
+# 848: An R*Tree denied rows after an outage
+
+**How it showed.** Lookups found nothing, and writes changed nothing.
+
+**Cause.** SQLite dropped an error as it connected the table.
+
+**Fix.** That of [841](841-sqlite-half-a-transaction.md).
+
+**Test.** Those of 841.
+
+Found by an independent review of 0.4.0, whose case is listed under this number.

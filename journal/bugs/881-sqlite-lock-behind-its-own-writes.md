@@ -1,0 +1,11 @@
+# 881: A writer lost its lock behind its own writes
+
+**How it showed.** A large update never committed on a slow link.
+
+**Cause.** The renewal queued behind up to 512 blocks.
+
+**Fix.** Batches go through a window that grows only while answers come within a heartbeat. Its cost was not measured.
+
+**Test.** None in the repository yet.
+
+Found by an independent review of 0.4.0, whose case is listed under this number.
