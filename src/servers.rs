@@ -72,7 +72,8 @@ pub fn add(options: AddOptions, global: &Global) -> Result<()> {
         Host { port: host.port.or(Some(SERVER_PORT)), domain: domain.or(host.domain), ..host };
     let (mut ids, mut moving, mut exists) = (Vec::new(), Vec::new(), None);
     for disk in host.for_disks(disks.unwrap_or(1))? {
-        let mut tries = iter::repeat_with(|| try_add(&disk, replaces, global).transpose());
+        let mut tries =
+            iter::repeat_with(|| try_add(&disk, replaces, disks.is_none(), global).transpose());
         match tries.find_map(|it| it).expect("it tries for ever")? {
             Addition::Made(id, shards) => {
                 ids.push(id);
@@ -101,7 +102,12 @@ enum Addition {
 }
 
 /// Returns `None` if a command with another copy of the cluster file took the id first.
-fn try_add(host: &Host, replaces: Option<u32>, global: &Global) -> Result<Option<Addition>> {
+fn try_add(
+    host: &Host,
+    replaces: Option<u32>,
+    may_end_drain: bool,
+    global: &Global,
+) -> Result<Option<Addition>> {
     let (address, domain) = (host.address(SERVER_PORT)?, host.domain.clone());
     let (path, mut file) = (global.cluster_path()?, global.cluster_file()?);
     let (control, listed) = (Control::new(&file), file.servers.len());
@@ -144,6 +150,15 @@ fn try_add(host: &Host, replaces: Option<u32>, global: &Global) -> Result<Option
         }
     }
     let (info, is_listed) = (members.by_id.get(&id), known.is_some_and(|index| index < listed));
+    let has_left = !is_listed && in_use.server(id).is_err();
+    if !may_end_drain && !has_left && info.is_some_and(|it| it.is_draining) {
+        let refusal = anyhow!(
+            "server {id} stays drained; to use it again, run `onecopy add-server {}` without --disks",
+            entry.address
+        );
+        remark(refusal.to_string());
+        return Ok(Some(Addition::Exists(refusal)));
+    }
     let authority = (info.is_none() || !is_listed).then(|| file.authority()).transpose()?;
     // A drain can be taken back on a host that has no authority.
     let authority = authority.or_else(|| file.authority().ok());

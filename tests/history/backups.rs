@@ -736,6 +736,16 @@ fn assert_plan_names_a_shard(cluster: &TestCluster) {
     assert!(!planned().json()["behind"].as_array().unwrap().is_empty(), "the plan names no shard");
 }
 
+/// A known issue: it looks like a host that stopped when its copy was made.
+#[test]
+#[should_panic(expected = "the plan names no shard")]
+fn a_plan_names_an_older_disk_whose_hosts_note_is_no_later() {
+    let (mut cluster, old_note) = with_an_older_lone_disk();
+    swap_disk(&mut cluster, server(0));
+    fs::write(floors_note(&cluster).0, old_note).unwrap();
+    assert_plan_names_a_shard(&cluster);
+}
+
 #[test]
 fn a_plan_names_a_lone_disk_that_was_set_back_to_after_the_backup() {
     let (mut cluster, _) = with_an_older_lone_disk();

@@ -220,6 +220,23 @@ mod tests {
     use super::*;
     use crate::frame::{self, MAX_FRAME};
 
+    /// A known issue: any table that fits a frame forgets some writer.
+    #[test]
+    #[should_panic(expected = "its outcome is unknown")]
+    fn a_retry_is_judged_after_more_writers_than_a_shard_remembers() {
+        let (number, confirmed_below, fingerprint) = Default::default();
+        let write_of = |node| WriteId { node: NodeId(node), number, confirmed_below, fingerprint };
+        let mut receipts = Receipts::default();
+        for node in 1..=Receipts::MAX_WRITERS as u64 + 1 {
+            receipts.record(write_of(node), Version(node));
+        }
+        assert_eq!(
+            receipts.find(write_of(0), Version::ZERO),
+            Attempt::None,
+            "its outcome is unknown"
+        );
+    }
+
     /// A resync begins with them, and a frame that is too long would end its link every time.
     #[test]
     fn they_fit_a_frame_whatever_bursts_their_writers_left_unconfirmed() {

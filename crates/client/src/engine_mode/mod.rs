@@ -115,6 +115,8 @@ impl EngineVolume {
         !hub.is_inherited()
             && self.checker.holds(grant, hub.common.lease_clock.now())
             && !self.volume.is_deleted()
+            // A shrink recalls no block of zeros.
+            && self.checker.block_of(grant).is_some_and(|it| it.block() < self.volume.blocks())
     }
 
     /// When attached: whether any buffer may be trusted. No lock and no system call. After

@@ -300,6 +300,17 @@ fn a_merge_takes_the_newest_version_whatever_the_heirs_disk_knows_of_a_failover(
     Ok(())
 }
 
+/// A known issue: a filter against such writes lost acknowledged ones.
+#[test]
+#[should_panic(expected = "a dropped write is back")]
+fn a_merge_revives_no_write_that_a_read_has_shown_to_be_dropped() {
+    let (mut sim, _) = after_dropped_writes(config()).unwrap();
+    let before = read_both(&mut sim).unwrap();
+    sim.write(2, block(2), Placement::Uncached).unwrap();
+    accept_loss_of(&mut sim, 1, OldDisk(1)).unwrap();
+    assert_eq!(read_both(&mut sim).unwrap(), before, "a dropped write is back");
+}
+
 #[test]
 fn an_older_disk_adds_no_dropped_write_to_one_that_reaches_the_floor() {
     needs(Guard::WholeDiskLeads, Once, || {

@@ -103,6 +103,16 @@ fn a_node_is_served_when_its_connections_stall_after_those_between_the_partners(
     })
 }
 
+/// A known issue: the only server that could relay has lost the winner too.
+#[test]
+#[should_panic(expected = "a call waited")]
+fn so_it_is_with_no_third_server() {
+    let (mut sim, winner) = alone(config()).unwrap();
+    sim.inject(&[Cut(N0, winner)]).unwrap();
+    sim.inject_after(ms(5500), Rejoin(winner));
+    crate::bad_links::expect_no_wait(sim.run_for(ms(10_000)));
+}
+
 #[test]
 fn a_connection_that_stalls_by_itself_is_replaced_though_no_server_can_relay() -> Verdict {
     for_each_timing(TIMINGS, |config| {
