@@ -29,7 +29,9 @@ pub enum StoreError {
     Damaged { path: PathBuf, what: &'static str },
     #[error(
         "reads of {path} keep failing, so nothing in it was changed; check the disk and its \
-         connection, and start again"
+         connection, and start again. If they never succeed, copy this server's directory to a \
+         sound disk, that file with `dd bs=8K conv=noerror,sync iflag=direct`, and start it there: \
+         it keeps what could be read"
     )]
     Unsteady { path: PathBuf },
     #[error(
@@ -62,6 +64,10 @@ pub enum Unusable {
     Damaged(&'static str),
     /// So many reads fail that a failure says nothing of its slot.
     Unsteady,
+    /// Something that a start needs gives errors, and no other copy of it is good.
+    Unreadable {
+        has_wrong_copy: bool,
+    },
     /// Of format 1 or 2, which keep nothing to show whether that commit was acknowledged.
     BadLastCommit,
     NoRoom {
@@ -80,7 +86,7 @@ impl Unusable {
             Self::InUse => StoreError::InUse { path },
             Self::OtherFormat(found) => StoreError::OtherFormat { path, found },
             Self::Damaged(what) => StoreError::Damaged { path, what },
-            Self::Unsteady => StoreError::Unsteady { path },
+            Self::Unsteady | Self::Unreadable { .. } => StoreError::Unsteady { path },
             Self::BadLastCommit => StoreError::BadLastCommit { path },
             Self::NoRoom { mebibytes } => StoreError::NoRoom { path, mebibytes },
         }

@@ -4,10 +4,9 @@ mod aio;
 mod extents;
 mod file;
 
-use std::collections::VecDeque;
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::{io, mem};
 
 pub use aio::Reader;
 pub use file::{FILE_NAME, FileDevice};
@@ -15,6 +14,7 @@ use onecopy_os::Bell;
 pub use onecopy_server_rules::disk::Buffer;
 use onecopy_wire::BLOCK_SIZE;
 
+use crate::error::Unusable;
 use crate::reads::FinishedRead;
 
 /// How often a start tries a slot that gives errors.
@@ -87,24 +87,29 @@ pub fn load(device: &dyn Device, slot: Slot) -> io::Result<Box<Buffer>> {
     Ok(buffer)
 }
 
-/// What `accept` makes of the first of `slots` that it takes. For a start, which acts on a failure
-/// for good, so a slot that gives an error is tried again.
+/// What `accept` makes of the first of `slots` that it takes, or `None` if all hold something else.
+///
+/// A start acts on that for good. An error says nothing of what a slot holds, however often it
+/// comes, so then this fails.
 pub fn read_any<T>(
     device: &dyn Device,
     slots: &[Slot],
     mut accept: impl FnMut(Box<Buffer>) -> Option<T>,
-) -> Option<T> {
-    let mut untried = VecDeque::from_iter(slots.iter().map(|&slot| (slot, READ_ATTEMPTS)));
-    while let Some((slot, attempts)) = untried.pop_front() {
-        match load(device, slot).map(&mut accept) {
-            Ok(Some(found)) => return Some(found),
-            Err(cause) if attempts > 1 && cause.kind() != io::ErrorKind::UnexpectedEof => {
-                untried.push_back((slot, attempts - 1));
+) -> Result<Option<T>, Unusable> {
+    let mut unread = slots.to_vec();
+    for _ in 0..READ_ATTEMPTS {
+        for slot in mem::take(&mut unread) {
+            match load(device, slot).map(&mut accept) {
+                Ok(Some(found)) => return Ok(Some(found)),
+                Err(cause) if cause.kind() != io::ErrorKind::UnexpectedEof => unread.push(slot),
+                Ok(None) | Err(_) => {}
             }
-            Ok(None) | Err(_) => {}
         }
     }
-    None
+    match unread.len() {
+        0 => Ok(None),
+        count => Err(Unusable::Unreadable { has_wrong_copy: count < slots.len() }),
+    }
 }
 
 pub const fn byte_offset(slot: Slot) -> u64 {

@@ -40,8 +40,8 @@ pub struct Head {
 }
 
 impl Head {
-    pub fn read(device: &dyn Device, slot: Slot) -> Option<Self> {
-        let bytes = read_any(device, &[slot], |bytes| intact(bytes, HEAD_MAGIC))?;
+    pub fn decode(slot: Slot, bytes: Box<Buffer>) -> Option<Self> {
+        let bytes = intact(bytes, HEAD_MAGIC)?;
         let position = |at| Position {
             offset: u64_at(&bytes, at),
             slot: u32_at(&bytes, at + 8),
@@ -63,9 +63,10 @@ impl Head {
             let mut ahead = ReadAhead::new(scope, device);
             while at.page() < self.end.page() {
                 let accept = |it| intact(it, PAGE_MAGIC).filter(|it| u32_at(it, 16) == at.link);
-                let page = (ahead.take(at.page(), at.slot).and_then(accept))
-                    .or_else(|| read_any(device, &[at.slot], accept))
-                    .ok_or(Unusable::BROKEN_CHAIN)?;
+                let page = match ahead.take(at.page(), at.slot).and_then(accept) {
+                    Some(page) => page,
+                    None => read_any(device, &[at.slot], accept)?.ok_or(Unusable::BROKEN_CHAIN)?,
+                };
                 let later = at.page() + PAGES_AHEAD as u64;
                 if later < self.end.page() {
                     ahead.guess(later, u32_at(&page, 24));

@@ -26,8 +26,11 @@ pub struct Contents {
 pub struct Heads(Vec<Head>);
 
 impl Heads {
-    pub fn read(device: &dyn Device) -> Option<Self> {
-        let mut heads = Vec::from_iter(HEADS.iter().filter_map(|&slot| Head::read(device, slot)));
+    /// Those among the slots that were read.
+    pub fn among(slots: &[(Slot, Box<Buffer>)]) -> Option<Self> {
+        let first = slots.iter().filter(|(slot, _)| HEADS.contains(slot));
+        let mut heads =
+            Vec::from_iter(first.filter_map(|(slot, bytes)| Head::decode(*slot, bytes.clone())));
         heads.sort_by_key(|head| head.commit);
         (!heads.is_empty()).then_some(Self(heads))
     }
@@ -53,10 +56,16 @@ impl Heads {
         };
         let mut blocks = InDoubt::default();
         let mut note = |bytes: &[u8]| entry::decode(bytes, &mut |entry| blocks.note(&entry));
-        let read = newer.read_journal(device, older.end, &mut note);
+        match newer.read_journal(device, older.end, &mut note) {
+            Err(Unusable::Damaged(_)) => return Err(Unusable::BadLastCommit),
+            other => other?,
+        };
         let slots = blocks.slots().collect();
-        let is_whole = read.is_ok() && blocks.check(device).is_some_and(|bad| bad.is_empty());
-        if is_whole { Ok(slots) } else { Err(Unusable::BadLastCommit) }
+        match blocks.check(device).as_deref() {
+            Some([]) => Ok(slots),
+            Some(_) => Err(Unusable::Unreadable { has_wrong_copy: false }),
+            None => Err(Unusable::BadLastCommit),
+        }
     }
 
     pub fn contents(mut self, device: &dyn Device) -> Result<Contents, Unusable> {

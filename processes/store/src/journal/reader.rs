@@ -43,9 +43,10 @@ impl Reader<'_> {
                     (page.number == number && follows(&found, &page.lead))
                         .then_some((page, checksum, bytes))
                 };
-                let (page, checksum, bytes) = (ahead.take(number, slots[0]).and_then(accept))
-                    .or_else(|| read_any(self.device, &slots, accept))
-                    .ok_or(Unusable::BROKEN_CHAIN)?;
+                let (page, checksum, bytes) = match ahead.take(number, slots[0]).and_then(accept) {
+                    Some(page) => page,
+                    None => read_any(self.device, &slots, accept)?.ok_or(Unusable::BROKEN_CHAIN)?,
+                };
                 let later = number + PAGES_AHEAD as u64;
                 if later < end.page() {
                     ahead.guess(later, page.ahead);
@@ -68,8 +69,8 @@ impl Reader<'_> {
     pub fn read_surviving(&self, offset: u64, visit: Visit<'_>) -> Result<Pages, Unusable> {
         let first = offset / PAGE_BYTES as u64;
         let (mut stream, mut found) = (Stream::new(offset, visit), VecDeque::new());
-        for (number, reference) in self.locate(first).into_iter().rev() {
-            let (page, bytes) = self.fetch(reference).ok_or(Unusable::Unsteady)?;
+        for (number, reference) in self.locate(first)?.into_iter().rev() {
+            let (page, bytes) = self.fetch(reference)?.ok_or(Unusable::Unsteady)?;
             stream.add(number, &page.lead, payload(&bytes))?;
             found.push_back(reference);
         }
@@ -78,7 +79,7 @@ impl Reader<'_> {
     }
 
     /// The pages from `first` on that have a good copy, the last first.
-    fn locate(&self, first: u64) -> Vec<(u64, PageRef)> {
+    fn locate(&self, first: u64) -> Result<Vec<(u64, PageRef)>, Unusable> {
         let named_by = |number: u64, lead: Lead| {
             EARLIER.into_iter().zip(lead.earlier).filter_map(move |(distance, reference)| {
                 Some((number.checked_sub(distance).filter(|&it| it >= first)?, reference?))
@@ -87,15 +88,15 @@ impl Reader<'_> {
         let mut named = BTreeMap::from_iter(named_by(self.head.end.page(), self.head.lead));
         let mut good = Vec::new();
         while let Some((number, reference)) = named.pop_last() {
-            if let Some((page, _)) = self.fetch(reference) {
+            if let Some((page, _)) = self.fetch(reference)? {
                 named.extend(named_by(number, page.lead));
                 good.push((number, reference));
             }
         }
-        good
+        Ok(good)
     }
 
-    fn fetch(&self, reference: PageRef) -> Option<(Page, Box<Buffer>)> {
+    fn fetch(&self, reference: PageRef) -> Result<Option<(Page, Box<Buffer>)>, Unusable> {
         read_any(self.device, &reference.slots, |bytes| {
             let (page, checksum) = Page::decode(&bytes)?;
             (checksum == reference.checksum).then_some((page, bytes))

@@ -63,15 +63,25 @@ impl Heads {
 }
 
 pub fn read(device: &dyn Device) -> Result<Found, Unusable> {
-    let slots: Vec<_> = (0..RING as u64).flat_map(|turn| read_turn(device, turn)).collect();
+    let (mut slots, mut unread) = (Vec::new(), Vec::new());
+    // The copies of a head may differ, so one does not stand for both.
+    for slot in (0..RING as u64).flat_map(head_slots) {
+        match read_any(device, &[slot], Some) {
+            Ok(bytes) => slots.extend(Some(slot).zip(bytes)),
+            Err(_) => unread.push(slot),
+        }
+    }
     let mut heads = Vec::from_iter(slots.iter().filter_map(|(slot, bytes)| {
         Some((*slot, Head::decode(bytes).filter(|head| head.slots().contains(slot))?))
     }));
     // Format 1 has blocks in the ring's other slots, and a block can look like anything.
     let is_first = |slot: &Slot| format1::HEADS.contains(slot);
     if !heads.iter().any(|(slot, _)| is_first(slot))
-        && let Some(old) = format1::Heads::read(device)
+        && let Some(old) = format1::Heads::among(&slots)
     {
+        if unread.iter().any(is_first) {
+            return Err(Unusable::Unsteady);
+        }
         check_steady(device, old.a_slot())?;
         return Ok(Found::Format1(old));
     }
@@ -89,13 +99,17 @@ pub fn read(device: &dyn Device) -> Result<Found, Unusable> {
     let Some((slot, store)) = (heads.iter().map(|(slot, head)| (*slot, head.store)))
         .max_by_key(|&(slot, store)| (votes(store), Reverse(slot)))
     else {
-        return Err(match load(device, 0) {
-            Err(cause) if cause.kind() != io::ErrorKind::UnexpectedEof => Unusable::Unsteady,
-            _ => Unusable::Damaged("it has no intact head"),
+        return Err(match unread[..] {
+            [] => Unusable::Damaged("it has no intact head"),
+            _ => Unusable::Unsteady,
         });
     };
     check_steady(device, slot)?;
     heads.retain(|(_, head)| head.store == store);
+    // It may be the newest.
+    if unread.iter().any(|slot| heads.iter().all(|(_, head)| !head.slots().contains(slot))) {
+        return Err(Unusable::Unsteady);
+    }
     let damaged = (2 * RING - heads.len()) as u64;
     let mut all = Vec::from_iter(heads.into_iter().map(|(_, head)| head));
     all.sort_by_key(|head| Reverse(head.commit));
@@ -107,19 +121,7 @@ pub fn read(device: &dyn Device) -> Result<Found, Unusable> {
     Ok(Found::Current(Heads { all, damaged, is_format_2 }))
 }
 
-/// Both copies of a head, as far as they can be read. They may differ, so one does not stand for both.
-fn read_turn(device: &dyn Device, turn: u64) -> impl Iterator<Item = (Slot, Box<Buffer>)> {
-    let mut copies = head_slots(turn).map(|slot| (slot, load(device, slot).ok()));
-    let is_intact = |bytes: &Buffer| Head::decode(bytes).is_some();
-    if !copies.iter().any(|(_, bytes)| bytes.as_deref().is_some_and(is_intact)) {
-        for (slot, bytes) in copies.iter_mut().filter(|(_, bytes)| bytes.is_none()) {
-            *bytes = read_any(device, &[*slot], Some);
-        }
-    }
-    copies.into_iter().filter_map(|(slot, bytes)| Some((slot, bytes?)))
-}
-
-/// A start gives up for good what it cannot read, so most reads of a good slot must succeed.
+/// A disk that fails most reads of a good slot is not fit to start on.
 fn check_steady(device: &dyn Device, slot: Slot) -> Result<(), Unusable> {
     let mut successes = (0..2 * READ_ATTEMPTS).filter(|_| load(device, slot).is_ok());
     successes.nth(READ_ATTEMPTS - 1).map(drop).ok_or(Unusable::Unsteady)

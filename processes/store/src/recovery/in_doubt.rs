@@ -31,11 +31,9 @@ impl InDoubt {
     pub fn check(self, device: &dyn Device) -> Option<Vec<(BlockAddr, Version)>> {
         let mut unreadable = Vec::new();
         for (addr, version, Location { slot, sum }) in self.0 {
-            match read_any(device, &[slot], |bytes| Some(sum.matches(&bytes.0))) {
-                Some(true) => {}
-                Some(false) => return None,
-                None if device.slots().is_ok_and(|size| slot >= size) => return None,
-                None => unreadable.push((addr, version)),
+            match read_any(device, &[slot], |bytes| sum.matches(&bytes.0).then_some(())) {
+                Ok(found) => found?,
+                Err(_) => unreadable.push((addr, version)),
             }
         }
         Some(unreadable)
@@ -77,10 +75,12 @@ pub fn last_whole_commit(device: &dyn Device, heads: &Heads) -> Result<Verdict, 
                 left_out.note(&entry);
             })
         };
-        let pages = Reader { device, head }.read_surviving(durable, &mut note)?;
-        if pages.lost == 0
-            && let Some(unreadable) = blocks.check(device)
-        {
+        let has_pages = match (Reader { device, head }).read_surviving(durable, &mut note) {
+            // The wrong copy shows the tear, and the ring shows that no seal has followed.
+            Err(Unusable::Unreadable { has_wrong_copy: true }) if !heads.lacks_next() => false,
+            read => read?.lost == 0,
+        };
+        if has_pages && let Some(unreadable) = blocks.check(device) {
             return Ok(Verdict {
                 head: head.clone(),
                 unreadable,

@@ -6,7 +6,7 @@
 //! A power cut may tear an old head as it is replaced, and that must not look like the rot of a
 //! later commit's. So a copy of the newest goes to a free slot first, and vouches for it.
 
-use std::{io, iter, mem};
+use std::{iter, mem};
 
 use onecopy_os::random;
 
@@ -51,12 +51,19 @@ fn find_in_free_slots(
     device: &dyn Device,
     used: &Used,
     bytes: &Buffer,
-) -> io::Result<Option<Slot>> {
+) -> Result<Option<Slot>, Unusable> {
     let (size, mut next) = (device.slots()?, 0);
     let holes = device.holes()?.into_iter().chain(iter::once(size..size));
     let written = holes.flat_map(|hole| mem::replace(&mut next, hole.end)..hole.start);
-    let has_them = |&slot: &Slot| read_any(device, &[slot], Some).is_some_and(|it| it.0 == bytes.0);
-    Ok(written.filter(|&slot| !used.contains(slot)).find(has_them))
+    let mut outcome = Ok(None);
+    for slot in written.filter(|&slot| !used.contains(slot)) {
+        match read_any(device, &[slot], |it| (it.0 == bytes.0).then_some(slot)) {
+            Ok(None) => {}
+            Ok(found) => return Ok(found),
+            failure => outcome = failure,
+        }
+    }
+    outcome
 }
 
 fn used_slots(device: &dyn Device, contents: &Contents) -> Result<Used, Unusable> {
@@ -86,7 +93,7 @@ pub fn migrate(device: &dyn Device, heads: Heads) -> Result<Recovered, Unusable>
     device.write(&[(slot ^ 1, old_head.into())])?;
     device.sync()?;
 
-    make_way_for_heads(device, &mut catalog, &mut rewrite);
+    make_way_for_heads(device, &mut catalog, &mut rewrite)?;
     let (mut head, pages) = rewrite.finish(&catalog, random::number(), 0)?;
     // The ring's other slots hold blocks and pages of format 1, until no old head is left.
     for slot in HEADS {
@@ -102,16 +109,21 @@ pub fn migrate(device: &dyn Device, heads: Heads) -> Result<Recovered, Unusable>
 }
 
 /// Copies the blocks that lie in the ring's slots elsewhere.
-fn make_way_for_heads(device: &dyn Device, catalog: &mut Catalog, rewrite: &mut Rewrite<'_>) {
+fn make_way_for_heads(
+    device: &dyn Device,
+    catalog: &mut Catalog,
+    rewrite: &mut Rewrite<'_>,
+) -> Result<(), Unusable> {
     let blocks = catalog.index.blocks();
     let in_the_way = blocks.filter(|(_, _, place)| place.slot().is_some_and(is_head_slot));
     for (shard, addr, place) in Vec::from_iter(in_the_way) {
         let old = place.location().expect("it has a slot");
-        let moved = read_any(device, &[old.slot], Some).map(|bytes| {
+        let moved = read_any(device, &[old.slot], Some)?.map(|bytes| {
             let slot = rewrite.space.take();
             rewrite.group.add(slot, bytes.into());
             Place { body: Body::At(Location { slot, ..old }), ..place }
         });
         catalog.index.replace(shard, addr, moved.unwrap_or(Place::missing(place.version, None)));
     }
+    Ok(())
 }

@@ -111,6 +111,9 @@ pub struct State {
     pub unreadable: bool,
     /// This share of reads fails, at random.
     pub flaky: Option<(f64, SmallRng)>,
+    /// The reads with these numbers fail.
+    pub burst: Range<usize>,
+    pub reads: usize,
     /// After this many more slots were written, the next lands in another or nowhere.
     pub lie: Option<(usize, Option<Slot>)>,
     /// Writes that it chooses land nowhere.
@@ -208,9 +211,11 @@ impl Device for Medium {
     }
 
     fn read(&self, slot: Slot, into: &mut Buffer) -> io::Result<()> {
-        let State { image, unreadable, flaky, .. } = &mut *self.state.lock();
+        let State { image, unreadable, flaky, burst, reads, .. } = &mut *self.state.lock();
+        let is_in_burst = burst.contains(reads);
+        *reads += 1;
         let is_unlucky = flaky.as_mut().is_some_and(|(share, rng)| rng.random_bool(*share));
-        if *unreadable || is_unlucky || image.unreadable.contains(&slot) {
+        if *unreadable || is_unlucky || is_in_burst || image.unreadable.contains(&slot) {
             return Err(io::Error::from_raw_os_error(libc::EIO));
         }
         if slot >= image.slots {

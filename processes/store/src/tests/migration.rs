@@ -7,6 +7,7 @@ use onecopy_wire::{BlockAddr, checksum, crc32c};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use super::bursts::assert_waits_for_reads;
 use super::crash::{Allowed, cuts};
 use super::driver::{Driver, block};
 use super::medium::{Image, Medium};
@@ -83,8 +84,8 @@ fn rot_stays_rot_even_in_a_block_that_has_to_move() {
         Vec::from_iter(settled.map(|(addr, _)| (addr, image.slots_of(Target::Block(addr))[0])));
     for (addr, slot) in slots.into_iter().filter(|(_, slot)| slot % 2 == 0) {
         match slot % 4 {
-            0 => image.bytes(slot).0[100] ^= 1,
-            _ => _ = image.unreadable.insert(slot),
+            2 if !is_head_slot(slot) => _ = image.unreadable.insert(slot),
+            _ => image.bytes(slot).0[100] ^= 1,
         }
         rotten.push(addr);
         moved += usize::from(is_head_slot(slot));
@@ -126,7 +127,8 @@ fn a_last_commit_that_does_not_read_back_leaves_the_file_as_it_is() {
     let slot = written_last(&rotten);
     rotten.bytes(slot).0[0] ^= 1;
     unreadable.unreadable.insert(slot);
-    [rotten, unreadable].into_iter().for_each(assert_refused_unchanged);
+    assert_refused_unchanged(rotten);
+    assert_waits_for_reads(unreadable);
 }
 
 fn assert_refused_unchanged(image: Image) {
@@ -141,12 +143,13 @@ fn so_does_an_old_head_that_is_gone() {
         let [mut zeroed, mut unreadable] = [sample::killed(), sample::killed()];
         zeroed.bytes(slot).0.fill(0);
         unreadable.unreadable.insert(slot);
-        [zeroed, unreadable].into_iter().for_each(assert_refused_unchanged);
+        assert_refused_unchanged(zeroed);
+        assert_waits_for_reads(unreadable);
     }
 }
 
 /// Puts the head of a lap before in the newest one's slots.
-fn without_newest_head(mut image: Image) -> Image {
+pub fn without_newest_head(mut image: Image) -> Image {
     let Head { store, commit, start, .. } = image.newest_head();
     let lapped = Head { commit: commit - RING as u64, ..Head::empty(store, start) };
     for slot in lapped.slots() {

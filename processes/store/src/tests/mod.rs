@@ -11,6 +11,7 @@ mod tier_health;
 mod tier_rig;
 
 mod buffers;
+mod bursts;
 mod conditions;
 mod damage;
 mod faults;

@@ -7,6 +7,7 @@ use onecopy_wire::{BlockAddr, Time, Version};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use super::bursts::assert_waits_for_reads;
 use super::crash::cuts;
 use super::damage::{SPOILS, used_store};
 use super::driver::{Driver, block};
@@ -53,6 +54,15 @@ fn readable(store: &mut Tiers) -> BTreeMap<BlockAddr, Version> {
     found
 }
 
+/// A copy with zeros for what cannot be read, as an operator makes one of a store that is refused.
+fn rescued(mut image: Image) -> Image {
+    if !image.unreadable.is_empty() {
+        assert_waits_for_reads(image.clone());
+    }
+    std::mem::take(&mut image.unreadable).into_iter().for_each(|it| image.bytes(it).0.fill(0));
+    image
+}
+
 fn is_any_complete(store: &Tiers) -> bool {
     shards().any(|shard| store.state(shard).complete)
 }
@@ -68,7 +78,7 @@ fn lost_pages_cost_the_blocks_that_they_name_and_leave_no_shard_complete() {
         for &slot in lost.iter().flat_map(|&at| &pages[at]) {
             SPOILS[rng.random_range(0..SPOILS.len())](&mut image, slot, &mut rng);
         }
-        let medium = Medium::of(image);
+        let medium = Medium::of(rescued(image));
         let mut store = medium.open().unwrap();
         let found = readable(&mut store);
         assert!(!is_any_complete(&store) && found.iter().all(|(&a, &v)| written.contains(&(a, v))));
@@ -114,7 +124,7 @@ fn a_store_that_keeps_only_an_old_head_does_not_pass_for_current() {
     for age in 0..RING {
         let (mut image, kept) = (image.clone(), image.slots_of(Target::Head(age))[1]);
         image.unreadable.extend((0..RING as u64).flat_map(head_slots).filter(|&it| it != kept));
-        let mut store = Medium::of(image).open().unwrap();
+        let mut store = Medium::of(rescued(image)).open().unwrap();
         assert!(!is_any_complete(&store));
         assert!(readable(&mut store).len() >= model.blocks.len() - 6 * age);
     }

@@ -63,7 +63,8 @@ impl Tiers {
         Store::check_convertible(&path)?;
         let mut flash = Store::open(dir, options.flash)?;
         flash.note_barriers();
-        let may_have_forgotten = flash.is_salvaged() && path.join(FILE_NAME).exists();
+        let may_have_forgotten =
+            flash.is_salvaged() && path.join(FILE_NAME).try_exists().unwrap_or(true);
         if options.flash_blocks.is_none() && !pairing::has_disk(&flash) && !may_have_forgotten {
             flash.clear_salvaged();
             return Ok(Self::of(flash));

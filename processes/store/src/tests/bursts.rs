@@ -1,0 +1,98 @@
+//! Read errors at any point of a start, for any time, cost nothing that the device holds.
+
+use onecopy_server_rules::disk::Disk;
+use onecopy_wire::Version;
+
+use super::driver::Driver;
+use super::medium::{Image, Medium, State};
+use super::migration::without_newest_head;
+use super::model::{Change, Model, shards};
+use super::sample::{self, KILLED_CHANGES};
+use crate::format::{RING, head_slots};
+use crate::{StoreError, Target};
+
+pub fn assert_waits_for_reads(image: Image) {
+    let medium = Medium::of(image);
+    assert!(matches!(medium.open(), Err(StoreError::Unsteady { .. })), "it was not refused");
+    assert_eq!(medium.state.lock().calls, 0);
+}
+
+/// Complete shards, whose last commit has filled a page.
+fn killed() -> (Image, Model) {
+    let medium = Medium::of(Image::default());
+    let mut driver = Driver::on(&medium);
+    shards().for_each(|shard| driver.change(Change::Mark(shard, Version(1), true)));
+    (0..3).for_each(|_| driver.write(0..150));
+    assert!(medium.image().pages().len() >= 2);
+    (medium.image(), driver.model)
+}
+
+/// Starts once with `fault`, and then without. Returns how many reads the first start made.
+fn assert_costs_nothing(image: &Image, model: &Model, fault: impl FnOnce(&mut State)) -> usize {
+    let medium = Medium::of(image.clone());
+    fault(&mut medium.state.lock());
+    if let Err(error) = medium.open() {
+        assert!(matches!(error, StoreError::Unsteady { .. }), "{error}");
+    }
+    let mut healed = medium.image();
+    healed.unreadable.clear();
+    let store = Medium::of(healed).open().unwrap();
+    assert!(!store.flash.is_salvaged() && shards().all(|it| store.left_out(it).is_none()));
+    Driver::new(store, model.clone()).assert_contents();
+    medium.state.lock().reads
+}
+
+fn assert_no_burst_costs_anything(image: &Image, model: &Model) {
+    for first in 0..assert_costs_nothing(image, model, |_| {}) {
+        for length in [1, 17, 40, 100, 210, 1 << 30] {
+            assert_costs_nothing(image, model, |it| it.burst = first..first + length);
+        }
+    }
+}
+
+#[test]
+fn no_burst_costs_a_sealed_commit() {
+    let (image, model) = killed();
+    assert_no_burst_costs_anything(&image, &model);
+}
+
+/// Release 0.4.0 acknowledged those.
+#[test]
+fn nor_an_unsealed_one() {
+    let (image, model) = killed();
+    assert_no_burst_costs_anything(&image.unsealed(), &model);
+}
+
+#[test]
+fn nor_a_block_of_a_store_that_is_being_migrated() {
+    assert_no_burst_costs_anything(&sample::killed(), &sample::model(KILLED_CHANGES));
+}
+
+#[test]
+fn nor_do_errors_that_keep_to_some_slots_while_the_others_read() {
+    let (image, model) = killed();
+    let heads = (0..RING as u64).map(|turn| Vec::from(head_slots(turn)));
+    let last_two = [0, 1].map(|age| image.slots_of(Target::Head(age))).concat();
+    let past_the_heads = Vec::from_iter(256..image.slots);
+    for slots in heads.chain(image.pages()).chain([last_two, past_the_heads]) {
+        for image in [image.clone(), image.clone().unsealed()] {
+            assert_costs_nothing(&image, &model, |it| it.image.unreadable.extend(&slots));
+        }
+    }
+}
+
+/// A power cut can leave the sector that was being written unreadable.
+#[test]
+fn a_page_that_was_never_written_shows_a_tear_though_its_other_copy_gives_errors() {
+    let medium = Medium::of(Image::default());
+    let mut driver = Driver::on(&medium);
+    driver.write(0..2);
+    let before = driver.model.clone();
+    driver.write(0..200);
+    let mut image = medium.image();
+    let slots = image.pages().remove(0);
+    image.unreadable.insert(slots[0]);
+    image.bytes(slots[1]).0.fill(0);
+    assert_waits_for_reads(image.clone());
+    Driver::new(Medium::of(without_newest_head(image)).open().unwrap(), before).assert_contents();
+}
