@@ -1,5 +1,7 @@
 # A pair does not wait for the seal
 
+This was [undone](bugs/805-a-pair-waits-for-the-seal-again.md) after 0.4.0, as it lost acknowledged writes.
+
 ## The problem
 
 A write waited for three flushes in a row: its commit, the [seal](bugs/102-seal-before-acknowledging.md) and the [witness](leaderless-witness.md).

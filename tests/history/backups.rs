@@ -929,9 +929,8 @@ fn a_restore_keeps_the_blocks_of_a_disk_tier_whose_flash_is_gone() {
     assert!(String::from_utf8_lossy(&unvouched.stderr).contains("from a copy"));
 }
 
-/// If the host stalls until the seal, the block is found damaged instead.
 #[test]
-fn a_plan_names_a_write_that_both_disks_have_dropped_with_its_unsealed_commit() {
+fn a_last_write_that_both_disks_have_spoiled_is_not_dropped_in_silence() {
     let mut cluster = filled(TestCluster::start(2));
     let (disks, volume) = ([0, 1].map(server), cluster.client(0).volume("v").unwrap());
     back_up(&cluster);

@@ -482,11 +482,8 @@ fn a_write_that_is_meant_for_a_lost_block_spares_one_that_was_repaired() {
         file.write_all_at(&[byte], offset).unwrap();
     };
     let lose = || {
-        // Until a write or a repair is sealed, the block is read from memory, and may move on disk.
-        eventually("a read meets the damage", || {
-            (0..2).for_each(|id| set_first_byte(id, !page[0]));
-            volume.scan(5).inspect(|read| assert!(read[..] == page)).is_err()
-        });
+        (0..2).for_each(|id| set_first_byte(id, !page[0]));
+        volume.scan(5).unwrap_err();
         eventually("it is lost", || onecopy_inspect::status(cluster.file()).damage.lost_blocks > 0);
     };
     let restore = |version: Version| {
@@ -502,6 +499,8 @@ fn a_write_that_is_meant_for_a_lost_block_spares_one_that_was_repaired() {
     assert!(volume.scan(5).unwrap()[..] == pattern(5, 1));
 
     eventually("both are whole", || onecopy_inspect::status(cluster.file()).damage.is_empty());
+    // A later write of the shard is acknowledged only once the repair before it is sealed.
+    volume.write_with(6, &pattern(6, 1), Placement::Uncached).unwrap();
     lose();
     restore(version).unwrap();
 }

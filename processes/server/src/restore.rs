@@ -173,7 +173,7 @@ fn read(file: &ClusterFile, id: ServerId, dirs: &Directories) -> Result<Survey, 
             if has_barriers { <dyn Disk>::torn_in_doubt(&store, shard) } else { store.torn(shard) };
         copy.torn = torn.iter().map(|it| it.version).collect();
         copy.unreadable = unreadable(&mut store, shard, torn)?;
-        // A pair acknowledges a write before it has sealed its commit.
+        // Release 0.4.0 acknowledged a write before it had sealed its commit.
         copy.unreadable.extend(&copy.torn);
     }
     let has_only_blocks = !shards.is_empty() && store.shards().next().is_none();

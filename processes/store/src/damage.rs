@@ -42,7 +42,7 @@ pub fn damage(dir: &Path, target: Target, copies: usize) -> Result<usize, StoreE
 }
 
 /// For tests: flips bits in the chosen blocks at once, and says how many had bytes. If the store was
-/// killed within 10 ms of writing one, a start takes that for a torn commit.
+/// killed before it had sealed one, a start takes that for a torn commit.
 pub fn damage_blocks(
     dir: &Path,
     mut chosen: impl FnMut(BlockAddr) -> bool,

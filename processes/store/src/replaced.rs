@@ -110,6 +110,10 @@ impl Replaced {
         places.find(|it| it.version == version && version != Version::ZERO && !it.is_barred())
     }
 
+    pub fn versions(&self, shard: ShardId, addr: BlockAddr) -> impl Iterator<Item = Version> {
+        self.0.range(keys(shard, addr..=addr)).map(|(key, _)| key.2)
+    }
+
     /// The places that are kept until a version commits, each with that version.
     pub fn uncommitted(&self, shard: ShardId) -> impl Iterator<Item = (BlockAddr, Place, Version)> {
         self.0.range(keys(shard, ALL)).filter_map(|(key, it)| Some((key.1, it.place, it.until?)))

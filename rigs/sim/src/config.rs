@@ -66,6 +66,8 @@ pub struct Config {
     pub record_delay: Duration,
     /// The time of a commit that only seals the one before.
     pub seal_delay: Duration,
+    /// Whether all that callers have seen must be sealed. In release 0.4.0 it was not.
+    pub checks_seals: bool,
     /// The typical time to or from the coordinators.
     pub map_delay: Duration,
     /// Each message costs a coordinator time, and the others wait for it.
@@ -120,6 +122,7 @@ impl Default for Config {
             sync_delay: us(500),
             record_delay: Duration::ZERO,
             seal_delay: Duration::ZERO,
+            checks_seals: true,
             map_delay: ms(2),
             busy_coordinators: false,
             map_mishaps: 0.0,

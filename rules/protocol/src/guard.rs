@@ -34,14 +34,8 @@ pub enum Guard {
     CommitAfterMirror,
     /// 7: a commit waits for the primary's disk.
     CommitAfterOwnDisk,
-    /// A primary with no mirror waits for each write's seal.
-    LoneServerSeals,
-    /// One of a pair seals what it has flushed before it proposes to be alone.
-    SealsBeforeParting,
-    /// From then on, a primary notes only what is sealed.
-    PartingPrimaryNotesSealed,
-    /// And a mirror reports only that.
-    PartingMirrorReportsSealed,
+    /// A record counts as stored only once its commit is sealed.
+    RecordsAwaitSeal,
     /// 8: a retry is looked up in the receipts.
     RetryAppliesOnce,
     /// 8: a first attempt is not.

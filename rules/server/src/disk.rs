@@ -267,13 +267,6 @@ pub trait Disk {
     /// version for readers until the ticket is published.
     fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket;
 
-    /// As [`Self::stage`], for a record that need only be [flushed](Synced::flushed). It is sealed
-    /// soon all the same, but that may not be reported.
-    fn stage_unsealed(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket;
-
-    /// Starts to make all staged records durable, and reports that.
-    fn seal(&mut self);
-
     /// Makes a staged write or copy the block's version for `version`, `read`, `list` and `digests`.
     /// Called once for each, in staging order for any one block, before or after it is durable.
     fn publish(&mut self, ticket: Ticket);
@@ -365,7 +358,7 @@ pub trait Disk {
     fn blocks_by_volume(&self, shard: ShardId) -> Vec<(VolumeId, u64)>;
 
     /// The writes of an unsealed commit that the store could not read when it opened. It never
-    /// reported them durable, but a pair may have acknowledged them. They outlast further restarts.
+    /// reported them durable, but 0.4.0 may have acknowledged them. They outlast further restarts.
     fn torn(&self, shard: ShardId) -> Vec<Torn>;
 
     /// The last write of a spoiled commit that a start left out, until the shard's position changes.

@@ -27,8 +27,7 @@ const HEAD_START: u64 = 1 << 20;
 
 /// What the primary is told once a record is stored.
 enum Ack {
-    Write(Version),
-    Mark(Version),
+    Position(Version),
     Copy,
     Complete,
 }
@@ -287,13 +286,9 @@ impl Mirror {
 
     pub fn on_durable(&mut self, cx: &mut Cx<'_>) {
         let (before, mut copies, mut complete) = (self.durable, 0, false);
-        let is_stored = |(ticket, ack): &mut (Ticket, Ack)| match ack {
-            Ack::Write(_) => cx.has_stored(self.shard, *ticket),
-            _ => cx.is_durable(*ticket),
-        };
-        while let Some((_, ack)) = self.acks.pop_front_if(is_stored) {
+        while let Some((_, ack)) = self.acks.pop_front_if(|(ticket, _)| cx.is_durable(*ticket)) {
             match ack {
-                Ack::Write(position) | Ack::Mark(position) => {
+                Ack::Position(position) => {
                     assert!(self.durable < Some(position), "a mirror's durable position rises");
                     self.durable = Some(position);
                 }
@@ -374,12 +369,11 @@ impl Mirror {
         if let (Record::Write { addr, .. }, Some(block)) = (record, block) {
             self.inherited.add((*addr, version), block, ticket);
         }
-        let is_mark = matches!(record, Record::Mark { .. });
-        if is_mark {
+        if let Record::Mark { .. } = record {
             self.last_mark = Some(version);
         }
         self.gap = None;
-        self.acknowledge(ticket, if is_mark { Ack::Mark(version) } else { Ack::Write(version) });
+        self.acknowledge(ticket, Ack::Position(version));
         assert_eq!(cx.disk.state(self.shard).position, version, "a record moves the position");
     }
 

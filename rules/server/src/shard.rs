@@ -58,8 +58,6 @@ pub(crate) struct Shard {
     proposed: Option<Time>,
     /// The record of a nominee, until it is durable.
     pub nomination: Option<Ticket>,
-    /// What it had flushed when it came to want to be alone, at the present revision.
-    pub parting: Option<Ticket>,
 }
 
 impl Shard {
@@ -81,7 +79,6 @@ impl Shard {
             was_paired: false,
             proposed: None,
             nomination: None,
-            parting: None,
         }
     }
 
@@ -95,9 +92,8 @@ impl Shard {
         self.entry.partner_of(self.me)
     }
 
-    /// Whether a proposal of its own may yet change the members.
-    pub fn has_proposed(&self) -> bool {
-        self.proposed.is_some()
+    pub fn is_in_pair(&self, cx: &Cx<'_>) -> bool {
+        self.entry.mirror.is_some() && self.entry.in_sync().any(|it| it == cx.host.me)
     }
 
     /// Whether that link carries its heartbeats and its writes.
@@ -171,7 +167,6 @@ impl Shard {
         };
         let (entry, me) = (self.entry, Some(cx.host.me));
         (self.proposed, self.reported_roles) = (None, ReportedRoles::new());
-        self.end_parting(cx);
         if entry.term != old.term {
             self.notes = Notes::default();
         }
@@ -252,8 +247,7 @@ impl Shard {
                 primary.review(cx, entry, &self.reported_roles, &mut self.node_reports)
             }
         };
-        let change = change.filter(|&it| cx.may_propose(&self.entry, it));
-        let change = (!self.awaits_seal(cx, change)).then_some(change)??;
+        let change = change.filter(|&it| cx.may_propose(&self.entry, it))?;
         if self.defers(cx) != Some(false)
             || self.awaits_partner(cx, change)
             || self.awaits_nomination(cx, change)
@@ -390,7 +384,6 @@ impl Shard {
     }
 
     pub fn on_durable(&mut self, cx: &mut Cx<'_>) {
-        cx.host.review_due |= self.parting.is_some() && !self.has_proposed();
         if self.nomination.take_if(|it| cx.is_durable(*it)).is_some() {
             cx.host.review_due = true;
         }

@@ -78,9 +78,12 @@ impl Keepers {
             Kept { version: self.version(&entry, addr)?, copies: vec![], silent: vec![] };
         for server in self.keepers_of(&entry) {
             let mut answer = self.ask(server, &Query::Kept(entry.shard, addr, kept.version));
-            // A replaced copy that is rotten must not hide the server's other bytes.
-            if answer == Some(Answer::Kept(None)) {
-                answer = self.ask(server, &Query::Kept(entry.shard, addr, Version::ZERO));
+            // A rotten copy must not hide the server's other bytes: its present ones, or the newest
+            // that a write has replaced.
+            for wanted in [Version::ZERO, Version(u64::MAX)] {
+                if answer == Some(Answer::Kept(None)) {
+                    answer = self.ask(server, &Query::Kept(entry.shard, addr, wanted));
+                }
             }
             match answer {
                 Some(Answer::Kept(None)) => {}

@@ -71,6 +71,14 @@ impl Store {
         self.catalog.replaced.find(shard, addr, version).map(Place::condition)
     }
 
+    pub(crate) fn replaced_versions(
+        &self,
+        shard: ShardId,
+        addr: BlockAddr,
+    ) -> impl Iterator<Item = Version> {
+        self.catalog.replaced.versions(shard, addr)
+    }
+
     pub(crate) fn uncommitted(
         &self,
         shard: ShardId,

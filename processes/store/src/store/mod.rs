@@ -183,12 +183,6 @@ impl Store {
         self.flushed
     }
 
-    pub(crate) fn seal(&mut self) {
-        if let Some(&(commit, _)) = self.awaited.back().filter(|it| it.0 > self.awaited_seal) {
-            (self.awaited_seal, self.has_added) = (commit, true);
-        }
-    }
-
     /// The next read that is due. Give it back with [`Self::recycle`].
     pub fn next_read(&mut self, now: Time) -> Option<FinishedRead> {
         self.reads.take(now).inspect(|read| self.offer_spare(read))

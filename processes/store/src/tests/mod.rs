@@ -28,7 +28,6 @@ mod read_back;
 mod replaced;
 mod salvage;
 mod scrub;
-mod seals;
 mod slow_tier;
 mod space;
 mod tier_damage;

@@ -97,6 +97,22 @@ fn an_operator_gets_the_version_that_an_undone_write_replaced() {
 }
 
 #[test]
+fn and_the_newest_version_under_a_write_without_knowing_its_number() {
+    for flash_blocks in [0, 32] {
+        let [_, dir] = directories();
+        let keeping = Model::kinds().into_iter().find(|it| it.keeping.is_some()).unwrap();
+        let mut rig = Rig::open(dir.path(), keeping, flash_blocks);
+        rig.fill(1);
+        let (addr, (version, seed)) = (block(0), rig.model.blocks[&block(0)]);
+        rig.stage(Change::Write(addr, (Version(1000), Some(1000))));
+        rig.publish_oldest();
+        rig.tiers.read_kept(addr.shard(SHARDS), addr, Version(u64::MAX), 0);
+        let offered = next_read(&mut rig.tiers).kept().unwrap();
+        assert!(offered.version == Some(version) && offered.bytes == bytes(seed.unwrap()));
+    }
+}
+
+#[test]
 #[cfg(debug_assertions)]
 fn a_probe_fails_only_while_the_disk_reads_nothing() {
     use onecopy_server_rules::disk::Loaded;

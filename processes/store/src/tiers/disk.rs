@@ -45,17 +45,6 @@ impl Disk for Tiers {
         }
     }
 
-    fn stage_unsealed(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
-        let before = self.flash.awaited_seal;
-        let ticket = self.stage(shard, record);
-        self.flash.awaited_seal = before;
-        ticket
-    }
-
-    fn seal(&mut self) {
-        self.flash.seal();
-    }
-
     fn publish(&mut self, ticket: Ticket) {
         match &mut self.backing {
             Some(backing) => backing.publish(&mut self.flash, ticket),

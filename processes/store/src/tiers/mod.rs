@@ -162,9 +162,15 @@ impl Tiers {
     }
 
     /// Starts to read whatever bytes a block has, even under a missing version or in dispute: those on flash,
-    /// or else the disk's. If `wanted` is kept only as a replaced version, it reads that instead. It
-    /// changes nothing. See [`FinishedRead::kept`].
+    /// or else the disk's. If `wanted` is kept only as a replaced version, it reads that instead, and
+    /// the highest version stands for the newest such. It changes nothing. See [`FinishedRead::kept`].
     pub fn read_kept(&mut self, shard: ShardId, addr: BlockAddr, wanted: Version, tag: u64) {
+        let newest = || {
+            let below = self.backing.as_ref().map(|it| it.disk.place(shard, addr).version);
+            let kept = self.flash.replaced_versions(shard, addr).chain(below);
+            kept.filter(|&version| self.replaced(shard, addr, version).is_some()).max()
+        };
+        let wanted = (wanted == Version(u64::MAX)).then(newest).flatten().unwrap_or(wanted);
         let place = self.flash.place(shard, addr);
         let is_gone = place.version != wanted || place.is_missing();
         let is_replaced = is_gone && self.replaced(shard, addr, wanted).is_some();

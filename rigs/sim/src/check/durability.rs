@@ -1,5 +1,4 @@
-//! Whatever a caller has seen is durable on every disk that the committed map calls in sync.
-//! If that is one disk, it is sealed there too.
+//! Whatever a caller has seen is sealed on every disk that the committed map calls in sync.
 //!
 //! That can stop being true only when a caller sees more, the map changes or a disk changes, so it
 //! is checked at those three moments.
@@ -39,11 +38,8 @@ impl Sim {
                 format!("{addr:?} was seen at {latest:?}, but in-sync s{server} has {cell:?}")
             })?;
             let is_sealed = disk.sealed_cell(entry.shard, addr).version >= latest;
-            ensure(is_sealed || entry.mirror.is_some(), Promise::Saved, || {
-                format!(
-                    "{addr:?} was seen at {latest:?}, which lone s{} has not sealed",
-                    member.server
-                )
+            ensure(is_sealed || !self.world.config.checks_seals, Promise::Saved, || {
+                format!("{addr:?} was seen at {latest:?}, which s{} has not sealed", member.server)
             })?;
             // A node would report it at the next change of term, and stop the shard for nothing.
             let is_skipped = disk.durable.shard(entry.shard).state.receipts.gaps.contains(latest);

@@ -232,7 +232,7 @@ impl SimDisk {
     ) -> Ticket {
         self.check_owner(shard);
         self.last_ticket.0 += 1;
-        self.seal();
+        self.awaited_seal = self.last_ticket;
         let may_be_undone = block.is_some_and(|(addr, cell)| self.keep_replaced(shard, addr, cell));
         if let Some((addr, cell)) = block {
             // A write that is undone may be applied again.
@@ -346,16 +346,6 @@ impl Disk for SimDisk {
             }
         };
         self.stage_cell(shard, record, block)
-    }
-
-    fn stage_unsealed(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
-        let (before, ticket) = (self.awaited_seal, self.stage(shard, record));
-        self.awaited_seal = before;
-        ticket
-    }
-
-    fn seal(&mut self) {
-        self.awaited_seal = self.last_ticket;
     }
 
     fn stage_missing(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {

@@ -1,4 +1,4 @@
-//! A pair acknowledges a write before its seal. A server that is alone, or may be, does not.
+//! A write is acknowledged only once it is sealed. In release 0.4.0, a pair did not wait for that.
 
 use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
@@ -15,60 +15,28 @@ use crate::witnesses::NODES_DIE;
 
 const SEAL_MS: u64 = 200;
 
-/// A pair whose last write is acknowledged, and sealed on neither disk.
+/// A pair as 0.4.0 left it: its last write is acknowledged, and sealed on neither disk.
 fn unsealed() -> Verdict<Sim> {
-    let mut sim = Sim::healthy(Config { seal_delay: ms(SEAL_MS), ..config() })?;
+    let mut sim =
+        Sim::healthy(Config { seal_delay: ms(SEAL_MS), checks_seals: false, ..config() })?;
     sim.write(0, BLOCK, Uncached)?;
     let began = sim.now();
-    sim.write(0, BLOCK, Uncached)?;
+    Guard::RecordsAwaitSeal.without(|| sim.write(0, BLOCK, Uncached))?;
     assert!(sim.now() - began < ms(SEAL_MS), "the write waited for its seal");
     Ok(sim)
 }
 
-/// Once it is alone, `survivor` drops its unsealed commit. It must still have every write.
-fn drops_its_last_commit(mut sim: Sim, survivor: usize) -> Verdict {
-    sim.run_to(|sim| sim.in_sync() == [Host::Server(survivor)])?;
-    sim.inject(&[Wear(survivor, SpoilUnsealed)])?;
-    sim.finish()
-}
-
 #[test]
-fn a_server_that_is_alone_acknowledges_only_what_is_sealed() {
-    needs(Guard::LoneServerSeals, Saved, || {
-        let mut sim = unsealed()?;
-        sim.inject(&[Crash(S1)])?;
-        sim.run_for(ms(2000))?;
-        sim.write(0, BLOCK, Uncached)?;
-        drops_its_last_commit(sim, 0)
-    });
-}
-
-#[test]
-fn either_of_a_pair_seals_before_it_proposes_to_be_alone() {
-    for survivor in [0, 1] {
-        needs(Guard::SealsBeforeParting, Saved, || {
-            let mut sim = unsealed()?;
-            sim.inject(&[Crash(Host::Server(1 - survivor))])?;
-            drops_its_last_commit(sim, survivor)
-        });
-    }
-}
-
-#[test]
-fn and_then_waits_for_each_seal_though_its_partner_is_back() {
-    let guards = [Guard::PartingPrimaryNotesSealed, Guard::PartingMirrorReportsSealed];
-    for (survivor, guard) in guards.into_iter().enumerate() {
-        needs(guard, Saved, || {
-            let (mut sim, [alone, other]) =
-                (unsealed()?, [survivor, 1 - survivor].map(Host::Server));
-            sim.run_for(ms(2 * SEAL_MS))?;
-            sim.inject(&[StallSyncs(survivor)])?;
-            sim.call(0, BLOCK, Op::Write(Uncached))?;
-            sim.run_for(ms(10))?;
-            sim.inject(&[Detour(alone, SEAL_MS * 3 / 4), Freeze(other)])?;
-            sim.run_to(|sim| sim.is_proposing(survivor))?;
-            sim.inject(&[Detour(alone, 0), Thaw(other), ResumeDisk(survivor)])?;
-            drops_its_last_commit(sim, survivor)
+fn no_acknowledged_write_is_in_a_commit_that_a_start_may_drop() {
+    for down in [&[][..], &[Crash(S0)], &[Crash(S1)]] {
+        needs(Guard::RecordsAwaitSeal, Saved, || {
+            let mut sim = Sim::healthy(Config { seal_delay: ms(SEAL_MS), ..config() })?;
+            sim.inject(down)?;
+            sim.run_for(ms(2000))?;
+            sim.write(0, BLOCK, Uncached)?;
+            sim.inject(&NODES_DIE)?;
+            sim.inject(&[Wear(0, SpoilUnsealed), Wear(1, SpoilUnsealed)])?;
+            sim.finish()
         });
     }
 }

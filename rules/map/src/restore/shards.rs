@@ -156,7 +156,7 @@ fn is_behind(entry: &ShardEntry, best: &ShardCopy, holders: &[Holder<'_>]) -> bo
         || has_left_out_a_saved_write(best, holders)
 }
 
-/// A pair acknowledges what both have flushed, and a lone server only what it has sealed. So a commit
+/// A pair of release 0.4.0 acknowledged what both had flushed, sealed or not. So a commit
 /// that one disk has dropped is no loss beside a whole partner that never had it.
 fn has_left_out_a_saved_write(best: &ShardCopy, holders: &[Holder<'_>]) -> bool {
     let copies = || holders.iter().map(|&(_, it)| it).filter(|it| it.term == best.term);

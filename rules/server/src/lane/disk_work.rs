@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::LazyLock;
 
+use onecopy_protocol::guard::Guard;
 use onecopy_protocol::known_map::is_deleted;
 use onecopy_wire::peer::Record;
 use onecopy_wire::{BlockAddr, Content, ShardId, Time, Version, ZERO_BLOCK};
@@ -41,12 +42,8 @@ pub(crate) struct Progress {
 pub(crate) struct DiskWork {
     staged: Ticket,
     synced: Synced,
-    /// The last record whose seal something waits for.
-    awaited_seal: Ticket,
     /// The last record that each shard waits for, until that is durable.
     awaited: FxHashMap<ShardId, Ticket>,
-    /// The shards whose writes need only be flushed.
-    paired: FxHashSet<ShardId>,
     /// With when each began.
     loads: FxHashMap<u64, (Load, Time)>,
     last_tag: u64,
@@ -72,8 +69,7 @@ impl DiskWork {
 
     /// Returns the shards that may have waited for this.
     pub fn note_synced(&mut self, now: Time, synced: Synced) -> SmallVec<[ShardId; 64]> {
-        // A seal may be reported long after it was made, so it does not show that the disk works.
-        if synced.flushed > self.synced.flushed {
+        if synced > self.synced {
             self.writes_moved = now;
         }
         self.synced = self.synced.max(synced);
@@ -82,14 +78,8 @@ impl DiskWork {
         shards
     }
 
-    /// Nothing waits for the records up to here.
-    fn finished(&self) -> Ticket {
-        let Synced { flushed, durable } = self.synced;
-        if self.awaited_seal > durable { durable } else { flushed }
-    }
-
     fn begin_writing(&mut self, now: Time) {
-        if self.staged <= self.finished() {
+        if self.staged <= self.synced.durable {
             self.writes_moved = now;
         }
     }
@@ -156,47 +146,22 @@ impl DiskWork {
     pub fn progress(&self) -> Progress {
         let Self { staged, writes_moved, loads_moved, .. } = *self;
         let oldest_load = self.loads.values().map(|&(_, began)| began).min();
-        Progress { staged, durable: self.finished(), oldest_load, writes_moved, loads_moved }
+        Progress { staged, durable: self.synced.durable, oldest_load, writes_moved, loads_moved }
     }
 }
 
 impl Cx<'_> {
     /// Starts to make a record durable, without showing it to readers.
     pub fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
-        if matches!(record, Record::Write { .. }) && self.host.work.paired.contains(&shard) {
-            let ticket = self.disk.stage_unsealed(shard, record);
-            return self.note_staged(shard, ticket);
-        }
         let ticket = self.disk.stage(shard, record);
-        self.host.work.awaited_seal = self.note_staged(shard, ticket);
-        ticket
-    }
-
-    /// Starts to seal all that is staged, for a shard's sake. Returns the last record that is flushed.
-    pub fn seal(&mut self, shard: ShardId) -> Ticket {
-        self.disk.seal();
-        let work = &mut self.host.work;
-        work.begin_writing(self.now);
-        work.awaited_seal = work.staged;
-        work.awaited.insert(shard, work.staged);
-        work.synced.flushed
-    }
-
-    /// Says whether the shard's writes need only be flushed.
-    pub fn set_paired(&mut self, shard: ShardId, is_paired: bool) {
-        if is_paired {
-            self.host.work.paired.insert(shard);
-        } else if self.host.work.paired.remove(&shard) {
-            self.seal(shard);
-        }
+        self.note_staged(shard, ticket)
     }
 
     /// Stages a missing version and publishes it at once.
     pub fn apply_missing(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
         let ticket = self.disk.stage_missing(shard, addr, version);
         self.publish(ticket, addr);
-        self.host.work.awaited_seal = self.note_staged(shard, ticket);
-        ticket
+        self.note_staged(shard, ticket)
     }
 
     fn note_staged(&mut self, shard: ShardId, ticket: Ticket) -> Ticket {
@@ -252,13 +217,8 @@ impl Cx<'_> {
     }
 
     pub fn is_durable(&self, ticket: Ticket) -> bool {
-        ticket <= self.host.work.synced.durable
-    }
-
-    /// Whether a write of the shard waits for this disk no more.
-    pub fn has_stored(&self, shard: ShardId, ticket: Ticket) -> bool {
-        let work = &self.host.work;
-        self.is_durable(ticket) || ticket <= work.synced.flushed && work.paired.contains(&shard)
+        let Synced { flushed, durable } = self.host.work.synced;
+        ticket <= if Guard::RecordsAwaitSeal.holds() { durable } else { flushed }
     }
 
     pub fn load(&mut self, shard: ShardId, load: Load) {

@@ -47,7 +47,7 @@ impl Shard {
             && entry.primary.is_some_and(|it| it.server == entry.home[0])
             && !entry.is_moving()
             && entry.former.is_empty()
-            && self.parting.or(self.nomination).is_none()
+            && self.nomination.is_none()
             && self.repairs.is_idle()
             && damage == Damage::default()
             && self.awaited_nominee(cx).is_none()

@@ -15,5 +15,4 @@ pub(crate) mod majority_lease;
 pub(crate) mod partner;
 pub(crate) mod partners;
 pub(crate) mod presence;
-mod sealing;
 pub(crate) mod witness;

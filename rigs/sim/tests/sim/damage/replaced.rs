@@ -74,8 +74,6 @@ fn the_mirror_supplies_the_version_that_a_write_replaced_which_the_primary_never
         for_each_timing(20, |config| {
             let mut sim = Sim::healthy(config)?;
             sim.write(0, BLOCK, Placement::Uncached)?;
-            // Until that is sealed, a primary whose disk stalls cannot go on alone.
-            sim.run_for(ms(100))?;
             sim.inject(&[Wear(0, Rot(100)), StallSyncs(0)])?;
             sim.call(0, BLOCK, WRITE)?;
             sim.run_for(ms(20))?;

@@ -76,10 +76,7 @@ impl Primary {
             .followers
             .iter()
             .all(|it| it.durable >= version || !it.is_awaited() || is_excused(it));
-        let is_mark = version == self.start;
-        let is_here =
-            if is_mark { cx.is_durable(ticket) } else { cx.has_stored(self.shard, ticket) };
-        (is_here || !Guard::CommitAfterOwnDisk.holds())
+        (cx.is_durable(ticket) || !Guard::CommitAfterOwnDisk.holds())
             && (is_mirrored || !Guard::CommitAfterMirror.holds())
     }
 
