@@ -118,6 +118,12 @@ fn a_node_may_only_list_its_own_volumes_and_keeps_no_administrator_out() {
         Query::Frames(NodeId(1), Scope::Page(0)),
         Query::Versions(Vec::new()),
         Query::PastEnd { shard, volume: id_of("db"), volumes_revision: 0, after: None },
+        Query::Stored {
+            shard,
+            volume: id_of("db"),
+            blocks: 0..1,
+            after: Some(onecopy_wire::BlockAddr::new(id_of("other"), 0)),
+        },
         Query::Stored { shard, volume: id_of("other"), blocks, after: None },
     ] {
         for wire in &mut wires[..2] {

@@ -93,6 +93,8 @@ pub async fn answer(node: &Node, sender: Sender, request: Request) -> Result<Res
             Response::Report(Report::last_of(node).await.map_err(rejected)?.into())
         }
         Request::Builds => Response::Builds(builds::seen_by(node)),
+        Request::Echo(padding) => Response::Echo(padding),
+        Request::LastHeard(server) => Response::LastHeard(node.heartbeats.age(server)),
         Request::Probe => Response::Probed(Fitness::of(node)),
         Request::Image => Response::Image(node.machine.store.image().clone().into()),
         Request::ConfirmedImage => {

@@ -12,7 +12,7 @@ use crate::consensus::PEER_TIMEOUT;
 use crate::framed::{Ended, Framed};
 use crate::ledger::Ledger;
 use crate::node::Node;
-use crate::{builds, deciding, floors, rights, succession};
+use crate::{builds, deciding, floors, rights, signs_of_life, succession};
 
 /// Answers calls until the caller has none.
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
@@ -98,6 +98,10 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
         Call::Execute(order) => {
             if deciding::judges_disks(&order) {
                 ask_witnesses(node).await?;
+            }
+            // The tool then looks again, and says who runs.
+            if signs_of_life::gives_up_running_server(node, &order).await? {
+                return Ok(Answer::Executed(Err(Refusal::Stale)));
             }
             if let Action::Finalize(version) = order.action {
                 let holdouts = builds::holdouts(node, version).await;

@@ -16,6 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::task::coop::consume_budget;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -155,6 +156,8 @@ impl Framed {
     /// The next frame's body. Cancelling this loses nothing.
     pub async fn body(&mut self, limit: usize) -> Result<Vec<u8>, Ended> {
         loop {
+            // One read may bring thousands of frames, and the thread's other callers must get turns.
+            consume_budget().await;
             if let Some(body) = self.framer.next_body(limit)? {
                 self.frame_due = None;
                 return Ok(body);

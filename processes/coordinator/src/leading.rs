@@ -10,12 +10,12 @@ use openraft::Instant as _;
 use openraft::rt::WatchReceiver;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Error;
 use crate::command::Command;
 use crate::consensus::{LEADER_SILENCE, Raft};
 use crate::ledger::Ledger;
 use crate::node::{Node, fatal};
 use crate::peers::Request;
+use crate::{Error, echoes};
 
 const PAUSE: Duration = Duration::from_millis(20);
 /// How long a stopping leader waits for its heir. After that, the others hold an election.
@@ -122,16 +122,17 @@ pub async fn resign_if_disk_lags(node: &Node, raft: &Raft) -> Infallible {
 /// Of five, a cut-off leader could keep one follower from the vote that the rest need. So it is silent
 /// for an election's time, and tries for as long, in turn. openraft's own rule would also silence a
 /// distant leader, at the first gap in its lease.
+///
+/// In a set of any size, so is one whose heartbeats pass while its blocks do not.
 pub async fn hush_without_majority(node: &Node, raft: &Raft, is_hushed: &AtomicBool) -> Infallible {
-    if node.majority <= 2 {
-        return std::future::pending().await;
-    }
     let (metrics, mut trying_since) = (raft.metrics(), Instant::now());
     let leads = || metrics.borrow_watched().state.is_leader();
     loop {
         sleep(HUSH_CHECK).await;
         let acked = metrics.borrow_watched().last_quorum_acked;
-        let unheard = acked.map_or(Duration::MAX, |at| at.elapsed()).min(trying_since.elapsed());
+        let unacked = (node.majority > 2).then(|| acked.map_or(Duration::MAX, |at| at.elapsed()));
+        let unheard = echoes::blocks_dropped_for(node).max(unacked.unwrap_or_default());
+        let unheard = unheard.min(trying_since.elapsed());
         if !leads() {
             trying_since = Instant::now();
         } else if unheard > LEADER_SILENCE + node.round_trip() {

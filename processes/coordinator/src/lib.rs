@@ -15,6 +15,7 @@ mod command;
 mod consensus;
 mod deciding;
 mod directory;
+mod echoes;
 mod error;
 mod floors;
 mod founders;
@@ -43,6 +44,7 @@ pub mod restore;
 mod rights;
 mod runs;
 mod shutdown_images;
+mod signs_of_life;
 #[cfg(test)]
 mod sim;
 mod space;

@@ -26,7 +26,7 @@ use crate::framed::{Ended, Framed};
 use crate::node::Node;
 use crate::notes::{self, Arrival};
 use crate::runs::ServerLock;
-use crate::{calls, leading, rights};
+use crate::{calls, echoes, leading, rights};
 
 /// How many frames of one link's proposals may be uncommitted. Later ones are gathered into one, and
 /// only when that is full is the link no longer read. A server repeats its proposals during a slow
@@ -280,7 +280,9 @@ impl Link<'_> {
         }
         let judgement = {
             let ledger = node.machine.ledger.borrow();
-            node.judge.lock().hear(node.uptime(), report, &ledger.state.map().servers)
+            let mut judge = node.judge.lock();
+            judge.note_heard_by_majority(echoes::heard_by_majority(node));
+            judge.hear(node.uptime(), report, &ledger.state.map().servers)
         };
         self.send(ToLink::Judgement(judgement)).await
     }

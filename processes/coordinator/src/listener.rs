@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use onecopy_auth::Holder;
 use onecopy_cluster::messages::{Caller, Purpose, Welcome};
 use onecopy_net::{Strangers, handshake};
 use onecopy_wire::version::Build;
@@ -27,20 +28,28 @@ const MAX_STRANGERS: usize = 2048;
 const OWN_FILES: u64 = 128;
 const HELLO_PATIENCE: Duration = Duration::from_secs(3);
 
+/// Where connections are served, by who has made them.
+#[derive(Clone)]
+pub struct Runtimes {
+    pub peers: Handle,
+    /// For servers and administrators.
+    pub callers: Handle,
+    /// For database nodes' credentials, so that nothing they send holds up a lease or a command.
+    pub nodes: Handle,
+}
+
 pub async fn accept(
     node: Arc<Node>,
     listener: std::net::TcpListener,
     handshakes: Handle,
-    peers: Handle,
-    callers: Handle,
+    runtimes: Runtimes,
     note_lanes: NoteLanes,
     open_files: u64,
 ) -> Result<(), Error> {
     let listener = TcpListener::from_std(listener)?;
     let limit = open_files.saturating_sub(SPARE as u64 + OWN_FILES).clamp(16, MAX_CALLERS) as usize;
     let sockets = Arc::new(Semaphore::new(limit + SPARE));
-    let door =
-        Door { node, peers, callers, note_lanes: note_lanes.into(), permits: Permits::new(limit) };
+    let door = Door { node, runtimes, note_lanes: note_lanes.into(), permits: Permits::new(limit) };
     let mut strangers = Strangers::<JoinHandle<()>>::default();
     loop {
         let most = if sockets.available_permits() == 0 { 1 } else { MAX_STRANGERS };
@@ -63,9 +72,7 @@ pub async fn accept(
 #[derive(Clone)]
 struct Door {
     node: Arc<Node>,
-    /// The runtimes that serve other coordinators, and everyone else.
-    peers: Handle,
-    callers: Handle,
+    runtimes: Runtimes,
     note_lanes: Arc<NoteLanes>,
     permits: Arc<Permits>,
 }
@@ -77,7 +84,11 @@ impl Door {
             Ok(admitted) => admitted,
             Err(ended) => return framed.finish(Err(ended)).await,
         };
-        let runtime = if purpose == Purpose::Peer { self.peers } else { self.callers };
+        let runtime = match (purpose, &framed.peer().holder) {
+            (Purpose::Peer, _) => self.runtimes.peers,
+            (_, Holder::Node(..)) => self.runtimes.nodes,
+            _ => self.runtimes.callers,
+        };
         let (node, note_lanes, framed) = (self.node, self.note_lanes, framed.handed_over());
         runtime.spawn(async move {
             let _held = socket;

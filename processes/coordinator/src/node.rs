@@ -24,6 +24,7 @@ use crate::builds::Linked;
 use crate::command::{Command, Stamped};
 use crate::consensus::{self, LEADER_SILENCE, PEER_TIMEOUT, Raft, Types};
 use crate::deciding::Proposals;
+use crate::echoes::{self, Echoes};
 use crate::image::Image;
 use crate::ledger::Applied;
 use crate::lineage::Lineage;
@@ -74,6 +75,7 @@ pub struct Node {
     pub disks: Disks,
     born: tokio::time::Instant,
     pub round_trips: RoundTrips,
+    pub echoes: Echoes,
     /// Where the log ended when the coordinators last started with none voting, if it took part.
     pub cold_start: OnceLock<u64>,
     /// Whether a request has come from a later set.
@@ -132,6 +134,7 @@ impl Node {
             disks: Disks::default(),
             born: tokio::time::Instant::now(),
             round_trips: RoundTrips::default(),
+            echoes: Echoes::default(),
             cold_start: OnceLock::new(),
             is_outdated: AtomicBool::new(false),
             has_witnessed: AtomicBool::new(false),
@@ -185,6 +188,7 @@ impl Node {
             result = consensus::campaign_on_silence(raft) => result,
             result = consensus::compact_by_size(raft, &self.machine) => result,
             never = probes::watch_links(self, raft, links) => match never {},
+            never = echoes::ask_while_leading(self) => match never {},
             never = self.proposals.commit_in_batches(self) => match never {},
             never = floors::copy_while_leading(self) => match never {},
             never = space::plan_while_leading(self) => match never {},

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use onecopy_auth::Credential;
 use onecopy_cluster::CoordinatorEntry;
+use onecopy_wire::ServerId;
 use onecopy_wire::history::MapMark;
 use onecopy_wire::version::Builds;
 use openraft::alias::SnapshotOf;
@@ -88,6 +89,10 @@ pub enum Request {
     Positions { is_closed: bool },
     /// The [`Builds`] that the receiver sees.
     Builds,
+    /// The same padding, which is as long as a block. Since version 6.
+    Echo(String),
+    /// How long ago the receiver heard this server, if it has. Since version 6.
+    LastHeard(ServerId),
 }
 
 impl Request {
@@ -104,7 +109,7 @@ impl Request {
             | PassLead
             | Positions { .. } => true,
             Progress(_) | Vet | Image | ConfirmedImage | Withdraw | Dismiss(_) | Introduce(_)
-            | RunIn(_) | Probe | Builds => false,
+            | RunIn(_) | Probe | Builds | Echo(_) | LastHeard(_) => false,
         }
     }
 }
@@ -136,6 +141,8 @@ pub enum Response {
     Probed(Fitness),
     Report(Box<Report>),
     Builds(Builds),
+    Echo(String),
+    LastHeard(Option<Duration>),
 }
 
 pub fn rejected(reason: impl ToString) -> Ended {

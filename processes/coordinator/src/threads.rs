@@ -61,18 +61,16 @@ impl Threads {
         let node = Arc::new(node);
         let raft = Builder::new_current_thread().enable_all().build()?;
         let callers = threads("callers", lanes(&node)?)?;
-        let runtimes = [&self.handshakes, &raft, &callers];
-        let [handshakes, peers, others] = runtimes.map(|it| it.handle().clone());
+        let nodes = threads("nodes", lanes(&node)?)?;
+        let handshakes = self.handshakes.handle().clone();
+        let runtimes = listener::Runtimes {
+            peers: raft.handle().clone(),
+            callers: callers.handle().clone(),
+            nodes: nodes.handle().clone(),
+        };
         let notes = NoteLanes::start(lanes(&node)?, &node, &self.positions)?;
-        let accept = listener::accept(
-            node.clone(),
-            socket,
-            handshakes,
-            peers,
-            others,
-            notes,
-            self.open_files,
-        );
+        let accept =
+            listener::accept(node.clone(), socket, handshakes, runtimes, notes, self.open_files);
         let mut accepting = self.accepts.spawn(accept);
         let mut watching = self.watches.spawn(watch(directory.clone(), node.clone()));
 
@@ -99,7 +97,7 @@ impl Threads {
         recovery::has_parted(&node).then(|| directory.note_parted());
         // Whatever was acknowledged is durable already, and a name look-up may hang. Raft's tasks
         // run on this thread, so none of them touches the store after this.
-        [callers, raft].into_iter().for_each(Runtime::shutdown_background);
+        [nodes, callers, raft].into_iter().for_each(Runtime::shutdown_background);
         if is_stopping && matches!(ended, Ok(None)) {
             // Others that are stopping too must not wait for an answer here.
             self.socket = None;

@@ -37,8 +37,9 @@ pub fn limits(links: &Links<Remote>, link: LinkId) -> Option<&Access> {
 
 /// It may ask which blocks of its own volumes hold data, as it could learn that by reading them.
 pub fn may_ask(access: &Access, server: &Server, query: &Query) -> bool {
-    let Query::Stored { volume, .. } = query else { return false };
-    server.volumes().by_id.get(volume).is_none_or(|it| access.volumes.contains(&it.name))
+    let Query::Stored { volume, after, .. } = query else { return false };
+    after.is_none_or(|it| it.volume() == *volume)
+        && server.volumes().by_id.get(volume).is_none_or(|it| access.volumes.contains(&it.name))
 }
 
 pub fn screen(

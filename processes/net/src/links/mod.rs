@@ -16,6 +16,7 @@ mod receive;
 mod resolver;
 mod revocations;
 mod send;
+mod shares;
 mod tcp;
 mod versions;
 
@@ -37,6 +38,7 @@ use onecopy_auth::{Credential, Holder, Pass};
 use onecopy_wire::frame::Caller;
 use onecopy_wire::{Member, Time};
 use resolver::Resolver;
+use shares::Shares;
 use slab::Slab;
 
 use crate::{NetError, Poller, Waker};
@@ -102,6 +104,7 @@ pub struct Links<T> {
     resolver: Resolver,
     spares: Spares,
     accounts: Accounts,
+    shares: Shares,
     received_bytes: u64,
     queued_bytes: u64,
     light: Vec<LinkId>,
@@ -111,6 +114,8 @@ pub struct Links<T> {
     turns: VecDeque<LinkId>,
     /// The links that get one in the next, without waiting for their sockets.
     next_turns: Vec<LinkId>,
+    /// Those that have missed one, as their credential had had its share.
+    missed_turns: Vec<LinkId>,
     failed: VecDeque<LinkId>,
     /// The links to send on at the next flush.
     unsent: Vec<LinkId>,
@@ -159,6 +164,8 @@ impl<T: Copy> Links<T> {
             light_turns: VecDeque::new(),
             turns: VecDeque::new(),
             next_turns: Vec::new(),
+            missed_turns: Vec::new(),
+            shares: Shares::default(),
             failed: VecDeque::new(),
             unsent: Vec::new(),
             held: BinaryHeap::new(),
@@ -220,6 +227,7 @@ impl<T: Copy> Links<T> {
     pub fn deadline(&self) -> Time {
         let no_turns = self.light_turns.is_empty()
             && self.next_turns.is_empty()
+            && self.missed_turns.is_empty()
             && self.handshake_turns.is_empty();
         if !(no_turns && self.failed.is_empty() && self.unsent.is_empty()) {
             return Time::ZERO;

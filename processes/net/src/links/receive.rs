@@ -20,6 +20,8 @@ impl<T: Copy> Links<T> {
     /// Starts a round with what the poller found. Keys that are no link's are ignored.
     pub fn begin_round(&mut self, ready: &[Ready]) {
         self.connect_resolved();
+        self.shares.begin_round();
+        self.turns.extend(self.missed_turns.drain(..));
         ready.iter().for_each(|ready| self.note_ready(ready));
         self.turns.extend(self.next_turns.drain(..));
         self.handshake_turns.deal(&mut self.turns, |id| self.table.live(id).is_some());
@@ -79,7 +81,9 @@ impl<T: Copy> Links<T> {
                 }
             } else {
                 let id = self.next_turn(turns)?;
-                if let Err(error) = self.begin_turn(id, inbox) {
+                if self.table.get(id).is_some_and(|link| !self.shares.begin_turn(link)) {
+                    self.missed_turns.push(id);
+                } else if let Err(error) = self.begin_turn(id, inbox) {
                     self.reject(id, error);
                 } else if let Some(link) = self.table.get(id) {
                     preview(link.tag, inbox);
@@ -109,7 +113,9 @@ impl<T: Copy> Links<T> {
     fn step(&mut self, id: LinkId, inbox: &mut Inbox) -> Result<Option<(T, Step)>, NetError> {
         let Some(link) = self.table.live(id) else { return Ok(None) };
         match &mut inbox.turn {
-            Some((_, allowed @ 1..)) if !link.is_paused() => *allowed -= 1,
+            Some((_, allowed @ 1..)) if !link.is_paused() => {
+                *allowed = if self.shares.is_spent() { 0 } else { *allowed - 1 }
+            }
             _ => return Ok(None),
         }
         let Some(at) = inbox.next_frame(link.frame_limit())? else { return Ok(None) };
@@ -142,6 +148,7 @@ impl<T: Copy> Links<T> {
 
     pub(super) fn end_turn(&mut self, id: LinkId, inbox: &mut Inbox) {
         inbox.turn = None;
+        self.shares.end_turn();
         let Some(link) = self.table.live(id) else { return };
         inbox.leave(&mut link.left, &mut self.spares);
         // Other links' turns rarely add to a caller's answers, so these need not wait for them.

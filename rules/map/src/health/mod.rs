@@ -30,6 +30,8 @@ const PROBES: u32 = 3;
 pub struct Judge {
     lanes: BTreeMap<ServerLane, Testimony>,
     records: Records,
+    /// When the last block left that a majority has sent back. A sole coordinator needs none.
+    heard_by_majority: Option<Time>,
 }
 
 type Observations = Vec<(NodeId, Duration)>;
@@ -52,6 +54,8 @@ struct Testimony {
 /// Since when the far end has answered no probe, and how many the near end has.
 #[derive(Clone, Copy)]
 struct Silence {
+    /// When the leader first heard of the dispute.
+    opened: Time,
     since: Time,
     probes: u32,
 }
@@ -62,6 +66,7 @@ impl Judge {
         let near = ServerLane { server: report.author.server, lane: report.lane };
         self.note(now, near, report);
         let verdict = |dispute: &Dispute| {
+            self.is_fit_to_judge(now, near, dispute).then_some(())?;
             let evidence = self.case(now, near, dispute).decide()?;
             let verdict =
                 self.records.rule(now, report.author, dispute.partner, evidence, servers)?;
@@ -71,6 +76,11 @@ impl Judge {
             report.disputes.iter().filter(|it| servers.by_id.contains_key(&it.partner.server));
         let verdicts = known.filter_map(verdict).collect();
         Judgement { lane: report.lane, answers: report.sent, made: now, verdicts }
+    }
+
+    /// A majority of the coordinators has sent back a block that left the leader at this time.
+    pub fn note_heard_by_majority(&mut self, sent: Time) {
+        self.heard_by_majority = Some(sent);
     }
 
     /// The servers that are not up, and why.
@@ -85,8 +95,10 @@ impl Judge {
             let key = (dispute.peer(), dispute.began);
             let far_answer = self.lanes.get(&key.0).map_or(Time::ZERO, |it| it.answered.1);
             let silence = match last.silences.get(&key) {
-                None => Silence { since: now, probes: 0 },
-                Some(it) if far_answer > it.since => Silence { since: far_answer, probes: 0 },
+                None => Silence { opened: now, since: now, probes: 0 },
+                Some(it) if far_answer > it.since => {
+                    Silence { since: far_answer, probes: 0, ..*it }
+                }
                 Some(&it) => {
                     Silence { probes: it.probes.saturating_add(has_answered.into()), ..it }
                 }
@@ -97,7 +109,7 @@ impl Judge {
             sent: report.sent,
             arrived: now,
             answered: if has_answered { (report.answers, now) } else { last.answered },
-            observers: report.observers.iter().copied().take(MAX_OBSERVERS).collect(),
+            observers: report.observers.iter().copied().take(2 * MAX_OBSERVERS).collect(),
             least_lags: report.least_lags.iter().copied().take(MAX_OBSERVERS).collect(),
             failed: report
                 .disputes
@@ -108,6 +120,16 @@ impl Judge {
             silences: report.disputes.iter().map(silence).collect(),
         };
         self.lanes.insert(near, testimony);
+    }
+
+    /// A leader whose own host is sick hears only the server there. So a majority must have heard it
+    /// since the dispute began, and since the far end fell silent, if it has.
+    fn is_fit_to_judge(&self, now: Time, near: ServerLane, dispute: &Dispute) -> bool {
+        let Silence { opened, since, .. } =
+            self.lanes[&near].silences[&(dispute.peer(), dispute.began)];
+        let has_fallen_silent = since > opened && now - since >= LATE;
+        let needed = if has_fallen_silent { since + LATE / 2 } else { opened };
+        self.heard_by_majority.is_none_or(|sent| sent >= needed)
     }
 
     fn case(&self, now: Time, near: ServerLane, dispute: &Dispute) -> Case {

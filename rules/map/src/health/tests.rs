@@ -88,3 +88,12 @@ fn a_lane_that_serves_its_nodes_does_not_wait_for_anothers_stalled_connections()
     let verdicts = [(); 20].map(|()| [ask_by(0, Duration::ZERO), ask_by(1, 2 * LATE)]);
     assert_eq!(verdicts.last(), Some(&[true, false]));
 }
+
+#[test]
+fn a_leader_judges_only_once_a_majority_has_heard_it_since_the_dispute_began() {
+    let mut court = Court::default();
+    court.judge.note_heard_by_majority(court.now);
+    assert!((0..1000).all(|_| court.ask(0, 2, None).is_none()));
+    court.judge.note_heard_by_majority(court.now);
+    assert_eq!(court.ask(0, 2, None), Some(Verdict::Out(Duration::ZERO)));
+}

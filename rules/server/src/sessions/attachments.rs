@@ -1,5 +1,6 @@
 //! Answers a node that has a volume's exclusive attachment, or wants it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
@@ -18,6 +19,10 @@ impl Shards {
     pub(crate) fn on_attend(&mut self, cx: &mut Cx<'_>, sender: Sender, attend: Attend) {
         let Attend { volume, asked, uncleared, takes_offers } = attend;
         let attachment = cx.host.volumes.attachment(volume);
+        // The holder may be about to dial again. The asker repeats its question.
+        if attachment.is_some_and(|it| cx.host.nodes.is_yet_to_dial(it.node)) {
+            return;
+        }
         let heard = attachment.and_then(|it| cx.host.nodes.last_heard(it.node));
         let mut answer = Attended {
             asked,
@@ -31,10 +36,13 @@ impl Shards {
             if !uncleared.is_empty() {
                 self.by_id.wake_all();
             }
+            let most = cx.host.shard_count as usize;
+            let as_set = |shards: Vec<_>| BTreeSet::from_iter(shards.into_iter().take(most));
+            let (uncleared, takes_offers) = (as_set(uncleared), takes_offers.0.map(as_set));
             for primary in self.primaries() {
                 // A newer attachment waits for this shard, or for the fence that outlasts its lease.
                 answer.is_renewed |= primary.is_leased(cx.now) || !Guard::RenewerIsLeased.holds();
-                let is_taker = match &takes_offers.0 {
+                let is_taker = match &takes_offers {
                     Some(shards) => shards.contains(&primary.shard()),
                     None => primary.has_session(sender.node),
                 };

@@ -1,5 +1,7 @@
 //! Takes what database nodes say to the shard that it concerns.
 
+use std::collections::BTreeSet;
+
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::session::{Action, Reply, Request, ToNode, ToServer};
 use onecopy_wire::version::Since;
@@ -172,6 +174,7 @@ impl Shards {
 
     /// A node that cannot reach a partner may not hear from the coordinators who leads now.
     fn tell_of_takeovers(&self, cx: &mut Cx<'_>, conn: ConnId, shards: &[ShardId]) {
+        let shards = BTreeSet::from_iter(shards.iter().take(cx.host.shard_count as usize));
         let led = self.by_id.values().filter(|it| it.primary().is_some()).map(|it| it.entry);
         let entries = Vec::from_iter(led.filter(|entry| shards.contains(&entry.shard)));
         if !entries.is_empty() && Guard::PartnerTellsWhoLeads.holds() {

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::timing::MANY_LINKS;
-use onecopy_wire::health::MAX_OBSERVERS;
 use onecopy_wire::inspect::NodeStatus;
 use onecopy_wire::map::Volumes;
 use onecopy_wire::session::{LeasedGrant, Reply, ToNode};
@@ -14,6 +13,7 @@ use onecopy_wire::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::attachments::GONE;
 use super::contests::Contests;
 use crate::ConnId;
 use crate::lane::host::Cx;
@@ -134,6 +134,11 @@ pub(crate) struct Nodes {
     pub(super) contests: Contests,
     /// The relayed connections that have ended, and still count as open and silent.
     pub(super) severed: Vec<ConnId>,
+    first_tick: Option<Time>,
+    /// Whether the lane has run for long enough to take a node that it has not heard for gone.
+    has_waited_for_all: bool,
+    /// Until then, those that have connected.
+    early_callers: FxHashSet<NodeId>,
     last_session: SessionId,
     time: LogicalTime,
     /// When the newest connection arrived, even if it has ended, and whose it was.
@@ -157,6 +162,9 @@ pub(crate) struct Nodes {
 
 impl Nodes {
     pub fn tick(&mut self, now: Time) {
+        if !self.has_waited_for_all && now - *self.first_tick.get_or_insert(now) >= GONE {
+            (self.has_waited_for_all, self.early_callers) = (true, FxHashSet::default());
+        }
         let recent = self.connections.values().filter(|it| now - it.heard < LATELY);
         self.recent.clear();
         self.recent.extend(recent.map(|it| it.sender.node));
@@ -245,6 +253,7 @@ impl Nodes {
         dial: u64,
         label: &str,
     ) {
+        self.early_callers.extend((!self.has_waited_for_all).then_some(node));
         let new = || Listing { listed: self.revision + 1, ..Listing::default() };
         let listing = self.roster.entry(node).or_insert_with(new);
         let (lane, listed) = (NodeLane::of_dial(dial), listing.listed);
@@ -370,6 +379,11 @@ impl Nodes {
         self.roster.get(&node)?.connections().max_by_key(|&conn| self.last_heard_on(conn))
     }
 
+    /// Whether the node's absence may be due only to this server's own start.
+    pub(super) fn is_yet_to_dial(&self, node: NodeId) -> bool {
+        !self.has_waited_for_all && !self.early_callers.contains(&node)
+    }
+
     /// When a connected node last spoke.
     pub(super) fn last_heard(&self, node: NodeId) -> Option<Time> {
         self.last_heard_on(self.connection_of(node)?)
@@ -379,13 +393,16 @@ impl Nodes {
         Some(self.connections.get(&conn)?.heard)
     }
 
-    /// A connection of each node that is to observe this server. Its partners choose the same nodes.
-    /// Those with a limited credential come last.
-    pub fn observers(&self) -> Vec<(NodeId, ConnId)> {
+    /// A connection of each node in the order in which they are asked to observe this server, so that
+    /// its partners choose the same. Silent ones come last, and before them those with a limited credential.
+    pub fn observers(&self, now: Time) -> Vec<(NodeId, ConnId)> {
         let all = self.roster.iter().filter_map(|(&id, it)| Some((id, it.connections().next()?)));
-        let is_limited = |it: &(NodeId, ConnId)| self.connections[&it.1].sender.account.is_some();
-        let trusted = all.clone().filter(|it| !is_limited(it));
-        trusted.chain(all.filter(is_limited)).take(MAX_OBSERVERS).collect()
+        let mut all = Vec::from_iter(all);
+        all.sort_by_cached_key(|&(node, conn)| {
+            let is_silent = self.last_heard(node).is_none_or(|at| now - at >= GONE);
+            (is_silent, self.connections[&conn].sender.account.is_some())
+        });
+        all
     }
 
     pub fn last_requests(&self) -> impl Iterator<Item = (ConnId, Time, VolumeId)> {

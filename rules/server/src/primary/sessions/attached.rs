@@ -20,14 +20,14 @@ impl Primary {
         request: &Request<'_>,
     ) -> Option<Reply<'static>> {
         let volumes = &cx.host.volumes;
-        let generation = volumes.attachment(addr.volume()).map(|it| it.generation);
+        let holder = volumes.attachment(addr.volume()).map(|it| (it.node, it.generation));
         // An engine that slept through its successor's whole life is no ordinary node either.
-        if generation != request.generation {
+        if holder != request.generation.map(|it| (sender.node, it)) {
             let is_behind = volumes.revision < request.volumes_revision;
             let refusal = if is_behind { Reply::Busy } else { Reply::Failed(Failure::Attached) };
             return Guard::AttachedRefusesOthers.holds().then_some(refusal);
         }
-        generation?;
+        holder?;
         // Other nodes' votes must not keep the block in RAM.
         if let Some((slot, _)) = cx.host.ram.find(addr).filter(|(_, it)| it.readership.is_some()) {
             cx.host.ram.touch(slot, None);

@@ -1,0 +1,8 @@
+# 815: `declare-lost` gave up a server that had woken
+
+- **Found by** an independent review of 0.4.0, case loss/declare_lost_gives_up_a_server_that_has_woken.py.
+- **How it showed.** All 512 writes since it woke were lost.
+- **Cause.** Only the tool checked who heard the server, and its order could be on its way for seconds.
+- **Fix.** Before an order that accepts a loss, the leader asks a majority about each server that it gives up. If one was heard within a lease, the tool must look again.
+- **Test.** That case.
+- **Cost, and what is left.** Until version 6 is finalized, the leader goes by its own hearing alone. A server that wakes between this check and the commit is still given up.
