@@ -36,7 +36,7 @@ impl Shards {
             if !uncleared.is_empty() {
                 self.by_id.wake_all();
             }
-            let most = cx.host.shard_count as usize;
+            let most = cx.host.shard_count;
             let as_set = |shards: Vec<_>| BTreeSet::from_iter(shards.into_iter().take(most));
             let (uncleared, takes_offers) = (as_set(uncleared), takes_offers.0.map(as_set));
             for primary in self.primaries() {

@@ -174,7 +174,7 @@ impl Shards {
 
     /// A node that cannot reach a partner may not hear from the coordinators who leads now.
     fn tell_of_takeovers(&self, cx: &mut Cx<'_>, conn: ConnId, shards: &[ShardId]) {
-        let shards = BTreeSet::from_iter(shards.iter().take(cx.host.shard_count as usize));
+        let shards = BTreeSet::from_iter(shards.iter().take(cx.host.shard_count));
         let led = self.by_id.values().filter(|it| it.primary().is_some()).map(|it| it.entry);
         let entries = Vec::from_iter(led.filter(|entry| shards.contains(&entry.shard)));
         if !entries.is_empty() && Guard::PartnerTellsWhoLeads.holds() {
