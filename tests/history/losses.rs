@@ -191,6 +191,30 @@ fn a_server_that_returns_after_the_check_is_not_declared_lost_on_its_word() {
 }
 
 #[test]
+fn nor_is_one_that_wakes_after_the_check_and_changes_no_shard() {
+    for is_declared in [true, false] {
+        let mut cluster = filled(TestCluster::start(2));
+        cluster.kill(server(1));
+        write(&cluster, "v", 2);
+        cluster.freeze(server(0)).unwrap();
+        let (control, mut checks) = (Control::new(cluster.file()), 0);
+        let choose = || {
+            checks += 1;
+            anyhow::ensure!(checks == 1, "it is running");
+            cluster.thaw(server(0)).unwrap();
+            write(&cluster, "v", 3);
+            Ok(Succession::all_without(&control.map()?, ServerId(0)))
+        };
+        let given_up = match is_declared {
+            true => control.declare_lost_with(ServerId(0), choose),
+            false => control.accept_loss(ServerId(0), choose),
+        };
+        assert_eq!(given_up.unwrap_err().to_string(), "it is running");
+        expect(&cluster, "v", 3);
+    }
+}
+
+#[test]
 fn coordinators_that_do_not_answer_are_no_sign_that_a_server_has_stopped() {
     let mut cluster = TestCluster::start(2);
     COORDINATORS.into_iter().chain([server(1)]).for_each(|role| cluster.kill(role));
