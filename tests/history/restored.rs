@@ -265,3 +265,33 @@ fn a_server_that_cannot_write_its_record_stops() {
     expect_exit(&mut cluster, spare, "map.seen");
     write(&cluster, "w", 1);
 }
+
+#[test]
+fn a_server_that_was_given_up_stops_once_its_heir_has_refused_the_backup() {
+    let mut cluster = filled(TestCluster::start(2));
+    cluster.kill(server(1));
+    write(&cluster, "v", 2);
+    cluster.kill(server(0));
+    cluster.freeze_together(COORDINATORS).unwrap();
+    back_up(&cluster);
+    COORDINATORS.into_iter().for_each(|role| cluster.thaw(role).unwrap());
+    Control::new(cluster.file()).declare_lost(ServerId(0), true).unwrap();
+    cluster.restart(server(1)).unwrap();
+    write(&cluster, "v", 3);
+    cluster.terminate(server(1)).unwrap();
+    COORDINATORS.into_iter().for_each(|role| cluster.kill(role));
+    fs::remove_dir_all(cluster.file().credentials.join("state")).unwrap();
+    restore(&mut cluster);
+    cluster.restart(server(0)).unwrap();
+    let client = cluster.client(0);
+    let volume = client.volume("v").unwrap();
+    // Until server 1 is back, nothing tells this from a power cut.
+    eventually("server 0 answers", || volume.read(BLOCKS.start).is_ok());
+
+    cluster.restart(server(1)).unwrap();
+    expect_warning(&cluster, "other-history", "server 1");
+    let hasty = volume.with_timeout(onecopy_protocol::timing::LEASE * 2);
+    eventually("server 0 stops answering", || hasty.read(BLOCKS.start).is_err());
+    Control::new(cluster.file()).declare_lost(ServerId(1), false).unwrap();
+    expect(&cluster, "v", 2);
+}

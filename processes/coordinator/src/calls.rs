@@ -62,11 +62,13 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
                 )
             });
             let (findings, outlook) = judged.unwrap_or_default();
+            let mut refusers = node.servers_ahead.awaited(&node.machine.ledger.borrow());
+            refusers.extend(node.refusers.list());
             Ok(Answer::Status {
                 pid: std::process::id(),
                 state,
                 problem,
-                refusers: node.refusers.list(),
+                refusers: Vec::from_iter(refusers),
                 findings,
                 outlook,
                 lags: node.lags().unwrap_or_default(),

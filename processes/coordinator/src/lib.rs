@@ -43,6 +43,7 @@ mod recovery;
 pub mod restore;
 mod rights;
 mod runs;
+mod set_back;
 mod shutdown_images;
 mod signs_of_life;
 #[cfg(test)]

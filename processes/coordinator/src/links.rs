@@ -329,6 +329,7 @@ impl Link<'_> {
         }
         let refusal = unknown().map(|mark| ledger.borrow().history == Some(mark.history));
         self.node.refusers.note(&self.framed.peer().holder, refusal);
+        self.node.servers_ahead.note(&self.framed.peer().holder, refusal == Some(true));
         if let Some(is_ours) = refusal {
             return self.send(if is_ours { ToLink::SetBack } else { ToLink::OtherHistory }).await;
         }

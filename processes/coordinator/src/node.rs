@@ -34,6 +34,7 @@ use crate::obstacle::Obstacle;
 use crate::peers::{Dialler, Peer, Sender};
 use crate::probes::{self, RoundTrips};
 use crate::runs::Runs;
+use crate::set_back::{self, ServersAhead};
 use crate::shutdown_images::ShutdownImages;
 use crate::space::{self, Disks};
 use crate::store::Store;
@@ -69,6 +70,7 @@ pub struct Node {
     pub vetted: Arc<Vetted>,
     pub shutdown_images: ShutdownImages,
     pub refusers: Refusers,
+    pub servers_ahead: ServersAhead,
     pub linked: Linked,
     pub heartbeats: Heartbeats,
     pub judge: Mutex<Judge>,
@@ -128,6 +130,7 @@ impl Node {
             vetted: Arc::default(),
             shutdown_images: ShutdownImages::default(),
             refusers: Refusers::default(),
+            servers_ahead: ServersAhead::default(),
             linked: Linked::default(),
             heartbeats: Heartbeats::default(),
             judge: Mutex::default(),
@@ -191,6 +194,7 @@ impl Node {
             never = echoes::ask_while_leading(self) => match never {},
             never = self.proposals.commit_in_batches(self) => match never {},
             never = floors::copy_while_leading(self) => match never {},
+            never = set_back::tell_while_leading(self) => match never {},
             never = space::plan_while_leading(self) => match never {},
             never = succession::hand_over_once_closed(self) => match never {},
         }
