@@ -145,7 +145,9 @@ pub enum Response {
     Probed(Fitness),
     Report(Box<Report>),
     Builds(Builds),
+    /// Since version 6.
     Echo(String),
+    /// Since version 6.
     LastHeard(Option<Duration>),
 }
 
