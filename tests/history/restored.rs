@@ -290,6 +290,7 @@ fn a_server_that_was_given_up_stops_once_its_heir_has_refused_the_backup() {
 
     cluster.restart(server(1)).unwrap();
     expect_warning(&cluster, "other-history", "server 1");
+    crate::expect_exit(&mut cluster, server(1), "lacks changes");
     let hasty = volume.with_timeout(onecopy_protocol::timing::LEASE * 2);
     eventually("server 0 stops answering", || hasty.read(BLOCKS.start).is_err());
     Control::new(cluster.file()).declare_lost(ServerId(1), false).unwrap();

@@ -170,7 +170,7 @@ fn alerts_follow_damage() {
         // A repair counts only once it has been read back, which this disk cannot do yet.
         ["DiskFailing", "RepairsStalled"].into_iter().for_each(|alert| prometheus.expect(alert));
         fs::remove_file(&fault).unwrap();
-        expect_only(&["DamagedBlocks", "DiskErrors", "DiskSuspect"]);
+        expect_only(&["DamagedBlocks", "DiskErrors", "DiskSuspect", "NotReady"]);
         cluster.onecopy("clear-suspect 0").ok();
         expect_only(&["DamagedBlocks", "DiskErrors"]);
     }

@@ -14,6 +14,7 @@ use onecopy_wire::frame::{self, Caller, Greeting, MAX_FRAME, framed};
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::sequence::LONGEST_TURN;
 use onecopy_wire::session::{Action, Placement, Reply, Request, ToNode, ToServer, Write};
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{BlockAddr, Content, ServerId, ShardId, ZERO_BLOCK};
 
 use crate::common::process::peak_memory_kib;
@@ -78,7 +79,7 @@ fn await_block(wire: &mut Wire, scan: &[u8]) {
 /// Whether the next reply is the block, and not a refusal for now.
 fn next_is_block(wire: &mut Wire) -> bool {
     loop {
-        match frame::decode(&wire.next_body().unwrap()).unwrap() {
+        match ClusterVersion::NEWEST.decode(&wire.next_body().unwrap()).unwrap() {
             ToNode::Reply { reply: Reply::Block { content, .. }, .. } => {
                 assert!(content.bytes.0[..] == pattern(0, 0));
                 return true;
@@ -235,7 +236,7 @@ fn send_late_write(node: &mut RawNode, id: u64, addr: BlockAddr) {
 /// Whether write `id` is held. If not, it is turned away.
 fn is_challenged(node: &mut RawNode, id: u64) -> bool {
     loop {
-        match frame::decode(&node.wire.next_body().unwrap()).unwrap() {
+        match ClusterVersion::NEWEST.decode(&node.wire.next_body().unwrap()).unwrap() {
             ToNode::Challenge { id: of, .. } if of == id => return true,
             ToNode::Reply { id: of, reply, .. } if of == id => {
                 assert_eq!(reply, Reply::Busy);

@@ -13,7 +13,7 @@ use onecopy_cluster::{ClusterFile, Control, CoordinatorEntry, Interest, MapLink,
 use onecopy_net::admin::ServerClient;
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::ServerId;
-use onecopy_wire::frame::{Greeting, decode, framed};
+use onecopy_wire::frame::{Greeting, decode};
 use onecopy_wire::inspect::{self, Query};
 use onecopy_wire::map::{MapUpdate, Volumes};
 use onecopy_wire::version::Build;
@@ -22,6 +22,7 @@ use crate::cluster_with_volumes;
 use crate::common::{PATIENCE, TestCluster, eventually, server};
 use crate::revocation::{revoke_elsewhere, serial_of};
 use crate::wire::Wire;
+use crate::wire::framed;
 
 const TRUE_ONES: [Role; 2] = [Role::Coordinator(0), Role::Coordinator(1)];
 /// How long the impostor has the caller to itself.

@@ -8,10 +8,11 @@ use onecopy_client::Placement;
 use onecopy_cluster::Control;
 use onecopy_fuzz::mutate;
 use onecopy_wire::attachment::Attend;
-use onecopy_wire::frame::{self, PREFIX, framed};
+use onecopy_wire::frame::PREFIX;
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::proof::Proof;
 use onecopy_wire::session::{Action, Notice, Reason, Request, ToServer, Write};
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::version::Since;
 use onecopy_wire::{
     BlockAddr, Bytes, Content, LogicalTime, ServerId, SessionId, Time, Token, UNREAD, ZERO_BLOCK,
@@ -20,6 +21,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use crate::common::{assert_holds, fill};
+use crate::wire::framed;
 use crate::wire::{Wire, node};
 use crate::{cluster_with_volumes, file_for, issue};
 
@@ -97,7 +99,8 @@ fn no_message_from_a_limited_node_stops_a_server_or_changes_what_it_may_not() {
             let reading = thread::spawn(move || wire.last_body());
             for sample in samples.iter().cycle().take(CHANGES) {
                 // `Parting` asks the server to hang up.
-                if let Ok(message) = frame::decode::<ToServer<'_>>(&mutate(sample, &mut random))
+                if let Ok(message) =
+                    ClusterVersion::NEWEST.decode::<ToServer<'_>>(&mutate(sample, &mut random))
                     && message != ToServer::Parting
                 {
                     socket.write_all(&framed(&message)).unwrap();

@@ -1,9 +1,9 @@
 //! A node that speaks the wire format by hand.
 
 use onecopy_cluster::{ClusterFile, Control};
-use onecopy_wire::frame;
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::session::{Action, Failure, LeasedGrant, Reply, Request, ToNode, ToServer};
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{BlockAddr, Time};
 
 use crate::common::eventually;
@@ -35,7 +35,7 @@ impl RawNode {
             self.wire.send(&ToServer::Request(request));
             loop {
                 let body = self.wire.next_body().unwrap();
-                let message = frame::decode(&body).unwrap();
+                let message = ClusterVersion::NEWEST.decode(&body).unwrap();
                 if let ToNode::Challenge { id, addr } = message {
                     self.wire.send(&ToServer::Answer { id, addr, is_wanted: true });
                 }
@@ -54,8 +54,9 @@ impl RawNode {
     /// Returns once the server has handled all that was sent.
     pub fn sync(&mut self) {
         self.wire.send(&ToServer::Renew { asked: Time(1), volumes_revision: 0 });
-        while !matches!(frame::decode(&self.wire.next_body().unwrap()), Ok(ToNode::Renewed { .. }))
-        {
-        }
+        while !matches!(
+            ClusterVersion::NEWEST.decode(&self.wire.next_body().unwrap()),
+            Ok(ToNode::Renewed { .. })
+        ) {}
     }
 }

@@ -7,6 +7,7 @@ use onecopy_client::{Client, Placement, Source};
 use onecopy_cluster::Control;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::session::{Action, Notice, Reason, ToNode, ToServer};
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{Bytes, Content, ServerId, ShardId, Term, Time, Version, ZERO_BLOCK};
 
 use crate::common::{PATIENCE, TestCluster, assert_holds, eventually, fill, pattern, server};
@@ -127,7 +128,7 @@ fn a_reader_that_cannot_reach_a_server_is_told_what_its_partner_leads() {
     reader.send(&ToServer::WhoLeads(vec![entry.shard]));
     reader.send(&ToServer::Renew { asked: Time(1), volumes_revision: 0 });
     loop {
-        match onecopy_wire::frame::decode(&reader.next_body().unwrap()).unwrap() {
+        match ClusterVersion::NEWEST.decode(&reader.next_body().unwrap()).unwrap() {
             ToNode::Entries(told) => break assert_eq!(told[0].primary, entry.primary),
             ToNode::Renewed { .. } => panic!("the complaint had no answer"),
             _ => {}

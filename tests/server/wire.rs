@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use onecopy_auth::{Credential, Holder, Stream};
 use onecopy_cluster::{ClusterFile, Role};
-use onecopy_wire::frame::{self, Caller, Greeting, Hello, PartnerHello, framed};
+use onecopy_wire::frame::{self, Caller, Greeting, Hello, PartnerHello};
 use onecopy_wire::lanes::LaneTable;
 use onecopy_wire::version::{Build, ClusterVersion};
 use onecopy_wire::{LaneId, NodeId, ServerId, ShardId};
@@ -167,4 +167,11 @@ impl Wire {
 
 pub fn node(id: u64, dial: u64) -> Caller {
     Caller::Node { node: NodeId(id), dial, label: "a test".to_owned(), route: Default::default() }
+}
+
+/// In the version that these connections offer.
+pub fn framed(message: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    ClusterVersion::NEWEST.encode(message, &mut bytes);
+    bytes
 }

@@ -13,7 +13,7 @@ use onecopy_cluster::{Address, ClusterFile, Role, VoterSet};
 use onecopy_wire::frame::{self, Caller, Greeting, Hello};
 use onecopy_wire::inspect::*;
 use onecopy_wire::map::{ClusterMap, ShardEntry};
-use onecopy_wire::version::Build;
+use onecopy_wire::version::{Build, ClusterVersion};
 use onecopy_wire::*;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -141,7 +141,7 @@ fn serve(stream: Stream, server: ServerId, world: &Mutex<World>) -> io::Result<(
         stream.send(&std::mem::take(&mut reply))?;
         let query = frame::decode(&read_frame(&stream)?).unwrap();
         let mut world = world.lock().unwrap();
-        frame::encode(&world.answer(server, query), &mut reply);
+        ClusterVersion::NEWEST.encode(&world.answer(server, query), &mut reply);
         for addr in world.restless.clone() {
             let from = world.place_of(addr);
             world.caches.get_mut(&from).unwrap().remove(&addr);
