@@ -68,6 +68,28 @@ fn fio_verifies_what_it_wrote_through_either_gateway() {
     cluster.onecopy("audit").ok();
 }
 
+/// QEMU 7.2's FUSE export zeroes a range by a discard, and drops discards unless it is told not to.
+#[test]
+#[ignore = "needs qemu-io"]
+fn a_discard_gives_zeros_with_the_options_of_the_manuals_recipe() {
+    let (cluster, [gateway, _]) = start();
+    gateway.connect().write(0, b"old");
+    let mut words = include_str!("../docs/nbd.md").split_whitespace();
+    let options = words.find(|it| it.starts_with("nbd,node-name")).unwrap();
+    let options = options.replace("/run/disk.sock", gateway.socket.to_str().unwrap());
+    let mut qemu = Command::new("qemu-io");
+    // The first is the daemon's default.
+    qemu.args(["--discard=ignore", "-c", "discard 0 1M", "--image-opts"]);
+    assert!(
+        qemu.arg(format!("driver={options}"))
+            .current_dir(cluster.dir())
+            .status()
+            .unwrap()
+            .success()
+    );
+    assert_eq!(gateway.connect().read(0, 3), [0; 3]);
+}
+
 /// A machine that has a gateway's volume as its disk, by the manual's recipe for FUSE.
 struct Host {
     _daemon: Process,
@@ -87,7 +109,7 @@ impl Host {
         let (socket, ready) = (gateway.socket.display(), gateway.socket.with_extension("pid"));
         let daemon = spawn(format!(
             "mkdir -p data; touch disk; exec unshare --mount qemu-storage-daemon --pidfile {ready:?} \
-             --blockdev nbd,node-name=d,server.type=unix,server.path={socket},reconnect-delay=86400 \
+             --blockdev nbd,node-name=d,server.type=unix,server.path={socket},reconnect-delay=86400,discard=unmap \
              --export fuse,id=d,node-name=d,mountpoint=disk,writable=on"
         ));
         eventually("the disk is there", || ready.exists());
