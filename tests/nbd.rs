@@ -5,15 +5,18 @@ mod common;
 use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixStream;
 use std::time::Duration;
 use std::{fs, thread};
 
-use common::gateway::{DISCONNECT, FLUSH, Gateway, READ, STATUS, TRIM, WRITE, WRITE_ZEROES};
+use common::gateway::{
+    DISCONNECT, FLUSH, Gateway, NbdClient, READ, STATUS, TRIM, WRITE, WRITE_ZEROES,
+};
 use common::process::{peak_memory_kib, send_signal};
 use common::{TestCluster, server};
 use onecopy_client::Placement;
 use onecopy_inspect::Tier;
-use onecopy_launch::Port;
+use onecopy_launch::{Port, Role};
 use onecopy_store::damage_block;
 use onecopy_wire::{BLOCK_SIZE, BlockAddr};
 use rand::rngs::StdRng;
@@ -345,4 +348,31 @@ fn an_outage_is_a_wait_unless_the_gateway_has_a_timeout() {
     [0, 1].into_iter().for_each(|id| cluster.restart(server(id)).unwrap());
     assert_eq!(waiting.reply(), (0, 0));
     assert_eq!(waiting.read(0, 4), b"kept");
+}
+
+#[test]
+fn a_new_connection_gets_the_size_of_a_resize_that_its_gateway_has_missed() {
+    let (mut cluster, gateway) = start();
+    send_signal(&gateway.process.0, Signal::STOP);
+    // News of the first may wait in the gateway's socket.
+    cluster.onecopy("volume resize disk --size 96MiB").ok();
+    cluster.onecopy("volume resize disk --size 128MiB").ok();
+    let coordinators =
+        Vec::from_iter(cluster.file().coordinators.iter().map(|it| Role::Coordinator(it.id)));
+    coordinators.iter().for_each(|&it| cluster.kill(it));
+    let mut client = NbdClient(UnixStream::connect(&gateway.socket).unwrap());
+    client.0.write_all(&3u32.to_be_bytes()).unwrap();
+    client.send_option(1, b"disk");
+    send_signal(&gateway.process.0, Signal::CONT);
+    client.0.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
+    let (mut greeting_and_size, size) = ([0; 26], (2 * SIZE).to_be_bytes());
+    if client.0.read_exact(&mut greeting_and_size).is_ok() {
+        assert_eq!(greeting_and_size[18..], size);
+    }
+
+    coordinators.iter().for_each(|&it| cluster.restart(it).unwrap());
+    cluster.settle();
+    let mut client = gateway.greet();
+    assert_eq!(client.option(7, &[0; 6])[0].1[2..10], size);
+    client.write(2 * SIZE - 3, b"end");
 }

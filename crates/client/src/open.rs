@@ -73,3 +73,15 @@ impl Client {
         }
     }
 }
+
+impl Volume {
+    /// Its size after every resize that ended before the call. Only the coordinators know that, so
+    /// it blocks, and fails if they do not answer.
+    #[doc(hidden)]
+    pub fn confirmed_blocks(&self) -> Result<u64> {
+        self.hub().check_origin()?;
+        let volumes = Some(self.client().0.control.volumes()?);
+        self.hub().on_map(&MapUpdate { volumes, ..MapUpdate::default() });
+        Ok(self.blocks())
+    }
+}

@@ -56,7 +56,7 @@ fn converse(
     (file, cache_bytes): (&ClusterFile, u64),
     is_stopping: &AtomicBool,
 ) -> io::Result<()> {
-    let size = volume.blocks() * BLOCK_SIZE as u64;
+    let size = volume.confirmed_blocks().map_err(io::Error::other)? * BLOCK_SIZE as u64;
     stream.set_read_timeout(Some(HANDSHAKE_PATIENCE))?;
     stream.set_write_timeout(Some(HANDSHAKE_PATIENCE))?;
     let export = Export { name: volume.name(), size, read_only: volume.client().is_read_only() };
