@@ -4,3 +4,4 @@
 
 About 90 of 1,472 trials said "malformed database schema" of a sound database, and 34 later reads gave I/O errors that nobody has examined. None left half a transaction.
 The fix stays, as 841 was worse. The sweep is not yet in the tests.
+Its draft is [here](1006-sweep.py), and belongs in tests/sqlite.

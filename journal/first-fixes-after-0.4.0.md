@@ -1,0 +1,43 @@
+# The first fixes after 0.4.0: their cost, and what was checked
+
+## Cost
+
+`bench --workload larkspur --rate 20k` for 5 s on `up --servers 3`, with the `quick` profile, on ext4 and 32 cores. Three runs of each, in turn, in µs:
+
+| | a2ec272c | f30c5782 |
+|---|--:|--:|
+| a write's median | 1,958 (1,916 to 2,062) | 2,492 (2,404 to 2,648) |
+| a miss's median | 116 (112 to 128) | 116 (110 to 124) |
+
+So a write costs 27% more, probably for [the seal](bugs/805-a-pair-waits-for-the-seal-again.md). A failover's cost was not measured: the kill came before the timed part.
+
+## Checked
+
+- 100,000 simulator seeds, on the rules of ab519fdd. One failed: in 9000004537 an `update` waits 5.24 s. It was not traced, and resembles 544.
+- All 11 `guard` cases held once, on a debug build with the store's fixes.
+- Upgrades from a2ec272c to 45026fe7 under load, with going back and finalizing. Version 6 has gained messages since, which have met no real 0.4.0.
+- The [promise check](promise-check-11.md) ran before the fixes.
+
+## Not checked
+
+- Most fixes' cases ran one to three times. Only the new tests of 135, 166, 808, 809, 811, 814 and 815, and the case of 924, were looped 20 times.
+- Many tests for PostgreSQL, SQLite, the store and the coordinators were not run without their fix. 848, 863, 870, 880, 881 and 884 have no test of their own in CI.
+  863's case timed out twice with no crash, and 834's was not run.
+- A PostgreSQL instance of 0.4.0 under this build, and an SQLite database shared with 0.4.0's library.
+- 838's fix puts a trailer in the head's padding without waiting for version 6. By reading, 0.4.0 ignores it.
+- The cases of 812, 813 and 890 need a build of 0.2.0, which CI lacks. The wire's fuzzer decodes only version 5.
+
+## Tests that a second reader found weaker
+
+- Two of rates.rs pass only with overdue work. 6cd8bbad dropped the disk that is always slow.
+- `rot_stays_rot…` no longer has an unreadable block that must move, and two tests of salvage need a zeroed copy.
+- `checks_seals: false` also turns off the check of a lone server in four tests. The test of 806 should no longer reach its "AT RISK" branch.
+- `check_exports` always gives `--size`.
+
+## Leads, from reading
+
+- `restore` begins a membership, which may make an earlier release's floor count as witnessed.
+- `needs_comparing` leaves out flawed blocks, so one of 0.2.0 might be served uncompared.
+- `stored` lacks the `is_writing` guard of `past_end`. `Nodes::last_resize` is only in memory.
+- `await_deletion` may miss a node that only a deposed primary knows. `left_out` may not survive a second survey.
+- `status` may say healthy while another file has filled a disk. Writes of 4 KiB cannot mend a lost block over NBD.
