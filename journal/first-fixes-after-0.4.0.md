@@ -20,11 +20,13 @@ So a write costs 27% more, probably for [the seal](bugs/805-a-pair-waits-for-the
 
 ## Not checked
 
-- Most fixes' cases ran one to three times. Only the new tests of 135, 166, 808, 809, 811, 814 and 815, and the case of 924, were looped 20 times.
+- Most fixes' cases ran one to three times. Only the new tests of 135, 166, 808, 809, 811, 814, 815, 847, 924, 1001 and 1003 were looped 20 times.
 - Many tests for PostgreSQL, SQLite, the store and the coordinators were not run without their fix. 848, 863, 870, 880, 881 and 884 have no test of their own in CI.
   863's case timed out twice with no crash, and 834's was not run.
 - A PostgreSQL instance of 0.4.0 under this build, and an SQLite database shared with 0.4.0's library.
 - 838's fix puts a trailer in the head's padding without waiting for version 6. By reading, 0.4.0 ignores it.
+- Nobody has tried to break the fixes of 166, 815, 847, 850 to 855, 892, 895, 901 to 907, 920 to 929, 1001 and 1003.
+- The cases of 896, 898 and 1005 held in CI, with no fix.
 - The cases of 812, 813 and 890 need a build of 0.2.0, which CI lacks. The wire's fuzzer decodes only version 5.
 
 ## Tests that a second reader found weaker
@@ -32,6 +34,7 @@ So a write costs 27% more, probably for [the seal](bugs/805-a-pair-waits-for-the
 - Two of rates.rs pass only with overdue work. 6cd8bbad dropped the disk that is always slow.
 - `rot_stays_rot…` no longer has an unreadable block that must move, and two tests of salvage need a zeroed copy.
 - `checks_seals: false` also turns off the check of a lone server in four tests. The test of 806 should no longer reach its "AT RISK" branch.
+- SQLite's failed_commit.py and volumes.py accept more errors, and read_only.rs reopens before its checks.
 - `check_exports` always gives `--size`.
 
 ## Leads, from reading

@@ -71,3 +71,7 @@ and the partner was set back too, the older block is served. A separate check sh
 Found by: a test with one bad disk under real servers. The remainders, by attempts to break the fix.
 
 What is still open here was [decided later](115-upgrades-refuse.md).
+
+**Tried after [807](807-a-floor-that-nobody-witnessed.md), and not finished.** `declare-lost` was to need `--accept-data-loss` where a mirror would go on alone behind a floor that no majority has witnessed.
+Its test started one server of the archive 317d1f6-killed, but the command found no mirrored shard there, so the rule never ran. It was left out for lack of time, and is still worth trying.
+It would not cover a partner that returns on an old or empty disk, which takes no command.

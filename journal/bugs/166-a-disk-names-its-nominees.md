@@ -108,11 +108,3 @@ The two runs can be parted only by changing a premise. Each way was weighed on p
 | Nothing else has heard the order | Have every running server store it first, and a lone server ask the others in a new epoch | Two servers have no other, and any that had heard may be dead. |
 | The first run must serve | Wait for `declare-lost` again if the coordinators were down for long | A backup can be seconds old, and a long power cut then breaks P2. |
 | The same | Always wait | This alone closes it. Every power cut of a degraded cluster then needs an operator, against P2. |
-
-## Old reads after the newer server is back
-
-An independent review of 0.4.0 showed that the old reads went on after the server with the newest writes had returned, and refused the set-back map.
-The leader now tells the other coordinators of such a refusal, and none renews the lease of a shard that this server may have led, until it is declared lost.
-That needs version 6, and costs those shards their service meanwhile. `a_server_that_was_given_up_stops_once_its_heir_has_refused_the_backup` shows it.
-
-Reads before that server returns are still old. Making every lone server wait for its partner after a cold start has not been tried.

@@ -6,3 +6,4 @@
 - **Fix.** Before an order that accepts a loss, the leader asks a majority about each server that it gives up. If one was heard within a lease, the tool must look again.
 - **Test.** That case, and `nor_is_one_that_wakes_after_the_check_and_changes_no_shard`.
 - **Cost, and what is left.** Until version 6 is finalized, the leader goes by its own hearing alone. A server that wakes between this check and the commit is still given up.
+- **Left, by a second reading.** It goes by 1.25 s where the manual says 4 s, and skips the check if every heir's disk is whole. `accept-loss --force` may retry for long with no clear refusal.

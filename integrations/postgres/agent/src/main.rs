@@ -174,6 +174,10 @@ fn log(message: impl Display) {
 fn stop(volume: &EngineVolume, error: &anyhow::Error) -> ! {
     log(format_args!("{error:#}"));
     if let (Lease::Ended, Some(postmaster)) = (volume.lease(), getppid()) {
+        // A write that was on its way says only that its outcome is unknown. A new call names the cause.
+        if let Err(cause) = volume.read_uncached(0, &mut [0; onecopy_client::BLOCK_SIZE]) {
+            log(format_args!("stopping PostgreSQL: {cause}"));
+        }
         // An immediate shutdown, which writes nothing and is not followed by a restart.
         let _ = kill_process(postmaster, Signal::QUIT);
     }
