@@ -73,7 +73,6 @@ class Round(Stage):
                 blocks = dice.randrange(1, 200)
                 self.cluster.due_warnings.add("shrink-unfinished")  # so the next fault does not wait for it
                 self.insist("volume", "resize", "elastic", "--size", blocks * BLOCK, "--yes")
-                self.cluster.due_warnings.remove("shrink-unfinished")
                 shrunk = time.monotonic_ns()
                 time.sleep(dice.choice([0, 0.05, 1]))
                 grown = time.monotonic_ns()
@@ -84,6 +83,7 @@ class Round(Stage):
                     for a, z in ((start, shrunk), (grown, grown))
                 ]
                 self.insist("volume", "resize", "elastic", "--size", ELASTIC_BLOCKS * BLOCK)
+                self.cluster.due_warnings.remove("shrink-unfinished")
             elif what == "delete and create":
                 if self.cluster.run("volume", "delete", "temp", "--yes")[0] == 0:
                     self.deleted[record.TEMP + generation] = time.monotonic_ns()

@@ -195,8 +195,8 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
         }
         Command::Resize { name, blocks, yes } => {
             let volume = control.volume(&name)?;
-            if blocks > volume.blocks && !volume.shrinking {
-                shrink::redo_after_losses(&file, &control, &volume)?;
+            if blocks > volume.blocks {
+                shrink::clear_for_growth(&file, &control, &volume)?;
             }
             let resized = resize(&control, &volume, blocks, yes)?;
             ("resized", shrink::finish(&file, &control, resized)?)

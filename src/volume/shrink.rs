@@ -1,33 +1,40 @@
 //! The second half of a shrink: discarding the blocks past the new end.
 //!
 //! Each discard is a versioned write, so it recalls cached copies and reaches both mirrors. The map
-//! keeps the volume from growing until all are done, and each primary lists what is left. So a shrink
-//! can stop anywhere and be run again, and takes as long as there is data, whatever the size.
+//! keeps the volume from growing until every disk has them, and each primary lists what is left. So a
+//! shrink can stop anywhere and be run again, and takes as long as there is data, whatever the size.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use onecopy_client::{Error, Request};
 use onecopy_cluster::{ClusterFile, Control, ControlError, Refusal};
 use onecopy_inspect::{Lister, await_leases};
 use onecopy_wire::map::{ShardEntry, Volume};
-use onecopy_wire::{BLOCK_SIZE, Version};
+use onecopy_wire::{BLOCK_SIZE, BlockAddr, Version};
 
 use super::{PRIMARY_TIMEOUT, progress};
+use crate::output::remark;
 
-/// Finishes the volume's shrink, if it has one under way.
+const OLD_COPIES: &str = "a disk that is out of sync may still have the blocks that were cut off, so \
+    the volume cannot grow until every shard has its mirror and none is moving; see `onecopy status`";
+
+/// Finishes the volume's shrink, if it has one under way and no disk has missed it.
 pub fn finish(file: &ClusterFile, control: &Control, mut volume: Volume) -> Result<Volume> {
     let was_shrinking = volume.shrinking;
     while volume.shrinking {
-        let map = control.map()?;
-        let revision = map.volumes.revision;
-        let now = map.volumes.by_id.get(&volume.id).cloned();
+        let volumes = control.volumes()?;
+        let now = volumes.by_id.get(&volume.id).cloned();
         volume = now.ok_or(Refusal::VolumeDeleted(volume.name))?;
-        sweep(file, &volume, revision, |_| true).context(
+        sweep(file, &volume, volumes.revision, |_| true, discarder(file, &volume)?).context(
             "the volume has its new size, but cannot grow until the same command is run again \
              and finishes",
         )?;
-        match control.finish_shrink(&volume, revision) {
-            // The volumes changed during the sweep, so it may have used an outdated size.
+        match control.finish_shrink(&volume, volumes.revision) {
+            // The volume changed during the sweep, which may have used an outdated size.
             Err(ControlError::Refused(Refusal::Stale)) => {}
+            Err(ControlError::Refused(Refusal::StillShrinking(_))) => {
+                remark(OLD_COPIES);
+                break;
+            }
             finished => volume = finished?,
         }
     }
@@ -38,28 +45,48 @@ pub fn finish(file: &ClusterFile, control: &Control, mut volume: Volume) -> Resu
     Ok(volume)
 }
 
-/// Call it before a volume grows. An earlier shrink's discards may be among the writes of a loss.
-pub fn redo_after_losses(file: &ClusterFile, control: &Control, volume: &Volume) -> Result<()> {
+/// Call it before a volume grows. An earlier shrink's discards may be among the writes of a loss,
+/// or may have waited only for a mirror.
+pub fn clear_for_growth(file: &ClusterFile, control: &Control, volume: &Volume) -> Result<()> {
     let has_lost = |entry: &ShardEntry| entry.loss_accepted_below > Version::ZERO;
     let map = control.map()?;
+    let (revision, is_mirrored) =
+        (map.volumes.revision, !map.shards.iter().any(ShardEntry::may_have_old_copy));
+    ensure!(is_mirrored || !volume.shrinking, OLD_COPIES);
     if map.shards.iter().any(has_lost) {
-        sweep(file, volume, map.volumes.revision, has_lost).context(
+        let mut discard = discarder(file, volume)?;
+        let redo = |left: &_| if is_mirrored { discard(left) } else { bail!(OLD_COPIES) };
+        sweep(file, volume, revision, has_lost, redo).context(
             "the volume was not grown, as an accepted loss may have left old blocks past its end; \
              try again once every shard serves, and no engine has it attached",
         )?;
     }
+    if volume.shrinking {
+        // Whoever interrupted a shrink must not finish it by trying to undo it.
+        let refuse = |_: &_| bail!(Refusal::StillShrinking(volume.name.clone()));
+        sweep(file, volume, revision, |_| true, refuse)?;
+        await_leases();
+        control.finish_shrink(volume, revision)?;
+    }
     Ok(())
 }
+
+type Left = [(BlockAddr, Version)];
 
 fn sweep(
     file: &ClusterFile,
     shrunk: &Volume,
     revision: u64,
     is_wanted: fn(&ShardEntry) -> bool,
+    clear: impl FnMut(&Left) -> Result<()>,
 ) -> Result<()> {
+    Lister::new(file, PRIMARY_TIMEOUT)?.clear_past_end(shrunk.id, revision, is_wanted, clear)
+}
+
+fn discarder(file: &ClusterFile, shrunk: &Volume) -> Result<impl FnMut(&Left) -> Result<()>> {
     // An attached volume cannot be opened, and usually has nothing to discard.
     let (mut opened, progress) = (None, progress(None)?);
-    Lister::new(file, PRIMARY_TIMEOUT)?.clear_past_end(shrunk.id, revision, is_wanted, |left| {
+    Ok(move |left: &Left| {
         let volume = match &opened {
             Some(volume) => volume,
             None => opened.insert(crate::block::open_again(file, shrunk)?),

@@ -247,6 +247,20 @@ fn a_wrong_address_in_the_file_does_not_make_a_running_server_lost() {
 }
 
 #[test]
+fn a_volume_grows_only_once_the_mirror_that_missed_its_shrink_is_back() {
+    let mut cluster = filled(TestCluster::start(2));
+    cluster.kill(server(1));
+    cluster.onecopy("volume resize v --size 8MiB").ok();
+    cluster.onecopy("volume resize v --size 8KiB --yes").ok();
+    cluster.onecopy("volume resize v --size 4MiB").fails("until every shard has its mirror");
+    supervise(&mut cluster);
+    cluster.onecopy("volume resize v --size 4MiB").ok();
+    let bytes = cluster.onecopy("volume export v - --raw").bytes();
+    let (kept, gained) = bytes.split_at(onecopy_wire::BLOCK_SIZE);
+    assert!(kept == pattern(0, 1) && gained.iter().all(|&byte| byte == 0));
+}
+
+#[test]
 fn a_volume_gains_zeros_though_the_discards_of_its_shrink_were_lost() {
     let mut cluster = filled(TestCluster::start(2));
     cluster.kill(server(1));

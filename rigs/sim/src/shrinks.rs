@@ -54,6 +54,9 @@ impl Sim {
         let is_left = |it: &&ShardEntry| !self.sweep.clear.contains(&(it.shard, it.term));
         let Some(&entry) = self.map().shards.iter().find(is_left) else {
             self.check_cut_off()?;
+            if self.map().shards.iter().any(ShardEntry::may_have_old_copy) {
+                self.inject_after(ms(200), Fault::Sweep);
+            }
             return self.edit_first_volume(VolumeEdit::FinishShrink);
         };
         let pause = self.world.dice.any_scale(ms(1)..=ms(100));
@@ -82,6 +85,7 @@ impl Sim {
         if self.sweep.least.is_none() {
             return Ok(());
         }
+        self.world.coordinators.forget_shrink(VOLUME);
         self.edit_first_volume(VolumeEdit::FinishShrink)?;
         self.edit_first_volume(VolumeEdit::Resize(BlockAddr::MAX_BLOCKS))
     }

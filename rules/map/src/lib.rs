@@ -141,6 +141,18 @@ impl MapState {
         }
     }
 
+    /// Whether the receipts show that every change since the order's basis was to another volume.
+    /// Each revision of the volumes has one, and so would the order, had it been carried out.
+    fn has_left_volume_alone(&self, order: &Order) -> bool {
+        let Action::Volume { volume, .. } = &order.action else { return false };
+        let changed = self.receipts.iter().rev().filter_map(|(_, outcome)| match outcome {
+            Outcome::Volume(it) => Some(it.id),
+            _ => None,
+        });
+        let others = changed.take_while(|&id| id != volume.id).count() as u64;
+        self.map.volumes.revision.checked_sub(order.basis).is_some_and(|since| since <= others)
+    }
+
     /// Carries out an operator's order. Returns its outcome, and what watchers must hear of.
     pub fn execute(
         &mut self,
@@ -151,7 +163,7 @@ impl MapState {
         if let Some((_, outcome)) = self.receipts.iter().find(|(id, _)| *id == order.id) {
             return Ok((outcome.clone(), update));
         }
-        if order.basis != self.basis(&order.action) {
+        if order.basis != self.basis(&order.action) && !self.has_left_volume_alone(order) {
             return Err(Refusal::Stale);
         }
         let outcome = match order.action {
@@ -164,7 +176,7 @@ impl MapState {
                 Outcome::Volume(volume)
             }
             Action::Volume { ref volume, edit } => {
-                let volume = volumes::apply(&mut self.map.volumes, volume, edit)?;
+                let volume = volumes::apply(&mut self.map, volume, edit)?;
                 if let VolumeEdit::Attach { .. } = edit {
                     // Only later primaries need this, so watchers hear of it with the next change.
                     let generation = self.map.volumes.revision;

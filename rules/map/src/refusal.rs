@@ -34,7 +34,7 @@ pub enum Refusal {
     BadSize(u64),
     #[error(
         "volume '{0}' cannot grow until its last shrink has finished; \
-         resize it to its present size to finish that"
+         once every shard has its mirror and none is moving, resize it to its present size"
     )]
     StillShrinking(String),
     #[error("the cluster has as many volumes as it can hold; delete some")]

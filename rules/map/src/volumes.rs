@@ -1,7 +1,7 @@
 //! Creating, resizing and deleting volumes.
 
 use onecopy_wire::attachment::Attachment;
-use onecopy_wire::map::{Share, Volume, Volumes};
+use onecopy_wire::map::{ClusterMap, ShardEntry, Share, Volume, Volumes};
 use onecopy_wire::{BlockAddr, NodeId, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +33,8 @@ pub enum VolumeEdit {
     FinishImport(u64),
     /// Gives it this many blocks. After a shrink it cannot grow until [`Self::FinishShrink`].
     Resize(u64),
-    /// Records that the blocks past its end have been discarded.
+    /// Records that the blocks past its end have been discarded. It is refused while a disk may have
+    /// missed that, as an accepted loss would bring them back.
     FinishShrink,
     /// Turns its victim cache on or off.
     VictimCache(bool),
@@ -66,7 +67,7 @@ pub fn check_volume_name(name: &str) -> Result<(), Refusal> {
 }
 
 pub(super) fn apply(
-    volumes: &mut Volumes,
+    ClusterMap { volumes, shards, .. }: &mut ClusterMap,
     VolumeRef { id, name }: &VolumeRef,
     edit: VolumeEdit,
 ) -> Result<Volume, Refusal> {
@@ -75,6 +76,11 @@ pub(super) fn apply(
     let volume = match edit {
         VolumeEdit::FinishImport(blocks) => imported(old, blocks)?,
         VolumeEdit::Resize(blocks) => resized(whole(old)?, blocks)?,
+        VolumeEdit::FinishShrink
+            if old.shrinking && shards.iter().any(ShardEntry::may_have_old_copy) =>
+        {
+            return Err(Refusal::StillShrinking(old.name));
+        }
         VolumeEdit::FinishShrink => Volume { shrinking: false, ..old },
         VolumeEdit::VictimCache(victim_cache) => Volume { victim_cache, ..old },
         VolumeEdit::Compression(compression) => Volume { compression, ..old },

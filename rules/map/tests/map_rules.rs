@@ -261,6 +261,33 @@ fn a_refused_edit_changes_nothing() {
 }
 
 #[test]
+fn a_shrink_ends_only_while_every_shard_has_its_mirror() {
+    let (mut state, a, b) = cluster();
+    let v = create(&mut state, "v", 9).unwrap();
+    swap(&mut state, a, None).unwrap();
+    edit(&mut state, &v, VolumeEdit::Resize(1)).unwrap();
+    let early = edit(&mut state, &v, VolumeEdit::FinishShrink);
+    assert_eq!(early, Err(Refusal::StillShrinking("v".into())));
+    swap(&mut state, a, Some(b)).unwrap();
+    assert!(!edit(&mut state, &v, VolumeEdit::FinishShrink).unwrap().shrinking);
+}
+
+#[test]
+fn an_order_is_stale_only_if_its_own_volume_may_have_changed() {
+    for (own, others, applies) in [(0, 3, true), (1, 3, false), (0, RECEIPTS + 1, false)] {
+        let (mut state, ..) = cluster();
+        let [w, v] = ["w", "v"].map(|name| create(&mut state, name, 9).unwrap());
+        edit(&mut state, &v, VolumeEdit::Resize(1)).unwrap();
+        let finish = Action::Volume { volume: (&v).into(), edit: VolumeEdit::FinishShrink };
+        let finish = Order { id: u64::MAX, ..order(&state, finish) };
+        for volume in [vec![&v; own], vec![&w; others]].concat() {
+            edit(&mut state, volume, VolumeEdit::VictimCache(true)).unwrap();
+        }
+        assert_eq!(state.execute(&finish, 0).err(), (!applies).then_some(Refusal::Stale));
+    }
+}
+
+#[test]
 fn a_repeated_order_applies_once_even_when_its_receipt_is_gone() {
     let (mut state, ..) = cluster();
     let volume = (&create(&mut state, "v", 1).unwrap()).into();

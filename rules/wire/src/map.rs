@@ -171,6 +171,12 @@ impl ShardEntry {
         self.newcomer.is_some() || self.former.awaits_check()
     }
 
+    /// Whether a disk that lacks acknowledged writes may have a copy, which an accepted loss would use.
+    pub fn may_have_old_copy(&self) -> bool {
+        let is_alone = self.primary.is_some() && self.mirror.is_none();
+        is_alone || self.newcomer.is_some() || !self.former.is_empty()
+    }
+
     /// Whether some run of `server` is in the in-sync set.
     pub fn has_in_sync(&self, server: ServerId) -> bool {
         self.in_sync().any(|member| member.server == server)

@@ -28,6 +28,6 @@ print("status:", health())
 
 if not resize(BLOCKS):
     resize(KEPT), resize(BLOCKS)
-gained = oc("volume", "export", "v", "-", check=True).stdout[KEPT * BLOCK :]
+gained = oc("volume", "export", "v", "-", "--raw", check=True).stdout[KEPT * BLOCK :]
 old = sum(gained[at * BLOCK :][:BLOCK] != bytes(BLOCK) for at in range(BLOCKS - KEPT))
 verdict(old == 0, f"{old} of the {BLOCKS - KEPT} blocks that the volume gained are not zeros")

@@ -300,8 +300,9 @@ fn shrinking(status: &Status) -> Option<Warning> {
     let names = name_some("volume", volumes.map(|volume| &volume.name))?;
     Some(Warning {
         code: "shrink-unfinished",
-        cause: format!("{names}: blocks past the end are not all discarded"),
-        remedy: "if no `onecopy volume resize` is running, run it again with the same size",
+        cause: format!("{names}: blocks past the end are not all discarded on every disk"),
+        remedy: "if no `onecopy volume resize` is running, run it again with the same size, once \
+                 every shard has its mirror and none is moving",
     })
 }
 

@@ -77,8 +77,8 @@ impl Control {
         }
     }
 
-    /// Lets a volume grow again. `revision` is that of the volumes before the discards began; if it
-    /// has moved, this fails with [`Refusal::Stale`].
+    /// Lets a volume grow again. `revision` is that of the volumes before the discards began; if this
+    /// one may have changed since, it fails with [`Refusal::Stale`].
     pub fn finish_shrink(
         &self,
         volume: impl Into<VolumeRef>,

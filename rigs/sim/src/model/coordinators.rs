@@ -9,9 +9,11 @@ use std::time::Duration;
 
 use onecopy_map_rules::health::Judge;
 use onecopy_map_rules::link::{KEEPALIVE, Proposals};
-use onecopy_map_rules::{Action, MapState, Order, VolumeEdit, VolumeRef};
+use onecopy_map_rules::{Action, MapEdit, MapState, Order, VolumeEdit, VolumeRef};
 use onecopy_wire::history::Epoch;
-use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ServerInfo, Servers, ShardEntry};
+use onecopy_wire::map::{
+    Change, ClusterMap, MapUpdate, Proposal, ServerInfo, Servers, ShardEntry, Volume, Volumes,
+};
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Time, Version, VolumeId};
 
 use crate::config::Config;
@@ -162,6 +164,13 @@ impl Coordinators {
         self.barred.extend(self.told.iter().filter(|it| *it.1 > updates).map(|it| *it.0));
         let entries = later.map().shards.iter().zip(&self.map().shards);
         entries.filter(|(new, old)| new.revision != old.revision).map(|it| it.0.shard).collect()
+    }
+
+    /// Lets a volume grow, though no order could.
+    pub fn forget_shrink(&mut self, id: VolumeId) {
+        let Volumes { revision, last_id, ref by_id } = self.map().volumes;
+        let changed = vec![Volume { shrinking: false, ..by_id[&id].clone() }];
+        self.state.edit(MapEdit::Volumes { revision, last_id, changed, removed: Vec::new() });
     }
 
     pub fn bar(&mut self, host: Host) {
