@@ -336,6 +336,67 @@ fn an_exclusive_gateway_keeps_a_second_out_and_is_fenced_once_it_has_frozen() {
     assert_eq!(Gateway::start(&cluster, "disk").connect().read(0, 4), b"new\x01");
 }
 
+/// Returns a gateway that `signal` ended under a client, after another volume's start and stop.
+fn ended_under_a_client(signal: Signal) -> (TestCluster, Gateway) {
+    let cluster = TestCluster::start(2);
+    cluster.onecopy("volume create disk --size 64MiB").ok();
+    cluster.onecopy("volume create other --size 64MiB").ok();
+    let mut gateway = Gateway::start(&cluster, "disk --exclusive");
+    let mut client = gateway.connect();
+    client.write(0, b"old");
+    assert_eq!(gateway.end(signal), signal == Signal::TERM);
+    assert!(Gateway::start(&cluster, "other --exclusive").end(Signal::TERM));
+    (cluster, gateway)
+}
+
+fn visit_from_another_host(cluster: &TestCluster) {
+    let mut other = Gateway::start(cluster, "disk --exclusive");
+    other.connect().write(0, b"new");
+    assert!(other.end(Signal::TERM));
+}
+
+#[test]
+fn a_gateway_whose_client_may_remain_goes_on_only_if_no_other_host_came_between() {
+    for signal in [Signal::KILL, Signal::TERM] {
+        let (cluster, mut gateway) = ended_under_a_client(signal);
+        gateway.restart(&cluster);
+        // A probe is not the client for which the host waits.
+        assert_eq!(gateway.connect().read(0, 3), b"old");
+        gateway.end(signal);
+        visit_from_another_host(&cluster);
+        gateway.command(&cluster).fails("another host may have had");
+        gateway.command(&cluster).fails("nbd.sock.attached");
+
+        let note = gateway.socket.with_added_extension("attached");
+        let text = fs::read_to_string(&note).unwrap();
+        fs::write(&note, format!("an earlier boot{text}")).unwrap();
+        gateway.restart(&cluster);
+        assert_eq!(gateway.connect().read(0, 3), b"new");
+    }
+}
+
+#[test]
+fn a_refused_gateway_leaves_the_volume_to_the_host_that_has_it() {
+    let (cluster, old) = ended_under_a_client(Signal::KILL);
+    let mut new = Gateway::start(&cluster, "disk --exclusive");
+    new.end(Signal::KILL);
+    old.command(&cluster).fails("another host may have had");
+    new.restart(&cluster);
+}
+
+#[test]
+fn a_volume_comes_back_to_a_host_whose_client_had_left() {
+    let (cluster, mut gateway) = ended_under_a_client(Signal::TERM);
+    gateway.restart(&cluster);
+    let mut client = gateway.connect();
+    client.write(0, b"end");
+    client.send(DISCONNECT, 0, 0, 0, &[]);
+    assert!(client.is_closed() && gateway.end(Signal::TERM));
+    visit_from_another_host(&cluster);
+    gateway.restart(&cluster);
+    assert_eq!(gateway.connect().read(0, 3), b"new");
+}
+
 #[test]
 fn an_outage_is_a_wait_unless_the_gateway_has_a_timeout() {
     let (mut cluster, patient) = start();

@@ -47,6 +47,11 @@ impl Gateway {
         self.process = Self::spawn(cluster.file_path(), &self.volume, &self.socket);
     }
 
+    /// The same, for a start that should be refused.
+    pub fn command(&self, cluster: &TestCluster) -> Onecopy {
+        cluster.onecopy(&format!("nbd {} --socket", self.volume)).arg(&self.socket)
+    }
+
     /// Returns whether it exited with success.
     pub fn end(&mut self, signal: Signal) -> bool {
         send_signal(&self.process.0, signal);

@@ -116,6 +116,12 @@ impl Client {
         self.0.hub.is_inherited()
     }
 
+    /// `file`, with the coordinators that this node has heard of since it read that.
+    #[doc(hidden)]
+    pub fn with_coordinators(&self, file: &ClusterFile) -> ClusterFile {
+        self.0.control.follow(file)
+    }
+
     /// What `where` and `audit` call this node.
     pub fn id(&self) -> NodeId {
         self.0.id

@@ -3,21 +3,21 @@
 use std::io::{self, ErrorKind};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use onecopy_client::{ClusterFile, Volume};
 use onecopy_os::{clock, spin};
 use onecopy_wire::BLOCK_SIZE;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::sockopt::set_socket_send_buffer_size;
 
+use crate::Gateway;
 use crate::handshake::{self, Export};
 use crate::inbound::Inbound;
 use crate::jobs::Jobs;
 use crate::message::{Command, Errno};
 use crate::outbound::Outbound;
+use crate::tenancy::Parting;
 
 /// How long a client may be silent in its handshake.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
@@ -33,61 +33,75 @@ struct Connection {
     outbound: Outbound,
     /// The client has sent its last request.
     is_ending: bool,
+    has_written: bool,
 }
 
 /// Serves a client until it leaves. After any work, it polls for the file's `poll` before it sleeps.
 /// Once the gateway `is_stopping` it answers nothing, so a client that reconnects asks again.
-pub fn serve(
-    stream: UnixStream,
-    volume: &Volume,
-    settings: (&ClusterFile, u64),
-    is_stopping: &AtomicBool,
-) -> io::Result<()> {
-    converse(stream, volume, settings, is_stopping).or_else(|error| match error.kind() {
-        ErrorKind::UnexpectedEof | ErrorKind::BrokenPipe | ErrorKind::ConnectionReset => Ok(()),
-        ErrorKind::WouldBlock => Err(io::Error::other("the client stalled in its handshake")),
-        _ => Err(error),
-    })
-}
-
-fn converse(
-    stream: UnixStream,
-    volume: &Volume,
-    (file, cache_bytes): (&ClusterFile, u64),
-    is_stopping: &AtomicBool,
-) -> io::Result<()> {
-    let size = volume.confirmed_blocks().map_err(io::Error::other)? * BLOCK_SIZE as u64;
-    stream.set_read_timeout(Some(HANDSHAKE_PATIENCE))?;
-    stream.set_write_timeout(Some(HANDSHAKE_PATIENCE))?;
-    let export = Export { name: volume.name(), size, read_only: volume.client().is_read_only() };
-    let Some(agreed) = handshake::negotiate(&stream, &export)? else { return Ok(()) };
-    stream.set_nonblocking(true)?;
-    set_socket_send_buffer_size(&stream, SEND_BUFFER)?;
-    let socket = stream.try_clone()?.into();
-    let jobs = Jobs::new(volume, file, cache_bytes, socket).map_err(io::Error::other)?;
-    let (inbound, outbound) = (Inbound::default(), Outbound::new(agreed));
-    let (is_read_only, has_status) = (export.read_only, agreed.block_status);
-    Connection { stream, size, is_read_only, has_status, inbound, jobs, outbound, is_ending: false }
-        .run(file.poll, is_stopping)
+pub fn serve(stream: UnixStream, gateway: &Gateway) {
+    gateway.guests.arrive();
+    // It closes only once the parting is noted, as its client may stop the gateway next.
+    let mut connection = None;
+    let ending = Connection::open(stream, gateway)
+        .and_then(|opened| opened.map_or(Ok(true), |it| connection.insert(it).run(gateway)));
+    let has_written = connection.as_ref().is_some_and(|it| it.has_written);
+    let has_left = ending.unwrap_or_else(|error| {
+        match error.kind() {
+            ErrorKind::UnexpectedEof | ErrorKind::BrokenPipe | ErrorKind::ConnectionReset => {
+                return true;
+            }
+            ErrorKind::WouldBlock => {
+                tracing::warn!("closed a connection: the client stalled in its handshake")
+            }
+            _ => tracing::warn!("closed a connection: {error}"),
+        }
+        false
+    });
+    gateway.guests.part(if has_left { Parting::Left { has_written } } else { Parting::Cut });
 }
 
 impl Connection {
-    fn run(mut self, spin: Duration, is_stopping: &AtomicBool) -> io::Result<()> {
+    /// `None` if the client wants no export.
+    fn open(stream: UnixStream, gateway: &Gateway) -> io::Result<Option<Self>> {
+        let volume = &gateway.volume;
+        let size = volume.confirmed_blocks().map_err(io::Error::other)? * BLOCK_SIZE as u64;
+        stream.set_read_timeout(Some(HANDSHAKE_PATIENCE))?;
+        stream.set_write_timeout(Some(HANDSHAKE_PATIENCE))?;
+        let export =
+            Export { name: volume.name(), size, read_only: volume.client().is_read_only() };
+        let Some(agreed) = handshake::negotiate(&stream, &export)? else { return Ok(None) };
+        stream.set_nonblocking(true)?;
+        set_socket_send_buffer_size(&stream, SEND_BUFFER)?;
+        Ok(Some(Self {
+            jobs: Jobs::new(gateway, stream.try_clone()?.into()).map_err(io::Error::other)?,
+            stream,
+            size,
+            is_read_only: export.read_only,
+            has_status: agreed.block_status,
+            inbound: Inbound::default(),
+            outbound: Outbound::new(agreed),
+            is_ending: false,
+            has_written: false,
+        }))
+    }
+
+    /// Returns whether it was the client that ended it.
+    fn run(&mut self, gateway: &Gateway) -> io::Result<bool> {
         let mut last_work = clock::now();
         while !(self.is_ending && self.jobs.is_empty() && self.outbound.is_empty()) {
             let mut progressed = self.receive()? | self.jobs.advance(&mut self.outbound);
-            if is_stopping.load(SeqCst) {
+            if gateway.is_stopping.load(SeqCst) {
                 break;
             }
             progressed |= self.send()?;
             let now = clock::now();
             if progressed {
                 last_work = now;
-            } else if !spin::goes_on(now, last_work + spin) {
-                self.sleep()?;
+            } else if !spin::goes_on(now, last_work + gateway.spin) && self.sleep()? {
+                return Ok(true);
             }
         }
-        Ok(())
+        Ok(self.is_ending)
     }
 
     fn wants_bytes(&self) -> bool {
@@ -105,6 +119,7 @@ impl Connection {
         while !self.is_ending
             && let Some((header, payload)) = self.inbound.next(|it| self.outbound.admit(it))?
         {
+            self.has_written |= header.command.writes();
             match header.range(self.size) {
                 _ if header.command == Command::Disconnect => self.is_ending = true,
                 Ok(_) if self.is_read_only && header.command.writes() => {
@@ -125,16 +140,18 @@ impl Connection {
         Ok(!self.outbound.is_empty() && unless_blocked(self.outbound.send(&self.stream))?.is_some())
     }
 
-    fn sleep(&mut self) -> io::Result<()> {
+    /// Returns whether the client has hung up, so that nobody waits for what is under way.
+    fn sleep(&mut self) -> io::Result<bool> {
         let mut interest = PollFlags::empty();
         interest.set(PollFlags::IN, self.wants_bytes());
         interest.set(PollFlags::OUT, !self.outbound.is_empty());
-        // A hang-up is reported whatever the interest, and would end every sleep at once.
-        let socket = (!interest.is_empty()).then(|| PollFd::new(&self.stream, interest));
+        // A hang-up is reported whatever the interest.
+        let socket = PollFd::new(&self.stream, interest);
         let storage = self.jobs.descriptor().map_err(io::Error::other)?;
         let storage = storage.map(|queue| PollFd::from_borrowed_fd(queue, PollFlags::IN));
-        let mut sources: Vec<_> = socket.into_iter().chain(storage).collect();
-        unless_blocked(poll(&mut sources, None).map_err(Into::into)).map(drop)
+        let mut sources: Vec<_> = [socket].into_iter().chain(storage).collect();
+        unless_blocked(poll(&mut sources, None).map_err(Into::into))?;
+        Ok(sources[0].revents().intersects(PollFlags::HUP | PollFlags::ERR))
     }
 }
 

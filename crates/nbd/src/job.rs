@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Instant;
 
 use onecopy_wire::{BLOCK_SIZE, ShardId};
 
@@ -23,6 +24,8 @@ pub struct Job {
     pub visits: Option<Visits>,
     pub is_in_long_run: bool,
     pub running: usize,
+    /// For pieces that have yet to start. It counts from its arrival, or the end of its last piece.
+    pub deadline: Option<Instant>,
     pub error: Option<Errno>,
 }
 

@@ -10,14 +10,16 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::os::fd::{BorrowedFd, OwnedFd};
+use std::time::{Duration, Instant};
 
 use onecopy_client::{
-    ClusterFile, Completion, Error, Failure, Page, Queue, Request, Response, Volume, WriteOptions,
+    Completion, Error, Failure, Page, Queue, Request, Response, Volume, WriteOptions,
 };
 use onecopy_wire::{BLOCK_SIZE, ShardId, ZERO_BLOCK};
 use rustc_hash::{FxHashMap, FxHashSet};
 use slab::Slab;
 
+use crate::Gateway;
 use crate::job::{Job, Piece};
 use crate::message::{Command, Header, extent};
 use crate::outbound::Outbound;
@@ -40,6 +42,7 @@ struct Patches {
 /// The requests of one connection that have no answer yet.
 pub struct Jobs {
     volume: Volume,
+    timeout: Option<Duration>,
     queue: Queue,
     thin: Thin,
     runs: Runs,
@@ -53,19 +56,15 @@ pub struct Jobs {
 
 impl Jobs {
     /// Nothing more is written once `socket` has been hung up.
-    pub fn new(
-        volume: &Volume,
-        file: &ClusterFile,
-        cache_bytes: u64,
-        socket: OwnedFd,
-    ) -> Result<Self, Error> {
-        let mut queue = volume.client().queue(DEPTH)?;
+    pub fn new(gateway: &Gateway, socket: OwnedFd) -> Result<Self, Error> {
+        let mut queue = gateway.volume.client().queue(DEPTH)?;
         queue.tie_to(socket);
         Ok(Self {
-            volume: volume.clone(),
+            volume: gateway.volume.clone(),
+            timeout: gateway.timeout,
             queue,
-            thin: Thin::new(file),
-            runs: Runs::new(cache_bytes),
+            thin: Thin::new(gateway.listings.clone()),
+            runs: Runs::new(gateway.cache_bytes),
             jobs: Slab::new(),
             turns: VecDeque::new(),
             pieces: Slab::new(),
@@ -92,6 +91,7 @@ impl Jobs {
             unstarted: range,
             visits: None,
             running: 0,
+            deadline: deadline(self.timeout),
             error: None,
         };
         self.turns.push_back(self.jobs.insert(job));
@@ -127,7 +127,7 @@ impl Jobs {
     fn start_piece(&mut self, key: usize, replies: &mut Outbound) {
         let job = &mut self.jobs[key];
         if job.header.command == Command::Status && job.unsettled.is_empty() {
-            let (length, may_hold_data) = self.thin.first_run(self.volume.id(), &job.unstarted);
+            let (length, may_hold_data) = self.thin.first_run(&job.unstarted);
             return replies
                 .push(&self.jobs.remove(key).header, Ok(extent(length as u32, may_hold_data)));
         }
@@ -136,9 +136,10 @@ impl Jobs {
             self.turns.push_back(key);
         }
         let (block, in_data, settles) = (piece.block, piece.in_data.clone(), piece.settles);
-        let tag = self.pieces.insert(piece);
+        let limited = job.deadline.map(|it| self.volume.with_deadline(it));
+        let (tag, volume) = (self.pieces.insert(piece), limited.as_ref().unwrap_or(&self.volume));
         if settles.is_some() {
-            return self.queue.settle(&self.volume, tag as u64, block).expect(ONE_AT_A_TIME);
+            return self.queue.settle(volume, tag as u64, block).expect(ONE_AT_A_TIME);
         }
         let request = match command {
             Command::Read => match self.volume.cached(block) {
@@ -161,7 +162,7 @@ impl Jobs {
             // A discard is a durable write, so look first: clearing a thin volume must not fill it.
             _ => Request::Scan(block),
         };
-        submit(&mut self.queue, &self.volume, tag, request);
+        submit(&mut self.queue, volume, tag, request);
     }
 
     fn complete(&mut self, Completion { tag, result }: Completion, replies: &mut Outbound) {
@@ -195,7 +196,7 @@ impl Jobs {
         let job = &mut self.jobs[key];
         if job.running == 1 && job.unsettled.is_empty() && job.error.is_none() {
             if job.header.command.writes() {
-                job.visits = self.thin.visits(self.volume.id(), &job.unstarted);
+                job.visits = self.thin.visits(&job.unstarted);
             }
             self.turns.push_back(key);
         }
@@ -246,6 +247,7 @@ impl Jobs {
         let key = self.pieces.remove(tag).job;
         let job = &mut self.jobs[key];
         job.running -= 1;
+        job.deadline = deadline(self.timeout);
         if let Some(error) = error
             && job.error.replace(error.into()).is_none()
         {
@@ -264,6 +266,10 @@ impl Jobs {
             }
         }
     }
+}
+
+fn deadline(timeout: Option<Duration>) -> Option<Instant> {
+    timeout.and_then(|it| Instant::now().checked_add(it))
 }
 
 fn submit(queue: &mut Queue, volume: &Volume, tag: usize, request: Request<'_>) {

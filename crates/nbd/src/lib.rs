@@ -11,9 +11,11 @@ mod inbound;
 mod job;
 mod jobs;
 mod listener;
+mod listings;
 mod message;
 mod outbound;
 mod runs;
+mod tenancy;
 mod thin;
 
 /// What reads a client's bytes, for the fuzzer.
@@ -33,10 +35,13 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::Duration;
 
-use onecopy_client::{Access, Attached, Client, Recording, Volume};
+use onecopy_client::{Client, Recording, Volume};
 use onecopy_cluster::{ClusterFile, Control, ControlError, parse_size, parse_time};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
+
+use self::listings::Listings;
+use self::tenancy::{Guests, Tenancy};
 
 /// The most connections at once. Further ones are closed at once.
 const MAX_CONNECTIONS: usize = 64;
@@ -80,6 +85,16 @@ pub enum Error {
     NotASocket(PathBuf),
     #[error("cannot listen on {path}: {cause}; choose a short path in a directory of your own")]
     Listen { path: PathBuf, cause: io::Error },
+    #[error(
+        "another host may have had volume {volume:?} since this one's last gateway, whose clients \
+         would destroy it from their old caches; reboot this host, or end those clients without \
+         letting them write and remove {note}"
+    )]
+    Outdated { volume: String, note: PathBuf },
+    #[error("cannot use {path}, which keeps an outdated host off the volume: {cause}")]
+    Note { path: PathBuf, cause: io::Error },
+    #[error("cannot start a thread: {0}")]
+    Thread(io::Error),
     #[error("cannot watch for signals: {0}")]
     Signals(io::Error),
     #[error("cannot write the trace: {0}; give --record a new file on a disk with room")]
@@ -88,6 +103,18 @@ pub enum Error {
     Control(#[from] ControlError),
     #[error(transparent)]
     Client(#[from] onecopy_client::Error),
+}
+
+/// What the connections share.
+struct Gateway {
+    volume: Volume,
+    listings: Listings,
+    cache_bytes: u64,
+    timeout: Option<Duration>,
+    /// How long a connection polls after any work.
+    spin: Duration,
+    guests: Guests,
+    is_stopping: AtomicBool,
 }
 
 /// Serves until SIGINT or SIGTERM. `on_ready` is called once clients can connect.
@@ -105,44 +132,46 @@ pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Re
     let start = |path| File::create_new(path).and_then(Recording::new).map_err(Error::Record);
     let recording = options.record.as_ref().map(start).transpose()?;
     let volume = recording.as_ref().map(|it| volume.recorded(it)).unwrap_or(volume);
-    let attach = || Attached::new(file, &volume, Access::Exclusive, patience);
-    let attached = options.exclusive.then(attach).transpose()?;
     // The listings follow a server only from an address that they know the map to have had.
     let mut file = file.clone();
     file.learn_servers(&map.servers);
-    let is_stopping = Arc::new(AtomicBool::new(false));
-    let (shared, cache) = (Arc::clone(&is_stopping), options.cache);
-    thread::spawn(move || accept(&listener, volume, (&file, cache), &shared));
+    let gateway = Arc::new(Gateway {
+        listings: Listings::start(file.clone(), volume.clone()).map_err(Error::Thread)?,
+        volume,
+        cache_bytes: options.cache,
+        timeout: options.timeout,
+        spin: file.poll,
+        guests: Guests::default(),
+        is_stopping: AtomicBool::new(false),
+    });
+    let attach =
+        || Tenancy::begin((&file, &gateway.volume), &options.socket, &gateway.guests, patience);
+    let tenancy = options.exclusive.then(attach).transpose()?;
+    let shared = Arc::clone(&gateway);
+    thread::spawn(move || accept(&listener, &shared));
     on_ready();
     signals.forever().next();
     drop(socket_file);
-    is_stopping.store(true, SeqCst);
+    gateway.is_stopping.store(true, SeqCst);
     client.close();
-    let released = attached.as_ref().map_or(Ok(()), Attached::release);
+    let released = tenancy.map_or(Ok(()), |it| it.end(&gateway.guests));
     recording.map_or(Ok(()), Recording::finish).map_err(Error::Record)?;
-    Ok(released?)
+    released
 }
 
-fn accept(
-    listener: &UnixListener,
-    volume: Volume,
-    (file, cache): (&ClusterFile, u64),
-    is_stopping: &Arc<AtomicBool>,
-) {
+fn accept(listener: &UnixListener, gateway: &Arc<Gateway>) {
     // Each connection's thread holds one count.
-    let volume = Arc::new(volume);
+    let places = Arc::new(());
     for stream in listener.incoming() {
-        if Arc::strong_count(&volume) > MAX_CONNECTIONS {
+        if Arc::strong_count(&places) > MAX_CONNECTIONS {
             tracing::warn!("refused a connection, as {MAX_CONNECTIONS} are open; close some");
             continue;
         }
-        let (volume, file, is_stopping) = (volume.clone(), file.clone(), is_stopping.clone());
+        let (gateway, place) = (gateway.clone(), places.clone());
         let serve = |stream| {
             thread::Builder::new().name("nbd".into()).spawn(move || {
-                if let Err(error) = connection::serve(stream, &volume, (&file, cache), &is_stopping)
-                {
-                    tracing::warn!("closed a connection: {error}");
-                }
+                connection::serve(stream, &gateway);
+                drop(place);
             })
         };
         if let Err(error) = stream.and_then(serve) {

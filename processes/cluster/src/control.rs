@@ -94,6 +94,13 @@ impl Control {
         Self { timeout, ..self }
     }
 
+    /// `file`, with the coordinators that it has heard of since.
+    pub fn follow(&self, file: &ClusterFile) -> ClusterFile {
+        let mut file = file.clone();
+        file.coordinators = self.racers.roster.voter_set().members;
+        file
+    }
+
     /// The whole map.
     pub fn map(&self) -> Result<ClusterMap, ControlError> {
         self.map_by(Call::Map)

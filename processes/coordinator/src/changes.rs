@@ -70,7 +70,10 @@ impl Changes {
             MapEdit::Revoked(_) => self.revoked = now,
             // Watchers hear of these with a shard's next change.
             MapEdit::Floor { .. } | MapEdit::Generation(_) => {}
-            MapEdit::Lost(_) | MapEdit::Receipt(..) | MapEdit::ExpiredReceipts(_) => {}
+            MapEdit::Lost(_)
+            | MapEdit::Detacher(..)
+            | MapEdit::Receipt(..)
+            | MapEdit::ExpiredReceipts(_) => {}
         }
     }
 

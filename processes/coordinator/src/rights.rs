@@ -19,9 +19,12 @@ pub fn check_purpose(holder: &Holder, purpose: Purpose) -> Result<(), AuthError>
 
 /// Administrators give the orders, except that an engine attaches the volumes that it may write.
 pub fn check_action(holder: &Holder, action: &Action) -> Result<(), AuthError> {
-    use VolumeEdit::{Attach, Detach};
+    use VolumeEdit::{Attach, Detach, Reattach};
     match (holder, action) {
-        (Holder::Node(_, access), Action::Volume { volume, edit: Attach { .. } | Detach(_) }) => {
+        (
+            Holder::Node(_, access),
+            Action::Volume { volume, edit: Attach { .. } | Reattach { .. } | Detach(_) },
+        ) => {
             let name = &volume.name;
             // A refusal may wait in memory, so it repeats no long name.
             check_volume_name(name).map_err(|_| holder.may_not("writing to that volume"))?;

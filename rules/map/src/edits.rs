@@ -6,7 +6,7 @@ use onecopy_wire::map::{
     Change, MapUpdate, Proposal, ServerInfo, Servers, ShardEntry, Volume, Volumes,
 };
 use onecopy_wire::version::ClusterVersion;
-use onecopy_wire::{Member, Serial, ServerId, ShardId, Version, VolumeId};
+use onecopy_wire::{Member, NodeId, Serial, ServerId, ShardId, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::{MapState, Order, Outcome, RECEIPTS, Refusal, moves, raise_floor};
@@ -61,6 +61,8 @@ pub enum MapEdit {
     ExpiredReceipts(usize),
     /// Raises the cluster's version.
     Version(ClusterVersion),
+    /// Keeps or forgets the node that detached from a volume. Since version 6.
+    Detacher(VolumeId, Option<NodeId>),
 }
 
 impl MapState {
@@ -124,7 +126,11 @@ impl MapState {
         Self::default().bookkeeping_edits(self).into_iter()
     }
 
-    fn bookkeeping_edits(&self, Self { map, lost, receipts, reports: _ }: &Self) -> Vec<MapEdit> {
+    fn bookkeeping_edits(&self, after: &Self) -> Vec<MapEdit> {
+        let Self { map, lost, receipts, detachers, reports: _ } = after;
+        let gone = self.detachers.0.keys().filter(|id| !detachers.0.contains_key(id));
+        let new = changed(&self.detachers.0, &detachers.0).map(|(id, node)| (id, Some(node)));
+        let detachers = gone.map(|&id| (id, None)).chain(new);
         let lost = (self.lost != *lost).then(|| MapEdit::Lost(lost.clone()));
         let last = self.receipts.back().map(|(id, _)| id);
         let kept = receipts.iter().rposition(|(id, _)| Some(id) == last);
@@ -135,6 +141,7 @@ impl MapState {
         added
             .chain((expired > 0).then_some(MapEdit::ExpiredReceipts(expired)))
             .chain(lost)
+            .chain(detachers.map(|(id, node)| MapEdit::Detacher(id, node)))
             .chain((map.version != self.map.version).then_some(MapEdit::Version(map.version)))
             .collect()
     }
@@ -169,6 +176,8 @@ impl MapState {
             MapEdit::Revoked(serial) => _ = map.revoked.insert(serial),
             MapEdit::Version(version) => map.version = version,
             MapEdit::Lost(lost) => self.lost = lost,
+            MapEdit::Detacher(id, Some(node)) => _ = self.detachers.0.insert(id, node),
+            MapEdit::Detacher(id, None) => _ = self.detachers.0.remove(&id),
             MapEdit::Receipt(id, outcome) => self.receipts.push_back((id, *outcome)),
             MapEdit::ExpiredReceipts(count) => drop(self.receipts.drain(..count)),
         }

@@ -25,12 +25,13 @@ pub mod upgrade;
 mod volumes;
 pub mod witness;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use onecopy_wire::Member;
 use onecopy_wire::former::Former;
-use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, Standing};
+use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, Standing, Volume};
+use onecopy_wire::version::{ClusterVersion, Since};
+use onecopy_wire::{Member, NodeId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 pub use self::edits::MapEdit;
@@ -54,6 +55,8 @@ pub struct MapState {
     /// The runs that an earlier release has barred from every in-sync set.
     lost: BTreeSet<Member>,
     receipts: VecDeque<(u64, Outcome)>,
+    /// For a volume with no attachment, the node that had the last one.
+    detachers: Since<6, BTreeMap<VolumeId, NodeId>>,
     /// What moves are planned by. Only a draft has it, so it is in no log.
     #[serde(skip)]
     reports: Option<Arc<Reports>>,
@@ -125,6 +128,26 @@ impl MapState {
         }
     }
 
+    fn edit_volume(&mut self, volume: &VolumeRef, edit: VolumeEdit) -> Result<Volume, Refusal> {
+        let Since(detachers) = &mut self.detachers;
+        let detacher = detachers.get(&volume.id).copied();
+        let volume = volumes::apply(&mut self.map, volume, edit, detacher)?;
+        match edit {
+            VolumeEdit::Attach { .. } | VolumeEdit::Reattach { .. } => {
+                detachers.remove(&volume.id);
+                // Only later primaries need this, so watchers hear of it with the next change.
+                let generation = self.map.volumes.revision;
+                self.map.shards.iter_mut().for_each(|entry| entry.generation = generation);
+            }
+            VolumeEdit::Detach(it) if self.map.version >= ClusterVersion(6) => {
+                detachers.insert(volume.id, it.node);
+            }
+            VolumeEdit::Delete => _ = detachers.remove(&volume.id),
+            _ => {}
+        }
+        Ok(volume)
+    }
+
     /// A number that rises whenever the part of the map that `action` concerns changes.
     pub fn basis(&self, action: &Action) -> u64 {
         match action {
@@ -176,12 +199,7 @@ impl MapState {
                 Outcome::Volume(volume)
             }
             Action::Volume { ref volume, edit } => {
-                let volume = volumes::apply(&mut self.map, volume, edit)?;
-                if let VolumeEdit::Attach { .. } = edit {
-                    // Only later primaries need this, so watchers hear of it with the next change.
-                    let generation = self.map.volumes.revision;
-                    self.map.shards.iter_mut().for_each(|entry| entry.generation = generation);
-                }
+                let volume = self.edit_volume(volume, edit)?;
                 update.volumes = Some(self.map.volumes.clone());
                 Outcome::Volume(volume)
             }

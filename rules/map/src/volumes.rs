@@ -53,6 +53,13 @@ pub enum VolumeEdit {
     },
     /// Ends this attachment. It must have started, so that no older one is left, and have stopped.
     Detach(Attachment),
+    /// Attaches it, unless it has had an attachment since one node detached. Since version 6.
+    Reattach {
+        /// To this node.
+        node: NodeId,
+        /// The node that detached.
+        after: NodeId,
+    },
 }
 
 /// Accepts names that are safe in a shell, a URL and an NBD export list.
@@ -70,9 +77,14 @@ pub(super) fn apply(
     ClusterMap { volumes, shards, .. }: &mut ClusterMap,
     VolumeRef { id, name }: &VolumeRef,
     edit: VolumeEdit,
+    detacher: Option<NodeId>,
 ) -> Result<Volume, Refusal> {
     let old = volumes.by_id.get(id).filter(|it| it.name == *name).cloned();
     let old = old.ok_or_else(|| Refusal::VolumeDeleted(name.clone()))?;
+    let attach = |old, node, replacing| {
+        let attachment = Some(Attachment { node, generation: volumes.revision + 1 });
+        Ok::<_, Refusal>(Volume { attachment, ..attached_to(whole(old)?, replacing)? })
+    };
     let volume = match edit {
         VolumeEdit::FinishImport(blocks) => imported(old, blocks)?,
         VolumeEdit::Resize(blocks) => resized(whole(old)?, blocks)?,
@@ -86,10 +98,9 @@ pub(super) fn apply(
         VolumeEdit::Compression(compression) => Volume { compression, ..old },
         VolumeEdit::RamLimit(ram_limit) => Volume { ram_limit, ..old },
         VolumeEdit::Delete => attached_to(old, None)?,
-        VolumeEdit::Attach { node, replacing } => {
-            let attachment = Some(Attachment { node, generation: volumes.revision + 1 });
-            Volume { attachment, ..attached_to(whole(old)?, replacing)? }
-        }
+        VolumeEdit::Attach { node, replacing } => attach(old, node, replacing)?,
+        VolumeEdit::Reattach { node, after } if detacher == Some(after) => attach(old, node, None)?,
+        VolumeEdit::Reattach { .. } => return Err(Refusal::Attached(old.name)),
         VolumeEdit::Detach(it) => Volume { attachment: None, ..attached_to(old, Some(it))? },
     };
     if edit == VolumeEdit::Delete {

@@ -12,7 +12,7 @@ use onecopy_os::sync::Mutex;
 use onecopy_pool::Register;
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::session::Failure;
-use onecopy_wire::{BlockAddr, VolumeId};
+use onecopy_wire::{BlockAddr, NodeId, VolumeId, map};
 
 use super::callback::Callback;
 use super::reopening::await_reopening;
@@ -115,7 +115,53 @@ impl Attached {
         access: Access,
         patience: Duration,
     ) -> Result<Self> {
-        let attachment = Mutex::new(Some(attach(volume, access, patience)?));
+        let (client, refused) = (volume.client(), || Error::Attached(volume.name().to_owned()));
+        let replacing = look(volume, access, patience)?;
+        let attachment = granted(client.0.control.attach(volume, client.id(), replacing))?;
+        Self::start(file, volume, attachment.ok_or_else(refused)?, patience)
+    }
+
+    /// Attaches only if the volume's last attachment was to one of `earlier`, of which only the first
+    /// may have detached. Otherwise it changes nothing, and gives `None`.
+    pub fn resume(
+        file: &ClusterFile,
+        volume: &Volume,
+        earlier: &[NodeId],
+        patience: Duration,
+    ) -> Result<Option<Self>> {
+        let (control, node) = (&volume.client().0.control, volume.client().id());
+        let current = volume.hub().common.catalog.lock().volumes().attachment(volume.id());
+        if current.is_some_and(|it| !earlier.contains(&it.node)) {
+            return Ok(None);
+        }
+        look(volume, Access::Exclusive, patience)?;
+        let answer = match (current, earlier.first()) {
+            (Some(_), _) => control.attach(volume, node, current),
+            (None, Some(&after)) => control.reattach(volume, node, after),
+            _ => return Ok(None),
+        };
+        granted(answer)?.map(|it| Self::start(file, volume, it, patience)).transpose()
+    }
+
+    fn start(
+        file: &ClusterFile,
+        volume: &Volume,
+        attachment: Attachment,
+        patience: Duration,
+    ) -> Result<Self> {
+        let map = volume.client().0.control.map()?;
+        let (id, generation) = (volume.id(), attachment.generation);
+        volume
+            .hub()
+            .each_lane(|it| it.drive(|node, io| node.attach(io, id, generation, map.clone())))
+            .for_each(drop);
+        wait_for(volume, patience, |it| it != AttachmentState::Clearing)?;
+        let state =
+            wait_for(volume, Duration::MAX, |it| !matches!(it, AttachmentState::Waiting(_)))?;
+        if state == AttachmentState::Superseded {
+            return Err(Error::Superseded);
+        }
+        let attachment = Mutex::new(Some(attachment));
         Ok(Self { volume: volume.clone(), file: file.clone(), attachment })
     }
 
@@ -124,12 +170,13 @@ impl Attached {
         // Held to the end, so that a clone's call also returns only once the volume is open.
         let mut held = self.attachment.lock();
         let Some(attachment) = *held else { return Ok(()) };
-        match self.volume.client().0.control.detach(&self.volume, attachment) {
+        let control = &self.volume.client().0.control;
+        match control.detach(&self.volume, attachment) {
             Err(ControlError::Refused(Refusal::Attached(_))) => return Err(Error::Superseded),
             result => result?,
         };
         *held = None;
-        if let Err(error) = await_reopening(&self.file, self.volume.id()) {
+        if let Err(error) = await_reopening(&control.follow(&self.file), self.volume.id()) {
             let name = self.volume.name();
             tracing::warn!("{name} is detached, but not every server has confirmed it: {error}");
         }
@@ -143,29 +190,23 @@ impl From<&Volume> for VolumeRef {
     }
 }
 
-fn attach(volume: &Volume, access: Access, patience: Duration) -> Result<Attachment> {
-    let (client, id, name) = (volume.client(), volume.id(), volume.name());
-    let (hub, control) = (volume.hub(), &client.0.control);
-    let refused = || Error::Attached(name.to_owned());
-
+/// The attachment to replace. It fails if that one's node runs, unless `access` takes over.
+fn look(volume: &Volume, access: Access, patience: Duration) -> Result<Option<Attachment>> {
+    let (hub, id) = (volume.hub(), volume.id());
     let replacing = hub.common.catalog.lock().volumes().attachment(id);
     hub.each_lane(|it| it.drive(|node, io| node.look_at(io, id))).for_each(drop);
     let found = wait_for(volume, patience, |it| it != AttachmentState::Looking)?;
     if found == AttachmentState::Occupied && access != Access::TakeOver {
-        return Err(refused());
+        return Err(Error::Attached(volume.name().to_owned()));
     }
-    let attachment = match control.attach(volume, client.id(), replacing) {
-        Err(ControlError::Refused(Refusal::Attached(_))) => return Err(refused()),
-        result => result?.attachment.ok_or_else(refused)?,
-    };
-    let map = control.map()?;
-    let generation = attachment.generation;
-    hub.each_lane(|it| it.drive(|node, io| node.attach(io, id, generation, map.clone())))
-        .for_each(drop);
-    wait_for(volume, patience, |it| it != AttachmentState::Clearing)?;
-    match wait_for(volume, Duration::MAX, |it| !matches!(it, AttachmentState::Waiting(_)))? {
-        AttachmentState::Superseded => Err(Error::Superseded),
-        _ => Ok(attachment),
+    Ok(replacing)
+}
+
+/// `None` if another node has come between.
+fn granted(answer: std::result::Result<map::Volume, ControlError>) -> Result<Option<Attachment>> {
+    match answer {
+        Err(ControlError::Refused(Refusal::Attached(_))) => Ok(None),
+        answer => Ok(answer?.attachment),
     }
 }
 

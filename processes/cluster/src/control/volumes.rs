@@ -7,6 +7,7 @@ use onecopy_os::random;
 use onecopy_wire::NodeId;
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::map::{Share, Volume, Volumes};
+use onecopy_wire::version::ClusterVersion;
 
 use super::{Control, ControlError, wrong_answer};
 use crate::messages::{Answer, Call};
@@ -129,6 +130,19 @@ impl Control {
         replacing: Option<Attachment>,
     ) -> Result<Volume, ControlError> {
         self.edit(volume, VolumeEdit::Attach { node, replacing })
+    }
+
+    /// See [`VolumeEdit::Reattach`]. Before version 6 nothing shows who detached, so it is refused.
+    pub fn reattach(
+        &self,
+        volume: impl Into<VolumeRef>,
+        node: NodeId,
+        after: NodeId,
+    ) -> Result<Volume, ControlError> {
+        match self.map()?.version >= ClusterVersion(6) {
+            true => self.edit(volume, VolumeEdit::Reattach { node, after }),
+            false => Err(Refusal::Attached(volume.into().name).into()),
+        }
     }
 
     /// See [`VolumeEdit::Detach`].

@@ -109,6 +109,7 @@ impl From<stored::MapEdit> for MapEdit {
             Receipt(id, outcome) => Self::Receipt(id, Box::new(outcome.into())),
             ExpiredReceipts(count) => Self::ExpiredReceipts(count),
             Version(version) => Self::Version(version),
+            Detacher(volume, node) => Self::Detacher(volume, node),
         }
     }
 }

@@ -117,6 +117,7 @@ impl From<&MapEdit> for stored::MapEdit {
             MapEdit::Receipt(id, ref outcome) => Self::Receipt(id, outcome.as_ref().into()),
             MapEdit::ExpiredReceipts(count) => Self::ExpiredReceipts(count),
             MapEdit::Version(version) => Self::Version(version),
+            MapEdit::Detacher(volume, node) => Self::Detacher(volume, node),
         }
     }
 }

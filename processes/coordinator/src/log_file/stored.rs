@@ -11,7 +11,7 @@ use onecopy_cluster::Address;
 use onecopy_map_rules::stored::{ClusterMap, Member, ServerInfo, ShardEntry, Volume};
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::version::ClusterVersion;
-use onecopy_wire::{Serial, ServerId, ShardId, Version, VolumeId};
+use onecopy_wire::{NodeId, Serial, ServerId, ShardId, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
 /// The first record.
@@ -89,16 +89,33 @@ pub enum Command {
 
 #[derive(Serialize, Deserialize)]
 pub enum MapEdit {
-    Floor { shard: ShardId, floor: Version, ends_merge: bool },
-    Shard { entry: Box<ShardEntry>, floor_read: Version },
+    Floor {
+        shard: ShardId,
+        floor: Version,
+        ends_merge: bool,
+    },
+    Shard {
+        entry: Box<ShardEntry>,
+        floor_read: Version,
+    },
     Generation(u64),
-    Volumes { revision: u64, last_id: VolumeId, changed: Vec<Volume>, removed: Vec<VolumeId> },
-    Servers { revision: u64, changed: Vec<(ServerId, ServerInfo)> },
+    Volumes {
+        revision: u64,
+        last_id: VolumeId,
+        changed: Vec<Volume>,
+        removed: Vec<VolumeId>,
+    },
+    Servers {
+        revision: u64,
+        changed: Vec<(ServerId, ServerInfo)>,
+    },
     Revoked(Serial),
     Lost(Vec<Member>),
     Receipt(u64, Outcome),
     ExpiredReceipts(usize),
     Version(ClusterVersion),
+    /// Since version 6.
+    Detacher(VolumeId, Option<NodeId>),
 }
 
 #[derive(Serialize, Deserialize)]
