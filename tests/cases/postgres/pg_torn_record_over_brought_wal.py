@@ -7,7 +7,7 @@ from pg_replicas import *
 small_cluster()
 pg = Postgres("pg", 5501, new_volume("pg"), settings="wal_keep_size = 1GB").start()
 pg.do("create table t (n int)")
-for _ in range(5):
+for _ in range(15):
     if not CONTROL:
         begin = pg.do("select pg_current_wal_lsn()")
         load = spawn(

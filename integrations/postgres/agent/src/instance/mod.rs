@@ -5,7 +5,7 @@
 //! - Nothing reaches the volume before the WAL that it rests on. So the volume is at all times what
 //!   a disk could be after a power cut, and recovery makes it whole.
 //! - A start uses nothing of the directory but edits to its settings and, if it had the latest run,
-//!   its WAL and the slots that were added to it.
+//!   its WAL and the slots that were added to it after a clean stop.
 //! - The skeleton takes only the changes that are in the [register], and no file gives a relation's size.
 //! - A directory that is refused has not attached the volume, as far as that can be told from outside.
 
@@ -22,7 +22,7 @@ mod saver;
 mod skeleton;
 mod wal;
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
@@ -114,13 +114,18 @@ fn make_directory(
     skeleton: &Skeleton,
     run: &mut Run,
 ) -> Result<()> {
+    let mut control = head.control.clone();
+    control.resize(BLOCK_SIZE, 0);
     let wal = run.ids.contains(&head.wal.run);
-    skeleton.restore(blocks, Kept { wal, slots: wal && head.is_shut_down() })?;
+    // A copy from before the stop has the run's id too, and slots that were dropped since.
+    let local = layout::unless_missing(fs::read(layout::CONTROL)).context(layout::CONTROL)?;
+    let saw_stop = head.is_shut_down() && local.as_ref() == Some(&control);
+    skeleton.restore(blocks, Kept { wal, slots: wal && saw_stop })?;
+    // Beside the new `pg_control`, a slot that a power cut brought back would count as added.
+    File::open(layout::SLOTS).and_then(|it| it.sync_all()).context(layout::SLOTS)?;
     skeleton.merge_settings(blocks, &run.settings)?;
     run.settings = skeleton.settings();
     run::write_guard()?;
-    let mut control = head.control.clone();
-    control.resize(BLOCK_SIZE, 0);
     // The postmaster reads it before it starts the agent, so it is never cut short.
     let file = File::options().write(true).create(true).truncate(false).open(layout::CONTROL);
     file.and_then(|file| file.write_all_at(&control, 0)).context(layout::CONTROL)

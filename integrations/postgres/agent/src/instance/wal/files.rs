@@ -12,6 +12,7 @@ use super::Segments;
 use super::piece::Piece;
 use super::segment::ready_status;
 use super::stretch::Stretch;
+use super::torn::replaced_from;
 use crate::instance::layout::{Kind, WAL, children, kind, unless_missing};
 use crate::instance::skeleton::Skeleton;
 
@@ -81,7 +82,9 @@ impl<'a> Files<'a> {
     fn end_stretch(&mut self, is_replaced: bool) -> Result<()> {
         let Some([whole, torn]) = self.stretch.take().map(Stretch::finish) else { return Ok(()) };
         whole.into_iter().try_for_each(|piece| self.write_whole(piece))?;
-        for piece in torn {
+        let replaced = replaced_from(self.segments, &torn)?;
+        for mut piece in torn.into_iter().take_while(|it| it.start < replaced) {
+            piece.bytes.truncate((piece.end().min(replaced) - piece.start) as usize);
             // A file that was here may have commits in the torn record's place, which the log lacks.
             let path = self.segments.path(piece.timeline, piece.start);
             let may_be_newer = is_replaced && !self.is_new(&path)?;

@@ -12,12 +12,14 @@ mod chunks;
 mod files;
 mod gaps;
 mod groups;
+mod page;
 mod piece;
 mod reader;
 mod restore;
 mod segment;
 mod shipper;
 mod stretch;
+mod torn;
 
 use std::ops::Range;
 

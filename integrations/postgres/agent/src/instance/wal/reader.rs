@@ -9,8 +9,7 @@ use onecopy_client::BLOCK_SIZE;
 use onecopy_postgres_channel::Wal;
 
 use super::Segments;
-
-const PAGE: u64 = BLOCK_SIZE as u64;
+use super::page::PAGE;
 
 pub struct Reader {
     segments: Segments,

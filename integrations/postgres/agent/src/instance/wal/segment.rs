@@ -6,10 +6,8 @@ use std::os::unix::fs::FileExt;
 
 use serde::{Deserialize, Serialize};
 
+use super::page;
 use crate::instance::layout::WAL;
-
-/// Where a page's header has the page's own LSN.
-pub const PAGE_ADDRESS: u64 = 8;
 
 /// Segments of this many bytes.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -34,7 +32,7 @@ impl Segments {
     /// Gives none for a file that is only there to be filled later.
     pub fn open_used(self, path: &str) -> io::Result<Option<File>> {
         let (file, mut address) = (File::open(path)?, [0; 8]);
-        file.read_at(&mut address, PAGE_ADDRESS)?;
+        file.read_at(&mut address, page::ADDRESS)?;
         Ok((u64::from_ne_bytes(address) == self.start(path)).then_some(file))
     }
 }

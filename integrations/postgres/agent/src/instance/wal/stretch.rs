@@ -2,16 +2,8 @@
 
 use std::collections::VecDeque;
 
-use onecopy_client::BLOCK_SIZE;
-
+use super::page::{self, PAGE};
 use super::piece::Piece;
-use super::segment::PAGE_ADDRESS;
-
-const PAGE: u64 = BLOCK_SIZE as u64;
-/// Where a page's header has its flags, and the length of the rest of an earlier page's record.
-const PAGE_FLAGS: u64 = 2;
-const PAGE_REMAINDER: u64 = 16;
-const HAS_LONG_HEADER: u16 = 2;
 
 /// Pieces of one timeline, each of which starts where the last ended.
 pub struct Stretch {
@@ -83,12 +75,12 @@ impl Stretch {
 
     /// It is past the page's end if no record starts there. Gives none if the header is cut short.
     fn first_record(&self, page: u64) -> Option<u64> {
-        if u64::from_ne_bytes(self.bytes(page + PAGE_ADDRESS)?) != page {
+        if u64::from_ne_bytes(self.bytes(page + page::ADDRESS)?) != page {
             return Some(page);
         }
-        let is_long = u16::from_ne_bytes(self.bytes(page + PAGE_FLAGS)?) & HAS_LONG_HEADER != 0;
-        let remainder = u64::from(u32::from_ne_bytes(self.bytes(page + PAGE_REMAINDER)?));
-        Some(page + if is_long { 40 } else { 24 } + remainder.next_multiple_of(8))
+        let header = page::header_length(&self.bytes::<8>(page)?);
+        let remainder = u64::from(u32::from_ne_bytes(self.bytes(page + page::REMAINDER)?));
+        Some(page + header + remainder.next_multiple_of(8))
     }
 
     /// No field lies in two pieces, as both are aligned.
