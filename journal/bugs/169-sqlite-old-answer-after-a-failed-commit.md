@@ -47,3 +47,26 @@ Confirming the locks at every statement was not built. It would refuse an overta
 | The schema is old, so a new table is not found. After a failed reset, that lasts until any statement has run | `a_new_table_is_found_after_a_commit_has_failed_in_a_reset` | SQLite makes no call as it fails to prepare a statement. |
 
 Found by: a separate check of the clients, and the cursor's case by a separate check of the fix.
+
+## After a failed constraint
+
+The trace and the handler above are gone: see [840](840-sqlite-old-rows-after-a-failed-write.md) and [841](841-sqlite-half-a-transaction.md).
+
+**How it showed.** A write to a full-text table broke a constraint, the process froze, and `sqlite_master` lacked a table that was made meanwhile. Found by an independent review of 0.4.0.
+
+**Cause.** The same leftover read transaction. No storage error had ended the connection, and SQLite reads the first page with no call.
+
+**Fix.** The transaction is not left over. As the failed write unlocks, the extension has the virtual tables rolled back first, which closes their handles.
+The only call that does so is `sqlite3_close`, which then finds the running statement and refuses to close. So the next statement takes a new lock, and no longer fails after a freeze either.
+
+| option | against |
+|---|---|
+| End the connection, or fail the unlock so that the pager refuses the next read | a plain constraint failure would then fail later statements |
+| Have the schema loaded anew, which ends the transaction | not after `BEGIN` |
+| Reset the handles | one may be the program's, whose next read would use freed memory |
+
+These were judged from SQLite's source, and not built.
+
+**Tests.** `a_new_table_is_listed_after_a_refused_full_text_write_and_a_freeze`, which was expected to fail, and `such_a_write_spoils_no_prepared_statement_and_no_blob_handle`.
+
+**Cost.** After such a failure the virtual tables are connected anew, and statements are prepared anew. A trace of `SQLITE_TRACE_CLOSE` is called, as for any refused close.

@@ -6,7 +6,7 @@
 
 **Fix.** [It gets none](701-callers-that-pass-over-errors.md), and its loss now ends the connection, as in 841.
 
-**Left.** `sqlite_master` can be old while it fits the first page, as SQLite makes no call to read it.
+`sqlite_master` could still be old, which [169](169-sqlite-old-answer-after-a-failed-commit.md#after-a-failed-constraint) mends.
 
 **Test.** `nor_does_a_freeze_after_a_full_text_write_that_broke_a_constraint`.
 

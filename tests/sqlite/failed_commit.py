@@ -1,30 +1,26 @@
 """A transaction loses its lock, and its commit fails in a full-text table. No later answer may be old.
 
 The case is one of the functions below. With `spilt_` before its name the transaction has written to the database,
-so the table fails with a handle open, which keeps SQLite from unlocking. A `refused` statement leaves one open
-too, before the lock is lost. Only in those cases, and beside a cursor, may later statements fail.
+so the table fails with a handle open, which keeps SQLite from unlocking. That ends the connection, as does
+a failure beside a cursor, and then every later statement must fail. In the other cases none may.
 """
 
 import contextlib
 import sqlite3
 
-from volumes import CASE, answer, connect, freeze_during
+from volumes import CASE, answer, connect, freeze_during, has_ended
 
 CHANGE = "PRAGMA user_version = 2; CREATE TABLE later (a); UPDATE notes SET body = 'new'"
 FRESH = {"PRAGMA user_version": [(2,)], "SELECT * FROM notes": [("new",)], "SELECT * FROM later": []}
+LISTED = "SELECT 1 FROM sqlite_master WHERE name = 'later'"
 HAS_SPILT = CASE.startswith("spilt_")
-MAY_FAIL = HAS_SPILT or CASE.startswith(("refused", "beside"))
-
-
-def has_ended(said) -> bool:
-    return "too big" in said or "too large" in said or said == "interrupted"
+ENDS = HAS_SPILT or CASE.startswith("beside")
 
 
 def assert_nothing_is_old() -> None:
-    for sql, fresh in FRESH.items():
+    for sql, fresh in {**FRESH, LISTED: [(1,)]}.items():
         said = answer(db, sql)
-        is_refused = said == "disk I/O error" or has_ended(said)
-        assert said == fresh or MAY_FAIL and is_refused, f"the answer is old: {sql}: {said}"
+        assert has_ended(said) if ENDS else said == fresh, f"the answer is old: {sql}: {said}"
 
 
 def query() -> None:
@@ -33,13 +29,13 @@ def query() -> None:
         db.execute("PRAGMA cache_size = 1")
         db.execute("INSERT INTO notes VALUES (?)", [bytes(300_000)])
     freeze_during(CHANGE)
-    assert answer(db, "COMMIT") in ("disk I/O error", "query aborted")
+    assert answer(db, "COMMIT") == ("query aborted" if ENDS else "disk I/O error")
     assert not db.in_transaction
 
 
 def begin() -> None:
     query()
-    assert answer(db, "BEGIN") == [] or MAY_FAIL
+    db.execute("BEGIN")
 
 
 def traced() -> None:
@@ -98,12 +94,45 @@ def refused() -> None:
 
 def refused_rows_first() -> None:
     refused()
-    assert answer(db, "SELECT * FROM notes") in ("disk I/O error", [("new",)]), "the rows are old"
+    assert answer(db, "SELECT * FROM notes") == [("new",)], "the rows are old"
 
 
 def refused_and_tables() -> None:
     refused()
-    assert answer(db, "SELECT 1 FROM sqlite_master WHERE name = 'later'") != [], "the schema is old"
+    assert answer(db, LISTED) == [(1,)], "the schema is old"
+
+
+def refused_and_begin() -> None:
+    refused()
+    db.execute("BEGIN")
+    assert answer(db, LISTED) == [(1,)], "the schema is old"
+
+
+def refused_with_its_transaction() -> None:
+    db.executescript("CREATE VIRTUAL TABLE boxes USING rtree (id, low, high); CREATE TABLE keys (key UNIQUE)")
+    db.executescript("BEGIN; INSERT INTO words VALUES ('b'); INSERT INTO boxes VALUES (1, 1, 2)")
+    assert "UNIQUE" in answer(db, "INSERT OR ROLLBACK INTO keys VALUES (1), (1)")
+    freeze_during(CHANGE)
+    assert [answer(db, sql) for sql in [LISTED, "SELECT * FROM boxes"]] == [[(1,)], []]
+
+
+def refused_and_retried() -> None:
+    """A statement that Python has kept and a new one must see one table."""
+    kept = "INSERT INTO words (rowid, word) VALUES (?, 'b'), (?, 'b')"
+    with contextlib.suppress(sqlite3.IntegrityError):
+        db.execute(kept, [2, 1])
+    db.execute("BEGIN")
+    db.execute(kept, [2, 3])
+    assert answer(db, "SELECT rowid FROM words WHERE words MATCH 'b'") == [(2,), (3,)]
+    db.execute("ROLLBACK")
+    freeze_during(CHANGE)
+
+
+def refused_under_a_blob() -> None:
+    with db.blobopen("notes", "body", 1, readonly=True) as blob:
+        assert "constraint" in answer(db, "INSERT INTO words (rowid, word) VALUES (2, 'b'), (1, 'b')")
+        assert blob.read() == b"old"
+    freeze_during(CHANGE)
 
 
 def refused_and_not_frozen() -> None:
@@ -120,9 +149,29 @@ def beside_a_cursor() -> None:
     cursor.close()
 
 
-def advised() -> None:
+def unlimited() -> None:
     query()
-    assert all(has_ended(answer(db, sql)) for sql in FRESH)
+    for sql in [LISTED, *FRESH]:
+        db.setlimit(sqlite3.SQLITE_LIMIT_SQL_LENGTH, 1 << 20)
+        assert has_ended(said := answer(db, sql)), f"the answer is old: {sql}: {said}"
+
+
+def unhooked() -> None:
+    query()
+    for sql in [LISTED, "PRAGMA user_version", "SELECT * FROM notes"]:
+        db.setlimit(sqlite3.SQLITE_LIMIT_SQL_LENGTH, 1 << 20)
+        db.set_authorizer(None)
+        db.set_progress_handler(None, 0)
+        assert has_ended(said := answer(db, sql)), f"the answer is old: {sql}: {said}"
+
+
+def reloaded() -> None:
+    """The rollback drops the schema, which even the shortest statement must then load."""
+    db.executescript("BEGIN; CREATE TABLE undone (a); PRAGMA cache_size = 1; UPDATE notes SET body = zeroblob(300000)")
+    freeze_during(CHANGE)
+    assert has_ended(answer(db, "SELECT length(a) FROM (SELECT hex(body) AS a FROM notes)"))
+    db.rollback()
+    assert has_ended(said := answer(db, "ANALYZE")), said
 
 
 db = connect()
@@ -137,7 +186,7 @@ db.executescript("""
 assert answer(db, "PRAGMA user_version") == [(1,)]
 globals()[CASE.removeprefix("spilt_")]()
 assert_nothing_is_old()
-if MAY_FAIL:
+if ENDS:
     db.close()
     db = connect()
 db.rollback()

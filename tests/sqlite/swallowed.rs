@@ -304,7 +304,7 @@ fn nor_does_a_failed_commit_under_the_programs_own_trace_or_beside_a_cursor() {
 #[test]
 #[ignore = "needs python3"]
 fn nor_does_one_that_had_spilt_pages() {
-    after_a_failed_commit(&["spilt_traced", "spilt_begin", "spilt_advised"]);
+    after_a_failed_commit(&["spilt_traced", "spilt_begin", "spilt_query"]);
 }
 
 #[test]
@@ -319,10 +319,27 @@ fn a_new_table_is_not_denied_after_a_spilt_commit_has_failed() {
     after_a_failed_commit(&["spilt_new_table"]);
 }
 
-/// A known issue: SQLite makes no call to read the first page.
 #[test]
 #[ignore = "needs python3"]
-#[should_panic(expected = "the schema is old\\n")]
 fn a_new_table_is_listed_after_a_refused_full_text_write_and_a_freeze() {
-    after_a_failed_commit(&["refused_and_tables"]);
+    after_a_failed_commit(&["refused_and_tables", "refused_and_begin"]);
+    after_a_failed_commit(&["refused_with_its_transaction"]);
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn such_a_write_spoils_no_prepared_statement_and_no_blob_handle() {
+    after_a_failed_commit(&["refused_and_retried", "refused_under_a_blob"]);
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn an_ended_connection_does_not_call_the_schema_malformed() {
+    after_a_failed_commit(&["spilt_reloaded"]);
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn nor_does_it_answer_once_the_program_has_reset_its_limits_and_hooks() {
+    after_a_failed_commit(&["spilt_unlimited", "spilt_unhooked"]);
 }

@@ -29,4 +29,12 @@ def answer(db: sqlite3.Connection, sql: str) -> list | str:
     try:
         return db.execute(sql).fetchall()
     except sqlite3.DatabaseError as error:
+        # Python has no narrower class for a denial, nor for damage, which must fail the test.
+        if type(error) is sqlite3.DatabaseError and error.sqlite_errorcode != sqlite3.SQLITE_AUTH:
+            raise
         return str(error)
+
+
+def has_ended(said: list | str) -> bool:
+    """Whether it is what the manual says of a connection that an error has ended."""
+    return said in ("disk I/O error", "query aborted", "interrupted", "not authorized") or "onecopy: " in said

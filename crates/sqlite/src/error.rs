@@ -26,7 +26,7 @@ pub enum Error {
     Copy(std::io::Error),
     #[error(
         "{cause}. Close this connection and open another first: \
-         its statements now fail, also as \"too big\" or \"too large\""
+         its statements now fail, also as \"not authorized\" or \"interrupted\""
     )]
     Fatal { cause: Arc<Self>, is_inside_write: bool },
     #[error(

@@ -6,7 +6,7 @@
 //! - A transaction reads the database as one commit left it, with or without its lock.
 //! - A page that SQLite copied answers no read in a later transaction.
 //! - An error that SQLite could pass over ends its connection.
-//! - It sets no trace, handler or hook in its host, and changes no other VFS.
+//! - It sets no trace, handler or hook on a connection that has not ended, and changes no other VFS.
 //!
 //! All `unsafe` code is in the `ffi` module.
 

@@ -4,11 +4,12 @@
 //! may have rolled the transaction back by then, or left a virtual table half made. A VFS cannot
 //! tell which, so it trusts the connection with nothing more.
 
-use std::ffi::c_int;
+use std::ffi::{c_char, c_int, c_void};
+use std::ptr;
 
 use libsqlite3_sys::*;
 
-use super::{expire_statements, running_statements};
+use super::{expire_statements, routines, running_statements, text_of};
 
 /// Who meets an error that SQLite is given now.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,14 +37,45 @@ impl Caller {
 }
 
 /// Fails the statements that SQLite would answer from its memory, with no call here.
+///
+/// Either hook is enough, since the program may replace one. SQLite skips the first and expects the
+/// second as it loads a schema, whereas any limit's error there would pass for damage.
 pub unsafe fn refuse_statements(db: *mut sqlite3) {
-    // None that names a table or a pragma is so short. A hook could be replaced by the program.
-    sqlite3_limit(db, SQLITE_LIMIT_SQL_LENGTH, "ROLLBACK;".len() as c_int);
+    // A build may omit either.
+    if let Some(set_authorizer) = routines().set_authorizer {
+        set_authorizer(db, Some(allow_only_transactions), ptr::null_mut());
+    }
+    if let Some(progress_handler) = routines().progress_handler {
+        progress_handler(db, 1, Some(runs_only_queries), db.cast());
+    }
+    // Without both, a query still fails at the first page that is not in use.
+    sqlite3_db_release_memory(db);
     expire_statements(db);
     // An interrupt would roll a write back, which must be left for its commit to fail.
     if !runs_a_writer(db) {
         sqlite3_interrupt(db);
     }
+}
+
+extern "C" fn allow_only_transactions(
+    _: *mut c_void,
+    action: c_int,
+    _: *const c_char,
+    _: *const c_char,
+    _: *const c_char,
+    _: *const c_char,
+) -> c_int {
+    if action == SQLITE_TRANSACTION { SQLITE_OK } else { SQLITE_DENY }
+}
+
+/// Interrupts them. Neither a write nor the end of a transaction is stopped.
+unsafe extern "C" fn runs_only_queries(db: *mut c_void) -> c_int {
+    let is_query = |it| {
+        sqlite3_stmt_readonly(it) != 0 && (sqlite3_column_count(it) > 0 || text_of(it).is_empty())
+    };
+    // It is also called once a statement has ended.
+    let mut running = running_statements(db.cast()).peekable();
+    (running.peek().is_some() && running.all(is_query)).into()
 }
 
 unsafe fn runs_a_writer(db: *mut sqlite3) -> bool {

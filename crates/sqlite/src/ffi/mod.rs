@@ -19,6 +19,8 @@ mod stranded;
 mod vfs;
 
 use std::ffi::{CStr, CString, c_char, c_int};
+use std::sync::atomic::AtomicPtr;
+use std::sync::atomic::Ordering::Relaxed;
 use std::{iter, mem, ptr};
 
 use libsqlite3_sys::*;
@@ -28,6 +30,13 @@ use crate::error::{Error, Result, say};
 
 type EntryPoint =
     unsafe extern "C" fn(*mut sqlite3, *mut *mut c_char, *mut sqlite3_api_routines) -> c_int;
+
+static ROUTINES: AtomicPtr<sqlite3_api_routines> = AtomicPtr::new(ptr::null_mut());
+
+/// SQLite's functions, for those that a build may lack.
+unsafe fn routines() -> &'static sqlite3_api_routines {
+    &*ROUTINES.load(Relaxed)
+}
 
 /// Registers the VFS `onecopy`. SQLite finds this by the library's name.
 #[unsafe(no_mangle)]
@@ -47,6 +56,7 @@ unsafe extern "C" fn sqlite3_onecopysqlite_init(
     if rusqlite_extension_init2(api).is_err() {
         return SQLITE_ERROR;
     }
+    ROUTINES.store(api, Relaxed);
     if let failure @ 1.. = locking_mode::ask() {
         return failure;
     }

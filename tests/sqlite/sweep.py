@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from ctypes import CDLL, CFUNCTYPE, POINTER, addressof, c_int, c_int64, c_void_p, cast
 from pathlib import Path
 
-from volumes import CASE, LIBRARY, answer, connect
+from volumes import CASE, LIBRARY, answer, connect, has_ended
 
 BATCH = 60
 # After so long without a renewal, the extension asks the storage whether it still has its lock.
@@ -31,7 +31,9 @@ SCHEMA = """
     CREATE VIRTUAL TABLE boxes USING rtree (id, low, high, +name); INSERT INTO boxes VALUES (1, 1, 2, 'one');
     ANALYZE
 """
-DEBIT, CREDIT = (f"UPDATE accounts SET balance = balance {it}" for it in ["- 50 WHERE rowid = 1", "+ 50 WHERE rowid = 2"])
+DEBIT, CREDIT = (
+    f"UPDATE accounts SET balance = balance {it}" for it in ["- 50 WHERE rowid = 1", "+ 50 WHERE rowid = 2"]
+)
 SPILL = "PRAGMA cache_size = 1; UPDATE bulk SET a = zeroblob(90000)"
 SAVEPOINT = "SAVEPOINT s; CREATE TABLE undone (a); ROLLBACK TO s; RELEASE s"
 
@@ -82,7 +84,9 @@ here = threading.local()
 def watched(address, *arguments):
     kind = CFUNCTYPE(c_int, c_void_p, *arguments)
     method = kind(address)
-    return kind(lambda *given: trial.call(lambda: method(*given)) if (trial := getattr(here, "trial", None)) else method(*given))
+    return kind(
+        lambda *given: trial.call(lambda: method(*given)) if (trial := getattr(here, "trial", None)) else method(*given)
+    )
 
 
 def watch_the_vfs():
@@ -93,7 +97,16 @@ def watch_the_vfs():
     x_open, x_delete, x_access = 5, 6, 7
     transfers = (c_void_p, c_int, c_int64)
     # Read, write, truncate, sync, size, lock, unlock, check the reserved lock, and fetch.
-    of_files = {2: transfers, 3: transfers, 4: [c_int64], 5: [c_int], 6: [c_void_p], 7: [c_int], 8: [c_int], 9: [c_void_p]}
+    of_files = {
+        2: transfers,
+        3: transfers,
+        4: [c_int64],
+        5: [c_int],
+        6: [c_void_p],
+        7: [c_int],
+        8: [c_int],
+        9: [c_void_p],
+    }
     of_files[17] = (c_int64, c_int, c_void_p)
 
     def replace(table, place, callback):
@@ -181,7 +194,7 @@ class Trial:
         later = [answer(db, "SELECT * FROM rival")] * (CASE == "pause" and self.struck.is_set()) + contents(db)
         for said, right in zip(later[::-1], [*expected[::-1], []]):
             # Only a connection that has ended may fail.
-            if said != right and not (isinstance(said, str) and " too " in said):
+            if said != right and not has_ended(said):
                 wrong.append(f"it then reads {said}, not {right}")
         db.close()
         with contextlib.closing(connect(uri)) as db:
@@ -259,5 +272,7 @@ def sweep():
 sys.excepthook = lambda *error: (sys.__excepthook__(*error), os._exit(1))
 pool, serials, callbacks = ThreadPoolExecutor(BATCH), [], watch_the_vfs()
 issue()
-Path("app.toml").write_text(f'credential = "{Path("app.pem").resolve()}"\n' + Path(os.environ["ONECOPY_CLUSTER"]).read_text())
+Path("app.toml").write_text(
+    f'credential = "{Path("app.pem").resolve()}"\n' + Path(os.environ["ONECOPY_CLUSTER"]).read_text()
+)
 sweep()
