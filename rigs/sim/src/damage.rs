@@ -20,6 +20,12 @@ pub enum Wear {
     BadSectors(u8),
     /// Reads end in an error, and the bytes stay good.
     FailReads(u8),
+    /// The same for blocks alone. The store's bookkeeping reads well.
+    FailBlocks(u8),
+    /// The same for the blocks that it is given from now on, as on a failing flash before a sound disk.
+    FailNewBlocks(u8),
+    /// So many of the next reads of blocks end in an error.
+    ErrorBurst(u8),
     /// Writes are acknowledged, and leave another page in their slot.
     LoseWrites(u8),
     /// Writes are acknowledged, and land on another block.
@@ -50,6 +56,9 @@ pub enum Wear {
 #[derive(Clone, Copy, Default)]
 pub struct Unreliability {
     pub fails_reads: f64,
+    pub fails_blocks: f64,
+    pub fails_new_blocks: f64,
+    pub errors_to_come: u8,
     loses_writes: f64,
     misdirects_writes: f64,
 }
@@ -63,6 +72,14 @@ pub enum Fate {
 }
 
 impl Unreliability {
+    /// Whether a fault that spares the bookkeeping strikes a block's read.
+    pub fn fails_block(&mut self, dice: &mut Dice, is_new: bool) -> bool {
+        let chance = self.fails_blocks.max(if is_new { self.fails_new_blocks } else { 0.0 });
+        let is_in_burst = self.errors_to_come > 0;
+        self.errors_to_come -= u8::from(is_in_burst);
+        is_in_burst || chance > 0.0 && dice.chance(chance)
+    }
+
     pub fn fate_of_write(self, dice: &mut Dice) -> Fate {
         if dice.chance(self.misdirects_writes) {
             Fate::Misdirected
@@ -80,6 +97,12 @@ impl Sim {
         let lasting = &mut self.servers[at].disk.unreliability;
         match wear {
             Wear::FailReads(percent) => lasting.fails_reads = chance(percent),
+            Wear::FailBlocks(percent) => lasting.fails_blocks = chance(percent),
+            Wear::FailNewBlocks(percent) => {
+                lasting.fails_new_blocks = chance(percent);
+                self.servers[at].disk.new_blocks.clear();
+            }
+            Wear::ErrorBurst(count) => lasting.errors_to_come = count,
             Wear::LoseWrites(percent) => lasting.loses_writes = chance(percent),
             Wear::MisdirectWrites(percent) => lasting.misdirects_writes = chance(percent),
             Wear::Rot(percent) => self.harm_some(at, chance(percent), Harm::Rotted),

@@ -256,6 +256,8 @@ pub enum Guard {
     WorseDiskAccusesNobody,
     /// 20: a disk that fails its reads orders no write unless a mirror takes it too.
     FailingDiskNeedsMirror,
+    /// 20: only good reads of the kind that failed end a disk's failing.
+    ReadsClearOwnKind,
     /// 30: only one process of a server may propose, and a second one exits.
     OneRunProposes,
     /// 30: a server keeps the link with a partner that speaks, whoever else dials in its name.

@@ -55,6 +55,8 @@ pub struct SimDisk {
     pub full: bool,
     pub lacks_barriers: bool,
     pub unreliability: Unreliability,
+    /// Those that it has stored since it began to fail new blocks.
+    pub new_blocks: BTreeSet<BlockAddr>,
     /// The writes with bytes that the latest sync ended with.
     pub last_writes: Vec<(ShardId, Torn)>,
     /// What the store reports as torn.
@@ -169,6 +171,7 @@ impl SimDisk {
                     true => self.last_writes.push((shard, torn)),
                     false => self.last_writes.clear(),
                 }
+                self.new_blocks.extend((self.unreliability.fails_new_blocks > 0.0).then_some(addr));
                 changed.push(addr);
             }
             for (shard, versions) in releases {
@@ -195,6 +198,7 @@ impl SimDisk {
         let failed_reads = std::mem::take(&mut self.failed_reads);
         let given_up = std::mem::take(&mut self.given_up);
         *self = Self {
+            new_blocks: std::mem::take(&mut self.new_blocks),
             full,
             torn,
             unnoted,

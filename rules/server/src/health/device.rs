@@ -21,6 +21,7 @@ use crate::Server;
 use crate::disk::{Queueing, Ticket};
 use crate::health::failed_reads::FailedReads;
 use crate::health::lies::{Liar, Question};
+use crate::health::trials::Trials;
 use crate::lane::disk_work::Progress;
 use crate::lane::siblings::DiskHealth;
 
@@ -36,6 +37,7 @@ pub(crate) struct Device {
     /// It has stopped doing that of any lane.
     is_hung: bool,
     pub(super) failed_reads: FailedReads,
+    pub(super) trials: Trials,
     /// The last ticket at each tick that saw a new one, until it is durable.
     unsynced: VecDeque<(Ticket, Time)>,
     /// How long its oldest read and its oldest write had waited at the last tick.
@@ -202,8 +204,13 @@ impl Device {
 
     /// What this lane itself sees, so that no two lanes keep each other's verdict alive.
     pub fn health(&self) -> DiskHealth {
-        let fails_reads = self.failed_reads.fails_now();
-        DiskHealth { waits: self.own_waits, is_stuck: self.is_stuck, fails_reads }
+        DiskHealth {
+            waits: self.own_waits,
+            is_stuck: self.is_stuck,
+            fails_reads: self.failed_reads.fails_now(),
+            is_unproven: !self.failed_reads.is_proven(),
+            good_reads: self.trials.good_reads,
+        }
     }
 }
 

@@ -39,7 +39,7 @@ impl Shards {
     }
 
     fn review_link(&self, cx: &mut Cx<'_>, peer: ServerLane) -> Option<Dispute> {
-        let may_accuse = !cx.is_worse_than(peer);
+        let may_accuse = cx.may_accuse(peer);
         if !may_accuse {
             cx.host.partners.link_mut(peer).health.pardon();
         }

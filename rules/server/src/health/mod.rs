@@ -16,6 +16,7 @@ mod link;
 mod observers;
 mod soundness;
 mod traffic;
+mod trials;
 mod verdicts;
 
 use std::collections::BTreeMap;
@@ -26,6 +27,7 @@ use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::{NodeId, Time};
 
 pub(crate) use self::device::Device;
+pub(crate) use self::failed_reads::ReadKind;
 pub use self::lies::Lies;
 pub(crate) use self::link::LinkHealth;
 use self::observers::Observers;
@@ -38,6 +40,8 @@ pub(crate) struct Health {
     device: Device,
     /// Most of another lane's reads fail.
     fails_elsewhere: bool,
+    /// Another lane has yet to read well for long.
+    is_unproven_elsewhere: bool,
     traffic: TrafficMeter,
     observers: Observers,
     /// When each node last said that no way leads to a partner's lane.
@@ -76,6 +80,7 @@ impl Host {
     /// Call it at each tick.
     pub fn review_health(&mut self, now: Time) {
         self.health.fails_elsewhere = self.siblings.disk().fails_reads;
+        self.health.is_unproven_elsewhere = self.siblings.disk().is_unproven;
         let Health { device, observers, missed, .. } = &mut self.health;
         device.note_work(self.work.progress());
         device.measure_lag(now, &self.stalls, self.siblings.disk());

@@ -7,8 +7,18 @@ use onecopy_wire::map::Standing;
 use crate::lane::host::{Cx, Host};
 
 impl Cx<'_> {
-    /// Whether the disk is worse than a partner's. It then holds nothing against one that still
-    /// answers: a slow copy is better than a bad one.
+    /// Whether it may hold anything against a partner that still answers. A slow copy is better
+    /// than a bad one, but old errors do not make a disk bad that has since been read in full.
+    pub(super) fn may_accuse(&self, peer: ServerLane) -> bool {
+        let health = &self.host.health;
+        let reads_well = !self.host.disk_fails_now()
+            && health.device.reads().is_proven()
+            && !health.is_unproven_elsewhere
+            && !self.host.rereading.is_due(self.disk);
+        reads_well || !self.is_worse_than(peer)
+    }
+
+    /// Whether the disk is worse than a partner's, which decides a tie.
     pub(super) fn is_worse_than(&self, peer: ServerLane) -> bool {
         let is_worse = || self.disk.is_suspect() && !self.host.is_unsound(peer);
         (self.host.disk_fails_now() || is_worse()) && Guard::WorseDiskAccusesNobody.holds()

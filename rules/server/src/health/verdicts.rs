@@ -32,7 +32,7 @@ impl Cx<'_> {
                 partner.has_failed(&host.stalls) || partner.health.is_out(host.health.device.now)
             }
             Some(Verdict::Out(_) | Verdict::Narrow(_)) => {
-                partner.has_failed(&host.stalls) || !self.is_worse_than(peer())
+                partner.has_failed(&host.stalls) || self.may_accuse(peer())
             }
             // Nothing else tells the two apart, so the better disk goes on, or else the primary.
             Some(Verdict::Tie) if part == Part::Mirror => !self.is_worse_than(peer()),

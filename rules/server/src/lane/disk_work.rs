@@ -154,6 +154,7 @@ impl Cx<'_> {
     /// Starts to make a record durable, without showing it to readers.
     pub fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
         let ticket = self.disk.stage(shard, record);
+        self.keep_first_specimen(shard, record);
         self.note_staged(shard, ticket)
     }
 

@@ -5,6 +5,7 @@ use onecopy_wire::ServerId;
 use onecopy_wire::peer::{PeerMessage, Supply};
 
 use crate::disk::{Cause, Flaw, Loaded};
+use crate::health::ReadKind;
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
 use crate::lane::shards::Shards;
@@ -21,6 +22,9 @@ impl Shards {
             }
             return;
         }
+        if load.purpose == Purpose::TrialOfWrite {
+            return cx.count_read(ReadKind::ReadBack, loaded.content().is_none());
+        }
         // The bytes that failed are no longer the block's.
         if is_overtaken && loaded.content().is_none() {
             let shard = self.id_of(load.addr);
@@ -29,8 +33,7 @@ impl Shards {
             }
         }
         if load.purpose == Purpose::Probe {
-            let has_failed = matches!(loaded, Loaded::Unreadable);
-            return cx.count_read(if has_failed { loaded } else { Loaded::Zeros });
+            return cx.count_read(ReadKind::Bookkeeping, matches!(loaded, Loaded::Unreadable));
         }
         let Load { addr, version, purpose, .. } = load;
         if let Purpose::Supply { to, is_confirmed } | Purpose::SupplyReplaced { to, is_confirmed } =
@@ -98,9 +101,7 @@ impl Shard {
         is_confirmed: bool,
     ) {
         self.repairs.note_read_back(wanted);
-        if it.content().is_none() {
-            cx.count_read(it);
-        }
+        cx.count_read(ReadKind::ReadBack, it.content().is_none());
         if let Role::Mirror(mirror) = &self.role {
             mirror.undo_to_copy(cx, wanted, it);
         }
@@ -130,7 +131,9 @@ impl Shard {
                 && Guard::TornWriteIsNoWear.holds()
         };
         if !has_failed || cause.is_none() && !is_torn() {
-            cx.count_read(loaded);
+            cx.count_read(ReadKind::Stored, has_failed);
+        } else if load.purpose == Purpose::TrialOfDamaged {
+            cx.judge_read(ReadKind::Stored, has_failed);
         }
         let noted = match (has_failed, cause) {
             (true, None) => Some(Flaw { cause: Cause::Unreadable, is_lost: false }),
@@ -149,7 +152,8 @@ impl Shard {
         let wanted = (load.addr, load.version);
         match (load.purpose, loaded.content()) {
             (Purpose::Supply { .. } | Purpose::SupplyReplaced { .. }, _) => {}
-            (Purpose::Trial | Purpose::Probe | Purpose::ReadBack { .. }, _) => {}
+            (Purpose::Trial | Purpose::TrialOfDamaged | Purpose::TrialOfWrite, _) => {}
+            (Purpose::Probe | Purpose::ReadBack { .. }, _) => {}
             (Purpose::Unmirrored { .. } | Purpose::Reread, _) => {}
             (Purpose::MirrorScrub, _) => {
                 cx.host.counters.scrubbed += 1;
@@ -213,6 +217,8 @@ impl Shard {
             | Purpose::ReadBack { .. }
             | Purpose::Retry
             | Purpose::Trial
+            | Purpose::TrialOfDamaged
+            | Purpose::TrialOfWrite
             | Purpose::Probe
             | Purpose::Unmirrored { .. }
             | Purpose::Reread => {

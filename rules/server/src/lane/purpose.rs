@@ -37,7 +37,11 @@ pub(crate) enum Purpose {
     Retry,
     /// To see whether the disk fails every read, or how quick it is.
     Trial,
-    /// To see the first of those, by a read of no block.
+    /// To see the first of those, on a disk that has no block but damaged ones.
+    TrialOfDamaged,
+    /// To see it by bytes that have just gone to a spare place.
+    TrialOfWrite,
+    /// To see it by a read of the store's bookkeeping.
     Probe,
     /// To find the damage that nobody has met, on a disk that has shown some.
     Reread,

@@ -51,6 +51,9 @@ pub(crate) struct DiskHealth {
     pub waits: [Duration; 2],
     pub is_stuck: bool,
     pub fails_reads: bool,
+    pub is_unproven: bool,
+    /// How many blocks it has read well.
+    pub good_reads: u64,
 }
 
 /// The last report of each other lane.
@@ -107,6 +110,13 @@ impl Siblings {
             waits: [0, 1].map(|at| worst.waits[at].max(report.disk.waits[at])),
             is_stuck: worst.is_stuck || report.disk.is_stuck,
             fails_reads: worst.fails_reads || report.disk.fails_reads,
+            is_unproven: worst.is_unproven || report.disk.is_unproven,
+            ..worst
         })
+    }
+
+    /// How many blocks all of them have read well. It never falls.
+    pub fn good_reads(&self) -> u64 {
+        self.last().flatten().map(|report| report.disk.good_reads).sum()
     }
 }

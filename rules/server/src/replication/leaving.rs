@@ -81,9 +81,9 @@ impl Cx<'_> {
     /// Throwing that partner out for a resync would leave only deleted files in sync meanwhile,
     /// or a disk that fails its reads.
     pub fn is_unfit_beside_restarted(&self, entry: &ShardEntry) -> bool {
-        let has_restarted = |member: Member| {
-            self.host.live_partner(entry.shard, member.server).is_some_and(|live| live != member)
-        };
+        // A new process shows in its link's hello, before it has said a word.
+        let has_restarted =
+            |member: Member| self.host.partners.of(entry.shard, member.server).has_replaced(member);
         (self.host.is_fileless || self.host.disk_fails_now())
             && entry.in_sync().any(|it| it == self.host.me)
             && entry.in_sync().any(|it| it != self.host.me && has_restarted(it))

@@ -9,7 +9,7 @@ use onecopy_wire::{Block, BlockAddr, Content, LaneId, Time};
 use rustc_hash::FxHashSet;
 
 use super::SimDisk;
-use crate::damage::Fate;
+use crate::damage::{Fate, Unreliability};
 use crate::dice::Dice;
 use crate::model::image::{Cell, Harm};
 use crate::stamp::Stamp;
@@ -54,9 +54,10 @@ impl SimDisk {
         }
         meter.jobs.begin(now);
         meter.open.insert(tag);
+        let Unreliability { fails_reads, fails_blocks, .. } = self.unreliability;
         match serial {
             None => usually,
-            Some(_) if self.unreliability.fails_reads == 1.0 => QUICK_ERROR,
+            Some(_) if fails_reads.max(fails_blocks) == 1.0 => QUICK_ERROR,
             Some(each) => {
                 meter.free_at = meter.free_at.max(now) + each;
                 meter.free_at - now
@@ -95,6 +96,8 @@ impl SimDisk {
 
     fn outcome(&mut self, dice: &mut Dice, tag: (LaneId, u64)) -> Read {
         let (addr, mut cell) = self.reads.remove(&tag).unwrap_or_default();
+        let is_new = self.spare_reads.contains_key(&tag) || self.new_blocks.contains(&addr);
+        let is_probe = cell.stamp == Some(Stamp::DIRTY) && addr == BlockAddr::default();
         if let Some(shard) = self.spare_reads.remove(&tag) {
             cell.version = self.visible.shard(shard).cell(addr).version;
             let fate = self.unreliability.fate_of_write(dice);
@@ -104,7 +107,9 @@ impl SimDisk {
             self.spare = cell.harm.is_none().then_some(addr);
         }
         let has_slot = cell.stamp.is_some() && !cell.is_barred();
-        let fails = has_slot && dice.chance(self.unreliability.fails_reads);
+        let fails = has_slot
+            && (dice.chance(self.unreliability.fails_reads)
+                || !is_probe && self.unreliability.fails_block(dice, is_new));
         self.failed_reads.extend(fails.then_some((addr, cell.version)));
         let is_unreadable = fails || has_slot && cell.harm == Some(Harm::BadSector);
         Read { addr, cell, is_unreadable, bytes: cell.checked_bytes() }

@@ -124,6 +124,122 @@ fn a_write_that_is_under_way_as_the_sound_disk_restarts_is_not_left_on_the_dead_
     Ok(())
 }
 
+fn await_failure_of(sim: &mut Sim, at: usize, wear: onecopy_sim::Wear) -> Verdict {
+    sim.excuse(&[Failure::Unavailable, Failure::OutcomeUnknown, Failure::Corrupt]);
+    sim.inject(&[Wear(at, wear)])?;
+    for addr in blocks() {
+        sim.call(1, addr, Op::Scan)?;
+    }
+    sim.run_to(|sim| sim.status(at).unwrap().fails_reads)
+}
+
+/// For long enough to have tried every block.
+fn ensure_no_write_is_acknowledged(sim: &mut Sim) -> Verdict {
+    for _ in 0..4 {
+        sim.run_for(ms(3000))?;
+        let write = sim.call(0, BLOCK, WRITE)?;
+        sim.run_for(ms(2000))?;
+        let is_acknowledged = matches!(sim.result(write), Some(Done::Written(_)));
+        ensure(!is_acknowledged, Promise::Saved, || "it was acknowledged".into())?;
+    }
+    Ok(())
+}
+
+#[test]
+fn good_bookkeeping_does_not_clear_a_disk_that_fails_its_blocks() {
+    for lanes in [1, 3] {
+        needs(Guard::ReadsClearOwnKind, Promise::Saved, || {
+            let mut sim = filled(config())?;
+            sim.inject(&[SetLanes(0, lanes), Crash(S0), Start(S0)])?;
+            sim.await_health()?;
+            await_failure_of(&mut sim, 0, FailBlocks(100))?;
+            sim.inject(&[Crash(S1)])?;
+            ensure_no_write_is_acknowledged(&mut sim)?;
+            sim.finish()
+        });
+    }
+}
+
+#[test]
+fn a_restart_does_not_clear_a_lone_disk_that_fails_its_blocks() -> Verdict {
+    let mut sim = filled(config())?;
+    sim.inject(&[Crash(S1)])?;
+    sim.run_to(|sim| sim.in_sync() == [S0])?;
+    await_failure_of(&mut sim, 0, FailBlocks(100))?;
+    ensure_no_write_is_acknowledged(&mut sim)?;
+    sim.inject(&[Crash(S0), Start(S0)])?;
+    ensure_no_write_is_acknowledged(&mut sim)?;
+    sim.finish()
+}
+
+#[test]
+fn good_old_blocks_do_not_clear_a_disk_that_fails_its_new_ones() {
+    needs(Guard::ReadsClearOwnKind, Promise::Saved, || {
+        let mut sim = filled(config())?;
+        sim.excuse(&OUTAGE);
+        sim.inject(&[Wear(0, FailNewBlocks(100))])?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        scan(&mut sim, BLOCK)?;
+        sim.run_for(ms(2000))?;
+        sim.inject(&[Crash(S1)])?;
+        ensure_no_write_is_acknowledged(&mut sim)?;
+        sim.finish()
+    });
+}
+
+#[test]
+fn a_lone_disk_of_bad_sectors_takes_writes_once_it_gives_one_back() -> Verdict {
+    let mut sim = filled(config())?;
+    sim.inject(&[Crash(S1)])?;
+    sim.run_to(|sim| sim.in_sync() == [S0])?;
+    await_failure_of(&mut sim, 0, BadSectors(100))?;
+    sim.run_for(ms(5000))?;
+    sim.write(0, BLOCK, Placement::Uncached)?;
+    assert!(matches!(scan(&mut sim, BLOCK)?, Done::Read(..)));
+    sim.finish()
+}
+
+#[test]
+fn a_failing_disk_leaves_the_lead_to_a_partner_that_is_back_from_a_long_stop() -> Verdict {
+    for dead in [0, 1] {
+        let (mut sim, sound) = (filled(config())?, Host::Server(1 - dead));
+        await_failing(&mut sim, dead)?;
+        sim.run_for(ms(2000))?;
+        sim.inject(&[Crash(sound)])?;
+        sim.run_for(ms(2000))?;
+        // Its first words come well after its hello.
+        sim.inject(&[Delay(sound, 40), Start(sound)])?;
+        for _ in 0..300 {
+            sim.run_for(ms(10))?;
+            ensure_in_sync(&sim, 1 - dead)?;
+        }
+        sim.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_suspect_disk_puts_a_crawling_partner_out_only_if_its_errors_have_ended() -> Verdict {
+    for (wear, is_put_out) in [(ErrorBurst(20), true), (FailBlocks(15), false)] {
+        let mut sim = filled(config())?;
+        sim.inject(&[SerialReads(0, 1), SerialReads(1, 1), Wear(1, wear)])?;
+        sim.inject(&[Crash(S1), Start(S1)])?;
+        sim.run_to(|sim| sim.status(1).is_some_and(|it| it.is_suspect))?;
+        sim.run_for(ms(10_000))?;
+        blocks().try_for_each(|addr| scan(&mut sim, addr).map(drop))?;
+        sim.excuse(&OUTAGE);
+        sim.inject(&[SerialReads(0, 100)])?;
+        let mut was_out = false;
+        for addr in blocks().chain(blocks()).chain(blocks()) {
+            sim.call(1, addr, Op::Scan)?;
+            sim.run_for(ms(25))?;
+            was_out |= sim.in_sync() == [S1];
+        }
+        assert_eq!(was_out, is_put_out, "{wear:?}");
+    }
+    Ok(())
+}
+
 /// Known issue 448. Credit keeps the disk's own queue short, so its work is never overdue.
 #[test]
 #[should_panic(expected = "it stays")]

@@ -36,6 +36,13 @@ impl Primary {
         held: Option<LogicalTime>,
         refusal: Option<Reply<'static>>,
     ) {
+        // With no mirror there are no repairs to show whether the disk gives back what it takes.
+        if cx.is_on_trial()
+            && !self.has_mirror(cx)
+            && let Some(content) = write.content.filter(|it| it.is_intact())
+        {
+            cx.keep_specimen(self.shard, caller.addr, content);
+        }
         if self.phase != Phase::Open
             || !self.hand_over.allows_writes()
             || cx.host.is_fileless
