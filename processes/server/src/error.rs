@@ -48,6 +48,11 @@ pub enum ServerError {
     )]
     TiersOfTwoHistories(PathBuf),
     #[error(
+        "reads of the disk have failed, and their count could not be saved in {0}; \
+         free some space there or replace the disk; the next start reads every block"
+    )]
+    FailedReadsNotSaved(PathBuf),
+    #[error(
         "{0}/blocks is the store of another server or cluster, and is left as it is; \
          put this server's own back, or start it on another directory"
     )]

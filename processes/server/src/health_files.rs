@@ -11,6 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use onecopy_cluster::{DataDir, replace_file};
+use onecopy_os::durable;
 use onecopy_server_rules::disk::{SUSPECT_AFTER, ScrubPlace};
 use onecopy_store::{Health, Tiers};
 use onecopy_wire::block::REGIONS;
@@ -18,7 +19,7 @@ use onecopy_wire::{BlockAddr, ShardId};
 use parking_lot::Mutex;
 
 use crate::directories::Directories;
-use crate::{record, reread_file};
+use crate::{ServerError, orderly_stop, record, reread_file};
 
 /// In each tier's directory, so that replacing one tier does not clear the other.
 const FAILURES: &str = "blocks.failures";
@@ -38,7 +39,8 @@ pub struct HealthFiles {
 }
 
 struct Saved {
-    failed_reads: u32,
+    /// The lowest count in any tier. `None` while one lacks its file, and so the room for a count.
+    failed_reads: Option<u32>,
     has_warned: bool,
     places_at: Instant,
     reread_record: Vec<u8>,
@@ -56,10 +58,10 @@ impl HealthFiles {
         let (health, survey_space) = (store.health(), Box::new(store.surveyor()));
         survey_space()?;
         let counts = Vec::from_iter(directories.each().map(|dir| read_failures(dir.path())));
-        health.set_failed_reads(counts.iter().copied().fold(0, u32::max));
+        health.set_failed_reads(counts.iter().flatten().copied().fold(0, u32::max));
         health.scrub_places().extend(read_places(directories.data.path()));
         reread_file::read_into(&health, directories.data.path(), closed_files);
-        let failed_reads = counts.into_iter().fold(u32::MAX, u32::min);
+        let failed_reads = counts.into_iter().min().flatten();
         let saved = Saved {
             failed_reads,
             has_warned: false,
@@ -69,6 +71,8 @@ impl HealthFiles {
         };
         let files =
             Arc::new(Self { directories, health, survey_space, scrub_period, saved: saved.into() });
+        // Now, while there is most likely room for the files.
+        files.save_count(&mut files.saved.lock());
         let weak = Arc::downgrade(&files);
         let saver = thread::Builder::new().name("disk-health".into()).spawn(move || {
             while weak.upgrade().map(|files| files.tend()).is_some() {
@@ -79,9 +83,17 @@ impl HealthFiles {
         Ok(files)
     }
 
-    /// Saves it for the last time, with the note of the orderly stop.
-    pub fn close(&self, closed_files: Option<String>) {
-        self.save(true, closed_files);
+    /// Saves it for the last time, with the note of an orderly stop. A stop that forgets failed reads
+    /// gets no such note, so the next start reads every block and meets them again.
+    pub fn close(&self) -> Result<(), ServerError> {
+        let is_counted = {
+            let mut saved = self.saved.lock();
+            self.save_count(&mut saved);
+            saved.failed_reads.unwrap_or(0) >= self.health.failed_reads()
+        };
+        self.save(true, is_counted.then(|| orderly_stop::note(&self.directories)).flatten());
+        let forgets = || ServerError::FailedReadsNotSaved(self.directories.data.path().into());
+        is_counted.then_some(()).ok_or_else(forgets)
     }
 
     fn tend(&self) {
@@ -97,22 +109,14 @@ impl HealthFiles {
             && (is_last || saved.places_at.elapsed() >= self.scrub_period / SAVES_PER_PERIOD);
         let reread = reread_file::encode(&self.health, closed_files);
         let reread = reread.filter(|record| *record != saved.reread_record);
-        let has_news = are_places_due || reread.is_some() || count != saved.failed_reads;
+        let has_news = are_places_due || reread.is_some() || Some(count) != saved.failed_reads;
         let is_due = !saved.is_closed && has_news;
         saved.is_closed |= is_last;
         // By now the paths may lead to another process's files.
         if !is_due || self.directories.check().is_err() {
             return;
         }
-        if count != saved.failed_reads {
-            // One tier may take it though the other does not.
-            let writes = self.directories.each().map(|dir| write_failures(dir, count));
-            match writes.filter_map(Result::err).last() {
-                None => saved.failed_reads = count,
-                Some(_) if std::mem::replace(&mut saved.has_warned, true) => {}
-                Some(cause) => tracing::warn!("cannot write {FAILURES}, and will try on: {cause}"),
-            }
-        }
+        self.save_count(&mut saved);
         if are_places_due {
             saved.places_at = Instant::now();
             self.write_places(SCRUB, &self.scrub_record());
@@ -120,6 +124,20 @@ impl HealthFiles {
         if let Some(record) = reread {
             self.write_places(reread_file::NAME, &record);
             saved.reread_record = record;
+        }
+    }
+
+    fn save_count(&self, saved: &mut Saved) {
+        let count = self.health.failed_reads();
+        if Some(count) == saved.failed_reads {
+            return;
+        }
+        // One tier may take it though the other does not.
+        let writes = self.directories.each().map(|dir| write_failures(dir, count));
+        match writes.filter_map(Result::err).last() {
+            None => saved.failed_reads = Some(count),
+            Some(_) if std::mem::replace(&mut saved.has_warned, true) => {}
+            Some(cause) => tracing::warn!("cannot write {FAILURES}, and will try on: {cause}"),
         }
     }
 
@@ -142,15 +160,26 @@ impl HealthFiles {
 }
 
 /// A disk that cannot give its count back is suspect.
-fn read_failures(dir: &Path) -> u32 {
+fn read_failures(dir: &Path) -> Option<u32> {
     match fs::read(dir.join(FAILURES)) {
-        Err(cause) if cause.kind() == ErrorKind::NotFound => 0,
-        read => read.ok().and_then(|bytes| record::parse(&bytes)).unwrap_or(SUSPECT_AFTER),
+        Err(cause) if cause.kind() == ErrorKind::NotFound => None,
+        read => Some(read.ok().and_then(|bytes| record::parse(&bytes)).unwrap_or(SUSPECT_AFTER)),
     }
 }
 
+/// In place, which takes no space, and within a sector. Some file systems need space even for that.
 fn write_failures(dir: &DataDir, count: u32) -> io::Result<()> {
-    dir.with_reserve(|| replace_file(&dir.path().join(FAILURES), &record::encode(&count)))
+    let (path, record) = (dir.path().join(FAILURES), record::encode(&count));
+    let overwrite = || {
+        let file = File::options().write(true).open(&path)?;
+        file.write_all_at(&record, 0)?;
+        file.sync_data()
+    };
+    // An empty file takes no space anywhere, and reads as suspect.
+    let empty = || File::create(&path)?.sync_all().and_then(|()| durable::sync_parent(&path));
+    overwrite()
+        .or_else(|_| dir.with_reserve(|| replace_file(&path, &record)))
+        .or_else(|cause| if count >= SUSPECT_AFTER { empty() } else { Err(cause) })
 }
 
 fn read_places(dir: &Path) -> impl Iterator<Item = (ShardId, ScrubPlace)> + use<> {
@@ -178,15 +207,17 @@ mod tests {
         write(SCRUB, &[1, 1, 3, 9, 17, 100]);
         let place =
             ScrubPlace { region: 9, from: BlockAddr(17), waited: Duration::from_millis(100) };
-        assert_eq!(read_failures(dir.path()), 5);
+        assert_eq!(read_failures(dir.path()), Some(5));
         assert_eq!(Vec::from_iter(read_places(dir.path())), [(ShardId(3), place)]);
     }
 
     #[test]
     fn a_damaged_count_is_suspect_and_a_missing_one_is_not() {
         let dir = tempfile::tempdir().unwrap();
-        assert_eq!(read_failures(dir.path()), 0);
-        fs::write(dir.path().join(FAILURES), [0; 10]).unwrap();
-        assert_eq!(read_failures(dir.path()), SUSPECT_AFTER);
+        assert_eq!(read_failures(dir.path()), None);
+        for bytes in [&[0; 10][..], &[]] {
+            fs::write(dir.path().join(FAILURES), bytes).unwrap();
+            assert_eq!(read_failures(dir.path()), Some(SUSPECT_AFTER));
+        }
     }
 }

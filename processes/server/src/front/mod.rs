@@ -29,7 +29,7 @@ use crate::lane::Lane;
 use crate::mail::News;
 use crate::network::Remote;
 use crate::process::Process;
-use crate::{ServerError, orderly_stop, running_copy};
+use crate::{ServerError, running_copy};
 
 const STOP_KEY: u16 = 0;
 const GATE_KEY: u16 = 1;
@@ -87,8 +87,7 @@ impl Front {
         let ended = self.lanes.end();
         self.process.map_ancestry.directories.check().map_err(ServerError::Gone)?;
         ended?;
-        let closed_files = orderly_stop::note(&self.process.map_ancestry.directories);
-        self.process.health_files.close(closed_files);
+        self.process.health_files.close()?;
         tracing::info!("server {} has stopped", self.process.me.server);
         Ok(())
     }
