@@ -51,9 +51,7 @@ fn a_writers_claim_stops_no_volume_that_it_may_not_write() {
     assert!(error.to_string().contains("missing acknowledged writes"), "{error}");
 }
 
-// A known issue: a true proof from before a rotation looks the same.
 #[test]
-#[should_panic(expected = "a revoked key stopped the shard")]
 fn a_revoked_servers_key_stops_no_shard_of_a_restarted_server() {
     let mut cluster = cluster_with_volumes();
     let file = file_for(&cluster, &issue(&cluster, "node app --volumes db").0);
@@ -74,6 +72,28 @@ fn a_revoked_servers_key_stops_no_shard_of_a_restarted_server() {
     liar.wire.send(&ToServer::Witness { shard, term, seen, proof });
     liar.sync();
     assert!(read().is_ok(), "a revoked key stopped the shard");
+}
+
+// A known issue: a copy that was made with the same authority signs what the original could have.
+#[test]
+#[should_panic(expected = "the copy's proof stopped the shard")]
+fn a_proof_from_a_copy_of_the_cluster_stops_no_shard() {
+    let mut cluster = cluster_with_volumes();
+    let file = file_for(&cluster, &issue(&cluster, "node app --volumes db").0);
+    let copys = cluster.file().credential_of(server(0)).unwrap();
+    [0, 1].into_iter().for_each(|id| cluster.kill(server(id)));
+    [0, 1].into_iter().for_each(|id| cluster.restart(server(id)).unwrap());
+    cluster.settle();
+    let mut node = RawNode::connect(&file, "db");
+    // The copy went on in the term that the original has left.
+    let ShardEntry { shard, term, start, .. } = *node.map.locate(node.addr);
+    let seen = Version(start.0 - 1);
+    let signature = copys.prove(&Proof::statement(shard, seen));
+    let proof = Some(Proof { version: seen, signature });
+    node.wire.send(&ToServer::Witness { shard, term, seen, proof });
+    node.sync();
+    let read = cluster.client(0).volume("db").unwrap().read(node.addr.block());
+    assert!(read.is_ok(), "the copy's proof stopped the shard");
 }
 
 /// A node may connect again only after the pair has formed.
@@ -148,6 +168,31 @@ fn a_writer_is_believed_about_a_disk_that_nobody_vouches_for() {
     let error = volume.read(0).map(drop).expect_err("an old block was served");
     assert!(error.to_string().contains("missing acknowledged writes"), "{error}");
     cluster.onecopy("read db 0").fails("missing acknowledged writes");
+}
+
+#[test]
+fn a_revoked_signer_counts_while_the_map_is_older_than_its_revocation() {
+    let mut cluster = cluster_with_volumes();
+    let file = file_for(&cluster, &issue(&cluster, "node app --volumes db").0);
+    let rotated = cluster.file().credential_of(server(1)).unwrap();
+    cluster.kill(server(1));
+    let shards = || Control::new(&file).map().unwrap().shards;
+    eventually("server 0 is alone", || shards().iter().all(|entry| entry.mirror.is_none()));
+    let list = cluster.file().credentials.join("revoked.txt");
+    fs::write(list, format!("{}\n", rotated.serial())).unwrap();
+    cluster.restart(server(0)).unwrap();
+    let read = || cluster.client(0).volume("db").unwrap().read(0).map(drop);
+    read().unwrap();
+
+    let mut node = RawNode::connect(&file, "db");
+    let ShardEntry { shard, term, start, .. } = *node.map.locate(node.addr);
+    let seen = Version(start.0 - 1);
+    let signature = rotated.prove(&Proof::statement(shard, seen));
+    let proof = Some(Proof { version: seen, signature });
+    node.wire.send(&ToServer::Witness { shard, term, seen, proof });
+    node.sync();
+    let error = read().unwrap_err();
+    assert!(error.to_string().contains("missing acknowledged writes"), "{error}");
 }
 
 /// A proof whose signer is revoked counts as none.

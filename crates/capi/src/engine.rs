@@ -107,7 +107,7 @@ pub extern "C" fn onecopy_engine_free(engine: Option<Box<OnecopyEngine>>) {
     without_cancellation(|| drop(engine));
 }
 
-/// The volume's size in blocks.
+/// The volume's size in blocks, or 0 once it has been deleted.
 #[unsafe(no_mangle)]
 pub extern "C" fn onecopy_engine_blocks(engine: Option<&OnecopyEngine>) -> u64 {
     engine.map_or(0, |engine| engine.0.blocks())

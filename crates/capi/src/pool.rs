@@ -73,7 +73,7 @@ pub extern "C" fn onecopy_volume_free(volume: Option<Box<OnecopyVolume>>) {
     without_cancellation(|| drop(volume));
 }
 
-/// A volume's size in blocks.
+/// A volume's size in blocks, or 0 once it has been deleted.
 #[unsafe(no_mangle)]
 pub extern "C" fn onecopy_volume_blocks(volume: Option<&OnecopyVolume>) -> u64 {
     volume.map_or(0, |volume| volume.0.blocks())

@@ -3,6 +3,8 @@
 use std::thread;
 use std::time::Duration;
 
+use onecopy_cluster::ControlError;
+use onecopy_map_rules::Refusal;
 use onecopy_os::clock;
 use onecopy_wire::map::{self, MapUpdate, Volumes};
 use onecopy_wire::{Time, VolumeId};
@@ -76,12 +78,15 @@ impl Client {
 
 impl Volume {
     /// Its size after every resize that ended before the call. Only the coordinators know that, so
-    /// it blocks, and fails if they do not answer.
+    /// it blocks, and fails if they do not answer or it has been deleted.
     #[doc(hidden)]
     pub fn confirmed_blocks(&self) -> Result<u64> {
         self.hub().check_origin()?;
         let volumes = Some(self.client().0.control.volumes()?);
         self.hub().on_map(&MapUpdate { volumes, ..MapUpdate::default() });
-        Ok(self.blocks())
+        match self.blocks() {
+            0 => Err(ControlError::from(Refusal::VolumeDeleted(self.name().into())).into()),
+            blocks => Ok(blocks),
+        }
     }
 }

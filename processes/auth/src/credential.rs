@@ -206,18 +206,14 @@ impl Credential {
         self.0.settings.read().notary.prove(statement)
     }
 
-    /// Whether a server of the cluster has signed this. A revoked credential counts, since what
-    /// was signed before a rotation is still true.
-    pub fn is_proved_by_a_server(&self, statement: &[u8], proof: &[u8]) -> bool {
-        self.proving_server(statement, proof).is_some()
-    }
-
-    /// The same, by a credential that is not revoked.
+    /// Whether a server of the cluster has signed this, with a credential that is not revoked.
     pub fn is_proved_by_a_trusted_server(&self, statement: &[u8], proof: &[u8]) -> bool {
         self.proving_server(statement, proof).is_some_and(|pass| self.check(&pass).is_ok())
     }
 
-    fn proving_server(&self, statement: &[u8], proof: &[u8]) -> Option<Pass> {
+    /// The server that has signed this. A revoked credential counts, since what was signed before a
+    /// rotation is still true.
+    pub fn proving_server(&self, statement: &[u8], proof: &[u8]) -> Option<Pass> {
         let signer = self.0.settings.read().notary.signer_of(statement, proof);
         signer.filter(|pass| matches!(pass.holder, Holder::Server(_)))
     }

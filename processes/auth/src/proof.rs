@@ -56,21 +56,21 @@ mod tests {
         };
         let [signer, checker] = [0, 1].map(|id| issue(&ours, Holder::Server(ServerId(id))));
         let proof = signer.prove(b"true");
-        assert!(checker.is_proved_by_a_server(b"true", &proof));
+        assert!(checker.proving_server(b"true", &proof).is_some());
         checker.note_revoked(&[signer.serial()].into());
-        assert!(checker.is_proved_by_a_server(b"true", &proof), "a rotation voided it");
+        assert!(checker.proving_server(b"true", &proof).is_some(), "a rotation voided it");
 
-        assert!(!checker.is_proved_by_a_server(b"false", &proof));
+        assert!(checker.proving_server(b"false", &proof).is_none());
         for length in 0..proof.len() {
-            assert!(!checker.is_proved_by_a_server(b"true", &proof[..length]));
+            assert!(checker.proving_server(b"true", &proof[..length]).is_none());
         }
         let access = Access { volumes: ["db".into()].into(), read_only: false };
         let node = issue(&ours, Holder::Node("app".into(), access));
         for forger in [node, issue(&theirs, Holder::Server(ServerId(0)))] {
             let forged = forger.prove(b"false");
-            assert!(!checker.is_proved_by_a_server(b"false", &forged));
+            assert!(checker.proving_server(b"false", &forged).is_none());
             let mixed = [&forged[..64], &proof[64..]].concat();
-            assert!(!checker.is_proved_by_a_server(b"false", &mixed));
+            assert!(checker.proving_server(b"false", &mixed).is_none());
         }
     }
 }

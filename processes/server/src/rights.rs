@@ -78,10 +78,12 @@ pub fn screen(
         // A reader must not be able to depose a server.
         ToServer::NoWay(_) if access.read_only => return Decision::Ignore,
         ToServer::Witness { shard, seen, proof, .. } => {
-            let is_signed = |Proof { version, signature }: &Proof, signer| {
+            let is_signed = |Proof { version, signature }: &Proof, signer: Signer<'_>| {
                 let statement = Proof::statement(*shard, *version);
                 match signer {
-                    Signer::AnyServer => own.is_proved_by_a_server(&statement, signature),
+                    Signer::AnyServerBut(barred) => own
+                        .proving_server(&statement, signature)
+                        .is_some_and(|pass| !barred.contains(&pass.serial)),
                     Signer::TrustedServer => {
                         own.is_proved_by_a_trusted_server(&statement, signature)
                     }

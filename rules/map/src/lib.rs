@@ -164,15 +164,20 @@ impl MapState {
         }
     }
 
-    /// Whether the receipts show that every change since the order's basis was to another volume.
+    /// Whether the receipts show that every change since the order's basis was to a volume of another name.
     /// Each revision of the volumes has one, and so would the order, had it been carried out.
     fn has_left_volume_alone(&self, order: &Order) -> bool {
-        let Action::Volume { volume, .. } = &order.action else { return false };
+        let (Action::Volume { volume: VolumeRef { name, .. }, .. }
+        | Action::CreateVolume { name, .. }
+        | Action::CreateCompressedVolume { name, .. }) = &order.action
+        else {
+            return false;
+        };
         let changed = self.receipts.iter().rev().filter_map(|(_, outcome)| match outcome {
-            Outcome::Volume(it) => Some(it.id),
+            Outcome::Volume(it) => Some(&it.name),
             _ => None,
         });
-        let others = changed.take_while(|&id| id != volume.id).count() as u64;
+        let others = changed.take_while(|&it| it != name).count() as u64;
         self.map.volumes.revision.checked_sub(order.basis).is_some_and(|since| since <= others)
     }
 

@@ -87,6 +87,7 @@ impl Server {
     /// The coordinators sent part of the map.
     pub fn on_map(&mut self, io: &mut ServerIo<'_>, update: MapUpdate) {
         self.handle(io, |shards, cx| {
+            cx.host.revoked.extend(update.revoked);
             if let Some(volumes) = update.volumes {
                 cx.adopt_volumes(volumes);
             }

@@ -149,14 +149,16 @@ impl Receipts {
     }
 
     /// Whether recording `id` leaves room for every writer whose last write came after `old`.
-    /// There is always room for a writer's oldest open write.
+    /// There is always room for a writer's oldest open write, but only for one of that number.
     pub fn has_room_for(&self, id: WriteId, old: Version) -> bool {
-        if self.total < Self::CROWDED || id.number == id.confirmed_below {
+        if self.total < Self::CROWDED {
             return true;
         }
-        let own = self.writers.get(&id.node).map_or(0, |writer| {
-            writer.unconfirmed.iter().filter(|it| it.number >= id.confirmed_below).count()
-        });
+        let own = self.writers.get(&id.node).map_or(&[][..], |writer| &writer.unconfirmed);
+        if id.number == id.confirmed_below && own.iter().all(|it| it.number != id.number) {
+            return true;
+        }
+        let own = own.iter().filter(|it| it.number >= id.confirmed_below).count();
         let limit =
             if own < Self::FEW { Self::MAX_TOTAL - Self::MAX_WRITERS } else { Self::CROWDED };
         let others = self.writers.iter().filter(|(node, it)| **node != id.node && it.latest > old);

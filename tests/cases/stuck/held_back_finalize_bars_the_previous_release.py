@@ -63,8 +63,10 @@ def holds(cut_off, delay):
     ):
         dialled = rf":(\d+) +127.0.0.1:730[{missing}] .*pid={cluster.processes[leader].pid},"
         drop_all_but_heartbeats(re.findall(dialled, sh("ss", "-tnp").stdout))
+
     def changed(name):
         return (DIR / name / "map.log").stat().st_mtime_ns
+
     times = {name: changed(name) for name in cluster.coordinators}
     CHILDREN.append(
         command := subprocess.Popen(

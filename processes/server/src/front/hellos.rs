@@ -55,9 +55,9 @@ impl Front {
     }
 
     fn open_tunnel(&mut self, link: LinkId, to: ServerId) {
-        let Some(holder) = self.links.peer(link).map(|it| it.holder.clone()) else { return };
+        let Some(pass) = self.links.peer(link).cloned() else { return };
         let welcome = || self.links.open_tunnel(link, self.process.me);
-        if let Err(refusal) = self.relay.open((&holder, to), welcome) {
+        if let Err(refusal) = self.relay.open((pass, to), welcome) {
             self.refuse(link, &refusal);
         }
     }

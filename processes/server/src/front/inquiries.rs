@@ -55,6 +55,7 @@ impl Front {
             self.links.credential().note_revoked(&signed.serials);
             self.links.credential().keep_attestation(signed);
             self.links.dismiss_revoked();
+            self.relay.dismiss_revoked(self.links.credential());
         }
         let lanes = match query {
             Query::Digests(shard)

@@ -162,6 +162,7 @@ impl Front {
         self.gate.retry();
         self.lanes.tick(now);
         self.links.check_credentials(now);
+        self.relay.dismiss_revoked(self.links.credential());
         self.review_queries(now);
         Ok(())
     }

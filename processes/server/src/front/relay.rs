@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use std::{io, net};
 
-use onecopy_auth::Holder;
+use onecopy_auth::{Credential, Pass};
 use onecopy_cluster::ClusterFile;
 use onecopy_net::{HANDSHAKE_TIMEOUT, socket};
 use onecopy_protocol::places::gives_way;
@@ -44,8 +44,8 @@ pub struct Relay {
     /// The servers in the map, and that list's revision.
     mapped: (BTreeSet<ServerId>, u64),
     limit: usize,
-    /// Each with the name of its caller's credential, the oldest first.
-    tunnels: Vec<(String, AbortHandle)>,
+    /// Each with its caller's pass, the oldest first.
+    tunnels: Vec<(Pass, AbortHandle)>,
     thread: Option<Runtime>,
 }
 
@@ -67,27 +67,34 @@ impl Relay {
     /// Finds a place for a tunnel, and only then has the caller welcomed.
     pub fn open(
         &mut self,
-        (holder, to): (&Holder, ServerId),
+        (pass, to): (Pass, ServerId),
         welcome: impl FnOnce() -> Option<net::TcpStream>,
     ) -> Result<(), NoTunnel> {
         let entry = self.file.server(to).ok().filter(|_| self.mapped.0.contains(&to));
         let entry = entry.filter(|_| to != self.me).ok_or(NoTunnel::Unknown(to))?;
-        let (address, owner) = (entry.address.as_str().to_owned(), holder.to_string());
-        self.make_room(&owner)?;
+        let address = entry.address.as_str().to_owned();
+        self.make_room(pass.holder.to_string())?;
         let thread = match &mut self.thread {
             Some(thread) => thread,
             none => none.insert(start_thread()?),
         };
         if let Some(caller) = welcome() {
-            self.tunnels.push((owner, thread.spawn(tunnel(caller, address)).abort_handle()));
+            self.tunnels.push((pass, thread.spawn(tunnel(caller, address)).abort_handle()));
         }
         Ok(())
     }
 
-    fn make_room(&mut self, owner: &String) -> Result<(), NoTunnel> {
+    /// Ends the tunnels whose caller's credential has been revoked or has expired.
+    pub fn dismiss_revoked(&mut self, own: &Credential) {
+        let invalid = self.tunnels.extract_if(.., |(pass, _)| own.check(pass).is_err());
+        invalid.for_each(|(_, task)| task.abort());
+    }
+
+    fn make_room(&mut self, owner: String) -> Result<(), NoTunnel> {
         self.tunnels.retain(|(_, task)| !task.is_finished());
         if self.tunnels.len() >= self.limit {
-            let taken = self.tunnels.iter().enumerate().map(|(at, (owner, _))| (owner, at));
+            let taken =
+                self.tunnels.iter().enumerate().map(|(at, (it, _))| (it.holder.to_string(), at));
             let full = NoTunnel::Full(Full::of_tunnels(self.limit));
             self.tunnels.remove(gives_way(&owner, taken).ok_or(full)?).1.abort();
         }

@@ -77,8 +77,9 @@ impl Lane {
             return self.machine.net.links.refuse(link, "this node has dialled again since");
         }
         let links = &self.machine.net.links;
-        if let Some(account) = rights::limits(links, link).and(links.credential_of(link)) {
-            self.machine.server.limit_grants(conn, account as u32);
+        let is_reader = rights::limits(links, link).map(|it| it.read_only);
+        if let Some((account, is_reader)) = links.credential_of(link).zip(is_reader) {
+            self.machine.server.limit_grants(conn, account as u32, is_reader);
         }
     }
 

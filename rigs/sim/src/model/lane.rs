@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use onecopy_map_rules::runs::Reach;
 use onecopy_map_rules::witness::Outbox;
-use onecopy_server_rules::{Arena, LaneReport, Lies, Ruling, Server, ServerIo};
+use onecopy_server_rules::{Arena, LaneReport, Lies, Ruling, Server, ServerIo, Signer};
 use onecopy_wire::frame::{Caller, Greeting, PartnerHello};
 use onecopy_wire::lanes::{LaneTable, ServerLane};
 use onecopy_wire::proof::Proof;
@@ -152,7 +152,7 @@ impl Lane {
         if let ToServer::Witness { shard, seen, proof, .. } = message
             && at.world.credential_at(end) == Some(LIMITED)
         {
-            let is_signed = |proof: &Proof, _| {
+            let is_signed = |proof: &Proof, _: Signer<'_>| {
                 at.world.coverage.note(Path::CheckedProof, *proof == sign(*shard, proof.version))
             };
             at.disk.lane = self.id;
@@ -227,7 +227,7 @@ impl Lane {
                 if !self.drive(at, |it, io| it.on_node_up(io, end.into(), node, dial, &label)) {
                     self.links.close(at.world, end);
                 } else if at.world.credential_at(end) == Some(LIMITED) {
-                    self.server.limit_grants(end.into(), LIMITED as u32);
+                    self.server.limit_grants(end.into(), LIMITED as u32, false);
                 }
             }
             _ => unreachable!("no other caller gets to a lane"),

@@ -13,7 +13,7 @@ use onecopy_wire::inspect::Counters;
 use onecopy_wire::lanes::{LaneTable, ServerLane};
 use onecopy_wire::map::{ClusterMap, ShardEntry, Volumes};
 use onecopy_wire::peer::PeerMessage;
-use onecopy_wire::{BlockAddr, LaneId, Member, ServerId, ShardId, Time, Token};
+use onecopy_wire::{BlockAddr, LaneId, Member, Serial, ServerId, ShardId, Time, Token};
 
 use crate::admission::Admission;
 use crate::cache::{Ram, RamWalk};
@@ -54,7 +54,11 @@ pub(crate) struct Host {
     /// The servers for which the log has said in that epoch that shards wait.
     pub awaited: BTreeSet<ServerId>,
     pub shard_count: usize,
+    /// How many of them this lane has, in any role.
+    pub stored_shards: usize,
     pub volumes: Volumes,
+    /// The revocations that the map has. The process may know of more.
+    pub revoked: BTreeSet<Serial>,
     pub presence: Presence,
     pub ram: Ram,
     pub ram_walk: RamWalk,
@@ -108,7 +112,9 @@ impl Host {
             epoch: Epoch::default(),
             awaited: BTreeSet::new(),
             shard_count: map.shards.len(),
+            stored_shards: 0,
             volumes: map.volumes.clone(),
+            revoked: map.revoked.clone(),
             presence: Presence::new(&map.servers),
             ram_walk: RamWalk::default(),
             ram: Ram::new(arena, &map.volumes, map.shards.len()),

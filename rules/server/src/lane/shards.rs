@@ -122,6 +122,7 @@ impl Shards {
             *known = shard.entry;
             if !known.involves(cx.host.me.server) {
                 self.by_id.remove(&heard.shard);
+                cx.host.stored_shards = self.by_id.len();
                 self.leftovers.note(cx, known);
             }
         } else if let Some(old) = merge_entry(known, heard)
@@ -144,5 +145,6 @@ impl Shards {
         self.leftovers.spare(entry.shard);
         self.lease = MajorityLease::default();
         self.by_id.insert(Shard::new(cx.host.me.server, *entry));
+        cx.host.stored_shards = self.by_id.len();
     }
 }

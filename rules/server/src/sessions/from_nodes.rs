@@ -43,8 +43,8 @@ impl Server {
 
     /// A connection that has just come up has a limited credential. Those with the same small
     /// number share one allowance of grants.
-    pub fn limit_grants(&mut self, conn: ConnId, account: u32) {
-        self.host.nodes.limit(conn, account);
+    pub fn limit_grants(&mut self, conn: ConnId, account: u32, is_reader: bool) {
+        self.host.nodes.limit(conn, account, is_reader);
     }
 
     /// A node's connection ended.

@@ -100,6 +100,8 @@ struct Connection {
     asked: Option<(Time, VolumeId)>,
     /// It lets its leases lapse until it needs them, and its sessions are kept.
     is_resting: bool,
+    /// Its credential lets it only read.
+    is_reader: bool,
     /// The server that passes its bytes on, by the node's word.
     relay: Option<ServerId>,
 }
@@ -280,6 +282,7 @@ impl Nodes {
                 asked: None,
                 relay: None,
                 is_resting: false,
+                is_reader: false,
             },
         );
     }
@@ -324,9 +327,9 @@ impl Nodes {
         Some(*sender)
     }
 
-    pub(super) fn limit(&mut self, conn: ConnId, account: Account) {
+    pub(super) fn limit(&mut self, conn: ConnId, account: Account, is_reader: bool) {
         if let Some(it) = self.connections.get_mut(&conn) {
-            it.sender.account = Some(account);
+            (it.sender.account, it.is_reader) = (Some(account), is_reader);
         }
     }
 
@@ -395,12 +398,17 @@ impl Nodes {
 
     /// A connection of each node in the order in which they are asked to observe this server, so that
     /// its partners choose the same. Silent ones come last, and before them those with a limited credential.
+    /// Readers could make up any number of votes, so they have none while another node speaks.
     pub fn observers(&self, now: Time) -> Vec<(NodeId, ConnId)> {
         let all = self.roster.iter().filter_map(|(&id, it)| Some((id, it.connections().next()?)));
         let mut all = Vec::from_iter(all);
+        let is_silent = |node| self.last_heard(node).is_none_or(|at| now - at >= GONE);
+        let is_reader = |conn| self.connections[&conn].is_reader;
+        if all.iter().any(|&(node, conn)| !is_reader(conn) && !is_silent(node)) {
+            all.retain(|&(_, conn)| !is_reader(conn));
+        }
         all.sort_by_cached_key(|&(node, conn)| {
-            let is_silent = self.last_heard(node).is_none_or(|at| now - at >= GONE);
-            (is_silent, self.connections[&conn].sender.account.is_some())
+            (is_silent(node), self.connections[&conn].sender.account.is_some())
         });
         all
     }

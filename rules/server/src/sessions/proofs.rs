@@ -2,17 +2,19 @@
 //!
 //! A false version would stop the shard for every volume, so it takes a proof.
 
+use std::collections::BTreeSet;
+
 use onecopy_wire::proof::Proof;
-use onecopy_wire::{ShardId, Version};
+use onecopy_wire::{Serial, ShardId, Version};
 
 use crate::disk::Disk;
 use crate::{ConnId, Server};
 
 /// Who must have signed a proof.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Signer {
-    /// Any server of the cluster, even one whose credential has been revoked since.
-    AnyServer,
+pub enum Signer<'a> {
+    /// Any server of the cluster with another credential than these, even if that has been revoked.
+    AnyServerBut(&'a BTreeSet<Serial>),
     /// One that is still trusted, since a revoked key must not be able to stop a whole pair.
     TrustedServer,
 }
@@ -27,13 +29,16 @@ impl Server {
         disk: &dyn Disk,
         (conn, shard): (ConnId, ShardId),
         (seen, proof): (Version, Option<Proof>),
-        is_signed: impl FnOnce(&Proof, Signer) -> bool,
+        is_signed: impl FnOnce(&Proof, Signer<'_>) -> bool,
     ) -> Version {
         let Some(held) = self.shards.by_id.get(&shard) else { return Version::ZERO };
         self.host.nodes.note_unproved(conn, shard, seen);
         let proved = proof.filter(|proof| {
             if !held.was_paired {
-                return is_signed(proof, Signer::AnyServer);
+                // A map that has a revocation is later than all that its key truly signed, so a
+                // witnessed floor says as much. Only a map that was set back needs the proof.
+                let covered = held.entry.has_witnessed_floor().then_some(&self.host.revoked);
+                return is_signed(proof, Signer::AnyServerBut(covered.unwrap_or(&BTreeSet::new())));
             }
             disk.state(shard).lacks(&held.entry, proof.version)
                 && self.host.nodes.is_first_claim(conn, shard)

@@ -124,7 +124,7 @@ impl Holdings {
         self.sweep.void(node, token);
     }
 
-    /// Forgets some of the void grants.
+    /// Forgets some of the void grants. A large table that this empties gives its memory back.
     pub(in crate::primary) fn sweep(&mut self) {
         for _ in 0..Self::SWEPT_PER_TICK {
             let Some(part) = self.sweep.next_place() else { return };
@@ -132,6 +132,9 @@ impl Holdings {
                 if self.slots[slot].is_some_and(|it| !self.stands(&it)) {
                     self.free(slot);
                 }
+            }
+            if self.slots.len() > Self::PARTS && self.vacant.len() == self.slots.len() {
+                return *self = Self::default();
             }
         }
     }

@@ -18,8 +18,8 @@ use crate::sessions::{Caller, Sender};
 
 /// How long an expired session that is in nobody's way is kept, in case its node renews it.
 const GRACE: Duration = Duration::from_secs(2);
-/// The grants in one shard that the nodes of a limited credential may have, however small the server.
-const LEAST_ALLOWANCE: usize = 1 << 17;
+/// The grants at one server that the nodes of a limited credential may have, however small it is.
+const LEAST_ALLOWANCE: usize = 1 << 21;
 
 pub(in crate::primary) struct Session {
     id: SessionId,
@@ -206,7 +206,9 @@ impl Primary {
         version: Version,
     ) -> bool {
         let Some(account) = sender.account else { return true };
-        let allowance = LEAST_ALLOWANCE.max(cx.host.ram.server_capacity() / 2);
+        // Each shard has a fixed share, as its table keeps the size that it once had.
+        let shares = cx.host.stored_shards.max(1) * cx.host.lanes.count();
+        let allowance = LEAST_ALLOWANCE.max(2 * cx.host.ram.server_capacity()) / shares;
         // An engine keeps a block even without a grant, so it must get any that has another copy.
         // The disk's room bounds those.
         let is_engines = || {
