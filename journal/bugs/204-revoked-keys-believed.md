@@ -38,3 +38,11 @@ Such a node, if it hears no true server either, still believes someone who has s
 To close the rest, every node would need a lease from the coordinators, or proof of its server's.
 
 **Cost.** Without a majority, a cluster file that lacks a server no longer finds it. An audit names it as unreachable.
+
+## A node that hears no majority stops
+
+This was weighed again after 0.4.0, and not built. As it stands it would break a promise: a node that is cut only from the coordinators follows a takeover and goes on (`PartnerTellsWhoLeads`).
+
+- Believing a server only while a second process is heard keeps that promise, as every true process passes revocations on. But a stolen host has a server's key and a coordinator's.
+- The whole fix lets a node hear the majority through any server: it sends a nonce, and gets back the coordinators' signed lists. A thief can then only pass on the truth, or nothing.
+  That is a new exchange, which 912 could share.

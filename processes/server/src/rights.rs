@@ -77,6 +77,8 @@ pub fn screen(
         ToServer::Attend(attend) if !may_write(attend.volume) => return Decision::Ignore,
         // A reader must not be able to depose a server.
         ToServer::NoWay(_) if access.read_only => return Decision::Ignore,
+        // Nor to keep a dead one from being given up.
+        ToServer::LastHeard(_, ago) if access.read_only => *ago = None,
         ToServer::Witness { shard, seen, proof, .. } => {
             let is_signed = |Proof { version, signature }: &Proof, signer: Signer<'_>| {
                 let statement = Proof::statement(*shard, *version);

@@ -51,7 +51,7 @@ pub enum Refusal {
     #[error("server {0} has that address; give each server its own port")]
     AddressTaken(ServerId),
     #[error(
-        "either every server has a failure domain or none has, and a host's servers share one; \
+        "either every server has a failure domain or none has, and a host's servers must share one; \
          check --domain, or the domains in the cluster file"
     )]
     DomainMismatch,

@@ -81,7 +81,9 @@ impl MapState {
     fn check_neighbours(&self, id: ServerId, servers: &Servers) -> Result<(), Refusal> {
         let own = &servers.by_id[&id];
         let is_split = servers.by_id.iter().any(|(&other, it)| {
-            it.shares_host(own) && it.domain != own.domain && !self.map.has_retired(other)
+            // A server with no domain is one of its own.
+            let is_apart = other != id && (it.domain != own.domain || own.domain.is_none());
+            it.shares_host(own) && is_apart && !self.map.has_retired(other)
         });
         if is_split { Err(Refusal::DomainMismatch) } else { Ok(()) }
     }
