@@ -5,9 +5,9 @@ servers from those that the map still needs, and a drained one drops out of thos
 
 `recover` now asks every server that may have the shard, and one that the entry names counts as silent even if the cluster file lacks it.
 
-Test: `recover_waits_for_a_drained_server_that_keeps_the_shard`.
+Test: `recover_waits_for_a_drained_server_that_keeps_the_shard_until_it_is_declared_lost`.
 
-Cost: if that server is gone for good, use `--save` and `onecopy write`.
+Cost: a server that is gone for good must be [declared lost](890-recover-waited-for-a-lost-server.md).
 
 ## A repair between the read and the write
 

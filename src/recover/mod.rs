@@ -57,8 +57,9 @@ struct Copy {
 
 pub fn run(options: &Options, global: &Global) -> Result<()> {
     let file = global.cluster_file_with_keepers()?;
-    let volume = Control::new(&file).volume(&options.volume)?;
-    let (mut keepers, mut found) = (Keepers::connect(&file), Vec::new());
+    let control = Control::new(&file);
+    let volume = control.volume(&options.volume)?;
+    let (mut keepers, mut found) = (Keepers::connect(&file, control.map()?.servers), Vec::new());
     let blocks = lost_blocks(&file, &volume, options.block)?;
     if blocks.is_empty() {
         check_answered(keepers.absent())?;
@@ -105,7 +106,7 @@ fn check_answered(silent: BTreeSet<ServerId>) -> Result<()> {
     match name_some("server", silent) {
         Some(servers) => bail!(
             "no answer from {servers}, which may have a better copy; start it, or if it is gone \
-             for good, wait for `remirror_after`, and use --save and `onecopy write`"
+             for good, run `onecopy declare-lost` for it"
         ),
         None => Ok(()),
     }

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use onecopy_client::{Error, Failure, Placement, Volume, WriteOptions};
 use onecopy_cluster::ClusterFile;
-use onecopy_inspect::{Keepers, KeptKind, count};
+use onecopy_inspect::{Keepers, KeptCopy, count};
 use onecopy_wire::{Block, ServerId, map};
 use serde_json::json;
 
@@ -39,9 +39,11 @@ pub fn run(
     for lost in found {
         // The bytes are fetched again, since a whole volume's may not fit in memory.
         let kept = fetch(keepers, record, lost.block)?;
-        let has_current = kept.copies.iter().any(|it| it.kind == KeptKind::Current);
+        let is_lost_version = |it: &KeptCopy| it.version == Some(kept.version);
         let chosen = kept.copies.iter().find(|it| lost.copy_on(server) == Some(&Copy::of(it)));
-        let chosen = chosen.filter(|it| it.kind == KeptKind::Current || !has_current);
+        // The write frees every copy, so the acknowledged version gives way to no other.
+        let chosen =
+            chosen.filter(|it| is_lost_version(it) || !kept.copies.iter().any(is_lost_version));
         let is_restored = match chosen.filter(|_| kept.silent.is_empty()) {
             Some(copy) => write_if_lost(&volume, lost, &copy.bytes).with_context(|| {
                 format!("stopped at block {}, with {} restored", lost.block, restored.len())
@@ -54,8 +56,8 @@ pub fn run(
     global.print(&json!({ "restored": restored, "left": left }), text)?;
     ensure!(
         left.is_empty(),
-        "left as they were, as server {server} keeps nothing of them or they have changed: {}; \
-         run `onecopy recover` again",
+        "left as they were, as server {server} keeps nothing of them, another keeps the lost \
+         version, or they have changed: {}; run `onecopy recover` again",
         runs(&left)
     );
     Ok(())

@@ -106,7 +106,7 @@ fn take_disk_back(cluster: &mut TestCluster, old: PathBuf) {
 }
 
 #[test]
-fn recover_waits_for_a_drained_server_that_keeps_the_shard() {
+fn recover_waits_for_a_drained_server_that_keeps_the_shard_until_it_is_declared_lost() {
     let mut cluster = TestCluster::start(3);
     let addr = BlockAddr::new(filled(&cluster).id(), 700);
     let home = Control::new(cluster.file()).map().unwrap().locate(addr).home.map(|it| it.0);
@@ -119,6 +119,8 @@ fn recover_waits_for_a_drained_server_that_keeps_the_shard() {
     let missed = format!("no answer from server {}", home[0]);
     cluster.onecopy("recover db").fails(&missed);
     cluster.onecopy(&format!("recover db --restore-from {} --yes", home[1])).fails(&missed);
+    cluster.onecopy(&format!("declare-lost {} --yes --accept-data-loss", home[0])).ok();
+    assert_eq!(cluster.onecopy("recover db").json()["blocks"][0]["silent_servers"], json!([]));
 }
 
 #[test]

@@ -364,6 +364,11 @@ impl Servers {
         self.by_id.get(&id)?.lost_in
     }
 
+    /// Whether an operator has declared it lost, and it has not returned.
+    pub fn is_declared_lost(&self, id: ServerId) -> bool {
+        self.lost_in(id).is_some() || self.standing(id) == Standing::Lost
+    }
+
     /// Whether an operator wants it empty.
     pub fn is_draining(&self, id: ServerId) -> bool {
         self.by_id.get(&id).is_some_and(|info| info.is_draining)

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use onecopy_cluster::ClusterFile;
 use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
 use onecopy_wire::inspect::{Answer, KeptBytes, Query};
-use onecopy_wire::map::{ClusterMap, ShardEntry};
+use onecopy_wire::map::{ClusterMap, Servers, ShardEntry};
 use onecopy_wire::{Block, BlockAddr, ServerId, Version, checksum};
 use serde::Serialize;
 
@@ -58,17 +58,20 @@ pub struct Kept {
 pub struct Keepers {
     map: ClusterMap,
     servers: Vec<ServerId>,
+    /// Those that answered at first.
+    reached: BTreeSet<ServerId>,
     links: BTreeMap<ServerId, ServerClient>,
 }
 
 impl Keepers {
-    /// Connects to every server that is up.
-    pub fn connect(file: &ClusterFile) -> Self {
+    /// Connects to every server that is up. Only the coordinators know the `standings`.
+    pub fn connect(file: &ClusterFile, standings: Servers) -> Self {
         let census = Census::take(file, ANSWER_TIMEOUT);
         let present = file.servers.iter().filter(|it| census.servers[&it.id].is_ok());
+        let reached = present.clone().map(|it| it.id).collect();
         let links = present.filter_map(|it| Some((it.id, dial(file, it, DEFAULT_TIMEOUT).ok()?)));
         let (links, servers) = (links.collect(), census.servers.into_keys().collect());
-        Self { map: census.map, servers, links }
+        Self { map: ClusterMap { servers: standings, ..census.map }, servers, reached, links }
     }
 
     /// `None` if the block's primary does not tell its version.
@@ -91,7 +94,8 @@ impl Keepers {
                     Some(copy) => kept.copies.push(copy),
                     None => kept.silent.push(server),
                 },
-                _ => kept.silent.push(server),
+                _ if self.is_awaited(server) => kept.silent.push(server),
+                _ => {}
             }
         }
         Some(kept)
@@ -101,7 +105,12 @@ impl Keepers {
     /// does not count as lost.
     pub fn absent(&self) -> BTreeSet<ServerId> {
         let keepers = self.map.shards.iter().flat_map(|entry| self.keepers_of(entry));
-        keepers.filter(|server| !self.links.contains_key(server)).collect()
+        keepers.filter(|&it| !self.links.contains_key(&it) && self.is_awaited(it)).collect()
+    }
+
+    /// Only an operator's word ends the wait for a server, and not for one that is running.
+    fn is_awaited(&self, server: ServerId) -> bool {
+        !self.map.servers.is_declared_lost(server) || self.reached.contains(&server)
     }
 
     /// Asks whoever leads the shard by now, and waits out a hand-over or a fence.
@@ -140,7 +149,7 @@ impl KeptCopy {
         let bytes = Box::<Block>::try_from(kept.bytes).ok();
         let bytes = bytes.filter(|bytes| checksum(&bytes[..]) == kept.checksum)?;
         let kind = match kept.version {
-            _ if kept.is_disputed => KeptKind::Disputed,
+            Some(version) if version == lost && kept.is_disputed => KeptKind::Disputed,
             Some(version) if version == lost => KeptKind::Current,
             Some(version) if version > lost => KeptKind::Abandoned,
             Some(_) | None => KeptKind::Older,
