@@ -22,3 +22,5 @@ A drained server that never returns now holds those blocks up until `declare-los
 |---|---|
 | Excuse the timer in the checker | A dispute is for good, and a cut between two servers would be enough for one. |
 | Lift a dispute when an equal copy returns | The disk does not say whether a block was barred for being alone, or for differing. |
+
+Since [812](812-a-lone-copy-was-barred-for-good.md) nothing is barred for being alone, so the last two rules are gone.

@@ -7,11 +7,12 @@ use std::process::Command;
 
 use onecopy_client::{Client, Options};
 use onecopy_launch::LocalCluster;
+use onecopy_store::Store;
 use onecopy_wire::{BLOCK_SIZE, crc32c};
 use tempfile::TempDir;
 
 use crate::common::{
-    BINARY, Onecopy, PATIENCE, assert_holds, eventually, files, in_lanes, pattern, scratch,
+    BINARY, Onecopy, PATIENCE, assert_holds, eventually, files, in_lanes, pattern, scratch, server,
 };
 
 const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
@@ -121,19 +122,41 @@ fn of_the_writes_that_the_mirror_missed_only_pages_that_end_in_their_crc_await_r
     let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
     cluster.start_in_order().unwrap();
     let path = cluster.file_path().to_owned();
-    let onecopy = |line| Onecopy::new(line).cluster(&path);
+    let onecopy = |line: &str| Onecopy::new(line).cluster(&path);
     eventually("they are listed", || {
         onecopy_inspect::lost_blocks(cluster.file()).by_volume.into_values().flatten().eq(4..8)
     });
     let volume = Client::connect(cluster.file(), Options::default()).unwrap().volume("db").unwrap();
     assert_holds(&volume, 0..4, 1);
     onecopy("read db 4").fails("onecopy recover");
-    for line in ["recover db 4 --restore-from 1 --yes", "recover db --restore-from 0 --yes"] {
-        eventually("they are released", || onecopy(line).output().status.success());
+    // The older copies would cost the only ones of the acknowledged version.
+    for line in ["recover db --restore-from 1 --yes", "recover db 5 --restore-from 1 --yes"] {
+        onecopy(line).fails("another keeps the lost version");
     }
+    let saved = dir.path().join("saved");
+    onecopy(&format!("recover db 4 --save {}", saved.display())).ok();
+    volume.write(4, &fs::read(saved.join("db.4.server-1")).unwrap()).unwrap();
+    let recover = || onecopy("recover db --restore-from 0 --yes").output().status.success();
+    eventually("they are released", recover);
     assert_holds(&volume, 4..5, 0);
     assert!((5..8).all(|block| volume.read(block).unwrap()[..] == ending_in_crc(block)));
     cluster.wait_until_settled(PATIENCE).unwrap();
+}
+
+/// Before it was down, server 1 had no block at all.
+#[test]
+fn the_missed_writes_reach_a_mirror_that_had_none_though_it_restarts() {
+    let dir = unpack("5184592-outrun");
+    let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
+    // It is converted, and killed before it has heard of the cluster.
+    cluster.restart(server(1)).unwrap();
+    let is_converted = || Store::is_in_format_1(&dir.path().join("server-1"));
+    eventually("it is converted", || is_converted().is_ok_and(|it| it == Some(false)));
+    cluster.kill(server(1));
+    cluster.start_in_order().unwrap();
+    cluster.wait_until_settled(PATIENCE).unwrap();
+    let volume = Client::connect(cluster.file(), Options::default()).unwrap().volume("db").unwrap();
+    assert_holds(&volume, 0..32, 0);
 }
 
 // A known issue: a client that wrote those very bytes leaves the same disks.

@@ -184,6 +184,18 @@ def degraded(cluster: Cluster, name: str) -> None:
     cluster.store(f"{name}-degraded")
 
 
+def outrun(cluster: Cluster, name: str) -> None:
+    """Stopped with blocks 0 to 31 on server 0 and none on server 1. The map's floors are from before them."""
+    cluster.run("volume create db --size 1MiB")
+    cluster.stop("server-1")
+    with cluster.volume("db") as volume:
+        assert cluster.library.onecopy_discard(volume, c_uint64(0), c_uint64(32)) == 0
+        cluster.stop(*COORDINATORS)
+        assert cluster.write(volume, range(32), 0)
+    cluster.stop(*cluster.processes)
+    cluster.store(f"{name}-outrun")
+
+
 def deposed(cluster: Cluster, name: str) -> None:
     """Killed with an order to delete `db` in the log of coordinator 0 alone, as a cut-off leader leaves it."""
     fill_db(cluster)
@@ -265,7 +277,7 @@ def exports(cluster: Cluster, name: str) -> None:
     cluster.archive(f"{name}-exports", ["file", "stream"])
 
 
-KINDS = {it.__name__: it for it in [stopped, killed, outage, degraded, deposed, exports]}
+KINDS = {it.__name__: it for it in [stopped, killed, outage, degraded, outrun, deposed, exports]}
 KINDS |= {f"eventful-{it.__name__}": eventful(it) for it in [stopped, killed]}
 
 

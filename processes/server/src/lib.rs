@@ -9,6 +9,7 @@
 mod arena;
 mod bookmark;
 mod connection_limits;
+mod converted;
 mod directories;
 mod error;
 mod front;

@@ -1,6 +1,7 @@
 //! The ways in which a disk spoils what it holds.
 
 use onecopy_server_rules::disk::Disk;
+use onecopy_server_rules::disk::ShardState;
 use onecopy_wire::block::mix;
 use onecopy_wire::{BlockAddr, ShardId, Version};
 
@@ -241,6 +242,10 @@ impl Sim {
     fn migrate(&mut self, at: usize) {
         self.servers[at].disk.keep_only_crcs();
         self.stop(Host::Server(at), true);
+        for entry in &self.world.coordinators.map().shards {
+            let image = self.servers[at].disk.durable.shard_mut(entry.shard);
+            image.was_converted |= image.state != ShardState::default();
+        }
         self.note_lone_copies();
     }
 }

@@ -290,10 +290,8 @@ pub enum Guard {
     UnconfirmedIsCompared,
     /// 49: nor is it served or copied while no second copy agrees.
     LoneCrcIsBarred,
-    /// 49: only a server that can ask every holder takes a copy for the only one.
-    BarringAsksEveryHolder,
-    /// 49: and only once the map has given up each of them that is silent.
-    SilenceBarsNothing,
+    /// 49: a copy that is alone is on the list of damaged blocks, and is asked about until it is not.
+    LoneCrcIsAskedAgain,
     /// 51: a disk on which several blocks have turned out damaged is read in full.
     DamagedDiskIsReread,
     /// 51: so is one that may be a copy of a running server's.

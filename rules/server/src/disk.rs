@@ -98,7 +98,8 @@ pub struct Stored {
 /// Why a block is damaged: its disk knows the version, and cannot be relied on for the bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cause {
-    /// A read failed. The bytes stay, and reads go to the device as before.
+    /// A read failed, or nothing vouches for a block of format 1. The bytes stay, and reads go to
+    /// the device as before.
     Unreadable,
     /// Its bytes pass their own check, and differ from the other holder's. They stay, and read as
     /// [`Loaded::Damaged`].
@@ -114,6 +115,11 @@ pub struct Flaw {
     pub cause: Cause,
     /// No other holder could supply it when they were last asked.
     pub is_lost: bool,
+}
+
+impl Flaw {
+    /// Before anybody has been asked for the block.
+    pub const UNREADABLE: Self = Self { cause: Cause::Unreadable, is_lost: false };
 }
 
 /// How far a stored block can be relied on. A write or a copy sets it to the default.
@@ -376,6 +382,10 @@ pub trait Disk {
     /// Whether those, and the torn ones, all come from a release that acknowledges a write only once
     /// it has a witness or barriers.
     fn has_barriers(&self) -> bool;
+
+    /// Whether this very disk held the shard in the store's format 1. A block of that time which it
+    /// lacks then never reached it.
+    fn was_converted(&self, shard: ShardId) -> bool;
 
     /// Whether the disk has shown damage or may be a copy, and has yet to be read in full.
     fn needs_rereading(&self) -> bool;

@@ -37,7 +37,7 @@ use crate::process::{Flags, Process};
 use crate::ram_lists::RamLists;
 use crate::running_copy::{self, Search};
 use crate::throttled_log::Complaints;
-use crate::{ServerError, arena, known_map, labels, orderly_stop, positions, restore};
+use crate::{ServerError, arena, converted, known_map, labels, orderly_stop, positions, restore};
 
 /// How often a server that has no map yet looks whether it should stop.
 const STOP_CHECK: Duration = Duration::from_millis(100);
@@ -106,6 +106,7 @@ pub fn start(
         Search::start(&info.address, me, &credential)?.finish()?;
     }
     check_domain(file, id, &map)?;
+    store.health().set_converted(converted::shards(&map_ancestry.directories.data, &store, &map)?);
     map_ancestry.begin(|| map_link.mark(), parts.iter().map(|it| it.poller.waker()).collect())?;
     map_ancestry.directories.raise_version(credential.version())?;
     let history = map_link.mark().history;
@@ -200,6 +201,7 @@ pub fn tier_options(
     id: ServerId,
     directories: &Directories,
 ) -> Result<TierOptions, ServerError> {
+    converted::note_before_opening(&directories.data)?;
     let label = |dir| labels::renew(dir, file.id, id);
     Ok(TierOptions {
         flash: StoreOptions {

@@ -129,6 +129,11 @@ impl Store {
         })
     }
 
+    /// Whether the store in `dir`, if there is one, is in format 1. It blocks, and changes nothing.
+    pub fn is_in_format_1(dir: &Path) -> Result<Option<bool>, StoreError> {
+        Self::inspect(dir, |_, heads| Ok(matches!(heads, Found::Format1(_))))
+    }
+
     /// Fails if an earlier release's store in `dir` would be refused. It blocks, and changes nothing.
     pub(crate) fn check_convertible(dir: &Path) -> Result<(), StoreError> {
         Self::inspect(dir, recovery::check_convertible).map(drop)

@@ -219,6 +219,10 @@ impl Disk for Tiers {
         self.flash.has_barriers()
     }
 
+    fn was_converted(&self, shard: ShardId) -> bool {
+        self.health.was_converted(shard)
+    }
+
     fn note_failed_read(&mut self) -> bool {
         self.health.note_failed_read()
     }

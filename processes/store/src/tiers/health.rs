@@ -1,6 +1,6 @@
 //! What all lanes know of their disks' health. The server keeps it in files beside the store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Mutex, MutexGuard, OnceLock};
@@ -17,6 +17,7 @@ pub struct Health {
     scrub_places: Mutex<BTreeMap<ShardId, ScrubPlace>>,
     reread_places: Mutex<BTreeMap<ShardId, RereadPlace>>,
     current_pass: AtomicU32,
+    converted: OnceLock<BTreeSet<ShardId>>,
     saver: OnceLock<Thread>,
 }
 
@@ -66,6 +67,15 @@ impl Health {
 
     pub(super) fn outdate_passes_before(&self, pass: u32) {
         self.current_pass.fetch_max(pass, SeqCst);
+    }
+
+    /// Notes the shards that the disk held in format 1. Call it once, at the start.
+    pub fn set_converted(&self, shards: BTreeSet<ShardId>) {
+        self.converted.set(shards).expect("a server starts once");
+    }
+
+    pub(super) fn was_converted(&self, shard: ShardId) -> bool {
+        self.converted.get().is_some_and(|shards| shards.contains(&shard))
     }
 
     /// Returns the count before, if it has changed.

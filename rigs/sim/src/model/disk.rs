@@ -506,6 +506,10 @@ impl Disk for SimDisk {
         !self.lacks_barriers
     }
 
+    fn was_converted(&self, shard: ShardId) -> bool {
+        self.durable.shard(shard).was_converted
+    }
+
     fn checksum(&self, shard: ShardId, addr: BlockAddr) -> Option<Checksum> {
         let cell = self.visible.shard(shard).cell(addr);
         let stamp = cell.stamp.filter(|_| cell.condition == Condition::default())?;

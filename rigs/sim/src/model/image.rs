@@ -97,6 +97,7 @@ pub struct ShardImage {
     pub replaced: Vec<Replaced>,
     /// Its position without the last commit that a start left out, and with it.
     pub left_out: Option<(Version, Version)>,
+    pub was_converted: bool,
     blocks: BTreeMap<BlockAddr, Cell>,
     damaged: BTreeSet<BlockAddr>,
     unconfirmed: u64,

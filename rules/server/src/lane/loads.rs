@@ -136,8 +136,11 @@ impl Shard {
             cx.judge_read(ReadKind::Stored, has_failed);
         }
         let noted = match (has_failed, cause) {
-            (true, None) => Some(Flaw { cause: Cause::Unreadable, is_lost: false }),
-            (false, Some(Cause::Unreadable)) => None,
+            (true, None) => Some(Flaw::UNREADABLE),
+            // Bytes of format 1 are good only once a search has found what vouches for them.
+            (false, Some(Cause::Unreadable)) if !cx.disk.condition(shard, addr).is_unconfirmed => {
+                None
+            }
             _ => return,
         };
         if self.is_current(cx, (addr, load.version)) {
@@ -189,7 +192,9 @@ impl Shard {
     /// The scrub makes its own comparison.
     fn needs_comparing(&self, cx: &Cx<'_>, load: Load) -> bool {
         let shard = self.entry.shard;
-        cx.disk.damage(shard).unconfirmed > 0
+        // One that has a flaw counts only as damaged.
+        let damage = cx.disk.damage(shard);
+        damage.unconfirmed + damage.damaged > 0
             && cx.disk.condition(shard, load.addr).is_unconfirmed
             && !matches!(load.purpose, Purpose::Scrub(_))
             && Guard::UnconfirmedIsCompared.holds()

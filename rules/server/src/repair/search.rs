@@ -83,20 +83,12 @@ pub(crate) struct Repairs {
     walked: Option<BlockAddr>,
     next_walk: Time,
     pause: Duration,
-    was_converted: bool,
 }
 
 impl Repairs {
     /// More is damaged, or somebody new can be asked.
     pub fn hurry(&mut self) {
         (self.next_walk, self.pause) = (Time::ZERO, Duration::ZERO);
-    }
-
-    /// Whether this disk's copy of the shard came from format 1. Only that makes unconfirmed blocks,
-    /// and a resync may replace the last of them before it ends.
-    pub fn is_converted(&mut self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
-        self.was_converted |= cx.disk.damage(entry.shard).unconfirmed > 0;
-        self.was_converted
     }
 
     /// Keeps a load that failed, or found `unconfirmed` bytes, until a search has ended. Says whether
@@ -187,8 +179,10 @@ impl Repairs {
         if let Supply::Unconfirmed(content) = supply
             && self.is_uncompared(condition, wanted)
         {
-            let has_missed = cx.has_missed(entry, wanted, self.is_converted(cx, entry));
             let search = self.searches.get_mut(&wanted)?;
+            // A disk that has taken the place of the one which missed it goes by that one's word.
+            let has_missed = cx.has_missed(entry, wanted)
+                || search.offers.is_never_mirrored() && cx.is_missing(entry, wanted);
             // Its own kept version can second an offer, but is not stored as a repair.
             let is_seconded = content.is_intact() && search.offers.note(sender, content.checksum);
             let is_taken_alone = search.rounds == ROUNDS
@@ -234,7 +228,7 @@ impl Repairs {
             return Some((self.searches.remove(&wanted)?.loads, Ok(content)));
         }
         let search = self.searches.get_mut(&wanted)?;
-        if supply == Supply::Missed && sender == entry.partner_of(cx.host.me.server) {
+        if supply == Supply::Missed {
             search.offers.note_never_mirrored();
         }
         // Bytes that were damaged on their way are no refusal.
@@ -268,15 +262,20 @@ impl Repairs {
                 }
                 Err(LoadFailure::NoAnswer)
             }
-            Some(Some(own)) if condition.is_unconfirmed && !search.offers.clear_own(cx, own) => {
-                Err(LoadFailure::NoAnswer)
+            Some(Some(own)) if condition.is_unconfirmed && search.offers.clear_own(cx, own) => {
+                if is_current && condition.flaw.is_some() {
+                    cx.disk.confirm(entry.shard, wanted.0, own.checksum);
+                    cx.disk.set_flaw(entry.shard, wanted.0, None);
+                }
+                Ok(Some(own))
             }
-            Some(content) => Ok(content),
-            None if search.rounds < ROUNDS => {
+            Some(content) if !condition.is_unconfirmed => Ok(content),
+            // Whoever refused may have had one failed read.
+            own if search.rounds < ROUNDS && (own.is_none() || !search.refused.is_empty()) => {
                 search.ask(cx, entry, wanted);
                 return None;
             }
-            None => Err(search.give_up(cx, entry, wanted, is_current)),
+            own => Err(search.give_up(cx, entry, wanted, (is_current, own.is_some()))),
         };
         Some((self.searches.remove(&wanted)?.loads, bytes))
     }
@@ -329,7 +328,7 @@ impl Search {
         // Its own disk may have the version from before an undone write.
         if cx.replaced(entry, wanted).is_some() {
             self.asked.push(cx.host.me.server);
-            cx.on_want(entry, cx.host.me.server, wanted, false);
+            cx.on_want(entry, cx.host.me.server, wanted);
         }
         if self.asked.is_empty() {
             self.read_again(cx, entry, wanted);
@@ -348,33 +347,33 @@ impl Search {
         cx.load(entry.shard, Load { addr, version, term: entry.term, purpose: Purpose::Retry });
     }
 
+    /// `is_alone`: this disk can read it, but nothing vouches for those bytes.
     fn give_up(
         &self,
         cx: &mut Cx<'_>,
         entry: &ShardEntry,
-        wanted @ (addr, _): Wanted,
-        is_current: bool,
+        (addr, _): Wanted,
+        (is_current, is_alone): (bool, bool),
     ) -> LoadFailure {
         let host = &*cx.host;
         // A disk that reads nothing may come back with the copy that settles an offer.
-        if !self.offers.is_empty() && !self.is_rotten && !host.health.disk().reads().reads_others()
-        {
+        let has_read = is_alone || self.is_rotten || host.health.disk().reads().reads_others();
+        if !self.offers.is_empty() && !has_read {
             return LoadFailure::NoAnswer;
         }
         let has_answered = |id| self.refused.contains(&id) || self.offers.has(id);
         let silent = || host.sources(entry).filter(|&id| !has_answered(id));
-        let is_lost = silent().all(|id| host.has_stayed_away(entry.shard, id, cx.now));
         let may_answer = silent()
             .any(|id| entry.has_in_sync(id) || host.is_within_reach(entry.shard, id, cx.now));
-        let asks_all = host.asks_every_holder(entry) || !Guard::BarringAsksEveryHolder.holds();
-        // A dispute is for good, so it takes the map's word that the silent ones are gone.
-        let are_gone = silent().all(|id| host.presence.is_given_up(id)) && !may_answer
-            || is_lost && !Guard::SilenceBarsNothing.holds();
-        if is_current && asks_all && are_gone {
-            self.offers.bar(cx, entry, wanted);
-        }
+        let has_copy = is_alone || !self.offers.is_empty();
+        // For an intact copy it takes the map's word that the silent ones are gone.
+        let is_lost = silent().all(|id| {
+            has_copy && !may_answer && host.presence.is_given_up(id)
+                || !is_alone && host.has_stayed_away(entry.shard, id, cx.now)
+        });
+        let flaw = cx.disk.condition(entry.shard, addr).flaw;
         // Only its bytes take a block off the list. A holder that falls silent has brought none.
-        if let Some(flaw) = cx.disk.condition(entry.shard, addr).flaw
+        if let Some(flaw) = flaw.or(is_alone.then_some(Flaw::UNREADABLE))
             && is_current
             && is_lost
             && !flaw.is_lost
@@ -382,8 +381,8 @@ impl Search {
             tracing::warn!(block = ?addr, "no server can read a block");
             cx.disk.set_flaw(entry.shard, addr, Some(Flaw { is_lost, ..flaw }));
         }
-        // A holder that is down may yet second an offer.
-        let may_be_seconded = !(self.offers.is_empty() || are_gone || is_lost);
+        // A holder that is down may yet second it.
+        let may_be_seconded = has_copy && !is_lost;
         if may_answer || may_be_seconded { LoadFailure::NoAnswer } else { LoadFailure::NoCopy }
     }
 }

@@ -11,17 +11,11 @@ use crate::lane::purpose::{Load, Purpose};
 use crate::repair::search::Wanted;
 
 impl Cx<'_> {
-    pub fn on_want(
-        &mut self,
-        entry: &ShardEntry,
-        to: ServerId,
-        (addr, version): Wanted,
-        is_converted: bool,
-    ) {
+    pub fn on_want(&mut self, entry: &ShardEntry, to: ServerId, (addr, version): Wanted) {
         let condition = self.disk.condition(entry.shard, addr);
         let purpose = if let Some(replaced) = self.replaced(entry, (addr, version)) {
             Purpose::SupplyReplaced { to, is_confirmed: !replaced.is_unconfirmed }
-        } else if self.has_missed(entry, (addr, version), is_converted) {
+        } else if self.has_missed(entry, (addr, version)) {
             let missed = PeerMessage::Supply(addr, version, Supply::Missed);
             return self.tell_partner(entry.shard, to, &missed);
         } else if self.disk.version(entry.shard, addr) != version || self.is_ahead_of(entry) {
@@ -55,23 +49,22 @@ impl Cx<'_> {
 
     /// Whether this disk never got a version of format 1, as opposed to having lost it. An empty
     /// disk that has replaced another gets no version before the one that is wanted.
-    pub fn has_missed(
-        &self,
-        entry: &ShardEntry,
-        (addr, version): Wanted,
-        is_converted: bool,
-    ) -> bool {
-        let condition = self.disk.condition(entry.shard, addr);
+    pub fn has_missed(&self, entry: &ShardEntry, (addr, version): Wanted) -> bool {
+        let was_converted = self.disk.was_converted(entry.shard);
         match self.disk.version(entry.shard, addr) {
             // A resync leaves it missing after any failed read or late answer.
-            own if own == version => {
-                is_converted
-                    && condition.flaw.is_some_and(|flaw| flaw.cause == Cause::Missing)
-                    && self.replaced(entry, (addr, version)).is_none()
-            }
-            Version::ZERO => is_converted,
-            own => own < version || condition.is_unconfirmed,
+            own if own == version => was_converted && self.is_missing(entry, (addr, version)),
+            Version::ZERO => was_converted,
+            own => own < version || self.disk.condition(entry.shard, addr).is_unconfirmed,
         }
+    }
+
+    /// Whether this disk was told of that version, and has no bytes of it.
+    pub fn is_missing(&self, entry: &ShardEntry, (addr, version): Wanted) -> bool {
+        let flaw = self.disk.condition(entry.shard, addr).flaw;
+        self.disk.version(entry.shard, addr) == version
+            && flaw.is_some_and(|flaw| flaw.cause == Cause::Missing)
+            && self.replaced(entry, (addr, version)).is_none()
     }
 
     /// Coordinators that have forgotten a term give its versions to other bytes.

@@ -58,9 +58,7 @@ impl Shards {
                 self.on_merge(cx, sender, shard, revision, step);
             }
             PeerMessage::Want(addr, version) => {
-                let is_converted =
-                    self.of(addr).is_some_and(|it| it.repairs.is_converted(cx, &it.entry));
-                cx.on_want(&self.elsewhere(addr), sender.server, (addr, version), is_converted);
+                cx.on_want(&self.elsewhere(addr), sender.server, (addr, version));
             }
             PeerMessage::Supply(addr, version, supply) => {
                 if let Some(shard) = self.of(addr) {

@@ -42,12 +42,6 @@ impl Host {
         entry.sources_of(self.me.server, &self.presence.servers)
     }
 
-    /// A newcomer cannot ask those who have left, nor can the server that it replaces ask it.
-    pub fn asks_every_holder(&self, entry: &ShardEntry) -> bool {
-        let mut others = entry.sources_of(entry.home[0], &self.presence.servers);
-        others.all(|id| id == self.me.server || self.sources(entry).any(|asked| asked == id))
-    }
-
     /// The servers that it keeps a link with for a shard.
     pub fn linked_for(&self, entry: &ShardEntry) -> impl Iterator<Item = ServerId> + use<> {
         entry.links_of(self.me.server, &self.presence.servers)

@@ -93,29 +93,29 @@ fn with_a_silent_former_holder() -> Verdict<Sim> {
 }
 
 #[test]
-fn a_silent_former_holder_can_still_second_its_blocks_when_it_returns() {
-    needs(Guard::SilenceBarsNothing, Promise::Saved, || {
+fn a_silent_former_holder_can_still_second_its_blocks_when_it_returns() -> Verdict {
+    for faults in [&[][..], &[DeclareLost(1)]] {
         let mut sim = with_a_silent_former_holder()?;
+        sim.inject(faults)?;
+        sim.run_for(ms(5000))?;
         sim.inject(&[Start(S1)])?;
         sim.run_for(ms(20_000))?;
         finish_with_none_lost(&mut sim)?;
         assert_all_good_on(&sim, [0, 2]);
-        Ok(())
-    });
+    }
+    Ok(())
 }
 
 #[test]
-fn so_can_one_that_is_given_the_shard_back_and_that_the_leaver_cannot_ask() {
-    needs(Guard::BarringAsksEveryHolder, Promise::Saved, || {
-        let mut sim = with_a_silent_former_holder()?;
-        sim.inject(&[Replace(2, 1)])?;
-        sim.run_for(ms(4500))?;
-        sim.inject(&[Start(S1)])?;
-        sim.run_for(ms(20_000))?;
-        finish_with_none_lost(&mut sim)?;
-        assert_all_good_on(&sim, [0, 1]);
-        Ok(())
-    });
+fn so_can_one_that_is_given_the_shard_back_and_that_the_leaver_cannot_ask() -> Verdict {
+    let mut sim = with_a_silent_former_holder()?;
+    sim.inject(&[Replace(2, 1)])?;
+    sim.run_for(ms(4500))?;
+    sim.inject(&[Start(S1)])?;
+    sim.run_for(ms(20_000))?;
+    finish_with_none_lost(&mut sim)?;
+    assert_all_good_on(&sim, [0, 1]);
+    Ok(())
 }
 
 #[test]
@@ -142,7 +142,8 @@ fn a_read_that_comes_before_the_pass_gets_no_wrong_page() {
                 failed += u64::from(sim.wait(read)? == Done::Failed(Failure::Corrupt));
             }
             sim.run_for(ms(60_000))?;
-            assert_eq!([failed, damage(&mut sim, 1).damaged], [BLOCKS; 2]);
+            let Counts { damaged, unconfirmed, .. } = damage(&mut sim, 1);
+            assert_eq!([failed, damage(&mut sim, 0).lost, damaged + unconfirmed], [BLOCKS; 3]);
             Ok(())
         });
     }
@@ -199,20 +200,18 @@ fn a_wrong_page_is_neither_served_nor_copied_once_the_mirror_is_declared_lost() 
 }
 
 #[test]
-fn a_move_off_a_mirror_that_is_away_bars_no_block_that_it_can_vouch_for() {
-    needs(Guard::BarringAsksEveryHolder, Promise::Saved, || {
-        for_each_timing(5, |timing| {
-            let mut sim = filled(Config { seed: timing.seed, ..config_with_spare() })?;
-            sim.inject(&[Crash(S1)])?;
-            sim.run_to(|sim| sim.in_sync() == [S0])?;
-            sim.inject(&[Wear(0, Migrate), Wear(1, Migrate), Start(S0), Drain(1)])?;
-            sim.run_for(ms(10_000))?;
-            sim.inject(&[Start(S1)])?;
-            sim.run_to(|sim| blocks().all(|addr| sim.good_holders(addr).contains(&2)))?;
-            assert_eq!(sim.lost_blocks(), []);
-            sim.finish()
-        })
-    });
+fn a_move_off_a_mirror_that_is_away_bars_no_block_that_it_can_vouch_for() -> Verdict {
+    for_each_timing(5, |timing| {
+        let mut sim = filled(Config { seed: timing.seed, ..config_with_spare() })?;
+        sim.inject(&[Crash(S1)])?;
+        sim.run_to(|sim| sim.in_sync() == [S0])?;
+        sim.inject(&[Wear(0, Migrate), Wear(1, Migrate), Start(S0), Drain(1)])?;
+        sim.run_for(ms(10_000))?;
+        sim.inject(&[Start(S1)])?;
+        sim.run_to(|sim| blocks().all(|addr| sim.good_holders(addr).contains(&2)))?;
+        assert_eq!(sim.lost_blocks(), []);
+        sim.finish()
+    })
 }
 
 #[test]
@@ -260,12 +259,16 @@ fn write_both_kinds(sim: &mut Sim, addrs: &[BlockAddr]) -> Verdict<Vec<BlockAddr
 }
 
 fn assert_all_good_but(sim: &mut Sim, barred: &[BlockAddr]) {
+    assert_all_but_are_on(sim, barred, [0, 1]);
+}
+
+fn assert_all_but_are_on(sim: &mut Sim, barred: &[BlockAddr], holders: [usize; 2]) {
     let count = barred.len() as u64;
     let expected = Counts { damaged: count, lost: count, unconfirmed: 0 };
-    assert_eq!([0, 1].map(|at| damage(sim, at)), [expected; 2]);
+    assert_eq!(holders.map(|at| damage(sim, at)), [expected; 2]);
     assert_eq!(sim.lost_blocks(), barred);
     for addr in blocks().filter(|it| !barred.contains(it)) {
-        assert_eq!(sim.good_holders(addr), [0, 1], "{addr:?}");
+        assert_eq!(sim.good_holders(addr), holders, "{addr:?}");
     }
 }
 
@@ -288,11 +291,87 @@ fn so_they_do_if_the_resync_could_not_read_them() -> Verdict {
     sim.inject(&[Wear(0, Migrate), Wear(1, Migrate)])?;
     sim.inject(&[Wear(0, FailReads(100)), Start(S0), Start(S1)])?;
     sim.run_for(ms(15_000))?;
-    assert_eq!(damage(&mut sim, 1).damaged, 2);
+    assert_eq!(sim.in_sync().len(), 2);
+    assert_eq!([0, 1].map(|at| sim.good_holders(block(at))), [[0]; 2]);
     sim.inject(&[Wear(0, FailReads(0))])?;
     sim.run_for(ms(30_000))?;
     assert_all_good_but(&mut sim, &barred);
     Ok(())
+}
+
+/// Server 1 was down while every block was written, and then both were converted.
+fn with_missed_writes(mut sim: Sim) -> Verdict<(Sim, Vec<BlockAddr>)> {
+    sim.inject(&[Crash(S1)])?;
+    let barred = write_both_kinds(&mut sim, &Vec::from_iter(blocks()))?;
+    sim.inject(&[Wear(0, Migrate), Wear(1, Migrate)])?;
+    Ok((sim, barred))
+}
+
+#[test]
+fn so_they_do_if_some_reads_fail_for_a_while() -> Verdict {
+    for_each_timing(5, |config| {
+        let (mut sim, barred) = with_missed_writes(filled(config)?)?;
+        sim.inject(&[Wear(0, FailReads(50)), Start(S0), Start(S1)])?;
+        sim.run_for(ms(15_000))?;
+        sim.inject(&[Wear(0, FailReads(0))])?;
+        sim.run_for(ms(30_000))?;
+        assert_all_good_but(&mut sim, &barred);
+        Ok(())
+    })
+}
+
+#[test]
+fn nor_do_such_reads_cost_a_block_that_both_disks_have() -> Verdict {
+    for_each_timing(6, |config| {
+        let flaky = config.seed as usize % 2;
+        let mut sim = filled(config)?;
+        sim.inject(&[Wear(0, Migrate), Wear(1, Migrate)])?;
+        sim.inject(&[Wear(flaky, FailReads(60)), Start(S0), Start(S1)])?;
+        sim.run_for(ms(15_000))?;
+        sim.inject(&[Wear(flaky, FailReads(0))])?;
+        sim.run_for(ms(30_000))?;
+        assert_all_good_but(&mut sim, &[]);
+        Ok(())
+    })
+}
+
+#[test]
+fn missed_writes_reach_a_mirror_that_has_no_block_of_the_shard() -> Verdict {
+    let (mut sim, barred) = with_missed_writes(Sim::healthy(config())?)?;
+    sim.inject(&[Start(S0), Start(S1)])?;
+    sim.run_for(ms(15_000))?;
+    assert_all_good_but(&mut sim, &barred);
+    sim.finish()
+}
+
+#[test]
+fn and_the_server_that_has_taken_its_place_if_it_starts_late() -> Verdict {
+    let replace = [Drain(2), Replace(1, 2)];
+    for leave in [&[Drain(1)][..], &replace, &[&replace[..], &[DeclareLost(1)]].concat()] {
+        for has_blocks in [true, false] {
+            let start = if has_blocks { filled } else { Sim::healthy };
+            let (mut sim, barred) = with_missed_writes(start(config_with_spare())?)?;
+            sim.inject(&[Start(S0)])?;
+            sim.inject(leave)?;
+            sim.run_to(|sim| sim.in_sync() == [S0, S2])?;
+            sim.run_for(ms(15_000))?;
+            sim.inject(&[Start(S1)])?;
+            sim.run_for(ms(30_000))?;
+            assert_all_but_are_on(&mut sim, &barred, [0, 2]);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_copy_beside_a_rotten_one_is_listed_as_lost_before_anybody_reads_it() {
+    needs(Guard::LoneCrcIsAskedAgain, Promise::Saved, || {
+        let mut sim = filled(config())?;
+        sim.inject(&[Damage(1, BLOCK)])?;
+        migrate(&mut sim, &[0, 1])?;
+        sim.run_for(ms(6000))?;
+        ensure(damage(&mut sim, 0).lost == 1, Promise::Saved, || "it is not listed".into())
+    });
 }
 
 #[test]

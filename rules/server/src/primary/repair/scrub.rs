@@ -1,10 +1,11 @@
 //! Has the mirror compare each block that a scrub or a check has read on this disk.
 
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::peer::{Comparison, Sample, ToMirror};
 use onecopy_wire::session::Demand;
 use onecopy_wire::{BlockAddr, Version};
 
-use crate::disk::Stored;
+use crate::disk::{Flaw, Stored};
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
 use crate::primary::Primary;
@@ -53,6 +54,10 @@ impl Primary {
                         cx.host.ram.remove(cx.net, slot);
                     }
                     self.recall(cx, addr, Demand::Drop);
+                }
+                // Another holder may vouch for it, and the search for damaged blocks asks them all.
+                Comparison::Unknown if Guard::LoneCrcIsAskedAgain.holds() => {
+                    cx.disk.set_flaw(self.shard, addr, Some(Flaw::UNREADABLE));
                 }
                 Comparison::Unknown => {}
             }

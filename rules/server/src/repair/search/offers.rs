@@ -1,15 +1,12 @@
 //! The unconfirmed copies that a search has been offered.
 //!
 //! Format 1's CRC can pass one page for another, so such bytes count only if a second copy agrees.
-//! A copy that stays alone is barred, and kept for `recover`.
+//! A copy that stays alone counts as lost, but only until a server comes that vouches for it.
 
 use onecopy_protocol::guard::Guard;
-use onecopy_wire::map::ShardEntry;
-use onecopy_wire::peer::{PeerMessage, Supply};
 use onecopy_wire::{BLOCK_SIZE, Checksum, Content, ServerId, crc32c};
 use smallvec::SmallVec;
 
-use super::Wanted;
 use crate::lane::host::Cx;
 
 /// The CRC-32C of any bytes that end in their own, plain or inverted.
@@ -44,6 +41,10 @@ impl Offers {
         self.is_never_mirrored = true;
     }
 
+    pub fn is_never_mirrored(&self) -> bool {
+        self.is_never_mirrored
+    }
+
     pub fn is_empty(&self) -> bool {
         self.copies.is_empty()
     }
@@ -58,25 +59,10 @@ impl Offers {
 
     /// Whether this disk's unconfirmed bytes may be used, given that no offer contradicts them.
     pub fn clear_own(&self, cx: &Cx<'_>, own: Content<'_>) -> bool {
-        self.others(cx.host.me.server).next().is_some()
+        self.copies.iter().any(|&(server, _)| server != cx.host.me.server)
             || self.is_never_mirrored && is_told_by_crc(own)
             || !Guard::LoneCrcIsBarred.holds()
             || !Guard::UnconfirmedIsCompared.holds()
-    }
-
-    /// Call it once nobody is left who could second them.
-    pub fn bar(&self, cx: &mut Cx<'_>, entry: &ShardEntry, (addr, version): Wanted) {
-        for holder in self.others(cx.host.me.server) {
-            cx.tell_partner(
-                entry.shard,
-                holder,
-                &PeerMessage::Supply(addr, version, Supply::Disputed),
-            );
-        }
-    }
-
-    fn others(&self, me: ServerId) -> impl Iterator<Item = ServerId> {
-        self.copies.iter().map(|&(server, _)| server).filter(move |&server| server != me)
     }
 }
 
