@@ -267,7 +267,7 @@ fn a_server_that_cannot_write_its_record_stops() {
 }
 
 #[test]
-fn a_server_that_was_given_up_stops_once_its_heir_has_refused_the_backup() {
+fn a_server_that_was_given_up_serves_nothing_under_a_backup_until_its_heir_is_lost() {
     let mut cluster = filled(TestCluster::start(2));
     cluster.kill(server(1));
     write(&cluster, "v", 2);
@@ -284,15 +284,17 @@ fn a_server_that_was_given_up_stops_once_its_heir_has_refused_the_backup() {
     restore(&mut cluster);
     cluster.restart(server(0)).unwrap();
     let client = cluster.client(0);
-    let volume = client.volume("v").unwrap();
-    // Until server 1 is back, nothing tells this from a power cut.
-    eventually("server 0 answers", || volume.read(BLOCKS.start).is_ok());
+    let hasty = client.volume("v").unwrap().with_timeout(onecopy_protocol::timing::LEASE * 3);
+    expect_warning(&cluster, "server-awaited", "server 1");
+    hasty.read(BLOCKS.start).unwrap_err();
 
     cluster.restart(server(1)).unwrap();
     expect_warning(&cluster, "other-history", "server 1");
     crate::expect_exit(&mut cluster, server(1), "lacks changes");
-    let hasty = volume.with_timeout(onecopy_protocol::timing::LEASE * 2);
-    eventually("server 0 stops answering", || hasty.read(BLOCKS.start).is_err());
+    COORDINATORS.into_iter().for_each(|role| cluster.kill(role));
+    COORDINATORS.into_iter().for_each(|role| cluster.restart(role).unwrap());
+    expect_warning(&cluster, "server-awaited", "server 1");
+    hasty.read(BLOCKS.start).unwrap_err();
     Control::new(cluster.file()).declare_lost(ServerId(1), false).unwrap();
     expect(&cluster, "v", 2);
 }

@@ -17,6 +17,7 @@ use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, Volumes};
 use onecopy_wire::notes::{Note, Promise};
 use onecopy_wire::proof::Attestation;
 use onecopy_wire::space::SpaceReport;
+use onecopy_wire::version::Since;
 use onecopy_wire::version::{Build, Builds};
 use onecopy_wire::{Serial, ServerId};
 use serde::{Deserialize, Serialize};
@@ -121,6 +122,8 @@ pub enum Answer {
         findings: Vec<Finding>,
         /// From a leader: what the disks lack room for.
         outlook: Outlook,
+        /// The servers without whose word some shards get no lease.
+        awaited: Since<6, Vec<ServerId>>,
     },
     /// The whole map.
     Map(ClusterMap),

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use onecopy_map_rules::space::Outlook;
 use onecopy_wire::health::Finding;
 use onecopy_wire::version::Builds;
+use onecopy_wire::version::Since;
 use onecopy_wire::{Serial, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +60,8 @@ pub struct CoordinatorStatus {
     /// From a leader: what the disks lack room for.
     #[serde(skip)]
     pub outlook: Outlook,
+    /// The servers without whose word some shards get no lease.
+    pub awaited: Since<6, Vec<ServerId>>,
     /// It answered, but will not talk to this caller.
     #[serde(skip)]
     pub refuses: bool,
@@ -151,7 +154,7 @@ impl Control {
             connection::call(&it, &self.racers.roster, entry, &Call::Status, deadline)
         });
         let refuses = answer.as_ref().is_err_and(Failure::needs_operator);
-        let (mut others, mut findings, mut outlook) = Default::default();
+        let (mut others, mut findings, mut outlook, mut awaited) = Default::default();
         let (pid, state, problem, refused_by) = match answer {
             Ok((
                 Answer::Status {
@@ -162,10 +165,11 @@ impl Control {
                     lags,
                     findings: found,
                     outlook: room,
+                    awaited: listed,
                 },
                 _,
             )) => {
-                (others, findings, outlook) = (lags, found, room);
+                (others, findings, outlook, awaited) = (lags, found, room, listed);
                 (Some(pid), state, problem, refusers)
             }
             Ok(_) => unreachable(wrong_answer().to_string()),
@@ -183,6 +187,7 @@ impl Control {
             refused_by,
             findings,
             outlook,
+            awaited,
             refuses,
         };
         (status, others)

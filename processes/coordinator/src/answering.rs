@@ -68,10 +68,6 @@ pub async fn answer(node: &Node, sender: Sender, request: Request) -> Result<Res
             leading::pass_lead(node, raft()?, sender.id).await;
             Response::Considered(())
         }
-        Request::Ahead(servers) => {
-            node.servers_ahead.adopt(servers);
-            Response::Considered(())
-        }
         Request::Dismiss(run) => {
             node.vetted.dismiss(run);
             Response::Considered(())

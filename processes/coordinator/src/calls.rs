@@ -6,6 +6,7 @@ use onecopy_cluster::messages::{Answer, Call, MAX_REQUEST};
 use onecopy_map_rules::space::Outlook;
 use onecopy_map_rules::{Action, Order, Refusal};
 use onecopy_protocol::guard::Guard;
+use onecopy_wire::version::Since;
 use tokio::time::timeout;
 
 use crate::consensus::PEER_TIMEOUT;
@@ -62,13 +63,14 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
                 )
             });
             let (findings, outlook) = judged.unwrap_or_default();
-            let mut refusers = node.servers_ahead.awaited(&node.machine.ledger.borrow());
-            refusers.extend(node.refusers.list());
+            let awaited =
+                Vec::from_iter(node.machine.ledger.borrow().state.awaited().keys().copied());
             Ok(Answer::Status {
                 pid: std::process::id(),
                 state,
                 problem,
-                refusers: Vec::from_iter(refusers),
+                refusers: node.refusers.list(),
+                awaited: Since(awaited),
                 findings,
                 outlook,
                 lags: node.lags().unwrap_or_default(),

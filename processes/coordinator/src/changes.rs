@@ -72,6 +72,7 @@ impl Changes {
             MapEdit::Floor { .. } | MapEdit::Generation(_) => {}
             MapEdit::Lost(_)
             | MapEdit::Detacher(..)
+            | MapEdit::Awaited(..)
             | MapEdit::Receipt(..)
             | MapEdit::ExpiredReceipts(_) => {}
         }

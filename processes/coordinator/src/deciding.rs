@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use onecopy_cluster::messages::MAX_PROPOSALS;
 use onecopy_map_rules::space::Survey;
-use onecopy_map_rules::{Action, Order, Outcome, Refusal};
+use onecopy_map_rules::{Action, MapEdit, Order, Outcome, Refusal};
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::map::{Change, ClusterMap, Proposal, ShardEntry};
 use tokio::sync::{Mutex, mpsc, oneshot};
@@ -37,6 +37,7 @@ enum Submission {
     Order(Order, oneshot::Sender<Verdict>),
     Positions(oneshot::Sender<()>),
     Plan(oneshot::Sender<()>),
+    Edit(MapEdit, oneshot::Sender<()>),
 }
 
 /// Proposals and orders on their way into the log. Those that arrive during one commit share the next.
@@ -71,6 +72,11 @@ impl Proposals {
     /// Tries once to have the planner run, on what the servers have reported by then.
     pub async fn plan(&self) {
         self.ask(Submission::Plan).await;
+    }
+
+    /// Whether an edit that rests on no part of the map is known to have been made.
+    pub async fn edit(&self, edit: MapEdit) -> bool {
+        self.ask(|done| Submission::Edit(edit, done)).await.is_some()
     }
 
     async fn ask<T>(&self, submission: impl FnOnce(oneshot::Sender<T>) -> Submission) -> Option<T> {
@@ -118,6 +124,7 @@ struct Batch {
     copiers: Vec<oneshot::Sender<()>>,
     /// Those that want the planner run, whatever else changes.
     planners: Vec<oneshot::Sender<()>>,
+    edits: Vec<(MapEdit, oneshot::Sender<()>)>,
 }
 
 impl Batch {
@@ -129,6 +136,7 @@ impl Batch {
             }
             Submission::Positions(done) => self.copiers.push(done),
             Submission::Plan(done) => self.planners.push(done),
+            Submission::Edit(edit, done) => self.edits.push((edit, done)),
             Submission::Order(_, done) if done.is_closed() => {}
             Submission::Order(order, done) => {
                 self.orders.push(order);
@@ -153,7 +161,8 @@ impl Batch {
             floors::raises(node, &ledger, self.to_raise(ledger.state.map()).into_iter());
         proposals.extend(&self.proposals);
         let space = Survey { reports: node.disks.reports(), is_news: !self.planners.is_empty() };
-        let (edits, verdicts) = ledger.state.decide(&proposals, &self.orders, Some(space), now);
+        let (decided, verdicts) = ledger.state.decide(&proposals, &self.orders, Some(space), now);
+        let edits = self.edits.iter().map(|(edit, _)| edit.clone()).chain(decided).collect();
         let has_proposals = !self.servers.is_empty() || node.has_witnessed.load(Relaxed);
         (Decision { read_at: ledger.position(), has_proposals, edits }, verdicts)
     }
@@ -189,7 +198,8 @@ impl Batch {
 
     fn answer(self, verdicts: Vec<Verdict>) {
         assert_eq!(verdicts.len(), self.callers.len(), "each order has a verdict");
-        for done in self.servers.into_iter().chain(self.copiers).chain(self.planners) {
+        let editors = self.edits.into_iter().map(|(_, done)| done);
+        for done in editors.chain(self.servers).chain(self.copiers).chain(self.planners) {
             let _ = done.send(());
         }
         for (done, verdict) in self.callers.into_iter().zip(verdicts) {

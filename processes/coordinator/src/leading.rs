@@ -15,7 +15,7 @@ use crate::consensus::{LEADER_SILENCE, Raft};
 use crate::ledger::Ledger;
 use crate::node::{Node, fatal};
 use crate::peers::Request;
-use crate::{Error, echoes};
+use crate::{Error, echoes, set_back};
 
 const PAUSE: Duration = Duration::from_millis(20);
 /// How long a stopping leader waits for its heir. After that, the others hold an election.
@@ -65,7 +65,8 @@ fn opening(node: &Node) -> Result<Option<Command>, Error> {
     if !ledger.is_formed() {
         return Ok(Some(Command::Form(HistoryId(node.run), node.file.initial_map()?)));
     }
-    Ok(is_epoch_due(node, &ledger).then_some(Command::BeginEpoch))
+    let next = || set_back::await_heirs(node, &ledger).unwrap_or(Command::BeginEpoch);
+    Ok(is_epoch_due(node, &ledger).then(next))
 }
 
 /// Whether the ledger's epoch is from before the coordinators last started with none voting.

@@ -12,6 +12,7 @@ use onecopy_cluster::Interest;
 use onecopy_cluster::messages::{
     Answer, FromLink, KEEPALIVE, MAX_PROPOSALS, MAX_REQUEST, MapMark, ToLink,
 };
+use onecopy_map_rules::MapEdit;
 use onecopy_map_rules::runs::Run;
 use onecopy_wire::health::Report;
 use onecopy_wire::history::Epoch;
@@ -26,7 +27,7 @@ use crate::framed::{Ended, Framed};
 use crate::node::Node;
 use crate::notes::{self, Arrival};
 use crate::runs::ServerLock;
-use crate::{calls, echoes, leading, rights};
+use crate::{calls, echoes, leading, rights, set_back};
 
 /// How many frames of one link's proposals may be uncommitted. Later ones are gathered into one, and
 /// only when that is full is the link no longer read. A server repeats its proposals during a slow
@@ -103,6 +104,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
         watch: None,
         server_lock: ServerLock::default(),
         introduced: None,
+        running: None,
         epoch: None,
         last_sent: Instant::now(),
         floors: BTreeMap::new(),
@@ -114,6 +116,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
     let mut in_flight = FuturesUnordered::new();
     let mut calls = FuturesUnordered::new();
     let mut pleas = FuturesUnordered::new();
+    let mut vouches = FuturesUnordered::new();
     let mut gathered = Vec::new();
     // Setting a timer for each message would cost more than most messages do.
     let mut quiet = pin!(sleep(KEEPALIVE));
@@ -129,6 +132,9 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
             let server = rights::check_proposals(&link.framed.peer().holder, &frame)?;
             in_flight.push(propose(node, server, frame));
         }
+        if vouches.is_empty() {
+            vouches.extend(link.awaited_server().map(|server| vouch(node, server)));
+        }
         let has_room = gathered.len() < MAX_PROPOSALS;
         tokio::select! {
             _ = reign.changed() => link.announce().await?,
@@ -137,6 +143,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
             Some(shards) = in_flight.next() => link.push(shards).await?,
             Some(answer) = calls.next() => link.send(answer).await?,
             Some(_) = pleas.next() => {}
+            Some(()) = vouches.next() => {}
             challenged = link.server_lock.challenged() => {
                 challenged?;
                 link.send(ToLink::Challenge).await?;
@@ -218,6 +225,12 @@ async fn propose(node: &Node, server: ServerId, mut proposals: Vec<Proposal>) ->
     if node.proposals.submit(proposals).await { shards } else { BTreeSet::new() }
 }
 
+async fn vouch(node: &Node, server: ServerId) {
+    if !node.proposals.edit(MapEdit::Awaited(server, None)).await {
+        sleep(PAUSE).await;
+    }
+}
+
 struct Link<'a> {
     node: &'a Node,
     framed: &'a mut Framed,
@@ -226,6 +239,8 @@ struct Link<'a> {
     server_lock: ServerLock,
     /// The server's process, until its watch shows that it is of our history.
     introduced: Option<Run>,
+    /// The server, once its lanes have spoken. Until then its store may yet refuse the first map.
+    running: Option<ServerId>,
     /// The last that it was told.
     epoch: Option<Epoch>,
     last_sent: Instant,
@@ -235,6 +250,13 @@ struct Link<'a> {
 }
 
 impl Link<'_> {
+    /// The server, if it runs under this leader's map and that still waits for it.
+    fn awaited_server(&self) -> Option<ServerId> {
+        let server = self.running.filter(|_| self.watch.is_some())?;
+        let is_awaited = self.node.machine.ledger.borrow().state.awaited().contains_key(&server);
+        (is_awaited && self.node.reign.borrow().is_some()).then_some(server)
+    }
+
     async fn announce(&mut self) -> Result<(), Ended> {
         self.watch = None;
         let reign = *self.node.reign.borrow();
@@ -287,11 +309,12 @@ impl Link<'_> {
         self.send(ToLink::Judgement(judgement)).await
     }
 
-    fn note_space(&self, report: SpaceReport) -> Result<(), Ended> {
+    fn note_space(&mut self, report: SpaceReport) -> Result<(), Ended> {
         let holder = &self.framed.peer().holder;
         let Holder::Server(server) = *holder else {
             return Err(holder.may_not("reporting a server's space").into());
         };
+        self.running = Some(server);
         if self.watch.is_some() {
             self.node.disks.note(server, report);
         }
@@ -303,6 +326,7 @@ impl Link<'_> {
         let Holder::Server(server) = *holder else {
             return Err(holder.may_not("asking for a server's lease").into());
         };
+        self.running = Some(server);
         match notes::lease(node, &Arrival::new(server, seen, note)?) {
             // It does not count as a keepalive, which also tells a link why nobody leads.
             Some(promise) => self.framed.reply(ToLink::Promise(promise)).await,
@@ -329,8 +353,11 @@ impl Link<'_> {
         }
         let refusal = unknown().map(|mark| ledger.borrow().history == Some(mark.history));
         self.node.refusers.note(&self.framed.peer().holder, refusal);
-        self.node.servers_ahead.note(&self.framed.peer().holder, refusal == Some(true));
+        if let (Some(true), Holder::Server(server)) = (refusal, &self.framed.peer().holder) {
+            set_back::note_refusal(self.node, *server).await;
+        }
         if let Some(is_ours) = refusal {
+            self.watch = None;
             return self.send(if is_ours { ToLink::SetBack } else { ToLink::OtherHistory }).await;
         }
         if let Some(run) = self.introduced.take() {

@@ -34,7 +34,6 @@ use crate::obstacle::Obstacle;
 use crate::peers::{Dialler, Peer, Sender};
 use crate::probes::{self, RoundTrips};
 use crate::runs::Runs;
-use crate::set_back::{self, ServersAhead};
 use crate::shutdown_images::ShutdownImages;
 use crate::space::{self, Disks};
 use crate::store::Store;
@@ -70,7 +69,6 @@ pub struct Node {
     pub vetted: Arc<Vetted>,
     pub shutdown_images: ShutdownImages,
     pub refusers: Refusers,
-    pub servers_ahead: ServersAhead,
     pub linked: Linked,
     pub heartbeats: Heartbeats,
     pub judge: Mutex<Judge>,
@@ -130,7 +128,6 @@ impl Node {
             vetted: Arc::default(),
             shutdown_images: ShutdownImages::default(),
             refusers: Refusers::default(),
-            servers_ahead: ServersAhead::default(),
             linked: Linked::default(),
             heartbeats: Heartbeats::default(),
             judge: Mutex::default(),
@@ -194,7 +191,6 @@ impl Node {
             never = echoes::ask_while_leading(self) => match never {},
             never = self.proposals.commit_in_batches(self) => match never {},
             never = floors::copy_while_leading(self) => match never {},
-            never = set_back::tell_while_leading(self) => match never {},
             never = space::plan_while_leading(self) => match never {},
             never = succession::hand_over_once_closed(self) => match never {},
         }

@@ -100,14 +100,10 @@ fn raise(node: &Node, arrivals: &[&Arrival]) -> Option<Vec<Vec<ShardPromise>>> {
             next_terms.entry(shard).and_modify(|it| *it = term.max(*it)).or_insert(term);
         }
     }
-    let ahead = node.servers_ahead.awaited(&ledger);
-    let may_have_led = |server, part: &ShardNote| {
-        let entry = ledger.state.map().shards.get(part.shard.0 as usize);
-        entry.is_some_and(|it| it.may_be_on(server) && !it.has_in_sync(server))
-    };
     let may_end = |part: &ShardNote| {
+        let entry = ledger.state.map().shards.get(part.shard.0 as usize);
         next_terms.get(&part.shard) > Some(&part.term)
-            || ahead.iter().any(|&server| may_have_led(server, part))
+            || entry.is_some_and(|it| ledger.state.is_in_doubt(it))
     };
     let answer = |&&Arrival { server, seen, ref note }: &&Arrival| {
         // The log of a copy or of a restored cluster says nothing of the asker's.

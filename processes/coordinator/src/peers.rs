@@ -1,6 +1,5 @@
 //! Requests between coordinators, and the asking of them.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -94,8 +93,6 @@ pub enum Request {
     Echo(String),
     /// How long ago the receiver heard this server, if it has. Since version 6.
     LastHeard(ServerId),
-    /// Nothing. These servers have seen a later map. Since version 6.
-    Ahead(BTreeSet<ServerId>),
 }
 
 impl Request {
@@ -110,7 +107,6 @@ impl Request {
             | ShutdownPermit
             | ShutdownImage(..)
             | PassLead
-            | Ahead(_)
             | Positions { .. } => true,
             Progress(_) | Vet | Image | ConfirmedImage | Withdraw | Dismiss(_) | Introduce(_)
             | RunIn(_) | Probe | Builds | Echo(_) | LastHeard(_) => false,

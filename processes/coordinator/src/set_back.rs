@@ -1,63 +1,40 @@
-//! Stops the shards that a server may have led in a later map, which the coordinators have lost.
-//!
-//! The map shows another server alone on those, and its blocks may be old. Only the leader hears
-//! a refusal, and any majority gives leases, so it tells the others.
+//! Keeps the map's list of [awaited servers](onecopy_map_rules::MapState::awaited), as the
+//! coordinators may be a backup.
 
-use std::collections::BTreeSet;
-use std::convert::Infallible;
-
-use futures_util::future::join_all;
-use onecopy_auth::Holder;
-use onecopy_protocol::timing::HEARTBEAT;
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::ServerId;
 use onecopy_wire::version::ClusterVersion;
-use tokio::sync::watch;
-use tokio::time::sleep;
 
+use crate::command::{Command, Decision};
 use crate::ledger::Ledger;
 use crate::node::Node;
-use crate::peers::{Peer, Request};
 
-/// The servers that have seen a later map of this history, and have not taken ours since.
-#[derive(Default)]
-pub struct ServersAhead(watch::Sender<BTreeSet<ServerId>>);
-
-impl ServersAhead {
-    pub fn note(&self, holder: &Holder, is_ahead: bool) {
-        if let Holder::Server(id) = *holder {
-            self.0.send_if_modified(|all| if is_ahead { all.insert(id) } else { all.remove(&id) });
-        }
+/// What a leader must commit before it begins an epoch.
+pub fn await_heirs(node: &Node, ledger: &Ledger) -> Option<Command> {
+    // A process that its set was handed to has run on since, so it comes from no backup.
+    let was_handed_over =
+        node.machine.store.founders.of(node.voter_set.generation).contains(&node.run);
+    // A map that has had no epoch is new, or `restore` has made it from the servers' own disks.
+    if was_handed_over || ledger.epoch_began == 0 || !has_list(ledger) {
+        return None;
     }
+    let edits = ledger.state.edits_for_cold_start();
+    (!edits.is_empty() && Guard::ColdStartAwaitsHeirs.holds()).then(|| {
+        Command::Decide(Decision { read_at: ledger.position(), has_proposals: false, edits })
+    })
+}
 
-    pub fn adopt(&self, leaders: BTreeSet<ServerId>) {
-        self.0.send_replace(leaders);
-    }
-
-    /// Those that no operator has given up in this epoch.
-    pub fn awaited(&self, ledger: &Ledger) -> BTreeSet<ServerId> {
-        let servers = &ledger.state.map().servers;
-        let mut all = self.0.borrow().clone();
-        all.retain(|&id| servers.lost_in(id) != Some(ledger.epoch.id));
-        all
+/// For a server that has seen a later map of this history.
+pub async fn note_refusal(node: &Node, server: ServerId) {
+    let edit = {
+        let ledger = node.machine.ledger.borrow();
+        ledger.state.edit_for_refusal(server, ledger.epoch.id).filter(|_| has_list(&ledger))
+    };
+    if let Some(edit) = edit {
+        node.proposals.edit(edit).await;
     }
 }
 
-/// It repeats itself while any server is ahead, as a coordinator that restarts forgets them.
-pub async fn tell_while_leading(node: &Node) -> Infallible {
-    let tell = async |mut peer: Peer| {
-        let (mut ahead, mut may_have_some) = (node.servers_ahead.0.subscribe(), false);
-        loop {
-            let due = ahead.wait_for(|it| may_have_some || !it.is_empty());
-            let servers = due.await.expect("the node has the sender").clone();
-            let is_spoken = node.machine.ledger.borrow().version() >= Some(ClusterVersion(6));
-            may_have_some = true;
-            if is_spoken && node.reign.borrow().is_some() {
-                let has_some = !servers.is_empty();
-                may_have_some = peer.ask::<()>(Request::Ahead(servers)).await.is_err() || has_some;
-            }
-            sleep(HEARTBEAT).await;
-        }
-    };
-    join_all(node.peers().into_iter().map(&tell)).await;
-    std::future::pending().await
+fn has_list(ledger: &Ledger) -> bool {
+    ledger.version() >= Some(ClusterVersion(6))
 }

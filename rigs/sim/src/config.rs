@@ -68,6 +68,8 @@ pub struct Config {
     pub seal_delay: Duration,
     /// Whether all that callers have seen must be sealed. In release 0.4.0 it was not.
     pub checks_seals: bool,
+    /// Whether a lone primary waits for its possible heirs in a new epoch, as it does from version 6 on.
+    pub awaits_heirs: bool,
     /// The typical time to or from the coordinators.
     pub map_delay: Duration,
     /// Each message costs a coordinator time, and the others wait for it.
@@ -123,6 +125,7 @@ impl Default for Config {
             record_delay: Duration::ZERO,
             seal_delay: Duration::ZERO,
             checks_seals: true,
+            awaits_heirs: true,
             map_delay: ms(2),
             busy_coordinators: false,
             map_mishaps: 0.0,

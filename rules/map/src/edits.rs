@@ -9,7 +9,7 @@ use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{Member, NodeId, Serial, ServerId, ShardId, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
-use super::{MapState, Order, Outcome, RECEIPTS, Refusal, moves, raise_floor};
+use super::{Doubt, MapState, Order, Outcome, RECEIPTS, Refusal, moves, raise_floor};
 use crate::space::Survey;
 
 /// A new value for one part of a [`MapState`].
@@ -63,6 +63,8 @@ pub enum MapEdit {
     Version(ClusterVersion),
     /// Keeps or forgets the node that detached from a volume. Since version 6.
     Detacher(VolumeId, Option<NodeId>),
+    /// Says whether and why a server is [awaited](MapState::awaited). Since version 6.
+    Awaited(ServerId, Option<Doubt>),
 }
 
 impl MapState {
@@ -127,10 +129,9 @@ impl MapState {
     }
 
     fn bookkeeping_edits(&self, after: &Self) -> Vec<MapEdit> {
-        let Self { map, lost, receipts, detachers, reports: _ } = after;
-        let gone = self.detachers.0.keys().filter(|id| !detachers.0.contains_key(id));
-        let new = changed(&self.detachers.0, &detachers.0).map(|(id, node)| (id, Some(node)));
-        let detachers = gone.map(|&id| (id, None)).chain(new);
+        let Self { map, lost, receipts, detachers, awaited, reports: _ } = after;
+        let detachers = changed_or_gone(&self.detachers.0, &detachers.0);
+        let awaited = changed_or_gone(&self.awaited.0, &awaited.0);
         let lost = (self.lost != *lost).then(|| MapEdit::Lost(lost.clone()));
         let last = self.receipts.back().map(|(id, _)| id);
         let kept = receipts.iter().rposition(|(id, _)| Some(id) == last);
@@ -143,6 +144,7 @@ impl MapState {
             .chain(lost)
             .chain(detachers.map(|(id, node)| MapEdit::Detacher(id, node)))
             .chain((map.version != self.map.version).then_some(MapEdit::Version(map.version)))
+            .chain(awaited.map(|(id, why)| MapEdit::Awaited(id, why)))
             .collect()
     }
 
@@ -175,6 +177,8 @@ impl MapState {
             }
             MapEdit::Revoked(serial) => _ = map.revoked.insert(serial),
             MapEdit::Version(version) => map.version = version,
+            MapEdit::Awaited(server, Some(why)) => _ = self.awaited.0.insert(server, why),
+            MapEdit::Awaited(server, None) => _ = self.awaited.0.remove(&server),
             MapEdit::Lost(lost) => self.lost = lost,
             MapEdit::Detacher(id, Some(node)) => _ = self.detachers.0.insert(id, node),
             MapEdit::Detacher(id, None) => _ = self.detachers.0.remove(&id),
@@ -250,4 +254,12 @@ fn changed<K: Copy + Ord, V: Clone + PartialEq>(
 ) -> impl Iterator<Item = (K, V)> {
     let changed = after.iter().filter(|&(key, value)| before.get(key) != Some(value));
     changed.map(|(key, value)| (*key, value.clone()))
+}
+
+fn changed_or_gone<K: Copy + Ord, V: Clone + PartialEq>(
+    before: &BTreeMap<K, V>,
+    after: &BTreeMap<K, V>,
+) -> impl Iterator<Item = (K, Option<V>)> {
+    let gone = before.keys().filter(|key| !after.contains_key(key)).map(|&key| (key, None));
+    gone.chain(changed(before, after).map(|(key, value)| (key, Some(value))))
 }

@@ -4,6 +4,7 @@
 //! Only a leader runs the rules, and logs hold their results ([`MapEdit`]), so any rule may change.
 
 pub mod ancestry;
+mod awaited;
 mod edits;
 pub mod health;
 pub mod last_known;
@@ -31,9 +32,10 @@ use std::sync::Arc;
 use onecopy_wire::former::Former;
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, Standing, Volume};
 use onecopy_wire::version::{ClusterVersion, Since};
-use onecopy_wire::{Member, NodeId, VolumeId};
+use onecopy_wire::{Member, NodeId, ServerId, VolumeId};
 use serde::{Deserialize, Serialize};
 
+pub use self::awaited::Doubt;
 pub use self::edits::MapEdit;
 pub use self::loss::{LossReport, NOBODY};
 use self::members::{admits, raise_floor, set_members};
@@ -57,6 +59,8 @@ pub struct MapState {
     receipts: VecDeque<(u64, Outcome)>,
     /// For a volume with no attachment, the node that had the last one.
     detachers: Since<6, BTreeMap<VolumeId, NodeId>>,
+    /// See [`Self::awaited`].
+    awaited: Since<6, BTreeMap<ServerId, Doubt>>,
     /// What moves are planned by. Only a draft has it, so it is in no log.
     #[serde(skip)]
     reports: Option<Arc<Reports>>,
@@ -95,6 +99,12 @@ impl MapState {
 
     fn apply(&mut self, proposal: &Proposal, unix_seconds: u64, update: &mut MapUpdate) {
         let Proposal { shard, revision, change } = *proposal;
+        // That would forget whom the shard waits for.
+        if change == Change::Released
+            && self.map.shards.get(shard.0 as usize).is_some_and(|it| self.is_in_doubt(it))
+        {
+            return;
+        }
         let entry = self.map.shards.get_mut(shard.0 as usize).filter(|it| it.revision == revision);
         match (change, entry) {
             (Change::Standing(server, standing), _) => self.set_standing(server, standing, update),

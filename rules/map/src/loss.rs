@@ -70,6 +70,7 @@ impl MapState {
         }
         self.mark_given_up_absent(successions, update);
         self.note_lost(server, epoch, update);
+        self.awaited.0.remove(&server);
         Ok(report)
     }
 
@@ -101,7 +102,7 @@ impl MapState {
         if !successions.iter().all(applies) {
             return Err(Refusal::Stale);
         }
-        for &Succession { shard, heir, ref source } in successions {
+        for succession @ &Succession { shard, heir, ref source } in successions {
             let entry = &mut self.map.shards[shard.0 as usize];
             let old = *entry;
             seat(entry, heir);
@@ -111,6 +112,7 @@ impl MapState {
                     start_over(entry, heir, without, &self.map.servers, unix_seconds);
                 }
             }
+            self.awaited.0.retain(|id, _| !succession.given_up().contains(id));
             assert_stays_valid(&old, entry);
             update.shards.push(*entry);
         }

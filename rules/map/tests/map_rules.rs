@@ -288,6 +288,18 @@ fn an_order_is_stale_only_if_its_own_volume_may_have_changed() {
 }
 
 #[test]
+fn a_server_that_has_seen_a_later_map_stops_even_shards_that_it_never_had() {
+    let (mut state, a, b) = cluster();
+    swap(&mut state, a, Some(b)).unwrap();
+    assert_eq!(state.edits_for_cold_start(), []);
+    let other = ShardEntry::unformed(ShardId(0), [ServerId(8), ServerId(9)]);
+    state.edit(state.edit_for_refusal(b.server, 1).unwrap());
+    assert!(state.is_in_doubt(&other));
+    lose(&mut state, Action::DeclareLost { server: b.server, epoch: 1, successions: vec![] });
+    assert!(!state.is_in_doubt(&other));
+}
+
+#[test]
 fn a_repeated_order_applies_once_even_when_its_receipt_is_gone() {
     let (mut state, ..) = cluster();
     let volume = (&create(&mut state, "v", 1).unwrap()).into();

@@ -98,6 +98,8 @@ pub enum Guard {
     NomineeIsDurable,
     /// While a primary awaits a nominee, its mirror does not take over.
     DoubtReachesMirror,
+    /// 14: once the coordinators have all restarted, a lone primary waits for its possible heirs.
+    ColdStartAwaitsHeirs,
     /// 14: the leader votes against the end of a failed link that does not answer it.
     LeaderVotes,
     /// 14: a node votes against the end to which it lags.

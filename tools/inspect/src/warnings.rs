@@ -122,6 +122,7 @@ pub(crate) fn warnings(status: &Status, census: &Census) -> Vec<Warning> {
     let coordinators = Vec::from_iter(coordinators);
     let mut all = Vec::from_iter(no_leader(status));
     all.extend(not_serving(status));
+    all.extend(awaited(status));
     all.extend(damage::lost_warning(status));
     all.extend(unprotected(status));
     all.extend(sickness::warnings(status));
@@ -158,6 +159,20 @@ fn not_serving(Status { shards, .. }: &Status) -> Option<Warning> {
         remedy: "a start, takeover or hand-back needs up to 5 s; after that, see the other warnings. \
                  The shards of a server that failed while the coordinators all restarted or changed \
                  wait for it, or for `onecopy declare-lost`",
+    })
+}
+
+fn awaited(status: &Status) -> Option<Warning> {
+    let leader = status.coordinators.iter().find(|it| it.leader)?;
+    Some(Warning {
+        code: "server-awaited",
+        cause: format!(
+            "{}: may have newer blocks than the coordinators know of, if those restarted from a \
+             backup, so shards wait for it",
+            name_some("server", &leader.awaited.0)?
+        ),
+        remedy: "start it; if it is gone, and the coordinators are on their latest disks, run \
+                 `onecopy declare-lost` for it",
     })
 }
 

@@ -110,6 +110,7 @@ impl From<stored::MapEdit> for MapEdit {
             ExpiredReceipts(count) => Self::ExpiredReceipts(count),
             Version(version) => Self::Version(version),
             Detacher(volume, node) => Self::Detacher(volume, node),
+            Awaited(server, why) => Self::Awaited(server, why),
         }
     }
 }

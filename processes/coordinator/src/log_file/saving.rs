@@ -118,6 +118,7 @@ impl From<&MapEdit> for stored::MapEdit {
             MapEdit::ExpiredReceipts(count) => Self::ExpiredReceipts(count),
             MapEdit::Version(version) => Self::Version(version),
             MapEdit::Detacher(volume, node) => Self::Detacher(volume, node),
+            MapEdit::Awaited(server, why) => Self::Awaited(server, why),
         }
     }
 }

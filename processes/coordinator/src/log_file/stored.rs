@@ -8,6 +8,7 @@
 use std::collections::BTreeSet;
 
 use onecopy_cluster::Address;
+use onecopy_map_rules::Doubt;
 use onecopy_map_rules::stored::{ClusterMap, Member, ServerInfo, ShardEntry, Volume};
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::version::ClusterVersion;
@@ -116,6 +117,8 @@ pub enum MapEdit {
     Version(ClusterVersion),
     /// Since version 6.
     Detacher(VolumeId, Option<NodeId>),
+    /// Since version 6.
+    Awaited(ServerId, Option<Doubt>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -10,6 +10,7 @@ use std::time::Duration;
 use onecopy_map_rules::health::Judge;
 use onecopy_map_rules::link::{KEEPALIVE, Proposals};
 use onecopy_map_rules::{Action, MapEdit, MapState, Order, VolumeEdit, VolumeRef};
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{
     Change, ClusterMap, MapUpdate, Proposal, ServerInfo, Servers, ShardEntry, Volume, Volumes,
@@ -142,6 +143,10 @@ impl Coordinators {
         self.state.map()
     }
 
+    pub fn is_in_doubt(&self, shard: ShardId) -> bool {
+        self.state.is_in_doubt(&self.map().shards[shard.0 as usize])
+    }
+
     pub fn epoch(&self) -> Epoch {
         self.epoch
     }
@@ -211,6 +216,10 @@ impl World {
     pub fn begin_epoch(&mut self) {
         self.coverage.note(Path::NewEpoch, true);
         self.coordinators.epoch.id += 1;
+        if self.config.awaits_heirs && Guard::ColdStartAwaitsHeirs.holds() {
+            let state = &mut self.coordinators.state;
+            state.edits_for_cold_start().into_iter().for_each(|edit| state.edit(edit));
+        }
         for (host, mut held) in std::mem::take(&mut self.coordinators.unsent) {
             if self.is_awake(host) {
                 self.release_proposals(host, &mut held);
@@ -236,6 +245,9 @@ impl World {
         for host in (0..self.config.servers).map(Host::Server).chain([Host::Clone]) {
             let is_heard = self.is_awake(host) && !self.network.is_cut(host, Host::Coordinators);
             let hears = self.reaches_map(host);
+            if let (Host::Server(id), true) = (host, is_heard && hears) {
+                self.coordinators.state.edit(MapEdit::Awaited(ServerId(id as u32), None));
+            }
             let Coordinators { silent_since, deaf_since, .. } = &mut self.coordinators;
             for (works, since) in [(is_heard, silent_since), (hears, deaf_since)] {
                 if works {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use onecopy_map_rules::witness::{Positions, floor_of};
 use onecopy_wire::map::{ClusterMap, ShardEntry};
-use onecopy_wire::notes::{Giver, Note, Promise};
+use onecopy_wire::notes::{Giver, Note, Promise, ShardNote};
 use onecopy_wire::{ServerId, Version};
 
 use crate::dice::ms;
@@ -204,7 +204,8 @@ impl World {
             return;
         }
         let map = member.outdated_map.as_ref().unwrap_or(self.coordinators.map());
-        let mut shards = member.memory.take((sender, note), map, |_| false);
+        let is_in_doubt = |part: &ShardNote| self.coordinators.is_in_doubt(part.shard);
+        let mut shards = member.memory.take((sender, note), map, is_in_doubt);
         if kind == NoteKind::Heartbeat {
             member.disk.limit(&mut shards);
         }

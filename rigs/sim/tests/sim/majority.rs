@@ -24,7 +24,12 @@ fn alone() -> Verdict<Sim> {
     alone_in(config())
 }
 
+/// As before version 6, where the wait for heirs does not hide what the nominees do.
 fn alone_in(config: Config) -> Verdict<Sim> {
+    lose_mirror(Config { awaits_heirs: false, ..config })
+}
+
+fn lose_mirror(config: Config) -> Verdict<Sim> {
     let mut sim = Sim::healthy(config)?;
     sim.excuse(&OUTAGE);
     sim.write(0, BLOCK, Placement::Uncached)?;
@@ -357,15 +362,32 @@ fn it_is_not_awaited_if_the_coordinators_have_run_on() -> Verdict {
     sim.finish()
 }
 
-// A known issue: all that knew of the operator's order is down or set back.
+/// All that knew of the operator's order is down or set back.
 #[test]
-#[should_panic(expected = "promise: Fresh")]
 fn a_server_that_was_given_up_serves_nothing_under_a_backup_from_before_that() {
-    let mut sim = alone().unwrap();
-    sim.inject(&[BackUpMap, Isolate(N0), Isolate(S0), Start(S1)]).unwrap();
-    sim.run_for(ms(1000)).unwrap();
-    sim.inject(&[WriteOffUnseen(0)]).unwrap();
-    expect_it_to_wait(&mut sim, S1, S0).unwrap();
+    needs(Guard::ColdStartAwaitsHeirs, Fresh, || {
+        let mut sim = lose_mirror(config())?;
+        sim.inject(&[BackUpMap, Isolate(N0), Isolate(S0), Start(S1)])?;
+        sim.run_for(ms(1000))?;
+        sim.inject(&[WriteOffUnseen(0)])?;
+        expect_it_to_wait(&mut sim, S1, S0)
+    });
+}
+
+#[test]
+fn after_a_power_cut_a_lone_server_waits_until_its_partner_is_back_or_lost() -> Verdict {
+    for end in [Start(S1), DeclareLost(1)] {
+        let mut sim = lose_mirror(config())?;
+        sim.inject(&[PowerCut(Host::Coordinators), Start(Host::Coordinators)])?;
+        sim.run_for(ms(5000))?;
+        assert_ne!(sim.duty(0), Duty::Serving);
+        let began = sim.now();
+        sim.inject(&[end])?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        assert!(sim.now() - began < ms(5000));
+        sim.finish()?;
+    }
+    Ok(())
 }
 
 #[test]

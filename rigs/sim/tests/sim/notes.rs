@@ -17,7 +17,8 @@ pub const LEADER_IS_DEAF: Fault = Afflict(0, Ailment::Deafness);
 
 /// Server 0 is alone, and its disk loses the write that it took `during` these faults.
 fn without_last_write(during: &[Fault], afterwards: &[Fault]) -> Verdict<Sim> {
-    let mut sim = Sim::healthy(config())?;
+    // A wait for server 1 would hide whether the coordinators have kept the position.
+    let mut sim = Sim::healthy(onecopy_sim::Config { awaits_heirs: false, ..config() })?;
     sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
     sim.inject(&[Crash(S1)])?;
     sim.write(0, BLOCK, Uncached)?;

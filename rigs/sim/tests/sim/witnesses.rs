@@ -48,7 +48,9 @@ fn a_lone_disk_is_exposed_though_everything_has_restarted() {
     let restarts =
         [PowerCut(S2), PowerCut(Host::Coordinators), Start(Host::Coordinators), Start(S2)];
     needs(Guard::CommitIsWitnessed, Fresh, || {
-        loses_its_last_write(three_servers(), &[Crash(S1)], &restarts)
+        // A wait for server 1 would hide the old disk.
+        let config = Config { awaits_heirs: false, ..three_servers() };
+        loses_its_last_write(config, &[Crash(S1)], &restarts)
     });
 }
 

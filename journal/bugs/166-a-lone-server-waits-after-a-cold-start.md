@@ -1,0 +1,40 @@
+# 166 and 1013: a lone server waits after a cold start
+
+**Found by** an independent review of 0.4.0, case loss/given_up_server_serves_under_set_back_coordinators.py. A test of its first fix found 1013.
+
+**How it showed.** The coordinators went back to before a `declare-lost`, and the server that had been given up served old blocks until its heir refused their map, and again once they had restarted.
+In 1013 the shards had moved on from the heir, so the refusals of their new servers stopped nothing: 192 of 192 reads were old.
+
+**Cause.** [Nothing tells that backup from a power cut](166-a-disk-names-its-nominees.md#what-no-rule-can-close), and the rules chose to serve. A refusal was kept in memory, and was judged by the backup's own entries.
+
+**Fix.** The coordinators' log has a list of **awaited** servers, and none of them gives a lease for a shard that is in doubt.
+
+- After a cold start, the leader lists every other server of each lone primary's shards, before it begins the epoch. Those shards are in doubt, and release no former holder.
+- A server that has seen a later map is listed too, and puts every shard in doubt.
+- A server leaves the list when its lanes speak on a link whose map it has taken, or when an operator gives it up. A watch alone is not enough, as the store may yet refuse the first map.
+- A set that was handed over lists nobody, since its processes have run on. Nor does the first start after `restore`.
+
+That replaces the leader's message about refusals.
+
+| option | why it lost |
+|---|---|
+| The server waits by itself in each new epoch | It cannot tell a cold start from a change of the set. Replacing a dead host's coordinator would stop its partner's shards. |
+| Put the partner back in the map as a mirror | It needs no new format, but every command would take that disk for whole. |
+| Excuse a server that was declared lost before | The backup may be from before it returned and became the heir. |
+| Await every server of the cluster | One that died long ago and has no shard would stop each start. |
+| Drop the nominees | They also cover a newcomer beside a pair, and version 5. |
+
+None of those was built.
+
+**Tests.** `a_server_that_was_given_up_serves_nothing_under_a_backup_from_before_that`, which was expected to fail, and `after_a_power_cut_a_lone_server_waits_until_its_partner_is_back_or_lost` in the simulator.
+`a_server_that_was_given_up_serves_nothing_under_a_backup_until_its_heir_is_lost` on real processes, and `a_server_that_has_seen_a_later_map_stops_even_shards_that_it_never_had`.
+The simulator's scenarios for nominees, and two for the witness, run with the wait off, as it would hide what they check.
+
+**Cost.** After a restart of all the coordinators, a degraded shard waits for its missing server or for `declare-lost`, even if that was given before. That narrows P2.
+If a server is down and its twin from a copy of the cluster dials the original's leader, every shard stops until the true one is back or is declared lost. The log gains an edit in version 6.
+
+**Left.**
+
+- Nothing of this holds until version 6 is finalized.
+- An heir that the backup does not name for the shard is not awaited until it refuses, if all that the backup names have run with no memory of the later map, or are declared lost. One that has no shard in the backup is not awaited at all.
+- Disks that go back with the coordinators cannot be dated.

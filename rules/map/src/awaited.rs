@@ -1,0 +1,57 @@
+//! The servers that may have led in a later map, which the coordinators have lost.
+//!
+//! An operator can give a shard's only in-sync server up, unknown to it. Under a backup from before
+//! that, it would serve old blocks, and only its heir could tell. A backup starts as coordinators do
+//! after a power cut, so every such start waits for the word of each possible heir.
+
+use std::collections::BTreeMap;
+
+use onecopy_wire::ServerId;
+use onecopy_wire::map::ShardEntry;
+use serde::{Deserialize, Serialize};
+
+use super::{MapEdit, MapState};
+
+/// Why a server is awaited. It is stored by position, so new kinds go last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Doubt {
+    /// It could be a lone primary's heir, and has not run since the coordinators all restarted.
+    Unheard,
+    /// It has seen a later map, in which any shard may have moved to it.
+    Ahead,
+}
+
+impl MapState {
+    /// Each is awaited until it runs under this map, or an operator gives it up.
+    pub fn awaited(&self) -> &BTreeMap<ServerId, Doubt> {
+        &self.awaited.0
+    }
+
+    /// Whether the shard's in-sync servers may have old blocks, and so must get no lease.
+    pub fn is_in_doubt(&self, entry: &ShardEntry) -> bool {
+        self.awaited().iter().any(|(&id, &why)| why == Doubt::Ahead || may_be_heir(entry, id))
+    }
+
+    /// What coordinators that may be a backup must commit, before they give any lease. One that the
+    /// map calls lost counts too, as it may have returned since.
+    pub fn edits_for_cold_start(&self) -> Vec<MapEdit> {
+        let is_alone = |it: &&ShardEntry| it.primary.is_some() && it.mirror.is_none();
+        let lone = Vec::from_iter(self.map.shards.iter().filter(is_alone));
+        let others = self.map.servers.by_id.keys().filter(|id| !self.awaited().contains_key(id));
+        let heirs = others.filter(|&&id| lone.iter().any(|entry| may_be_heir(entry, id)));
+        heirs.map(|&id| MapEdit::Awaited(id, Some(Doubt::Unheard))).collect()
+    }
+
+    /// What follows if `server` has seen a later map of this history, unless an operator has given it
+    /// up in this `epoch`, or could not.
+    pub fn edit_for_refusal(&self, server: ServerId, epoch: u64) -> Option<MapEdit> {
+        let is_news = self.awaited().get(&server) != Some(&Doubt::Ahead)
+            && self.map.servers.lost_in(server) != Some(epoch)
+            && super::LossReport::of(&self.map, server).is_ok();
+        is_news.then_some(MapEdit::Awaited(server, Some(Doubt::Ahead)))
+    }
+}
+
+fn may_be_heir(entry: &ShardEntry, server: ServerId) -> bool {
+    entry.may_be_on(server) && !entry.has_in_sync(server)
+}
