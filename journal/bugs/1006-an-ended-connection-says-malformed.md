@@ -24,3 +24,17 @@ These were judged from SQLite's source, and not built.
 **Cost.** The program's own authorizer and progress handler are gone from an ended connection.
 
 **Left.** SQLite looks up the table of an `INSERT`, `UPDATE` or `DELETE` before it asks the authorizer. So one that another connection has made since fails as "no such table", as it does on a file whose lock cannot be taken.
+
+## The sweep
+
+It meets a fault at each of the 736 calls that 13 transactions make to the VFS: once a freeze in which another process commits, and once a revoked credential.
+Then the volume must hold the whole transaction if the program got no error, and none of it otherwise. The same connection must give every right answer, or none.
+
+| library | trials under a revoked credential |
+|---|---|
+| 0.4.0 | 23 commit half a transfer, 9 have an R*Tree that denies rows, and 13 say "unable to open database file" |
+| before this fix | 71 say "malformed", and 7 more blame a table |
+| now | none of those |
+
+The draft's 34 I/O errors came from the draft itself. It waited for the new credential on a new connection, which has links of its own, while the trials' links had yet to take it up.
+32 showed so when the draft was run again, and none once it waited on a connection that shares their links.

@@ -6,6 +6,6 @@
 
 **Fix.** That of [841](841-sqlite-half-a-transaction.md).
 
-**Test.** Those of 841.
+**Test.** The sweep's `and_wherever_its_storage_fails`. With 0.4.0's library, the R*Tree denies its rows in 9 of its 736 trials.
 
 Found by an independent review of 0.4.0, whose case is listed under this number.

@@ -6,6 +6,6 @@
 
 **Fix.** It waits while their number falls.
 
-**Test.** None in the repository yet.
+**Test.** `a_reader_that_would_roll_a_journal_back_waits_while_the_others_leave`, which fails with 0.4.0's library.
 
 Found by an independent review of 0.4.0, whose case is listed under this number.

@@ -6,6 +6,6 @@
 
 **Fix.** Both do.
 
-**Test.** None in the repository yet.
+**Test.** `a_reader_goes_on_though_full_disks_keep_it_from_renewing_its_lock`, which fails with 0.4.0's library.
 
 Found by an independent review of 0.4.0, whose case is listed under this number.

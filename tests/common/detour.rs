@@ -6,6 +6,7 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Condvar, Mutex, mpsc};
+use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use onecopy_client::{Client, ClusterFile, Options, Placement, Request};
@@ -27,6 +28,17 @@ struct State {
     loses_answers: bool,
     held_bytes: usize,
     connections: usize,
+    /// The bytes a second that nodes may send in all, and when those under way will have gone.
+    narrow_link: Option<(u32, Instant)>,
+}
+
+impl State {
+    /// How long it is until so many more bytes have been sent.
+    fn queue(&mut self, bytes: usize) -> Duration {
+        let Some((rate, free)) = &mut self.narrow_link else { return Duration::ZERO };
+        *free = Instant::now().max(*free) + Duration::from_secs(bytes as u64) / *rate;
+        free.saturating_duration_since(Instant::now())
+    }
 }
 
 type Shared = Arc<(Mutex<State>, Condvar)>;
@@ -61,6 +73,10 @@ impl Detour {
     pub fn hold(&self) {
         let mut state = self.shared.0.lock().unwrap();
         (state.is_holding, state.held_bytes) = (true, 0);
+    }
+
+    pub fn narrow(&self, bytes_a_second: u32) {
+        self.shared.0.lock().unwrap().narrow_link = Some((bytes_a_second, Instant::now()));
     }
 
     /// Drops what servers send from now on.
@@ -103,6 +119,8 @@ fn relay(node: &TcpStream, target: SocketAddr, shared: &Shared) -> io::Result<()
             let wait = || drop(released.wait_while(state.lock().unwrap(), |it| it.is_holding));
             for chunk in chunks {
                 wait();
+                let delay = state.lock().unwrap().queue(chunk.len());
+                thread::sleep(delay);
                 let _ = (&*server).write_all(&chunk);
             }
             wait();

@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 
 use crate::common::BINARY;
+use crate::detour::Detour;
+use crate::read_only::run_as_reader;
 use crate::shell::{Shell, library, signal};
 use crate::{assert_sound, bank};
 
@@ -116,4 +118,30 @@ fn a_repeated_write_first_rolls_back_what_a_dead_writer_has_left() {
     signal(dying.pid(), Signal::KILL);
     assert_eq!(shell.run(insert), "");
     assert_sound(&mut shell);
+}
+
+#[test]
+#[ignore = "needs sqlite3 and python3"]
+fn a_reader_that_would_roll_a_journal_back_waits_while_the_others_leave() {
+    run_as_reader(include_str!("recovery.py"), &[""]);
+}
+
+/// Its journal and the ring's blocks take over 6 s to send, and a silent holder is ousted after 3 s.
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_writer_on_a_slow_link_does_not_lose_its_lock_behind_its_own_writes() {
+    let (cluster, mut reader) = bank("");
+    let detour = Detour::new(&cluster);
+    let mut writer = Shell::open(&detour.file);
+    detour.narrow(300_000);
+    let raise = "UPDATE accounts SET balance = balance + 1 WHERE id <= 1000;";
+    thread::scope(|scope| {
+        let update = scope.spawn(|| writer.run(raise));
+        while !update.is_finished() {
+            assert_eq!(reader.run("SELECT count(*) FROM transfers;"), "0");
+            thread::sleep(Duration::from_millis(100));
+        }
+        assert_eq!(update.join().unwrap(), "");
+    });
+    assert_eq!(reader.run("SELECT count(*) FROM accounts WHERE balance = 101;"), "1000");
 }

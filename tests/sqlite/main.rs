@@ -25,6 +25,7 @@ mod releases;
 mod shell;
 mod snapshots;
 mod swallowed;
+mod sweep;
 mod transfers;
 #[path = "../server/wire.rs"]
 #[allow(dead_code, reason = "these tests use a part of it")]

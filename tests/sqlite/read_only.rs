@@ -1,8 +1,9 @@
 //! Readers that cannot write their lock.
 
-use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
+use std::{fs, thread};
 
 use onecopy_cluster::Control;
 use onecopy_wire::{BLOCK_SIZE, BlockAddr};
@@ -136,6 +137,19 @@ fn full_disks_fail_writes_and_no_reads() {
 
 #[test]
 #[ignore = "needs sqlite3"]
+fn a_reader_goes_on_though_full_disks_keep_it_from_renewing_its_lock() {
+    let (cluster, mut shell) = bank("");
+    assert_eq!(shell.run("BEGIN; SELECT count(*) FROM transfers;"), "0");
+    fill_disks(&cluster);
+    // Longer than a lock is trusted without a renewal.
+    thread::sleep(Duration::from_secs(3));
+    assert_sound(&mut shell);
+    assert_eq!(shell.run("COMMIT;"), "");
+    make_room(&cluster, &mut shell);
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
 fn disks_that_fill_in_a_transaction_fail_no_reads() {
     for setup in ["", "PRAGMA page_size = 1024;", "PRAGMA page_size = 65536;"] {
         let (cluster, mut shell) = bank(setup);
@@ -180,7 +194,11 @@ fn fail_on_a_disk_that_the_lock_is_not_on() -> (TestCluster, Shell) {
     eventually("the disk is full", || {
         (0..64).any(|stripe| volume.write(stripe * 16, &[1; BLOCK_SIZE]).is_err())
     });
-    assert!(shell.run("UPDATE accounts SET balance = 1; COMMIT;").contains("full"));
+    let said = shell.run("UPDATE accounts SET balance = 1;");
+    assert!(said.contains("full") && said.contains("Close this connection"), "{said}");
+    // The failure inside a transaction has ended the connection, which neither commits nor answers.
+    assert!(shell.run("COMMIT;").contains("rror"));
+    assert!(shell.run("SELECT sum(balance) FROM accounts;").contains("not authorized"));
     shell.reopen();
     (cluster, shell)
 }

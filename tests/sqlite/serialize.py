@@ -186,6 +186,17 @@ def spilling():
     assert total(db) == 510_000
 
 
+def lapped():
+    """The ring comes round once nothing can fail the call."""
+    assert waits("BEGIN; SELECT * FROM transfers", lambda: freeze_during(RAISE * 60), overtake)[0] == b"500000\n"
+
+
+def deleted_in_a_transaction():
+    """As with a damaged block, no read will ever succeed."""
+    delete = [os.environ["ONECOPY_BINARY"], "volume", "delete", "db", "--yes"]
+    assert waits(SPILL, lambda: subprocess.run(delete, check=True), lambda: None)[0] == b"35000\n"
+
+
 def outage():
     status = json.loads(subprocess.check_output([os.environ["ONECOPY_BINARY"], "status", "--json"]))
 

@@ -279,6 +279,13 @@ fn a_spill_that_fails_spoils_no_image_and_keeps_no_writer_out() {
 
 #[test]
 #[ignore = "needs python3"]
+fn a_transaction_is_serialized_though_the_ring_comes_round_or_its_blocks_are_lost() {
+    serialize("lapped");
+    serialize("deleted_in_a_transaction");
+}
+
+#[test]
+#[ignore = "needs python3"]
 fn a_transaction_that_is_serialized_waits_out_an_outage() {
     serialize("outage");
 }

@@ -1,5 +1,7 @@
 """Meets a fault at each VFS call of many transactions, and compares what the program is told with what is stored.
 
+A fault that the next call would meet too hides a dropped error, so the storage is mended after one call has failed.
+
 The case is one of FAULTS. Each trial has a thread and a volume. A batch of them waits at their calls for one fault.
 """
 
@@ -14,12 +16,15 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from ctypes import CDLL, CFUNCTYPE, POINTER, addressof, c_int, c_int64, c_void_p, cast
+from ctypes import CDLL, c_ulong
+from functools import cache
 from pathlib import Path
 
+from calls import here
 from volumes import CASE, LIBRARY, answer, connect, has_ended
 
-BATCH = 60
+BATCH = 250
+PR_SET_TIMERSLACK = 29
 # After so long without a renewal, the extension asks the storage whether it still has its lock.
 TRUST = 2.5
 SCHEMA = """
@@ -78,65 +83,17 @@ def commit(number):
     db.close()
 list(ThreadPoolExecutor({BATCH}).map(commit, range(int(sys.argv[1]))))
 """
-here = threading.local()
 
 
-def watched(address, *arguments):
-    kind = CFUNCTYPE(c_int, c_void_p, *arguments)
-    method = kind(address)
-    return kind(
-        lambda *given: trial.call(lambda: method(*given)) if (trial := getattr(here, "trial", None)) else method(*given)
-    )
-
-
-def watch_the_vfs():
-    """Gives what must be kept alive."""
-    sqlite = CDLL("libsqlite3.so.0")
-    sqlite.sqlite3_vfs_find.restype = POINTER(c_void_p)
-    vfs, methods, kept = sqlite.sqlite3_vfs_find(b"onecopy"), (c_void_p * 19)(), []
-    x_open, x_delete, x_access = 5, 6, 7
-    transfers = (c_void_p, c_int, c_int64)
-    # Read, write, truncate, sync, size, lock, unlock, check the reserved lock, and fetch.
-    of_files = {
-        2: transfers,
-        3: transfers,
-        4: [c_int64],
-        5: [c_int],
-        6: [c_void_p],
-        7: [c_int],
-        8: [c_int],
-        9: [c_void_p],
-    }
-    of_files[17] = (c_int64, c_int, c_void_p)
-
-    def replace(table, place, callback):
-        kept.append(callback)
-        table[place] = cast(callback, c_void_p)
-
-    opening = CFUNCTYPE(c_int, c_void_p, c_void_p, POINTER(c_void_p), c_int, c_void_p)
-    real_open = opening(vfs[x_open])
-
-    def open_file(vfs, name, file, flags, granted):
-        code = real_open(vfs, name, file, flags, granted)
-        if name and code == 0:
-            if not methods[0]:
-                methods[:] = cast(file[0], POINTER(c_void_p))[: len(methods)]
-                for place, arguments in of_files.items():
-                    replace(methods, place, watched(methods[place], *arguments))
-            file[0] = addressof(methods)
-        return code
-
-    replace(vfs, x_open, opening(open_file))
-    replace(vfs, x_open, watched(vfs[x_open], c_void_p, c_void_p, c_int, c_void_p))
-    replace(vfs, x_delete, watched(vfs[x_delete], c_void_p, c_int))
-    replace(vfs, x_access, watched(vfs[x_access], c_void_p, c_int, c_void_p))
-    connect().close()
-    return kept, methods
+def make_image():
+    db = sqlite3.connect(":memory:")
+    db.executescript(SCHEMA)
+    return db.serialize()
 
 
 def fill(db):
     source = sqlite3.connect(":memory:")
-    source.executescript(SCHEMA)
+    source.deserialize(IMAGE)
     source.backup(db)
     return db
 
@@ -157,18 +114,24 @@ def contents(db):
     return [answer(db, sql) for sql in QUERIES]
 
 
+@cache
+def outcome_on_a_file(transaction):
+    model = fill(sqlite3.connect(":memory:", isolation_level=None))
+    assert not (transaction and run(model, transaction))
+    return contents(model)
+
+
 class Trial:
     def __init__(self, transaction, fault_at):
         self.transaction, self.fault_at, self.calls = transaction, fault_at, 0
         self.arrived, self.struck, self.failed, self.mended = (threading.Event() for _ in range(4))
 
-    def call(self, method):
+    def call(self, _, method):
         if self.calls == self.fault_at:
             self.arrived.set()
             self.struck.wait()
         self.calls += 1
         code = method()
-        # A fault that ends at once is the worst, as no later call meets it.
         if self.struck.is_set() and code not in (sqlite3.SQLITE_OK, sqlite3.SQLITE_IOERR_SHORT_READ):
             self.failed.set()
             self.mended.wait()
@@ -181,24 +144,26 @@ class Trial:
             fill(connect(uri)).close()
             db = connect(f"{uri}&cluster=app.toml")
             db.execute("PRAGMA secure_delete = OFF").fetchall()
-            here.trial = self
+            here.watcher = self.call
             error = run(db, self.transaction)
         finally:
-            here.trial = None
+            here.watcher = None
             self.arrived.set()
             self.failed.set()
         self.mended.wait()
-        model = fill(sqlite3.connect(":memory:", isolation_level=None))
-        assert error or not run(model, self.transaction)
-        expected, wrong = contents(model), []
-        later = [answer(db, "SELECT * FROM rival")] * (CASE == "pause" and self.struck.is_set()) + contents(db)
-        for said, right in zip(later[::-1], [*expected[::-1], []]):
-            # Only a connection that has ended may fail.
-            if said != right and not has_ended(said):
-                wrong.append(f"it then reads {said}, not {right}")
+        expected, wrong = outcome_on_a_file(None if error else self.transaction), []
+        if error and not has_ended(error) and not error.startswith("vtable constructor failed"):
+            wrong.append("that is no error of storage")
+        has_rival = CASE == "pause" and self.struck.is_set()
+        later = [answer(db, "SELECT count(*) FROM sqlite_master WHERE name = 'rival'"), *contents(db)]
+        # It has ended or it has not. A transaction that has committed never ends it.
+        may_end = error or self.transaction.endswith("ROLLBACK")
+        if later != [[(int(has_rival),)], *expected] and not (may_end and all(map(has_ended, later))):
+            wrong.append(f"it then reads {later}")
         db.close()
         with contextlib.closing(connect(uri)) as db:
-            if (stored := contents(db)) != expected or "malformed" in (error or ""):
+            db.execute("BEGIN")
+            if (stored := contents(db)) != expected:
                 wrong.append(f"the volume has {stored}")
         return error, [f"{self.transaction}, call {self.fault_at}: told {error}, and {it}" for it in wrong]
 
@@ -223,12 +188,15 @@ def pause(volumes):
 
 @contextlib.contextmanager
 def revocation(_):
-    onecopy("credential", "revoke", serials[-1])
-    time.sleep(TRUST)
-    yield
-    issue()
+    # Opened now, it shares the trials' links. Each takes up the new credential by itself, so it writes to many shards.
     with contextlib.closing(connect("file:db?vfs=onecopy&cluster=app.toml")) as probe:
-        while answer(probe, "PRAGMA user_version") != [(0,)]:
+        probe.executescript("CREATE TABLE IF NOT EXISTS probe (a); DELETE FROM probe")
+        onecopy("credential", "revoke", serials[-1])
+        time.sleep(TRUST)
+        yield
+        issue()
+        while (said := answer(probe, "INSERT INTO probe VALUES (zeroblob(4000000))")) != []:
+            assert said == "disk I/O error", said
             time.sleep(0.1)
 
 
@@ -270,7 +238,11 @@ def sweep():
 
 # The trials' threads would keep a failed run from ending.
 sys.excepthook = lambda *error: (sys.__excepthook__(*error), os._exit(1))
-pool, serials, callbacks = ThreadPoolExecutor(BATCH), [], watch_the_vfs()
+# Hundreds of threads that wake every few milliseconds would use up the cores.
+sys.setswitchinterval(1)
+CDLL(None).prctl(PR_SET_TIMERSLACK, c_ulong(20_000_000))
+IMAGE = make_image()
+pool, serials = ThreadPoolExecutor(BATCH), []
 issue()
 Path("app.toml").write_text(
     f'credential = "{Path("app.pem").resolve()}"\n' + Path(os.environ["ONECOPY_CLUSTER"]).read_text()

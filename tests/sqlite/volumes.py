@@ -1,6 +1,7 @@
 """Loads the extension for a script whose arguments are LIBRARY READ_ONLY_CLUSTER_FILE CASE."""
 
 import os
+import re
 import sqlite3
 import subprocess
 import sys
@@ -37,4 +38,5 @@ def answer(db: sqlite3.Connection, sql: str) -> list | str:
 
 def has_ended(said: list | str) -> bool:
     """Whether it is what the manual says of a connection that an error has ended."""
-    return said in ("disk I/O error", "query aborted", "interrupted", "not authorized") or "onecopy: " in said
+    words = "disk I/O error|query aborted|interrupted|not authorized|access to .* is prohibited|onecopy: .*"
+    return isinstance(said, str) and re.fullmatch(words, said) is not None

@@ -267,19 +267,34 @@ impl Database {
     /// Lets a transaction read all that it sees now, even if it then loses its lock. A writer copies
     /// what it has spilt, since the rollback would save that nowhere.
     pub fn prepare_view(&mut self) -> Result<()> {
+        match self.copy_the_spilt() {
+            // A mere count of the pages must not need room.
+            Ok(()) | Err(Error::Copy(_)) => self.lock.require_readable(),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// The same, such that no later read needs the volume.
+    pub fn prepare_whole_view(&mut self) -> Result<()> {
+        self.copy_the_spilt()?;
+        self.lock.require_readable()?;
+        match &mut self.view {
+            Some(view) => view.complete().and_then(|()| self.lock.confirm()),
+            None => self.lock.copy_the_rest(),
+        }
+    }
+
+    fn copy_the_spilt(&mut self) -> Result<()> {
         if self.view.is_none() && self.lock.lock_entry().owns_journal() {
             let files = self.lock.lock_entry().files();
             let mut view = Snapshot::at(&self.volume, files);
             let copy =
                 |&index| view.advance(files, [(index, &*self.lock.read(File::Database, index)?)]);
-            match self.spilt.iter().try_for_each(copy).and_then(|()| self.lock.confirm()) {
-                Ok(()) => self.view = Some(view),
-                // A mere count of the pages must not need room.
-                Err(Error::Copy(_)) => {}
-                Err(error) => return Err(error),
-            }
+            self.spilt.iter().try_for_each(copy)?;
+            self.lock.confirm()?;
+            self.view = Some(view);
         }
-        self.lock.require_readable()
+        Ok(())
     }
 
     /// Gives up the lock if the transaction can go on reading without it.

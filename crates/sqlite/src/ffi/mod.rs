@@ -15,10 +15,11 @@ mod registry;
 mod schemas;
 mod serialize;
 mod shared;
+mod stack;
 mod stranded;
 mod vfs;
 
-use std::ffi::{CStr, CString, c_char, c_int};
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{iter, mem, ptr};
@@ -36,6 +37,19 @@ static ROUTINES: AtomicPtr<sqlite3_api_routines> = AtomicPtr::new(ptr::null_mut(
 /// SQLite's functions, for those that a build may lack.
 unsafe fn routines() -> &'static sqlite3_api_routines {
     &*ROUTINES.load(Relaxed)
+}
+
+/// The table of functions as SQLite 3.39 has it, which is later than the bindings.
+#[repr(C)]
+struct LaterRoutines {
+    known: sqlite3_api_routines,
+    unused: [*const c_void; 10],
+    serialize: *const c_void,
+    db_name: unsafe extern "C" fn(*mut sqlite3, c_int) -> *const c_char,
+}
+
+unsafe fn later_routines() -> Option<&'static LaterRoutines> {
+    (sqlite3_libversion_number() >= 3_039_000).then(|| &*ROUTINES.load(Relaxed).cast())
 }
 
 /// Registers the VFS `onecopy`. SQLite finds this by the library's name.
@@ -61,7 +75,6 @@ unsafe extern "C" fn sqlite3_onecopysqlite_init(
         return failure;
     }
     if sqlite3_vfs_find(vfs::NAME.as_ptr()).is_null() {
-        schemas::init(api);
         dump::init(db);
         sqlite3_vfs_register(vfs::create(), 0);
         sqlite3_auto_extension(Some(mem::transmute::<EntryPoint, unsafe extern "C" fn()>(on_open)));

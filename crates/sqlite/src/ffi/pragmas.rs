@@ -4,8 +4,8 @@ use std::ffi::{CStr, CString, c_char, c_int};
 
 use libsqlite3_sys::*;
 
-use super::dump;
 use super::shared::SharedDatabase;
+use super::{dump, serialize};
 use crate::error::{Error, Result};
 
 /// Sets `is_dumping` from `writable_schema`, which the shell has on during `.dump` and `.clone`.
@@ -49,7 +49,10 @@ unsafe fn vet(
         (b"journal_mode", Some(b"delete" | b"truncate" | b"persist")) => Ok(()),
         (b"journal_mode", Some(_)) => Err(Error::NoJournal),
         (b"locking_mode", Some(b"exclusive")) => Err(Error::LockingMode),
-        // This may be `sqlite3_serialize`, and then it is the last call that can fail it.
+        // This is the last call that can fail `sqlite3_serialize`, which is not always recognized.
+        (b"page_count", _) if is_open && serialize::is_caller() => {
+            database.with(|it| it.prepare_whole_view())
+        }
         (b"page_count", _) if is_open => database.with(|it| it.prepare_view()),
         _ => Ok(()),
     }

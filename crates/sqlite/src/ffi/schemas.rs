@@ -4,24 +4,15 @@
 //! transaction that made the call.
 
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
-use std::sync::atomic::AtomicPtr;
-use std::sync::atomic::Ordering::Relaxed;
-use std::{ptr, slice};
+use std::slice;
 
 use libsqlite3_sys::*;
 
+use super::later_routines;
 use crate::error::{Error, Result};
 
 /// The main and the temporary database come before it.
 const FIRST_ATTACHED: c_int = 2;
-
-/// The table of functions as SQLite 3.39 has it, which is later than the bindings.
-#[repr(C)]
-struct LaterRoutines {
-    known: sqlite3_api_routines,
-    unused: [*const c_void; 11],
-    db_name: unsafe extern "C" fn(*mut sqlite3, c_int) -> *const c_char,
-}
 
 /// How a connection begins in SQLite 3.34 to 3.38, which have no call that gives the names.
 /// The layout is private, so it is read in no later release.
@@ -41,21 +32,13 @@ struct OlderDatabase {
     schema: *const c_void,
 }
 
-static LATER_ROUTINES: AtomicPtr<LaterRoutines> = AtomicPtr::new(ptr::null_mut());
-
-pub unsafe fn init(api: *mut sqlite3_api_routines) {
-    if sqlite3_libversion_number() >= 3_039_000 {
-        LATER_ROUTINES.store(api.cast(), Relaxed);
-    }
-}
-
 /// Fails for an older SQLite that has been patched to another layout, and under a VFS that
 /// does not pass the connection on.
 pub unsafe fn attached(db: *mut sqlite3) -> Result<Vec<CString>> {
     if db.is_null() {
         return Err(Error::HiddenDatabases);
     }
-    if let Some(routines) = LATER_ROUTINES.load(Relaxed).as_ref() {
+    if let Some(routines) = later_routines() {
         return Ok(until_null((FIRST_ATTACHED..).map(|index| (routines.db_name)(db, index))));
     }
     let OlderConnection { mutex, databases, count, .. } = *db.cast();

@@ -3,13 +3,18 @@
 use libsqlite3_sys::*;
 
 use super::shared::{SharedDatabase, pause};
-use super::{running_statements, text_of};
+use super::{later_routines, running_statements, stack, text_of};
 use crate::database::Database;
 use crate::error::{Error, Result, say};
 
 /// The call steps this very statement, and reads each page under its lock.
 unsafe fn statement(db: *mut sqlite3) -> Option<*mut sqlite3_stmt> {
     running_statements(db).find(|&it| text_of(it) == br#"PRAGMA "main".page_count"#)
+}
+
+/// Until that statement is prepared, only the stack tells it from a program's count of the pages.
+pub unsafe fn is_caller() -> bool {
+    later_routines().is_some_and(|it| stack::has_call_of(it.serialize))
 }
 
 pub unsafe fn has_begun(db: *mut sqlite3) -> bool {
