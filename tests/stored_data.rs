@@ -23,9 +23,10 @@ const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
 const UNRELEASED: &str = "01ee0fc-killed";
 /// Coordinator 0 alone has logged an order to delete `db`.
 const DEPOSED: &str = "5184592-deposed";
-/// The tests of these two are in `damage/upgrade.rs`.
+/// The tests of these are in `damage/upgrade.rs`.
 const DEGRADED: &str = "5184592-degraded";
 const OUTRUN: &str = "5184592-outrun";
+const UNSEALED: &str = "0.4.0-unsealed";
 /// Where an archive has its hosts' notes, which belong among the credentials.
 const NOTES: &str = "host-notes";
 /// More than flash holds, so that both tiers have some.
@@ -40,7 +41,7 @@ macro_rules! archives {
         exports { $($exports:ident: $exports_file:literal;)* }
     ) => {
         const TESTED: &[&str] =
-            &[$($cluster_file,)* $($exports_file,)* UNRELEASED, DEPOSED, DEGRADED, OUTRUN];
+            &[$($cluster_file,)* $($exports_file,)* UNRELEASED, DEPOSED, DEGRADED, OUTRUN, UNSEALED];
 
         $(mod $cluster {
             #[test]

@@ -14,4 +14,15 @@ and a torn write on the primary then buried the acknowledged version under it, w
 
 **Cost.** One more flush for a write. Skipping it had saved 11% of a lone write's time.
 
-**Left.** A commit that 0.4.0 acknowledged, left unsealed and then spoiled is still dropped whole by the first start, as nothing tells it from a tear. The floor shows the loss.
+## A commit that 0.4.0 left unsealed
+
+The first start after 0.4.0 still dropped such a commit whole, as nothing in the store tells a spoiled block from a tear. The coordinators can: they witnessed each write before it was acknowledged, and only after the disks in sync had flushed it.
+
+**Fix.** Before version 6, a start whose last commit looks torn first asks them. If a floor covers one of its writes, the commit stays, and its wrong blocks are damaged.
+Keeping every such commit was not tried: a power cut that tears one write on both disks would then cost that block.
+
+**Tests.** `a_spoiled_block_on_each_disk_costs_no_write_that_was_acknowledged_unsealed`, on a cluster that 0.4.0 stored, and the store's `a_wrong_block_costs_no_other_of_an_unsealed_commit_that_is_known_to_be_flushed`.
+
+**Cost.** Before version 6, each start reads its last commit twice. One that finds it torn opens its store only once the coordinators answer.
+
+**Left.** With the coordinators lost too, `restore` has nobody to ask. It drops the commit and [names the shard](806-restore-dropped-an-unsealed-write.md). A commit whose head or journal page is spoiled in both copies cannot be kept.

@@ -56,6 +56,20 @@ fn unpack(name: &str) -> TempDir {
     dir
 }
 
+/// Release 0.4.0 had acknowledged round 1, and was killed before either disk had sealed the last of it.
+#[test]
+fn a_spoiled_block_on_each_disk_costs_no_write_that_was_acknowledged_unsealed() {
+    let dir = unpack("0.4.0-unsealed");
+    for (id, block) in [(0, 15), (1, 14)] {
+        let data = dir.path().join(format!("server-{id}"));
+        replace(&data, &pattern(block, 1), &pattern(block, 2));
+        assert_ne!(onecopy_store::Store::first_writes_in_doubt(&data).unwrap(), []);
+    }
+    let cluster = LocalCluster::start(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
+    let volume = Client::connect(cluster.file(), Options::default()).unwrap().volume("db").unwrap();
+    assert_holds(&volume, 0..16, 1);
+}
+
 #[test]
 fn a_wrong_page_that_passes_its_crc_is_never_read_and_the_rest_are_confirmed() {
     let dir = old_directory();

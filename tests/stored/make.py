@@ -11,6 +11,7 @@ import json
 import re
 import shutil
 import socket
+import struct
 import subprocess
 import sys
 import tempfile
@@ -22,6 +23,7 @@ from pathlib import Path
 
 BLOCK = 8192
 FAR = 1 << 32
+WRITE = 2
 UNCACHED = (c_uint32 * 4)(2)
 COORDINATORS = ["coordinator-0", "coordinator-1", "coordinator-2"]
 
@@ -210,6 +212,27 @@ def deposed(cluster: Cluster, name: str) -> None:
     cluster.store(f"{name}-deposed")
 
 
+def unsealed(cluster: Cluster, name: str) -> None:
+    """Killed as soon as round 1 of blocks 0 to 15 is acknowledged, which 0.4.0 did before the seal."""
+    cluster.run("volume create db --size 1MiB")
+    cluster.fill("db", range(16), 0)
+    with cluster.volume("db") as volume:
+        assert cluster.write(volume, [16], 0)
+        time.sleep(1)
+        queue, completion = c_void_p(), ctypes.create_string_buffer(128)
+        assert cluster.library.onecopy_volume_queue(volume, ctypes.c_size_t(16), byref(queue)) == 0
+        pages = [ctypes.create_string_buffer(pattern(it, 1), BLOCK) for it in range(16)]
+        for block, page in enumerate(pages):
+            write = struct.pack("QI4xQPI4xQ", block, WRITE, block, ctypes.addressof(page), UNCACHED[0], 0)
+            assert cluster.library.onecopy_queue_submit(queue, write) == 0
+        for _ in pages:
+            assert cluster.library.onecopy_queue_next(queue, 10**7, completion) == 0 and not any(completion.raw[8:12])
+        cluster.kill("server-0", "server-1")
+        cluster.library.onecopy_queue_free(queue)
+    cluster.kill(*cluster.processes)
+    cluster.store(f"{name}-unsealed")
+
+
 def lose_writes(cluster: Cluster) -> None:
     """Server 0 takes writes alone, and then goes on from an empty disk."""
     cluster.run("volume create lost --size 1MiB")
@@ -277,7 +300,7 @@ def exports(cluster: Cluster, name: str) -> None:
     cluster.archive(f"{name}-exports", ["file", "stream"])
 
 
-KINDS = {it.__name__: it for it in [stopped, killed, outage, degraded, outrun, deposed, exports]}
+KINDS = {it.__name__: it for it in [stopped, killed, outage, degraded, outrun, deposed, unsealed, exports]}
 KINDS |= {f"eventful-{it.__name__}": eventful(it) for it in [stopped, killed]}
 
 

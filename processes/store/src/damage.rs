@@ -91,7 +91,7 @@ pub(crate) fn findings(device: &dyn Device) -> Result<Findings, Unusable> {
 pub fn damage_block(dir: &Path, addr: BlockAddr) -> Result<bool, StoreError> {
     with_device(dir, |device| {
         if device.lock().is_ok() {
-            return recovery::open(device, None).map(drop);
+            return recovery::open(device, Default::default()).map(drop);
         }
         thread::sleep(5 * SEAL_DELAY);
         Ok(())

@@ -1,6 +1,7 @@
 //! Gathers what a server needs, with the checks that can fail quickly first.
 
 mod lanes;
+mod last_commit;
 mod map_feed;
 
 use std::io;
@@ -11,7 +12,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use onecopy_cluster::{ClusterFile, ControlError, MapLink, OwnRun, Role};
+use onecopy_cluster::{ClusterFile, Control, ControlError, MapLink, OwnRun, Role};
 use onecopy_copy_log::{CopyLog, Owner};
 use onecopy_map_rules::runs::Run;
 use onecopy_net::{Links, Poller, socket};
@@ -74,7 +75,13 @@ pub fn start(
     // Opening the store writes to it, so directories that do not belong together are refused first.
     let map_ancestry = MapAncestry::read(directories)?;
     restore::note_undone_as_torn(file, id, &map_ancestry.directories)?;
-    let options = tier_options(file, id, &map_ancestry.directories)?;
+    let witnesses = || Control::with_credential(file, credential.clone());
+    let Some(is_flushed) = last_commit::is_flushed(id, &map_ancestry.directories, witnesses, stop)?
+    else {
+        return Ok(None);
+    };
+    let mut options = tier_options(file, id, &map_ancestry.directories)?;
+    options.flash.is_last_commit_flushed = is_flushed;
     let closed_files = orderly_stop::take(&map_ancestry.directories);
     let mut store = Tiers::open(map_ancestry.directories.data.path(), options)?;
     if closed_files.is_none() && store.last_volume().is_some() && Guard::OldDiskIsReread.holds() {
@@ -215,6 +222,7 @@ pub fn tier_options(
             read_latency: file.disk_latency,
             queue_depth: DISK_QUEUE,
             scrub_period: file.scrub_period,
+            ..StoreOptions::default()
         },
         flash_blocks: (file.flash_cache > 0).then_some(file.flash_cache as usize / BLOCK_SIZE),
     })

@@ -61,7 +61,7 @@ impl Heads {
             other => other?,
         };
         let slots = blocks.slots().collect();
-        match blocks.check(device).as_deref() {
+        match blocks.check(device, false).as_deref() {
             Some([]) => Ok(slots),
             Some(_) => Err(Unusable::Unreadable { has_wrong_copy: false }),
             None => Err(Unusable::BadLastCommit),

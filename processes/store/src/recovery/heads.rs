@@ -25,6 +25,8 @@ pub struct Heads {
     pub damaged: u64,
     /// Whether the newest is.
     pub is_format_2: bool,
+    /// See [`crate::StoreOptions::is_last_commit_flushed`].
+    pub is_newest_flushed: bool,
 }
 
 impl Heads {
@@ -118,7 +120,7 @@ pub fn read(device: &dyn Device) -> Result<Found, Unusable> {
         claimed_format(bytes, HEAD_MAGIC) == Some(2)
             && Head::decode(bytes).is_some_and(|it| (it.store, it.commit) == (store, all[0].commit))
     });
-    Ok(Found::Current(Heads { all, damaged, is_format_2 }))
+    Ok(Found::Current(Heads { all, damaged, is_format_2, is_newest_flushed: false }))
 }
 
 /// A disk that fails most reads of a good slot is not fit to start on.

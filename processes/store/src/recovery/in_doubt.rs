@@ -1,9 +1,9 @@
 //! Finds the last commit that a crash left whole.
 
-use onecopy_wire::{BlockAddr, Version};
+use onecopy_wire::{BlockAddr, ShardId, Version};
 
 use super::LeftOut;
-use super::heads::Heads;
+use super::heads::{Found, Heads};
 use crate::device::{Device, Slot, read_any};
 use crate::error::Unusable;
 use crate::format::{Entry, Head, Location, decode};
@@ -27,13 +27,18 @@ impl InDoubt {
     }
 
     /// `None` if one is missing from its slot. Otherwise those that cannot be read, which is no sign
-    /// of a tear. They stay, as damaged blocks.
-    pub fn check(self, device: &dyn Device) -> Option<Vec<(BlockAddr, Version)>> {
+    /// of a tear. They stay, as damaged blocks. So do the missing ones of a commit that `was_flushed`.
+    pub fn check(
+        self,
+        device: &dyn Device,
+        was_flushed: bool,
+    ) -> Option<Vec<(BlockAddr, Version)>> {
         let mut unreadable = Vec::new();
         for (addr, version, Location { slot, sum }) in self.0 {
             match read_any(device, &[slot], |bytes| sum.matches(&bytes.0).then_some(())) {
-                Ok(found) => found?,
-                Err(_) => unreadable.push((addr, version)),
+                Ok(Some(())) => {}
+                Ok(None) if !was_flushed => return None,
+                Ok(None) | Err(_) => unreadable.push((addr, version)),
             }
         }
         Some(unreadable)
@@ -60,6 +65,17 @@ pub fn check_last_commit(device: &dyn Device, heads: &Heads) -> Result<(), Unusa
     if is_bad { Err(Unusable::BadLastCommit) } else { Ok(()) }
 }
 
+/// For each shard, the first write of a last commit that looks torn. Only reads.
+pub fn first_writes_in_doubt(
+    device: &dyn Device,
+    heads: Found,
+) -> Result<Vec<(ShardId, Version)>, Unusable> {
+    let Found::Current(heads) = heads else { return Ok(Vec::new()) };
+    let Verdict { head, left_out, .. } = last_whole_commit(device, &heads)?;
+    let looks_torn = head.commit != heads.newest().commit && !heads.is_format_2;
+    Ok(left_out.firsts().filter(|_| looks_torn).collect())
+}
+
 /// The newest head says how far the journal was durable. Any commit after that may be torn, and
 /// counts only if it and all before it are whole.
 pub fn last_whole_commit(device: &dyn Device, heads: &Heads) -> Result<Verdict, Unusable> {
@@ -80,7 +96,7 @@ pub fn last_whole_commit(device: &dyn Device, heads: &Heads) -> Result<Verdict, 
             Err(Unusable::Unreadable { has_wrong_copy: true }) if !heads.lacks_next() => false,
             read => read?.lost == 0,
         };
-        if has_pages && let Some(unreadable) = blocks.check(device) {
+        if has_pages && let Some(unreadable) = blocks.check(device, heads.is_newest_flushed) {
             return Ok(Verdict {
                 head: head.clone(),
                 unreadable,

@@ -38,6 +38,10 @@ impl LeftOut {
         self.0.get(&shard).filter(|it| *it.start() == position.next()).map(|it| *it.end())
     }
 
+    pub(super) fn firsts(&self) -> impl Iterator<Item = (ShardId, Version)> {
+        self.0.iter().map(|(&shard, writes)| (shard, *writes.start()))
+    }
+
     pub fn entries(&self) -> impl Iterator<Item = Entry> {
         self.0.iter().map(|(&shard, writes)| Entry::LeftOut {
             shard: shard.into(),

@@ -14,15 +14,16 @@ use std::io;
 use onecopy_wire::Version;
 
 pub use heads::{Found, Heads, read as read_heads};
-pub use in_doubt::InDoubt;
+pub use in_doubt::{InDoubt, first_writes_in_doubt};
 use in_doubt::{Verdict, check_last_commit, last_whole_commit};
 pub use left_out::LeftOut;
 pub use replay::replay;
 
+use crate::StoreOptions;
 use crate::catalog::Catalog;
 use crate::device::{Device, Slot};
 use crate::error::Unusable;
-use crate::format::{Head, Label, PageRef, RING, SMALLEST_FILE, decode, head_slots};
+use crate::format::{Head, PageRef, RING, SMALLEST_FILE, decode, head_slots};
 use crate::journal::{Chain, Journal, Reader};
 use crate::slot_set::Used;
 use crate::space::Space;
@@ -64,15 +65,16 @@ pub fn check_convertible(device: &dyn Device, heads: Found) -> Result<(), Unusab
 }
 
 /// The store keeps its label, unless it is given one.
-pub fn open(device: &dyn Device, label: Option<Label>) -> Result<Opened, Unusable> {
+pub fn open(device: &dyn Device, options: StoreOptions) -> Result<Opened, Unusable> {
     let mut found = match read_heads(device)? {
         Found::Current(heads) => {
             check_last_commit(device, &heads)?;
-            Recovered::read(device, &heads)?
+            let is_newest_flushed = options.is_last_commit_flushed;
+            Recovered::read(device, &Heads { is_newest_flushed, ..heads })?
         }
         Found::Format1(heads) => migration::migrate(device, heads)?,
     };
-    let label = label.unwrap_or(found.head.label);
+    let label = options.label.unwrap_or(found.head.label);
     // A killed process may have left what was read in the device's cache.
     device.sync()?;
     let used = match found.used_slots(device)? {

@@ -22,7 +22,7 @@ pub use blocks::{Amendment, Filling};
 pub use disk::listed;
 use onecopy_os::random;
 use onecopy_server_rules::disk::{Intact, ShardState, Ticket};
-use onecopy_wire::{ShardId, Time, VolumeId};
+use onecopy_wire::{ShardId, Time, Version, VolumeId};
 use releases::Releases;
 use slots::Slots;
 use spares::Spares;
@@ -52,12 +52,21 @@ pub struct StoreOptions {
     pub scrub_period: Duration,
     /// Replaces the label that it has.
     pub label: Option<Label>,
+    /// One of [`Store::first_writes_in_doubt`] is known to have been flushed, and so is all of its
+    /// commit. A wrong block there is then damage, and no tear.
+    pub is_last_commit_flushed: bool,
 }
 
 impl Default for StoreOptions {
     fn default() -> Self {
         let [read_latency, scrub_period] = [Duration::ZERO; 2];
-        Self { read_latency, queue_depth: 128, scrub_period, label: None }
+        Self {
+            read_latency,
+            queue_depth: 128,
+            scrub_period,
+            label: None,
+            is_last_commit_flushed: false,
+        }
     }
 }
 
@@ -134,6 +143,12 @@ impl Store {
         Self::inspect(dir, |_, heads| Ok(matches!(heads, Found::Format1(_))))
     }
 
+    /// For each shard, the first write that opening the store in `dir` would leave out, as its commit
+    /// looks torn. It blocks, and changes nothing.
+    pub fn first_writes_in_doubt(dir: &Path) -> Result<Vec<(ShardId, Version)>, StoreError> {
+        Self::inspect(dir, recovery::first_writes_in_doubt).map(Option::unwrap_or_default)
+    }
+
     /// Fails if an earlier release's store in `dir` would be refused. It blocks, and changes nothing.
     pub(crate) fn check_convertible(dir: &Path) -> Result<(), StoreError> {
         Self::inspect(dir, recovery::check_convertible).map(drop)
@@ -160,7 +175,7 @@ impl Store {
         options: StoreOptions,
     ) -> Result<Self, Unusable> {
         let Opened { mut catalog, left_out, journal, space, mended } =
-            recovery::open(&*device, options.label)?;
+            recovery::open(&*device, options)?;
         let scrub = Scrub::new(options.scrub_period, mended);
         let state =
             State::new(journal, space, scrub, mem::take(&mut catalog.facts), device.is_memory());

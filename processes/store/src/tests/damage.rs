@@ -146,6 +146,29 @@ fn damage_to_a_write_that_was_reported_durable_is_never_taken_for_a_tear() {
     }
 }
 
+/// As release 0.4.0 left one that it had acknowledged.
+#[test]
+fn a_wrong_block_costs_no_other_of_an_unsealed_commit_that_is_known_to_be_flushed() {
+    let (medium, mut rng) = (Medium::of(Image::default()), SmallRng::seed_from_u64(1));
+    let (mut driver, addr) = (Driver::on(&medium), block(1));
+    (0..2).for_each(|_| driver.write(0..20));
+    let in_doubt = |image: &Image| {
+        let medium = Medium::of(image.clone());
+        crate::recovery::first_writes_in_doubt(&*medium, crate::recovery::read_heads(&*medium)?)
+    };
+    assert_eq!(in_doubt(&medium.image().unsealed()).unwrap(), []);
+    for spoil in SPOILS {
+        let mut image = medium.image().unsealed();
+        let slot = image.slots_of(Target::Block(addr))[0];
+        spoil(&mut image, slot, &mut rng);
+        let first = (block(0).shard(SHARDS), driver.model.blocks[&block(0)].0);
+        assert!(image.unreadable.contains(&slot) || in_doubt(&image).unwrap().contains(&first));
+        let options = crate::StoreOptions { is_last_commit_flushed: true, ..Default::default() };
+        let store = Medium::of(image).open_with(options).unwrap();
+        assert_eq!(Driver::new(store, driver.model.clone()).damaged_blocks(), [addr]);
+    }
+}
+
 #[test]
 fn an_unreadable_write_of_the_last_commit_is_reported_as_torn_until_it_is_sealed() {
     for is_sealed in [false, true] {

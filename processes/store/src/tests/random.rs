@@ -14,10 +14,10 @@ use crate::StoreOptions;
 fn behaves_as_a_map(dir: &TempDir, empty: Model) {
     // Reads wait long in this queue, while their blocks are overwritten.
     let options = StoreOptions {
-        label: None,
         read_latency: Duration::from_millis(6),
         queue_depth: 3,
         scrub_period: Duration::from_secs(1),
+        ..StoreOptions::default()
     };
     let mut rng = SmallRng::seed_from_u64(1);
     let (mut model, mut counter) = (empty, 0);

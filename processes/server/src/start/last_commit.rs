@@ -1,0 +1,57 @@
+//! Tells a last commit that the disk has spoiled from one that a crash tore.
+//!
+//! Release 0.4.0 acknowledged a pair's writes before their seal, so nothing in its store tells the two
+//! apart. But a coordinator witnessed each write first, and only once the disks in sync had flushed it.
+
+use std::os::fd::BorrowedFd;
+use std::thread;
+use std::time::Duration;
+
+use onecopy_cluster::Control;
+use onecopy_store::Store;
+use onecopy_wire::version::ClusterVersion;
+use onecopy_wire::{ServerId, ShardId, Version};
+
+use super::{STOP_CHECK, is_readable};
+use crate::ServerError;
+use crate::directories::Directories;
+
+/// No release that acknowledges before the seal runs in a directory of this version.
+const SEALS_FIRST: ClusterVersion = ClusterVersion(6);
+const ASK_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Whether the store's last commit looks torn, and was witnessed. `None` if the server was stopped
+/// while it waited to know.
+pub fn is_flushed(
+    id: ServerId,
+    directories: &Directories,
+    witnesses: impl FnOnce() -> Control,
+    stop: BorrowedFd<'_>,
+) -> Result<Option<bool>, ServerError> {
+    let writes = match directories.version() < SEALS_FIRST {
+        true => Store::first_writes_in_doubt(directories.data.path())?,
+        false => Vec::new(),
+    };
+    if writes.is_empty() {
+        return Ok(Some(false));
+    }
+    let witnesses = witnesses().with_timeout(ASK_TIMEOUT);
+    while !is_readable(stop)? {
+        match witnesses.witnessed_map() {
+            Ok(map) => {
+                let is_witnessed = |&(shard, version): &(ShardId, Version)| {
+                    let entry = map.shards.get(shard.0 as usize);
+                    entry.is_some_and(|it| it.has_in_sync(id) && it.floor >= version)
+                };
+                return Ok(Some(writes.iter().any(is_witnessed)));
+            }
+            Err(error) => {
+                tracing::warn!(
+                    "waiting to learn whether the last commit was acknowledged: {error}"
+                );
+            }
+        }
+        thread::sleep(10 * STOP_CHECK);
+    }
+    Ok(None)
+}
