@@ -11,3 +11,16 @@
 **Test.** The review's five scripts, `tests/sqlite/failed_commit.py`, and `sqlite_woken_writer_commits_half_a_transaction.py`.
 
 Found by an independent review of 0.4.0, whose case is listed under this number.
+
+## A failed `RELEASE`
+
+**Found by** a look into a backup that hung after a frozen writer's savepoint.
+
+**How it showed.** The `RELEASE` that was to commit failed for a lost lock. SQLite said that the transaction was still open, and a second `RELEASE` succeeded, with nothing stored.
+
+**Cause.** A failed commit was taken to end its transaction, and so left the connection usable. But after a failed `RELEASE` SQLite turns autocommit off again, though it has rolled back.
+
+**Fix.** That failure ends the connection, and an ended connection is refused `COMMIT` too. The test is `a_release_that_has_failed_to_commit_does_not_succeed_at_the_next_try`, which failed before.
+
+**The hang** is Python's: `backup()` tries again for as long as its source is in a write, also on a file. After "query aborted" the write stays open until `ROLLBACK`, and `ROLLBACK TO` does not end it.
+In twelve sequences of savepoints and freezes, `serialize()` always returned.

@@ -2,7 +2,7 @@
 
 The case is one of the functions below. With `spilt_` before its name the transaction has written to the database,
 so the table fails with a handle open, which keeps SQLite from unlocking. That ends the connection, as does
-a failure beside a cursor, and then every later statement must fail. In the other cases none may.
+a failure beside a cursor or in a `RELEASE`, and then every later statement must fail. In the other cases none may.
 """
 
 import contextlib
@@ -14,7 +14,7 @@ CHANGE = "PRAGMA user_version = 2; CREATE TABLE later (a); UPDATE notes SET body
 FRESH = {"PRAGMA user_version": [(2,)], "SELECT * FROM notes": [("new",)], "SELECT * FROM later": []}
 LISTED = "SELECT 1 FROM sqlite_master WHERE name = 'later'"
 HAS_SPILT = CASE.startswith("spilt_")
-ENDS = HAS_SPILT or CASE.startswith("beside")
+ENDS = HAS_SPILT or CASE.startswith(("beside", "released"))
 
 
 def assert_nothing_is_old() -> None:
@@ -35,7 +35,15 @@ def query() -> None:
 
 def begin() -> None:
     query()
-    db.execute("BEGIN")
+    assert answer(db, "BEGIN") == ("not authorized" if ENDS else [])
+
+
+def released() -> None:
+    """SQLite says that the transaction is still open, so a program would try again."""
+    db.executescript("SAVEPOINT s; UPDATE notes SET body = 'mine'")
+    freeze_during(CHANGE)
+    for sql in ["RELEASE s", "RELEASE s", "COMMIT"]:
+        assert has_ended(answer(db, sql)), f"{sql} has succeeded, and stored nothing"
 
 
 def traced() -> None:
@@ -163,6 +171,18 @@ def unhooked() -> None:
         db.set_authorizer(None)
         db.set_progress_handler(None, 0)
         assert has_ended(said := answer(db, sql)), f"the answer is old: {sql}: {said}"
+
+
+def backed_up() -> None:
+    """Python tries a backup again for as long as its source is in a write, also on a file."""
+    db.executescript("SAVEPOINT s; PRAGMA cache_size = 1; UPDATE notes SET body = zeroblob(300000)")
+    freeze_during(CHANGE)
+    assert answer(db, "ROLLBACK TO s") == "query aborted"
+    db.rollback()
+    for copy in [db.serialize, lambda: db.backup(sqlite3.connect(":memory:"))]:
+        with contextlib.suppress(sqlite3.OperationalError):
+            copy()
+            raise AssertionError("an ended connection has been copied")
 
 
 def reloaded() -> None:

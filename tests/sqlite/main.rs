@@ -17,6 +17,7 @@ mod forks;
 mod holders;
 mod hosts;
 mod lossy;
+mod manual;
 #[path = "../security/raw_node.rs"]
 #[allow(dead_code, reason = "these tests use a part of it")]
 mod raw_node;
@@ -31,13 +32,12 @@ mod transfers;
 #[allow(dead_code, reason = "these tests use a part of it")]
 mod wire;
 
-use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
 use common::TestCluster;
 use rustix::process::Signal;
-use shell::{Shell, library, signal};
+use shell::{Shell, signal};
 
 const ACCOUNTS: u64 = 5000;
 
@@ -190,26 +190,4 @@ fn a_volume_with_other_data_is_left_alone_though_its_first_block_is_empty() {
     assert_eq!(volume.read(0).unwrap().version(), onecopy_wire::Version::ZERO);
     volume.discard_range(blocks).unwrap();
     assert_eq!(Shell::try_open(cluster.file_path(), "disk").1, "");
-}
-
-#[test]
-#[ignore = "needs sqlite3 and python3"]
-fn the_manual_works_as_written() {
-    let example = |language: &str| {
-        let page = include_str!("../../docs/sqlite.md");
-        let blocks = page.split("```").filter_map(|it| it.strip_prefix(&format!("{language}\n")));
-        String::from_iter(blocks).replace("target/release/libonecopy_sqlite", &library())
-    };
-    let cluster = TestCluster::start(2);
-    cluster.onecopy(example("sh").trim().strip_prefix("onecopy ").unwrap()).ok();
-    let mut shell = Shell::start(cluster.file_path());
-    assert_eq!(shell.run(&format!(".cd {}\n{}", cluster.dir().display(), example("sql"))), "");
-    assert_eq!(
-        shell.run("SELECT * FROM imported;\n.open local.db\nSELECT * FROM notes;"),
-        "hello\nhello"
-    );
-    let mut python = Command::new("/usr/bin/python3");
-    python.args(["-c", &example("python")]).env("ONECOPY_CLUSTER", cluster.file_path());
-    let output = python.output().unwrap();
-    assert_eq!(output.stdout, b"hello\n", "{}", String::from_utf8_lossy(&output.stderr));
 }

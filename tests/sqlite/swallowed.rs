@@ -12,7 +12,7 @@ use crate::common::TestCluster;
 use crate::read_only::{read_only_file, run_as_reader};
 use crate::shell::{Shell, library, signal};
 use crate::snapshots::{lap_the_ring, small_bank};
-use crate::{assert_sound, bank};
+use crate::{ACCOUNTS, assert_sound, bank};
 
 fn serialize(case: &str) {
     run_as_reader(include_str!("serialize.py"), &[case]);
@@ -349,4 +349,33 @@ fn an_ended_connection_does_not_call_the_schema_malformed() {
 #[ignore = "needs python3"]
 fn nor_does_it_answer_once_the_program_has_reset_its_limits_and_hooks() {
     after_a_failed_commit(&["spilt_unlimited", "spilt_unhooked"]);
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn nor_is_it_backed_up_or_serialized() {
+    after_a_failed_commit(&["spilt_backed_up"]);
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn a_release_that_has_failed_to_commit_does_not_succeed_at_the_next_try() {
+    after_a_failed_commit(&["released"]);
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn the_shell_loses_no_output_to_the_status_that_a_failed_dump_gives_it() {
+    let (cluster, _shell) = bank("");
+    let rows = "SELECT id FROM accounts";
+    for output in [".output", ".output rows", ".output '|cat > rows'"] {
+        let lines =
+            [".open file:misspelt?vfs=onecopy", ".dump", &format!(".open {URI}"), output, rows];
+        let done = job(cluster.file_path(), URI, &lines).output().unwrap();
+        assert_incomplete(&done);
+        let (file, all) = (cluster.dir().join("rows"), (1..=ACCOUNTS).map(|it| format!("{it}\n")));
+        let printed = if output == ".output" { done.stdout } else { fs::read(&file).unwrap() };
+        assert!(printed.ends_with(String::from_iter(all).as_bytes()), "{output}");
+        drop(fs::remove_file(file));
+    }
 }

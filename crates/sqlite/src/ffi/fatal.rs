@@ -4,12 +4,12 @@
 //! may have rolled the transaction back by then, or left a virtual table half made. A VFS cannot
 //! tell which, so it trusts the connection with nothing more.
 
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr;
 
 use libsqlite3_sys::*;
 
-use super::{expire_statements, routines, running_statements, text_of};
+use super::{expire_statements, has_word, routines, running_statements, text_of};
 
 /// Who meets an error that SQLite is given now.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,7 +26,9 @@ impl Caller {
     pub unsafe fn of(db: *mut sqlite3, has_write_lock: bool) -> Self {
         let is_sole = running_statements(db).count() <= 1;
         let (is_writer, is_autocommit) = (runs_a_writer(db), sqlite3_get_autocommit(db) != 0);
-        if is_sole && is_autocommit && (is_writer || has_write_lock) {
+        // SQLite reopens the transaction of a `RELEASE` that has failed, though it has rolled that back.
+        let is_release = || !is_writer && running_statements(db).any(|it| has_word(it, "release"));
+        if is_sole && is_autocommit && (is_writer || has_write_lock) && !is_release() {
             Self::WholeTransaction
         } else if has_write_lock && !(is_sole && is_writer) {
             Self::InsideWrite
@@ -43,7 +45,7 @@ impl Caller {
 pub unsafe fn refuse_statements(db: *mut sqlite3) {
     // A build may omit either.
     if let Some(set_authorizer) = routines().set_authorizer {
-        set_authorizer(db, Some(allow_only_transactions), ptr::null_mut());
+        set_authorizer(db, Some(allow_only_rollback), ptr::null_mut());
     }
     if let Some(progress_handler) = routines().progress_handler {
         progress_handler(db, 1, Some(runs_only_queries), db.cast());
@@ -57,15 +59,17 @@ pub unsafe fn refuse_statements(db: *mut sqlite3) {
     }
 }
 
-extern "C" fn allow_only_transactions(
+/// A `COMMIT` could succeed, if SQLite has nothing left of the transaction.
+unsafe extern "C" fn allow_only_rollback(
     _: *mut c_void,
     action: c_int,
-    _: *const c_char,
+    kind: *const c_char,
     _: *const c_char,
     _: *const c_char,
     _: *const c_char,
 ) -> c_int {
-    if action == SQLITE_TRANSACTION { SQLITE_OK } else { SQLITE_DENY }
+    let is_rollback = action == SQLITE_TRANSACTION && CStr::from_ptr(kind) == c"ROLLBACK";
+    if is_rollback { SQLITE_OK } else { SQLITE_DENY }
 }
 
 /// Interrupts them. Neither a write nor the end of a transaction is stopped.
