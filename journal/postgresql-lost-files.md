@@ -49,6 +49,5 @@ The test fills a real tmpfs.
 
 ## What is left
 
-WAL that is overwritten after it was stored still goes to the archive and to standbys (543). The archive's command reads the file itself, so no check of ours could come last.
-A backup copies `pg_control` from its file, and the files of `pg_logical/mappings` grow for too long to have one checksum. None of these costs a commit on the volume.
+WAL that is overwritten after it was stored, `pg_control` and the files of `pg_logical/mappings` were left at first. [543](bugs/543-overwritten-wal.md) covers them.
 A file that is written once has its checksum taken as PostgreSQL closes it, so damage in that instant passes.

@@ -6,4 +6,5 @@
 - **Fix.** It passes over a gap that lies before the redo point, in segments that are not due for the archive.
 - **Test.** `tests/cases/run 873`.
 - **Cost.** None.
-- **Left.** The block must first be written again, and must not be the first of its chunk.
+- **Since.** A chunk whose first block is lost is found by its second: postgres/pg_lost_first_block_of_a_chunk.py.
+- **Left.** The block must first be written again.

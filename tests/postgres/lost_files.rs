@@ -177,20 +177,3 @@ fn a_backup_is_whole_beside_a_cut_file_and_fails_beside_a_lost_one() {
     site.sh(&format!("rm data-{FIRST}/{file}"));
     assert!(!backup.wait_with_output().unwrap().status.success());
 }
-
-#[test]
-#[ignore = "needs PostgreSQL"]
-#[should_panic(expected = "the archive has spoilt WAL")]
-fn wal_that_is_overwritten_after_it_was_stored_is_not_archived() {
-    let site = Site::new("4GiB");
-    let command = "until [ -e ../archive ]; do sleep 0.1; done; cp %p ../archive/%f";
-    let _postgres = site.set_up(&format!("archive_mode = on\narchive_command = '{command}'"));
-    let segment = site.sql("CREATE TABLE t (); SELECT pg_walfile_name(pg_switch_wal())");
-    let local = format!("data-{FIRST}/pg_wal/{segment}");
-    site.sh(&format!("cp {local} right; echo | dd of={local} conv=notrunc; mkdir archive"));
-    let archived = "SELECT 1 / count(*) FROM pg_stat_archiver WHERE last_archived_wal";
-    let archived = &format!("{archived} = '{segment}'");
-    eventually("it is archived", || run(&mut site.psql(FIRST, "db", archived)).is_ok());
-    let is_right = run(&mut site.command(&format!("cmp right archive/{segment}"))).is_ok();
-    assert!(is_right, "the archive has spoilt WAL");
-}

@@ -17,6 +17,7 @@ mod lanes;
 mod lost_files;
 mod lost_hosts;
 mod outages;
+mod overwritten_wal;
 mod patroni;
 mod power_cuts;
 mod rebuilds;

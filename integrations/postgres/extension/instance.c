@@ -132,14 +132,20 @@ check_part(const char *path, int part, const void *bytes, size_t size)
 }
 
 static ssize_t
-write_page(const char *path, int fd, const void *page, off_t offset)
+write_page(const char *path, int fd, const void *bytes, size_t size, off_t offset)
 {
 	PGAlignedBlock copy;
 
 	/* Others set bits in the page while it is written, and its checksum must be the file's. */
-	memcpy(copy.data, page, BLCKSZ);
-	errno = onecopy_write_page(agent, bytes_of(path), fd, copy.data, offset / BLCKSZ);
-	return errno ? -1 : BLCKSZ;
+	memcpy(copy.data, bytes, size);
+	errno = onecopy_write_page(agent, bytes_of(path), fd, (Bytes) {copy.data, size}, offset);
+	return errno ? -1 : size;
+}
+
+static void
+report_overwritten(const char *path)
+{
+	onecopy_report_overwritten(agent, bytes_of(path));
 }
 
 static void
@@ -166,5 +172,7 @@ const VolumeInstance onecopy_instance = {
 	.end_change = end_change,
 	.write_page = write_page,
 	.check_part = check_part,
+	.wal_agrees = wal_agrees,
+	.report_overwritten = report_overwritten,
 	.drop_database = drop_database,
 };

@@ -53,7 +53,10 @@ extern Failure onecopy_save_control(Agent *, const void *control, size_t size);
 extern Failure onecopy_save_files(Agent *, bool with_relations);
 extern void onecopy_begin_change(Agent *, Bytes path);
 extern void onecopy_end_change(Agent *, Bytes path, PathChange);
-extern int	onecopy_write_page(Agent *, Bytes path, int fd, const void *page, uint32 part);
+extern int	onecopy_write_page(Agent *, Bytes path, int fd, Bytes, uint64 offset);
+extern Failure onecopy_compare_wal(Agent *, Bytes path, uint32 timeline, uint64 start,
+								   uint64 offset, Bytes, bool *agrees);
+extern void onecopy_report_overwritten(Agent *, Bytes path) pg_attribute_noreturn();
 extern void onecopy_check_part(Agent *, Bytes path, uint32 part, Bytes);
 extern const char *onecopy_counter(Agent *, uint32 row, uint64 *value);
 
@@ -80,6 +83,7 @@ extern void hurry_wal(void);
 extern void follow_wal(TimeLineID, XLogRecPtr from);
 extern void found_wal(XLogRecPtr end);
 extern void wrote_wal(const char *pages, XLogRecPtr start, XLogRecPtr end);
+extern bool wal_agrees(TimeLineID, XLogRecPtr start, const char *bytes, size_t size);
 extern void sync_wal(XLogRecPtr end);
 extern XLogRecPtr await_wal(XLogRecPtr end);
 extern void end_transaction(XLogRecPtr record_end);

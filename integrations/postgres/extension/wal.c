@@ -60,6 +60,24 @@ await_wal(XLogRecPtr end)
 	return end;
 }
 
+bool
+wal_agrees(TimeLineID timeline, XLogRecPtr start, const char *bytes, size_t size)
+{
+	XLogRecPtr	offset = XLogSegmentOffset(start, wal_segment_size);
+	char		path[MAXPGPATH];
+	bool		agrees = false;
+	Failure		failure;
+
+	XLogFilePath(path, timeline, start / wal_segment_size, wal_segment_size);
+	failure = onecopy_compare_wal(agent, (Bytes) {path, strlen(path)}, timeline, start - offset,
+								  offset, (Bytes) {bytes, size}, &agrees);
+	/* A checkpoint may have recycled it meanwhile. */
+	if (!agrees)
+		CheckXLogRemoved(start / wal_segment_size, timeline);
+	check(ERROR, failure);
+	return agrees;
+}
+
 /* Unlike the wait for a standby, this cannot be cancelled, so no commit is seen and then lost. */
 void
 end_transaction(XLogRecPtr record_end)

@@ -63,6 +63,7 @@ pub enum Checked {
     Existence,
     /// A file that is written once.
     Whole,
+    /// Each by itself. The last is padded with zeros.
     Pages,
 }
 
@@ -81,7 +82,7 @@ pub fn checked(path: &str) -> Checked {
         // Each has a checksum of its own, and decoding does without one that is missing.
         _ if path.starts_with("pg_logical/snapshots/") => Checked::Nothing,
         // These grow for as long as a table is rewritten.
-        _ if path.starts_with("pg_logical/mappings/") => Checked::Existence,
+        _ if path.starts_with("pg_logical/mappings/") => Checked::Pages,
         _ if SLRUS.iter().any(|it| path.starts_with(it)) => Checked::Pages,
         Kind::State => Checked::Whole,
     }

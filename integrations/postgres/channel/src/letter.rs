@@ -73,6 +73,10 @@ pub enum Request {
     Changed(Change),
     /// Is answered if this part of the letter's path should have this checksum.
     Check { part: u32, checksum: u64 },
+    /// Asks for the seals of so many pages of stored WAL, from the one with this LSN on.
+    Seals { timeline: u32, lsn: u64, count: u32 },
+    /// Says that the letter's path does not fit its seals. It ends the agent.
+    Overwritten,
 }
 
 /// What PostgreSQL has done to a path.
@@ -84,7 +88,7 @@ pub enum Change {
     Made,
     /// With all that was in it.
     Removed,
-    /// A part is a page of an SLRU's file, or all of any other.
+    /// A part is a page of an SLRU's file or of a mapping, or all of any other.
     Wrote {
         part: u32,
         checksum: u64,

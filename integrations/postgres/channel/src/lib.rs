@@ -22,7 +22,7 @@ pub use confirmed::Confirmed;
 pub use counters::{Counter, Counters};
 pub use letter::{Change, Fork, Letter, PageId, Reply, Request};
 pub use memory::{Channel, Inbox, Posted, SLOTS, Slot};
-pub use wal::{Wal, Watermark};
+pub use wal::{Seal, Wal, Watermark};
 
 /// The agent exits with this if its start failed for a cause that does not pass by itself.
 pub const REFUSED: i32 = 3;

@@ -81,13 +81,32 @@ pub struct Wal {
 pub struct Seal(u64);
 
 impl Seal {
-    fn of(bytes: &[u8]) -> Self {
+    /// Every page fits it.
+    pub const NONE: Self = Self(0);
+
+    /// That of a page's first bytes.
+    pub fn of(bytes: &[u8]) -> Self {
         Self(checksum(bytes).0 << 16 | bytes.len() as u64)
+    }
+
+    /// How many bytes it covers.
+    pub fn length(self) -> usize {
+        usize::from(self.0 as u16)
+    }
+
+    /// Its form in a letter.
+    pub fn to_bytes(self) -> [u8; 8] {
+        self.0.to_ne_bytes()
+    }
+
+    /// The reverse of [`Self::to_bytes`].
+    pub fn from_bytes(bytes: &[u8; 8]) -> Self {
+        Self(u64::from_ne_bytes(*bytes))
     }
 
     /// Whether a page, which was read after this seal, is as PostgreSQL wrote it.
     pub fn fits(self, page: &[u8]) -> bool {
-        self.0 == 0 || self == Self::of(&page[..usize::from(self.0 as u16)])
+        self == Self::NONE || self == Self::of(&page[..self.length()])
     }
 }
 

@@ -80,9 +80,8 @@ impl Agent {
     /// A fork's length on the volume.
     pub fn length(&self, fork: Fork, of_file: u32) -> u32 {
         self.channel.confirmed().get(fork, of_file, || {
-            let posted = self.slot(Request::Measure { fork }).post();
-            match self.wait_unless(posted, never).map(|letter| letter.reply) {
-                Some(Reply::Length(length)) => length,
+            match self.wait(self.slot(Request::Measure { fork }).post()).reply {
+                Reply::Length(length) => length,
                 other => unreachable!("{other:?} is no length"),
             }
         })
@@ -112,7 +111,7 @@ impl Agent {
     }
 
     pub fn exchange(&self, slot: Slot<'_>) -> Result<(), String> {
-        self.wait_unless(slot.post(), never).expect("it never gives up").outcome().map(drop)
+        self.wait(slot.post()).outcome().map(drop)
     }
 
     /// Waits for a free slot. A caller that holds others could wait for ever.
@@ -129,6 +128,10 @@ impl Agent {
             self.crash_if_gone();
             thread::sleep(BACKOFF);
         }
+    }
+
+    pub fn wait<'a>(&self, posted: Posted<'a>) -> Slot<'a> {
+        self.wait_unless(posted, never).expect("it never gives up")
     }
 
     pub fn wait_unless<'a>(&self, posted: Posted<'a>, gives_up: GivesUp) -> Option<Slot<'a>> {

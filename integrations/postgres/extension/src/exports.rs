@@ -13,6 +13,7 @@ use onecopy_wire::Block;
 use crate::agent::{Agent, GivesUp};
 use crate::files::PathChange;
 use crate::pages::Destination;
+use crate::wal::Segment;
 
 /// Null, or a message that lasts until the next failure.
 type Failure = *const c_char;
@@ -260,10 +261,32 @@ extern "C" fn onecopy_write_page(
     agent: &Agent,
     path: Bytes,
     file: BorrowedFd<'_>,
-    page: &Block,
-    part: u32,
+    bytes: Bytes,
+    offset: u64,
 ) -> c_int {
-    agent.write_page(path.get(), file, (page, part)).map_or_else(|it| it.raw_os_error(), |()| 0)
+    let written = agent.write_page(path.get(), file, bytes.get(), offset);
+    written.map_or_else(|it| it.raw_os_error(), |()| 0)
+}
+
+/// The bytes were read at `offset` of the file that begins at `start`.
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_compare_wal(
+    agent: &Agent,
+    path: Bytes,
+    timeline: u32,
+    start: u64,
+    offset: u64,
+    bytes: Bytes,
+    agrees: &mut bool,
+) -> Failure {
+    let path = &String::from_utf8_lossy(path.get());
+    let outcome = agent.agrees(&Segment { path, timeline, start }, offset, bytes.get());
+    report(outcome.map(|it| *agrees = it).map_err(|it| format!("cannot read {path}: {it}")))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_report_overwritten(agent: &Agent, path: Bytes) -> ! {
+    agent.report_overwritten(&String::from_utf8_lossy(path.get()))
 }
 
 #[unsafe(no_mangle)]

@@ -5,7 +5,7 @@ use std::{fs, str};
 
 use onecopy_postgres_channel::layout::{Checked, Kind, checked, kind};
 use onecopy_postgres_channel::{Change, Request, Slot};
-use onecopy_wire::{BLOCK_SIZE, Block, ZERO_BLOCK, checksum};
+use onecopy_wire::{BLOCK_SIZE, ZERO_BLOCK, checksum};
 use rustix::io::{Errno, pread, pwrite};
 
 use crate::agent::Agent;
@@ -37,26 +37,34 @@ impl Agent {
         }
     }
 
-    /// Writes a page of an SLRU.
+    /// Writes within one page of an SLRU or a mapping.
     pub fn write_page(
         &self,
         path: &[u8],
         file: BorrowedFd<'_>,
-        (page, part): (&Block, u32),
+        bytes: &[u8],
+        offset: u64,
     ) -> Result<(), Errno> {
-        let offset = u64::from(part) * BLOCK_SIZE as u64;
         let write =
-            || (pwrite(file, page, offset)? == BLOCK_SIZE).then_some(()).ok_or(Errno::NOSPC);
+            || (pwrite(file, bytes, offset)? == bytes.len()).then_some(()).ok_or(Errno::NOSPC);
         let Some(path) = if_checked(path) else { return write() };
+        let (part, inside) = ((offset / BLOCK_SIZE as u64) as u32, offset % BLOCK_SIZE as u64);
         // A base backup may have copied damage that this write would hide.
-        let mut old = ZERO_BLOCK;
-        pread(file, &mut old, offset)?;
-        self.check_part(path.as_bytes(), part, &old);
+        let mut page = ZERO_BLOCK;
+        pread(file, &mut page, offset - inside)?;
+        self.check_part(path.as_bytes(), part, &page);
+        page[inside as usize..][..bytes.len()].copy_from_slice(bytes);
 
         self.channel.changes().begin(path);
-        let (written, checksum) = (write(), checksum(page).0);
+        let (written, checksum) = (write(), checksum(&page).0);
         self.announce(path, written.map_or(Change::None, |()| Change::Wrote { part, checksum }));
         written
+    }
+
+    /// Ends the agent, which is a crash.
+    pub fn report_overwritten(&self, path: &str) -> ! {
+        let outcome = self.exchange(self.letter_about(path, Request::Overwritten));
+        unreachable!("{outcome:?} answers what has no answer");
     }
 
     /// Returns only if PostgreSQL wrote these bytes. Otherwise the agent ends, which is a crash.

@@ -8,3 +8,4 @@ mod agent;
 mod exports;
 mod files;
 mod pages;
+mod wal;

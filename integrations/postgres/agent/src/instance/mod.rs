@@ -80,12 +80,14 @@ impl Instance {
         space.reset(&skeleton.lengths())?;
         let log = wal::restore(&mut blocks, &head.wal, &skeleton, head.redo(), random::number())?;
         skeleton.forget_unused_segments();
-        let register = Arc::new(Register::take_stock(channel)?);
+        let seals = Arc::new(log.seals);
+        let register = Arc::new(Register::take_stock(channel, Arc::clone(&seals))?);
         channel.wal().set_found(log.found.0, log.found.1);
         begin_run(&blocks, &mut head, &mut run, log.anchor)?;
 
         let chunks = Arc::new(log.chunks);
-        let shipper = Shipper::new(Blocks::new(&volume, &space)?, Arc::clone(&chunks), &head.wal);
+        let shipper =
+            Shipper::new(Blocks::new(&volume, &space)?, Arc::clone(&chunks), seals, &head.wal);
         let mut saver =
             Saver { channel, blocks, head, skeleton, chunks, register, run, _directory_lock: lock };
         // PostgreSQL is about to act on edits, such as a new `standby.signal`.

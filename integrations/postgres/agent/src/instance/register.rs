@@ -5,16 +5,18 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use crossbeam_channel::{Receiver, Sender};
 use onecopy_postgres_channel::{Change, Channel, Reply, Request, Slot};
 use onecopy_wire::{BLOCK_SIZE, ZERO_BLOCK, checksum};
 use parking_lot::Mutex;
 
 use super::layout::{Checked, Kind, WAL, checked, children, kind, unless_missing};
+use super::wal::Seals;
 
 const RESTART: &str = "the data directory will be made again from the volume";
 
@@ -23,13 +25,14 @@ pub type Parts = Vec<u64>;
 
 pub struct Register {
     channel: &'static Channel,
+    pub seals: Arc<Seals>,
     /// No change ends while it is held. So if none is under way after a look, none was during it.
     paths: Mutex<BTreeMap<String, Parts>>,
 }
 
 impl Register {
     /// Call it once the directory has been made from the volume.
-    pub fn take_stock(channel: &'static Channel) -> Result<Self> {
+    pub fn take_stock(channel: &'static Channel, seals: Arc<Seals>) -> Result<Self> {
         let (mut paths, mut unseen) = (BTreeMap::new(), children("")?);
         while let Some(path) = unseen.pop() {
             if kind(&path) == Kind::Directory {
@@ -41,7 +44,7 @@ impl Register {
                 paths.insert(path.clone(), parts(&path, &bytes));
             }
         }
-        Ok(Self { channel, paths: paths.into() })
+        Ok(Self { channel, seals, paths: paths.into() })
     }
 
     /// Takes letters in the order of their posting, so the saver's follow all earlier changes.
@@ -51,7 +54,7 @@ impl Register {
         saver: &Sender<Slot<'static>>,
     ) -> Result<Infallible> {
         loop {
-            let slot = letters.recv()?;
+            let mut slot = letters.recv()?;
             match slot.request {
                 Request::Changed(change) => self.apply(slot.path(), change),
                 Request::Check { part, checksum } => {
@@ -61,6 +64,18 @@ impl Register {
                         return Err(error);
                     }
                     slot.reply(anyhow::Ok(Reply::Done));
+                }
+                Request::Seals { timeline, lsn, count } => {
+                    let places = &mut slot.bytes.as_chunks_mut().0[..count as usize];
+                    for (place, lsn) in places.iter_mut().zip((lsn..).step_by(BLOCK_SIZE)) {
+                        *place = self.seals.get(self.channel.wal(), timeline, lsn).to_bytes();
+                    }
+                    slot.reply(anyhow::Ok(Reply::Done));
+                }
+                Request::Overwritten => {
+                    let error = anyhow!("{} has been overwritten, so {RESTART}", slot.path());
+                    std::mem::forget(slot);
+                    return Err(error);
                 }
                 _ => saver.send(slot).ok().context("the saver has ended")?,
             }
@@ -81,8 +96,7 @@ impl Register {
         loop {
             let paths = self.paths.lock();
             let (known, bytes) = (paths.get(path), look(path)?);
-            // People bring WAL and timelines' histories to a standby by hand.
-            let is_brought = known.is_none() && path.starts_with(WAL);
+            let is_brought = known.is_none() && may_be_brought(path);
             if is_brought || bytes.as_ref().map(|it| parts(path, it)).as_ref() == known {
                 return Ok(bytes);
             }
@@ -112,11 +126,21 @@ impl Register {
     }
 
     fn check(&self, path: &str, part: u32, found: u64) -> Result<()> {
-        let known = self.parts(path).and_then(|parts| parts.get(part as usize).copied());
+        let paths = self.paths.lock();
+        let is_brought = !paths.contains_key(path) && may_be_brought(path);
+        let known = paths.get(path).and_then(|parts| parts.get(part as usize).copied());
         let known = known.unwrap_or(checksum(&ZERO_BLOCK).0);
-        ensure!(known == found, "{path} is not as PostgreSQL has left it, so {RESTART}");
+        ensure!(
+            is_brought || known == found,
+            "{path} is not as PostgreSQL has left it, so {RESTART}"
+        );
         Ok(())
     }
+}
+
+/// People bring WAL and timelines' histories to a standby by hand.
+fn may_be_brought(path: &str) -> bool {
+    path.starts_with(WAL)
 }
 
 /// The bytes that are checked, if the path exists.
@@ -129,8 +153,9 @@ fn look(path: &str) -> Result<Option<Vec<u8>>> {
 }
 
 fn parts(path: &str, bytes: &[u8]) -> Parts {
+    let padded = |page: &[u8]| checksum(&[page, &ZERO_BLOCK[page.len()..]].concat()).0;
     match checked(path) {
         Checked::Whole => vec![checksum(bytes).0],
-        _ => bytes.chunks(BLOCK_SIZE).map(|page| checksum(page).0).collect(),
+        _ => bytes.chunks(BLOCK_SIZE).map(padded).collect(),
     }
 }

@@ -56,6 +56,7 @@ impl Saver {
         self.head.wal.first = self.chunks.first_needed(oldest.min(self.head.redo_segment()));
         self.switch()?;
         self.chunks.trim(&self.blocks, self.head.wal.first)?;
+        self.register.seals.trim(oldest);
 
         let run = Run { settings: self.skeleton.settings(), ..self.run.clone() };
         // On a full disk, these settings only go on counting as edited here.

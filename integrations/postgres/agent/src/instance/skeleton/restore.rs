@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -53,6 +53,25 @@ impl Skeleton {
             made.with_context(|| format!("cannot make {path}"))?;
         }
         Ok(())
+    }
+
+    /// The segments from before the log began.
+    pub fn moved_segments(&self) -> impl Iterator<Item = &str> {
+        let files = self.root.listing.iter().filter(|(_, it)| matches!(it, Entry::File(_)));
+        files.map(|(path, _)| &**path).filter(|path| kind(path) == Kind::Segment)
+    }
+
+    /// Gives one of those the bytes that it was moved with, and returns them.
+    pub fn restore_in_place(&self, blocks: &mut Blocks, path: &str) -> Result<Vec<u8>> {
+        let Some(Entry::File(contents)) = self.get(path) else { panic!("{path} was not moved") };
+        let mut bytes = fs::read(path).with_context(|| format!("cannot read {path}"))?;
+        if Digest::of(&bytes) != contents.digest {
+            bytes = contents.read(blocks)?;
+            let file = File::options().write(true).open(path);
+            let written = file.and_then(|it| it.write_all_at(&bytes, 0));
+            written.with_context(|| format!("cannot write {path}"))?;
+        }
+        Ok(bytes)
     }
 
     /// Call it once the log has been restored. The segments that it lacks had no WAL yet.

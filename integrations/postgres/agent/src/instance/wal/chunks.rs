@@ -35,7 +35,7 @@ pub struct Chunks {
 }
 
 impl Chunks {
-    /// Finds them by the number in each one's first block.
+    /// Finds them by the number in each one's first block, or if that is lost, in its second.
     pub(super) fn load(blocks: &mut Blocks, &Anchor { first, .. }: &Anchor) -> Result<Self> {
         let mut state = State { last: first, ..State::default() };
         let forks = Vec::from_iter(blocks.space.placement().lengths());
@@ -52,6 +52,20 @@ impl Chunks {
                 _ => state.spare.push(fork),
             }
         }
+        let mut headless = BTreeMap::<u64, Vec<Fork>>::new();
+        for &fork in &state.spare {
+            if let Some(Piece { number, .. }) = Piece::decode(&blocks.read_fork(fork, [1])?)
+                && number >= first
+                && !state.used.contains_key(&(number / CHUNK))
+            {
+                headless.entry(number / CHUNK).or_default().push(fork);
+            }
+        }
+        // Of two, one is what a crash left, and nothing tells which.
+        for (index, forks) in headless.into_iter().filter(|(_, forks)| forks.len() == 1) {
+            state.spare.retain(|it| *it != forks[0]);
+            state.used.insert(index, Chunk { fork: forks[0], end: 0 });
+        }
         Ok(Self { state: Mutex::new(state) })
     }
 
@@ -63,6 +77,12 @@ impl Chunks {
     /// The fork that has a block, if any has.
     pub(super) fn fork(&self, number: u64) -> Option<Fork> {
         self.state.lock().used.get(&(number / CHUNK)).map(|chunk| chunk.fork)
+    }
+
+    /// The forks of the chunks after that of the block that is being filled.
+    pub(super) fn later_forks(&self) -> Vec<Fork> {
+        let state = self.state.lock();
+        state.used.range(state.last / CHUNK + 1..).map(|(_, chunk)| chunk.fork).collect()
     }
 
     /// Takes the next full block into the log, and returns its place on the volume.

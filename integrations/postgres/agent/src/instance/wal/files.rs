@@ -8,11 +8,12 @@ use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result};
 
-use super::Segments;
+use super::page::PAGE;
 use super::piece::Piece;
 use super::segment::ready_status;
 use super::stretch::Stretch;
 use super::torn::replaced_from;
+use super::{Seals, Segments};
 use crate::instance::layout::{Kind, WAL, children, kind, unless_missing};
 use crate::instance::skeleton::Skeleton;
 
@@ -32,6 +33,7 @@ struct Timeline {
 pub struct Files<'a> {
     segments: Segments,
     skeleton: &'a Skeleton,
+    seals: &'a Seals,
     stretch: Option<Stretch>,
     timelines: BTreeMap<u32, Timeline>,
     open: Option<(String, File)>,
@@ -40,9 +42,9 @@ pub struct Files<'a> {
 }
 
 impl<'a> Files<'a> {
-    pub fn new(segments: Segments, skeleton: &'a Skeleton) -> Self {
+    pub fn new(segments: Segments, skeleton: &'a Skeleton, seals: &'a Seals) -> Self {
         let (stretch, timelines, open, written, found) = Default::default();
-        Self { segments, skeleton, stretch, timelines, open, written, found }
+        Self { segments, skeleton, seals, stretch, timelines, open, written, found }
     }
 
     /// Takes the log's next piece.
@@ -111,7 +113,9 @@ impl<'a> Files<'a> {
             let goes_on = piece.timeline == self.found.0;
             let since = if goes_on { self.found.1.start } else { piece.start };
             self.found = (piece.timeline, since..piece.end());
-            self.write(&piece)?;
+            if let Some(pages) = self.write(&piece)? {
+                self.seals.note(piece.timeline, piece.start - piece.start % PAGE, &pages);
+            }
         }
         Ok(())
     }
@@ -127,26 +131,30 @@ impl<'a> Files<'a> {
         })
     }
 
-    fn write(&mut self, piece: &Piece) -> Result<()> {
+    /// Gives what the file then has, from the start of the piece's first page to the piece's end.
+    fn write(&mut self, piece: &Piece) -> Result<Option<Vec<u8>>> {
         let path = self.segments.path(piece.timeline, piece.start);
         // PostgreSQL has removed it, and would archive it again.
         if piece.number < self.skeleton.log_block() && !self.skeleton.has(&path) {
-            return Ok(());
+            return Ok(None);
         }
         let file = match self.open.take() {
             Some((open, file)) if open == path => file,
             _ => self.create(&path).with_context(|| format!("cannot make {path}"))?,
         };
-        let (offset, mut local) = (self.segments.offset(piece.start), vec![0; piece.bytes.len()]);
+        let (offset, before) = (self.segments.offset(piece.start), (piece.start % PAGE) as usize);
+        let mut local = vec![0; before + piece.bytes.len()];
+        let is_read = file.read_exact_at(&mut local, offset - before as u64).is_ok();
         // Most are there already, and PostgreSQL would have to flush them again.
-        if file.read_exact_at(&mut local, offset).is_err() || local != piece.bytes {
+        if !is_read || local[before..] != piece.bytes {
+            local[before..].copy_from_slice(&piece.bytes);
             file.write_all_at(&piece.bytes, offset)
                 .with_context(|| format!("cannot write {path}"))?;
         }
         let written = self.written.get_mut(&path).expect("it was opened");
         written.is_full |= self.segments.offset(piece.end()) == 0;
         self.open = Some((path, file));
-        Ok(())
+        Ok(is_read.then_some(local))
     }
 
     fn is_new(&self, path: &str) -> Result<bool> {

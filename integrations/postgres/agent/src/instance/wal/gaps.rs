@@ -1,9 +1,9 @@
 //! Decides whether a start can do without blocks that the log has lost.
 
 use anyhow::{Result, bail};
-use onecopy_client::BLOCK_SIZE;
 
 use super::Segments;
+use super::page::PAGE;
 use super::piece::Piece;
 use super::segment::ready_status;
 use crate::instance::skeleton::Skeleton;
@@ -21,8 +21,7 @@ pub struct Gaps<'a> {
 
 impl<'a> Gaps<'a> {
     pub fn new(segments: Segments, skeleton: &'a Skeleton, redo: u64) -> Self {
-        let redo = if skeleton.has("backup_label") { 0 } else { redo - redo % BLOCK_SIZE as u64 };
-        Self { segments, skeleton, redo, last: None, missing: None }
+        Self { segments, skeleton, redo: redo - redo % PAGE, last: None, missing: None }
     }
 
     pub fn miss(&mut self, block: u64) {
@@ -33,9 +32,9 @@ impl<'a> Gaps<'a> {
     /// check each record, and so report the gap.
     pub fn pass(&mut self, piece: &Piece) -> Result<()> {
         let last = self.last.replace((piece.timeline, piece.end()));
-        let (Some(block), Some((timeline, start))) = (self.missing, last) else {
-            return self.finish();
-        };
+        let Some(block) = self.missing else { return Ok(()) };
+        let earliest = piece.start.saturating_sub((piece.number - block) * PAGE);
+        let (timeline, start) = last.unwrap_or((piece.timeline, earliest));
         let is_due = |at| self.skeleton.has(&ready_status(&self.segments.path(timeline, at)));
         let is_past = timeline == piece.timeline && (start..=self.redo).contains(&piece.start);
         if is_past && !is_due(start) && !is_due(piece.start) {

@@ -12,12 +12,15 @@ const MOST: usize = (TAILS.end - TAILS.start - 1) as usize;
 
 struct Group {
     end: u64,
+    /// The log's full blocks, up to its end.
+    blocks: u64,
     unanswered: usize,
 }
 
 #[derive(Default)]
 struct State {
     counted: u64,
+    stored_blocks: u64,
     in_flight: VecDeque<Group>,
 }
 
@@ -36,10 +39,15 @@ impl Groups {
         self.room.wait_while(&mut self.state.lock(), |it| it.in_flight.len() >= MOST);
     }
 
+    /// The log's blocks before this one are durable.
+    pub(super) fn stored_blocks(&self) -> u64 {
+        self.state.lock().stored_blocks
+    }
+
     /// Gives the tag for its writes.
-    pub(super) fn add(&self, end: u64, writes: usize, stored: &Watermark) -> u64 {
+    pub(super) fn add(&self, end: u64, blocks: u64, writes: usize, stored: &Watermark) -> u64 {
         self.change(stored, |state| {
-            state.in_flight.push_back(Group { end, unanswered: writes });
+            state.in_flight.push_back(Group { end, blocks, unanswered: writes });
             Self::FIRST_TAG + state.counted + state.in_flight.len() as u64 - 1
         })
     }
@@ -56,6 +64,7 @@ impl Groups {
         let outcome = change(&mut state);
         while let Some(group) = state.in_flight.pop_front_if(|it| it.unanswered == 0) {
             (state.counted, end) = (state.counted + 1, end.max(Some(group.end)));
+            state.stored_blocks = group.blocks;
         }
         drop(state);
         if let Some(end) = end {
@@ -77,9 +86,10 @@ mod tests {
         let (groups, channel) = (Groups::default(), Channel::create(0).unwrap());
         let stored = &channel.wal().stored;
         let [first, second, _] =
-            [(10, 2), (20, 1), (30, 1)].map(|it| groups.add(it.0, it.1, stored));
+            [(10, 2), (20, 1), (30, 1)].map(|it| groups.add(it.0, it.0, it.1, stored));
         let after = [second, first, first].map(|tag| {
             groups.complete(tag, stored);
+            assert_eq!(groups.stored_blocks(), stored.get());
             stored.get()
         });
         assert_eq!(after, [0, 0, 20]);

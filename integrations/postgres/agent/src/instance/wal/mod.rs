@@ -5,6 +5,8 @@
 //!   more ends its last block early, so the log is at least half full.
 //! - Only an unbroken prefix counts. Each block names its run, so what an earlier run left beyond a
 //!   gap is never taken for more of the log, and needs no erasing.
+//! - A block with room to spare says how many blocks were stored before it was sent. So one that is
+//!   lost later does not pass for the log's end. After a pause, one more says so of the last.
 //! - Writing the pieces to their files, in order, gives the WAL back, whatever its timelines.
 //!   A piece may go back, and replace the torn record that ended the last [stretch].
 
@@ -16,6 +18,7 @@ mod page;
 mod piece;
 mod reader;
 mod restore;
+mod seals;
 mod segment;
 mod shipper;
 mod stretch;
@@ -28,6 +31,7 @@ use serde::{Deserialize, Serialize};
 pub use chunks::Chunks;
 pub use groups::Groups;
 pub use restore::restore;
+pub use seals::Seals;
 pub use segment::Segments;
 pub use shipper::Shipper;
 

@@ -1,10 +1,12 @@
 //! The format of one block of the log.
 
-use onecopy_client::BLOCK_SIZE;
+use onecopy_client::{BLOCK_SIZE, Block};
+use onecopy_wire::ZERO_BLOCK;
 
 /// Four little-endian words: the run, the number, the position, and the timeline with the length.
 const HEADER: usize = 32;
 pub const CAPACITY: usize = BLOCK_SIZE - HEADER;
+const STORED: usize = BLOCK_SIZE - 8;
 
 /// Consecutive bytes of one segment.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -27,6 +29,25 @@ impl Piece {
         let last = u64::from(self.timeline) | (self.bytes.len() as u64) << 32;
         let header = [self.run, self.number, self.start, last].map(u64::to_le_bytes);
         [header.as_flattened(), &self.bytes].concat()
+    }
+
+    /// The same, and if there is room, the last word says that so many blocks are `stored`. 0.4.0
+    /// passes over that word, and leaves it zero.
+    pub fn encode_with(&self, stored: u64) -> Block {
+        let (bytes, mut block) = (self.encode(), ZERO_BLOCK);
+        block[STORED..].copy_from_slice(&stored.to_le_bytes());
+        block[..bytes.len()].copy_from_slice(&bytes);
+        block
+    }
+
+    /// The most that this run's among these blocks say is stored.
+    pub fn stored(blocks: &[u8], run: u64) -> u64 {
+        let counts = blocks.chunks(BLOCK_SIZE).filter_map(|block| {
+            let word = |at: usize| u64::from_le_bytes(block.as_chunks().0[at / 8]);
+            let has_room = HEADER + (word(HEADER - 8) >> 32) as usize <= STORED;
+            (word(0) == run && has_room).then(|| word(STORED))
+        });
+        counts.max().unwrap_or(0)
     }
 
     /// Gives none for a block that was never written.
@@ -56,6 +77,16 @@ mod tests {
         assert_eq!(piece.encode(), bytes);
         assert_eq!(Piece::decode(bytes), Some(piece));
         assert_eq!(Piece::decode(&[0; BLOCK_SIZE]), None);
+    }
+
+    #[test]
+    fn only_a_block_of_the_run_with_room_says_what_is_stored() {
+        for (length, stored) in [(0, 5), (CAPACITY - 8, 5), (CAPACITY - 7, 0), (CAPACITY, 0)] {
+            let piece = Piece { run: 1, bytes: vec![9; length], ..Piece::default() };
+            let block = piece.encode_with(5);
+            assert_eq!([1, 2].map(|run| Piece::stored(&block, run)), [stored, 0]);
+            assert_eq!(Piece::decode(&block), (length > 0).then_some(piece));
+        }
     }
 
     #[test]

@@ -3,27 +3,29 @@
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use onecopy_client::BLOCK_SIZE;
 use onecopy_postgres_channel::Wal;
 
-use super::Segments;
 use super::page::PAGE;
+use super::{Seals, Segments};
 
 pub struct Reader {
     segments: Segments,
+    stored: Arc<Seals>,
     /// With its timeline and its first LSN.
     file: Option<((u32, u64), File)>,
     pages: Vec<u8>,
 }
 
 impl Reader {
-    pub fn new(segments: Segments) -> Self {
-        Self { segments, file: None, pages: Vec::new() }
+    pub fn new(segments: Segments, stored: Arc<Seals>) -> Self {
+        Self { segments, stored, file: None, pages: Vec::new() }
     }
 
-    /// Gives as much of the range as is in its first segment.
+    /// Gives as much of the range as is in its first segment, which must then be stored.
     pub fn read(&mut self, wal: &Wal, timeline: u32, range: Range<u64>) -> Result<&[u8]> {
         let (segments, start) = (self.segments, range.start);
         let end = range.end.min((start + 1).next_multiple_of(segments.0));
@@ -32,7 +34,10 @@ impl Reader {
         self.pages.resize(seals.len() * BLOCK_SIZE, 0);
         self.fill(timeline, first).with_context(path)?;
         let mut pages = seals.into_iter().zip(self.pages.chunks(BLOCK_SIZE));
-        ensure!(pages.all(|(seal, page)| seal.fits(page)), "{} has been overwritten", path());
+        let is_whole = self.stored.get(wal, timeline, first).fits(&self.pages);
+        let is_whole = is_whole && pages.all(|(seal, page)| seal.fits(page));
+        ensure!(is_whole, "{} has been overwritten", path());
+        self.stored.note(timeline, first, &self.pages[..(end - first) as usize]);
         Ok(&self.pages[(start - first) as usize..(end - first) as usize])
     }
 

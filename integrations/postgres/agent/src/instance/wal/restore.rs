@@ -9,12 +9,13 @@ use super::chunks::CHUNK;
 use super::files::Files;
 use super::gaps::Gaps;
 use super::piece::Piece;
-use super::{Anchor, Chunks, TAILS};
+use super::{Anchor, Chunks, Seals, Segments, TAILS};
 use crate::instance::blocks::Blocks;
 use crate::instance::skeleton::Skeleton;
 
 pub struct Restored {
     pub chunks: Chunks,
+    pub seals: Seals,
     /// Writing this to the head starts the new run.
     pub anchor: Anchor,
     /// The log's whole records end with this range of this timeline's files.
@@ -31,13 +32,49 @@ pub fn restore(
     new_run: u64,
 ) -> Result<Restored> {
     let chunks = Chunks::load(blocks, anchor)?;
-    let mut files = Files::new(anchor.segments, skeleton);
-    let mut gaps = Gaps::new(anchor.segments, skeleton, redo);
+    let redo = if skeleton.has("backup_label") { 0 } else { redo };
+    let seals = Seals::new(anchor.segments);
+    // Later ones may have WAL that the volume lacks. The log gets them as they are replayed.
+    let is_past = |path: &&str| anchor.segments.start(path) + anchor.segments.0 <= redo;
+    for path in skeleton.moved_segments().filter(is_past) {
+        let bytes = skeleton.restore_in_place(blocks, path)?;
+        seals.note(Segments::timeline(path), anchor.segments.start(path), &bytes);
+    }
+    let mut files = Files::new(anchor.segments, skeleton, &seals);
+    let tails = blocks.read(TAILS)?;
+    let stored = anchor.run_start.max(skeleton.log_block()).max(Piece::stored(&tails, anchor.run));
+    let gaps = Gaps::new(anchor.segments, skeleton, redo);
+    read_chunks(blocks, anchor, &chunks, stored, gaps, &mut files)?;
+
+    let tails = tails.chunks(BLOCK_SIZE).filter_map(Piece::decode);
+    let tails = tails.filter(|it| it.is_block(chunks.last(), anchor));
+    if let Some(tail) = tails.max_by_key(|it| it.bytes.len()) {
+        files.add(tail.clone())?;
+        let sealed = Piece { run: new_run, ..tail };
+        blocks.write(chunks.append(blocks, &sealed)?, &sealed.encode())?;
+        blocks.sync()?;
+    }
+    let found = files.finish()?;
+    let anchor = Anchor { run: new_run, run_start: chunks.last(), ..*anchor };
+    Ok(Restored { chunks, seals, anchor, found })
+}
+
+/// Reads the full blocks. At least so many have been `stored`.
+fn read_chunks(
+    blocks: &mut Blocks,
+    anchor: &Anchor,
+    chunks: &Chunks,
+    mut stored: u64,
+    mut gaps: Gaps<'_>,
+    files: &mut Files<'_>,
+) -> Result<()> {
     'log: while let Some(fork) = chunks.fork(chunks.last()) {
-        for block in blocks.read_fork(fork, 0..CHUNK as u32)?.chunks(BLOCK_SIZE) {
+        let chunk = blocks.read_fork(fork, 0..CHUNK as u32)?;
+        stored = stored.max(Piece::stored(&chunk, anchor.run));
+        for block in chunk.chunks(BLOCK_SIZE) {
             let piece = Piece::decode(block).filter(|it| it.is_block(chunks.last(), anchor));
             let Some(piece) = piece else {
-                if chunks.last() >= anchor.run_start {
+                if !was_stored(blocks, anchor, chunks, &mut stored)? {
                     break 'log;
                 }
                 gaps.miss(chunks.last());
@@ -50,21 +87,25 @@ pub fn restore(
         }
         files.write_settled()?;
     }
-    if chunks.last() < anchor.run_start {
+    if chunks.fork(chunks.last()).is_none() && was_stored(blocks, anchor, chunks, &mut stored)? {
         gaps.miss(chunks.last());
     }
-    gaps.finish()?;
+    gaps.finish()
+}
 
-    let tails = blocks.read(TAILS)?;
-    let tails = tails.chunks(BLOCK_SIZE).filter_map(Piece::decode);
-    let tails = tails.filter(|it| it.is_block(chunks.last(), anchor));
-    if let Some(tail) = tails.max_by_key(|it| it.bytes.len()) {
-        files.add(tail.clone())?;
-        let sealed = Piece { run: new_run, ..tail };
-        blocks.write(chunks.append(blocks, &sealed)?, &sealed.encode())?;
-        blocks.sync()?;
+/// Tells a next block that is lost from one that never arrived.
+fn was_stored(
+    blocks: &mut Blocks,
+    anchor: &Anchor,
+    chunks: &Chunks,
+    stored: &mut u64,
+) -> Result<bool> {
+    for fork in chunks.later_forks() {
+        if chunks.last() < *stored {
+            break;
+        }
+        let chunk = blocks.read_fork(fork, 0..CHUNK as u32)?;
+        *stored = Piece::stored(&chunk, anchor.run).max(*stored);
     }
-    let found = files.finish()?;
-    let anchor = Anchor { run: new_run, run_start: chunks.last(), ..*anchor };
-    Ok(Restored { chunks, anchor, found })
+    Ok(chunks.last() < *stored)
 }

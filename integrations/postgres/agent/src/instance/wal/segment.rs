@@ -29,6 +29,10 @@ impl Segments {
         (number >> 32 << 32).wrapping_add((number & 0xffff_ffff) * self.0)
     }
 
+    pub fn timeline(path: &str) -> u32 {
+        u32::from_str_radix(&path[path.len() - 24..][..8], 16).expect("a segment's path")
+    }
+
     /// Gives none for a file that is only there to be filled later.
     pub fn open_used(self, path: &str) -> io::Result<Option<File>> {
         let (file, mut address) = (File::open(path)?, [0; 8]);

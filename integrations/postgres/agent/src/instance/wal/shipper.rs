@@ -9,17 +9,17 @@ use std::sync::Arc;
 use anyhow::Result;
 use onecopy_client::{Block, EngineRequest, Placement, SharedQueue};
 use onecopy_postgres_channel::Wal;
-use onecopy_wire::ZERO_BLOCK;
 
 use super::piece::{CAPACITY, Piece};
 use super::reader::Reader;
-use super::{Anchor, Chunks, Groups, Segments, TAILS};
+use super::{Anchor, Chunks, Groups, Seals, Segments, TAILS};
 use crate::instance::blocks::Blocks;
 
 /// Cuts the WAL into blocks and groups.
 pub struct Shipper {
     blocks: Blocks,
     chunks: Arc<Chunks>,
+    seals: Arc<Seals>,
     segments: Segments,
     /// The timeline, LSN and position from which it has been reading.
     followed: Option<(u32, u64, u64)>,
@@ -28,22 +28,37 @@ pub struct Shipper {
     /// The next group's writes.
     group: Vec<(u64, Block)>,
     groups: u64,
+    /// What that group says is stored.
+    stored_blocks: u64,
 }
 
 impl Shipper {
-    pub fn new(blocks: Blocks, chunks: Arc<Chunks>, anchor: &Anchor) -> Self {
+    pub fn new(blocks: Blocks, chunks: Arc<Chunks>, seals: Arc<Seals>, anchor: &Anchor) -> Self {
         let piece = Piece { run: anchor.run, number: anchor.run_start, ..Piece::default() };
         let segments = anchor.segments;
-        Self { blocks, chunks, segments, followed: None, piece, group: Vec::new(), groups: 0 }
+        let (followed, group, groups, stored_blocks) = Default::default();
+        Self { blocks, chunks, seals, segments, followed, piece, group, groups, stored_blocks }
     }
 
     pub fn run(mut self, wal: &Wal, groups: &Groups, mut queue: SharedQueue) -> Result<Infallible> {
-        let (mut reader, mut sent) = (Reader::new(self.segments), 0);
+        let (mut reader, mut sent) = (Reader::new(self.segments, Arc::clone(&self.seals)), 0);
+        let mut had_more = false;
         loop {
             groups.await_room();
-            while !wal.wanted.reaches(sent + 1) && wal.written.get() <= sent {}
-            let end = self.cut_group(&mut reader, wal)?;
-            let tag = groups.add(end, self.group.len(), &wal.stored);
+            let has_more = wal.wanted.reaches(sent + 1) || wal.written.get() > sent;
+            if !has_more && (!had_more || wal.stored.get() < sent) {
+                continue;
+            }
+            (had_more, self.stored_blocks) = (has_more, groups.stored_blocks());
+            let end = if has_more {
+                self.cut_group(&mut reader, wal)?
+            } else {
+                // Nothing else would vouch for the last group, or stand in for its spare block.
+                self.add_tail();
+                sent
+            };
+            self.groups += 1;
+            let tag = groups.add(end, self.piece.number, self.group.len(), &wal.stored);
             for (block, bytes) in &self.group {
                 queue
                     .submit(tag, EngineRequest::Write(*block, bytes, Placement::Uncached.into()))?;
@@ -81,16 +96,17 @@ impl Shipper {
             self.seal()?;
         }
         if !self.piece.bytes.is_empty() {
-            self.add_piece(TAILS.start + self.groups % (TAILS.end - TAILS.start));
+            self.add_tail();
         }
-        self.groups += 1;
         Ok(wal.position(end))
     }
 
+    fn add_tail(&mut self) {
+        self.add_piece(TAILS.start + self.groups % (TAILS.end - TAILS.start));
+    }
+
     fn add_piece(&mut self, block: u64) {
-        let (bytes, mut padded) = (self.piece.encode(), ZERO_BLOCK);
-        padded[..bytes.len()].copy_from_slice(&bytes);
-        self.group.push((block, padded));
+        self.group.push((block, self.piece.encode_with(self.stored_blocks)));
     }
 
     /// Writes the piece to its place for good, and starts the next.

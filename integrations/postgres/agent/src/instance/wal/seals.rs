@@ -1,0 +1,75 @@
+//! A seal for each page of WAL that the volume has. Those who pass WAL on undecoded check it by these.
+
+use std::collections::BTreeMap;
+
+use onecopy_client::BLOCK_SIZE;
+use onecopy_postgres_channel::{Seal, Wal};
+use parking_lot::{Mutex, MutexGuard};
+
+use super::Segments;
+use super::page::PAGE;
+
+#[derive(Default)]
+struct State {
+    /// By each file's timeline and first LSN.
+    files: BTreeMap<(u32, u64), Vec<Seal>>,
+    /// The timeline, LSN and position from which PostgreSQL last said that WAL goes on.
+    followed: (u32, u64, u64),
+}
+
+pub struct Seals {
+    segments: Segments,
+    state: Mutex<State>,
+}
+
+impl Seals {
+    pub fn new(segments: Segments) -> Self {
+        Self { segments, state: Mutex::default() }
+    }
+
+    /// Says that a timeline's WAL now ends with these bytes, which begin a page and are in one file.
+    pub fn note(&self, timeline: u32, start: u64, bytes: &[u8]) {
+        let (state, (file, index)) = (&mut *self.state.lock(), self.place(timeline, start));
+        self.cut(state, timeline, start);
+        let seals = state.files.entry(file).or_default();
+        seals.resize(index, Seal::NONE);
+        seals.extend(bytes.chunks(BLOCK_SIZE).map(Seal::of));
+    }
+
+    /// That of the page with this LSN.
+    pub fn get(&self, wal: &Wal, timeline: u32, lsn: u64) -> Seal {
+        let (file, index) = self.place(timeline, lsn);
+        let seal = self.catch_up(wal).files.get(&file).and_then(|it| it.get(index).copied());
+        seal.unwrap_or(Seal::NONE)
+    }
+
+    /// PostgreSQL keeps no file that starts before this LSN.
+    pub fn trim(&self, oldest: u64) {
+        self.state.lock().files.retain(|&(_, start), _| start >= oldest);
+    }
+
+    /// PostgreSQL may write over what follows the point that it has gone back to.
+    fn catch_up(&self, wal: &Wal) -> MutexGuard<'_, State> {
+        let (mut state, (timeline, origin)) = (self.state.lock(), wal.followed());
+        let followed = (timeline, origin, wal.position(origin));
+        if std::mem::replace(&mut state.followed, followed) != followed {
+            self.cut(&mut state, timeline, origin);
+        }
+        state
+    }
+
+    /// Drops the seals that reach past an LSN.
+    fn cut(&self, state: &mut State, timeline: u32, end: u64) {
+        let (file, index) = self.place(timeline, end);
+        state.files.extract_if((timeline, file.1 + 1)..(timeline, u64::MAX), |_, _| true).count();
+        if let Some(seals) = state.files.get_mut(&file) {
+            let stays = seals.get(index).is_some_and(|it| it.length() as u64 <= end % PAGE);
+            seals.truncate(index + usize::from(stays));
+        }
+    }
+
+    fn place(&self, timeline: u32, lsn: u64) -> ((u32, u64), usize) {
+        let offset = self.segments.offset(lsn);
+        ((timeline, lsn - offset), (offset / PAGE) as usize)
+    }
+}

@@ -1,0 +1,11 @@
+# 1018: A lost block of the latest run's WAL passed for the log's end
+
+- **Found by.** A test of 0.5.0's PostgreSQL, with both copies of one block rotten, and that block written again.
+- **How it showed.** The instance started without a word, and with 0 of 200 confirmed commits.
+- **Cause.** Only earlier runs' blocks were known to have been stored. In the latest, a gap looked like a write that the crash had cut off.
+- **Fix.** A block's padding says how many blocks were stored when it was sent, and a start takes the highest count. After 0.1 s with no WAL, one more spare block vouches for the last group, and
+  doubles its tail. A gap below the count is refused, or passed over as in [873](873-lost-block-of-old-wal.md). 0.4.0 ignores the padding, so the format stays.
+  Refusing any block far beyond a gap was rejected: up to 7 MiB may be in flight, and such a rule would miss this very case.
+- **Test.** `tests/cases/run 1018`.
+- **Cost.** One more write of a block at each pause in the WAL.
+- **Left.** A block of the last groups before a crash under load has no witness, and cannot be told from one that never arrived.
