@@ -70,3 +70,16 @@ These were judged from SQLite's source, and not built.
 **Tests.** `a_new_table_is_listed_after_a_refused_full_text_write_and_a_freeze`, which was expected to fail, and `such_a_write_spoils_no_prepared_statement_and_no_blob_handle`.
 
 **Cost.** After such a failure the virtual tables are connected anew, and statements are prepared anew. A trace of `SQLITE_TRACE_CLOSE` is called, as for any refused close.
+
+## After a commit that is interrupted or has no room
+
+**Found by** trying the fix above with `max_page_count`. If one table fails in the commit while another has a handle open, the failing statement is not a sole write, and the same old `sqlite_master` showed.
+
+**Fix.** The tables cannot be rolled back early there, as one may be at work. So the rollback's unlock fails. SQLite reports that to nobody, but refuses every page until its read transaction ends.
+That is usually at once, with no effect. If the transaction is left over, the next query fails, and ends the connection, since it may be one whose error SQLite passes over.
+
+**What failed.** At first `sqlite3_serialize` gave zeros for the refused pages. A pragma now ends such a connection too.
+
+**Test.** `nor_is_it_denied_after_a_commit_has_found_no_room_or_been_interrupted`. It interrupts a write to three tables at each step, and failed before.
+
+**Cost.** Such a connection must be opened again, even if its process never froze.

@@ -2,10 +2,11 @@
 
 The case is one of the functions below. With `spilt_` before its name the transaction has written to the database,
 so the table fails with a handle open, which keeps SQLite from unlocking. That ends the connection, as does
-a failure beside a cursor or in a `RELEASE`, and then every later statement must fail. In the other cases none may.
+a failure beside a cursor or in a `RELEASE`, or a `full` database. Then every later statement must fail. In the other cases none may.
 """
 
 import contextlib
+import itertools
 import sqlite3
 
 from volumes import CASE, answer, connect, freeze_during, has_ended
@@ -14,7 +15,7 @@ CHANGE = "PRAGMA user_version = 2; CREATE TABLE later (a); UPDATE notes SET body
 FRESH = {"PRAGMA user_version": [(2,)], "SELECT * FROM notes": [("new",)], "SELECT * FROM later": []}
 LISTED = "SELECT 1 FROM sqlite_master WHERE name = 'later'"
 HAS_SPILT = CASE.startswith("spilt_")
-ENDS = HAS_SPILT or CASE.startswith(("beside", "released"))
+ENDS = HAS_SPILT or CASE.startswith(("beside", "released", "full"))
 
 
 def assert_nothing_is_old() -> None:
@@ -140,6 +141,59 @@ def refused_under_a_blob() -> None:
     with db.blobopen("notes", "body", 1, readonly=True) as blob:
         assert "constraint" in answer(db, "INSERT INTO words (rowid, word) VALUES (2, 'b'), (1, 'b')")
         assert blob.read() == b"old"
+    freeze_during(CHANGE)
+
+
+def fill_up() -> None:
+    """No storage fails. The full-text table has no room for its commit, and the R*Tree has a handle open."""
+    db.execute("CREATE VIRTUAL TABLE boxes USING rtree (id, low, high)")
+    db.execute("BEGIN")
+    db.execute("INSERT INTO words VALUES (?)", [" ".join(f"word{it * 7919}" for it in range(6000))])
+    db.execute("INSERT INTO boxes VALUES (1, 1, 2)")
+    db.execute("PRAGMA max_page_count = 1")
+    assert answer(db, "COMMIT") == "database or disk is full"
+
+
+def full() -> None:
+    fill_up()
+    freeze_during(CHANGE)
+    assert has_ended(answer(db, LISTED)), "the schema is old"
+
+
+def full_and_serialized() -> None:
+    fill_up()
+    # Otherwise Python's first call, which only asks for the size, would end the read transaction.
+    db.execute("BEGIN")
+    with contextlib.suppress(sqlite3.OperationalError):
+        assert db.serialize().startswith(b"SQLite"), "the image has zeroed pages"
+    freeze_during(CHANGE)
+
+
+def interrupted() -> None:
+    """Wherever a write to two tables is interrupted, the next query either takes a lock or fails."""
+    db.executescript("""
+        CREATE VIRTUAL TABLE boxes USING rtree (id, low, high); CREATE VIRTUAL TABLE more USING fts5 (word);
+        CREATE VIEW both AS SELECT 1; CREATE TRIGGER adding INSTEAD OF INSERT ON both BEGIN
+            INSERT INTO boxes VALUES (NULL, 1, 2); INSERT INTO more VALUES ('b'); INSERT INTO words VALUES ('b');
+        END
+    """)
+    for step in itertools.count():
+        other, steps = connect(), itertools.count()
+        other.executescript("SELECT * FROM words, more, boxes")
+        other.set_progress_handler(lambda step=step, steps=steps: next(steps) >= step, 1)
+        said = answer(other, "INSERT INTO both VALUES (1)")
+        other.set_progress_handler(None, 0)
+        if next(steps) <= step:
+            break
+        # It holds the limit for as long as it has a lock.
+        if other.getlimit(sqlite3.SQLITE_LIMIT_ATTACHED) == 0:
+            assert has_ended(answer(other, LISTED)), f"after {said} at {step}, the schema can be old"
+        else:
+            assert answer(other, LISTED) == [], step
+        other.close()
+    other.close()
+    assert step > 100
+    db.execute("DELETE FROM words WHERE word = 'b'")
     freeze_during(CHANGE)
 
 

@@ -335,6 +335,12 @@ fn a_new_table_is_listed_after_a_refused_full_text_write_and_a_freeze() {
 
 #[test]
 #[ignore = "needs python3"]
+fn nor_is_it_denied_after_a_commit_has_found_no_room_or_been_interrupted() {
+    after_a_failed_commit(&["full", "full_and_serialized", "interrupted"]);
+}
+
+#[test]
+#[ignore = "needs python3"]
 fn such_a_write_spoils_no_prepared_statement_and_no_blob_handle() {
     after_a_failed_commit(&["refused_and_retried", "refused_under_a_blob"]);
 }

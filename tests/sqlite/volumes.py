@@ -38,5 +38,5 @@ def answer(db: sqlite3.Connection, sql: str) -> list | str:
 
 def has_ended(said: list | str) -> bool:
     """Whether it is what the manual says of a connection that an error has ended."""
-    words = "disk I/O error|query aborted|interrupted|not authorized|access to .* is prohibited|onecopy: .*"
+    words = "disk I/O error|query aborted|interrupted|not authorized|authorization denied|access to .* is prohibited|onecopy: .*"
     return isinstance(said, str) and re.fullmatch(words, said) is not None

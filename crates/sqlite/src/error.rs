@@ -67,6 +67,8 @@ pub enum Error {
          guessed its page size; call it again"
     )]
     GuessedPageSize,
+    #[error("a transaction has failed while a virtual table was reading")]
+    Stranded,
     #[error("cannot start a thread: {0}")]
     Thread(#[from] std::io::Error),
     #[error(transparent)]

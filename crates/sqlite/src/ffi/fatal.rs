@@ -82,6 +82,6 @@ unsafe extern "C" fn runs_only_queries(db: *mut c_void) -> c_int {
     (running.peek().is_some() && running.all(is_query)).into()
 }
 
-unsafe fn runs_a_writer(db: *mut sqlite3) -> bool {
+pub unsafe fn runs_a_writer(db: *mut sqlite3) -> bool {
     running_statements(db).any(|it| sqlite3_stmt_readonly(it) == 0)
 }

@@ -28,6 +28,8 @@ pub struct Handle {
     is_dumping: bool,
     /// The open could not read the header, and no statement has run since.
     has_guessed_page_size: bool,
+    /// See [`stranded::note_rollback`].
+    has_failed_unlock: bool,
     /// The statement that last asked to write. If it comes again, as in a busy timeout, it skips
     /// the shared lock, which a rival's commit would have to wait for.
     last_writer: Option<Box<[u8]>>,
@@ -44,6 +46,7 @@ impl Handle {
             alone,
             is_dumping,
             has_guessed_page_size,
+            has_failed_unlock: false,
             last_writer: None,
         }
     }
@@ -230,9 +233,12 @@ unsafe extern "C" fn unlock(file: *mut sqlite3_file, level: c_int) -> c_int {
     let (handle, keep_shared) = (handle(file), level == SQLITE_LOCK_SHARED);
     handle.alone.take_if(|_| !keep_shared);
     if handle.database.set_write_lock(false) && keep_shared {
-        stranded::note_rollback(&handle.database);
+        handle.has_failed_unlock = stranded::note_rollback(&handle.database);
+    } else if !keep_shared && mem::take(&mut handle.has_failed_unlock) {
+        stranded::note_end(&handle.database);
     }
-    closing_code(handle.database.unlock(keep_shared), SQLITE_IOERR_UNLOCK)
+    let code = closing_code(handle.database.unlock(keep_shared), SQLITE_IOERR_UNLOCK);
+    if handle.has_failed_unlock { SQLITE_IOERR_UNLOCK } else { code }
 }
 
 unsafe extern "C" fn check_reserved(file: *mut sqlite3_file, is_reserved: *mut c_int) -> c_int {
@@ -265,7 +271,11 @@ unsafe extern "C" fn control(
             code(handle(file).database.require_alive(), SQLITE_IOERR_FSYNC)
         }
         SQLITE_FCNTL_PRAGMA => {
-            let Handle { database, is_dumping, .. } = handle(file);
+            let Handle { database, is_dumping, has_failed_unlock, .. } = handle(file);
+            // A check or `sqlite3_serialize` would take the refused pages for data.
+            if *has_failed_unlock {
+                stranded::end(database);
+            }
             pragmas::hear(database, is_dumping, &mut *argument.cast())
         }
         _ => SQLITE_NOTFOUND,

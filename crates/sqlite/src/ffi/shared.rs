@@ -89,7 +89,7 @@ impl SharedDatabase {
         }
     }
 
-    unsafe fn end(&self, cause: Error) -> Error {
+    pub unsafe fn end(&self, cause: Error) -> Error {
         let is_serializing = serialize::cannot_fail(self.connection());
         drop(
             self.if_open(|it| if is_serializing { it.keep_only_view() } else { it.unlock(false) }),

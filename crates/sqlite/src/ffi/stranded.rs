@@ -6,31 +6,55 @@
 
 use libsqlite3_sys::*;
 
+use super::fatal::runs_a_writer;
 use super::shared::SharedDatabase;
-use super::{expire_statements, running_statements, text_of};
+use super::{code, expire_statements, has_word, running_statements, text_of};
+use crate::error::Error;
 
-/// Call it as a rollback ends.
-pub unsafe fn note_rollback(database: &SharedDatabase) {
+/// Call it as a rollback ends. Says whether to fail its unlock: SQLite tells nobody, but then refuses
+/// every page until the read transaction has ended, which is at once unless it is left over.
+pub unsafe fn note_rollback(database: &SharedDatabase) -> bool {
     let db = database.connection();
     let (handles, statements): (Vec<_>, Vec<_>) =
         running_statements(db).partition(|&it| text_of(it).is_empty());
     if handles.is_empty() {
-        return;
+        return false;
     }
     // A lock is also given up if a write cannot begin, and then the tables' transaction goes on.
     if sqlite3_txn_state(db, c"main".as_ptr()) != SQLITE_TXN_WRITE {
-        return;
+        return false;
     }
     if matches!(statements[..], [sole] if sqlite3_stmt_readonly(sole) == 0) {
-        return roll_back_virtual_tables(db);
+        roll_back_virtual_tables(db);
+        return false;
     }
     // The transaction has seen nothing yet, so it must not get a snapshot if the lock is lost.
     drop(database.if_open(|it| it.lock.strand()));
+    // A cursor's transaction is the program's own, and `ROLLBACK` ends it after the tables.
+    let ends_it = |&it| match sqlite3_column_count(it) {
+        0 => sqlite3_stmt_readonly(it) != 0 && has_word(it, "rollback"),
+        _ => sqlite3_data_count(it) > 0,
+    };
+    let may_be_left_over = !statements.iter().any(ends_it);
     // Private pages and prepared pragmas would answer with no call here. Expiry would end a cursor.
     sqlite3_db_release_memory(db);
-    if statements.len() <= 1 {
+    if may_be_left_over || statements.len() <= 1 {
         expire_statements(db);
     }
+    may_be_left_over
+}
+
+/// Call it as a transaction ends whose unlock was failed. A write reports such a refusal before it has
+/// done anything, but a query may be one of SQLite's own.
+pub unsafe fn note_end(database: &SharedDatabase) {
+    let db = database.connection();
+    if running_statements(db).next().is_some() && !runs_a_writer(db) {
+        end(database);
+    }
+}
+
+pub unsafe fn end(database: &SharedDatabase) {
+    code(Err(database.end(Error::Stranded)), SQLITE_IOERR_UNLOCK);
 }
 
 /// Has them close their handles now, so that SQLite unlocks. Call it only as the sole statement, which
