@@ -70,8 +70,15 @@ impl Stakes {
     }
 
     /// Refuses a loss that is wider than the one that was `shown`, or than it need be.
-    fn check_loss(&self, shown: &Self, server: ServerId, is_forced: bool) -> Result<()> {
-        if let Some(names) = name_some("server", self.silent().iter().filter(|&&id| id != server)) {
+    fn check_loss(
+        &self,
+        file: &ClusterFile,
+        shown: &Self,
+        server: ServerId,
+        is_forced: bool,
+    ) -> Result<()> {
+        let others = Vec::from_iter(self.silent().into_iter().filter(|&id| id != server));
+        if let Some(names) = name_some("server", &others) {
             ensure!(
                 is_forced,
                 "{names} may have a better copy, which this would erase, and does not answer; \
@@ -82,7 +89,7 @@ impl Stakes {
             self.report.at_risk.iter().all(|shard| shown.report.at_risk.contains(shard)),
             "more shards are at risk than a moment ago, so nothing was changed; repeat the command"
         );
-        Ok(())
+        others.into_iter().try_for_each(|id| check_unheard(file, id))
     }
 
     fn at_risk(&self, fate: &str) -> String {
@@ -125,7 +132,7 @@ pub fn declare_lost(declare: DeclareOptions, global: &Global) -> Result<()> {
         check_stopped(&file, &now.map, server)?;
         if accept_data_loss {
             check_has_copies(&now.disks, options.force)?;
-            now.check_loss(&shown, server, options.force)?;
+            now.check_loss(&file, &shown, server, options.force)?;
         }
         let allowed =
             now.disks.successions.iter().filter(|it| accept_data_loss || it.is_exact(&now.map));
@@ -196,10 +203,14 @@ fn check_stopped(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> Resu
         is_out_of_reach(file, map, server)?,
         "server {server} is running; only a stopped server can be declared lost"
     );
+    check_unheard(file, server)
+}
+
+fn check_unheard(file: &ClusterFile, server: ServerId) -> Result<()> {
     if let Some(names) = who_hears(file, server)? {
         bail!(
             "server {server} is running, out of this host's reach, as {names} can hear it; \
-             mend the network, or stop the server before you declare it lost"
+             mend the network, or stop the server before you give it up"
         );
     }
     Ok(())
@@ -254,13 +265,13 @@ pub fn accept_loss(options: Options, global: &Global) -> Result<()> {
     if options.dry_run {
         return shown.print(global, false, &text);
     }
-    shown.check_loss(&shown, server, options.force)?;
+    shown.check_loss(&file, &shown, server, options.force)?;
     options.agree(&text, &format!("Is there no newer disk for server {server}?"))?;
     // A holder may have come back while the question waited, and must not be given up.
     control.accept_loss(server, || {
         let now = look()?;
         ensure!(!now.silent().contains(&server), "server {server} no longer answers; start it");
-        now.check_loss(&shown, server, options.force)?;
+        now.check_loss(&file, &shown, server, options.force)?;
         shown = now;
         Ok(shown.disks.successions.clone())
     })?;

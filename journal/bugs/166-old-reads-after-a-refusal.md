@@ -13,7 +13,7 @@ That ends when the server takes the map, or is declared lost in this epoch.
 
 **Cost.** A request in version 6. A server from a copy of the cluster that dials the original's leader stops the shards that the true one is out of sync for, until that one dials again or is declared lost.
 
-**Still open.**
+**Left open,** until [lone servers came to wait](166-a-lone-server-waits-after-a-cold-start.md).
 
 - Old reads before the refusal, and for a lease after it. Having every lone server wait after a cold start was not tried.
 - The refusal is kept in memory. Coordinators that all restart, or a new set, forget it until the server dials again.

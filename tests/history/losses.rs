@@ -1,9 +1,11 @@
 //! `accept-loss` and `declare-lost` give up no more than is gone, and say what is.
 
 use std::fs;
+use std::time::Instant;
 
 use onecopy_cluster::{Control, ControlError, Succession};
 use onecopy_inspect::{ServerState, status, who_hears};
+use onecopy_protocol::timing::{LEASE, LOST_AFTER};
 use onecopy_wire::{BlockAddr, ServerId};
 use serde_json::json;
 
@@ -212,6 +214,36 @@ fn nor_is_one_that_wakes_after_the_check_and_changes_no_shard() {
         assert_eq!(given_up.unwrap_err().to_string(), "it is running");
         expect(&cluster, "v", 3);
     }
+}
+
+#[test]
+fn the_leader_gives_up_no_server_that_it_has_heard_lately_though_nothing_is_at_risk() {
+    let mut cluster = filled(TestCluster::start(2));
+    let hasty = Control::new(cluster.file()).with_timeout(LEASE);
+    hasty.declare_lost(ServerId(0), false).unwrap_err();
+    assert_eq!(Control::new(cluster.file()).map().unwrap().servers.lost_in(ServerId(0)), None);
+
+    write(&cluster, "v", 2);
+    let began = Instant::now();
+    cluster.kill(server(0));
+    Control::new(cluster.file()).declare_lost(ServerId(0), true).unwrap();
+    assert!(began.elapsed() > LOST_AFTER - LEASE);
+}
+
+#[test]
+fn a_forced_loss_names_a_holder_that_runs_out_of_the_tools_reach() {
+    let mut cluster = stranded();
+    swap_disk(&mut cluster, server(0));
+    // It reaches the coordinators, and listens where nobody dials.
+    let (mut file, path) = (cluster.file().clone(), cluster.dir().join("elsewhere.toml"));
+    let port = file.servers[1].address.to_string().rsplit_once(':').unwrap().1.to_owned();
+    file.servers[1].address = format!("127.255.0.1:{port}").parse().unwrap();
+    file.save(&path).unwrap();
+    cluster.set_cluster_file(server(1), path);
+    cluster.start_all().unwrap();
+    await_state(&cluster, 0, ServerState::Behind);
+    eventually("it is heard", || who_hears(cluster.file(), ServerId(1)).unwrap().is_some());
+    cluster.onecopy("accept-loss 0 --yes --force").fails("server 1 is running");
 }
 
 #[test]

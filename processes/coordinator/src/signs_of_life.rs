@@ -1,4 +1,4 @@
-//! Keeps an order from giving up the writes of a server that runs.
+//! Keeps an order from giving up a server that runs.
 //!
 //! The operator's tool has looked too, but its order may have been on its way for seconds.
 
@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use onecopy_map_rules::{Action, Order, Succession};
-use onecopy_protocol::timing::LEASE;
+use onecopy_protocol::timing::LOST_AFTER;
 use onecopy_wire::ServerId;
 use onecopy_wire::version::ClusterVersion;
 
@@ -20,9 +20,7 @@ pub async fn gives_up_running_server(node: &Node, order: &Order) -> Result<bool,
         BTreeSet::from_iter(all.iter().flat_map(Succession::given_up).copied())
     };
     let servers = match &order.action {
-        Action::DeclareLost { server, successions, .. }
-            if !successions.iter().all(Succession::is_whole) =>
-        {
+        Action::DeclareLost { server, successions, .. } => {
             &given_up(successions) | &BTreeSet::from([*server])
         }
         Action::AcceptLoss { successions, .. } => given_up(successions),
@@ -51,5 +49,5 @@ async fn is_heard(node: &Node, server: ServerId) -> Result<bool, String> {
     while ages.len() < node.majority && version >= ClusterVersion(6) {
         ages.extend(answers.next().await.ok_or("no majority tells it whom it hears")?);
     }
-    Ok(ages.into_iter().flatten().any(|age| age < LEASE))
+    Ok(ages.into_iter().flatten().any(|age| age < LOST_AFTER))
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use onecopy_cluster::{ClusterFile, Control, ControlError, ServerEntry};
 use onecopy_net::NetError;
+use onecopy_protocol::timing::LOST_AFTER;
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::{NodeId, ServerId};
 
@@ -13,8 +14,6 @@ use crate::census::dial;
 use crate::status::ANSWER_TIMEOUT;
 use crate::{name_some, parallel};
 
-/// A server that runs speaks to all who can hear it several times in this span.
-const LATELY: Duration = Duration::from_secs(4);
 /// Time for a node to try an idle connection, after it was first asked.
 const PAUSE: Duration = Duration::from_secs(1);
 
@@ -37,7 +36,7 @@ pub fn who_hears(file: &ClusterFile, server: ServerId) -> Result<Option<String>,
     let mut was_silent = Hearers::ask(file, &control, server).is_silent();
     loop {
         thread::sleep(PAUSE);
-        let is_last = began.elapsed() > LATELY + PAUSE;
+        let is_last = began.elapsed() > LOST_AFTER + PAUSE;
         let hearers = Hearers::ask(file, &control, server);
         let is_certain = if hearers.is_silent() { was_silent } else { is_last };
         if is_certain {
@@ -62,7 +61,7 @@ impl Hearers {
     fn ask(file: &ClusterFile, control: &Control, server: ServerId) -> Self {
         let answers = control.last_heard(server);
         let mut all = Self { has_majority: answers.is_some(), ..Self::default() };
-        let heard = answers.into_iter().flatten().filter(|&(_, ago)| ago < LATELY);
+        let heard = answers.into_iter().flatten().filter(|&(_, ago)| ago < LOST_AFTER);
         all.coordinators.extend(heard.map(|(id, _)| id));
         let others = Vec::from_iter(file.servers.iter().filter(|it| it.id != server));
         let answers = parallel::map(&others, |other| {
@@ -107,5 +106,5 @@ fn ask(file: &ClusterFile, server: &ServerEntry, query: &Query) -> Option<Answer
 }
 
 fn is_lately(answer: Option<Answer>) -> bool {
-    matches!(answer, Some(Answer::LastHeard(Some(ago))) if ago < LATELY)
+    matches!(answer, Some(Answer::LastHeard(Some(ago))) if ago < LOST_AFTER)
 }
