@@ -116,3 +116,25 @@ fn a_primary_that_was_paused_for_a_minute_returns_with_empty_ram() {
         needs(Guard::DeposedEmptiesRam, Promise::Fresh, || stale_primary(Freeze(S0), fence));
     }
 }
+
+#[test]
+fn a_block_is_listed_as_stored_until_its_discard_commits() -> Verdict {
+    use onecopy_wire::inspect::{Answer, Query};
+    let mut sim = Sim::healthy(config())?;
+    sim.run_for(ms(2000))?;
+    sim.write(0, BLOCK, Placement::Uncached)?;
+    let shard = sim.map().locate(BLOCK).shard;
+    let query = Query::Stored { shard, volume: BLOCK.volume(), blocks: 0..64, after: None };
+    let listed = |sim: &mut Sim| match sim.ask(0, &query) {
+        Some(Answer::Blocks { rows, .. }) => rows.len(),
+        other => panic!("{other:?}"),
+    };
+    sim.inject(&[StallSyncs(1)])?;
+    let discard = sim.call(0, BLOCK, Op::Discard)?;
+    sim.run_for(ms(100))?;
+    assert_eq!(listed(&mut sim), 1);
+    sim.inject(&[ResumeDisk(1)])?;
+    sim.wait(discard)?;
+    assert_eq!(listed(&mut sim), 0);
+    sim.finish()
+}

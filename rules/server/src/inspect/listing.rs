@@ -6,6 +6,7 @@ use std::ops::Range;
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::inspect::{Answer, Duty, PAGE};
 use onecopy_wire::{BlockAddr, ShardId, VolumeId};
+use rustc_hash::FxHashSet;
 
 use crate::disk::{Disk, Stored};
 use crate::{Server, ServerIo};
@@ -22,8 +23,12 @@ impl Server {
         after: Option<BlockAddr>,
     ) -> Option<Answer> {
         self.host.volumes.by_id.get(&volume)?;
-        self.primary(shard).filter(|it| it.duty(io.now) == Duty::Serving)?;
-        Some(page_of(walk(io.disk, shard, volume, blocks, after)))
+        let primary = self.primary(shard).filter(|it| it.duty(io.now) == Duty::Serving)?;
+        // Until a discard commits its block reads as before, and a failover may undo it.
+        let writing = FxHashSet::from_iter(primary.writing());
+        let as_read =
+            |it: Stored| Stored { discarded: it.discarded && !writing.contains(&it.addr), ..it };
+        Some(page_of(walk(io.disk, shard, volume, blocks, after).map(as_read)))
     }
 
     /// `None` while the answer could still change without another request.
