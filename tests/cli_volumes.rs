@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use common::{TestCluster, eventually, pattern};
-use onecopy_client::Placement;
+use onecopy_client::{Access, EngineOptions, EngineVolume, Placement};
 use onecopy_cluster::Control;
 use onecopy_wire::{BLOCK_SIZE, ZERO_BLOCK};
 use rand::Rng;
@@ -117,6 +117,23 @@ fn a_volume_of_64_tib_is_thin_and_shrinks_at_once() {
     cluster.onecopy("volume resize vast --size 1MiB --yes").ok();
     cluster.onecopy("volume resize vast --size 64TiB").ok();
     assert_eq!(cluster.onecopy(&format!("read vast {}", spread[3])).bytes(), ZERO_BLOCK);
+}
+
+#[test]
+fn an_interrupted_shrink_is_finished_beside_an_engine_that_has_attached_since() {
+    let cluster = TestCluster::start(2);
+    cluster.onecopy("volume create db --size 2MiB").ok();
+    common::fill(&cluster.client(0).volume("db").unwrap(), 0..256, 0, Placement::Uncached);
+    let control = Control::new(cluster.file());
+    control.resize_volume(&control.volume("db").unwrap(), 128).unwrap();
+    let options = EngineOptions { access: Access::Exclusive, ..EngineOptions::default() };
+    let engine = EngineVolume::open(cluster.file(), "db", options).unwrap();
+    assert_eq!(cluster.onecopy("volume resize db --size 1MiB --yes").json()["shrinking"], false);
+    cluster.onecopy("volume resize db --size 2MiB").ok();
+    engine.detach().unwrap();
+    let volume = cluster.client(0).volume("db").unwrap();
+    common::assert_holds(&volume, 0..128, 0);
+    assert!(volume.read_many(128..256).unwrap().iter().all(|page| **page == ZERO_BLOCK));
 }
 
 #[test]

@@ -10,6 +10,6 @@
 
 **What lost, on paper.** Marking every volume as shrinking at a loss leaves attached volumes unable to grow. Sweeping every shard makes every grow wait for all of them.
 
-**Cost.** After a loss, a grow needs those shards to serve. If old blocks are there, an engine must first detach. The `resize` of 0.4.0 does not sweep.
+**Cost.** After a loss, a grow needs those shards to serve. The `resize` of 0.4.0 does not sweep.
 
 **Test.** `a_volume_gains_zeros_though_the_discards_of_its_shrink_were_lost`.

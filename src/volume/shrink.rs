@@ -58,7 +58,7 @@ pub fn clear_for_growth(file: &ClusterFile, control: &Control, volume: &Volume) 
         let redo = |left: &_| if is_mirrored { discard(left) } else { bail!(OLD_COPIES) };
         sweep(file, volume, revision, has_lost, redo).context(
             "the volume was not grown, as an accepted loss may have left old blocks past its end; \
-             try again once every shard serves, and no engine has it attached",
+             try again once every shard serves",
         )?;
     }
     if volume.shrinking {
@@ -84,7 +84,7 @@ fn sweep(
 }
 
 fn discarder(file: &ClusterFile, shrunk: &Volume) -> Result<impl FnMut(&Left) -> Result<()>> {
-    // An attached volume cannot be opened, and usually has nothing to discard.
+    // There is usually nothing to discard.
     let (mut opened, progress) = (None, progress(None)?);
     Ok(move |left: &Left| {
         let volume = match &opened {

@@ -1,7 +1,7 @@
 """A shrink must end though other volumes change meanwhile.
 
-Steps: a volume with 64 MiB of data is shrunk to 1 MiB, on a cluster of 2,048 shards. Meanwhile somebody creates another
-volume a few times a second. A database works on a third. Nothing fails.
+Steps: a volume with 64 MiB of data is shrunk to 1 MiB, on a cluster of 2,048 shards. Meanwhile two scripts change
+another volume as fast as they can. A database works on a third. Nothing fails.
 Must hold: "A shrink takes as long as there are written blocks past the new end, and then one lease" (docs/commands.md). So it ends
 within 60 s, which is several times what it takes alone.
 With `attached` no other volume changes. The shrink is interrupted, an engine attaches, and the same command is run again, as
@@ -10,7 +10,6 @@ With `control` no other volume changes, and no engine attaches.
 """
 
 import ctypes
-import itertools
 from storerig import *
 
 BLOCKS, LIMIT_S, IS_CONTROL = 8192, 60, sys.argv[-1] == "control"
@@ -41,12 +40,12 @@ if "attached" in sys.argv:
             "the attach gives", library.onecopy_engine_open(bytes(cluster.file), b"v", exclusive, ctypes.byref(engine))
         )
 
+if not IS_CONTROL and "attached" not in sys.argv:
+    cluster.run("volume", "create", "other", "--size", "1GiB")
+    loop = 'while :; do "$0" volume victim-cache other on; done'
+    CHILDREN.extend(subprocess.Popen(["sh", "-c", loop, BINARY], stdout=subprocess.DEVNULL) for _ in range(2))
 began, command = time.monotonic(), shrink()
-for number in itertools.count():
-    if wait_for(lambda: command.poll() is not None, 0.2) or time.monotonic() > began + LIMIT_S:
-        break
-    if not IS_CONTROL and "attached" not in sys.argv:
-        cluster.run("volume", "create", f"other-{number}", "--size", "1GiB")
+wait_for(lambda: command.poll() is not None, LIMIT_S)
 outcome = "still runs" if command.poll() is None else f"exits {command.returncode}"
 verdict(
     command.poll() == 0 and not is_shrinking(),

@@ -4,7 +4,7 @@
 //! So nothing reaches storage RAM except from its hands, and it waits rather than borrow.
 
 use onecopy_protocol::guard::Guard;
-use onecopy_wire::session::{Action, Failure, Reply, Request};
+use onecopy_wire::session::{Action, Failure, Placement, Reply, Request, Write};
 use onecopy_wire::{BlockAddr, NodeId, Term, VolumeId};
 
 use crate::lane::host::Cx;
@@ -20,6 +20,12 @@ impl Primary {
         request: &Request<'_>,
     ) -> Option<Reply<'static>> {
         let volumes = &cx.host.volumes;
+        // No volume shrinks while it is attached, so its engine has never had such a block.
+        let is_past_end =
+            || volumes.by_id.get(&addr.volume()).is_some_and(|it| addr.block() >= it.blocks);
+        if request.generation.is_none() && is_sweep(request.action) && is_past_end() {
+            return None;
+        }
         let holder = volumes.attachment(addr.volume()).map(|it| (it.node, it.generation));
         // An engine that slept through its successor's whole life is no ordinary node either.
         if holder != request.generation.map(|it| (sender.node, it)) {
@@ -66,4 +72,17 @@ impl Primary {
         self.dismiss_sessions(cx, |node| others.contains(&node));
         others.is_empty().then_some(self.term)
     }
+}
+
+/// Whether it is such a discard as a shrink sends.
+fn is_sweep(action: Action<'_>) -> bool {
+    matches!(
+        action,
+        Action::Write(Write {
+            content: None,
+            if_version: Some(_),
+            placement: Placement::Uncached,
+            ..
+        })
+    )
 }
