@@ -193,7 +193,21 @@ impl Control {
 
     /// Raises the cluster's version for good, unless some process holds that back.
     pub fn finalize(&self, version: ClusterVersion) -> Result<(), ControlError> {
-        self.order(Action::Finalize(version)).map(drop)
+        self.volumes()?;
+        let first_leader = self.racers.last_winner();
+        match self.order(Action::Finalize(version)) {
+            // The first may have the order in its log, which bars its last release.
+            Err(ControlError::Refused(Refusal::HeldBack(_)))
+                if self.racers.last_winner() != first_leader =>
+            {
+                Err(ControlError::Rejected(
+                    "the coordinators' leader changed during the finalize, which may have taken \
+                     effect; start every process, run it again, and do not go back"
+                        .into(),
+                ))
+            }
+            outcome => outcome.map(drop),
+        }
     }
 
     /// The set of coordinators that is at work.

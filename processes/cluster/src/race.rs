@@ -81,6 +81,11 @@ impl Racers {
         Self { credential, roster, first_try, last_winner: AtomicUsize::new(usize::MAX) }
     }
 
+    /// Which coordinator answered the last race.
+    pub fn last_winner(&self) -> usize {
+        self.last_winner.load(Ordering::Relaxed)
+    }
+
     pub fn credential(&self) -> Result<Credential, ControlError> {
         self.credential.clone().map_err(ControlError::Rejected)
     }

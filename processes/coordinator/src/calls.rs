@@ -6,7 +6,7 @@ use onecopy_cluster::messages::{Answer, Call, MAX_REQUEST};
 use onecopy_map_rules::space::Outlook;
 use onecopy_map_rules::{Action, Order, Refusal};
 use onecopy_protocol::guard::Guard;
-use onecopy_wire::version::Since;
+use onecopy_wire::version::{ClusterVersion, Since};
 use tokio::time::timeout;
 
 use crate::consensus::PEER_TIMEOUT;
@@ -109,13 +109,22 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
             }
             if let Action::Finalize(version) = order.action {
                 let holdouts = builds::holdouts(node, version).await;
-                if !holdouts.is_empty() {
+                // An earlier try may have committed, or still be in the queue.
+                if !holdouts.is_empty() && !has_reached(node, version).await? {
                     return Ok(Answer::Executed(Err(Refusal::HeldBack(holdouts))));
                 }
             }
             let verdict = node.proposals.execute(order).await;
             verdict.map(Answer::Executed).ok_or_else(|| node.why_not_leading())
         }
+    }
+}
+
+/// Whether the map has `version`, once all that was queued before has been decided.
+async fn has_reached(node: &Node, version: ClusterVersion) -> Result<bool, String> {
+    match node.proposals.copy_positions().await {
+        true => Ok(node.machine.ledger.borrow().version() >= Some(version)),
+        false => Err(node.why_not_leading()),
     }
 }
 
