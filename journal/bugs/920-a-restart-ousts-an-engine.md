@@ -5,4 +5,4 @@
 - **Cause.** A server that had only just started took a holder that it had not heard for gone.
 - **Fix.** For its first 3 s, it gives no answer about a holder that has yet to connect.
 - **Test.** That case.
-- **Cost, and what is left.** An open after a dead holder waits for up to 3 s from the servers' start. An outage of the network with no restart (1002) is not covered.
+- **Cost, and what is left.** An open after a dead holder waits for up to 3 s from the servers' start. An outage of the network with no restart was [1002](1002-an-outage-is-no-sign-of-a-dead-engine.md).

@@ -199,10 +199,13 @@ fn a_commit_that_is_left_out_shows_how_far_it_reached_until_the_shard_moves() {
     let slot = image.slots_of(Target::Block(addr))[0];
     SPOILS[0](&mut image, slot, &mut rng);
     let (medium, reached) = (Medium::of(image), driver.model.blocks[&addr].0);
-    for _ in 0..3 {
+    for is_closed in [false, false, true, true] {
         let store = medium.open().unwrap();
         assert_eq!(store.state(shard).position, before.blocks[&addr].0);
         assert_eq!(store.left_out(shard), Some(reached));
+        if is_closed {
+            store.close().unwrap();
+        }
     }
     Driver::new(medium.open().unwrap(), before).write(0..1);
     assert_eq!(medium.open().unwrap().left_out(shard), None);

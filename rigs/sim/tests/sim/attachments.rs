@@ -133,3 +133,23 @@ fn an_engine_that_slept_through_its_successor_writes_nothing() -> Verdict {
     assert_eq!(done, Done::Failed(Failure::Attached));
     finish(sim)
 }
+
+#[test]
+fn an_engine_is_taken_for_gone_only_once_the_servers_have_been_in_reach_for_a_while() -> Verdict {
+    for (returns, found) in [(true, AttachmentState::Occupied), (false, AttachmentState::Vacant)] {
+        let mut sim = attached()?;
+        sim.run_for(ms(4000))?;
+        let nodes = [0, 1, POOL].map(Host::Node);
+        sim.inject(&nodes.map(Isolate))?;
+        sim.run_for(ms(5000))?;
+        sim.inject(&[Rejoin(nodes[1])])?;
+        sim.look(1);
+        sim.run_for(ms(2500))?;
+        if returns {
+            sim.inject(&[Rejoin(N0)])?;
+        }
+        sim.run_to(|sim| sim.attachment_state(1) != Some(AttachmentState::Looking))?;
+        assert_eq!(sim.attachment_state(1), Some(found));
+    }
+    Ok(())
+}

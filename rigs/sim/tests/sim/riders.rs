@@ -154,6 +154,18 @@ fn a_read_that_rides_on_a_discard_fails_past_an_end_that_its_node_has_not_heard_
 }
 
 #[test]
+fn so_it_does_if_the_servers_have_started_since_the_shrink() -> Verdict {
+    let mut sim = Sim::healthy(config())?;
+    sim.inject(&[Cut(Host::Coordinators, NODE), Crash(S0), Crash(S1), Shrink(1)])?;
+    sim.inject(&[Start(S0), Start(S1)])?;
+    sim.run_for(ms(5000))?;
+    let ops = [Op::Discard, Op::Read, Op::Discard];
+    let calls = ops.map(|op| sim.call(0, block(1), op).unwrap());
+    assert_eq!(sim.wait(calls[1])?, Done::Failed(Failure::OutOfRange { blocks: 1 }));
+    Ok(())
+}
+
+#[test]
 fn a_read_does_not_pass_an_update_whose_caller_has_left() {
     needs(Guard::GlancePassesOnlyAwaited, NotLate, || {
         let mut sim = Sim::healthy(Config { sync_delay: ms(100), ..config() })?;

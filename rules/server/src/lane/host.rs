@@ -122,7 +122,7 @@ impl Host {
             work: DiskWork::new(),
             health: Health::default(),
             rereading: Rereading::default(),
-            nodes: Nodes::default(),
+            nodes: Nodes::new(&map.volumes),
             admission: Admission::new(),
             partners: Partners::default(),
             notes_due: Vec::new(),

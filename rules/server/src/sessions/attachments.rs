@@ -19,16 +19,17 @@ impl Shards {
     pub(crate) fn on_attend(&mut self, cx: &mut Cx<'_>, sender: Sender, attend: Attend) {
         let Attend { volume, asked, uncleared, takes_offers } = attend;
         let attachment = cx.host.volumes.attachment(volume);
+        let heard = attachment.and_then(|it| cx.host.nodes.last_heard(it.node));
+        let is_alive = heard.is_some_and(|at| cx.now - at < GONE);
         // The holder may be about to dial again. The asker repeats its question.
-        if attachment.is_some_and(|it| cx.host.nodes.is_yet_to_dial(it.node)) {
+        if !is_alive && attachment.is_some_and(|it| cx.host.nodes.is_yet_to_dial(it.node)) {
             return;
         }
-        let heard = attachment.and_then(|it| cx.host.nodes.last_heard(it.node));
         let mut answer = Attended {
             asked,
             revision: cx.host.volumes.revision,
             attachment,
-            is_alive: heard.is_some_and(|at| cx.now - at < GONE),
+            is_alive,
             is_renewed: false,
             cleared: Vec::new(),
         };

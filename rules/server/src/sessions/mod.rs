@@ -9,6 +9,7 @@ mod contests;
 mod from_nodes;
 mod nodes;
 mod proofs;
+mod reach;
 mod relayed;
 
 pub use self::contests::Ruling;

@@ -15,6 +15,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::attachments::GONE;
 use super::contests::Contests;
+use super::reach::Reach;
 use crate::ConnId;
 use crate::lane::host::Cx;
 
@@ -136,11 +137,7 @@ pub(crate) struct Nodes {
     pub(super) contests: Contests,
     /// The relayed connections that have ended, and still count as open and silent.
     pub(super) severed: Vec<ConnId>,
-    first_tick: Option<Time>,
-    /// Whether the lane has run for long enough to take a node that it has not heard for gone.
-    has_waited_for_all: bool,
-    /// Until then, those that have connected.
-    early_callers: FxHashSet<NodeId>,
+    reach: Reach,
     last_session: SessionId,
     time: LogicalTime,
     /// When the newest connection arrived, even if it has ended, and whose it was.
@@ -163,10 +160,13 @@ pub(crate) struct Nodes {
 }
 
 impl Nodes {
+    /// Any of the `volumes` may have got its size just before this lane began.
+    pub fn new(volumes: &Volumes) -> Self {
+        Self { last_resize: volumes.revision, ..Self::default() }
+    }
+
     pub fn tick(&mut self, now: Time) {
-        if !self.has_waited_for_all && now - *self.first_tick.get_or_insert(now) >= GONE {
-            (self.has_waited_for_all, self.early_callers) = (true, FxHashSet::default());
-        }
+        self.reach.tick(now, || last_word_expected(&self.connections));
         let recent = self.connections.values().filter(|it| now - it.heard < LATELY);
         self.recent.clear();
         self.recent.extend(recent.map(|it| it.sender.node));
@@ -255,7 +255,8 @@ impl Nodes {
         dial: u64,
         label: &str,
     ) {
-        self.early_callers.extend((!self.has_waited_for_all).then_some(node));
+        self.reach.hear(now, || last_word_expected(&self.connections));
+        self.reach.note_dial(node);
         let new = || Listing { listed: self.revision + 1, ..Listing::default() };
         let listing = self.roster.entry(node).or_insert_with(new);
         let (lane, listed) = (NodeLane::of_dial(dial), listing.listed);
@@ -319,6 +320,7 @@ impl Nodes {
         conn: ConnId,
         asks: Option<VolumeId>,
     ) -> Option<Sender> {
+        self.reach.hear(now, || last_word_expected(&self.connections));
         let Connection { sender, heard, asked, .. } = self.connections.get_mut(&conn)?;
         *heard = now;
         if asks.is_some_and(|volume| asked.replace((now, volume)).is_none()) {
@@ -382,9 +384,9 @@ impl Nodes {
         self.roster.get(&node)?.connections().max_by_key(|&conn| self.last_heard_on(conn))
     }
 
-    /// Whether the node's absence may be due only to this server's own start.
+    /// Whether the node's absence may be due only to this server's own start, or its own outage.
     pub(super) fn is_yet_to_dial(&self, node: NodeId) -> bool {
-        !self.has_waited_for_all && !self.early_callers.contains(&node)
+        self.reach.is_yet_to_dial(node)
     }
 
     /// When a connected node last spoke.
@@ -535,6 +537,11 @@ impl Caller {
     ) -> ToNode<'_> {
         ToNode::Reply { id: self.id, addr: self.addr, time, grant, reply }
     }
+}
+
+/// When the last of those that should go on speaking spoke.
+fn last_word_expected(connections: &FxHashMap<ConnId, Connection>) -> Option<Time> {
+    connections.values().filter(|it| !it.is_resting).map(|it| it.heard).max()
 }
 
 fn cut(label: &str, bytes: usize) -> String {

@@ -1,0 +1,62 @@
+//! Whether nodes have been able to reach this lane for long enough that one's absence says anything.
+//!
+//! They have not just after its start. Nor have they after all of them fell silent together, as the
+//! fault may have been the server's own. A node that gave up meanwhile seems to have hung up.
+
+use onecopy_protocol::timing::LEASE;
+use onecopy_wire::{NodeId, Time};
+use rustc_hash::FxHashSet;
+
+use super::attachments::GONE;
+
+#[derive(Default)]
+pub(super) struct Reach {
+    /// When any node last spoke.
+    last_word: Time,
+    /// The last word before the last outage. One node's lasting silence is only one outage.
+    outage_after: Time,
+    is_out: bool,
+    /// The first tick since the start, or since the end of an outage.
+    since: Option<Time>,
+    has_waited_for_all: bool,
+    /// Until then, those that have connected.
+    early_callers: FxHashSet<NodeId>,
+}
+
+impl Reach {
+    /// `expected` gives the last word of the nodes that should have gone on speaking.
+    pub fn tick(&mut self, now: Time, expected: impl FnOnce() -> Option<Time>) {
+        self.look_for_outage(now, expected);
+        if !self.has_waited_for_all && now - *self.since.get_or_insert(now) >= GONE {
+            (self.has_waited_for_all, self.early_callers) = (true, FxHashSet::default());
+        }
+    }
+
+    /// Call it before a node's word is noted. After a pause, that may come before any tick.
+    #[inline]
+    pub fn hear(&mut self, now: Time, expected: impl FnOnce() -> Option<Time>) {
+        self.look_for_outage(now, expected);
+        self.last_word = now;
+        if std::mem::take(&mut self.is_out) {
+            (self.since, self.has_waited_for_all) = (None, false);
+            self.early_callers.clear();
+        }
+    }
+
+    pub fn note_dial(&mut self, node: NodeId) {
+        self.early_callers.extend((!self.has_waited_for_all).then_some(node));
+    }
+
+    pub fn is_yet_to_dial(&self, node: NodeId) -> bool {
+        !self.has_waited_for_all && !self.early_callers.contains(&node)
+    }
+
+    #[inline]
+    fn look_for_outage(&mut self, now: Time, expected: impl FnOnce() -> Option<Time>) {
+        if now - self.last_word > LEASE
+            && let Some(last) = expected().filter(|&it| it > self.outage_after)
+        {
+            (self.outage_after, self.is_out) = (last, true);
+        }
+    }
+}
