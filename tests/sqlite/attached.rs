@@ -40,6 +40,8 @@ fn run_as_older(arguments: &[&str]) -> (Vec<u8>, String) {
     let (cluster, _shell) = bank("");
     let mut python = Command::new("/usr/bin/python3");
     python.args(["-c", include_str!("older.py"), &format!("{}.so", library())]).args(arguments);
+    python.env("PYTHONPATH", concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sqlite"));
+    python.env("PYTHONDONTWRITEBYTECODE", "1");
     let output = python.env("ONECOPY_CLUSTER", cluster.file_path()).output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success(), "{}: {said}", output.status);

@@ -282,6 +282,7 @@ fn a_spill_that_fails_spoils_no_image_and_keeps_no_writer_out() {
 fn a_transaction_is_serialized_though_the_ring_comes_round_or_its_blocks_are_lost() {
     serialize("lapped");
     serialize("deleted_in_a_transaction");
+    serialize("older_deleted_in_a_transaction");
 }
 
 #[test]

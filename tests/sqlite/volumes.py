@@ -1,5 +1,6 @@
 """Loads the extension for a script whose arguments are LIBRARY READ_ONLY_CLUSTER_FILE CASE."""
 
+import importlib
 import os
 import re
 import sqlite3
@@ -9,9 +10,13 @@ import sys
 LIBRARY, READ_ONLY_CLUSTER, CASE = sys.argv[1:]
 WRITABLE = "file:db?vfs=onecopy"
 READ_ONLY = f"{WRITABLE}&cluster={READ_ONLY_CLUSTER}"
-loader = sqlite3.connect(":memory:")
-loader.enable_load_extension(True)
-loader.load_extension(LIBRARY)
+if CASE.startswith("older_"):
+    CASE, sys.argv[1] = CASE.removeprefix("older_"), f"{LIBRARY}.so"
+    importlib.import_module("as_older")
+else:
+    loader = sqlite3.connect(":memory:")
+    loader.enable_load_extension(True)
+    loader.load_extension(LIBRARY)
 
 
 def connect(uri: str = WRITABLE) -> sqlite3.Connection:

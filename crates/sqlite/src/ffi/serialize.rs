@@ -14,7 +14,10 @@ unsafe fn statement(db: *mut sqlite3) -> Option<*mut sqlite3_stmt> {
 
 /// Until that statement is prepared, only the stack tells it from a program's count of the pages.
 pub unsafe fn is_caller() -> bool {
-    later_routines().is_some_and(|it| stack::has_call_of(it.serialize))
+    stack::callers().into_iter().any(|caller| match later_routines() {
+        Some(routines) => !caller.is_null() && caller == routines.serialize,
+        None => stack::is_exported_as(caller, c"sqlite3_serialize"),
+    })
 }
 
 pub unsafe fn has_begun(db: *mut sqlite3) -> bool {

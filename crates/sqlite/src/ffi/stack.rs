@@ -1,6 +1,7 @@
 //! Looks at this thread's callers, through the unwinder that Rust's own panics use.
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{CStr, c_int, c_void};
+use std::mem;
 
 /// Enough to get through the extension and SQLite's parser. A host's frames may have no tables.
 const DEPTH: usize = 32;
@@ -12,17 +13,23 @@ unsafe extern "C" {
         visit: unsafe extern "C" fn(*mut c_void, *mut c_void) -> c_int,
         argument: *mut c_void,
     ) -> c_int;
-    fn _Unwind_GetRegionStart(frame: *mut c_void) -> usize;
+    fn _Unwind_GetRegionStart(frame: *mut c_void) -> *const c_void;
 }
 
-/// False too if the function was inlined, or was built without unwind tables.
-pub unsafe fn has_call_of(function: *const c_void) -> bool {
+/// Where each calling function starts. It misses those that were inlined, or have no unwind tables.
+pub unsafe fn callers() -> Vec<*const c_void> {
     unsafe extern "C" fn visit(frame: *mut c_void, starts: *mut c_void) -> c_int {
-        let starts = &mut *starts.cast::<Vec<usize>>();
+        let starts = &mut *starts.cast::<Vec<*const c_void>>();
         starts.push(_Unwind_GetRegionStart(frame));
         if starts.len() < DEPTH { GO_ON } else { STOP }
     }
-    let mut starts = Vec::<usize>::with_capacity(DEPTH);
+    let mut starts = Vec::<*const c_void>::with_capacity(DEPTH);
     _Unwind_Backtrace(visit, (&raw mut starts).cast());
-    !function.is_null() && starts.contains(&function.addr())
+    starts
+}
+
+pub unsafe fn is_exported_as(function: *const c_void, name: &CStr) -> bool {
+    let mut found = mem::zeroed::<libc::Dl_info>();
+    libc::dladdr(function, &mut found);
+    found.dli_sname.as_ref().is_some_and(|it| CStr::from_ptr(it) == name)
 }
