@@ -2,9 +2,8 @@
 
 They came from a reading of [the first fixes after 0.4.0](first-fixes-after-0.4.0.md#leads-from-reading).
 
-**`stored` listed a block as empty before its discard had committed.** True. The index has a write once it is staged, while reads give the version before it, and a failover may undo it.
-An export or NBD's block status could so call a block zeros that never read as zeros. Such a block now counts as holding data. Refusing to answer, as `past_end` does, would starve a listing under load.
-The test is `a_block_is_listed_as_stored_until_its_discard_commits`. No export was staged.
+**`stored` lacks the `is_writing` guard of `past_end`.** It needs none. A primary publishes a write to its index only as that commits, so a listing shows what reads give.
+`past_end` has the guard because it must also rule out what is yet to commit. I first added one, and took it out when `a_block_is_listed_as_stored_until_its_discard_commits` passed without it.
 
 **`Nodes::last_resize` was only in memory.** True. A server that had started since a shrink did not tell a node that was cut from the coordinators, which then answered a read past the end.
 A lane now takes the volumes that it starts with for resized. That costs one list to each node that knows an earlier one. The test is `so_it_does_if_the_servers_have_started_since_the_shrink`.

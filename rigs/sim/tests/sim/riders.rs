@@ -154,15 +154,19 @@ fn a_read_that_rides_on_a_discard_fails_past_an_end_that_its_node_has_not_heard_
 }
 
 #[test]
-fn so_it_does_if_the_servers_have_started_since_the_shrink() -> Verdict {
-    let mut sim = Sim::healthy(config())?;
-    sim.inject(&[Cut(Host::Coordinators, NODE), Crash(S0), Crash(S1), Shrink(1)])?;
-    sim.inject(&[Start(S0), Start(S1)])?;
-    sim.run_for(ms(5000))?;
-    let ops = [Op::Discard, Op::Read, Op::Discard];
-    let calls = ops.map(|op| sim.call(0, block(1), op).unwrap());
-    assert_eq!(sim.wait(calls[1])?, Done::Failed(Failure::OutOfRange { blocks: 1 }));
-    Ok(())
+fn so_it_does_if_the_servers_have_started_since_the_shrink() {
+    let scenario = || {
+        let mut sim = Sim::healthy(config())?;
+        sim.inject(&[Cut(Host::Coordinators, NODE), Crash(S0), Crash(S1), Shrink(1)])?;
+        sim.inject(&[Start(S0), Start(S1)])?;
+        sim.run_for(ms(5000))?;
+        sim.read(0, BLOCK)?;
+        let ops = [Op::Settle, Op::Discard, Op::Read, Op::Discard];
+        let calls = ops.map(|op| sim.call(0, block(1), op).unwrap());
+        sim.wait(calls[2])
+    };
+    let fails = || matches!(scenario(), Ok(Done::Failed(Failure::OutOfRange { blocks: 1 })));
+    assert!(fails() && !Guard::DeletionPrecedesLease.without(fails));
 }
 
 #[test]

@@ -6,7 +6,6 @@ use std::ops::Range;
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::inspect::{Answer, Duty, PAGE};
 use onecopy_wire::{BlockAddr, ShardId, VolumeId};
-use rustc_hash::FxHashSet;
 
 use crate::disk::{Disk, Stored};
 use crate::{Server, ServerIo};
@@ -23,12 +22,8 @@ impl Server {
         after: Option<BlockAddr>,
     ) -> Option<Answer> {
         self.host.volumes.by_id.get(&volume)?;
-        let primary = self.primary(shard).filter(|it| it.duty(io.now) == Duty::Serving)?;
-        // Until a discard commits its block reads as before, and a failover may undo it.
-        let writing = FxHashSet::from_iter(primary.writing());
-        let as_read =
-            |it: Stored| Stored { discarded: it.discarded && !writing.contains(&it.addr), ..it };
-        Some(page_of(walk(io.disk, shard, volume, blocks, after).map(as_read)))
+        self.primary(shard).filter(|it| it.duty(io.now) == Duty::Serving)?;
+        Some(page_of(walk(io.disk, shard, volume, blocks, after)))
     }
 
     /// `None` while the answer could still change without another request.

@@ -201,12 +201,7 @@ impl Primary {
 
     /// Whether an uncommitted write is to one of the chosen blocks.
     pub fn is_writing(&self, chosen: impl Fn(BlockAddr) -> bool) -> bool {
-        self.writing().any(chosen)
-    }
-
-    /// The block of each uncommitted write.
-    pub fn writing(&self) -> impl Iterator<Item = BlockAddr> {
-        self.log.pending().map(|write| write.caller.addr)
+        self.log.pending().any(|write| chosen(write.caller.addr))
     }
 
     fn is_out_of_space(&self, cx: &Cx<'_>) -> bool {
