@@ -162,10 +162,12 @@ fn check_cluster(archive: &str, prepare: fn(&Path), check: fn(&LocalCluster)) {
 
 fn check_exports(archive: &str) {
     let (dir, cluster) = (unpack(archive), TestCluster::start(2));
-    cluster.onecopy("volume import file --size 1MiB").arg(dir.path().join("file")).ok();
-    cluster.onecopy("volume import saved --size 1MiB").arg(dir.path().join("stream")).ok();
     let stream = fs::read(dir.path().join("stream")).unwrap();
-    cluster.onecopy("volume import piped - --size 1MiB").stdin(&stream).ok();
+    // Only a raw image needs to be told its size.
+    let size = if stream.len() == 1 << 20 { " --size 1MiB" } else { "" };
+    cluster.onecopy(&format!("volume import file{size}")).arg(dir.path().join("file")).ok();
+    cluster.onecopy(&format!("volume import saved{size}")).arg(dir.path().join("stream")).ok();
+    cluster.onecopy(&format!("volume import piped -{size}")).stdin(&stream).ok();
     for name in ["file", "saved", "piped"] {
         let volume = open(&cluster, name);
         assert_eq!(volume.blocks(), 128);

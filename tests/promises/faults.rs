@@ -129,7 +129,7 @@ fn fill_disk(rig: &Rig, server: Process) {
     rig.limit_files(server, None);
 }
 
-fn kill(rig: &mut Rig, victims: &[Process], hold: Duration, change_disk: fn(&Rig, Process)) {
+pub fn kill(rig: &mut Rig, victims: &[Process], hold: Duration, change_disk: fn(&Rig, Process)) {
     rig.kill(victims);
     sleep(hold);
     for &victim in victims {
@@ -144,7 +144,7 @@ pub fn freeze(rig: &Rig, victims: &[Process], hold: Duration) {
     victims.iter().for_each(|&victim| rig.signal(victim, Signal::CONT));
 }
 
-fn cut(rig: &Rig, cut: impl Fn(Process, Process) -> bool + Send + 'static) {
+pub fn cut(rig: &Rig, cut: impl Fn(Process, Process) -> bool + Send + 'static) {
     harm(rig, Harm::Cut, HOLD, cut);
 }
 

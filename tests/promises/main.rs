@@ -21,6 +21,7 @@
 //! | A primary that was cut off or paused shows no old RAM | `deposed` |
 //! | Best effort: a lost eviction costs only time | Caches are far smaller than the volume, and the load has no pause. |
 //! | Failover within 5 s, even as the coordinators' leader fails | Each shard is written, and no call waits, within 5 s. |
+//! | The same with `init`'s shards, as a host fails with its coordinator | `hosts` |
 //! | No error for a single failure | Only callers whose own node or whole cluster was hit are excused. |
 //! | A returning server needs no command | The cluster must settle after each fault, and no process may stop. |
 //! | A full disk fails writes, and reads go on | Only writes are excused, and only their errors. |
@@ -50,6 +51,7 @@ mod deposed;
 mod detached;
 mod evidence;
 mod faults;
+mod hosts;
 mod judge;
 mod lanes;
 mod late;
@@ -79,6 +81,7 @@ use callers::final_reads;
 use crowd::Crowd;
 use damage::Damage;
 use faults::Fault;
+use hosts::HostFault;
 use judge::{Outage, now};
 use lanes::LaneFault;
 use load::Load;
@@ -100,6 +103,13 @@ fn promises_hold_through_faults() {
     succession::play_if_asked();
     let faults = Fault::ALL.repeat(rounds());
     check(Rig::start(SERVERS), faults, Fault::inject);
+}
+
+#[test]
+fn promises_hold_through_faults_of_whole_hosts_as_init_lays_them_out() {
+    succession::play_if_asked();
+    let faults = HostFault::all().repeat(rounds());
+    check(Rig::start_with(SERVERS, hosts::SETTINGS), faults, HostFault::inject);
 }
 
 #[test]

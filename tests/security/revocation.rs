@@ -264,6 +264,19 @@ fn the_tools_refuse_a_revoked_server() {
     assert_server_2_is_refused(&cluster);
 }
 
+// A known issue: the tools call the whole report unverified, but take no server's word on a revocation.
+#[test]
+#[should_panic(expected = "status shows the revoked server")]
+fn the_tools_name_a_revoked_server_while_the_coordinators_are_down() {
+    let mut cluster = TestCluster::start(3);
+    revoke_elsewhere(&cluster, serial_of(&cluster, Holder::Server(ServerId(2))));
+    assert_server_2_is_refused(&cluster);
+    (0..3).for_each(|id| cluster.kill(Role::Coordinator(id)));
+    let status = cluster.onecopy("status --json").fails("unverified");
+    let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+    assert!(status["servers"][2]["state"] == "mismatch", "status shows the revoked server");
+}
+
 #[test]
 fn the_host_that_revoked_a_key_refuses_it_when_nobody_else_answers() {
     let mut cluster = TestCluster::start(3);

@@ -164,12 +164,16 @@ fn a_stuck_function_costs_writers_one_turn_and_readers_nothing() {
 
 #[test]
 fn a_function_that_panics_holds_up_nobody() -> Verdict {
+    let time_after = |ending, config| {
+        let mut sim = calm(config)?;
+        sim.call(0, BLOCK, update(ms(1), ending))?;
+        time_writes(&mut sim, [(0, QUICK), (1, QUICK)])
+    };
     for_each_timing(60, |config| {
-        for (config, limit) in [(with_near_witness(config.clone()), ms(20)), (config, TURN / 2)] {
-            let mut sim = calm(config)?;
-            sim.call(0, BLOCK, update(ms(1), Ending::Panic))?;
-            assert!(time_writes(&mut sim, [(0, QUICK), (1, QUICK)])? < limit);
-        }
+        assert!(time_after(Ending::Panic, with_near_witness(config.clone()))? < ms(20));
+        // The usual witness may take longer than that by itself, as a function that declines shows.
+        let limit = ms(20).max(time_after(Ending::Decline, config.clone())?).min(TURN / 2);
+        assert!(time_after(Ending::Panic, config)? <= limit);
         Ok(())
     })
 }

@@ -4,6 +4,7 @@ use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::{Fresh, Progress, Saved};
 use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Sim, Verdict, ensure, ms, us};
+use onecopy_wire::gaps::Gaps;
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::session::Failure;
 use onecopy_wire::session::Placement::Uncached;
@@ -400,6 +401,37 @@ fn a_node_exposes_a_loss_after_further_changes_of_primary() {
             })
         });
     }
+}
+
+// A known issue: a disk keeps the gaps of only so many terms.
+#[test]
+#[should_panic(expected = "promise: Fresh")]
+fn a_node_exposes_a_loss_after_any_number_of_changes_of_primary() {
+    let (mut sim, addr) = unaware(config()).unwrap();
+    for _ in 0..Gaps::MAX / 2 {
+        sim.inject(&[Crash(S0)]).unwrap();
+        sim.run_to(|sim| sim.in_sync() == [S1] && sim.duty(1) == Duty::Serving).unwrap();
+        sim.inject(&[Start(S0)]).unwrap();
+        sim.run_to(|sim| sim.in_sync() == [S0, S1] && sim.duty(0) == Duty::Serving).unwrap();
+    }
+    is_exposed_by_its_writer(sim, addr).unwrap();
+}
+
+// The same known issue: a node's report is only in memory until a disk has synced it.
+#[test]
+#[should_panic(expected = "promise: Fresh")]
+fn a_node_exposes_a_loss_though_it_dies_with_its_primary_before_its_report_is_synced() {
+    let scenario = |config| {
+        let (mut sim, addr) = unaware(config)?;
+        sim.inject(&[Crash(Host::Coordinators), StallSyncs(0), StallSyncs(1)])?;
+        sim.inject(&[Thaw(Host::Node(0))])?;
+        sim.run_to(|sim| sim.duty(0) == Duty::Behind)?;
+        sim.inject(&[Crash(Host::Node(0)), PowerCut(S0), PowerCut(S1)])?;
+        sim.run_for(ms(1000))?;
+        sim.repair()?;
+        sim.perform(1, addr, Op::Read).map(drop)
+    };
+    for_each_timing(8, scenario).unwrap();
 }
 
 #[test]
