@@ -140,6 +140,10 @@ impl Frames for Register {
         Some((self.entry(addr)?.0, None))
     }
 
+    fn are_engines(&self) -> bool {
+        true
+    }
+
     fn grant_of(&self, addr: BlockAddr) -> Option<Grant> {
         Some(self.entry(addr)?.1)
     }

@@ -44,7 +44,7 @@ impl<P> Default for Ahead<P> {
 }
 
 impl<P> Ahead<P> {
-    pub fn note_ungranted(&mut self, addr: BlockAddr) {
+    fn note_ungranted(&mut self, addr: BlockAddr) {
         self.has_lost_count |= self.ungranted.len() == MOST_UNGRANTED;
         if !self.has_lost_count {
             self.ungranted.insert(addr);
@@ -96,6 +96,13 @@ impl<F: Frames + ?Sized> Node<F> {
             {
                 self.send_action(io, server, addr, Action::Warm);
             }
+        }
+    }
+
+    /// A caller has the block with no frame. Only an attached engine may go on using that.
+    pub(super) fn note_ungranted(&mut self, addr: BlockAddr) {
+        if self.is_attached() && self.frames.are_engines() {
+            self.ahead.note_ungranted(addr);
         }
     }
 
@@ -210,7 +217,7 @@ impl<F: Frames + ?Sized> Node<F> {
     }
 
     /// What was taken out of storage RAM returns there.
-    fn give_back(&mut self, io: &mut Io<'_, F>, it: Fetched<F::Page>) {
+    pub(super) fn give_back(&mut self, io: &mut Io<'_, F>, it: Fetched<F::Page>) {
         io.net.observe(CopyEvent::Removed { addr: it.frame.addr, token: it.frame.token });
         match it.source {
             Source::Ram => self.send_notice(io, it.frame, (Reason::Evicted, 0), Some(&it.page)),

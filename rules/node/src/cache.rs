@@ -162,9 +162,7 @@ impl<F: Frames + ?Sized> Node<F> {
     pub(super) fn revoke_frame(&mut self, io: &mut Io<'_, F>, addr: BlockAddr) -> Removed<F> {
         self.frames.revoke(addr).inspect(|&(frame, ..)| {
             self.note_removed(io, frame);
-            if self.is_attached() {
-                self.ahead.note_ungranted(addr);
-            }
+            self.note_ungranted(addr);
         })
     }
 

@@ -2,6 +2,7 @@
 //!
 //! Each volume has a line each way, in the order of the calls, and an equal claim to the window.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -117,7 +118,7 @@ impl Flows {
     pub fn admit(&mut self, id: FlowId, (place, addr): (u64, BlockAddr), now: Time) -> bool {
         let at = self.find(id);
         let is_first = self.flows[at].line.keys().next().is_none_or(|&first| place <= first);
-        let may_go = is_first && self.has_room(&self.flows[at]);
+        let may_go = is_first && self.has_room(&self.flows[at], &OnceCell::new());
         let line = &mut self.flows[at].line;
         self.waiting -= line.len();
         if may_go {
@@ -131,8 +132,13 @@ impl Flows {
 
     /// Takes the oldest call that there is room for out of its line.
     pub fn pop(&mut self) -> Option<(Direction, BlockAddr)> {
+        let rivals = OnceCell::new();
         let firsts = self.flows.iter().enumerate().filter_map(|(at, flow)| {
-            flow.line.keys().next().filter(|_| self.has_room(flow)).map(|&place| (place, at))
+            flow.line
+                .keys()
+                .next()
+                .filter(|_| self.has_room(flow, &rivals))
+                .map(|&place| (place, at))
         });
         let (_, at) = firsts.min()?;
         let (_, (addr, _)) = self.flows[at].line.pop_first()?;
@@ -164,12 +170,19 @@ impl Flows {
         self.flows.iter().all(|flow| flow.line.is_empty() && flow.told.0 == 0)
     }
 
-    fn has_room(&self, flow: &Flow) -> bool {
-        let (direction, window) = (flow.id.direction, self.window.size());
-        let is_rival = |it: &&Flow| it.id.direction == direction && it.demand() > 0;
+    /// `rivals` keeps how many flows have demand each way, as it takes a look at all of them.
+    fn has_room(&self, flow: &Flow, rivals: &OnceCell<[usize; 2]>) -> bool {
+        let (direction, window) = (flow.id.direction as usize, self.window.size());
+        let count = || {
+            let mut rivals = [0; 2];
+            for it in self.flows.iter().filter(|it| it.demand() > 0) {
+                rivals[it.id.direction as usize] += 1;
+            }
+            rivals
+        };
         flow.has_credit()
-            && (self.in_flight[direction as usize] < window
-                || flow.in_flight * self.flows.iter().filter(is_rival).count() < window)
+            && (self.in_flight[direction] < window
+                || flow.in_flight * rivals.get_or_init(count)[direction] < window)
     }
 
     #[inline]

@@ -79,6 +79,11 @@ pub trait Frames {
         }
     }
 
+    /// Whether the bytes are an engine's, which may keep them with no frame.
+    fn are_engines(&self) -> bool {
+        false
+    }
+
     /// What an engine calls a block's frame.
     fn grant_of(&self, _: BlockAddr) -> Option<Grant> {
         None

@@ -10,6 +10,7 @@ use super::ahead::Fetched;
 use super::cache::release;
 use super::queue::{InFlight, Queue, Waiter};
 use super::{Frame, Frames, Io, Node, Operation, Outcome, Update};
+use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::guard::Guard;
 
 /// A request that has just been answered.
@@ -124,6 +125,9 @@ impl<F: Frames + ?Sized> Node<F> {
             Reply::Block { version, source, content } if it.request.is_fetch => {
                 self.fetched(io, it, version, source, content)
             }
+            Reply::Block { version, source, content } if self.is_for_no_buffer(it) => {
+                self.return_unread(io, it, version, source, content)
+            }
             Reply::Skipped => self.drop_ticket(it.addr),
             Reply::Block { version, source, content } => {
                 self.read(io, it, version, source, content)
@@ -133,6 +137,9 @@ impl<F: Frames + ?Sized> Node<F> {
             Reply::Again => {
                 it.not_ordered();
                 it.queue.is_stalled = true;
+            }
+            Reply::Claimed(version) if self.is_for_no_buffer(it) => {
+                self.finish(io, it, &Outcome::Claimed(version));
             }
             Reply::Claimed(version) => {
                 let blank = self.frames.page(&ZERO_BLOCK);
@@ -178,6 +185,29 @@ impl<F: Frames + ?Sized> Node<F> {
         self.finish(io, it, &outcome);
         if !it.is_installed {
             it.queue.share_loan(&outcome);
+        }
+    }
+
+    /// An engine's callers have all given up, so a frame would stand for bytes that nobody has.
+    fn is_for_no_buffer(&self, it: &Answered<F::Page>) -> bool {
+        self.frames.are_engines() && it.queue.waiters.iter().all(|waiter| waiter.is_given_up)
+    }
+
+    fn return_unread(
+        &mut self,
+        io: &mut Io<'_, F>,
+        it: &mut Answered<F::Page>,
+        version: Version,
+        source: Source,
+        Content { checksum, bytes }: Content<'_>,
+    ) {
+        let (addr, page) = (it.addr, self.frames.page(bytes.0));
+        self.finish(io, it, &Outcome::Read { page: page.clone(), version, source });
+        if let Some(LeasedGrant { token, is_proven, .. }) = it.grant.take() {
+            let lease = self.shard(self.shard_of(addr)).lease_key();
+            let frame = Frame { addr, version, checksum, token, lease, is_proven };
+            io.net.observe(CopyEvent::Installed { addr, token, version, lease });
+            self.give_back(io, Fetched { frame, page, source, is_late: true });
         }
     }
 
@@ -293,8 +323,8 @@ impl<F: Frames + ?Sized> Node<F> {
             if waiter.is_given_up {
                 continue;
             }
-            if !it.is_installed && waiter.operation.fills_buffer() && self.is_attached() {
-                self.ahead.note_ungranted(it.addr);
+            if !it.is_installed && waiter.operation.fills_buffer() {
+                self.note_ungranted(it.addr);
             }
             if let Some(grant) = grant.filter(|_| !matches!(waiter.operation, Operation::Scan)) {
                 io.net.granted(waiter.op, grant);

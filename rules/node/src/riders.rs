@@ -69,8 +69,8 @@ impl<F: Frames + ?Sized> Node<F> {
                 io.net.complete(rider.op, Outcome::Conflict(version));
                 continue;
             }
-            if rider.operation.fills_buffer() && self.is_attached() {
-                self.ahead.note_ungranted(addr);
+            if rider.operation.fills_buffer() {
+                self.note_ungranted(addr);
             }
             let page = page.get_or_insert_with(|| self.frames.page(&ZERO_BLOCK)).clone();
             io.net.complete(rider.op, Outcome::Read { page, version, source: Source::Local });

@@ -188,12 +188,18 @@ impl Server {
                 primary.reload(cx, addr, Purpose::Reload);
             }
         }
-        while std::mem::take(&mut cx.host.review_due) {
-            shards.wake_unless_calm(cx);
-            // A partner must hear of a new entry before any message that rests on it.
-            shards.send_due_beats(cx);
-            let mut proposals = Vec::new();
-            shards.by_id.for_each_active(|shard| proposals.extend(shard.review(cx)));
+        while cx.host.review_due || !cx.host.reviews_due.is_empty() {
+            let (mut proposals, named) = (Vec::new(), std::mem::take(&mut cx.host.reviews_due));
+            if std::mem::take(&mut cx.host.review_due) {
+                shards.wake_unless_calm(cx);
+                // A partner must hear of a new entry before any message that rests on it.
+                shards.send_due_beats(cx);
+                shards.by_id.for_each_active(|shard| proposals.extend(shard.review(cx)));
+            } else {
+                for id in named {
+                    proposals.extend(shards.by_id.get_mut(&id).and_then(|it| it.review(cx)));
+                }
+            }
             if !proposals.is_empty() {
                 cx.net.propose(cx.host.epoch, &proposals);
             }

@@ -307,7 +307,7 @@ impl Shard {
         if let Role::Primary(primary) = &mut self.role {
             primary.check_for_loss(cx, &self.entry, &self.node_reports);
         }
-        cx.host.review_due = true;
+        cx.host.reviews_due.push(self.entry.shard);
     }
 
     /// Says whether the sender gets a lease.

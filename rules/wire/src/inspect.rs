@@ -148,6 +148,13 @@ pub enum Answer {
     },
 }
 
+impl Answer {
+    /// The server does not store the shard, as after a move. Tools know it by its words.
+    pub fn not_stored(shard: ShardId) -> Self {
+        Self::Unavailable(format!("shard {shard} is not stored here"))
+    }
+}
+
 /// What one disk's index says of the bytes of up to [`PAGE`] blocks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChecksumPage {

@@ -305,6 +305,7 @@ impl<'a> Scanner<'a> {
             for &shard in shards {
                 match client.ask(&Query::Digests(shard))? {
                     Answer::Digests(regions) => digests.insert(shard, regions),
+                    moved if moved == Answer::not_stored(shard) => None,
                     other => return Err(other.into()),
                 };
             }

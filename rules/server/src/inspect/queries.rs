@@ -69,9 +69,7 @@ impl Server {
                 };
                 Answer::Damaged(io.disk.damaged(shard, after, PAGE).into_iter().map(row).collect())
             }
-            Query::Digests(shard) | Query::Damaged { shard, .. } => {
-                Answer::Unavailable(format!("shard {shard} is not stored here"))
-            }
+            Query::Digests(shard) | Query::Damaged { shard, .. } => Answer::not_stored(shard),
             Query::PastEnd { shard, volume, volumes_revision, after } => {
                 let is_informed = self.host.volumes.revision >= volumes_revision;
                 is_informed

@@ -82,6 +82,8 @@ pub(crate) struct Host {
     pub offered: usize,
     /// Something happened that may let a shard take a step or make a proposal.
     pub review_due: bool,
+    /// The same for these shards alone. A node sends such news for each shard in turn.
+    pub reviews_due: Vec<ShardId>,
     last_token: Token,
 }
 
@@ -134,6 +136,7 @@ impl Host {
             pacer: Pacer::new(),
             offered: 0,
             review_due: true,
+            reviews_due: Vec::new(),
             last_token: Token(mix(mix(me.incarnation.0) ^ name)),
         }
     }

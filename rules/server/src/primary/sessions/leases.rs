@@ -255,7 +255,7 @@ impl Primary {
         for addr in recalled {
             self.release(cx, addr);
         }
-        cx.host.review_due = true;
+        cx.host.reviews_due.push(self.shard);
     }
 
     /// Tells the chosen nodes to leave their sessions.

@@ -1,0 +1,11 @@
+# 923: `audit` failed while shards moved
+
+**Found by** a review of a2ec272c, with `audit_fails_during_a_drain.py`.
+
+**How it showed.** Some audits exited 1 with "shard N is not stored here", and called the server not reached.
+
+**Cause.** That answer was taken for the server's silence.
+
+**Fix.** That shard alone is left uncompared, as the manual says of shards that move. Any other refusal still fails the audit.
+
+**Test.** The script, in CI. It is a race: 0 of 64 audits failed. **Cost:** none.
