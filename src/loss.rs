@@ -133,6 +133,11 @@ pub fn declare_lost(declare: DeclareOptions, global: &Global) -> Result<()> {
         if accept_data_loss {
             check_has_copies(&now.disks, options.force)?;
             now.check_loss(&file, &shown, server, options.force)?;
+        } else if let Some(shards) = name_some("shard", &now.disks.unwitnessed) {
+            bail!(
+                "only server {server} can show that its partner has every write of {shards}, as \
+                 an earlier release led those last; start it, or add --accept-data-loss"
+            );
         }
         let allowed =
             now.disks.successions.iter().filter(|it| accept_data_loss || it.is_exact(&now.map));
@@ -159,7 +164,7 @@ pub fn declare_lost(declare: DeclareOptions, global: &Global) -> Result<()> {
 }
 
 fn declared_stakes(stakes: &Stakes, accept_data_loss: bool) -> String {
-    let (report, PartnerDisks { behind, unproven, incomplete, .. }) =
+    let (report, PartnerDisks { behind, unproven, unwitnessed, incomplete, .. }) =
         (&stakes.report, &stakes.disks);
     let is_whole = |shard: &&ShardId| !behind.contains(shard) && !unproven.contains(shard);
     let whole = report.survived.iter().filter(is_whole).count();
@@ -170,6 +175,12 @@ fn declared_stakes(stakes: &Stakes, accept_data_loss: bool) -> String {
              suspect disk: {shards}\n  \
              they go on while it runs, unless it lacks a write; keep the lost server's disk, for \
              blocks that it cannot read"
+        )
+    }));
+    lines.extend(name_some("shard", unwitnessed).map(|shards| {
+        format!(
+            "not led since the upgrade, so their mirror may have lost its last writes unseen: \
+             {shards}\n  they go on only with --accept-data-loss"
         )
     }));
     lines.extend(name_some("shard", behind).map(|shards| {

@@ -72,6 +72,9 @@ Found by: a test with one bad disk under real servers. The remainders, by attemp
 
 What is still open here was [decided later](115-upgrades-refuse.md).
 
-**Tried after [807](807-a-floor-that-nobody-witnessed.md), and not finished.** `declare-lost` was to need `--accept-data-loss` where a mirror would go on alone behind a floor that no majority has witnessed.
-Its test started one server of the archive 317d1f6-killed, but the command found no mirrored shard there, so the rule never ran. It was left out for lack of time, and is still worth trying.
-It would not cover a partner that returns on an old or empty disk, which takes no command.
+**Narrowed after [807](807-a-floor-that-nobody-witnessed.md).** `declare-lost` now needs `--accept-data-loss` where a mirror would go on alone behind a floor that no majority has witnessed.
+`a_partner_that_has_not_run_since_the_upgrade_is_given_up_only_with_an_accepted_loss` shows it. A first try failed only for its archive, 317d1f6-killed, in which no shard is mirrored.
+It costs that flag even after a clean stop, or after 0.3.0, whose floors were sound.
+
+**Left:** a partner that returns on an old or empty disk, which takes no command. An old one agrees with the disk that lost its head, so nothing can tell. To refuse beside an empty one was weighed, and not built:
+the store looks the same after a clean stop, so every upgrade with a replaced disk would stop, though the manual has told operators to start such a disk empty.

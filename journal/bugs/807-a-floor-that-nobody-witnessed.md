@@ -15,4 +15,4 @@ has an earlier release's floor, and no disk is whole against it. The tool and th
 
 **Test.** `no_disk_is_whole_against_the_floor_of_an_earlier_release`.
 
-**112 is still open.** An in-sync mirror under such a floor is now listed as unproven, but goes on without an accepted loss.
+An in-sync mirror under such a floor [needs that flag too](112-one-disk-spoils-an-unacknowledged-write.md). The floor could pass for witnessed too early: [1021](1021-a-membership-before-its-floor.md).

@@ -6,9 +6,10 @@ use std::path::Path;
 use std::process::Command;
 
 use onecopy_client::{Client, Options};
+use onecopy_cluster::Control;
 use onecopy_launch::LocalCluster;
 use onecopy_store::Store;
-use onecopy_wire::{BLOCK_SIZE, crc32c};
+use onecopy_wire::{BLOCK_SIZE, BlockAddr, crc32c};
 use tempfile::TempDir;
 
 use crate::common::{
@@ -18,6 +19,8 @@ use crate::common::{
 const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
 /// Only server 0 has round 1 of blocks 0 to 7. The last four pages end in their own CRC.
 const DEGRADED: &str = "5184592-degraded";
+/// Only server 0 has blocks 0 to 31, and the map's floors are from before them.
+const OUTRUN: &str = "5184592-outrun";
 /// The CRC-32C's own polynomial, which can be added to any page without changing its CRC.
 const POLYNOMIAL: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
 
@@ -160,7 +163,7 @@ fn of_the_writes_that_the_mirror_missed_only_pages_that_end_in_their_crc_await_r
 /// Before it was down, server 1 had no block at all.
 #[test]
 fn the_missed_writes_reach_a_mirror_that_had_none_though_it_restarts() {
-    let dir = unpack("5184592-outrun");
+    let dir = unpack(OUTRUN);
     let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
     // It is converted, and killed before it has heard of the cluster.
     cluster.restart(server(1)).unwrap();
@@ -171,6 +174,51 @@ fn the_missed_writes_reach_a_mirror_that_had_none_though_it_restarts() {
     cluster.wait_until_settled(PATIENCE).unwrap();
     let volume = Client::connect(cluster.file(), Options::default()).unwrap().volume("db").unwrap();
     assert_holds(&volume, 0..32, 0);
+}
+
+/// Starts the coordinators and one server.
+fn start_with(dir: &Path, id: u32) -> LocalCluster {
+    let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir, &in_lanes()).unwrap();
+    for role in cluster.processes().into_iter().filter(|&it| it != server(1 - id)) {
+        cluster.restart(role).unwrap();
+    }
+    cluster
+}
+
+#[test]
+fn the_floor_covers_a_lone_servers_old_writes_as_soon_as_it_counts_as_witnessed() {
+    let dir = unpack(OUTRUN);
+    let mut cluster = start_with(dir.path(), 0);
+    let (control, path) = (Control::new(cluster.file()), cluster.file_path().to_owned());
+    eventually("it leads", || {
+        // A lone server leads only once somebody has reached it.
+        Onecopy::new("status").cluster(&path).output();
+        control.map().is_ok_and(|map| map.shards.iter().all(|it| it.has_witnessed_floor()))
+    });
+    cluster.kill(server(0));
+    cluster.restart(server(1)).unwrap();
+    let onecopy = |line| Onecopy::new(line).cluster(&path);
+    eventually("it is up", || onecopy("status").json()["servers"][1]["state"] == "waiting");
+    let map = control.map().unwrap();
+    let db = map.volumes.named("db").unwrap().id;
+    let named = onecopy("declare-lost 0 --dry-run").json();
+    for shard in (0..32).map(|block| map.locate(BlockAddr::new(db, block)).shard) {
+        assert!(named["at_risk"].as_array().unwrap().contains(&shard.0.into()), "{named}");
+    }
+}
+
+#[test]
+fn a_partner_that_has_not_run_since_the_upgrade_is_given_up_only_with_an_accepted_loss() {
+    let dir = unpack("317d1f6");
+    let cluster = start_with(dir.path(), 0);
+    let onecopy = |line| Onecopy::new(line).cluster(cluster.file_path());
+    let control = Control::new(cluster.file());
+    eventually("the map is there", || control.witnessed_map().is_ok());
+    onecopy("declare-lost 1 --yes").fails("add --accept-data-loss");
+    assert!(control.map().unwrap().shards.iter().all(|it| it.mirror.is_some()));
+    onecopy("declare-lost 1 --yes --accept-data-loss").ok();
+    let volume = Client::connect(cluster.file(), Options::default()).unwrap().volume("db").unwrap();
+    assert_holds(&volume, 0..400, 0);
 }
 
 // A known issue: a client that wrote those very bytes leaves the same disks.

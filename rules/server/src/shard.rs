@@ -17,6 +17,7 @@ use crate::mirror::{Inherited, Mirror};
 use crate::primary::Primary;
 use crate::repair::scrub::Scrub;
 use crate::repair::search::Repairs;
+use crate::repair::torn;
 use crate::replication::candidate::Candidate;
 use crate::replication::fence::{NodeReports, PreviousTerm};
 use crate::replication::majority_lease::MajorityLease;
@@ -264,17 +265,22 @@ impl Shard {
         Some(Proposal { shard: self.entry.shard, revision: self.entry.revision, change })
     }
 
-    /// Before one of a restarted pair goes on alone, the floor must cover what both disks hold.
-    /// Releases up to 0.3.0 acknowledged such writes with no witness.
+    /// Releases up to 0.3.0 acknowledged writes with no witness. The floor must cover those before a
+    /// restarted server goes on alone, as it counts as witnessed from then on.
     fn floor_before(&self, cx: &Cx<'_>, change: Change) -> Option<Version> {
-        let (Role::Outside(_), &ReportedRole::Outside { position, .. }) =
-            (&self.role, self.reported_roles.get(&self.partner())?)
-        else {
+        let (Role::Outside(_), Change::Members { position, .. }) = (&self.role, change) else {
             return None;
         };
-        let common = position?.min(cx.disk.state(self.entry.shard).position);
-        let parts = self.entry.mirror.is_some() && change.leaves_out(self.partner());
-        (parts && common > self.entry.floor).then_some(common)
+        let on_both_disks = match self.reported_roles.get(&self.partner()) {
+            Some(&ReportedRole::Outside { position: theirs, .. })
+                if self.entry.mirror.is_some() =>
+            {
+                theirs.map(|theirs| theirs.min(position))
+            }
+            _ => None,
+        };
+        let inherited = (!self.entry.has_witnessed_floor()).then(|| torn::kept(cx, &self.entry));
+        on_both_disks.max(inherited).filter(|&floor| floor > self.entry.floor)
     }
 
     pub fn on_request(&mut self, cx: &mut Cx<'_>, caller: Caller, request: Request<'_>) {

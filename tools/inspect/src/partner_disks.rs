@@ -17,6 +17,8 @@ pub struct PartnerDisks {
     pub behind: Vec<ShardId>,
     /// The shards that would go on with no disk that is known to be sound.
     pub unproven: Vec<ShardId>,
+    /// Mirrored shards whose floor is an earlier release's, and so vouches for no disk.
+    pub unwitnessed: Vec<ShardId>,
     /// How each shard would go on that only the server held, unless it still leads that.
     pub successions: Vec<Succession>,
     /// The heirs of the shards of which no disk that answers has a complete copy, however old.
@@ -39,6 +41,9 @@ pub fn partner_disks(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> 
         if others().next().is_some() {
             let is_behind = |it: &ShardStatus| it.position.is_none_or(|at| at < floor);
             let is_behind = |&id: &ServerId| disk(id, shard).is_some_and(is_behind);
+            if entry.has_in_sync(server) && !entry.has_witnessed_floor() {
+                found.unwitnessed.push(shard);
+            }
             let mut current = others().filter(|id| !is_behind(id)).peekable();
             if entry.has_in_sync(server) && current.peek().is_none() {
                 found.behind.push(shard);

@@ -98,6 +98,13 @@ impl Unmirrored {
     }
 }
 
+/// The position up to which a server that leads undoes no write.
+pub(crate) fn kept(cx: &Cx<'_>, entry: &ShardEntry) -> Version {
+    let torn = cx.disk.torn_in_doubt(entry.shard).into_iter().filter(|_| cx.disk.has_barriers());
+    let before_each = torn.chain(unwitnessed(cx, entry)).map(|it| it.version.0.saturating_sub(1));
+    before_each.map(Version).fold(cx.disk.state(entry.shard).position, Version::min)
+}
+
 /// Returns the outcome, if that takes no read.
 fn try_to_read(cx: &mut Cx<'_>, entry: &ShardEntry, (addr, version): Wanted) -> Option<bool> {
     let is_replaced = cx.disk.version(entry.shard, addr) != version;
