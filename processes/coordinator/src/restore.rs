@@ -256,6 +256,8 @@ fn replay(image: Image, surveys: &[Survey]) -> Replayed {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use onecopy_map_rules::{Action, Order, VolumeEdit, VolumeRef};
     use openraft::EntryPayload;
 
@@ -307,6 +309,30 @@ mod tests {
         assert_eq!(volumes(&unseen), volumes(&image.snapshot), "an order was carried out");
         assert_ne!(volumes(&seen), volumes(&image.snapshot));
         assert_eq!(seen.position(), 700);
+    }
+
+    #[test]
+    fn a_delete_or_a_shrink_in_format_1_counts_only_once_a_server_has_seen_it() {
+        let sample = include_bytes!("legacy/format1/samples/log-from-0");
+        let Ok(Found::Image(image)) = log_file::parse(sample, Path::new("")) else { panic!() };
+        let sizes = |ledger: &Ledger| {
+            let volumes = ledger.state.map().volumes.by_id.values();
+            BTreeMap::from_iter(volumes.map(|it| (it.id, it.blocks)))
+        };
+        let (mut ledger, mut deletes, mut shrinks) = (image.snapshot.clone(), 0, 0);
+        for entry in image.entries.values() {
+            let (before, mark) = (sizes(&ledger), ledger.mark());
+            ledger.apply(entry.log_id, stamped(entry).cloned());
+            let after = sizes(&ledger);
+            let cut = before.iter().find(|&(id, blocks)| after.get(id) < Some(blocks));
+            let Some((id, _)) = cut else { continue };
+            *if after.contains_key(id) { &mut shrinks } else { &mut deletes } += 1;
+            for (mark, wanted) in [(mark, &before), (ledger.mark(), &after)] {
+                let restored = replayed(&image, mark.position, mark.author).ledger;
+                assert_eq!(sizes(&restored), *wanted, "at entry {}", mark.position);
+            }
+        }
+        assert!(deletes > 0 && shrinks > 0, "{deletes} deletes, {shrinks} shrinks");
     }
 
     #[test]

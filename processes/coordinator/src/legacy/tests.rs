@@ -65,6 +65,20 @@ fn every_entry_gives_the_map_that_it_gave_then_wherever_the_snapshot_ends() {
     }
 }
 
+/// The checksums leave them out. The release's own snapshot has them, and no sample changes them.
+#[test]
+fn no_entry_changes_the_voters_that_did_not_then() {
+    let voters = |it: &Ledger| (it.voters.clone(), it.voter_set.clone(), it.highest_id);
+    for format in [2, 3] {
+        let wanted = image(&sample(format, "log-from-200")).snapshot;
+        let Image { snapshot: mut ledger, entries, .. } = image(&sample(format, "log-from-0"));
+        for entry in entries.values() {
+            ledger.apply(entry.log_id, stamped(entry).cloned());
+            assert_eq!(voters(&ledger), voters(&wanted), "{format}, {}", entry.log_id.index);
+        }
+    }
+}
+
 #[test]
 fn a_log_that_is_cut_anywhere_converts_to_the_start_of_the_whole_one() {
     for format in [2, 3] {

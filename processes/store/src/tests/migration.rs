@@ -1,5 +1,6 @@
 //! A store of format 1 becomes one of format 2, whenever the power fails and whatever has rotted.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use onecopy_server_rules::disk::Disk;
@@ -70,7 +71,17 @@ fn only_a_copy_of_the_newer_head_is_written_before_the_older_is_gone() {
     let steps = medium.take_steps();
     let gone = steps.iter().position(|it| it.durable[&0].0 == it.durable[&1].0).unwrap();
     let mut writes = steps[..=gone].iter().flat_map(|it| &it.unsynced);
-    assert!(writes.all(|(_, bytes)| bytes.0 == steps[gone].durable[&0].0));
+    let newer = &steps[gone].durable[&0].0;
+    assert!(writes.all(|(_, bytes)| bytes.0 == *newer));
+    let slots = steps[..=gone].iter().flat_map(|it| &it.unsynced).map(|write| write.0);
+    assert_eq!(BTreeSet::from_iter(slots.filter(|&slot| slot > 1)).len(), 1);
+    // That slot may be one that the older head needs, so this must never be used again.
+    let mut rotten = steps[gone - 1].clone();
+    rotten.unsynced.clear();
+    assert_eq!(rotten.durable.values().filter(|it| it.0 == *newer).count(), 2);
+    let slot = [0, 1].into_iter().find(|slot| rotten.durable[slot].0 == *newer).unwrap();
+    rotten.bytes(slot).0.fill(0);
+    assert_refused_unchanged(rotten);
 }
 
 #[test]
