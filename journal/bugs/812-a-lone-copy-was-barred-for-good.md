@@ -31,3 +31,9 @@ and `and_the_server_that_has_taken_its_place_if_it_starts_late`, which covers `a
 **Cost.** While a partner's disk fails its reads, uncompared blocks show as lost and their reads fail, where some used to wait. A mirror's lone copy stays `blocks-uncompared` until `recover`.
 
 **Left.** Blocks that 0.3.0 or 0.4.0 has barred still need `recover`. Those releases kept no list, so in a store that they converted only the shards with unconfirmed blocks count.
+
+## Why the simulator missed it
+
+Its check of good copies excused any block of format 1 that was alone or disputed, once a read of it had failed or a server had been given up. It now goes by the bytes: a block may stay lost only if
+one intact copy is left, and either no converted disk missed the write, or the CRC cannot tell the page, or a wrong page contradicts it. The excuse for a released server is gone, as a lone copy now stays a good one.
+The others that remain, for a server that is given up or cloned, let a read fail meanwhile, and no longer let a block stay lost. 24,000 seeds passed with conversions made four times as frequent.

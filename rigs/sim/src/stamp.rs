@@ -22,11 +22,16 @@ impl Stamp {
         for (at, word) in (0..).zip(&mut block.as_chunks_mut().0[1..=noisy_words]) {
             *word = mix(self.0 << 10 | at).to_le_bytes();
         }
-        if self.0 % 2 == 1 {
+        if self.ends_in_crc() {
             let (body, end) = block.split_last_chunk_mut().expect("a block is longer");
             *end = crc32c(body).to_le_bytes();
         }
         block
+    }
+
+    /// Whether its page ends in its own CRC, so that format 1 cannot tell it from others.
+    pub fn ends_in_crc(self) -> bool {
+        self.0 % 2 == 1
     }
 
     /// `None` if no write made these bytes.

@@ -10,7 +10,7 @@ use rustc_hash::FxHashSet;
 use super::{Promise, Verdict, ensure};
 use crate::Sim;
 use crate::model::disk::Landing;
-use crate::model::image::Cell;
+use crate::model::image::{Cell, Harm, ShardImage};
 
 /// A scrub with this period has found all damage before an audit gives up.
 const QUICK_SCRUB: Duration = Duration::from_secs(2);
@@ -25,8 +25,6 @@ pub struct Harmed {
     doomed: FxHashSet<(BlockAddr, Version)>,
     /// Some copy has had only the CRC of format 1.
     converted: FxHashSet<(BlockAddr, Version)>,
-    /// That server had already been released when a fault left the holders' copy of format 1 alone.
-    released: FxHashSet<(ServerId, BlockAddr, Version)>,
 }
 
 impl Sim {
@@ -35,10 +33,6 @@ impl Sim {
         let entry = self.map().locate(addr);
         if !self.good_copies(addr, version).any(|id| entry.involves(id)) {
             self.harmed.doomed.insert((addr, version));
-        } else if self.is_unvouched(addr, version) {
-            let released = self.good_copies(addr, version).filter(|&id| !entry.may_be_on(id));
-            let released = Vec::from_iter(released.map(|id| (id, addr, version)));
-            self.harmed.released.extend(released);
         }
     }
 
@@ -50,7 +44,7 @@ impl Sim {
         self.note_lone_copies();
     }
 
-    /// A good copy of format 1 may be barred once a fault has left it alone.
+    /// Reads of a good copy of format 1 may fail while a fault leaves it alone.
     pub(crate) fn note_lone_copies(&mut self) {
         for copy in Vec::from_iter((0..self.servers.len()).flat_map(|at| self.unconfirmed_on(at))) {
             self.harmed.converted.insert(copy);
@@ -73,7 +67,7 @@ impl Sim {
         self.harmed.touched.extend(copies);
     }
 
-    /// So it may once the map has given up the server that has the other.
+    /// So they may once the map has given up the server that has the other.
     pub(crate) fn note_servers_given_up(&mut self) {
         for at in 0..self.servers.len() {
             if self.map().servers.standing(ServerId(at as u32)).is_given_up() {
@@ -99,12 +93,27 @@ impl Sim {
         self.harmed.touched.iter().any(|it| it.0 == addr)
     }
 
-    /// Whether a fault took the last good copy of the block's present version, or left no two
-    /// copies of format 1 that agree.
+    /// Whether a fault took the last good copy of the block's present version, or left one of
+    /// format 1 that nothing can vouch for.
     pub(crate) fn is_doomed(&self, addr: BlockAddr) -> bool {
         let version = self.cell_on(self.map().locate(addr).home[0], addr).version;
         self.harmed.doomed.contains(&(addr, version))
-            || self.is_unvouched(addr, version) && self.is_harmed(addr, version)
+            || self.is_harmed(addr, version) && self.is_alone(addr, version)
+    }
+
+    /// Goes by the bytes, and not by what any server has noted of them.
+    fn is_alone(&self, addr: BlockAddr, version: Version) -> bool {
+        let cells = self.holders_cells(addr, version);
+        let copies = cells.iter().map(|&(_, it)| it).filter(|it| it.version == version);
+        let mut intact = copies.clone().filter(|it| it.harm.is_none() && !it.is_missing());
+        let (Some(only), None) = (intact.next(), intact.next()) else { return false };
+        let was_missed = cells.iter().any(|&(image, cell)| {
+            let has_kept = image.replaced(addr, version).next().is_some();
+            image.was_converted && !has_kept && (cell.version < version || cell.is_missing())
+        });
+        let is_contradicted = copies.clone().any(|it| matches!(it.harm, Some(Harm::Replaced(_))));
+        let is_told_by_crc = only.stamp.is_some_and(|it| !it.ends_in_crc());
+        only.condition.is_unconfirmed && (is_contradicted || !(was_missed && is_told_by_crc))
     }
 
     /// Whether it came from format 1 and has a good copy. A resync sends none that it cannot compare.
@@ -113,17 +122,22 @@ impl Sim {
             && self.good_copies(addr, version).next().is_some()
     }
 
-    /// Whether its holders have it only from format 1, and no two of them agree undisputed.
-    fn is_unvouched(&self, addr: BlockAddr, version: Version) -> bool {
+    /// What each holder has of the block.
+    fn holders_cells(&self, addr: BlockAddr, version: Version) -> Vec<(&ShardImage, Cell)> {
         let entry = self.map().locate(addr);
         let holders = entry.sources_of(entry.home[0], &self.map().servers).chain([entry.home[0]]);
-        let cells = FxHashSet::from_iter(holders).into_iter().map(|id| {
+        Vec::from_iter(FxHashSet::from_iter(holders).into_iter().map(|id| {
             let image = self.servers[id.0 as usize].disk.durable.shard(entry.shard);
             let cell = image.cell(addr);
             // An undone write leaves the block missing, and its bytes in the version that was kept.
             let mut kept = image.replaced(addr, version);
-            kept.find(|it| cell.is_missing() && it.is_good()).unwrap_or(cell)
-        });
+            (image, kept.find(|it| cell.is_missing() && it.is_good()).unwrap_or(cell))
+        }))
+    }
+
+    /// Whether its holders have it only from format 1, and no two of them agree undisputed.
+    fn is_unvouched(&self, addr: BlockAddr, version: Version) -> bool {
+        let cells = self.holders_cells(addr, version).into_iter().map(|(_, cell)| cell);
         let copies = Vec::from_iter(cells.filter(|it| it.version == version));
         let good = || copies.iter().filter(|it| it.is_good());
         copies.iter().any(|it| it.condition.is_unconfirmed || it.condition.is_disputed())
@@ -156,8 +170,7 @@ impl Sim {
                 || is_uncommitted
                 || is_overwritten
                 || self.map().volumes.is_deleted(addr.volume())
-                || self.harmed.doomed.contains(&(addr, version))
-                || self.harmed.released.contains(&(ServerId(at as u32), addr, version));
+                || self.harmed.doomed.contains(&(addr, version));
             let is_kept = is_excused || self.good_copies(addr, version).next().is_some();
             ensure(is_kept, Promise::Saved, || {
                 format!("s{at} gave up the last good copy of {addr:?} {version:?}")

@@ -180,9 +180,10 @@ impl Repairs {
             && self.is_uncompared(condition, wanted)
         {
             let search = self.searches.get_mut(&wanted)?;
-            // A disk that has taken the place of the one which missed it goes by that one's word.
-            let has_missed = cx.has_missed(entry, wanted)
-                || search.offers.is_never_mirrored() && cx.is_missing(entry, wanted);
+            // Another disk's word that it missed the write counts, unless this one has other bytes.
+            let has_no_other = sender == cx.host.me.server || cx.is_missing(entry, wanted);
+            let has_missed =
+                cx.has_missed(entry, wanted) || search.offers.is_never_mirrored() && has_no_other;
             // Its own kept version can second an offer, but is not stored as a repair.
             let is_seconded = content.is_intact() && search.offers.note(sender, content.checksum);
             let is_taken_alone = search.rounds == ROUNDS
