@@ -23,7 +23,7 @@ So a write costs 27% more, probably for [the seal](bugs/805-a-pair-waits-for-the
 - Most fixes' cases ran one to three times. Only the new tests of 135, 166, 808, 809, 811, 814, 815, 847, 924, 1001 and 1003 were looped 20 times.
 - Many tests for PostgreSQL, SQLite, the store and the coordinators were not run without their fix. 848, 863, 870, 880, 881 and 884 have no test of their own in CI.
   863's case timed out twice with no crash, and 834's was not run.
-- A PostgreSQL instance of 0.4.0 under this build, and an SQLite database shared with 0.4.0's library.
+- An SQLite database shared with 0.4.0's library. A PostgreSQL instance did change builds eight times, both ways, and lost none of 1,959 commits.
 - 838's fix puts a trailer in the head's padding without waiting for version 6. By reading, 0.4.0 ignores it.
 - Nobody has tried to break the fixes of 166, 815, 847, 850 to 855, 892, 895, 901 to 907, 920 to 929, 1001 and 1003.
 - The cases of 896, 898 and 1005 held in CI, with no fix.
