@@ -6,6 +6,7 @@
 - **Fix.** A block's padding says how many blocks were stored when it was sent, and a start takes the highest count. After 0.1 s with no WAL, one more spare block vouches for the last group, and
   doubles its tail. A gap below the count is refused, or passed over as in [873](873-lost-block-of-old-wal.md). 0.4.0 ignores the padding, so the format stays.
   Refusing any block far beyond a gap was rejected: up to 7 MiB may be in flight, and such a rule would miss this very case.
-- **Test.** `tests/cases/run 1018`.
+- **Test.** `tests/cases/run 1018`. `wal_beyond_a_gap_never_comes_back` staged a write that never arrived by discarding one that had, which is this bug.
+  It now expects the refusal, then lowers the counts to what such a crash would leave, and goes on as before.
 - **Cost.** One more write of a block at each pause in the WAL.
 - **Left.** A block of the last groups before a crash under load has no witness, and cannot be told from one that never arrived.

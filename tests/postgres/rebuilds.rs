@@ -263,14 +263,31 @@ fn wal_beyond_a_gap_never_comes_back() {
     let id = onecopy_cluster::Control::new(site.cluster.file()).volume("pg").unwrap().id;
     let mut lister =
         onecopy_inspect::Lister::new(site.cluster.file(), Duration::from_mins(1)).unwrap();
-    let mut torn = lister.with_data(id, 0..volume.blocks()).unwrap().into_iter().filter(|&block| {
+    let blocks = lister.with_data(id, 0..volume.blocks()).unwrap().into_iter().map(|block| {
         let mut bytes = [0; BLOCK_SIZE];
         volume.read_uncached(block, &mut bytes).unwrap();
-        bytes.windows(12).any(|it| it == b"torntorntorn")
+        (block, bytes)
     });
-    volume.discard_range(torn.nth(5).map(|block| block..block + 1).unwrap()).unwrap();
+    let blocks = Vec::from_iter(blocks);
+    let mut torn = blocks.iter().filter(|it| it.1.windows(12).any(|it| it == b"torntorntorn"));
+    let &(gap, lost) = torn.nth(5).unwrap();
+    volume.discard_range(gap..gap + 1).unwrap();
     drop(volume);
+    site.rebuild(FIRST, "pg");
+    site.assert_refused(FIRST, &["of its WAL is missing"]);
 
+    // Had the block never arrived, no other of its run would say in its last word that it has.
+    let volume = site.attach();
+    let word = |bytes: &[u8], at: usize| u64::from_le_bytes(*bytes[at..].first_chunk().unwrap());
+    for (block, mut bytes) in blocks {
+        let is_padded = (word(&bytes, 24) >> 32) as usize <= BLOCK_SIZE - 40;
+        if block != gap && word(&bytes, 0) == word(&lost, 0) && is_padded {
+            let stored = word(&bytes, BLOCK_SIZE - 8).min(word(&lost, 8));
+            bytes[BLOCK_SIZE - 8..].copy_from_slice(&stored.to_le_bytes());
+            volume.write(block, &bytes, onecopy_client::Placement::Uncached).unwrap();
+        }
+    }
+    drop(volume);
     site.rebuild(FIRST, "pg");
     let postgres = Instance::start(&site, FIRST);
     site.sql(&insert("anew", 100));
