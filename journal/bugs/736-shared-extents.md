@@ -13,4 +13,4 @@ The reserve is then refilled as after any hole. In the same trial both servers r
 
 **Cost.** More listings of extents at a start and at each growth, and one lookup for each slot that is freed.
 
-**Left open.** A copy of a running server's file is not noticed until the next start. Closing that needs a commit that can be tried again after it finds no space.
+A copy of a running server's file was not noticed until the next start: see [893](893-a-commit-that-finds-no-space.md).

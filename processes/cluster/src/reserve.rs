@@ -2,7 +2,10 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+
+use rustix::fs::{FallocateFlags, fallocate};
 
 const NAME: &str = "reserve";
 const BYTES: u64 = 1 << 20;
@@ -21,7 +24,17 @@ pub fn fill_to(path: &Path, bytes: u64) -> bool {
         let mut file = File::options().append(true).create(true).open(path)?;
         file.write_all(&vec![0; lacking as usize]).and(file.sync_all())
     };
-    lacking == 0 || append().is_ok()
+    fill_holes(path).is_ok() && (lacking == 0 || append().is_ok())
+}
+
+/// A sparse copy has the length, and none of the space. Fails only if there is no room.
+fn fill_holes(path: &Path) -> io::Result<()> {
+    let Some(sparse) = path.metadata().ok().filter(|it| it.blocks() * 512 < it.len()) else {
+        return Ok(());
+    };
+    let file = File::options().write(true).open(path);
+    let filled = file.and_then(|it| Ok(fallocate(it, FallocateFlags::empty(), 0, sparse.len())?));
+    if is_full(&filled) { filled } else { Ok(()) }
 }
 
 /// Repeats `write` with more and more of the reserve, for as long as it finds the disk full. What that

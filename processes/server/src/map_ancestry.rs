@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, OnceLock};
-use std::thread;
+use std::{io, thread};
 
-use onecopy_cluster::DataDirError;
+use onecopy_cluster::{DataDir, DataDirError};
 use onecopy_map_rules::ancestry::{Found, Objection, Past, needs_sync};
 use onecopy_map_rules::last_known::LastKnown;
 use onecopy_net::Waker;
@@ -211,7 +211,17 @@ impl MapAncestry {
         let is_new_epoch = mark > bookmark.mark && mark.epoch != bookmark.mark.epoch;
         let durably = is_new_epoch || durably && !self.is_durable(mark);
         let path = || self.directories.data.path().join(bookmark::NAME);
-        let written = self.timed(|| bookmark.advance(mark, durably));
+        // With copy-on-write even this needs space. A full disk is then like one that is slow.
+        let written = self.timed(|| {
+            loop {
+                match self.directories.data.with_reserve(|| bookmark.advance(mark, durably)) {
+                    Err(cause) if cause.kind() == io::ErrorKind::StorageFull => {
+                        thread::sleep(DataDir::CHECK_GAP);
+                    }
+                    outcome => break outcome,
+                }
+            }
+        });
         let written = written.map_err(|cause| DataDirError::File { path: path(), cause });
         let bind = || if is_new_epoch { self.directories.bind(mark) } else { Ok(()) };
         match written.and_then(|()| self.timed(bind)) {

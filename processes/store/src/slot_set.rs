@@ -81,12 +81,21 @@ impl SlotSet {
 
     /// Moves those of `slots` that it has.
     pub fn move_to(&mut self, other: &mut Self, slots: Range<Slot>) {
-        for at in slots.start / WORD..slots.end.div_ceil(WORD) {
-            let below = slots.start.saturating_sub(at * WORD);
-            let above = WORD.saturating_sub(slots.end - at * WORD);
-            let bits = self.take(at, (u64::MAX << below) & (u64::MAX >> above));
+        for (at, bits) in words_of(slots) {
+            let bits = self.take(at, bits);
             if bits != 0 {
                 other.add(at, bits);
+            }
+        }
+    }
+
+    /// Adds those of `slots` that `others` lacks. It may have some already.
+    pub fn insert_all_but(&mut self, others: &Self, slots: Range<Slot>) {
+        for (at, bits) in words_of(slots) {
+            let word_of = |set: &Self| set.words.get(&at).copied().unwrap_or(0);
+            let bits = bits & !word_of(self) & !word_of(others);
+            if bits != 0 {
+                self.add(at, bits);
             }
         }
     }
@@ -116,6 +125,15 @@ impl SlotSet {
             (0..WORD).filter(move |bit| word >> bit & 1 == 1).map(move |bit| at * WORD + bit)
         })
     }
+}
+
+/// Each word that `slots` touch, with their bits in it.
+fn words_of(slots: Range<Slot>) -> impl Iterator<Item = (Slot, u64)> {
+    (slots.start / WORD..slots.end.div_ceil(WORD)).map(move |at| {
+        let below = slots.start.saturating_sub(at * WORD);
+        let above = WORD.saturating_sub(slots.end - at * WORD);
+        (at, (u64::MAX << below) & (u64::MAX >> above))
+    })
 }
 
 #[cfg(test)]

@@ -58,8 +58,9 @@ pub struct Space {
     /// The free slots below the frontier.
     free: SlotSet,
     holes: SlotSet,
-    /// Slots in use whose space is a copy's too, so that freeing one leaves a hole.
-    shared: SlotSet,
+    /// Slots in use whose space is a copy's too, or that a sparse copy left without. Freeing one
+    /// leaves a hole.
+    unbacked: SlotSet,
     /// With the commit from which on the journal has no use for each.
     retired: VecDeque<(u64, Slot)>,
     /// The most that a compaction takes. Discarded blocks have entries, though they have no slots.
@@ -74,29 +75,52 @@ impl Space {
         let (size, mut holes) = (device.slots()?, device.holes()?);
         let capacity = holes.pop_if(|last| last.end == size).map_or(size, |last| last.start);
         let frontier = capacity.min(MAX_SLOTS).max(used.end());
-        let (copied, mut shared) = (device.shared()?, SlotSet::default());
-        copied
-            .iter()
-            .cloned()
-            .flatten()
-            .filter(|&it| used.contains(it))
-            .for_each(|it| shared.insert(it));
-        let (mut free, mut hollow) = (used.others_below(frontier), SlotSet::default());
-        for run in holes.into_iter().chain(copied) {
-            free.move_to(&mut hollow, run.start..run.end.min(capacity));
-        }
-        let retired = VecDeque::new();
-        Ok(Self {
+        let mut space = Self {
             capacity,
             frontier,
             prepared: frontier,
-            free,
-            holes: hollow,
-            shared,
-            retired,
+            free: used.others_below(frontier),
+            holes: SlotSet::default(),
+            unbacked: SlotSet::default(),
+            retired: VecDeque::new(),
             for_compaction: 0,
             bounds: Bounds::WIDEST,
-        })
+        };
+        holes.into_iter().chain(device.shared(0..size)?).for_each(|run| space.note_unbacked(run));
+        Ok(space)
+    }
+
+    /// These slots have no space of their own, so each is a hole now or once it is freed.
+    pub fn note_unbacked(&mut self, slots: Range<Slot>) {
+        let slots = slots.start..slots.end.min(self.capacity).min(self.frontier);
+        if !slots.is_empty() {
+            self.free.move_to(&mut self.holes, slots.clone());
+            self.unbacked.insert_all_but(&self.holes, slots);
+        }
+    }
+
+    /// The slots that have been written, and never taken.
+    pub fn prepared_slots(&self) -> Range<Slot> {
+        self.frontier..self.prepared
+    }
+
+    /// Blocks to give a store that has next to no free slots those that its journal needs. A sparse
+    /// copy has none, and could then neither begin a term nor record what frees space.
+    pub fn secure_journal(&mut self, device: &dyn Device) -> io::Result<()> {
+        if self.has_room_for_upkeep() {
+            return Ok(());
+        }
+        let holes = Vec::from_iter(self.holes.iter().take(JOURNAL_RESERVE as usize));
+        let end = self.frontier.max(self.capacity) + JOURNAL_RESERVE as Slot - holes.len() as Slot;
+        let growth = Some(self.capacity..end).filter(|it| !it.is_empty() && end <= MAX_SLOTS);
+        for resize in growth.map(Resize::Extend).into_iter().chain([Resize::Refill(holes)]) {
+            match resize.apply_by(device, |run| device.set_aside_urgently(run)) {
+                Ok(()) => self.resized(resize),
+                Err(cause) if is_no_space(&cause) => {}
+                Err(cause) => return Err(cause),
+            }
+        }
+        Ok(())
     }
 
     /// The lowest free slot, which keeps the file small and reuses prepared space.
@@ -149,7 +173,7 @@ impl Space {
     pub fn release(&mut self, durable: u64) {
         let next = || self.retired.pop_front_if(|&mut (commit, _)| commit < durable);
         for (_, slot) in std::iter::from_fn(next).take(RELEASES_PER_TURN) {
-            if self.shared.remove(slot) { &mut self.holes } else { &mut self.free }.insert(slot);
+            if self.unbacked.remove(slot) { &mut self.holes } else { &mut self.free }.insert(slot);
         }
     }
 
@@ -278,11 +302,19 @@ impl Resize {
     /// Blocks. Refilled slots are written once, as new ones are, which makes their next write cheaper
     /// and tells them from holes on any file system.
     pub fn apply(&self, device: &dyn Device) -> io::Result<()> {
+        self.apply_by(device, |run| device.set_aside(run))
+    }
+
+    fn apply_by(
+        &self,
+        device: &dyn Device,
+        set_aside: impl Fn(Range<Slot>) -> io::Result<()>,
+    ) -> io::Result<()> {
         match self {
-            Self::Extend(slots) => device.set_aside(slots.clone()),
+            Self::Extend(slots) => set_aside(slots.clone()),
             Self::GiveBack(slots) => runs(slots).try_for_each(|run| device.give_back(run)),
             Self::Refill(slots) => {
-                runs(slots).try_for_each(|run| device.set_aside(run))?;
+                runs(slots).try_for_each(set_aside)?;
                 let mut zeros = Group::default();
                 zeros.add_zeros(slots.iter().copied());
                 device.write(&zeros.writes)

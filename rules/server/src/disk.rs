@@ -210,6 +210,8 @@ pub struct Queueing {
     pub holds_back: bool,
     /// The device that takes new records does not give back the journal that it was last given.
     pub loses_writes: bool,
+    /// Records wait for a commit that has found no space. Reads go on.
+    pub awaits_space: bool,
 }
 
 /// What one device has committed for all lanes since the start.

@@ -90,7 +90,7 @@ def program(name, *flags):
 def make_image(image, kind, mebibytes):
     with open(image, "wb") as file:
         file.truncate(mebibytes * MIB)
-    sh(*{"ext4": ["mkfs.ext4", "-q", "-b4096", "-m0", "-N1024"], "xfs": ["mkfs.xfs", "-q"]}[kind], image)
+    sh(f"mkfs.{kind}", "-q", *["-b4096", "-m0", "-N1024"] * (kind == "ext4"), image)
 
 
 def file_system(path, kind, mebibytes, options="rw"):

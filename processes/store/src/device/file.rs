@@ -62,6 +62,37 @@ impl FileDevice {
         Ok(fallocate(&self.file, how, from, length)?)
     }
 
+    fn set_aside_leaving(&self, left: u64, slots: Range<Slot>) -> io::Result<()> {
+        let size = self.slots()?;
+        let inside = byte_offset(slots.start)..byte_offset(slots.end.min(size));
+        let growth = byte_offset(slots.end.saturating_sub(size));
+        let total = |runs: Vec<Range<u64>>| runs.iter().map(|it| it.end - it.start).sum::<u64>();
+        let shared = total(extents::shared(&self.file, inside.clone())?);
+        let wanted = match extents::unallocated(&self.file, inside.clone())? {
+            // A full XFS would refuse even that.
+            Some(holes) if holes.is_empty() && growth + shared == 0 => return Ok(()),
+            Some(holes) => growth + shared + total(holes),
+            None => {
+                let lacking =
+                    byte_offset(size).saturating_sub(self.file.metadata()?.blocks() * 512);
+                growth + total(extents::unwritten(&self.file, inside)?).min(lacking)
+            }
+        };
+        let usage = fstatvfs(&self.file)?;
+        // A file system with no limit reports no blocks.
+        let is_tight =
+            usage.f_blocks > 0 && usage.f_bavail.saturating_mul(usage.f_frsize) < wanted + left;
+        if wanted > 0 && is_tight {
+            return Err(Errno::NOSPC.into());
+        }
+        // Other file systems that share space take more for every write anyway.
+        let unshares = shared > 0 && self.kind == "xfs";
+        self.allocate(
+            if unshares { FallocateFlags::UNSHARE_RANGE } else { FallocateFlags::empty() },
+            slots,
+        )
+    }
+
     /// Keeps other stores out for as long as the file is open.
     pub fn lock(&self) -> Result<(), Unusable> {
         self.file.try_lock().map_err(|error| match error {
@@ -105,34 +136,11 @@ impl Device for FileDevice {
     }
 
     fn set_aside(&self, slots: Range<Slot>) -> io::Result<()> {
-        let size = self.slots()?;
-        let inside = byte_offset(slots.start)..byte_offset(slots.end.min(size));
-        let growth = byte_offset(slots.end.saturating_sub(size));
-        let total = |runs: Vec<Range<u64>>| runs.iter().map(|it| it.end - it.start).sum::<u64>();
-        let shared = total(extents::shared(&self.file, inside.clone())?);
-        let wanted = match extents::unallocated(&self.file, inside.clone())? {
-            // A full XFS would refuse even that.
-            Some(holes) if holes.is_empty() && growth + shared == 0 => return Ok(()),
-            Some(holes) => growth + shared + total(holes),
-            None => {
-                let lacking =
-                    byte_offset(size).saturating_sub(self.file.metadata()?.blocks() * 512);
-                growth + total(extents::unwritten(&self.file, inside)?).min(lacking)
-            }
-        };
-        let usage = fstatvfs(&self.file)?;
-        // A file system with no limit reports no blocks.
-        let is_tight = usage.f_blocks > 0
-            && usage.f_bavail.saturating_mul(usage.f_frsize) < wanted + LEFT_FOR_OTHERS;
-        if wanted > 0 && is_tight {
-            return Err(Errno::NOSPC.into());
-        }
-        // Other file systems that share space take more for every write anyway.
-        let unshares = shared > 0 && self.kind == "xfs";
-        self.allocate(
-            if unshares { FallocateFlags::UNSHARE_RANGE } else { FallocateFlags::empty() },
-            slots,
-        )
+        self.set_aside_leaving(LEFT_FOR_OTHERS, slots)
+    }
+
+    fn set_aside_urgently(&self, slots: Range<Slot>) -> io::Result<()> {
+        self.set_aside_leaving(0, slots)
     }
 
     fn give_back(&self, slots: Range<Slot>) -> io::Result<()> {
@@ -148,8 +156,8 @@ impl Device for FileDevice {
         Ok(holes.into_iter().map(slots_touching).collect())
     }
 
-    fn shared(&self) -> io::Result<Vec<Range<Slot>>> {
-        let shared = extents::shared(&self.file, 0..byte_offset(self.slots()?))?;
+    fn shared(&self, slots: Range<Slot>) -> io::Result<Vec<Range<Slot>>> {
+        let shared = extents::shared(&self.file, byte_offset(slots.start)..byte_offset(slots.end))?;
         let mut runs = Vec::from_iter(shared.into_iter().map(slots_touching));
         // Two extents may meet within a slot.
         runs.dedup_by(|next, run| (next.start <= run.end).then(|| run.end = next.end).is_some());

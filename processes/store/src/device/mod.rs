@@ -56,14 +56,19 @@ pub trait Device: Send + Sync {
     /// Sets space aside, so that no write to `slots` can run out of it. They may lie past the end.
     fn set_aside(&self, slots: Range<Slot>) -> io::Result<()>;
 
+    /// The same, even from the last of the file system's space. It is for what a start needs.
+    fn set_aside_urgently(&self, slots: Range<Slot>) -> io::Result<()> {
+        self.set_aside(slots)
+    }
+
     /// Gives the space of `slots` back to the file system. What they held is lost.
     fn give_back(&self, slots: Range<Slot>) -> io::Result<()>;
 
     /// Runs of slots that may have no space set aside, in order. Slots never written may be in them.
     fn holes(&self) -> io::Result<Vec<Range<Slot>>>;
 
-    /// The slots whose space is a copy's too. It is not set aside for them.
-    fn shared(&self) -> io::Result<Vec<Range<Slot>>> {
+    /// Those of `slots` whose space is a copy's too. It is not set aside for them.
+    fn shared(&self, _slots: Range<Slot>) -> io::Result<Vec<Range<Slot>>> {
         Ok(Vec::new())
     }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::mem;
 
 use super::Group;
+use crate::device::Slot;
 use crate::format::{
     Copies, EARLIER, Entry, Head, Lead, PAGE_BYTES, PAGES_AHEAD, Page, PageRef, Position,
 };
@@ -33,6 +34,11 @@ impl Chain {
 
     pub fn into_parts(self) -> (Head, VecDeque<PageRef>) {
         (self.head, self.pages)
+    }
+
+    /// Those of the page that is filling, and of the ones that are planned.
+    pub fn next_slots(&self) -> impl Iterator<Item = Slot> {
+        self.planned.iter().flatten().copied().chain(self.head.end.slots)
     }
 
     /// A full page that has not been trimmed.

@@ -107,10 +107,12 @@ impl Commit {
         bytes.0.fill(0);
         let head =
             PageRef { slots, checksum: stand_in.as_ref().unwrap_or(&self.head).encode(bytes) };
+        let without_head = self.group.writes.len();
         if stand_in.is_none() || fallback.is_some_and(|it| it.may_write(commit)) {
             slots.into_iter().for_each(|slot| self.group.add(slot, Arc::clone(&self.head_bytes)));
         }
-        self.group.commit_to(device)?;
+        // It may be run again.
+        self.group.commit_to(device).inspect_err(|_| self.group.writes.truncate(without_head))?;
         self.read_back.read(device, self.group.pages.drain(..), (&self.head, head));
         self.served = (self.group.blocks, began.elapsed());
         self.group.clear();

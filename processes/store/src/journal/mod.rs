@@ -238,6 +238,16 @@ impl Journal {
         Some(commit)
     }
 
+    /// The commit at the device is to be written again, in full.
+    pub fn put_back(&mut self, commit: Box<Commit>) {
+        self.closed.push_front(commit);
+    }
+
+    /// The slots that will be written where they are: the heads', and those of the coming pages.
+    pub fn next_slots(&self) -> impl Iterator<Item = Slot> {
+        self.heads.iter().flat_map(|it| it.slots).chain(self.chain.next_slots())
+    }
+
     /// The commit at the device is durable, with `head`. Returns the lanes that waited for it.
     pub fn committed(&mut self, mut commit: Box<Commit>, head: PageRef) -> LaneSet {
         self.durable_commit += 1;

@@ -26,7 +26,7 @@ use crate::error::Unusable;
 use crate::format::{Head, PageRef, RING, SMALLEST_FILE, decode, head_slots};
 use crate::journal::{Chain, Journal, Reader};
 use crate::slot_set::Used;
-use crate::space::Space;
+use crate::space::{Space, is_no_space};
 
 /// The slots of the journal's next page are taken before the file has them, but not this far before.
 const PAST_THE_END: Slot = 256;
@@ -94,24 +94,27 @@ pub fn open(device: &dyn Device, options: StoreOptions) -> Result<Opened, Unusab
         found;
     left_out.entries().for_each(|entry| catalog.replay(entry, &[]));
     head.label = label;
-    unshare_next_writes(device, &head)?;
+    back_next_writes(device, &head)?;
     let heads = heads::settle(device, &mut head, next_commit)?;
     let journal = Journal::new(Chain::new(head, pages), heads, !device.is_memory());
-    Ok(Opened {
-        catalog,
-        left_out,
-        journal,
-        space: Space::of(device, used)?,
-        mended: damaged_heads,
-    })
+    let mut space = Space::of(device, used)?;
+    space.secure_journal(device)?;
+    Ok(Opened { catalog, left_out, journal, space, mended: damaged_heads })
 }
 
 /// The heads and the journal's next page are written where they are, so those need space of their own.
-fn unshare_next_writes(device: &dyn Device, head: &Head) -> io::Result<()> {
-    let shared = device.shared()?;
+fn back_next_writes(device: &dyn Device, head: &Head) -> io::Result<()> {
+    let size = device.slots()?;
+    let unbacked = [device.holes()?, device.shared(0..size)?].concat();
     let slots = (0..RING as u64).flat_map(head_slots).chain(head.end.slots);
-    let mut slots = slots.filter(|slot| shared.iter().any(|run| run.contains(slot)));
-    slots.try_for_each(|slot| device.set_aside(slot..slot + 1))
+    for slot in slots.filter(|slot| unbacked.iter().any(|run| run.contains(slot))) {
+        // Without that, a commit waits for the space.
+        match device.set_aside_urgently(slot..slot + 1) {
+            Err(cause) if !is_no_space(&cause) => return Err(cause),
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 impl Recovered {

@@ -3,6 +3,7 @@
 //! The lock is held only to change memory. Whoever needs the device takes a [`Job`] away with it,
 //! and wake-ups are sent once the lock is free.
 
+mod copies;
 mod growth;
 mod jobs;
 mod state;

@@ -68,6 +68,11 @@ impl Store {
         self.shared.with(|state| state.journal.read_back.is_missing_pages())
     }
 
+    /// Whether a commit has found no space, and waits for some. It takes the shared lock.
+    pub(crate) fn awaits_space(&self) -> bool {
+        self.shared.with(|state| state.commit_retry_at.is_some())
+    }
+
     /// How many reads of heads and pages have failed since any lane asked. It takes the shared lock.
     pub(crate) fn take_failed_checks(&self) -> u64 {
         self.shared.with(|state| {

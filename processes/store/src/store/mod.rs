@@ -274,6 +274,7 @@ impl Store {
                 state.close_group();
             }
             state.growth.retry_at = Time::ZERO;
+            state.commit_retry_at = None;
         });
         self.finish_writing();
         if self.durable < self.staged {

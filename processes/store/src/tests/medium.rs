@@ -119,6 +119,8 @@ pub struct State {
     /// Writes that it chooses land nowhere.
     pub loses: Option<Chooser>,
     pub fail_sync: bool,
+    /// As with copy-on-write on a full disk: of each call's writes only so many land.
+    pub room_for_writes: Option<usize>,
     /// Writes and syncs.
     pub calls: usize,
 }
@@ -231,7 +233,10 @@ impl Device for Medium {
         let has_space =
             |slot: &Slot| *slot < state.image.slots && !state.image.holes.contains(slot);
         assert!(writes.iter().map(|(slot, _)| slot).all(has_space), "space was not set aside");
-        for &(meant, ref buffer) in writes {
+        for (count, &(meant, ref buffer)) in writes.iter().enumerate() {
+            if state.room_for_writes == Some(count) {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
             if state.loses.as_mut().is_some_and(|loses| loses(meant, buffer)) {
                 continue;
             }

@@ -42,6 +42,27 @@ fn overwritten_discarded_and_dropped_blocks_leave_no_space_behind() {
     assert!(image.newest_head().start.offset > 768 << 10, "too little was written to tell");
 }
 
+#[test]
+fn a_commit_that_finds_no_space_waits_for_some_while_reads_go_on() {
+    let medium = Medium::of(Image::default());
+    let mut driver = Driver::on(&medium);
+    driver.write(0..20);
+    medium.state.lock().room_for_writes = Some(3);
+    (10..20).for_each(|number| driver.set(block(number), true));
+    let durable = driver.store.durable();
+    (0..20).for_each(|_| driver.poll(Duration::from_millis(60)));
+    assert!(driver.store.is_full() && driver.store.queueing().awaits_space);
+    assert_eq!(driver.store.durable(), durable);
+    assert!((0..10).all(|number| !driver.is_damaged(block(number))));
+    let killed = Medium::of(medium.image()).open().unwrap();
+    Driver::new(killed, driver.durable.clone()).assert_contents();
+
+    medium.state.lock().room_for_writes = None;
+    driver.poll_until(Duration::from_millis(60), |store| !store.is_full());
+    driver.wait();
+    Driver::new(Medium::of(medium.image()).open().unwrap(), driver.model).assert_contents();
+}
+
 /// Writes until the store is full. Returns how many blocks that took.
 fn full_store() -> (Arc<Medium>, Driver, u64) {
     let medium = Medium::of(Image::default());

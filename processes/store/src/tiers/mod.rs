@@ -158,6 +158,8 @@ impl Tiers {
             commits: [self.flash.commit_totals(), commits.unwrap_or_default()],
             holds_back: held_back.is_some(),
             loses_writes: self.flash.loses_writes(),
+            awaits_space: self.flash.awaits_space()
+                || held_back.is_some_and(|it| it.disk.awaits_space()),
         }
     }
 

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use onecopy_server_rules::disk::Disk;
 use onecopy_wire::space::SpaceReport;
@@ -13,14 +15,22 @@ use crate::Store;
 use crate::index::Tally;
 
 impl Tiers {
-    /// Returns what tells the store how much its file system has left. That may block, so it is for
-    /// a thread that is no lane.
+    /// Returns what tells the store how much its file system has left, and whether a copy shares
+    /// its space. That may block, so it is for a thread that is no lane.
     pub fn surveyor(&self) -> impl Fn() -> io::Result<()> + Send + Sync + use<> {
         let shared = Arc::downgrade(&self.lowest().shared);
+        let tiers = Vec::from_iter(self.stores().map(|it| Arc::downgrade(&it.shared)));
+        let turns = AtomicU32::new(0);
         move || {
             let Some(shared) = shared.upgrade() else { return Ok(()) };
             let bounds = shared.device.bounds()?;
             shared.with(|state| state.space.bounds = bounds);
+            let turn = turns.fetch_add(1, Relaxed);
+            for tier in tiers.iter().filter_map(Weak::upgrade) {
+                if let Err(cause) = tier.look_for_copy(turn) {
+                    tracing::debug!("cannot take the store's space back from a copy: {cause}");
+                }
+            }
             Ok(())
         }
     }

@@ -56,8 +56,9 @@ pub(crate) struct Device {
     is_in_sync: bool,
     /// That of the last tick.
     pub(super) now: Time,
-    /// The record of the map is late, which counts as writes that do not end.
-    is_record_late: bool,
+    /// The record of the map is late, or a commit waits for space. Either counts as writes that do
+    /// not end, so a partner that writes goes on alone, and a last copy still serves its reads.
+    cannot_write: bool,
     pub(super) liar: Liar,
 }
 
@@ -70,7 +71,9 @@ impl Device {
     fn note_queueing(&mut self, queueing: Queueing) {
         // All lanes' writes are in one line, so this lane's may wait for the whole of it. But those
         // that are held back wait for the disk, whatever flash does.
-        if queueing.commits[0].blocks > self.queueing.commits[0].blocks && !queueing.holds_back {
+        let has_committed = queueing.commits[0].blocks > self.queueing.commits[0].blocks;
+        // A device that says it has no space does not hang.
+        if has_committed && !queueing.holds_back || queueing.awaits_space {
             self.work.writes_moved = self.now;
         }
         self.queueing = queueing;
@@ -126,7 +129,8 @@ impl Device {
         let [read, write] = [0, 1].map(|at| self.own_waits[at].max(elsewhere.waits[at]));
         self.wait = read.max(write);
         self.measure_rates((now, stalls.waited(self.now)), [read, write]);
-        self.is_record_late = self.recording_since.is_some_and(|it| stalls.waited(it) > SUSPECT);
+        self.cannot_write = self.recording_since.is_some_and(|it| stalls.waited(it) > SUSPECT)
+            || self.queueing.awaits_space;
         if self.is_hung || self.wait > LATE {
             self.last_late = (!self.is_hung).then_some(now);
         }
@@ -164,7 +168,7 @@ impl Device {
     }
 
     fn unless_recording(&self, rate: Rate) -> Rate {
-        match self.liar.answer(Question::DiskIsSlow, None, self.is_record_late) {
+        match self.liar.answer(Question::DiskIsSlow, None, self.cannot_write) {
             true => Rate { saturated: Some(0), ..rate },
             false => rate,
         }
@@ -182,7 +186,7 @@ impl Device {
             .or_else(|| disk.reads.shortfall_of(Resource::DiskReads, disk_reads, is_overdue))
             .or_else(|| flash.shortfall_in_writes([blocks, commits[0]], is_overdue))
             .or_else(|| disk.shortfall_in_writes([disk_blocks, commits[1]], is_overdue))
-            .filter(|_| !self.is_record_late && Guard::HungDiskFails.holds())
+            .filter(|_| !self.cannot_write && Guard::HungDiskFails.holds())
     }
 
     /// Looks at the disk's progress. Says whether it has begun or ceased to hang.

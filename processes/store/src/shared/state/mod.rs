@@ -59,6 +59,8 @@ pub struct State {
     rereading: LaneSet,
     /// Why the device is out of service, for good.
     pub failure: Option<String>,
+    /// When to try again a commit that has found no space, though that was set aside.
+    pub commit_retry_at: Option<Time>,
     /// Then lanes do the jobs, and there is no writer.
     is_memory: bool,
     /// Commits and resizes, in the order that they became due.
@@ -104,6 +106,7 @@ impl State {
             shards_in_doubt: 0,
             rereading: LaneSet::default(),
             failure: None,
+            commit_retry_at: None,
             is_memory,
             jobs: VecDeque::new(),
             check: None,
@@ -138,7 +141,7 @@ impl State {
     }
 
     pub fn is_full(&self) -> bool {
-        self.growth.refused && self.space.is_short()
+        self.growth.refused && self.space.is_short() || self.commit_retry_at.is_some()
     }
 
     /// Every other lane may have asked just now, and be about to take a slot.
@@ -227,8 +230,14 @@ impl State {
     /// Starts the next commit, and the next step towards a whole reserve.
     pub fn start_writes(&mut self, now: Time) {
         if self.failure.is_none() {
-            self.jobs.extend(self.journal.start_commit(self.space.capacity()).map(Job::Commit));
+            self.start_commit(now);
             self.jobs.extend(self.growth.grow(now, &self.space, self.is_memory).map(Job::Resize));
+        }
+    }
+
+    fn start_commit(&mut self, now: Time) {
+        if self.commit_retry_at.is_none_or(|at| at <= now) {
+            self.jobs.extend(self.journal.start_commit(self.space.capacity()).map(Job::Commit));
         }
     }
 
@@ -279,10 +288,14 @@ impl State {
     }
 
     fn deadline(&self) -> Option<Time> {
-        let can_work = self.journal.can_commit(self.space.capacity())
-            || self.space.can_release(self.journal.trusted_commit());
-        let (work, resize) = (can_work.then_some(Time::ZERO), self.growth.deadline(&self.space));
-        [work, self.close_deadline(), resize, self.scrub.deadline()].into_iter().flatten().min()
+        let can_commit = self.journal.can_commit(self.space.capacity());
+        let commit = can_commit.then(|| self.commit_retry_at.unwrap_or(Time::ZERO));
+        let release = self.space.can_release(self.journal.trusted_commit()).then_some(Time::ZERO);
+        let resize = self.growth.deadline(&self.space);
+        [commit, release, self.close_deadline(), resize, self.scrub.deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// The open group gathers changes for as long as the device is busy with another.

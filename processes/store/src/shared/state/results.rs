@@ -2,10 +2,11 @@
 
 use std::mem;
 
-use super::State;
+use super::{RETRY_PAUSE, State};
 use crate::lanes::LaneSet;
 use crate::scrub::Part;
-use crate::shared::jobs::{Done, Job};
+use crate::shared::jobs::Done;
+use crate::space::is_no_space;
 
 const NOT_READ_BACK: &str = "the disk does not give back the store's bookkeeping; writing it again";
 
@@ -16,6 +17,7 @@ impl State {
         let mut lanes = LaneSet::default();
         match done {
             Done::Commit(Ok(head), commit) => {
+                self.commit_retry_at = None;
                 let (was_whole, given_up) =
                     (self.journal.read_back.is_whole(), self.journal.read_back.given_up());
                 (lanes, self.last_commit) = (self.journal.committed(commit, head), None);
@@ -27,6 +29,14 @@ impl State {
                     self.warning = Some(NOT_READ_BACK.to_owned());
                 }
                 self.scrub.note_commit(&self.journal);
+            }
+            // Copy-on-write needs new space for every write. Nothing relies on what this one left.
+            Done::Commit(Err(cause), commit) if is_no_space(&cause) => {
+                self.journal.put_back(commit);
+                if self.commit_retry_at.replace(self.now + RETRY_PAUSE).is_none() {
+                    self.warning =
+                        Some(format!("no change is stored until there is room: {cause}"));
+                }
             }
             Done::Commit(Err(cause), _) => self.fail(cause.to_string()),
             Done::Resize(outcome, resize) => {
@@ -61,7 +71,7 @@ impl State {
         if self.journal.is_caught_up() && is_wanted {
             self.close_group();
         }
-        self.jobs.extend(self.journal.start_commit(self.space.capacity()).map(Job::Commit));
+        self.start_commit(self.now);
     }
 
     fn fail(&mut self, cause: String) {
