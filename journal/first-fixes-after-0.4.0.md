@@ -37,6 +37,11 @@ So a write costs 27% more, probably for [the seal](bugs/805-a-pair-waits-for-the
 - SQLite's failed_commit.py and volumes.py accept more errors, and read_only.rs reopens before its checks.
 - `check_exports` always gives `--size`.
 
+Since then, the first three have been restored. Those of rates.rs also assert the verdict before work is overdue. The disk that is always slow has its test again.
+`rot_stays_rot…` has its unreadable blocks, and follows the refused start with a healed disk and with a zeroed copy. A lone server's seals are always checked, and 806's test accepts only `Corrupt`.
+The two tests of salvage stay: since [802](bugs/802-read-errors-in-a-start.md) such a store is refused, which they assert too.
+The simulator has a plan of its own for failing disks, from seed 10,000,000,000, with bursts of errors and a device that fails only new blocks.
+
 ## Leads, from reading
 
 - `restore` begins a membership, which may make an earlier release's floor count as witnessed.

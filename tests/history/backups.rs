@@ -942,15 +942,9 @@ fn a_last_write_that_both_disks_have_spoiled_is_not_dropped_in_silence() {
     for role in disks {
         onecopy_store::damage_blocks(cluster.data_dir(role), |addr| addr.block() == 0).unwrap();
     }
-    let said = plan(&cluster, &backup(&cluster), &[0, 1]).arg("--accept-data-loss").ok();
+    plan(&cluster, &backup(&cluster), &[0, 1]).arg("--accept-data-loss").ok();
     apply_all(&cluster);
     cluster.start_all().unwrap();
-    match cluster.client(0).volume("v").unwrap().read(0) {
-        Ok(page) => {
-            assert!(page[..] == pattern(0, 2) && said.contains("AT RISK: no disk"), "{said}")
-        }
-        Err(error) => {
-            assert!(matches!(error, Error::Failed { cause: Failure::Corrupt, .. }), "{error}")
-        }
-    }
+    let error = cluster.client(0).volume("v").unwrap().read(0).expect_err("the write was dropped");
+    assert!(matches!(error, Error::Failed { cause: Failure::Corrupt, .. }), "{error}");
 }

@@ -66,8 +66,8 @@ pub struct Config {
     pub record_delay: Duration,
     /// The time of a commit that only seals the one before.
     pub seal_delay: Duration,
-    /// Whether all that callers have seen must be sealed. In release 0.4.0 it was not.
-    pub checks_seals: bool,
+    /// Whether a pair must have sealed all that callers have seen. In release 0.4.0 only a lone server had.
+    pub checks_seals_of_pairs: bool,
     /// Whether a lone primary waits for its possible heirs in a new epoch, as it does from version 6 on.
     pub awaits_heirs: bool,
     /// The typical time to or from the coordinators.
@@ -124,7 +124,7 @@ impl Default for Config {
             sync_delay: us(500),
             record_delay: Duration::ZERO,
             seal_delay: Duration::ZERO,
-            checks_seals: true,
+            checks_seals_of_pairs: true,
             awaits_heirs: true,
             map_delay: ms(2),
             busy_coordinators: false,

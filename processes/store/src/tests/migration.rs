@@ -95,16 +95,29 @@ fn rot_stays_rot_even_in_a_block_that_has_to_move() {
         Vec::from_iter(settled.map(|(addr, _)| (addr, image.slots_of(Target::Block(addr))[0])));
     for (addr, slot) in slots.into_iter().filter(|(_, slot)| slot % 2 == 0) {
         match slot % 4 {
-            2 if !is_head_slot(slot) => _ = image.unreadable.insert(slot),
-            _ => image.bytes(slot).0[100] ^= 1,
+            0 => image.bytes(slot).0[100] ^= 1,
+            _ => _ = image.unreadable.insert(slot),
         }
         rotten.push(addr);
         moved += usize::from(is_head_slot(slot));
     }
     assert!(moved >= 4);
-    let medium = Medium::of(image);
-    for _restart in 0..2 {
-        assert_eq!(Driver::new(medium.open().unwrap(), model.clone()).damaged_blocks(), rotten);
+    // One that cannot be read may be intact, so its slot is not taken. It reads again, or an
+    // operator makes a copy with zeros for it.
+    let refusing = Medium::of(image);
+    assert!(matches!(refusing.open(), Err(crate::StoreError::Unsteady { .. })));
+    let mut image = refusing.image();
+    let stuck = Vec::from_iter(image.unreadable.extract_if(.., |&slot| is_head_slot(slot)));
+    assert!(!stuck.is_empty());
+    let mut healed = rotten.clone();
+    healed.retain(|&it| !stuck.contains(&image.slots_of(Target::Block(it))[0]));
+    let mut zeroed = image.clone();
+    stuck.iter().for_each(|&slot| zeroed.bytes(slot).0.fill(0));
+    for (medium, damaged) in [(Medium::of(image), healed), (Medium::of(zeroed), rotten)] {
+        for _restart in 0..2 {
+            let mut driver = Driver::new(medium.open().unwrap(), model.clone());
+            assert_eq!(driver.damaged_blocks(), damaged);
+        }
     }
 }
 

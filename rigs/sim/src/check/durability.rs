@@ -38,13 +38,26 @@ impl Sim {
                 format!("{addr:?} was seen at {latest:?}, but in-sync s{server} has {cell:?}")
             })?;
             let is_sealed = disk.sealed_cell(entry.shard, addr).version >= latest;
-            ensure(is_sealed || !self.world.config.checks_seals, Promise::Saved, || {
+            let is_excused = entry.mirror.is_some() && !self.world.config.checks_seals_of_pairs;
+            ensure(is_sealed || is_excused, Promise::Saved, || {
                 format!("{addr:?} was seen at {latest:?}, which s{} has not sealed", member.server)
             })?;
             // A node would report it at the next change of term, and stop the shard for nothing.
             let is_skipped = disk.durable.shard(entry.shard).state.receipts.gaps.contains(latest);
             ensure(!is_skipped || latest < entry.loss_accepted_below, Promise::Progress, || {
                 format!("s{} has {addr:?} at {latest:?}, which it takes for lost", member.server)
+            })?;
+        }
+        Ok(())
+    }
+
+    /// A disk that has long been seen to give no block back takes no write as a shard's only copy.
+    pub(crate) fn check_doomed_writes(&mut self, at: usize) -> Verdict {
+        for shard in std::mem::take(&mut self.servers[at].disk.doomed_writes) {
+            let entry = &self.map().shards[shard.0 as usize];
+            let is_alone = entry.in_sync().all(|it| it.server.0 as usize == at);
+            ensure(!is_alone, Promise::Saved, || {
+                format!("s{at} takes a write of shard {shard} alone, though it fails every read")
             })?;
         }
         Ok(())

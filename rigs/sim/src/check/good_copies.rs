@@ -148,6 +148,7 @@ impl Sim {
     /// Judges the good copies that a server has just overwritten or freed.
     pub(crate) fn check_good_copies(&mut self, at: usize) -> Verdict {
         self.harmed.touched.extend(self.servers[at].disk.failed_reads.drain(..));
+        self.check_doomed_writes(at)?;
         for write in std::mem::take(&mut self.servers[at].disk.undone) {
             if self.is_harmed(write.addr, write.version) {
                 self.harmed.touched.insert((write.addr, write.replaced));

@@ -68,6 +68,8 @@ pub struct SimDisk {
     /// For the checks to take: good copies that no newer bytes replaced, and reads that failed.
     pub given_up: Vec<(BlockAddr, Version)>,
     pub failed_reads: Vec<(BlockAddr, Version)>,
+    /// Likewise, the shards for which it has taken a write while it plainly fails.
+    pub doomed_writes: Vec<ShardId>,
     /// Likewise, the versions that have given way to a missing version at an earlier one.
     pub undone: Vec<Torn>,
     /// For the faults to take: the latest sync's writes, and how many spare ones went astray.
@@ -320,6 +322,7 @@ impl Disk for SimDisk {
 
     fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
         let takes_room = matches!(record, Record::Write { content: Some(_), .. });
+        self.doomed_writes.extend((takes_room && self.fails_plainly()).then_some(shard));
         let crowded = || "a write is staged without room".to_owned();
         self.judge(ensure(!takes_room || self.has_room(), Promise::Contract, crowded));
         if let Record::Write { addr, content: None, .. } = *record {

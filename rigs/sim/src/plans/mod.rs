@@ -3,6 +3,7 @@
 mod attachments;
 mod clones;
 mod deleted_files;
+mod failing_disks;
 mod late_writes;
 mod lies;
 mod lost_disks;
@@ -55,6 +56,8 @@ pub enum Plan {
     LyingDetectors,
     /// Each node is cut from a server, and relays fail. No call may fail, until a storm follows.
     Relays,
+    /// A disk fails its reads, in bursts or for long, while other servers slow down and come and go.
+    FailingDisks,
 }
 
 impl Plan {
@@ -72,10 +75,12 @@ impl Plan {
     pub const FIRST_WITH_LIES: u64 = 6_000_000_000;
     /// Seeds from here on have nodes that are cut from a server.
     pub const FIRST_WITH_RELAYS: u64 = 9_000_000_000;
+    /// Seeds from here on have a disk that fails its reads.
+    pub const FIRST_WITH_FAILING_DISKS: u64 = 10_000_000_000;
 
     /// The `index`th seed of a search through every plan. The first series has four times its share.
     pub fn seed_of_any(index: u64) -> u64 {
-        const LATER: [u64; 7] = [
+        const LATER: [u64; 8] = [
             Plan::FIRST_WITH_ENGINES,
             Plan::FIRST_WITH_MOVES,
             Plan::FIRST_WITH_BOTH,
@@ -83,6 +88,7 @@ impl Plan {
             Plan::FIRST_WIDE,
             Plan::FIRST_WITH_LIES,
             Plan::FIRST_WITH_RELAYS,
+            Plan::FIRST_WITH_FAILING_DISKS,
         ];
         let places = 4 + LATER.len() as u64;
         match (index / places, index % places) {
@@ -94,6 +100,7 @@ impl Plan {
     /// The plan that a seed follows.
     pub fn of(seed: u64) -> Self {
         match seed % 10 {
+            _ if seed >= Self::FIRST_WITH_FAILING_DISKS => Self::FailingDisks,
             _ if seed >= Self::FIRST_WITH_RELAYS => Self::Relays,
             _ if seed >= Self::FIRST_WITH_LIES => Self::LyingDetectors,
             _ if seed >= Self::FIRST_WIDE => Self::WideStorm,
@@ -236,6 +243,7 @@ fn run(
             }
             Plan::LyingDetectors => lies::run(&mut sim, dice, &load)?,
             Plan::Relays => relays::run(&mut sim, dice, &load)?,
+            Plan::FailingDisks => failing_disks::run(&mut sim, dice, &load)?,
             Plan::LostDisks => lost_disks::run(&mut sim, dice, &load)?,
         }
         sim.finish().map(|()| sim.totals())

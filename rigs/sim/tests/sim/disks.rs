@@ -199,6 +199,17 @@ fn a_disk_that_was_slow_gets_its_shards_back_only_once_it_stays_prompt() -> Verd
 }
 
 #[test]
+fn the_shard_of_a_disk_that_is_always_slow_is_mirrored_elsewhere() -> Verdict {
+    let mut config = config_with_spare();
+    config.server.remirror_after = ms(60_000);
+    let mut sim = busy(config, Load::default())?;
+    sim.inject(&[SlowDisk(1)])?;
+    sim.run_to(|sim| sim.in_sync() == [S0])?;
+    assert!(sim.run_until(ms(75_000), |sim| sim.in_sync() == [S0, S2])?);
+    Ok(())
+}
+
+#[test]
 fn the_shard_of_a_disk_that_is_too_slow_to_catch_up_is_mirrored_elsewhere() -> Verdict {
     let mut config = config_with_spare();
     config.server.remirror_after = ms(60_000);

@@ -18,7 +18,7 @@ const SEAL_MS: u64 = 200;
 /// A pair as 0.4.0 left it: its last write is acknowledged, and sealed on neither disk.
 fn unsealed() -> Verdict<Sim> {
     let mut sim =
-        Sim::healthy(Config { seal_delay: ms(SEAL_MS), checks_seals: false, ..config() })?;
+        Sim::healthy(Config { seal_delay: ms(SEAL_MS), checks_seals_of_pairs: false, ..config() })?;
     sim.write(0, BLOCK, Uncached)?;
     let began = sim.now();
     Guard::RecordsAwaitSeal.without(|| sim.write(0, BLOCK, Uncached))?;

@@ -112,6 +112,25 @@ fn random_runs_in_which_the_detectors_lie_keep_every_promise() {
     run_all((Plan::FIRST_WITH_LIES..Plan::FIRST_WITH_LIES + 1000).into_par_iter());
 }
 
+fn with_failing_disks() -> std::ops::Range<u64> {
+    Plan::FIRST_WITH_FAILING_DISKS..Plan::FIRST_WITH_FAILING_DISKS + 300
+}
+
+#[test]
+fn random_runs_with_a_failing_disk_keep_every_promise() {
+    run_all(with_failing_disks().into_par_iter());
+}
+
+#[test]
+fn those_runs_find_a_failing_disk_that_takes_writes_alone() {
+    use onecopy_protocol::guard::Guard;
+
+    for guard in [Guard::ReadsClearOwnKind, Guard::FailingDiskNeedsMirror] {
+        let is_found = |seed| run_seed(seed, false).is_err_and(|it| it.detail.contains("alone"));
+        assert!(guard.without(|| with_failing_disks().any(is_found)), "{guard:?}");
+    }
+}
+
 #[test]
 fn detectors_that_lie_throw_healthy_servers_out_and_service_returns_when_they_stop() -> Verdict {
     let mut sim = busy(config(), Load::default())?;

@@ -4,11 +4,12 @@ use std::fmt;
 use std::time::Duration;
 
 use onecopy_protocol::meter::Jobs;
-use onecopy_server_rules::disk::{Commits, Loaded, Queueing, Service};
+use onecopy_server_rules::disk::{Commits, Loaded, Queueing, SUSPECT_AFTER, Service};
 use onecopy_wire::{Block, BlockAddr, Content, LaneId, Time};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::SimDisk;
+use crate::check::{Promise, ensure};
 use crate::damage::{Fate, Unreliability};
 use crate::dice::Dice;
 use crate::model::image::{Cell, Harm};
@@ -26,6 +27,9 @@ const QUICK_ERROR: Duration = Duration::from_micros(20);
 /// The time between two reads of the store's own bookkeeping.
 const CHECK_GAP: Duration = Duration::from_secs(1);
 
+/// By so many failures a server has had its fill of every kind of read.
+const PLAINLY_FAILING: u32 = 64;
+
 /// What the device has read, as the store counts it. An unwritten block takes no device.
 #[derive(Default)]
 pub struct ReadMeter {
@@ -36,6 +40,8 @@ pub struct ReadMeter {
     free_at: Time,
     next_check: Time,
     pub failed_checks: u64,
+    /// For each lane, its failed reads of blocks that were not known to be damaged, since a good one.
+    failures_in_a_row: FxHashMap<LaneId, u32>,
 }
 
 impl SimDisk {
@@ -68,9 +74,20 @@ impl SimDisk {
     /// The store reads its own bookkeeping now and then, and so meets a device that is dead.
     pub fn check_bookkeeping(&mut self, now: Time) {
         if now >= self.read_meter.next_check {
+            let is_counted = self.read_meter.failed_checks < SUSPECT_AFTER.into();
+            self.judge(ensure(is_counted, Promise::Saved, || {
+                "the store's own failed reads are not counted".into()
+            }));
             self.read_meter.next_check = now + CHECK_GAP;
             self.read_meter.failed_checks += u64::from(self.unreliability.fails_reads == 1.0);
         }
+    }
+
+    /// Whether it gives no new block back, and the lane that uses it has been shown so many times.
+    pub fn fails_plainly(&self) -> bool {
+        let Unreliability { fails_reads, fails_blocks, fails_new_blocks, .. } = self.unreliability;
+        fails_reads.max(fails_blocks).max(fails_new_blocks) == 1.0
+            && self.read_meter.failures_in_a_row.get(&self.lane) >= Some(&PLAINLY_FAILING)
     }
 
     pub fn queueing(&self, lane: LaneId) -> Queueing {
@@ -96,7 +113,8 @@ impl SimDisk {
 
     fn outcome(&mut self, dice: &mut Dice, tag: (LaneId, u64)) -> Read {
         let (addr, mut cell) = self.reads.remove(&tag).unwrap_or_default();
-        let is_new = self.spare_reads.contains_key(&tag) || self.new_blocks.contains(&addr);
+        let is_spare = self.spare_reads.contains_key(&tag);
+        let is_new = is_spare || self.new_blocks.contains(&addr);
         let is_probe = cell.stamp == Some(Stamp::DIRTY) && addr == BlockAddr::default();
         if let Some(shard) = self.spare_reads.remove(&tag) {
             cell.version = self.visible.shard(shard).cell(addr).version;
@@ -112,6 +130,11 @@ impl SimDisk {
                 || !is_probe && self.unreliability.fails_block(dice, is_new));
         self.failed_reads.extend(fails.then_some((addr, cell.version)));
         let is_unreadable = fails || has_slot && cell.harm == Some(Harm::BadSector);
+        if has_slot && !is_probe && (is_spare || cell.condition.flaw.is_none()) {
+            let count = self.read_meter.failures_in_a_row.entry(tag.0).or_default();
+            let is_good = !is_unreadable && (is_new || self.unreliability.fails_new_blocks == 0.0);
+            *count = if is_good { 0 } else { *count + u32::from(fails) };
+        }
         Read { addr, cell, is_unreadable, bytes: cell.checked_bytes() }
     }
 }

@@ -124,14 +124,17 @@ mod tests {
         assert_eq!(partners.map(|it| is_sick(after(&[(200, QUEUE)]), it)), [false, true]);
     }
 
+    /// Until work is overdue, only a rate under a quarter of another's counts. That is known issue 448.
     #[test]
-    fn nor_do_those_of_its_only_partner() {
-        assert!(is_sick_once_overdue(after(&[(200, QUEUE)]), after(&[(400, QUEUE)])), "it stays");
+    fn nor_do_those_of_its_only_partner_once_work_is_overdue() {
+        let (it, partner) = (after(&[(200, QUEUE)]), after(&[(400, QUEUE)]));
+        assert_eq!([is_sick(it, partner), is_sick_once_overdue(it, partner)], [false, true]);
     }
 
     #[test]
-    fn a_disk_that_is_nearly_four_times_slower_than_its_partner_is_dropped() {
-        assert!(is_sick_once_overdue(after(&[(160, QUEUE)]), after(&[(600, NONE)])), "it stays");
+    fn a_disk_that_is_nearly_four_times_slower_than_its_partner_is_dropped_once_work_is_overdue() {
+        let (it, partner) = (after(&[(160, QUEUE)]), after(&[(600, NONE)]));
+        assert_eq!([is_sick(it, partner), is_sick_once_overdue(it, partner)], [false, true]);
     }
 
     #[test]
