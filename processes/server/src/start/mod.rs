@@ -84,6 +84,8 @@ pub fn start(
     options.flash.is_last_commit_flushed = is_flushed;
     let closed_files = orderly_stop::take(&map_ancestry.directories);
     let mut store = Tiers::open(map_ancestry.directories.data.path(), options)?;
+    // The start mends what it finds, so nothing later would show that the disk has changed since.
+    let closed_files = closed_files.filter(|_| !store.has_found_damage());
     if closed_files.is_none() && store.last_volume().is_some() && Guard::OldDiskIsReread.holds() {
         store.set_needs_rereading(true);
     }

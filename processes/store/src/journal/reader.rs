@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::thread;
 
 use super::read_ahead::ReadAhead;
-use crate::device::{Buffer, Device, read_any};
+use crate::device::{Buffer, Device, load, read_any};
 use crate::error::Unusable;
 use crate::format::{
     EARLIER, Head, Lead, PAGE_BYTES, PAGES_AHEAD, Page, PageRef, payload, whole_entries,
@@ -19,6 +19,8 @@ pub struct Pages {
     pub found: VecDeque<PageRef>,
     /// How many others have no good copy.
     pub lost: u64,
+    /// It is known that not every copy is good.
+    pub has_bad_copy: bool,
 }
 
 pub struct Reader<'a> {
@@ -35,6 +37,7 @@ impl Reader<'_> {
         let follows = |found: &VecDeque<PageRef>, lead: &Lead| {
             found.back().is_none_or(|&last| lead.earlier[0] == Some(last))
         };
+        let mut has_bad_copy = false;
         thread::scope(|scope| {
             let (mut ahead, mut slots) = (ReadAhead::new(scope, self.device), start.slots);
             for number in start.page()..end.page() {
@@ -43,9 +46,14 @@ impl Reader<'_> {
                     (page.number == number && follows(&found, &page.lead))
                         .then_some((page, checksum, bytes))
                 };
-                let (page, checksum, bytes) = match ahead.take(number, slots[0]).and_then(accept) {
+                let first =
+                    ahead.take(number, slots[0]).or_else(|| load(self.device, slots[0]).ok());
+                let (page, checksum, bytes) = match first.and_then(accept) {
                     Some(page) => page,
-                    None => read_any(self.device, &slots, accept)?.ok_or(Unusable::BROKEN_CHAIN)?,
+                    None => {
+                        has_bad_copy = true;
+                        read_any(self.device, &slots, accept)?.ok_or(Unusable::BROKEN_CHAIN)?
+                    }
                 };
                 let later = number + PAGES_AHEAD as u64;
                 if later < end.page() {
@@ -61,7 +69,7 @@ impl Reader<'_> {
             return Err(Unusable::BROKEN_CHAIN);
         }
         stream.finish(self.head)?;
-        Ok(Pages { found, lost: 0 })
+        Ok(Pages { found, lost: 0, has_bad_copy })
     }
 
     /// Visits what is left of the entries from the one at `offset` on. Every page that it uses is
@@ -75,7 +83,8 @@ impl Reader<'_> {
             found.push_back(reference);
         }
         stream.finish(self.head)?;
-        Ok(Pages { lost: self.head.end.page() - first - found.len() as u64, found })
+        let lost = self.head.end.page() - first - found.len() as u64;
+        Ok(Pages { lost, found, has_bad_copy: lost > 0 })
     }
 
     /// The pages from `first` on that have a good copy, the last first.

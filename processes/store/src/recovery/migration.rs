@@ -105,7 +105,16 @@ pub fn migrate(device: &dyn Device, heads: Heads) -> Result<Recovered, Unusable>
     }
     let next_commit = head.commit + 1;
     let left_out = Default::default();
-    Ok(Recovered { next_commit, head, pages, catalog, left_out, has_lost: false, damaged_heads: 0 })
+    Ok(Recovered {
+        next_commit,
+        head,
+        pages,
+        catalog,
+        left_out,
+        has_lost: false,
+        damaged_heads: 0,
+        has_bad_page: false,
+    })
 }
 
 /// Copies the blocks that lie in the ring's slots elsewhere.

@@ -43,6 +43,7 @@ pub struct Recovered {
     /// Entries that were durable may be missing from it.
     has_lost: bool,
     damaged_heads: u64,
+    has_bad_page: bool,
 }
 
 /// A store that is ready for its next commit.
@@ -54,6 +55,8 @@ pub struct Opened {
     pub space: Space,
     /// How many copies of heads were damaged, and have been written again.
     pub mended: u64,
+    /// In its heads or its journal.
+    pub has_found_damage: bool,
 }
 
 /// Fails if [`open`] would refuse an earlier release's last commit. Only reads.
@@ -77,9 +80,11 @@ pub fn open(device: &dyn Device, options: StoreOptions) -> Result<Opened, Unusab
     let label = options.label.unwrap_or(found.head.label);
     // A killed process may have left what was read in the device's cache.
     device.sync()?;
+    let mut has_found_damage = found.has_bad_page || found.damaged_heads > 0;
     let used = match found.used_slots(device)? {
         Some(used) if !found.has_lost => used,
         _ => {
+            has_found_damage = true;
             salvage::salvage(device, &mut found)?;
             found.used_slots(device)?.ok_or(Unusable::MALFORMED)?
         }
@@ -99,7 +104,7 @@ pub fn open(device: &dyn Device, options: StoreOptions) -> Result<Opened, Unusab
     let journal = Journal::new(Chain::new(head, pages), heads, !device.is_memory());
     let mut space = Space::of(device, used)?;
     space.secure_journal(device)?;
-    Ok(Opened { catalog, left_out, journal, space, mended: damaged_heads })
+    Ok(Opened { catalog, left_out, journal, space, mended: damaged_heads, has_found_damage })
 }
 
 /// The heads and the journal's next page are written where they are, so those need space of their own.
@@ -133,6 +138,7 @@ impl Recovered {
             head,
             left_out,
             next_commit: heads.next_commit(),
+            has_bad_page: pages.has_bad_copy,
             pages: pages.found,
             catalog,
             has_lost: pages.lost > 0 || !is_sure,

@@ -44,6 +44,7 @@ impl Store {
             blank: ShardState::default(),
             needs_rereading,
             has_unstored_flaw: false,
+            has_found_damage: false,
             staged: Ticket(0),
             flushed: Ticket(0),
             durable: Ticket(0),

@@ -88,6 +88,8 @@ pub struct Store {
     needs_rereading: bool,
     /// The journal had no room for one.
     pub(crate) has_unstored_flaw: bool,
+    /// Its start has, in the bookkeeping.
+    pub(crate) has_found_damage: bool,
     staged: Ticket,
     flushed: Ticket,
     durable: Ticket,
@@ -174,7 +176,7 @@ impl Store {
         path: PathBuf,
         options: StoreOptions,
     ) -> Result<Self, Unusable> {
-        let Opened { mut catalog, left_out, journal, space, mended } =
+        let Opened { mut catalog, left_out, journal, space, mended, has_found_damage } =
             recovery::open(&*device, options)?;
         let scrub = Scrub::new(options.scrub_period, mended);
         let state =
@@ -183,6 +185,7 @@ impl Store {
         let workers = Arc::new(Workers::start(&shared)?);
         let slow_tier = Arc::new(SlowTier::new(options.read_latency, options.queue_depth));
         let mut store = Self::new_lane((shared, workers), slow_tier, catalog)?;
+        store.has_found_damage = has_found_damage;
         let mut findings = store.catalog.repeat_torn();
         findings.extend(left_out.entries());
         findings.iter().for_each(|entry| _ = store.add_entry(entry));

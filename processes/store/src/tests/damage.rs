@@ -146,6 +146,22 @@ fn damage_to_a_write_that_was_reported_durable_is_never_taken_for_a_tear() {
     }
 }
 
+#[test]
+fn a_start_tells_of_the_damaged_bookkeeping_that_it_has_met() {
+    let medium = Medium::of(Image::default());
+    let mut driver = Driver::on(&medium);
+    (0..3).for_each(|_| driver.write(0..150));
+    driver.store.close().unwrap();
+    let (image, mut rng) = (medium.image(), SmallRng::seed_from_u64(1));
+    assert!(!Medium::of(image.clone()).open().unwrap().has_found_damage());
+    let (head, page) = (image.slots_of(Target::Head(3)), image.pages().remove(0));
+    for slots in [&head[..1], &page[..1], &page] {
+        let mut image = image.clone();
+        slots.iter().for_each(|&slot| SPOILS[0](&mut image, slot, &mut rng));
+        assert!(Medium::of(image).open().unwrap().has_found_damage(), "{slots:?}");
+    }
+}
+
 /// As release 0.4.0 left one that it had acknowledged.
 #[test]
 fn a_wrong_block_costs_no_other_of_an_unsealed_commit_that_is_known_to_be_flushed() {

@@ -236,6 +236,12 @@ impl Tiers {
         self.flash.make_room_beside();
     }
 
+    /// Whether opening it has met damaged bookkeeping, or tiers that do not match. Blocks beside
+    /// that may be damaged too. Ask before it is dealt to lanes.
+    pub fn has_found_damage(&self) -> bool {
+        self.stores().any(|it| it.has_found_damage)
+    }
+
     /// Shared by all lanes.
     pub fn health(&self) -> Arc<Health> {
         Arc::clone(&self.health)

@@ -72,6 +72,7 @@ pub fn reconcile(flash: &mut Store, disk: &mut Store) -> bool {
         tracing::warn!(
             "one tier lacks something that the other relies on; resyncing from the mirrors"
         );
+        flash.has_found_damage = true;
         for shard in others {
             if flash.is_salvaged() || !is_disk_behind {
                 held::note_changed(flash, shard);

@@ -69,6 +69,10 @@ impl Cx<'_> {
     pub fn count_own_failures(&mut self) {
         let OwnFailures { blocks, bookkeeping } = self.disk.take_own_failures();
         self.host.counters.failed_reads += blocks;
+        // Each record lies among many blocks, and mending it hides how far the damage goes.
+        if bookkeeping > 0 && !self.disk.is_suspect() && Guard::DamagedDiskIsReread.holds() {
+            self.want_rereading();
+        }
         for (kind, count) in [(ReadKind::Stored, blocks), (ReadKind::Bookkeeping, bookkeeping)] {
             if count > 0 {
                 (1..count).for_each(|_| self.note_failed_read());

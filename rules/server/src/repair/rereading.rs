@@ -123,7 +123,7 @@ impl Cx<'_> {
         }
     }
 
-    fn want_rereading(&mut self) {
+    pub fn want_rereading(&mut self) {
         self.host.rereading.want_another();
         self.disk.outdate_passes_before(self.host.rereading.wanted);
         self.disk.set_needs_rereading(true);
