@@ -13,9 +13,11 @@ use crate::instance::{AGENT, FIRST, Instance};
 use crate::site::{Site, ok, run};
 
 const STANDBY: u16 = FIRST + 1;
+/// For the rebuild and the start together.
+const LONGEST_TAKEOVER: Duration = Duration::from_secs(10);
 
-/// Each ends the instance, and leaves a directory for the next.
-const LOSSES: [fn(&mut Site, Instance); 5] = [
+/// Each ends the instance, and leaves a directory for the next. It says how long the rebuild took.
+const LOSSES: [fn(&mut Site, Instance) -> Duration; 5] = [
     deleted_while_it_runs,
     with_a_killed_server,
     with_a_frozen_server,
@@ -27,53 +29,61 @@ fn some_moments() {
     thread::sleep(Duration::from_millis(random::number() % 500));
 }
 
-fn deleted_while_it_runs(site: &mut Site, postgres: Instance) {
+fn rebuild(site: &Site, port: u16) -> Duration {
+    let started = Instant::now();
+    site.rebuild(port, "pg");
+    started.elapsed()
+}
+
+fn deleted_while_it_runs(site: &mut Site, postgres: Instance) -> Duration {
     let mut checkpoint = site.psql(FIRST, "db", "CHECKPOINT; CHECKPOINT").spawn().unwrap();
     some_moments();
     let _ = run(&mut site.command(&format!("rm -rf data-{FIRST}")));
     some_moments();
     postgres.end(Signal::KILL);
     checkpoint.wait().unwrap();
-    site.rebuild(FIRST, "pg");
+    rebuild(site, FIRST)
 }
 
-fn with_a_killed_server(site: &mut Site, postgres: Instance) {
+fn with_a_killed_server(site: &mut Site, postgres: Instance) -> Duration {
     let victim = server((random::number() % 3) as _);
     site.cluster.kill(victim);
     some_moments();
     postgres.end(Signal::KILL);
     site.cluster.restart(victim).unwrap();
     site.cluster.settle();
-    site.rebuild(FIRST, "pg");
+    rebuild(site, FIRST)
 }
 
-fn with_a_frozen_server(site: &mut Site, postgres: Instance) {
+fn with_a_frozen_server(site: &mut Site, postgres: Instance) -> Duration {
     let victim = server((random::number() % 3) as _);
     site.cluster.freeze(victim).unwrap();
     some_moments();
     postgres.end(Signal::KILL);
-    site.rebuild(FIRST, "pg");
+    let took = rebuild(site, FIRST);
     site.cluster.thaw(victim).unwrap();
     site.cluster.settle();
+    took
 }
 
-fn again_in_recovery(site: &mut Site, postgres: Instance) {
+fn again_in_recovery(site: &mut Site, postgres: Instance) -> Duration {
     let before = postgres.log().len();
     postgres.end(Signal::KILL);
     let again = Instance::launch(site, FIRST, site.postgres(FIRST));
     eventually("it recovers", || again.log()[before..].contains("redo starts"));
     some_moments();
     again.leave_orphans();
-    site.rebuild(FIRST, "pg");
+    rebuild(site, FIRST)
 }
 
-fn only_frozen(site: &mut Site, mut postgres: Instance) {
+fn only_frozen(site: &mut Site, mut postgres: Instance) -> Duration {
     let agent = postgres.child(AGENT);
     freeze(&[agent]).unwrap();
-    site.rebuild(0, "pg");
+    let took = rebuild(site, 0);
     kill_process(agent, Signal::CONT).unwrap();
     eventually("the old host has stopped", || postgres.has_ended());
     site.sh(&format!("rm -r data-{FIRST}; mv data-0 data-{FIRST}"));
+    took
 }
 
 /// `POSTGRES_ROUNDS=100` makes it longer.
@@ -89,13 +99,14 @@ fn no_acknowledged_commit_is_lost_with_the_host() {
     for lose in LOSSES.iter().cycle().take(rounds) {
         let load = Load::start(&site);
         load.advance(&site);
-        lose(&mut site, postgres);
+        let rebuilding = lose(&mut site, postgres);
         let started = Instant::now();
         postgres = Instance::start(&site, FIRST);
-        let (took, log) = (started.elapsed(), postgres.log());
+        let (took, log) = (rebuilding + started.elapsed(), postgres.log());
         let redo =
             log.lines().rfind(|it| it.contains("redo done")).and_then(|it| it.rsplit_once(':'));
         println!("it served again after {took:?}, of which redo took{}", redo.unwrap().1);
+        assert!(took < LONGEST_TAKEOVER, "the takeover took {took:?}");
         load.check_after_crash(&site);
         site.await_standby(STANDBY, FIRST);
         assert_eq!(ok(&mut site.psql(STANDBY, "db", BALANCES)), site.sql(BALANCES));

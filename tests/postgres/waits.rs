@@ -137,11 +137,13 @@ fn a_new_table_is_rolled_back_without_a_lease() {
     let site = Site::new("4GiB");
     let postgres = site.set_up(QUIET);
     let mut ask = session(&site, "db", "BEGIN; CREATE TABLE t AS SELECT 1;");
-    without_a_lease(&postgres, || {
+    let (has_ended, rollback) = without_a_lease(&postgres, || {
         let rollback = thread::spawn(move || ask("ROLLBACK;"));
-        eventually("the rollback ends", || rollback.is_finished());
-        assert_eq!(rollback.join().unwrap(), NO_ERROR);
+        thread::sleep(HEAD_START);
+        (rollback.is_finished(), rollback)
     });
+    assert_eq!(rollback.join().unwrap(), NO_ERROR);
+    assert!(has_ended, "the rollback waits");
 }
 
 #[test]
@@ -150,7 +152,7 @@ fn a_session_with_a_temporary_table_is_terminated_without_a_lease() {
     let site = Site::new("4GiB");
     let postgres = site.set_up(QUIET);
     let _session = session(&site, "db", "SET application_name = doomed; CREATE TEMP TABLE t ();");
-    let terminate = "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
+    let terminate = "SELECT pg_terminate_backend(pid, 3000) FROM pg_stat_activity
         WHERE application_name = 'doomed'";
     // After a rehearsal, it needs no page from the agent.
     sql(&site, &terminate.replace("doomed", "nobody"));
