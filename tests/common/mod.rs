@@ -39,7 +39,11 @@ impl TestCluster {
 
     /// Unless `spec` says otherwise, the servers have several lanes, and unequal numbers of them.
     pub fn with(spec: &Spec) -> Self {
-        let dir = scratch();
+        Self::in_dir(scratch(), spec)
+    }
+
+    /// The same in a directory that may hold a stopped cluster.
+    pub fn in_dir(dir: TempDir, spec: &Spec) -> Self {
         let spec = Spec { threads: spec.threads.or(Some(Threads::Unequal)), ..*spec };
         let cluster = LocalCluster::start(Path::new(BINARY), dir.path(), &spec);
         let cluster = cluster.unwrap_or_else(|error| panic!("{error}\n{}", logs(dir.path())));

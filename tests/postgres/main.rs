@@ -23,6 +23,7 @@ mod power_cuts;
 mod rebuilds;
 mod refusals;
 mod regression;
+mod releases;
 mod second_instance;
 mod site;
 mod space;

@@ -34,17 +34,27 @@ impl Site {
     }
 
     pub fn with_servers(servers: u32, volume_size: &str) -> Self {
+        Self::on(TestCluster::start(servers), volume_size)
+    }
+
+    pub fn on(cluster: TestCluster, volume_size: &str) -> Self {
         let (install, dir) = (BUILD.join("install"), TempDir::new().unwrap());
-        let site = Self { cluster: TestCluster::start(servers), dir };
+        let site = Self { cluster, dir };
         site.cluster.onecopy(&format!("volume create pg --size {volume_size} --compression")).ok();
         site.copy(&install, "install");
         site.copy(site.cluster.file_path(), "cluster.toml");
-        let access = Access { volumes: VOLUMES.map(String::from).into(), read_only: false };
-        let authority = site.cluster.file().authority().unwrap();
-        let (credential, _) = authority.issue(Holder::Node("pg".into(), access), None).unwrap();
-        site.copy(&credential, "node.pem");
+        site.allow_volumes(&VOLUMES.map(String::from));
         ok(&mut site.command("mkdir tablespace"));
         site
+    }
+
+    /// Gives PostgreSQL a credential for just these.
+    pub fn allow_volumes(&self, names: &[String]) {
+        let access = Access { volumes: names.iter().cloned().collect(), read_only: false };
+        let authority = self.cluster.file().authority().unwrap();
+        let (credential, _) =
+            authority.issue(Holder::Node(names[0].clone(), access), None).unwrap();
+        self.copy(&credential, "node.pem");
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

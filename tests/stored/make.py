@@ -119,9 +119,12 @@ class Cluster:
         assert not archive.exists(), "keep the old archive, and choose another name"
         subprocess.run(["tar", "-czSf", archive, "--numeric-owner", *members], cwd=self.dir, check=True)
 
+    def hide_credentials(self) -> None:
+        self.file.write_text(re.sub(r"(?m)^credentials = .*", 'credentials = "credentials"', self.file.read_text()))
+
     def store(self, name: str) -> None:
         """Leaves out the credentials, and this machine's path."""
-        self.file.write_text(re.sub(r"(?m)^credentials = .*", 'credentials = "credentials"', self.file.read_text()))
+        self.hide_credentials()
         for notes in self.dir.glob("credentials/state"):
             notes.rename(self.dir / "host-notes")
         kept = [it.name for it in self.dir.iterdir() if it.is_dir() and it.name != "credentials"]

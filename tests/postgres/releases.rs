@@ -1,0 +1,81 @@
+//! Instances that an earlier release has left start whole. `tests/stored/make_postgres.py` made them.
+
+use std::fs;
+use std::process::Command;
+
+use onecopy_launch::Spec;
+use rustix::process::Signal;
+
+use crate::common::{TestCluster, scratch};
+use crate::instance::{FIRST, Instance};
+use crate::site::{Site, ok};
+
+const STORED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
+const STATE: &str = "SELECT count(*), sum(n) FROM fast; SELECT sum(n) FROM plain;
+    SELECT sum(n) FROM late; SELECT gid FROM pg_prepared_xacts";
+
+/// The release's cluster, with the directories of the instance that came to this `end`.
+fn unpack(release: &str, end: &str) -> Site {
+    let (dir, archive) = (scratch(), format!("{STORED}/postgres-{release}.tar.xz"));
+    ok(Command::new("tar").current_dir(&dir).args(["--no-same-owner", "-xpf", &archive]));
+    let site = Site::on(TestCluster::in_dir(dir, &Spec::default()), "1GiB");
+    site.allow_volumes(&[end.into()]);
+    let tablespace = format!("tablespace-{end}");
+    for (from, to) in
+        [(&format!("data-{end}"), &format!("data-{FIRST}")), (&tablespace, &tablespace)]
+    {
+        site.copy(&site.cluster.dir().join(from), to);
+    }
+    site
+}
+
+fn assert_starts_whole(site: &Site, end: &str) {
+    let postgres = Instance::start(site, FIRST);
+    assert_eq!(site.sql(STATE), "20000|159990000\n112507500\n500500\nopen");
+    let log = postgres.log();
+    assert_eq!(log.contains("redo starts"), end != "stopped", "{log}");
+    // The record's first segment is whole, so PostgreSQL marks the rest as missing.
+    let marks = "for it in pg_wal/0*; do pg_waldump -r XLOG $it || :; done";
+    let marks = site.sh(&format!("cd data-{FIRST}; {marks}"));
+    assert_eq!(marks.contains("OVERWRITE_CONTRECORD"), end == "torn", "{marks}");
+    site.sql("ALTER EXTENSION onecopy UPDATE; COMMIT PREPARED 'open'");
+
+    postgres.end(Signal::KILL);
+    fs::remove_dir_all(site.path(&format!("tablespace-{end}"))).unwrap();
+    site.rebuild(FIRST, end);
+    let _postgres = Instance::start(site, FIRST);
+    assert_eq!(site.sql(STATE), "20000|159990000\n112507500\n500507");
+    site.assert_amcheck_is_clean();
+}
+
+macro_rules! ends {
+    ($($end:ident)*) => {$(
+        mod $end {
+            use super::*;
+
+            const END: &str = stringify!($end);
+
+            #[test]
+            #[ignore = "needs PostgreSQL"]
+            fn an_instance_of_0_3_0_starts_whole() {
+                assert_starts_whole(&unpack("0.3.0", END), END);
+            }
+
+            #[test]
+            #[ignore = "needs PostgreSQL"]
+            fn an_instance_of_0_4_0_starts_whole() {
+                assert_starts_whole(&unpack("0.4.0", END), END);
+            }
+
+            #[test]
+            #[ignore = "needs PostgreSQL"]
+            fn a_volume_of_0_4_0_is_rebuilt_whole() {
+                let site = unpack("0.4.0", END);
+                site.rebuild(FIRST, END);
+                assert_starts_whole(&site, END);
+            }
+        }
+    )*};
+}
+
+ends!(stopped killed torn);
