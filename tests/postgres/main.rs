@@ -28,5 +28,6 @@ mod second_instance;
 mod site;
 mod space;
 mod standbys;
+mod suites;
 mod waits;
 mod watching;

@@ -9,7 +9,7 @@ use crate::instance::{FIRST, Instance};
 use crate::site::{BUILD, Site, ok, run};
 
 /// What marks the lines of a log that explain a crash.
-const CAUSES: [&str; 4] = ["onecopy", "PANIC", "TRAP", "terminated by signal"];
+pub const CAUSES: [&str; 4] = ["onecopy", "PANIC", "TRAP", "terminated by signal"];
 
 /// Runs a driver in its directory of `src/test`, and returns its last line.
 fn run_suite(site: &Site, suite: &str, driver: &str) -> String {
@@ -33,7 +33,6 @@ fn run_suite(site: &Site, suite: &str, driver: &str) -> String {
     output.lines().last().unwrap().into()
 }
 
-/// `POSTGRES_ISOLATION=1` adds the isolation suite.
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn the_regression_suite_passes_with_evictions_and_ram_hits() {
@@ -52,10 +51,6 @@ fn the_regression_suite_passes_with_evictions_and_ram_hits() {
     println!("{outcome}: {evictions} evictions, {ram_hits} RAM hits");
     assert!(evictions > 0 && ram_hits > 0);
     site.assert_audit_is_clean();
-    if std::env::var_os("POSTGRES_ISOLATION").is_some() {
-        let driver = "./pg_isolation_regress --schedule=isolation_schedule";
-        println!("{}", run_suite(&site, "isolation", driver));
-    }
 
     // A crash may move a sequence on, and empties unlogged tables.
     let dump = "pg_dump --no-unlogged-table-data --restrict-key=k -f dump regression
@@ -63,4 +58,15 @@ fn the_regression_suite_passes_with_evictions_and_ram_hits() {
     let before = site.sh(dump);
     let _postgres = site.lose_host(postgres, Signal::KILL);
     assert_eq!(site.sh(dump), before);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn the_isolation_suite_passes() {
+    let site = Site::new("1TiB");
+    site.initdb(FIRST, "shared_buffers = 8MB\nmax_prepared_transactions = 10");
+    let _postgres = Instance::start(&site, FIRST);
+    site.copy(&BUILD.join("source/src/test/regress"), "regress");
+    let driver = "./pg_isolation_regress --schedule=isolation_schedule";
+    println!("{}", run_suite(&site, "isolation", driver));
 }
