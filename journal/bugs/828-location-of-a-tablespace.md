@@ -7,5 +7,5 @@
 - **Fix.** The WAL has an empty location.
 - **Test.** `tests/cases/run 828`.
 - **Cost.** A standby on files needs `allow_in_place_tablespaces` once the primary makes a tablespace.
-- **Left.** A primary on files still logs its location. A backup of its standby on a volume, taken before the next restartpoint, has the same conflict
-  (read, not run).
+- **Since.** A primary on files still logs its location, and a backup of its standby on a volume did not start. That backup is now refused until the next restartpoint:
+  postgres/pg_backup_of_a_standby_beside_a_linked_tablespace.py.

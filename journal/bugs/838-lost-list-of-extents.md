@@ -7,5 +7,7 @@
   the count, and its heads count none.
 - **Test.** `tests/cases/run 838`.
 - **Cost.** None.
-- **Left.** A group that was first used after the last checkpoint is not counted yet. A list that is written again from an older backup is not
-  noticed.
+- **Since.** That missed a group that was first used after the last checkpoint, and a list that was written again from an older backup. A group with no list must now read as zeros.
+  Each list counts its writes in place of the mark, and the head has those counts: postgres/pg_old_list_of_extents_is_believed.py. A start reads 512 more blocks.
+  The head cannot count a write too early, as the table is saved before it is counted.
+- **Left.** Groups that are 256 GiB apart share a count. After a crash, writes of one since the last checkpoint can hide an older list of the other.

@@ -4,5 +4,5 @@
 - **How it showed.** `cannot store the WAL: … No such file or directory`.
 - **Cause.** That of 826: the shipper opened the segment between its unlink and its rename.
 - **Fix.** That of 826.
-- **Test.** `tests/cases/run 826` holds that window open.
+- **Test.** `tests/cases/run 863` watches the directory for that unlink.
 - **Cost.** None.

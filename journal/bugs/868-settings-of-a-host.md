@@ -8,4 +8,6 @@
   A restart also outlasts an unreadable cluster file.
 - **Test.** `tests/cases/run 868`.
 - **Cost.** To go back to 0.4.0 after a `move` or `rebuild`, add the two settings by hand.
-- **Left.** Lines that 0.4.0 wrote still travel, as do those of a `rebuild` whose settings include a file that is missing.
+- **Since.** A `rebuild` whose settings include a missing file writes `onecopy_host` too, and the first start notes what it replaces:
+  `a_hosts_cluster_file_stays_there_even_if_its_rebuild_could_not_read_the_settings`.
+- **Left.** Lines that 0.4.0 wrote still travel. Nothing tells them from a person's.

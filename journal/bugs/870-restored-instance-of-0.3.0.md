@@ -4,5 +4,5 @@
 - **How it showed.** Each start said `has used another volume`.
 - **Cause.** With the volume left attached, the claim checked the old volume's id, which no import keeps.
 - **Fix.** A conversion that has begun on this volume skips that check. The stamp is still checked after attaching.
-- **Test.** Only that case, which needs a build of 0.3.0.
+- **Test.** `an_imported_volume_of_an_earlier_release_is_not_refused_after_a_failed_start`.
 - **Cost.** None.

@@ -1,14 +1,17 @@
-//! What PostgreSQL needs of its host: room on a disk, and certificates.
+//! What PostgreSQL needs of its host: room on a disk, a log, a cluster file and certificates.
 
+use std::fs;
 use std::io::Read;
 use std::process::Stdio;
 
 use onecopy_launch::{Port, Process, spawn_tied};
 use rustix::process::Signal;
 
-use crate::instance::{FIRST, Instance};
+use crate::common::eventually;
+use crate::instance::{AGENT, FIRST, Instance};
+use crate::outages::{NO_ERROR, session};
 use crate::rebuilds::{QUIET, ROWS, SUM};
-use crate::site::{Site, fails};
+use crate::site::{Site, fails, ok, run};
 
 #[test]
 #[ignore = "needs PostgreSQL"]
@@ -69,4 +72,54 @@ fn queries_and_backups_go_over_tls_and_a_new_host_brings_its_own_key() {
     let query = "SELECT sum(n), bool_and(ssl) FROM t, pg_stat_ssl WHERE pid = pg_backend_pid()";
     assert_eq!(sql(query), format!("{SUM}|t"));
     site.sh(&format!("pg_basebackup -d {server} -c fast -N -D backup; pg_verifybackup backup"));
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn a_file_that_cannot_grow_fails_only_its_statement() {
+    let site = Site::new("4GiB");
+    let postgres = site.set_up(&format!("{QUIET}\nwal_buffers = 16MB"));
+    let table = "CREATE UNLOGGED TABLE t (n int, filler text); INSERT INTO t VALUES (0);";
+    let mut writer = session(&site, "db", table);
+    let backend = postgres.child(" db [local]").as_raw_nonzero();
+    let insert = format!("INSERT INTO t {ROWS};");
+    site.sh(&format!("prlimit --pid {backend} --fsize=100000:"));
+    assert!(writer(&insert).contains("could not extend file"));
+    site.sh(&format!("prlimit --pid {backend} --fsize=unlimited:"));
+    assert_eq!(writer(&insert), NO_ERROR);
+    assert_eq!(site.sql("SELECT sum(n) FROM t"), SUM);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn the_logging_collector_is_told_why_the_agent_ended() {
+    let site = Site::new("4GiB");
+    site.initdb(FIRST, "logging_collector = on\nlog_filename = collected");
+    let _postgres = Instance::start(&site, FIRST);
+    site.sh(&format!("echo stray >data-{FIRST}/backup_label"));
+    run(&mut site.psql(FIRST, "postgres", "CHECKPOINT")).expect_err("the agent has ended");
+    let log = || fs::read_to_string(site.path(&format!("data-{FIRST}/log/collected"))).unwrap();
+    eventually("it has the cause", || log().contains("backup_label was not written by PostgreSQL"));
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn a_hosts_cluster_file_stays_there_even_if_its_rebuild_could_not_read_the_settings() {
+    let site = Site::new("4GiB");
+    site.sh("touch host.conf; cp cluster.toml spare.toml");
+    site.initdb(FIRST, "include '../host.conf'");
+    Instance::start(&site, FIRST).end(Signal::INT);
+    site.sh(&format!(
+        "rm -r host.conf data-{FIRST}; {AGENT} rebuild --cluster spare.toml --volume pg data-{FIRST}
+         touch host.conf"
+    ));
+    let cluster = || ok(&mut site.psql(FIRST, "postgres", "SHOW onecopy.cluster"));
+    let postgres = Instance::start(&site, FIRST);
+    assert!(cluster().ends_with("spare.toml"));
+    postgres.end(Signal::INT);
+    assert!(!site.sh(&format!("cat data-{FIRST}/*.conf")).contains("spare.toml"));
+    site.sh("cp cluster.toml edited.toml");
+    site.set(FIRST, "onecopy.cluster = '../edited.toml'");
+    let _postgres = Instance::start(&site, FIRST);
+    assert_eq!(cluster(), "../edited.toml");
 }

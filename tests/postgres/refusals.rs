@@ -1,6 +1,8 @@
 //! What would miss the volume's pages, or cannot work, is refused with the way that works.
 
+use onecopy_client::{BLOCK_SIZE, Placement};
 use rustix::process::Signal;
+use serde_json::json;
 
 use crate::common::pattern;
 use crate::instance::{FIRST, Instance};
@@ -73,4 +75,23 @@ fn mistakes_in_the_set_up_are_named() {
     fails(site.postgres(FIRST).args(["-c", "onecopy.volume=used"]), &["holds other data"]);
     assert_eq!(site.cluster.onecopy("read used 70000").bytes(), pattern(0, 0));
     Instance::start(&site, FIRST).end(Signal::INT);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn an_imported_volume_of_an_earlier_release_is_not_refused_after_a_failed_start() {
+    let site = Site::new("64MiB");
+    site.initdb(FIRST, "");
+    // An import keeps the stamp, but neither the volume's id nor its blocks' versions.
+    let label = format!("{:BLOCK_SIZE$}", "onecopy for PostgreSQL, format 1, stamp last");
+    let version = site.attach().write(1, label.as_bytes(), Placement::Uncached).unwrap().version;
+    site.detach();
+    let stamp = json!({
+        "stamps": ["last"], "witness": [3, version], "volume": [site.cluster.file().id, 999],
+        "blocks": 0, "tablespaces": {},
+    });
+    site.sh(&format!("echo '{stamp}' >data-{FIRST}/onecopy_stamp"));
+    site.assert_refused(FIRST, &["the volume is full"]);
+    site.cluster.onecopy("volume resize pg --size 4GiB").ok();
+    let _postgres = Instance::start(&site, FIRST);
 }

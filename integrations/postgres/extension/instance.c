@@ -15,6 +15,9 @@ StaticAssertDecl(offsetof(ControlFileData, xlog_seg_size) == 228, "a conversion 
 StaticAssertDecl(offsetof(ControlFileData, state) == 16 && offsetof(ControlFileData, checkPointCopy.redo) == 40,
 				 "the agent reads them from there");
 
+/* Of the postmaster, and in no header. */
+extern bool redirection_done;
+
 static Bytes
 bytes_of(const char *text)
 {
@@ -22,8 +25,11 @@ bytes_of(const char *text)
 }
 
 static void
-stop_agent(int code, Datum arg)
+stop_agent(int code, Datum had_collector)
 {
+	/* The first agent is started before the logging collector, and does not write to it. */
+	if (redirection_done && !DatumGetBool(had_collector))
+		check(LOG, onecopy_last_words(agent));
 	onecopy_stop(&agent);
 }
 
@@ -38,7 +44,7 @@ try_start(bool is_restart, bool *is_refused)
 	join_path_components(program, my_exec_path, "../onecopy-postgres-agent");
 	canonicalize_path(program);
 	return onecopy_start(&agent, program, cluster_path(), volume_name(), NBuffers, is_restart,
-						 ShutdownIsPending, is_refused);
+						 XLogArchiveMode != ARCHIVE_MODE_OFF, ShutdownIsPending, is_refused);
 }
 
 static void
@@ -82,7 +88,7 @@ start(void)
 	else
 		start_first();
 	has_run = true;
-	on_shmem_exit(stop_agent, 0);
+	on_shmem_exit(stop_agent, BoolGetDatum(redirection_done));
 }
 
 static bool

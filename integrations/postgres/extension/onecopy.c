@@ -29,7 +29,7 @@ _PG_init(void)
 	if (IsBinaryUpgrade)
 		ereport(FATAL,
 				errmsg("pg_upgrade would miss the pages that are on the onecopy volume"),
-				errhint("Use pg_dumpall or logical replication."));
+				errhint("Run it on a base backup, or use pg_dumpall or logical replication."));
 
 	set_up_settings();
 	set_up_waits();

@@ -21,9 +21,10 @@ typedef struct { uint32 timeline; uint64 start, end; } WalRange;
 typedef const char *Failure;
 
 extern Failure onecopy_start(Agent **, const char *program, const char *cluster,
-							 const char *volume, uint32 buffers, bool is_restart,
+							 const char *volume, uint32 buffers, bool is_restart, bool archives,
 							 bool (*gives_up) (void), bool *is_refused);
 extern bool onecopy_is_gone(Agent *);
+extern Failure onecopy_last_words(Agent *);
 extern void onecopy_stop(Agent **);
 extern bool onecopy_lease_is_live(Agent *);
 extern Failure onecopy_read(Agent *, PageId first, void **pages, uint32 count,

@@ -2,6 +2,7 @@
 #include "postgres.h"
 
 #include "lib/stringinfo.h"
+#include "storage/fd.h"
 #include "utils/conffiles.h"
 #include "utils/guc.h"
 #include "utils/memutils.h"
@@ -43,8 +44,24 @@ replacement(const ConfigVariable *host, const char *name, const char *setting)
 	const char *replaced = find(host, psprintf("%s_in_place_of", name));
 	const char *value = find(host, name);
 
-	return value && replaced && strcmp(replaced, setting) == 0 ?
+	return value && (!replaced || strcmp(replaced, setting) == 0) ?
 		MemoryContextStrdup(TopMemoryContext, value) : NULL;
+}
+
+/* `rebuild` cannot read settings that include a file which this host has yet to get. */
+static void
+note_replaced(const char *name, const char *setting)
+{
+	ConfigVariable *host = parse(HOST_FILE, DEBUG1);
+	char	   *key = psprintf("%s_in_place_of", name);
+	FILE	   *file;
+
+	if (!find(host, name) || find(host, key))
+		return;
+	if (!(file = AllocateFile(HOST_FILE, "a")) ||
+		fprintf(file, "%s = '%s'\n", key, escape_single_quotes_ascii(setting)) < 0 ||
+		fflush(file) != 0 || pg_fsync(fileno(file)) != 0 || FreeFile(file) != 0)
+		ereport(FATAL, errcode_for_file_access(), errmsg("could not write \"%s\": %m", HOST_FILE));
 }
 
 const char *
@@ -83,6 +100,8 @@ set_up_settings(void)
 							   NULL, NULL, cluster_path);
 	DefineCustomStringVariable("onecopy.volume", "The name of the volume.", NULL,
 							   &volume, "", PGC_POSTMASTER, 0, NULL, NULL, volume_name);
+	note_replaced("cluster", cluster);
+	note_replaced("volume", volume);
 	hosts_cluster = replacement(host, "cluster", cluster);
 	hosts_volume = replacement(host, "volume", volume);
 }

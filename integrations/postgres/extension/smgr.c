@@ -57,7 +57,17 @@ volume_zeroextend(SMgrRelation rel, ForkNumber fork, BlockNumber first, int coun
 	if (first + count <= old_size)
 		return;
 	resize(rel->smgr_rlocator.locator, fork, old_size, first + count);
-	mdsparseextend(rel, fork, first + count);
+	PG_TRY();
+	{
+		mdsparseextend(rel, fork, first + count);
+	}
+	PG_CATCH();
+	{
+		/* A backup would miss pages that have no file. */
+		resize(rel->smgr_rlocator.locator, fork, old_size, old_size);
+		PG_RE_THROW();
+	}
+	PG_END_TRY();
 }
 
 static void

@@ -26,7 +26,7 @@ await_true(pg, "select phase = 'streaming database files' from pg_stat_progress_
 if not CONTROL:
     pg.do(MOVE)
 if backup.wait():
-    assert log_lines(pg, "was moved to another tablespace"), last_words("client", 3)
+    assert log_lines(pg, "moved to another tablespace"), last_words("client", 3)
     must("pg_basebackup", "-p", pg.port, "-cfast", "-N", "-Dnext")
 rows = rows_of("next" if backup.returncode else "backup")
 verdict(rows == "1000", f"rows in the first backup that ended well: {rows}")

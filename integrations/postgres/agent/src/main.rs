@@ -16,6 +16,7 @@ use std::io::Write;
 use std::os::fd::AsFd;
 use std::os::unix::process::parent_id;
 use std::path::{self, PathBuf};
+use std::sync::Once;
 use std::time::Duration;
 use std::{io, process, thread};
 
@@ -29,7 +30,7 @@ use onecopy_postgres_channel::{Channel, REFUSED, Reply, Request, SLOTS};
 use rustix::process::{Signal, getppid, kill_process, set_parent_process_death_signal};
 
 use crate::attachment::Occupied;
-use crate::instance::Instance;
+use crate::instance::{Instance, Start};
 use crate::relay::Relay;
 use crate::space::keeper;
 
@@ -81,6 +82,7 @@ fn serve(path: &str, name: &str, postmaster: u32) -> Result<()> {
     tracing_subscriber::fmt()
         .with_env_filter("warn")
         .with_ansi(false)
+        .log_internal_errors(false)
         .with_writer(io::stderr)
         .init();
     set_parent_process_death_signal(Some(Signal::KILL))?;
@@ -98,11 +100,14 @@ fn serve(path: &str, name: &str, postmaster: u32) -> Result<()> {
             None => thread::sleep(Duration::from_millis(1)),
         }
     };
-    match start_up(channel, path, name, start.request == Request::Start { is_restart: true }) {
+    let Request::Start { is_restart, archives } = start.request else {
+        unreachable!("it is first")
+    };
+    match start_up(channel, path, name, Start { is_restart, archives }) {
         Ok((volume, relay)) => {
             start.reply(anyhow::Ok(Reply::Done));
             let Err(error) = relay.run();
-            stop(&volume, &error)
+            stop(&volume, channel, &error)
         }
         Err(error) => {
             start.reply(Err(&error));
@@ -126,28 +131,29 @@ fn start_up(
     channel: &'static Channel,
     path: &str,
     name: &str,
-    is_restart: bool,
+    start: Start,
 ) -> Result<(EngineVolume, &'static Relay)> {
     ensure!(!path.is_empty(), "set onecopy.cluster to the cluster file's path");
     ensure!(!name.is_empty(), "set onecopy.volume to the name of a volume");
     let file = ClusterFile::load(path)?;
     channel.set_spin(file.poll, relay::cores() * 3 / 4);
     let Instance { volume, space, saver, register, shipper } =
-        Instance::start(&file, name, channel, is_restart)
-            .with_context(|| format!("volume {name:?}"))?;
-    let saver = spawn("saver", &volume, |letters| saver.serve(letters))?;
+        Instance::start(&file, name, channel, start).with_context(|| format!("volume {name:?}"))?;
+    let saver = spawn("saver", &volume, channel, |letters| saver.serve(letters))?;
     let kept = space.clone();
-    let keeper = spawn("keeper", &volume, move |letters| keeper::run(&kept, channel, letters))?;
-    let register = spawn("register", &volume, move |letters| register.serve(letters, &saver))?;
+    let keeper =
+        spawn("keeper", &volume, channel, move |letters| keeper::run(&kept, channel, letters))?;
+    let register =
+        spawn("register", &volume, channel, move |letters| register.serve(letters, &saver))?;
     let relay = Relay::new(volume.clone(), channel, (space, keeper), register)?;
     let relay = &*Box::leak(Box::new(relay));
-    spawn::<()>("wal", &volume, move |_| {
+    spawn::<()>("wal", &volume, channel, move |_| {
         shipper
             .run(channel.wal(), &relay.groups, relay.queue.clone())
             .context("cannot store the WAL")
     })?;
     for _ in 1..relay::lanes() {
-        spawn::<()>("lane", &volume, move |_| relay.run())?;
+        spawn::<()>("lane", &volume, channel, move |_| relay.run())?;
     }
     Ok((volume, relay))
 }
@@ -156,12 +162,13 @@ fn start_up(
 fn spawn<T: Send + 'static>(
     name: &str,
     volume: &EngineVolume,
+    channel: &'static Channel,
     run: impl FnOnce(&Receiver<T>) -> Result<Infallible> + Send + 'static,
 ) -> io::Result<Sender<T>> {
     let (volume, (sender, requests)) = (volume.clone(), crossbeam_channel::bounded(SLOTS));
     thread::Builder::new().name(name.into()).spawn(move || {
         let Err(error) = run(&requests);
-        stop(&volume, &error)
+        stop(&volume, channel, &error)
     })?;
     Ok(sender)
 }
@@ -171,7 +178,9 @@ fn log(message: impl Display) {
     let _ = writeln!(io::stderr(), "onecopy: {message}");
 }
 
-fn stop(volume: &EngineVolume, error: &anyhow::Error) -> ! {
+fn stop(volume: &EngineVolume, channel: &Channel, error: &anyhow::Error) -> ! {
+    static FIRST: Once = Once::new();
+    FIRST.call_once(|| channel.last_words().set(&format!("{error:#}")));
     log(format_args!("{error:#}"));
     if let (Lease::Ended, Some(postmaster)) = (volume.lease(), getppid()) {
         // A write that was on its way says only that its outcome is unknown. A new call names the cause.

@@ -42,7 +42,7 @@ impl Display for PageId {
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Request {
     /// Is answered once the agent has attached the volume, and made the data directory from it.
-    Start { is_restart: bool },
+    Start { is_restart: bool, archives: bool },
     /// Reads into the letter, for a shared buffer or for one use.
     Read { page: PageId, buffer: Option<u32> },
     /// Writes the letter's bytes, which may also stay in a shared buffer.

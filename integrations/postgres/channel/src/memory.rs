@@ -17,6 +17,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::thread::futex;
 
 use crate::census::Census;
+use crate::last_words::LastWords;
 use crate::sleepers::Sleepers;
 use crate::{Changes, Confirmed, Counters, Letter, Reply, Request, Wal};
 
@@ -60,6 +61,7 @@ struct Shared {
     counters: Counters,
     changes: Changes,
     confirmed: Confirmed,
+    last_words: LastWords,
     /// The index plus one of the slot that was posted last, or zero. A post is one atomic step, so
     /// a process that loses its core holds up no other's letters.
     newest: OwnLine<AtomicU32>,
@@ -144,6 +146,11 @@ impl Channel {
     /// What PostgreSQL is doing to its data directory.
     pub fn changes(&self) -> &Changes {
         &self.shared().changes
+    }
+
+    /// Why the agent has ended.
+    pub fn last_words(&self) -> &LastWords {
+        &self.shared().last_words
     }
 
     /// What local files may be believed to say.

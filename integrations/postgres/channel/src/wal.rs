@@ -84,6 +84,9 @@ impl Seal {
     /// Every page fits it.
     pub const NONE: Self = Self(0);
 
+    /// The volume has lost a part of the page.
+    pub const LOST: Self = Self(u64::MAX << 16);
+
     /// That of a page's first bytes.
     pub fn of(bytes: &[u8]) -> Self {
         Self(checksum(bytes).0 << 16 | bytes.len() as u64)
@@ -106,7 +109,7 @@ impl Seal {
 
     /// Whether a page, which was read after this seal, is as PostgreSQL wrote it.
     pub fn fits(self, page: &[u8]) -> bool {
-        self == Self::NONE || self == Self::of(&page[..self.length()])
+        self.length() == 0 || self == Self::of(&page[..self.length()])
     }
 }
 

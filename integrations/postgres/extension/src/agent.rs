@@ -57,13 +57,8 @@ impl Agent {
     }
 
     /// Returns once the volume is attached, or `gives_up`.
-    pub fn await_volume(
-        &self,
-        is_restart: bool,
-        gives_up: impl Fn() -> bool,
-    ) -> Result<(), String> {
-        let reply =
-            self.slot(Request::Start { is_restart }).post().wait(|| self.is_gone() || gives_up());
+    pub fn await_volume(&self, start: Request, gives_up: impl Fn() -> bool) -> Result<(), String> {
+        let reply = self.slot(start).post().wait(|| self.is_gone() || gives_up());
         reply.map_or(Err("the agent did not start".into()), |letter| letter.outcome().map(drop))
     }
 

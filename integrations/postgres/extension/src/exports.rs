@@ -60,6 +60,7 @@ unsafe extern "C" fn onecopy_start(
     volume: *const c_char,
     buffers: u32,
     is_restart: bool,
+    archives: bool,
     gives_up: extern "C" fn() -> bool,
     is_refused: &mut bool,
 ) -> Failure {
@@ -70,7 +71,7 @@ unsafe extern "C" fn onecopy_start(
         Ok(started) => started,
         Err(error) => return report(Err(error)),
     };
-    let outcome = started.await_volume(is_restart, || gives_up());
+    let outcome = started.await_volume(Request::Start { is_restart, archives }, || gives_up());
     *is_refused = outcome.is_err() && !gives_up() && started.was_refused();
     report(outcome.map(|()| *agent = Some(Box::new(started))))
 }
@@ -78,6 +79,11 @@ unsafe extern "C" fn onecopy_start(
 #[unsafe(no_mangle)]
 extern "C" fn onecopy_is_gone(agent: &Agent) -> bool {
     agent.is_gone()
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_last_words(agent: &Agent) -> Failure {
+    report(agent.channel.last_words().get().map_or(Ok(()), Err))
 }
 
 #[unsafe(no_mangle)]

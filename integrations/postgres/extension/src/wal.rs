@@ -26,6 +26,9 @@ impl Agent {
         let pages = (offset - offset % PAGE..end).step_by(BLOCK_SIZE);
         let seals = self.seals(segment.timeline, segment.start + offset, pages.clone().count());
         for (first, seal) in pages.zip(seals) {
+            if seal == Seal::LOST {
+                return Err(io::Error::other("the volume has lost a part of it"));
+            }
             let (from, to) = (first.max(offset), end.min(first + PAGE));
             let (mut page, part) = (ZERO_BLOCK, (from - first) as usize..(to - first) as usize);
             // A seal may cover more than was read.

@@ -97,7 +97,7 @@ impl Claim {
                 ensure!(head.instance == self.run.instance && !is_left_behind, other_directory());
                 ensure!(self.run.is_converted || head.control == convert::read_control()?, OUTRUN);
                 ensure!(
-                    head.runs >= self.run.runs,
+                    (head.runs, head.redo()) >= (self.run.runs, self.run.redo),
                     "it is older than this data directory; to go back to it, make a directory with \
                      {REBUILD}"
                 );

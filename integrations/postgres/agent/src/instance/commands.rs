@@ -105,8 +105,8 @@ fn point_at(cluster: &Path, file: &ClusterFile, name: &str) -> Result<()> {
         ("volume", volume.as_deref() == Some(name), &volume, name),
     ] {
         if !is_readable {
-            // Nothing tells what the value would be in place of.
-            set(&format!("onecopy.{key}"), new)?;
+            // The first start notes what it is in place of.
+            host += &line(key, new);
         } else if !is_right {
             host += &line(key, new);
             host += &line(&format!("{key}_in_place_of"), old.as_deref().unwrap_or(""));

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::blocks::Blocks;
 use super::{skeleton, wal};
+use crate::space::Listed;
 
 /// It is in the extent of the first table, where earlier releases kept their stamp.
 const BLOCK: u64 = 1;
@@ -35,13 +36,6 @@ pub struct Head {
     pub control: Vec<u8>,
 }
 
-/// It follows the head in its block. 0.4.0 passes over it, and leaves zeros in its place.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Trailer {
-    /// So many groups of extents have a list.
-    pub lists: u64,
-}
-
 impl Head {
     /// The LSN at which recovery starts.
     pub fn redo(&self) -> u64 {
@@ -62,9 +56,10 @@ impl Head {
 
     pub fn write(&mut self, Blocks { volume, space, .. }: &Blocks) -> Result<()> {
         self.blocks = volume.blocks();
-        let trailer = Trailer { lists: space.placement().listed_groups };
+        // 0.4.0 passes over it, and leaves zeros in its place.
+        let trailer = space.placement().listed.clone();
         let mut block = postcard::to_extend(&(&*self, trailer), [PRODUCT, HEAD].concat())?;
-        assert!(block.len() <= BLOCK_SIZE, "pg_control fits a sector");
+        assert!(block.len() <= BLOCK_SIZE, "pg_control fits a sector, and the tallies are few");
         block.resize(BLOCK_SIZE, 0);
         volume.write(BLOCK, &block, Placement::Uncached)?;
         Ok(())
@@ -76,7 +71,7 @@ pub enum Label {
     Blank,
     /// The volume has a tablespace of 0.3.0 or earlier.
     Stamp(String),
-    Head(Head, Trailer),
+    Head(Head, Listed),
 }
 
 impl Label {

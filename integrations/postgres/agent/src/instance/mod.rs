@@ -5,7 +5,7 @@
 //! - Nothing reaches the volume before the WAL that it rests on. So the volume is at all times what
 //!   a disk could be after a power cut, and recovery makes it whole.
 //! - A start uses nothing of the directory but edits to its settings and, if it had the latest run,
-//!   its WAL and the slots that were added to it after a clean stop.
+//!   its WAL and the slots that were put in it after a clean stop.
 //! - The skeleton takes only the changes that are in the [register], and no file gives a relation's size.
 //! - A directory that is refused has not attached the volume, as far as that can be told from outside.
 
@@ -46,6 +46,15 @@ use wal::Shipper;
 
 const REBUILD: &str = "`onecopy-postgres-agent rebuild`";
 
+/// What PostgreSQL says of a start.
+#[derive(Clone, Copy)]
+pub struct Start {
+    /// Whether it follows a crash.
+    pub is_restart: bool,
+    /// Whether `archive_mode` is set.
+    pub archives: bool,
+}
+
 /// A run that has begun. PostgreSQL may start once its parts have their threads.
 pub struct Instance {
     pub volume: EngineVolume,
@@ -62,7 +71,7 @@ impl Instance {
         file: &ClusterFile,
         name: &str,
         channel: &'static Channel,
-        is_restart: bool,
+        Start { is_restart, archives }: Start,
     ) -> Result<Self> {
         let lock = run::lock()?;
         let claim = Claim::make(file, name, is_restart)?;
@@ -78,7 +87,8 @@ impl Instance {
         make_directory(&mut blocks, &head, &skeleton, &mut run)?;
         convert::Stamp::retire(&volume)?;
         space.reset(&skeleton.lengths())?;
-        let log = wal::restore(&mut blocks, &head.wal, &skeleton, head.redo(), random::number())?;
+        let needs = wal::Needs { redo: head.redo(), archives };
+        let log = wal::restore(&mut blocks, &head.wal, &skeleton, needs, random::number())?;
         skeleton.forget_unused_segments();
         let seals = Arc::new(log.seals);
         let register = Arc::new(Register::take_stock(channel, Arc::clone(&seals))?);
@@ -100,8 +110,8 @@ impl Instance {
 fn take_head(blocks: &mut Blocks, claim: &Claim) -> Result<Head> {
     let label = Label::read(&blocks.volume)?;
     claim.check(&label, blocks.volume.blocks())?;
-    if let Label::Head(head, trailer) = label {
-        blocks.space.require_lists(trailer.lists)?;
+    if let Label::Head(head, listed) = label {
+        blocks.space.require_lists(&listed)?;
         return Ok(head);
     }
     crate::log("copying the data directory onto the volume");
@@ -137,11 +147,12 @@ fn make_directory(
 fn begin_run(blocks: &Blocks, head: &mut Head, run: &mut Run, next: wal::Anchor) -> Result<()> {
     // No power cut may bring back the WAL of another run.
     File::open(layout::WAL)?.sync_all()?;
-    (run.ids, run.runs, run.mark) = (vec![head.wal.run, next.run], head.runs, None);
+    (run.ids, run.runs, run.redo) = (vec![head.wal.run, next.run], head.runs, 0);
+    run.mark = None;
     run.save()?;
     (head.wal, head.runs) = (next, head.runs + 1);
     head.write(blocks)?;
-    (run.ids, run.runs, run.mark) =
-        (vec![next.run], head.runs, Some(marks::write(&blocks.volume)?));
+    (run.ids, run.runs, run.redo) = (vec![next.run], head.runs, 0);
+    run.mark = Some(marks::write(&blocks.volume)?);
     run.save()
 }

@@ -27,12 +27,15 @@ const GUARD_TEXT: &str = "# This instance is on a onecopy volume. This file keep
 /// The agent of a killed postmaster keeps the lock until the kernel has ended it.
 const EXIT_PATIENCE: Duration = Duration::from_secs(3);
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Run {
     pub volume: (ClusterId, VolumeId),
     pub instance: u64,
     /// The volume has had at least this many runs.
     pub runs: u64,
+    /// In the last of those, it has had a checkpoint with this redo point.
+    #[serde(default)]
+    pub redo: u64,
     /// The directory's WAL agrees with the volume's if the last run is one of these.
     pub ids: Vec<u64>,
     /// The volume's [mark](super::marks) from this directory's last start, unless that was cut short.
@@ -48,7 +51,7 @@ impl Run {
     /// That of a directory which is about to be brought onto a volume.
     pub fn draft(volume: (ClusterId, VolumeId)) -> Self {
         let (instance, ids, settings) = (random::number(), vec![random::number()], BTreeMap::new());
-        Self { volume, instance, runs: 0, ids, mark: None, settings, is_converted: false }
+        Self { volume, instance, runs: 0, redo: 0, ids, mark: None, settings, is_converted: false }
     }
 
     /// Reads the working directory's.

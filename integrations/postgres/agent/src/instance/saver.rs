@@ -32,8 +32,7 @@ impl Saver {
             let slot = requests.recv()?;
             let saved = match slot.request {
                 Request::SaveControl { length } => {
-                    self.head.control = slot.bytes[..length as usize].into();
-                    self.switch()
+                    self.save_control(&slot.bytes[..length as usize])
                 }
                 Request::SaveFiles { with_relations } => self.save_files(with_relations),
                 other => unreachable!("{other:?} is not the saver's"),
@@ -47,6 +46,17 @@ impl Saver {
         }
     }
 
+    fn save_control(&mut self, control: &[u8]) -> Result<()> {
+        let before = self.head.redo();
+        self.head.control = control.into();
+        self.switch()?;
+        // PostgreSQL goes on to remove the WAL that would bring an older volume up to date.
+        if self.head.redo() != before {
+            self.save_run(Run { redo: self.head.redo(), ..self.run.clone() });
+        }
+        Ok(())
+    }
+
     pub(super) fn save_files(&mut self, with_relations: bool) -> Result<()> {
         self.await_wal();
         let (register, log_block) = (&*self.register, self.chunks.last());
@@ -57,13 +67,15 @@ impl Saver {
         self.switch()?;
         self.chunks.trim(&self.blocks, self.head.wal.first)?;
         self.register.seals.trim(oldest);
+        self.save_run(Run { settings: self.skeleton.settings(), ..self.run.clone() });
+        Ok(())
+    }
 
-        let run = Run { settings: self.skeleton.settings(), ..self.run.clone() };
-        // On a full disk, these settings only go on counting as edited here.
-        if run.settings != self.run.settings && run.save().is_ok() {
+    /// On a full disk, settings only go on counting as edited here, and the last checkpoint counts.
+    fn save_run(&mut self, run: Run) {
+        if run != self.run && run.save().is_ok() {
             self.run = run;
         }
-        Ok(())
     }
 
     /// Writes the head, once the volume has all WAL that it may rest on.

@@ -2,15 +2,16 @@
 //!
 //! The volume is cut into groups of 512 extents of 1 MiB. The first block of a group lists its
 //! extents, and the rest of that extent holds no pages. A free extent reads as zeros. Changes reach
-//! the volume in the order that they were made, so after a crash no fork has a gap. No list that has
-//! been written is all zeros, so one that is lost does not pass for a free group.
+//! the volume in the order that they were made, so after a crash no fork has a gap. A list counts its
+//! writes in the entry of its own extent, so one that is lost or set back is noticed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use onecopy_client::{BLOCK_SIZE, EngineCompletion, EngineRequest, EngineVolume, Placement};
 use onecopy_postgres_channel::Fork;
 use onecopy_wire::ZERO_BLOCK;
+use serde::{Deserialize, Serialize};
 
 use crate::attachment::STORAGE_TIMEOUT;
 
@@ -18,8 +19,8 @@ use crate::attachment::STORAGE_TIMEOUT;
 pub const EXTENT: u64 = 128;
 const ENTRY_BYTES: usize = 16;
 const GROUP: u64 = (BLOCK_SIZE / ENTRY_BYTES) as u64;
-/// The entry of a wholly free group's own extent. It reads as free.
-const ALL_FREE: &[u8; ENTRY_BYTES] = b"all are free\0\0\0\0";
+/// As many as fit beside the head.
+const TALLIES: u64 = 512;
 const READS_AT_ONCE: usize = 256;
 
 pub fn first_block(extent: u64) -> u64 {
@@ -65,6 +66,23 @@ impl Use {
     }
 }
 
+/// What the head knows of the table.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Listed {
+    /// So many groups have a list, without a gap, up to the last that is in use.
+    groups: u64,
+    /// How often those have been written. Groups that are [`TALLIES`] apart share a sum.
+    writes: Vec<u64>,
+}
+
+#[derive(Default)]
+struct List {
+    /// Whether any of its extents is in use.
+    is_used: bool,
+    /// These are its first 8 bytes, which leave that entry free.
+    writes: u64,
+}
+
 pub struct Extents {
     volume: EngineVolume,
     /// Of whole groups.
@@ -73,16 +91,20 @@ pub struct Extents {
     garbage: BTreeSet<u64>,
     /// The one group that may differ from the volume.
     unsaved: Option<u64>,
-    /// The groups that have a list on the volume, and whether it has any extent in use.
-    lists: BTreeMap<u64, bool>,
+    /// The groups that have a list on the volume.
+    lists: BTreeMap<u64, List>,
 }
 
 impl Extents {
     pub fn load(volume: &EngineVolume) -> Result<Self> {
         let (uses, free, garbage, unsaved, lists) = Default::default();
         let mut this = Self { volume: volume.clone(), uses, free, garbage, unsaved, lists };
-        for (group, list) in read_lists(volume)? {
-            this.lists.insert(group, !list.starts_with(ALL_FREE));
+        // A group that is wholly free may look unwritten, and others may follow it.
+        let firsts = (0..volume.blocks()).step_by(first_block(GROUP) as usize);
+        for (block, list) in read_nonzero(volume, firsts)? {
+            let writes = u64::from_le_bytes(*list.first_chunk().expect("it is a block"));
+            let group = block / first_block(GROUP);
+            this.lists.insert(group, List { is_used: is_used(&list), writes });
             while (this.uses.len() as u64) < group * GROUP {
                 this.push(Use::Free);
             }
@@ -93,29 +115,55 @@ impl Extents {
         Ok(this)
     }
 
-    /// How many groups have a list, without a gap, up to the last that is in use.
-    pub fn listed_groups(&self) -> u64 {
-        (0..self.used_groups()).take_while(|group| self.lists.contains_key(group)).count() as u64
+    pub fn listed(&self) -> Listed {
+        let groups = (0..self.used_groups()).take_while(|group| self.lists.contains_key(group));
+        self.tally(groups.count() as u64)
     }
 
-    /// Fails unless so many groups have a list. Writes those that 0.4.0 has left out.
-    pub fn require_lists(&mut self, groups: u64) -> Result<()> {
-        if let Some(lost) = (0..groups).find(|group| !self.lists.contains_key(group)) {
-            bail!(
+    /// Fails if a list is lost or older than it was. Writes those that 0.4.0 has left out.
+    pub fn require_lists(&mut self, listed: &Listed) -> Result<()> {
+        let used = self.used_groups();
+        // Groups are taken in order, so the next may have come into use since the head was written.
+        let groups = 0..listed.groups.max(used + 1);
+        let unlisted = Vec::from_iter(groups.filter(|group| !self.lists.contains_key(group)));
+        for &group in &unlisted {
+            ensure!(
+                group >= listed.groups && self.is_blank(group)?,
                 "it has lost block {}, which says where some of its pages are; restore a backup",
-                first_block(lost * GROUP)
+                first_block(group * GROUP)
             );
         }
-        for group in 0..self.used_groups() {
-            if !self.lists.contains_key(&group) {
-                self.set(group * GROUP, Use::Free)?;
-            }
+        ensure!(
+            self.tally(listed.groups)
+                .writes
+                .iter()
+                .zip(&listed.writes)
+                .all(|(now, then)| now >= then),
+            "it has lost blocks that say where its pages are, and has older ones; restore a backup"
+        );
+        for group in unlisted.into_iter().filter(|&group| group < used) {
+            self.set(group * GROUP, Use::Free)?;
         }
         self.save()
     }
 
+    fn tally(&self, groups: u64) -> Listed {
+        let mut writes = vec![0_u64; groups.min(TALLIES) as usize];
+        for (group, list) in self.lists.range(..groups) {
+            let sum = &mut writes[(group % TALLIES) as usize];
+            *sum = sum.saturating_add(list.writes);
+        }
+        Listed { groups, writes }
+    }
+
+    /// Whether each extent of the group starts with zeros, as a free one does.
+    fn is_blank(&self, group: u64) -> Result<bool> {
+        let firsts = (group * GROUP..(group + 1) * GROUP).map(first_block);
+        Ok(read_nonzero(&self.volume, firsts.filter(|&it| it < self.volume.blocks()))?.is_empty())
+    }
+
     fn used_groups(&self) -> u64 {
-        self.lists.iter().rfind(|(_, is_used)| **is_used).map_or(0, |(group, _)| group + 1)
+        self.lists.iter().rfind(|(_, list)| list.is_used).map_or(0, |(group, _)| group + 1)
     }
 
     /// Every extent of a fork, with the fork and its index there.
@@ -160,11 +208,9 @@ impl Extents {
         if let Some(group) = self.unsaved.take() {
             let uses = &self.uses[(group * GROUP) as usize..][..GROUP as usize];
             let mut list = Vec::from_iter(uses.iter().flat_map(|used| used.encode()));
-            let is_used = list != ZERO_BLOCK;
-            if !is_used {
-                list[..ENTRY_BYTES].copy_from_slice(ALL_FREE);
-            }
-            self.lists.insert(group, is_used);
+            let known = self.lists.entry(group).or_default();
+            *known = List { is_used: is_used(&list), writes: known.writes + 1 };
+            list[..8].copy_from_slice(&known.writes.to_le_bytes());
             self.volume.write(first_block(group * GROUP), &list, Placement::Uncached)?;
         }
         Ok(())
@@ -186,26 +232,30 @@ impl Extents {
     }
 }
 
-/// The lists that are not all zeros, by group. Every one is read, since a group that is wholly free
-/// looks unwritten after an export and an import, and others may follow it.
-fn read_lists(volume: &EngineVolume) -> Result<BTreeMap<u64, Vec<u8>>> {
-    let (mut queue, mut lists) = (volume.queue(READS_AT_ONCE)?, BTreeMap::new());
-    let groups = volume.blocks().div_ceil(first_block(GROUP));
-    for first in (0..groups).step_by(READS_AT_ONCE) {
-        let batch = first..groups.min(first + READS_AT_ONCE as u64);
-        for group in batch.clone() {
-            queue.submit(group, EngineRequest::ReadUncached(first_block(group * GROUP)))?;
+fn is_used(list: &[u8]) -> bool {
+    list[ENTRY_BYTES..] != ZERO_BLOCK[ENTRY_BYTES..]
+}
+
+/// Those of the blocks that are not all zeros.
+fn read_nonzero(
+    volume: &EngineVolume,
+    blocks: impl Iterator<Item = u64>,
+) -> Result<BTreeMap<u64, Vec<u8>>> {
+    let (mut queue, mut found) = (volume.queue(READS_AT_ONCE)?, BTreeMap::new());
+    for batch in Vec::from_iter(blocks).chunks(READS_AT_ONCE) {
+        for &block in batch {
+            queue.submit(block, EngineRequest::ReadUncached(block))?;
         }
         for _ in batch {
             let EngineCompletion { tag, result } =
                 queue.wait(STORAGE_TIMEOUT).context("no answer")?;
             let page = result?.page.expect("a read gives a page");
             if page[..] != ZERO_BLOCK {
-                lists.insert(tag, page.to_vec());
+                found.insert(tag, page.to_vec());
             }
         }
     }
-    Ok(lists)
+    Ok(found)
 }
 
 #[cfg(test)]

@@ -18,6 +18,7 @@ use onecopy_postgres_channel::{Counter, Counters, Fork};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 
+pub use self::extents::Listed;
 use self::extents::{Extents, Use, first_block};
 pub use self::placement::{Placement, is_own};
 use crate::attachment::STORAGE_TIMEOUT;
@@ -55,10 +56,10 @@ impl Space {
         Ok(Self { volume: volume.clone(), table, placement })
     }
 
-    /// Fails unless the table is as whole as it was when [`Placement::listed_groups`] was this.
-    pub fn require_lists(&self, groups: u64) -> Result<()> {
+    /// Fails unless the table is as whole and as new as it was when [`Placement::listed`] was this.
+    pub fn require_lists(&self, listed: &Listed) -> Result<()> {
         let mut table = self.table.lock();
-        table.require_lists(groups)?;
+        table.require_lists(listed)?;
         self.list(&mut table)
     }
 
@@ -171,8 +172,8 @@ impl Space {
     fn list(&self, table: &mut Extents) -> Result<()> {
         self.note_changes(table)?;
         table.save()?;
-        let groups = table.listed_groups();
-        self.placement().listed_groups = groups;
+        let listed = table.listed();
+        self.placement().listed = listed;
         Ok(())
     }
 

@@ -1,5 +1,5 @@
 //! Makes the working directory match the skeleton. It changes only what differs, and flushes only
-//! WAL segments, as the next start compares all the rest again.
+//! WAL segments and slots, as the next start compares all the rest again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -22,7 +22,7 @@ use crate::instance::layout::{
 pub struct Kept {
     /// Segments, and timelines' histories.
     pub wal: bool,
-    /// Patroni copies these into a stopped standby.
+    /// Patroni copies these into a stopped standby, also over those that it has.
     pub slots: bool,
 }
 
@@ -37,6 +37,9 @@ impl Skeleton {
                 (&Entry::Relation(length), _) => make_sparse_files(path, length),
                 (Entry::File(contents), kind) => match fs::read(path).map(|it| Digest::of(&it)) {
                     Ok(local) if local == contents.digest => Ok(()),
+                    Ok(_) if kept.slots && path.starts_with(SLOTS) && is_slot(&fs::read(path)?) => {
+                        Ok(())
+                    }
                     // It has grown since it was stored.
                     Ok(local)
                         if kind == Kind::Segment && local.length == contents.digest.length =>
@@ -47,6 +50,9 @@ impl Skeleton {
                     _ if kind == Kind::Segment => {
                         durable::replace(path.as_ref(), &contents.read(blocks)?, 0o666)
                     }
+                    // The old one must not come back, as it would count as brought.
+                    _ if path.starts_with(SLOTS) => fs::write(path, contents.read(blocks)?)
+                        .and_then(|()| File::open(path)?.sync_all()),
                     _ => fs::write(path, contents.read(blocks)?),
                 },
             };
@@ -134,6 +140,11 @@ impl Skeleton {
         }
         Ok(())
     }
+}
+
+/// A slot's file has a magic number, and then the checksum of its rest.
+fn is_slot(bytes: &[u8]) -> bool {
+    bytes.len() > 8 && bytes[4..8] == onecopy_wire::crc32c(&bytes[8..]).to_ne_bytes()
 }
 
 fn make_sparse_files(first: &str, length: u32) -> std::io::Result<()> {

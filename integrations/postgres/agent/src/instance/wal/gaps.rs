@@ -1,18 +1,27 @@
 //! Decides whether a start can do without blocks that the log has lost.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 
-use super::Segments;
 use super::page::PAGE;
 use super::piece::Piece;
-use super::segment::ready_status;
+use super::segment::done_status;
+use super::{Seals, Segments};
 use crate::instance::skeleton::Skeleton;
+
+/// Who is going to read the WAL.
+#[derive(Clone, Copy)]
+pub struct Needs {
+    /// Recovery reads nothing before this LSN's page but its segment's header, and fails without that.
+    pub redo: u64,
+    /// Whether each segment goes to an archive.
+    pub archives: bool,
+}
 
 pub struct Gaps<'a> {
     segments: Segments,
     skeleton: &'a Skeleton,
-    /// Recovery reads nothing before this LSN but its segment's header, and fails without that.
-    redo: u64,
+    seals: &'a Seals,
+    needs: Needs,
     /// The timeline and end of the last piece.
     last: Option<(u32, u64)>,
     /// The first block that is missing since.
@@ -20,28 +29,40 @@ pub struct Gaps<'a> {
 }
 
 impl<'a> Gaps<'a> {
-    pub fn new(segments: Segments, skeleton: &'a Skeleton, redo: u64) -> Self {
-        Self { segments, skeleton, redo: redo - redo % PAGE, last: None, missing: None }
+    pub fn new(segments: Segments, skeleton: &'a Skeleton, seals: &'a Seals, needs: Needs) -> Self {
+        Self { segments, skeleton, seals, needs, last: None, missing: None }
     }
 
     pub fn miss(&mut self, block: u64) {
         self.missing.get_or_insert(block);
     }
 
-    /// Fails if recovery or the archive needs what is missing before this piece. Other readers
-    /// check each record, and so report the gap.
+    /// Fails if recovery or the archive needs what is missing before this piece. Other readers get
+    /// an error when they come to it.
     pub fn pass(&mut self, piece: &Piece) -> Result<()> {
         let last = self.last.replace((piece.timeline, piece.end()));
         let Some(block) = self.missing else { return Ok(()) };
         let earliest = piece.start.saturating_sub((piece.number - block) * PAGE);
         let (timeline, start) = last.unwrap_or((piece.timeline, earliest));
-        let is_due = |at| self.skeleton.has(&ready_status(&self.segments.path(timeline, at)));
-        let is_past = timeline == piece.timeline && (start..=self.redo).contains(&piece.start);
-        if is_past && !is_due(start) && !is_due(piece.start) {
-            crate::log(format_args!("block {block} of the WAL is lost, but recovery starts later"));
-            self.missing = None;
+        let redo = self.needs.redo - self.needs.redo % PAGE;
+        if timeline != piece.timeline || !(start..=redo).contains(&piece.start) {
+            return self.finish();
         }
-        self.finish()
+        let is_due = |at| {
+            let path = self.segments.path(timeline, at);
+            let is_kept = self.skeleton.has(&path) || piece.number >= self.skeleton.log_block();
+            self.needs.archives && is_kept && !self.skeleton.has(&done_status(&path))
+        };
+        let firsts = start - self.segments.offset(start)..piece.start;
+        ensure!(
+            !firsts.step_by(self.segments.0 as usize).any(is_due),
+            "block {block} of its WAL is missing, and has not been archived; to go on with a gap in \
+             the archive, turn archive_mode off until that WAL is removed, and take a new backup"
+        );
+        crate::log(format_args!("block {block} of the WAL is lost, but recovery starts later"));
+        self.seals.note_lost(timeline, start..piece.start);
+        self.missing = None;
+        Ok(())
     }
 
     pub fn finish(&self) -> Result<()> {

@@ -29,6 +29,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 pub use chunks::Chunks;
+pub use gaps::Needs;
 pub use groups::Groups;
 pub use restore::restore;
 pub use seals::Seals;

@@ -9,7 +9,7 @@ use super::chunks::CHUNK;
 use super::files::Files;
 use super::gaps::Gaps;
 use super::piece::Piece;
-use super::{Anchor, Chunks, Seals, Segments, TAILS};
+use super::{Anchor, Chunks, Needs, Seals, Segments, TAILS};
 use crate::instance::blocks::Blocks;
 use crate::instance::skeleton::Skeleton;
 
@@ -28,14 +28,16 @@ pub fn restore(
     blocks: &mut Blocks,
     anchor: &Anchor,
     skeleton: &Skeleton,
-    redo: u64,
+    mut needs: Needs,
     new_run: u64,
 ) -> Result<Restored> {
     let chunks = Chunks::load(blocks, anchor)?;
-    let redo = if skeleton.has("backup_label") { 0 } else { redo };
+    if skeleton.has("backup_label") {
+        needs.redo = 0;
+    }
     let seals = Seals::new(anchor.segments);
     // Later ones may have WAL that the volume lacks. The log gets them as they are replayed.
-    let is_past = |path: &&str| anchor.segments.start(path) + anchor.segments.0 <= redo;
+    let is_past = |path: &&str| anchor.segments.start(path) + anchor.segments.0 <= needs.redo;
     for path in skeleton.moved_segments().filter(is_past) {
         let bytes = skeleton.restore_in_place(blocks, path)?;
         seals.note(Segments::timeline(path), anchor.segments.start(path), &bytes);
@@ -43,7 +45,7 @@ pub fn restore(
     let mut files = Files::new(anchor.segments, skeleton, &seals);
     let tails = blocks.read(TAILS)?;
     let stored = anchor.run_start.max(skeleton.log_block()).max(Piece::stored(&tails, anchor.run));
-    let gaps = Gaps::new(anchor.segments, skeleton, redo);
+    let gaps = Gaps::new(anchor.segments, skeleton, &seals, needs);
     read_chunks(blocks, anchor, &chunks, stored, gaps, &mut files)?;
 
     let tails = tails.chunks(BLOCK_SIZE).filter_map(Piece::decode);

@@ -1,6 +1,7 @@
 //! A seal for each page of WAL that the volume has. Those who pass WAL on undecoded check it by these.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use onecopy_client::BLOCK_SIZE;
 use onecopy_postgres_channel::{Seal, Wal};
@@ -13,6 +14,7 @@ use super::page::PAGE;
 struct State {
     /// By each file's timeline and first LSN.
     files: BTreeMap<(u32, u64), Vec<Seal>>,
+    lost: Vec<(u32, Range<u64>)>,
     /// The timeline, LSN and position from which PostgreSQL last said that WAL goes on.
     followed: (u32, u64, u64),
 }
@@ -36,11 +38,18 @@ impl Seals {
         seals.extend(bytes.chunks(BLOCK_SIZE).map(Seal::of));
     }
 
+    pub fn note_lost(&self, timeline: u32, range: Range<u64>) {
+        self.state.lock().lost.push((timeline, range.start - range.start % PAGE..range.end));
+    }
+
     /// That of the page with this LSN.
     pub fn get(&self, wal: &Wal, timeline: u32, lsn: u64) -> Seal {
         let (file, index) = self.place(timeline, lsn);
-        let seal = self.catch_up(wal).files.get(&file).and_then(|it| it.get(index).copied());
-        seal.unwrap_or(Seal::NONE)
+        let state = self.catch_up(wal);
+        if state.lost.iter().any(|it| it.0 == timeline && it.1.contains(&(lsn - lsn % PAGE))) {
+            return Seal::LOST;
+        }
+        state.files.get(&file).and_then(|it| it.get(index).copied()).unwrap_or(Seal::NONE)
     }
 
     /// PostgreSQL keeps no file that starts before this LSN.

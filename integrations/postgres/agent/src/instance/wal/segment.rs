@@ -45,3 +45,8 @@ impl Segments {
 pub fn ready_status(path: &str) -> String {
     format!("{WAL}/archive_status{}.ready", &path[WAL.len()..])
 }
+
+/// The one that says that it has been archived.
+pub fn done_status(path: &str) -> String {
+    format!("{WAL}/archive_status{}.done", &path[WAL.len()..])
+}

@@ -1,0 +1,4 @@
+CREATE FUNCTION onecopy_drop_orphans() RETURNS SETOF text
+AS 'MODULE_PATHNAME' LANGUAGE C;
+
+REVOKE ALL ON FUNCTION onecopy_drop_orphans FROM PUBLIC;
