@@ -8,6 +8,8 @@
 
 **Fix.** Both have only their own shard reviewed.
 
-**Test.** The script, in CI. **Cost:** none known.
+**Cost:** none known.
 
-**Left.** A heartbeat, a hello or a tick still reviews every active shard. The cases with 32 nodes or 8,192 shards were not rerun.
+**Still open.** The failover held in both runs that got that far. But in 2 of 5 starts the new cluster did not settle, within 30 s and within 120 s, on a debug build and a busy host.
+Each shard that changes its members or ends a resync calls `beat_now`, and that heartbeat lists every unsettled shard and has both ends review them all. The servers then fall silent, and put each other out.
+Heartbeats should be sent once for a batch of events, but still before any message that rests on a new entry. So the script stays an expected failure, and often passes.
