@@ -8,6 +8,7 @@ import signal
 import sqlite3
 import subprocess
 from ctypes import CFUNCTYPE, byref, c_char_p, c_int, c_int64, c_void_p
+from functools import partial
 
 from volumes import CASE, READ_ONLY, WRITABLE, answer, connect, freeze_during
 
@@ -158,13 +159,14 @@ def lost():
         assert total(connect(uri)) == 800_000
 
 
-def waits(start, fault, mend):
+def waits(start, fault, mend, before=lambda: None):
     """Gives a child's total, if it has one within 15 s of `mend`. It meets `fault` once nothing can fail its call."""
     source, sink = os.pipe()
     if (child := os.fork()) == 0:
         os.dup2(sink, 2)
         connection, calls = connect(), []
         connection.executescript(start)
+        before()
         connection.set_trace_callback(calls.append)
         # Python's first call only asks for the size.
         connection.set_progress_handler(lambda: len(calls) == 2 and calls.append(fault()), 1)
@@ -205,7 +207,10 @@ def outage():
             os.kill(server["pid"], number)
 
     start = "BEGIN; SELECT * FROM transfers"
-    first, last = waits(start, lambda: tell_servers(signal.SIGSTOP), lambda: tell_servers(signal.SIGCONT))
+    stop, resume = (partial(tell_servers, it) for it in [signal.SIGSTOP, signal.SIGCONT])
+    # By then the call has its copy, and needs no server.
+    assert waits(start, stop, resume)[0] == b"500000\n"
+    first, last = waits(start, lambda: None, resume, before=stop)
     assert b"and waits" in first and last == b"500000\n", (first, last)
 
 
