@@ -22,6 +22,9 @@ The message that barred another's copy is no longer sent, and two guards went wi
 | One mark for the whole store | A third server that is given the shard would vouch for a copy whose mirror's disk is lost. |
 | Accept every lone copy that its CRC tells apart | Serves [wrong pages with a private seed](115-upgrades-refuse.md). |
 
+**What failed.** The first `blocks.converted` had a record before the conversion, for which a full disk has no room, and the server did not start. It is now empty until then, and no start depends on it.
+The first fix also failed reads at once when the only partner was declared lost, even while that was starting again. They wait as before, until some server has answered. `an_upgrade_on_a_full_disk_serves_the_data` showed both.
+
 **Also.** `needs_comparing` skipped its look-up if the shard counted no unconfirmed block, and one with a flaw counts only as damaged. It now looks in both cases.
 That could have served an uncompared page only beside a write under way, but the fix keeps such flaws, so `a_wrong_page_does_not_repair_a_rotten_copy` depends on it.
 

@@ -186,7 +186,7 @@ fn an_upgrade_on_a_full_disk_serves_the_data() {
     cluster.restart(server(0)).unwrap();
     let answers = |state| !matches!(state, ServerState::Down | ServerState::Silent);
     cluster.wait_until(PATIENCE, |status| answers(status.servers[0].state)).unwrap();
-    Onecopy::new("declare-lost 1 --yes").cluster(cluster.file_path()).ok();
+    Onecopy::new("declare-lost 1 --yes --accept-data-loss").cluster(cluster.file_path()).ok();
     cluster.wait_until(PATIENCE, |status| status.shards.not_serving.is_empty()).unwrap();
     let options = Options { timeout: Duration::from_secs(2), ..Options::default() };
     let volume = Client::connect(cluster.file(), options).unwrap().volume("db").unwrap();

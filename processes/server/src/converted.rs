@@ -9,6 +9,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use onecopy_cluster::{DataDir, replace_file};
+use onecopy_os::durable;
 use onecopy_server_rules::disk::{Disk, ShardState};
 use onecopy_store::{Store, Tiers};
 use onecopy_wire::ShardId;
@@ -18,17 +19,16 @@ use crate::{ServerError, record};
 
 const NAME: &str = "blocks.converted";
 
-/// `None` stands for all that the store holds, from before its conversion until it first serves.
-type Stored = Option<BTreeSet<u32>>;
-
-/// A crash may come between the conversion and [`shards`].
+/// An empty file, which even a full disk takes, stands for all that the store holds. A crash may come
+/// between the conversion and [`shards`].
 pub fn note_before_opening(dir: &DataDir) -> Result<(), ServerError> {
-    let is_noted = dir.path().join(NAME).try_exists()?;
+    let path = dir.path().join(NAME);
+    let is_noted = path.try_exists()?;
     if is_noted || dir.identity().starts.is_empty() {
         match Store::is_in_format_1(dir.path())? {
-            Some(true) => write(dir, &None)?,
+            Some(true) => write(dir, &[])?,
             // The next store is an empty one.
-            None if is_noted => write(dir, &Some(BTreeSet::new()))?,
+            None if is_noted => remove(&path)?,
             Some(false) | None => {}
         }
     }
@@ -37,31 +37,32 @@ pub fn note_before_opening(dir: &DataDir) -> Result<(), ServerError> {
 
 /// Call it before the store takes any record.
 pub fn shards(dir: &DataDir, store: &Tiers, map: &ClusterMap) -> io::Result<BTreeSet<ShardId>> {
-    let stored = read(dir.path());
-    let was_held = |&shard: &ShardId| match &stored {
-        None => *store.state(shard) != ShardState::default(),
-        // An earlier release converted stores, and kept no list.
-        Some(shards) => shards.contains(&shard.0) || store.damage(shard).unconfirmed > 0,
+    let bytes = fs::read(dir.path().join(NAME)).ok();
+    let is_all = bytes.as_ref().is_some_and(Vec::is_empty);
+    let listed: BTreeSet<u32> = bytes.and_then(|it| record::parse(&it)).unwrap_or_default();
+    let was_held = |&shard: &ShardId| {
+        listed.contains(&shard.0)
+            || is_all && *store.state(shard) != ShardState::default()
+            // An earlier release converted stores, and kept no list.
+            || store.damage(shard).unconfirmed > 0
     };
     let shards = BTreeSet::from_iter(map.shards.iter().map(|it| it.shard).filter(was_held));
-    let list = Some(shards.iter().map(|shard| shard.0).collect());
-    if list != stored
-        && let Err(cause) = write(dir, &list)
-    {
-        // With no list, the next start would count the shards that come meanwhile.
-        if stored.is_none() {
-            return Err(cause);
-        }
-        tracing::warn!("cannot write {NAME}: {cause}");
+    let list = BTreeSet::from_iter(shards.iter().map(|shard| shard.0));
+    if is_all || list != listed {
+        write(dir, &record::encode(&list))?;
     }
     Ok(shards)
 }
 
-fn read(dir: &Path) -> Stored {
-    let stored = fs::read(dir.join(NAME)).ok().and_then(|bytes| record::parse(&bytes));
-    stored.unwrap_or(Some(BTreeSet::new()))
+/// No start waits for room for it. An empty file must not outlast this one, as other shards may come.
+fn write(dir: &DataDir, bytes: &[u8]) -> io::Result<()> {
+    let path = dir.path().join(NAME);
+    dir.with_reserve(|| replace_file(&path, bytes)).or_else(|cause| {
+        tracing::warn!("cannot write {NAME}, so some blocks may need `onecopy recover`: {cause}");
+        if path.try_exists()? { remove(&path) } else { Ok(()) }
+    })
 }
 
-fn write(dir: &DataDir, stored: &Stored) -> io::Result<()> {
-    dir.with_reserve(|| replace_file(&dir.path().join(NAME), &record::encode(stored)))
+fn remove(path: &Path) -> io::Result<()> {
+    fs::remove_file(path).and_then(|()| durable::sync_parent(path))
 }

@@ -359,7 +359,8 @@ impl Search {
         let host = &*cx.host;
         // A disk that reads nothing may come back with the copy that settles an offer.
         let has_read = is_alone || self.is_rotten || host.health.disk().reads().reads_others();
-        if !self.offers.is_empty() && !has_read {
+        // Nor is a lone copy lost before any other server has answered.
+        if !self.offers.is_empty() && !has_read || is_alone && self.refused.is_empty() {
             return LoadFailure::NoAnswer;
         }
         let has_answered = |id| self.refused.contains(&id) || self.offers.has(id);
