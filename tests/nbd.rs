@@ -312,9 +312,7 @@ fn block_status_calls_nothing_a_hole_that_another_gateway_has_written() {
 
 #[test]
 fn an_exclusive_gateway_keeps_a_second_out_and_is_fenced_once_it_has_frozen() {
-    let cluster = TestCluster::start(2);
-    cluster.onecopy("volume create disk --size 64MiB").ok();
-    let first = Gateway::start(&cluster, "disk --exclusive");
+    let (cluster, first) = start_exclusive();
     let mut old = first.connect();
     old.write(0, &vec![1; 8 * MIB]);
     assert!(old.read(0, 8 * MIB) == vec![1; 8 * MIB]);
@@ -334,6 +332,62 @@ fn an_exclusive_gateway_keeps_a_second_out_and_is_fenced_once_it_has_frozen() {
     );
     assert!(second.end(Signal::TERM));
     assert_eq!(Gateway::start(&cluster, "disk").connect().read(0, 4), b"new\x01");
+}
+
+fn start_exclusive() -> (TestCluster, Gateway) {
+    let cluster = TestCluster::start(2);
+    cluster.onecopy("volume create disk --size 64MiB").ok();
+    let gateway = Gateway::start(&cluster, "disk --exclusive");
+    (cluster, gateway)
+}
+
+/// As many as a socket holds for a gateway that is frozen.
+const PARTING_BLOCKS: usize = 8;
+
+fn write_and_leave(mut client: NbdClient, byte: u8) {
+    for block in 0..PARTING_BLOCKS {
+        client.send(WRITE, 0, (block * BLOCK_SIZE) as u64, BLOCK_SIZE, &[byte; BLOCK_SIZE]);
+    }
+    client.send(DISCONNECT, 0, 0, 0, &[]);
+}
+
+#[test]
+fn an_exclusive_gateway_carries_out_writes_before_disc_ahead_of_later_requests() {
+    let (_cluster, gateway) = start_exclusive();
+    let mut later = gateway.connect();
+    for round in 1..=10 {
+        let [first, second] = [gateway.connect(), gateway.connect()];
+        send_signal(&gateway.process.0, Signal::STOP);
+        write_and_leave(first, 100);
+        write_and_leave(second, round);
+        later.send(WRITE, 0, 0, BLOCK_SIZE, &[200; BLOCK_SIZE]);
+        send_signal(&gateway.process.0, Signal::CONT);
+        assert_eq!(later.reply(), (0, 0));
+        let mut expected = vec![round; PARTING_BLOCKS * BLOCK_SIZE];
+        expected[..BLOCK_SIZE].fill(200);
+        assert!(later.read(0, expected.len()) == expected, "round {round}");
+    }
+}
+
+#[test]
+fn so_it_does_before_it_stops_but_not_once_it_has_been_replaced() {
+    let (cluster, mut first) = start_exclusive();
+    let client = first.connect();
+    send_signal(&first.process.0, Signal::STOP);
+    write_and_leave(client, 1);
+    send_signal(&first.process.0, Signal::TERM);
+    assert!(first.end(Signal::CONT));
+
+    first.restart(&cluster);
+    let client = first.connect();
+    send_signal(&first.process.0, Signal::STOP);
+    write_and_leave(client, 2);
+    thread::sleep(Duration::from_secs(3));
+    let second = Gateway::start(&cluster, "disk --exclusive");
+    send_signal(&first.process.0, Signal::TERM);
+    first.end(Signal::CONT);
+    let length = PARTING_BLOCKS * BLOCK_SIZE;
+    assert!(second.connect().read(0, length) == vec![1; length]);
 }
 
 /// Returns a gateway that `signal` ended under a client, after another volume's start and stop.

@@ -90,6 +90,13 @@ fn a_discard_gives_zeros_with_the_options_of_the_manuals_recipe() {
     assert_eq!(gateway.connect().read(0, 3), [0; 3]);
 }
 
+/// The command of the manual's recipe that begins so, with its paths in the working directory.
+fn recipe(program: &str) -> String {
+    let manual = include_str!("../docs/nbd.md").replace("\\\n", "");
+    let line = manual.lines().find(|it| it.starts_with(program)).unwrap();
+    line.split('#').next().unwrap().replace("/run/", "").replace("/srv/db", "data")
+}
+
 /// A machine that has a gateway's volume as its disk, by the manual's recipe for FUSE.
 struct Host {
     _daemon: Process,
@@ -106,12 +113,13 @@ impl Host {
             command.stdin(Stdio::piped()).stdout(Stdio::piped());
             Process(spawn_tied(command).unwrap())
         };
-        let (socket, ready) = (gateway.socket.display(), gateway.socket.with_extension("pid"));
-        let daemon = spawn(format!(
-            "mkdir -p data; touch disk; exec unshare --mount qemu-storage-daemon --pidfile {ready:?} \
-             --blockdev nbd,node-name=d,server.type=unix,server.path={socket},reconnect-delay=86400,discard=unmap \
-             --export fuse,id=d,node-name=d,mountpoint=disk,writable=on"
-        ));
+        let (socket, ready) =
+            (gateway.socket.to_str().unwrap(), gateway.socket.with_extension("pid"));
+        // It stays in the foreground, so that it ends with the test.
+        let daemon = recipe("qemu-storage-daemon").replace("disk.sock", socket);
+        let daemon = daemon.replace("--daemonize", &format!("--pidfile {ready:?}"));
+        let touch = recipe("touch");
+        let daemon = spawn(format!("mkdir -p data; {touch}; exec unshare --mount {daemon}"));
         eventually("the disk is there", || ready.exists());
         let pid = daemon.0.id();
         let mut shell = spawn(format!("exec nsenter -t {pid} --mount --wd unshare --mount sh -e"));
@@ -138,7 +146,7 @@ fn an_unpatched_database_on_a_file_system_keeps_every_commit() {
     cluster.onecopy("volume create disk --size 48MiB").ok();
     let mut gateway = Gateway::start(&cluster, "disk --exclusive");
     let mut first = Host::start(&cluster, &gateway);
-    first.run("/sbin/mkfs.ext4 -q -b 4096 disk; mount -o loop disk data");
+    first.run(&format!("/sbin/{} >&2; {}", recipe("mkfs"), recipe("mount")));
     first.run("sqlite3 data/db 'pragma journal_mode = wal; create table rows (bytes)'");
     first.run(COMMITS);
     cluster.kill(server(0));
@@ -152,7 +160,7 @@ fn an_unpatched_database_on_a_file_system_keeps_every_commit() {
     drop(first);
     let gateway = Gateway::start(&cluster, "disk --exclusive");
     let mut second = Host::start(&cluster, &gateway);
-    second.run("mount -o loop disk data");
+    second.run(&recipe("mount"));
     let found = second.run("sqlite3 data/db 'pragma integrity_check; select count(*) from rows'");
     assert_eq!(found, ["ok", "60"]);
     second.run("umount data; /sbin/e2fsck -fn disk");

@@ -17,3 +17,14 @@ But when it was frozen while a client wrote, sent `DISC` and closed, it overwrot
 A condition cannot help, as the gateway learns no version from before the close. Nor can asking the other gateways first, as a frozen one does not answer.
 
 Found by: a script that compared the gateway with NBD's specification.
+
+## Closed with `--exclusive`
+
+Every request for an attached volume comes through one gateway, and a takeover fences that. So it can keep both promises. A connection whose client said `DISC` and hung up goes on until its writes have ended.
+Every other connection, after it has read requests and before it starts them, looks whether another's client has hung up, and waits for that one. A stop waits too.
+
+**Tests.** `an_exclusive_gateway_carries_out_writes_before_disc_ahead_of_later_requests` and the one after it.
+
+**What lost,** on paper. Finishing the writes of every client that hangs up would let a killed one keep its place through an outage, which is [888](888-hung-up-connections.md).
+
+**Cost.** Three more descriptors for a connection, and one `poll` for each batch of requests if there are several connections. That was not timed. A parting write to a shard that is out holds up all of the gateway's requests.

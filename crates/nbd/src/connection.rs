@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use crate::Gateway;
 use crate::handshake::{self, Export};
 use crate::inbound::Inbound;
 use crate::jobs::Jobs;
+use crate::line::{Member, Place};
 use crate::message::{Command, Errno};
 use crate::outbound::Outbound;
 use crate::tenancy::Parting;
@@ -33,7 +35,13 @@ struct Connection {
     outbound: Outbound,
     /// The client has sent its last request.
     is_ending: bool,
+    has_said_disc: bool,
     has_written: bool,
+    has_hung_up: bool,
+    /// Only in an exclusive gateway.
+    place: Option<Place>,
+    /// The connection that the received requests wait for.
+    ahead: Option<Arc<Member>>,
 }
 
 /// Serves a client until it leaves. After any work, it polls for the file's `poll` before it sleeps.
@@ -47,9 +55,7 @@ pub fn serve(stream: UnixStream, gateway: &Gateway) {
     let has_written = connection.as_ref().is_some_and(|it| it.has_written);
     let has_left = ending.unwrap_or_else(|error| {
         match error.kind() {
-            ErrorKind::UnexpectedEof | ErrorKind::BrokenPipe | ErrorKind::ConnectionReset => {
-                return true;
-            }
+            _ if is_hang_up(&error) => return true,
             ErrorKind::WouldBlock => {
                 tracing::warn!("closed a connection: the client stalled in its handshake")
             }
@@ -69,11 +75,13 @@ impl Connection {
         stream.set_write_timeout(Some(HANDSHAKE_PATIENCE))?;
         let export =
             Export { name: volume.name(), size, read_only: volume.client().is_read_only() };
+        let place = gateway.line.as_ref().map(|it| it.join(&stream)).transpose()?;
         let Some(agreed) = handshake::negotiate(&stream, &export)? else { return Ok(None) };
         stream.set_nonblocking(true)?;
         set_socket_send_buffer_size(&stream, SEND_BUFFER)?;
+        let tie = place.as_ref().map_or(&stream, |it| &it.member.life);
         Ok(Some(Self {
-            jobs: Jobs::new(gateway, stream.try_clone()?.into()).map_err(io::Error::other)?,
+            jobs: Jobs::new(gateway, tie.try_clone()?.into()).map_err(io::Error::other)?,
             stream,
             size,
             is_read_only: export.read_only,
@@ -81,14 +89,18 @@ impl Connection {
             inbound: Inbound::default(),
             outbound: Outbound::new(agreed),
             is_ending: false,
+            has_said_disc: false,
             has_written: false,
+            has_hung_up: false,
+            place,
+            ahead: None,
         }))
     }
 
     /// Returns whether it was the client that ended it.
     fn run(&mut self, gateway: &Gateway) -> io::Result<bool> {
         let mut last_work = clock::now();
-        while !(self.is_ending && self.jobs.is_empty() && self.outbound.is_empty()) {
+        while !self.is_done() {
             let mut progressed = self.receive()? | self.jobs.advance(&mut self.outbound);
             if gateway.is_stopping.load(SeqCst) {
                 break;
@@ -97,15 +109,33 @@ impl Connection {
             let now = clock::now();
             if progressed {
                 last_work = now;
-            } else if !spin::goes_on(now, last_work + gateway.spin) && self.sleep()? {
-                return Ok(true);
+            } else if !spin::goes_on(now, last_work + gateway.spin) {
+                self.sleep()?;
             }
         }
-        Ok(self.is_ending)
+        Ok(self.is_ending || self.has_hung_up)
+    }
+
+    fn is_done(&self) -> bool {
+        self.is_ending
+            && match self.has_hung_up {
+                true => !self.jobs.has_writes(),
+                false => self.jobs.is_empty() && self.outbound.is_empty(),
+            }
+    }
+
+    /// Fails, unless the client said `DISC` and others can be made to wait for its writes.
+    fn outlast_client(&mut self) -> io::Result<()> {
+        self.has_hung_up = true;
+        // One that has only stopped reading must count as gone for the others too.
+        let _ = self.stream.shutdown(Shutdown::Both);
+        let goes_on = self.place.is_some()
+            && (self.has_said_disc || self.inbound.rest_ends_in_disc(&self.stream));
+        goes_on.then_some(()).ok_or(ErrorKind::BrokenPipe.into())
     }
 
     fn wants_bytes(&self) -> bool {
-        !self.is_ending && self.inbound.is_hungry()
+        !self.is_ending && self.ahead.is_none() && self.inbound.is_hungry()
     }
 
     /// Like the other steps, returns whether it got anywhere.
@@ -116,12 +146,17 @@ impl Connection {
         {
             (progressed, self.is_ending) = (true, count == 0);
         }
+        self.ahead =
+            self.place.as_ref().filter(|_| self.inbound.has_bytes()).and_then(Place::ahead);
         while !self.is_ending
+            && self.ahead.is_none()
             && let Some((header, payload)) = self.inbound.next(|it| self.outbound.admit(it))?
         {
             self.has_written |= header.command.writes();
             match header.range(self.size) {
-                _ if header.command == Command::Disconnect => self.is_ending = true,
+                _ if header.command == Command::Disconnect => {
+                    (self.is_ending, self.has_said_disc) = (true, true)
+                }
                 Ok(_) if self.is_read_only && header.command.writes() => {
                     self.outbound.push(&header, Err(Errno::Forbidden));
                 }
@@ -137,21 +172,35 @@ impl Connection {
     }
 
     fn send(&mut self) -> io::Result<bool> {
-        Ok(!self.outbound.is_empty() && unless_blocked(self.outbound.send(&self.stream))?.is_some())
+        if self.outbound.is_empty() {
+            return Ok(false);
+        }
+        match self.outbound.send(&self.stream) {
+            Err(error) if is_hang_up(&error) => {
+                if !self.has_hung_up {
+                    self.outlast_client()?;
+                }
+                self.outbound.send(io::sink()).map(|()| true)
+            }
+            sent => Ok(unless_blocked(sent)?.is_some()),
+        }
     }
 
-    /// Returns whether the client has hung up, so that nobody waits for what is under way.
-    fn sleep(&mut self) -> io::Result<bool> {
+    fn sleep(&mut self) -> io::Result<()> {
         let mut interest = PollFlags::empty();
         interest.set(PollFlags::IN, self.wants_bytes());
         interest.set(PollFlags::OUT, !self.outbound.is_empty());
         // A hang-up is reported whatever the interest.
-        let socket = PollFd::new(&self.stream, interest);
+        let socket = (!self.has_hung_up).then(|| PollFd::new(&self.stream, interest));
+        let ahead = self.ahead.as_ref().map(|it| PollFd::new(&it.life, PollFlags::empty()));
         let storage = self.jobs.descriptor().map_err(io::Error::other)?;
         let storage = storage.map(|queue| PollFd::from_borrowed_fd(queue, PollFlags::IN));
-        let mut sources: Vec<_> = [socket].into_iter().chain(storage).collect();
+        let mut sources: Vec<_> = [socket, ahead, storage].into_iter().flatten().collect();
         unless_blocked(poll(&mut sources, None).map_err(Into::into))?;
-        Ok(sources[0].revents().intersects(PollFlags::HUP | PollFlags::ERR))
+        if !self.has_hung_up && sources[0].revents().intersects(PollFlags::HUP | PollFlags::ERR) {
+            self.outlast_client()?;
+        }
+        Ok(())
     }
 }
 
@@ -160,6 +209,11 @@ impl Drop for Connection {
     fn drop(&mut self) {
         let _ = self.stream.shutdown(Shutdown::Both);
     }
+}
+
+fn is_hang_up(error: &io::Error) -> bool {
+    use ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    matches!(error.kind(), UnexpectedEof | BrokenPipe | ConnectionReset)
 }
 
 fn unless_blocked<T>(result: io::Result<T>) -> io::Result<Option<T>> {

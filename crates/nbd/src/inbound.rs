@@ -33,6 +33,21 @@ impl Inbound {
         self.unread.len() < REQUEST_HEADER
     }
 
+    /// Whether anything was received that is not part of a request yet.
+    pub fn has_bytes(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    /// Takes in what a client that has hung up left in the socket, which its buffer bounds.
+    pub fn rest_ends_in_disc(&mut self, mut stream: impl Read) -> bool {
+        let mut rest = self.buffer[self.unread.clone()].to_vec();
+        // A reset comes after the last byte.
+        let _ = stream.read_to_end(&mut rest);
+        (self.unread, self.buffer) = (0..rest.len(), rest.into());
+        let last = self.buffer.last_chunk().and_then(|it| Header::parse(it).ok());
+        last.is_some_and(|it| it.command == Command::Disconnect)
+    }
+
     /// Reads once, and returns how many bytes came. Call it only while hungry.
     pub fn fill(&mut self, mut stream: impl Read) -> io::Result<usize> {
         self.buffer.copy_within(self.unread.clone(), 0);

@@ -97,6 +97,10 @@ impl Jobs {
         self.turns.push_back(self.jobs.insert(job));
     }
 
+    pub fn has_writes(&self) -> bool {
+        self.jobs.iter().any(|(_, job)| job.header.command.writes())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.jobs.is_empty()
     }

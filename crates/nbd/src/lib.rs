@@ -10,6 +10,7 @@ mod handshake;
 mod inbound;
 mod job;
 mod jobs;
+mod line;
 mod listener;
 mod listings;
 mod message;
@@ -40,6 +41,7 @@ use onecopy_cluster::{ClusterFile, Control, ControlError, parse_size, parse_time
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
+use self::line::Line;
 use self::listings::Listings;
 use self::tenancy::{Guests, Tenancy};
 
@@ -114,6 +116,8 @@ struct Gateway {
     /// How long a connection polls after any work.
     spin: Duration,
     guests: Guests,
+    /// Only if it is exclusive.
+    line: Option<Arc<Line>>,
     is_stopping: AtomicBool,
 }
 
@@ -142,6 +146,7 @@ pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Re
         timeout: options.timeout,
         spin: file.poll,
         guests: Guests::default(),
+        line: options.exclusive.then(Arc::default),
         is_stopping: AtomicBool::new(false),
     });
     let attach =
@@ -152,6 +157,9 @@ pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Re
     on_ready();
     signals.forever().next();
     drop(socket_file);
+    if let Some(line) = &gateway.line {
+        line.drain(patience);
+    }
     gateway.is_stopping.store(true, SeqCst);
     client.close();
     let released = tenancy.map_or(Ok(()), |it| it.end(&gateway.guests));
