@@ -134,8 +134,9 @@ fn a_shrink_outlasts_a_server_and_its_discards_reach_that_server_later() {
     cluster.kill(server(0));
     let resized = resize.wait_with_output().unwrap();
     assert!(resized.status.success(), "{resized:?}");
-    cluster.onecopy("volume resize db --size 8MiB").ok();
+    cluster.onecopy("volume resize db --size 8MiB").fails("cannot grow until");
     rejoin(&mut cluster, server(0));
+    cluster.onecopy("volume resize db --size 8MiB").ok();
     cluster.kill(server(1));
     assert_holds(&cluster, 0..128, 0);
     let regained = cluster.client(0).volume("db").unwrap().read_many(128..BLOCKS.end).unwrap();

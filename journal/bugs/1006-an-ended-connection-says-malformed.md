@@ -19,7 +19,7 @@ These were judged from SQLite's source, and not built.
 
 **What failed.** SQLite calls the progress handler once more after a statement has ended, so at first a `ROLLBACK` that had worked was reported as interrupted.
 
-**Tests.** `an_ended_connection_does_not_call_the_schema_malformed`, `nor_does_it_answer_once_the_program_has_reset_its_limits_and_hooks`, and [the sweep](../../tests/sqlite/sweep.py).
+**Tests.** `an_ended_connection_does_not_call_the_schema_malformed`, `nor_does_it_answer_once_the_program_has_reset_its_limits_and_hooks`, and the sweep (tests/sqlite/sweep.py).
 
 **Cost.** The program's own authorizer and progress handler are gone from an ended connection.
 

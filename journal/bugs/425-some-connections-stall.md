@@ -38,7 +38,7 @@ A node whose connections to the winner then stall can only wait, as the other se
 Dialling more often would make that rarer, and never rule it out.
 
 `a_node_is_served_when_its_connections_stall_after_those_between_the_partners` shows it every time, and is expected to fail. It replaces `promises_hold_while_some_links_stall`
-among the known issues, since that one draws its stalls at random and mostly passes.
+among the known issues, since that one draws its stalls at random and mostly passes. CI has run it again since 3d818217.
 
 Found by: the review of 317d1f6.
 

@@ -145,6 +145,22 @@ fn disputed_blocks_of_an_upgraded_cluster_come_back_from_the_chosen_server() {
 }
 
 #[test]
+fn they_come_back_from_the_survivor_once_the_other_server_is_declared_lost() {
+    let dir = old_directory();
+    forge(&dir.path().join("server-1"), 101);
+    let mut cluster = upgraded(dir.path());
+    await_disputes(&cluster, 1);
+    cluster.kill(server(1));
+    let onecopy = |line| Onecopy::new(line).cluster(cluster.file_path());
+    let volume = Client::connect(cluster.file(), Options::default()).unwrap().volume("db").unwrap();
+    common::assert_holds(&volume, 102..400, 0);
+    onecopy("declare-lost 1 --yes --accept-data-loss").ok();
+    eventually("the primaries have settled", || onecopy("recover db").output().status.success());
+    assert_eq!(onecopy("recover db --restore-from 0 --yes").json()["restored"], json!([101]));
+    common::assert_holds(&volume, 100..400, 0);
+}
+
+#[test]
 fn rotten_bytes_are_not_offered_and_only_an_administrator_gets_any() {
     let cluster = filled(2);
     assert_eq!([0, 1].map(|id| rot(&cluster, id, [3])), [1, 1]);

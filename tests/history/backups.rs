@@ -419,6 +419,7 @@ fn the_only_current_disk_is_used_though_it_missed_a_cold_start() {
         COORDINATORS.into_iter().chain([server(id)]).for_each(|it| cluster.restart(it).unwrap());
         await_start(&cluster, id, starts);
         if id == 0 {
+            crate::give_up_awaited(&cluster, 1);
             write(&cluster, "v", 3);
             continue;
         }

@@ -100,6 +100,12 @@ fn expect_warning(cluster: &LocalCluster, code: &str, words: &str) {
     });
 }
 
+/// Lets its lone partners serve after a cold start.
+fn give_up_awaited(cluster: &TestCluster, id: u32) {
+    expect_warning(cluster, "server-awaited", &format!("server {id}"));
+    cluster.onecopy(&format!("declare-lost {id} --yes")).ok();
+}
+
 /// Starts whatever stops, as a service manager does, until all is well.
 #[track_caller]
 fn supervise(cluster: &mut LocalCluster) {

@@ -181,9 +181,7 @@ fn a_restarted_server_waits_for_the_partner_that_it_had_proposed() {
     COORDINATORS.into_iter().for_each(|role| cluster.restart(role).unwrap());
     let volume = cluster.client(0).volume("v").unwrap().with_timeout(Duration::from_secs(5));
     assert!(volume.read_many(BLOCKS).is_err(), "it went on alone");
-    eventually("server 1 says why it waits", || {
-        fs::read_to_string(cluster.log_path(server(1))).unwrap().contains("declare-lost 0`")
-    });
+    crate::expect_warning(&cluster, "server-awaited", "server 0");
     cluster.onecopy("declare-lost 0 --yes").ok();
     expect(&cluster, "v", 2);
 }

@@ -45,6 +45,8 @@ struct Run {
     revoked: BTreeSet<Serial>,
     round: u32,
     down: Option<u32>,
+    /// If the server that is down has, no volume grows without it.
+    missed_a_shrink: bool,
 }
 
 impl Run {
@@ -52,8 +54,9 @@ impl Run {
         let mut random = StdRng::seed_from_u64(seed);
         let mut cluster = TestCluster::start(random.random_range(2..=3));
         cluster.allow_error(" ERROR ");
-        let (volumes, writes, revoked) = Default::default();
-        let mut run = Self { cluster, random, volumes, writes, revoked, round: 0, down: None };
+        let (volumes, writes, revoked, round, down, missed_a_shrink) = Default::default();
+        let mut run =
+            Self { cluster, random, volumes, writes, revoked, round, down, missed_a_shrink };
         back_up(&run.cluster);
         for name in NAMES {
             run.create(name);
@@ -94,9 +97,14 @@ impl Run {
 
     fn resize(&mut self, name: &str) {
         let (id, blocks) = self.volumes.get_mut(name).unwrap();
-        *blocks = self.random.random_range(LARGEST / 4..=LARGEST);
-        self.cluster.onecopy(&format!("volume resize {name} --size {}KiB --yes", *blocks * 8)).ok();
-        let cut_off = BlockAddr::new(*id, *blocks)..BlockAddr::new(*id, LARGEST);
+        let (id, size) = (*id, self.random.random_range(LARGEST / 4..=LARGEST));
+        if size < std::mem::replace(blocks, size) {
+            self.missed_a_shrink |= self.down.is_some();
+        } else if self.missed_a_shrink {
+            self.heal();
+        }
+        self.cluster.onecopy(&format!("volume resize {name} --size {}KiB --yes", size * 8)).ok();
+        let cut_off = BlockAddr::new(id, size)..BlockAddr::new(id, LARGEST);
         self.writes.range_mut(cut_off).for_each(|(_, writes)| writes.push((None, None)));
     }
 
@@ -129,7 +137,7 @@ impl Run {
 
     fn heal(&mut self) {
         supervise(&mut self.cluster);
-        self.down = None;
+        (self.down, self.missed_a_shrink) = (None, false);
     }
 
     fn cold_start(&mut self) {
@@ -137,6 +145,7 @@ impl Run {
         let Some(down) = self.down else { return self.heal() };
         let others = self.cluster.processes().into_iter().filter(|&it| it != server(down));
         others.for_each(|role| self.cluster.restart(role).unwrap());
+        crate::give_up_awaited(&self.cluster, down);
     }
 
     fn old_disk(&self, id: u32) -> PathBuf {

@@ -11,7 +11,7 @@ use futures_util::stream::FuturesUnordered;
 use onecopy_cluster::VoterSet;
 use onecopy_cluster::messages::{Answer, Call, MapMark};
 use onecopy_map_rules::witness::{Positions, Tally};
-use onecopy_map_rules::{Action, Order, Source, Succession};
+use onecopy_map_rules::{Action, MapEdit, Order, Source, Succession};
 use onecopy_protocol::timing::{HEARTBEAT, LEASE};
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
@@ -73,7 +73,18 @@ async fn succeed(ids: impl Fn() -> Vec<u32>) -> ShardEntry {
         if let Some(highest) = note(entry, Version::ZERO, &ids()).await {
             return ShardEntry { floor: entry.floor.max(highest), ..entry };
         }
+        report_partner(entry).await;
         sleep(HEARTBEAT).await;
+    }
+}
+
+/// After a cold start, a lone primary has no witness until its partner has run under the map.
+async fn report_partner(entry: ShardEntry) {
+    let (Some(leader), partner) = (with(|world| world.leader()), entry.home[1]) else { return };
+    if leader.machine.ledger.borrow().state.awaited().contains_key(&partner) {
+        let edit = MapEdit::Awaited(partner, None);
+        let report = visit(leader.id, async |node| node.proposals.edit(edit).await);
+        let _ = timeout(SETTLING, report).await;
     }
 }
 

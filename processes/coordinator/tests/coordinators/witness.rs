@@ -90,6 +90,12 @@ fn a_position_outlasts_a_crash_of_all_and_then_a_change_of_the_set() {
     let (mut cluster, mut primary, _) = killed_after_a_write();
     fs::remove_dir_all(cluster.file.credentials.join("state")).unwrap();
     cluster.ids().for_each(|id| cluster.start(id));
+    // A lone primary has no witness until its partner has spoken.
+    let (entry, partner) = (primary.entry, primary.entry.home[1]);
+    let Watcher { link, .. } = Watcher::of(partner, &cluster.file, Interest::Everything);
+    link.on_promise(drop);
+    let author = onecopy_wire::Member { server: partner, ..entry.primary.unwrap() };
+    link.ask_lease(Note { author, shards: vec![], ..note_of(&link, &entry, now(), Version::ZERO) });
     assert_eq!(primary.note(Version::ZERO), primary.entry.start);
     let next = prepare(&mut cluster, &[0, 1, 3]);
     let written = primary.note(primary.entry.start.next());
