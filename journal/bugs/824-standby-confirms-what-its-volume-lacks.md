@@ -8,3 +8,5 @@
   be torn. A start drops the `.ready` of a segment that it can make only in part, and a cascading sender waits for WAL that came from an archive.
 - **Test.** `tests/cases/run 824`.
 - **Cost.** A standby confirms nothing while its volume is out. WAL that waits for replay when the receiver stops is stored twice.
+- **Since.** A review of this fix found that half a segment lost its `.ready` only if the start had made its file. After a start that was cut short, the half was archived.
+  It now loses it in any file, and replay marks it again: postgres/pg_second_start_archives_half_a_segment.py.

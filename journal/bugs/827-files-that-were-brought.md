@@ -8,3 +8,5 @@
   last run's. Removed slots and histories are logged.
 - **Test.** `tests/cases/run 827`.
 - **Cost.** None.
+- **Since.** A review of this fix found that segments from before the log were still removed, as those of an old copy. After a clean stop they now stay:
+  postgres/pg_start_deletes_old_wal_that_was_brought.py. A start writes `pg_control` last, so that an old copy never passes for the directory that stopped.

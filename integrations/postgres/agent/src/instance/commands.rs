@@ -57,6 +57,7 @@ pub fn rebuild(cluster: &Path, name: &str, directory: &Path) -> Result<()> {
     // It comes first, so that half a directory is never taken for one with pages of its own.
     run.save()?;
     super::make_directory(&mut blocks, &head, &skeleton, &mut run)?;
+    super::write_control(&head)?;
     run.save()?;
     point_at(cluster, &file, name)?;
     Ok(rustix::fs::syncfs(File::open(".")?)?)

@@ -50,6 +50,11 @@ impl Head {
         SHUT_DOWN.contains(&u32::from_ne_bytes(self.control_field(STATE)))
     }
 
+    /// All of `pg_control`.
+    pub fn control_file(&self) -> Vec<u8> {
+        [&self.control, &ZERO_BLOCK[self.control.len()..]].concat()
+    }
+
     fn control_field<const N: usize>(&self, offset: usize) -> [u8; N] {
         self.control.get(offset..).and_then(<[u8]>::first_chunk).copied().unwrap_or([0; N])
     }

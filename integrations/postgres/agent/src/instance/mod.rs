@@ -27,7 +27,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use onecopy_client::{BLOCK_SIZE, ClusterFile, EngineVolume};
+use onecopy_client::{ClusterFile, EngineVolume};
 use onecopy_os::random;
 use onecopy_postgres_channel::Channel;
 
@@ -84,16 +84,17 @@ impl Instance {
         }
 
         let mut skeleton = Skeleton::load(&mut blocks, head.skeleton)?;
-        make_directory(&mut blocks, &head, &skeleton, &mut run)?;
+        let kept = make_directory(&mut blocks, &head, &skeleton, &mut run)?;
         convert::Stamp::retire(&volume)?;
         space.reset(&skeleton.lengths())?;
-        let needs = wal::Needs { redo: head.redo(), archives };
+        let needs = wal::Needs { redo: head.redo(), archives, keeps_older: kept.saw_stop };
         let log = wal::restore(&mut blocks, &head.wal, &skeleton, needs, random::number())?;
         skeleton.forget_unused_segments();
         let seals = Arc::new(log.seals);
         let register = Arc::new(Register::take_stock(channel, Arc::clone(&seals))?);
         channel.wal().set_found(log.found.0, log.found.1);
         begin_run(&blocks, &mut head, &mut run, log.anchor)?;
+        write_control(&head)?;
 
         let chunks = Arc::new(log.chunks);
         let shipper =
@@ -119,28 +120,31 @@ fn take_head(blocks: &mut Blocks, claim: &Claim) -> Result<Head> {
     convert::convert(blocks, &claim.run, claim.stamp.as_ref())
 }
 
-/// Makes all of the working directory but the WAL that is in the log.
+/// Makes all of the working directory but `pg_control` and the WAL that is in the log.
 fn make_directory(
     blocks: &mut Blocks,
     head: &Head,
     skeleton: &Skeleton,
     run: &mut Run,
-) -> Result<()> {
-    let mut control = head.control.clone();
-    control.resize(BLOCK_SIZE, 0);
+) -> Result<Kept> {
     let wal = run.ids.contains(&head.wal.run);
-    // A copy from before the stop has the run's id too, and slots that were dropped since.
+    // A copy from before the stop has the run's id too, and files that were removed since.
     let local = layout::unless_missing(fs::read(layout::CONTROL)).context(layout::CONTROL)?;
-    let saw_stop = head.is_shut_down() && local.as_ref() == Some(&control);
-    skeleton.restore(blocks, Kept { wal, slots: wal && saw_stop })?;
-    // Beside the new `pg_control`, a slot that a power cut brought back would count as added.
+    let kept =
+        Kept { wal, saw_stop: wal && head.is_shut_down() && local == Some(head.control_file()) };
+    skeleton.restore(blocks, kept)?;
     File::open(layout::SLOTS).and_then(|it| it.sync_all()).context(layout::SLOTS)?;
     skeleton.merge_settings(blocks, &run.settings)?;
     run.settings = skeleton.settings();
     run::write_guard()?;
+    Ok(kept)
+}
+
+/// Call it once an old copy's slots and segments are gone for good, as they would count as brought.
+fn write_control(head: &Head) -> Result<()> {
     // The postmaster reads it before it starts the agent, so it is never cut short.
     let file = File::options().write(true).create(true).truncate(false).open(layout::CONTROL);
-    file.and_then(|file| file.write_all_at(&control, 0)).context(layout::CONTROL)
+    file.and_then(|file| file.write_all_at(&head.control_file(), 0)).context(layout::CONTROL)
 }
 
 /// The directory names both runs while the head changes, so that a crash costs it no WAL.

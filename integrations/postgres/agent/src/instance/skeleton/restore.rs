@@ -22,8 +22,9 @@ use crate::instance::layout::{
 pub struct Kept {
     /// Segments, and timelines' histories.
     pub wal: bool,
-    /// Patroni copies these into a stopped standby, also over those that it has.
-    pub slots: bool,
+    /// Whether it saw the last, clean stop. Then so do slots, which Patroni copies into a stopped
+    /// standby, also over those that it has.
+    pub saw_stop: bool,
 }
 
 impl Skeleton {
@@ -37,7 +38,11 @@ impl Skeleton {
                 (&Entry::Relation(length), _) => make_sparse_files(path, length),
                 (Entry::File(contents), kind) => match fs::read(path).map(|it| Digest::of(&it)) {
                     Ok(local) if local == contents.digest => Ok(()),
-                    Ok(_) if kept.slots && path.starts_with(SLOTS) && is_slot(&fs::read(path)?) => {
+                    Ok(_)
+                        if kept.saw_stop
+                            && path.starts_with(SLOTS)
+                            && is_slot(&fs::read(path)?) =>
+                    {
                         Ok(())
                     }
                     // It has grown since it was stored.
@@ -116,7 +121,7 @@ impl Skeleton {
                 Kind::Directory if directory == TABLESPACES && is_link() => false,
                 Kind::Directory if self.has(&path) => self.prune(&path, kept).map(|()| true)?,
                 Kind::Directory => {
-                    kept.slots && directory == SLOTS && Path::new(&path).join("state").exists()
+                    kept.saw_stop && directory == SLOTS && Path::new(&path).join("state").exists()
                 }
                 Kind::State if kept.wal && path.ends_with(".history") => true,
                 Kind::State | Kind::Relation(_, 0) => self.has(&path),

@@ -70,11 +70,13 @@ impl<'a> Files<'a> {
     }
 
     /// Gives the timeline and the range with which the whole records end.
-    pub fn finish(mut self) -> Result<(u32, Range<u64>)> {
+    pub fn finish(mut self, keeps_older: bool) -> Result<(u32, Range<u64>)> {
         self.end_stretch(false)?;
-        self.remove_outdated()?;
-        // A segment from an archive is stored only as far as it was replayed.
-        for (path, _) in self.written.iter().filter(|(_, it)| it.is_new && !it.is_full) {
+        if !keeps_older {
+            self.remove_outdated()?;
+        }
+        // A segment from an archive is stored only as far as it was replayed. Replay marks it again.
+        for (path, _) in self.written.iter().filter(|(_, it)| !it.is_full) {
             let status = ready_status(path);
             unless_missing(fs::remove_file(&status)).context(status)?;
         }

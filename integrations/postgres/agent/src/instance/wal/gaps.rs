@@ -15,6 +15,8 @@ pub struct Needs {
     pub redo: u64,
     /// Whether each segment goes to an archive.
     pub archives: bool,
+    /// Whether segments that PostgreSQL has removed were brought back on purpose.
+    pub keeps_older: bool,
 }
 
 pub struct Gaps<'a> {

@@ -56,7 +56,7 @@ pub fn restore(
         blocks.write(chunks.append(blocks, &sealed)?, &sealed.encode())?;
         blocks.sync()?;
     }
-    let found = files.finish()?;
+    let found = files.finish(needs.keeps_older)?;
     let anchor = Anchor { run: new_run, run_start: chunks.last(), ..*anchor };
     Ok(Restored { chunks, seals, anchor, found })
 }
