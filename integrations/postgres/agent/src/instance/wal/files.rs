@@ -140,11 +140,13 @@ impl<'a> Files<'a> {
         if piece.number < self.skeleton.log_block() && !self.skeleton.has(&path) {
             return Ok(None);
         }
+        let (offset, before) = (self.segments.offset(piece.start), (piece.start % PAGE) as usize);
         let file = match self.open.take() {
             Some((open, file)) if open == path => file,
+            // The log lacks its start, as it was removed and then brought back. Half would be archived.
+            _ if offset > 0 && !fs::exists(&path)? => return Ok(None),
             _ => self.create(&path).with_context(|| format!("cannot make {path}"))?,
         };
-        let (offset, before) = (self.segments.offset(piece.start), (piece.start % PAGE) as usize);
         let mut local = vec![0; before + piece.bytes.len()];
         let is_read = file.read_exact_at(&mut local, offset - before as u64).is_ok();
         // Most are there already, and PostgreSQL would have to flush them again.
