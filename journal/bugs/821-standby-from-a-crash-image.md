@@ -8,5 +8,8 @@
   log can follow an LSN that does.
 - **Test.** `tests/cases/run 821`, and `wherever_the_wal_is_cut_only_its_last_record_is_torn`.
 - **Cost.** None.
-- **Left.** If 0.4.0 has already skipped such records, the instance's own directory keeps them, but the volume lacks them until a checkpoint has
-  passed.
+- **Since.** If 0.4.0 had already skipped such records, a later start still ended its recovery at the gap, and dropped all since the promotion. No fix can supply
+  records that were never stored. So a crash recovery that ends before `pg_control`'s minimum recovery point is now refused, until the segment is copied into `pg_wal`.
+  Where the next stored record began just at the torn one's end, a start saw no gap, and laid the torn bytes over the good file. That record's link to its predecessor now shows the gap.
+  Tests: postgres/pg_gap_in_a_standbys_wal_undoes_its_promotion.py, which tears the record itself, and `a_later_run_continues_a_torn_record_unless_it_starts_another`.
+- **Rejected.** Refusing whenever the volume has whole records past recovery's end. A page that gives up a torn record counts as whole by its header alone, so a rare crash would have stopped a sound instance.

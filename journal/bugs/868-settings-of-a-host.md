@@ -10,4 +10,5 @@
 - **Cost.** To go back to 0.4.0 after a `move` or `rebuild`, add the two settings by hand.
 - **Since.** A `rebuild` whose settings include a missing file writes `onecopy_host` too, and the first start notes what it replaces:
   `a_hosts_cluster_file_stays_there_even_if_its_rebuild_could_not_read_the_settings`.
-- **Left.** Lines that 0.4.0 wrote still travel. Nothing tells them from a person's.
+- **Lines that 0.4.0 wrote** still travel, as nothing tells them from a person's. They cost no data: a start checks the ids of the cluster, the volume and the instance, and is refused.
+  postgres/pg_settings_that_0_4_0_wrote_lead_astray.py shows that, and that removing the line mends it.

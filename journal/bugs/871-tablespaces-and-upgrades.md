@@ -3,7 +3,8 @@
 - **Found by.** An independent review of 0.4.0, case postgres/pg_tablespace_stops_upgrade_and_dumpall.py.
 - **How it showed.** A restored dump lacked the tablespace and its databases, and `pg_upgrade` of a backup ended with `does not exist`.
 - **Cause.** Tablespaces are in place, so they have no location.
-- **Fix.** An instance on a volume takes `LOCATION ''`. The manual has the commands that give a backup's tablespaces locations.
-  Patching `pg_upgrade` is of no use, since the one that runs is the next version's.
-- **Test.** `tests/cases/run 871` runs the manual's commands. It no longer upgrades from 17 to 17, which stock PostgreSQL refuses with any tablespace.
+- **Fix.** `pg_dumpall` allows in-place tablespaces in its output, and `pg_upgrade` moves them with the data directory.
+  The next version's `pg_upgrade` lacks that patch, so the manual has the commands that give a backup's tablespaces locations.
+- **Tried.** Having an instance on a volume take `LOCATION ''`. PostgreSQL's regression suite expects that to fail.
+- **Test.** `tests/cases/run 871` runs both tools, and the manual's commands.
 - **Cost.** None.

@@ -1,7 +1,8 @@
 """An instance has a database in a tablespace. docs/postgresql.md says to run `pg_upgrade` on a base backup, and the extension's refusal
 of `pg_upgrade` names `pg_dumpall`.
 
-Must hold: a dump that is restored onto a new volume has that database's rows, and the manual's recipe gives a backup that `pg_upgrade` takes.
+Must hold: `pg_upgrade` of a base backup, and a dump that is restored onto a new volume, each give that database's rows.
+The manual's recipe gives a backup that a stock `pg_upgrade` takes.
 Usage: SCRIPT BINARY PG_PREFIX [control]. With `control` there is no tablespace."""
 
 from pathlib import Path
@@ -32,6 +33,12 @@ print(
 restored = rows_of(target)
 
 backup = copy_of(pg, "backup", 5503, on_volume=False)
+must("cp", "-a", "backup", "old")
+Postgres("old", 5504, fresh=False, settings="allow_in_place_tablespaces = on").start().control("stop")
+new = Postgres("new", 5505)
+upgrade = run("pg_upgrade", "--no-sync", "--jobs=2", "-b", f"{PREFIX}/bin", "-d", "old", "-D", "new")
+upgraded = upgrade.stdout if upgrade.returncode else rows_of(new.start())
+
 manual = (Path(__file__).parents[3] / "docs/postgresql-backups.md").read_text()
 recipe = manual.partition("## Another major version")[2].split("```")[1].removeprefix("sh")
 must("sh", "-ec", recipe.replace("/spaces", f"{DIR}/spaces"))
@@ -39,6 +46,6 @@ linked = rows_of(backup.start())
 # pg_upgrade wants each tablespace to have a location, and another version than this to go to.
 unplaced = backup.do("select count(*) from pg_tablespace where pg_tablespace_location(oid) ~ '^[^/]'")
 verdict(
-    restored == linked == "100" and unplaced == "0",
-    f"of 100 rows, the dump gives {restored}, and the backup {linked}, with {unplaced} tablespaces in place",
+    restored == upgraded == linked == "100" and unplaced == "0",
+    f"of 100 rows, the dump gives {restored}, pg_upgrade {upgraded}, and the recipe {linked}, with {unplaced} left in place",
 )

@@ -1,11 +1,14 @@
 //! Reads and writes many blocks at once, past storage RAM.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use onecopy_client::{BLOCK_SIZE, EngineQueue, EngineRequest, EngineVolume, Placement};
+use onecopy_client::{
+    BLOCK_SIZE, EngineQueue, EngineRequest, EngineVolume, Error, Failure, Placement,
+};
 use onecopy_postgres_channel::{Fork, PageId};
 use onecopy_wire::ZERO_BLOCK;
 
@@ -26,6 +29,19 @@ pub enum Area {
 impl Area {
     pub const fn fork(self, relation: u32) -> Fork {
         Fork { tablespace: 0, database: self as u32, relation, number: 0 }
+    }
+}
+
+/// What was read of some blocks.
+pub struct Salvage {
+    pub bytes: Vec<u8>,
+    /// The indexes of those that have no good copy. Their bytes are zeros.
+    pub lost: BTreeMap<usize, Error>,
+}
+
+impl Salvage {
+    fn whole(mut self) -> Result<Vec<u8>> {
+        self.lost.pop_first().map_or(Ok(self.bytes), |(_, error)| Err(error.into()))
     }
 }
 
@@ -91,7 +107,7 @@ impl Blocks {
     }
 
     pub fn read(&mut self, blocks: Range<u64>) -> Result<Vec<u8>> {
-        self.gather(&Vec::from_iter(blocks))
+        self.gather(&Vec::from_iter(blocks))?.whole()
     }
 
     pub fn read_fork(
@@ -99,22 +115,39 @@ impl Blocks {
         fork: Fork,
         blocks: impl IntoIterator<Item = u32>,
     ) -> Result<Vec<u8>> {
+        self.salvage_fork(fork, blocks)?.whole()
+    }
+
+    pub fn salvage_fork(
+        &mut self,
+        fork: Fork,
+        blocks: impl IntoIterator<Item = u32>,
+    ) -> Result<Salvage> {
         let located = blocks.into_iter().map(|block| self.locate(fork, block));
         self.gather(&located.collect::<Result<Vec<_>>>()?)
     }
 
-    fn gather(&mut self, blocks: &[u64]) -> Result<Vec<u8>> {
+    fn gather(&mut self, blocks: &[u64]) -> Result<Salvage> {
         self.sync()?;
+        let mut lost = BTreeMap::new();
         let (mut bytes, mut unsent) = (vec![0; blocks.len() * BLOCK_SIZE], (0..).zip(blocks));
         for _ in blocks {
             for (index, &block) in unsent.by_ref().take(DEPTH - self.queue.in_flight()) {
                 self.queue.submit(index, EngineRequest::ReadUncached(block))?;
             }
             let done = self.queue.wait(STORAGE_TIMEOUT).context("no answer")?;
-            let page = done.result?.page.expect("a read gives a page");
-            bytes[done.tag as usize * BLOCK_SIZE..][..BLOCK_SIZE].copy_from_slice(&page[..]);
+            let index = done.tag as usize;
+            match done.result {
+                Err(it @ Error::Failed { cause: Failure::Corrupt, .. }) => {
+                    _ = lost.insert(index, it)
+                }
+                read => {
+                    let page = read?.page.expect("a read gives a page");
+                    bytes[index * BLOCK_SIZE..][..BLOCK_SIZE].copy_from_slice(&page[..]);
+                }
+            }
         }
-        Ok(bytes)
+        Ok(Salvage { bytes, lost })
     }
 
     fn collect(&mut self) -> Result<()> {

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use super::blocks::Blocks;
 use super::{skeleton, wal};
-use crate::space::Listed;
 
 /// It is in the extent of the first table, where earlier releases kept their stamp.
 const BLOCK: u64 = 1;
@@ -62,9 +61,9 @@ impl Head {
     pub fn write(&mut self, Blocks { volume, space, .. }: &Blocks) -> Result<()> {
         self.blocks = volume.blocks();
         // 0.4.0 passes over it, and leaves zeros in its place.
-        let trailer = space.placement().listed.clone();
+        let trailer = space.placement().list_writes.len();
         let mut block = postcard::to_extend(&(&*self, trailer), [PRODUCT, HEAD].concat())?;
-        assert!(block.len() <= BLOCK_SIZE, "pg_control fits a sector, and the tallies are few");
+        assert!(block.len() <= BLOCK_SIZE, "pg_control fits a sector");
         block.resize(BLOCK_SIZE, 0);
         volume.write(BLOCK, &block, Placement::Uncached)?;
         Ok(())
@@ -76,7 +75,8 @@ pub enum Label {
     Blank,
     /// The volume has a tablespace of 0.3.0 or earlier.
     Stamp(String),
-    Head(Head, Listed),
+    /// With the number of lists in the table of extents.
+    Head(Head, usize),
 }
 
 impl Label {

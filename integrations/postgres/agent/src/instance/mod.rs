@@ -78,12 +78,13 @@ impl Instance {
         let volume = attachment::open(file, name, channel.buffers().len())?;
         let space = Space::open(&volume)?;
         let mut blocks = Blocks::new(&volume, &space)?;
-        let (mut head, mut run) = (take_head(&mut blocks, &claim)?, claim.run);
+        let ((mut head, lists), mut run) = (take_head(&mut blocks, &claim)?, claim.run);
         if !std::mem::replace(&mut run.is_converted, true) {
             run.save()?;
         }
 
         let mut skeleton = Skeleton::load(&mut blocks, head.skeleton)?;
+        space.require_writes(skeleton.list_writes(lists))?;
         let kept = make_directory(&mut blocks, &head, &skeleton, &mut run)?;
         convert::Stamp::retire(&volume)?;
         space.reset(&skeleton.lengths())?;
@@ -107,17 +108,18 @@ impl Instance {
     }
 }
 
-/// Reads the attached volume's head. If it has none yet, the working directory is converted first.
-fn take_head(blocks: &mut Blocks, claim: &Claim) -> Result<Head> {
+/// Reads the attached volume's head, and how many lists of extents that counts. If it has none yet,
+/// the working directory is converted first.
+fn take_head(blocks: &mut Blocks, claim: &Claim) -> Result<(Head, usize)> {
     let label = Label::read(&blocks.volume)?;
     claim.check(&label, blocks.volume.blocks())?;
-    if let Label::Head(head, listed) = label {
-        blocks.space.require_lists(&listed)?;
-        return Ok(head);
+    if let Label::Head(head, lists) = label {
+        blocks.space.require_lists(lists)?;
+        return Ok((head, lists));
     }
     crate::log("copying the data directory onto the volume");
     claim.run.save()?;
-    convert::convert(blocks, &claim.run, claim.stamp.as_ref())
+    Ok((convert::convert(blocks, &claim.run, claim.stamp.as_ref())?, 0))
 }
 
 /// Makes all of the working directory but `pg_control` and the WAL that is in the log.

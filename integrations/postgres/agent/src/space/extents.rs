@@ -3,7 +3,7 @@
 //! The volume is cut into groups of 512 extents of 1 MiB. The first block of a group lists its
 //! extents, and the rest of that extent holds no pages. A free extent reads as zeros. Changes reach
 //! the volume in the order that they were made, so after a crash no fork has a gap. A list counts its
-//! writes in the entry of its own extent, so one that is lost or set back is noticed.
+//! writes, so one that is lost or set back is noticed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +11,6 @@ use anyhow::{Context, Result, bail, ensure};
 use onecopy_client::{BLOCK_SIZE, EngineCompletion, EngineRequest, EngineVolume, Placement};
 use onecopy_postgres_channel::Fork;
 use onecopy_wire::ZERO_BLOCK;
-use serde::{Deserialize, Serialize};
 
 use crate::attachment::STORAGE_TIMEOUT;
 
@@ -19,8 +18,6 @@ use crate::attachment::STORAGE_TIMEOUT;
 pub const EXTENT: u64 = 128;
 const ENTRY_BYTES: usize = 16;
 const GROUP: u64 = (BLOCK_SIZE / ENTRY_BYTES) as u64;
-/// As many as fit beside the head.
-const TALLIES: u64 = 512;
 const READS_AT_ONCE: usize = 256;
 
 pub fn first_block(extent: u64) -> u64 {
@@ -66,20 +63,11 @@ impl Use {
     }
 }
 
-/// What the head knows of the table.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Listed {
-    /// So many groups have a list, without a gap, up to the last that is in use.
-    groups: u64,
-    /// How often those have been written. Groups that are [`TALLIES`] apart share a sum.
-    writes: Vec<u64>,
-}
-
 #[derive(Default)]
 struct List {
     /// Whether any of its extents is in use.
     is_used: bool,
-    /// These are its first 8 bytes, which leave that entry free.
+    /// These are the first 8 bytes of its last entry that names no fork. Its own extent's names none.
     writes: u64,
 }
 
@@ -102,58 +90,55 @@ impl Extents {
         // A group that is wholly free may look unwritten, and others may follow it.
         let firsts = (0..volume.blocks()).step_by(first_block(GROUP) as usize);
         for (block, list) in read_nonzero(volume, firsts)? {
-            let writes = u64::from_le_bytes(*list.first_chunk().expect("it is a block"));
             let group = block / first_block(GROUP);
-            this.lists.insert(group, List { is_used: is_used(&list), writes });
             while (this.uses.len() as u64) < group * GROUP {
                 this.push(Use::Free);
             }
             for entry in list.as_chunks().0 {
                 this.push(Use::decode(entry)?);
             }
+            let uses = &this.uses[(group * GROUP) as usize..];
+            let writes = u64::from_le_bytes(list.as_chunks().0[count_offset(uses) / 8]);
+            this.lists.insert(group, List { is_used: is_used(uses), writes });
         }
         Ok(this)
     }
 
-    pub fn listed(&self) -> Listed {
-        let groups = (0..self.used_groups()).take_while(|group| self.lists.contains_key(group));
-        self.tally(groups.count() as u64)
+    /// How often each list has been written, up to a gap or to the last that is in use.
+    pub fn writes(&self) -> Vec<u64> {
+        (0..self.used_groups()).map_while(|group| Some(self.lists.get(&group)?.writes)).collect()
     }
 
-    /// Fails if a list is lost or older than it was. Writes those that 0.4.0 has left out.
-    pub fn require_lists(&mut self, listed: &Listed) -> Result<()> {
+    /// Fails if a list is older than it was when [`Self::writes`] gave these.
+    pub fn require_writes(&self, writes: &[u64]) -> Result<()> {
+        for (group, &then) in (0..).zip(writes) {
+            ensure!(
+                self.lists.get(&group).is_some_and(|now| now.writes >= then),
+                "it has lost block {}, which says where some of its pages are, and has an older \
+                 one; restore a backup",
+                first_block(group * GROUP)
+            );
+        }
+        Ok(())
+    }
+
+    /// Fails if a list is lost, of which there were so many. Writes those that 0.4.0 has left out.
+    pub fn require_lists(&mut self, lists: u64) -> Result<()> {
         let used = self.used_groups();
         // Groups are taken in order, so the next may have come into use since the head was written.
-        let groups = 0..listed.groups.max(used + 1);
+        let groups = 0..lists.max(used + 1);
         let unlisted = Vec::from_iter(groups.filter(|group| !self.lists.contains_key(group)));
         for &group in &unlisted {
             ensure!(
-                group >= listed.groups && self.is_blank(group)?,
+                group >= lists && self.is_blank(group)?,
                 "it has lost block {}, which says where some of its pages are; restore a backup",
                 first_block(group * GROUP)
             );
         }
-        ensure!(
-            self.tally(listed.groups)
-                .writes
-                .iter()
-                .zip(&listed.writes)
-                .all(|(now, then)| now >= then),
-            "it has lost blocks that say where its pages are, and has older ones; restore a backup"
-        );
         for group in unlisted.into_iter().filter(|&group| group < used) {
             self.set(group * GROUP, Use::Free)?;
         }
         self.save()
-    }
-
-    fn tally(&self, groups: u64) -> Listed {
-        let mut writes = vec![0_u64; groups.min(TALLIES) as usize];
-        for (group, list) in self.lists.range(..groups) {
-            let sum = &mut writes[(group % TALLIES) as usize];
-            *sum = sum.saturating_add(list.writes);
-        }
-        Listed { groups, writes }
     }
 
     /// Whether each extent of the group starts with zeros, as a free one does.
@@ -209,8 +194,8 @@ impl Extents {
             let uses = &self.uses[(group * GROUP) as usize..][..GROUP as usize];
             let mut list = Vec::from_iter(uses.iter().flat_map(|used| used.encode()));
             let known = self.lists.entry(group).or_default();
-            *known = List { is_used: is_used(&list), writes: known.writes + 1 };
-            list[..8].copy_from_slice(&known.writes.to_le_bytes());
+            *known = List { is_used: is_used(uses), writes: known.writes + 1 };
+            list[count_offset(uses)..][..8].copy_from_slice(&known.writes.to_le_bytes());
             self.volume.write(first_block(group * GROUP), &list, Placement::Uncached)?;
         }
         Ok(())
@@ -232,8 +217,13 @@ impl Extents {
     }
 }
 
-fn is_used(list: &[u8]) -> bool {
-    list[ENTRY_BYTES..] != ZERO_BLOCK[ENTRY_BYTES..]
+fn is_used(group: &[Use]) -> bool {
+    group.iter().any(|it| *it != Use::Free)
+}
+
+/// Where a group's list has [`List::writes`].
+fn count_offset(group: &[Use]) -> usize {
+    group.iter().rposition(|it| !matches!(it, Use::Pages(..))).unwrap_or(0) * ENTRY_BYTES
 }
 
 /// Those of the blocks that are not all zeros.

@@ -18,7 +18,6 @@ use onecopy_postgres_channel::{Counter, Counters, Fork};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 
-pub use self::extents::Listed;
 use self::extents::{Extents, Use, first_block};
 pub use self::placement::{Placement, is_own};
 use crate::attachment::STORAGE_TIMEOUT;
@@ -56,11 +55,16 @@ impl Space {
         Ok(Self { volume: volume.clone(), table, placement })
     }
 
-    /// Fails unless the table is as whole and as new as it was when [`Placement::listed`] was this.
-    pub fn require_lists(&self, listed: &Listed) -> Result<()> {
+    /// Fails unless the table is whole, with so many lists at least.
+    pub fn require_lists(&self, lists: usize) -> Result<()> {
         let mut table = self.table.lock();
-        table.require_lists(listed)?;
+        table.require_lists(lists as u64)?;
         self.list(&mut table)
+    }
+
+    /// Fails unless the table is as new as it was when [`Placement::list_writes`] was this.
+    pub fn require_writes(&self, writes: &[u64]) -> Result<()> {
+        self.table.lock().require_writes(writes)
     }
 
     /// The relay takes it for every page, so never hold it across a call on the volume.
@@ -172,8 +176,8 @@ impl Space {
     fn list(&self, table: &mut Extents) -> Result<()> {
         self.note_changes(table)?;
         table.save()?;
-        let listed = table.listed();
-        self.placement().listed = listed;
+        let writes = table.writes();
+        self.placement().list_writes = writes;
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use onecopy_postgres_channel::{Fork, PageId};
 use rustc_hash::FxHashMap;
 
-use super::extents::{EXTENT, Listed, Use, first_block};
+use super::extents::{EXTENT, Use, first_block};
 
 /// Whether it holds the WAL or the skeleton.
 pub fn is_own(fork: Fork) -> bool {
@@ -35,8 +35,8 @@ pub struct Placement {
     pub in_use: u64,
     /// Those of the agent's own forks.
     pub own: u64,
-    /// What the volume is sure to have of the table.
-    pub listed: Listed,
+    /// The volume is sure to have so many writes of each of the table's lists.
+    pub list_writes: Vec<u64>,
     /// How many of each fork's requests wait for the keeper. Later ones must not pass them.
     queued: FxHashMap<Fork, u32>,
 }

@@ -132,15 +132,22 @@ pub struct Skeleton {
     root: Root,
     bulk: Listing,
     seen: Seen,
+    /// What followed the root when it was loaded. 0.4.0 passes over it, and writes none.
+    list_writes: Vec<u64>,
 }
 
 impl Skeleton {
     pub fn load(blocks: &mut Blocks, anchor: Anchor) -> Result<Self> {
         let fork = Area::Listings.fork(anchor.side.into());
         let root = anchor.digest.unpad(blocks.read_fork(fork, 0..anchor.digest.blocks())?)?;
-        let root: Root = postcard::from_bytes(&root).context(DAMAGED)?;
+        let (root, rest) = postcard::take_from_bytes::<Root>(&root).context(DAMAGED)?;
+        let list_writes = if rest.is_empty() {
+            Vec::new()
+        } else {
+            postcard::from_bytes(rest).context(DAMAGED)?
+        };
         let bulk = postcard::from_bytes(&root.bulk.read(blocks)?).context(DAMAGED)?;
-        let this = Self { anchor, root, bulk, ..Self::default() };
+        let this = Self { anchor, root, bulk, list_writes, ..Self::default() };
         ensure!(this.entries().all(|(path, entry)| entry.may_be_at(path)), DAMAGED);
         Ok(this)
     }
@@ -161,7 +168,8 @@ impl Skeleton {
         self.root.listing = scan.list(|path| !is_bulk(path), &self.root.listing)?;
         self.root.log_block = log_block;
 
-        let root = postcard::to_stdvec(&self.root)?;
+        let list_writes = blocks.space.placement().list_writes.clone();
+        let root = postcard::to_stdvec(&(&self.root, list_writes))?;
         let digest = Digest::of(&root);
         if digest != self.anchor.digest {
             self.anchor = Anchor { side: !self.anchor.side, digest };
@@ -175,6 +183,11 @@ impl Skeleton {
 
     pub fn has(&self, path: &str) -> bool {
         self.get(path).is_some()
+    }
+
+    /// How often the first so many `lists` of extents had been written when it was stored.
+    pub fn list_writes(&self, lists: usize) -> &[u64] {
+        &self.list_writes[..lists.min(self.list_writes.len())]
     }
 
     pub fn log_block(&self) -> u64 {

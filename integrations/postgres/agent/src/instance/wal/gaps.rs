@@ -1,6 +1,7 @@
 //! Decides whether a start can do without blocks that the log has lost.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow};
+use onecopy_client::Error;
 
 use super::page::PAGE;
 use super::piece::Piece;
@@ -28,15 +29,18 @@ pub struct Gaps<'a> {
     last: Option<(u32, u64)>,
     /// The first block that is missing since.
     missing: Option<u64>,
+    /// Why one of those could not be read. That may pass, so a restart must learn of it.
+    cause: Option<Error>,
 }
 
 impl<'a> Gaps<'a> {
     pub fn new(segments: Segments, skeleton: &'a Skeleton, seals: &'a Seals, needs: Needs) -> Self {
-        Self { segments, skeleton, seals, needs, last: None, missing: None }
+        Self { segments, skeleton, seals, needs, last: None, missing: None, cause: None }
     }
 
-    pub fn miss(&mut self, block: u64) {
+    pub fn miss(&mut self, block: u64, cause: Option<Error>) {
         self.missing.get_or_insert(block);
+        self.cause = self.cause.take().or(cause);
     }
 
     /// Fails if recovery or the archive needs what is missing before this piece. Other readers get
@@ -56,21 +60,29 @@ impl<'a> Gaps<'a> {
             self.needs.archives && is_kept && !self.skeleton.has(&done_status(&path))
         };
         let firsts = start - self.segments.offset(start)..piece.start;
-        ensure!(
-            !firsts.step_by(self.segments.0 as usize).any(is_due),
-            "block {block} of its WAL is missing, and has not been archived; to go on with a gap in \
-             the archive, turn archive_mode off until that WAL is removed, and take a new backup"
-        );
+        if firsts.step_by(self.segments.0 as usize).any(is_due) {
+            return self.refuse(format!(
+                "block {block} of its WAL is missing, and has not been archived; to go on with a gap \
+                 in the archive, turn archive_mode off until that WAL is removed, and take a new backup"
+            ));
+        }
         crate::log(format_args!("block {block} of the WAL is lost, but recovery starts later"));
         self.seals.note_lost(timeline, start..piece.start);
-        self.missing = None;
+        (self.missing, self.cause) = (None, None);
         Ok(())
     }
 
-    pub fn finish(&self) -> Result<()> {
+    pub fn finish(&mut self) -> Result<()> {
         match self.missing {
-            Some(block) => bail!("block {block} of its WAL is missing"),
+            Some(block) => self.refuse(format!("block {block} of its WAL is missing")),
             None => Ok(()),
         }
+    }
+
+    fn refuse(&mut self, why: String) -> Result<()> {
+        Err(match self.cause.take() {
+            Some(cause) => anyhow!(cause).context(why),
+            None => anyhow!(why),
+        })
     }
 }

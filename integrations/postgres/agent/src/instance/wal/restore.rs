@@ -10,7 +10,7 @@ use super::files::Files;
 use super::gaps::Gaps;
 use super::piece::Piece;
 use super::{Anchor, Chunks, Needs, Seals, Segments, TAILS};
-use crate::instance::blocks::Blocks;
+use crate::instance::blocks::{Blocks, Salvage};
 use crate::instance::skeleton::Skeleton;
 
 pub struct Restored {
@@ -71,15 +71,17 @@ fn read_chunks(
     files: &mut Files<'_>,
 ) -> Result<()> {
     'log: while let Some(fork) = chunks.fork(chunks.last()) {
-        let chunk = blocks.read_fork(fork, 0..CHUNK as u32)?;
+        let Salvage { bytes: chunk, mut lost } = blocks.salvage_fork(fork, 0..CHUNK as u32)?;
         stored = stored.max(Piece::stored(&chunk, anchor.run));
-        for block in chunk.chunks(BLOCK_SIZE) {
+        for (index, block) in chunk.chunks(BLOCK_SIZE).enumerate() {
             let piece = Piece::decode(block).filter(|it| it.is_block(chunks.last(), anchor));
             let Some(piece) = piece else {
-                if !was_stored(blocks, anchor, chunks, &mut stored)? {
+                // One that cannot be read may have the latest commits, so it never passes for the end.
+                let cause = lost.remove(&index);
+                if cause.is_none() && !was_stored(blocks, anchor, chunks, &mut stored)? {
                     break 'log;
                 }
-                gaps.miss(chunks.last());
+                gaps.miss(chunks.last(), cause);
                 chunks.append(blocks, &Piece { number: chunks.last(), ..Piece::default() })?;
                 continue;
             };
@@ -90,7 +92,7 @@ fn read_chunks(
         files.write_settled()?;
     }
     if chunks.fork(chunks.last()).is_none() && was_stored(blocks, anchor, chunks, &mut stored)? {
-        gaps.miss(chunks.last());
+        gaps.miss(chunks.last(), None);
     }
     gaps.finish()
 }

@@ -11,11 +11,13 @@ pub struct Stretch {
     pieces: VecDeque<Piece>,
     /// No record before this LSN is torn. A record or a page starts here.
     whole: u64,
+    /// That of the piece before the last. A run's own WAL starts with its first or second piece.
+    earlier_run: u64,
 }
 
 impl Stretch {
     pub fn new(first: Piece) -> Self {
-        Self { whole: first.start, pieces: [first].into() }
+        Self { whole: first.start, earlier_run: first.run, pieces: [first].into() }
     }
 
     pub fn last(&self) -> &Piece {
@@ -24,10 +26,25 @@ impl Stretch {
 
     pub fn is_continued_by(&self, next: &Piece) -> bool {
         (next.timeline, next.start) == (self.last().timeline, self.last().end())
+            && (next.run == self.earlier_run || !self.is_passed_by(next))
+    }
+
+    /// Whether the piece starts with a record that follows one in the torn record's place. A standby
+    /// of 0.4.0 left out the records that ended there.
+    fn is_passed_by(&self, next: &Piece) -> bool {
+        let rest = |at: u64| next.bytes.get((at - next.start) as usize..)?.first_chunk::<8>();
+        let past_header = |at: u64| match at % PAGE {
+            0 => Some(at + page::header_length(rest(at)?)),
+            _ => Some(at),
+        };
+        let previous = past_header(next.start).and_then(|at| past_header(at + 8)).and_then(rest);
+        previous
+            .is_some_and(|&it| (self.whole_until()..next.start).contains(&u64::from_ne_bytes(it)))
     }
 
     pub fn push(&mut self, next: Piece) {
         assert!(self.is_continued_by(&next));
+        self.earlier_run = self.last().run;
         self.pieces.push_back(next);
     }
 
@@ -132,6 +149,29 @@ mod tests {
             let (until, end) = (whole.last().map_or(PAGE, Piece::end), PAGE + length as u64);
             for &(start, after) in &records {
                 assert!(if after <= end { after <= until } else { until <= start }, "{length}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_later_run_continues_a_torn_record_unless_it_starts_another() {
+        let (bytes, records) = wal(&[50, 20_000]);
+        let piece = |run, range: std::ops::Range<usize>| {
+            let start = PAGE + range.start as u64;
+            Piece { run, start, bytes: bytes[range].into(), ..Piece::default() }
+        };
+        // Where the log ends, and how far on a record that starts there names the one before it.
+        for (end, previous) in [(1000, 8), (8184, 32), (8192, 32)] {
+            // A start gives its own id to the piece that the last run was filling.
+            for run_of_last in [1, 2] {
+                let mut stretch = Stretch::new(piece(1, 0..800));
+                stretch.push(piece(run_of_last, 800..end));
+                let mut next = piece(2, end..end + 64);
+                assert!(stretch.is_continued_by(&next));
+                for (record, is_continued) in [(0, true), (1, false)] {
+                    next.bytes[previous..][..8].copy_from_slice(&records[record].0.to_ne_bytes());
+                    assert_eq!(stretch.is_continued_by(&next), is_continued);
+                }
             }
         }
     }
