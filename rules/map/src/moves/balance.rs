@@ -99,17 +99,16 @@ impl Layout<'_> {
         // What the first of a domain cannot take, hardly any other there can.
         let mut tried = BTreeSet::new();
         let takers = takers.iter().map(|&id| &self[id]).filter(has_room);
-        takers.filter(|it| tried.insert(it.domain)).find_map(|taker| {
+        takers.filter(|it| tried.insert((it.domain, it.is_proven))).find_map(|taker| {
             let ranked = offers.iter().filter_map(|offer @ &Offer { entry, leaver, giver }| {
                 let stayer = entry.partner_of(leaver);
                 let need = Reverse(rank(need(offer, taker, self.toll(stayer, taker)))?);
                 let (shared, tie) = taker.closeness(stayer);
                 let order = (giver.id == leaver, need, shared, entry.home[0] == leaver, tie);
-                (self.fits(entry, leaver, taker) && may_take(self, entry, taker)).then_some((
-                    order,
-                    entry.shard,
-                    leaver,
-                ))
+                let suits = self.fits(entry, leaver, taker)
+                    && self.may_turn(entry, taker)
+                    && may_take(self, entry, taker);
+                suits.then_some((order, entry.shard, leaver))
             });
             ranked.min().map(|(_, shard, leaver)| (shard.0 as usize, leaver, taker.id))
         })

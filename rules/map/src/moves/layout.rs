@@ -21,6 +21,8 @@ pub struct Holder {
     pub domain: usize,
     pub standing: Standing,
     pub is_draining: bool,
+    /// It has some shard in sync. Nothing else shows that its partners can reach it.
+    pub is_proven: bool,
     /// `None` if it has shards and has yet to report. It then takes none, and keeps its share.
     pub disk: Option<Space>,
     is_nearly_full: bool,
@@ -92,6 +94,8 @@ pub struct Layout<'a> {
     pub holders: Vec<Holder>,
     /// Each shard's bytes, if its primary has reported.
     sizes: Vec<Option<u64>>,
+    /// Whether each shard had a newcomer before this plan.
+    was_moving: Vec<bool>,
     reports: Option<&'a Reports>,
 }
 
@@ -99,10 +103,13 @@ impl<'a> Layout<'a> {
     /// Without `reports`, all disks are alike and all shards empty.
     pub fn new(map: &ClusterMap, reports: Option<&'a Reports>) -> Self {
         let (shards, holders) = (map.shards.clone(), holders(map, reports));
-        let mut layout = Self { shards, holders, sizes: Vec::new(), reports };
+        let (sizes, was_moving) = Default::default();
+        let mut layout = Self { shards, holders, sizes, was_moving, reports };
         for (shard, entry) in map.shards.iter().enumerate() {
             layout.sizes.push(entry.primary.and_then(|it| layout.held(it.server, entry)));
             layout.tally(shard, 1);
+            entry.in_sync().for_each(|it| layout[it.server].is_proven = true);
+            layout.was_moving.push(entry.newcomer.is_some());
         }
         layout
     }
@@ -138,6 +145,17 @@ impl<'a> Layout<'a> {
         let is_due =
             toll > 0 && newcomer.partners.len() >= SHARDS_LED && newcomer.shared_with(stayer) == 0;
         if is_due { toll as f64 } else { 0.0 }
+    }
+
+    /// Whether a move may go to `taker` instead, for the sake of shares. It may be one that nobody can
+    /// reach, and a shard that has one copy or must leave its server would come back to it for ever.
+    pub fn may_turn(&self, entry: &ShardEntry, taker: &Holder) -> bool {
+        let was_moving = self.was_moving[entry.shard.0 as usize];
+        let loses_nothing = match entry.mirror {
+            None => taker.is_proven && !was_moving,
+            Some(_) => taker.is_proven || !was_moving || self[entry.home[1]].is_open(),
+        };
+        loses_nothing || entry.newcomer.is_none_or(|id| !self[id].is_proven)
     }
 
     /// Starts, turns or calls off a move.

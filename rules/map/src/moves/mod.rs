@@ -146,12 +146,15 @@ impl Layout<'_> {
         })
     }
 
-    /// A suspect disk is given only a shard that has nowhere else to go.
+    /// A suspect disk is given only a shard that has nowhere else to go. So is a server that has none
+    /// in sync, if the shard has one copy.
     fn best_newcomer(&self, entry: &ShardEntry, leaver: ServerId) -> Option<ServerId> {
         let stayer = entry.partner_of(leaver);
         let fitting = self.holders.iter().filter(|it| self.fits(entry, leaver, it));
         let best = fitting.min_by_key(|it| {
-            (it.is_suspect(), rank(it.density(1.0 + self.toll(stayer, it))), it.closeness(stayer))
+            let is_risky = entry.mirror.is_none() && !it.is_proven;
+            let density = rank(it.density(1.0 + self.toll(stayer, it)));
+            (it.is_suspect(), is_risky, density, it.closeness(stayer))
         });
         best.map(|it| it.id)
     }

@@ -193,6 +193,51 @@ fn an_absent_servers_shards_go_to_many_at_once_and_come_back_when_it_does() {
     cluster.assert_even(0..36);
 }
 
+/// The primaries give `unreached` up as a newcomer, and it says again that it is there.
+fn give_up_and_return(cluster: &mut Cluster, unreached: ServerId) {
+    if let Some(&entry) = cluster.shards().iter().find(|it| it.newcomer == Some(unreached)) {
+        cluster.propose(entry, Change::Absent(unreached));
+    }
+    cluster.report(unreached.0, Standing::Expected);
+}
+
+fn lose(cluster: &mut Cluster, gone: ServerId) {
+    let its = Vec::from_iter(cluster.shards().iter().filter(|it| it.has_in_sync(gone)).copied());
+    let now = |cluster: &Cluster, entry: &ShardEntry| cluster.shards()[entry.shard.0 as usize];
+    for entry in &its {
+        cluster.propose(now(cluster, entry), members(entry.partner_of(gone), None));
+    }
+    cluster.propose(now(cluster, &its[0]), Change::Absent(gone));
+}
+
+fn newcomers_in_place_of(cluster: &Cluster, leaver: ServerId) -> BTreeSet<ServerId> {
+    let its = cluster.shards().iter().filter(|it| it.home.contains(&leaver));
+    its.map(|entry| entry.newcomer.expect("it moves")).collect()
+}
+
+#[test]
+fn no_shard_with_one_copy_waits_for_a_server_that_has_yet_to_take_any() {
+    let (mut cluster, gone, unreached) = (Cluster::new(4, 99), ServerId(0), ServerId(4));
+    cluster.add(unreached.0, &[]);
+    lose(&mut cluster, gone);
+    for _ in 0..3 {
+        give_up_and_return(&mut cluster, unreached);
+        assert!(!newcomers_in_place_of(&cluster, gone).contains(&unreached));
+    }
+    cluster.settle();
+    cluster.assert_even(1..5);
+}
+
+#[test]
+fn nor_does_a_drain_go_back_to_one() {
+    let (mut cluster, drained, unreached) = (Cluster::new(4, 99), ServerId(0), ServerId(4));
+    cluster.add(unreached.0, &[drained.0]);
+    give_up_and_return(&mut cluster, unreached);
+    assert!(!newcomers_in_place_of(&cluster, drained).contains(&unreached));
+    cluster.settle();
+    cluster.assert_even(1..5);
+}
+
 /// Seven servers, and a shard that server 0 leads alone. Its list has left server 5 out.
 fn with_an_overflowed_list() -> Cluster {
     let mut map = Cluster::new(7, 99).state.map().clone();
