@@ -6,7 +6,7 @@
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::session::{Action, Demand, Notice, Reason, Source, ToServer};
 use onecopy_wire::{BlockAddr, Bytes, ShardId, Token};
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
 use super::queue::Queue;
 use super::{Frame, Frames, Io, Node, Operation, Outcome};
@@ -17,8 +17,6 @@ use onecopy_protocol::known_map::is_deleted;
 
 /// Beyond its share of the node's room, a lane may hold a few stripes, as they fall unevenly.
 const LANE_SLACK: usize = 64;
-/// An attached node with more buffers than this that have no grant has nothing staged.
-const MOST_UNGRANTED: usize = 4096;
 
 pub(super) struct Fetched<P> {
     pub frame: Frame,
@@ -31,31 +29,42 @@ pub(super) struct Fetched<P> {
 
 pub(super) struct Ahead<P> {
     pub fetched: AheadBuffer<Fetched<P>>,
-    /// The blocks that an attached engine may have in its buffers, although they have no frame.
-    ungranted: FxHashSet<BlockAddr>,
-    has_lost_count: bool,
+    /// A bit for each block that an attached engine may have in its buffers, although it has no frame.
+    /// Only a grant clears one, so the volume's size is the bound: about half a byte a block.
+    ungranted: FxHashMap<u64, u64>,
 }
 
 impl<P> Default for Ahead<P> {
     fn default() -> Self {
-        let (fetched, ungranted, has_lost_count) = Default::default();
-        Self { fetched, ungranted, has_lost_count }
+        let (fetched, ungranted) = Default::default();
+        Self { fetched, ungranted }
     }
 }
 
 impl<P> Ahead<P> {
     fn note_ungranted(&mut self, addr: BlockAddr) {
-        self.has_lost_count |= self.ungranted.len() == MOST_UNGRANTED;
-        if !self.has_lost_count {
-            self.ungranted.insert(addr);
-        }
+        let (word, bit) = word_and_bit(addr);
+        *self.ungranted.entry(word).or_default() |= bit;
     }
 
     pub fn note_granted(&mut self, addr: BlockAddr) {
-        if !self.ungranted.is_empty() {
-            self.ungranted.remove(&addr);
+        let (word, bit) = word_and_bit(addr);
+        if let Some(bits) = self.ungranted.get_mut(&word) {
+            *bits &= !bit;
+            if *bits == 0 {
+                self.ungranted.remove(&word);
+            }
         }
     }
+
+    fn is_ungranted(&self, addr: BlockAddr) -> bool {
+        let (word, bit) = word_and_bit(addr);
+        self.ungranted.get(&word).is_some_and(|bits| bits & bit != 0)
+    }
+}
+
+fn word_and_bit(addr: BlockAddr) -> (u64, u64) {
+    (addr.0 / 64, 1 << (addr.0 % 64))
 }
 
 impl<F: Frames + ?Sized> Node<F> {
@@ -110,10 +119,7 @@ impl<F: Frames + ?Sized> Node<F> {
     fn surely_lacks(&self, addr: BlockAddr) -> bool {
         // Until an attachment starts, the one before it may trust its buffers.
         let is_too_early = self.attaching.is_some() && !self.is_attached();
-        let may_hold = is_too_early
-            || self.has_or_awaits(addr)
-            || self.ahead.has_lost_count
-            || self.ahead.ungranted.contains(&addr);
+        let may_hold = is_too_early || self.has_or_awaits(addr) || self.ahead.is_ungranted(addr);
         !may_hold || !Guard::HintSkipsOwnBuffers.holds()
     }
 

@@ -91,3 +91,17 @@ fn a_block_that_it_takes_after_clearing_it_stays_out_of_ram() {
         sim.finish()
     });
 }
+
+#[test]
+fn a_volume_is_warmed_however_many_buffers_have_lost_their_grants() -> Verdict {
+    let mut sim = deposed(1)?;
+    for addr in (10..4200).map(block) {
+        sim.perform(0, addr, Op::Claim)?;
+        sim.perform(0, addr, Op::Scan)?;
+    }
+    lead_again(&mut sim)?;
+    sim.run_for(ms(500))?;
+    assert_eq!(sim.holders(BLOCK)?, [S0]);
+    sim.dismiss_engines()?;
+    sim.finish()
+}
