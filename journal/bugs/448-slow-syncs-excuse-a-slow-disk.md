@@ -29,4 +29,13 @@ Found by: a separate check of the fix.
 The health model dropped no disk that had a quarter of a baseline, and the tests above went with the old detectors. Now a disk whose work has waited 2.25 s is slow if a partner's present rate is twice its own.
 The two expected failures pass, and the deleted cases are back in rules/server/src/health/device/tests.rs and processes/store/src/tests/tier_health.rs, in the model's terms.
 
-**Still open.** Credit keeps a server's queue short, so calls can wait in the nodes while no work is overdue at the disk. The nodes' waits were not used, as under overload they would let noise put an equal disk out. That was not tried.
+## Calls that wait in the nodes
+
+**Cause.** Credit keeps a server's queue short, so calls waited in the nodes while no work was overdue at the disk.
+
+**Fix.** Work also counts as overdue once a node says that its calls have waited 2 s for credit. The disk's own work must still queue, and its partner's be twice as quick for 1.5 s.
+
+**Test.** `a_disk_that_is_too_slow_for_calls_that_wait_in_nodes_gives_way_to_a_quicker_one` fails without the fix, and now also holds each call to 5 s.
+Its first form read only 100 blocks, so calls shared their reads and none took 5 s. The next test keeps that load, and shows that a partner of equal or 1.7 times the speed puts nobody out.
+
+**Cost.** Under overload, a disk with half of its partner's rate loses its shards, which then have one copy.

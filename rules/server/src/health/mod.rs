@@ -88,6 +88,12 @@ impl Host {
         missed.retain(|_, said| now - *said < LATE);
     }
 
+    /// Whether calls are about to time out. Credit keeps the disk's own queue short, so they may wait
+    /// in the nodes. That counts only against a disk whose work queues too.
+    pub fn has_overdue_work(&self, now: Time) -> bool {
+        self.health.device.is_overdue() || self.nodes.has_long_queue(now)
+    }
+
     /// Says whether the disk has begun or ceased to hang.
     pub fn check_disk_progress(&mut self) -> bool {
         self.health.device.note_work(self.work.progress());

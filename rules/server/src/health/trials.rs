@@ -3,6 +3,9 @@
 //! A mirror reads little, so one failure proves nothing and none may follow. Each kind of read is
 //! therefore tried until one succeeds, and for as long as the disk counts as failing. A suspect disk
 //! goes on until it is proven. Each lane comes to its own verdict, and tries too while another's fail.
+//!
+//! Old blocks say nothing of new ones. So every error is followed by a write that is read back, and a
+//! suspect disk, whose verdict a restart has forgotten, is not trusted with new blocks until some are.
 
 use std::time::Duration;
 
@@ -30,8 +33,8 @@ pub(super) struct Trials {
     made: u64,
     /// A block that the disk was to store, to write to a spare place and read back.
     specimen: Option<(ShardId, BlockAddr, Box<Block>)>,
-    /// Nothing has been read back since it came.
-    is_specimen_new: bool,
+    /// Nothing has been read back since it came, or since the last error.
+    is_read_back_due: bool,
     last_written: Time,
     /// How many blocks this lane has read well.
     pub good_reads: u64,
@@ -48,7 +51,8 @@ impl Cx<'_> {
         self.judge_read(kind, has_failed);
         let trials = &mut self.host.health.device.trials;
         trials.good_reads += u64::from(!has_failed && kind != ReadKind::Bookkeeping);
-        trials.is_specimen_new &= kind != ReadKind::ReadBack;
+        trials.is_read_back_due &= kind != ReadKind::ReadBack;
+        trials.is_read_back_due |= has_failed;
     }
 
     /// Takes a read into the verdict, and not into the count that makes a disk suspect.
@@ -85,7 +89,7 @@ impl Cx<'_> {
     pub fn keep_specimen(&mut self, shard: ShardId, addr: BlockAddr, content: Content<'_>) {
         let trials = &mut self.host.health.device.trials;
         trials.specimen = Some((shard, addr, Box::new(*content.bytes.0)));
-        trials.is_specimen_new = true;
+        trials.is_read_back_due = true;
     }
 
     /// So that a disk can be cleared though no repair or write comes after its failure.
@@ -107,6 +111,29 @@ impl Cx<'_> {
             || reads.failed_last(ReadKind::ReadBack)
             || self.host.health.fails_elsewhere
             || self.disk.is_suspect() && !reads.is_proven()
+            || self.host.health.device.trials.is_read_back_due && self.can_try_specimen()
+            || self.doubts_new_blocks()
+    }
+
+    /// Whether the disk is suspect, and its trials have yet to show that it gives new blocks back.
+    pub fn doubts_new_blocks(&self) -> bool {
+        self.is_untried_with_new_blocks() && self.can_try_specimen()
+    }
+
+    /// Whether a write that no mirror takes should be the next specimen.
+    pub fn wants_specimen(&self) -> bool {
+        self.is_on_trial() || self.is_untried_with_new_blocks()
+    }
+
+    fn is_untried_with_new_blocks(&self) -> bool {
+        self.disk.is_suspect() && !self.host.health.disk().reads().gives_writes_back()
+    }
+
+    /// A disk with no room for it takes no caller's block either.
+    fn can_try_specimen(&self) -> bool {
+        self.host.health.device.trials.specimen.is_some()
+            && self.disk.has_room()
+            && Guard::ReadsClearOwnKind.holds()
     }
 
     /// Makes a read of each kind that is in doubt, if a trial is due.
@@ -114,10 +141,17 @@ impl Cx<'_> {
         if self.now < self.host.health.device.trials.next || !self.is_on_trial() {
             return;
         }
+        let doubts_new_blocks = self.doubts_new_blocks();
+        // Callers' reads go first, unless their writes wait for the trial.
+        if !self.host.work.has_time() && !doubts_new_blocks {
+            return;
+        }
         let device = &mut self.host.health.device;
         let (reads, trials) = (&device.failed_reads, &mut device.trials);
         let is_undecided = !reads.is_failing()
-            && (reads.has_just_failed() || reads.failed_last(ReadKind::ReadBack));
+            && (reads.has_just_failed()
+                || reads.failed_last(ReadKind::ReadBack)
+                || doubts_new_blocks);
         trials.next = if is_undecided { self.now } else { self.now + TRIAL_GAP };
         trials.made += 1;
         let (choice, doubts_bookkeeping) = (mix(trials.made), reads.doubts(ReadKind::Bookkeeping));
@@ -162,14 +196,17 @@ impl Cx<'_> {
 
     /// Says whether there is one, and room for it.
     fn try_specimen(&mut self, lacks_sound_block: bool) -> bool {
+        if !self.can_try_specimen() {
+            return false;
+        }
+        let is_untried = self.is_untried_with_new_blocks();
         let (device, work) = (&mut self.host.health.device, &self.host.work);
         let (reads, trials) = (&device.failed_reads, &mut device.trials);
         let Some((shard, addr, bytes)) = trials.specimen.clone() else { return false };
-        if !self.disk.has_room() || !Guard::ReadsClearOwnKind.holds() {
-            return false;
-        }
-        let is_wanted =
-            lacks_sound_block || trials.is_specimen_new || reads.doubts(ReadKind::ReadBack);
+        let is_wanted = lacks_sound_block
+            || is_untried
+            || trials.is_read_back_due
+            || reads.doubts(ReadKind::ReadBack);
         let is_early = reads.fails_now()
             && reads.failed_last(ReadKind::ReadBack)
             && self.now - trials.last_written < FAILED_WRITE_GAP;

@@ -79,9 +79,7 @@ impl Shards {
             shard.inherited.read_back(cx, &shard.entry);
             shard.walk_damaged(cx);
         });
-        if cx.host.work.has_time() {
-            cx.read_on_trial(self.by_id.values().map(|shard| &shard.entry));
-        }
+        cx.read_on_trial(self.by_id.values().map(|shard| &shard.entry));
         cx.gauge_disk(self.by_id.values().map(|shard| &shard.entry));
     }
 }
@@ -130,7 +128,9 @@ impl Shard {
             cx.disk.torn(shard).iter().any(|it| (it.addr, it.version) == (addr, load.version))
                 && Guard::TornWriteIsNoWear.holds()
         };
-        if !has_failed || cause.is_none() && !is_torn() {
+        // A write clears the flaw by which a failure would be known as an old one.
+        let is_replaced = || cx.disk.version(shard, addr) != load.version;
+        if !has_failed || cause.is_none() && !is_torn() && !is_replaced() {
             cx.count_read(ReadKind::Stored, has_failed);
         } else if load.purpose == Purpose::TrialOfDamaged {
             cx.judge_read(ReadKind::Stored, has_failed);

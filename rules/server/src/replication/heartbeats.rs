@@ -92,7 +92,7 @@ impl Shards {
             may_hide_damage: cx.may_hide_damage(),
             rates: cx.host.health.disk().rates(),
             write_rates: Since(cx.host.health.disk().write_rates()),
-            is_disk_overdue: Since(cx.host.health.disk().is_overdue()),
+            is_disk_overdue: Since(cx.host.has_overdue_work(cx.now)),
             traffic: cx.host.traffic(),
             is_disk_late: cx.host.health.disk().wait() > LATE,
             is_missed: Since(cx.host.health.nodes_missing(peer).next().is_some()),

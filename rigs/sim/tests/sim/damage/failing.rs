@@ -188,6 +188,45 @@ fn good_old_blocks_do_not_clear_a_disk_that_fails_its_new_ones() {
 }
 
 #[test]
+fn a_restart_does_not_clear_a_disk_that_fails_its_new_blocks() -> Verdict {
+    for (is_alone_first, rest) in [(true, 0), (true, 10_000), (false, 10_000)] {
+        let mut sim = filled(config())?;
+        sim.excuse(&[Failure::Unavailable, Failure::OutcomeUnknown, Failure::Corrupt]);
+        await_failure_of(&mut sim, 0, FailBlocks(100))?;
+        sim.inject(&[Wear(0, FailBlocks(0))])?;
+        sim.run_for(ms(10_000))?;
+        if is_alone_first {
+            sim.inject(&[Crash(S1)])?;
+            sim.run_to(|sim| sim.in_sync() == [S0])?;
+        }
+        sim.inject(&[Wear(0, FailNewBlocks(100)), Crash(S0), Start(S0)])?;
+        sim.run_for(ms(rest))?;
+        sim.inject(&[Crash(S1)])?;
+        let write = sim.call(0, BLOCK, WRITE)?;
+        ensure_no_write_is_acknowledged(&mut sim)?;
+        assert!(!matches!(sim.result(write), Some(Done::Written(_))));
+        sim.inject(&[Wear(0, FailNewBlocks(0))])?;
+        sim.run_for(ms(5000))?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn one_error_shows_that_a_lone_disk_fails_its_new_blocks() -> Verdict {
+    let mut sim = filled(config())?;
+    sim.excuse(&[Failure::Unavailable, Failure::OutcomeUnknown, Failure::Corrupt]);
+    sim.inject(&[Wear(0, FailNewBlocks(100))])?;
+    sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.inject(&[Crash(S1)])?;
+    sim.run_to(|sim| sim.in_sync() == [S0])?;
+    scan(&mut sim, BLOCK)?;
+    ensure_no_write_is_acknowledged(&mut sim)?;
+    sim.finish()
+}
+
+#[test]
 fn a_lone_disk_of_bad_sectors_takes_writes_once_it_gives_one_back() -> Verdict {
     let mut sim = filled(config())?;
     sim.inject(&[Crash(S1)])?;
@@ -240,16 +279,31 @@ fn a_suspect_disk_puts_a_crawling_partner_out_only_if_its_errors_have_ended() ->
     Ok(())
 }
 
-/// Known issue 448. Credit keeps the disk's own queue short, so its work is never overdue.
-#[test]
-#[should_panic(expected = "it stays")]
-fn a_disk_that_is_too_slow_for_calls_that_wait_in_nodes_gives_way_to_a_quicker_one() {
-    let mut sim = filled(config()).unwrap();
+/// A disk that reads 66 blocks a second is asked for 100, out of so many `distinct` ones.
+/// Tells whether it is put out, and whether every call has ended within 5 s.
+fn overload_beside(partners_read: u64, distinct: u64) -> Verdict<[bool; 2]> {
+    let (mut sim, mut calls, mut is_timely) = (Sim::healthy(config())?, Vec::new(), true);
+    (0..distinct).try_for_each(|at| sim.write(0, block(at), Placement::Uncached).map(drop))?;
     sim.excuse(&OUTAGE);
-    sim.inject(&[SerialReads(0, 15), SerialReads(1, 5)]).unwrap();
-    for addr in (0..20).flat_map(|_| blocks()) {
-        sim.call(1, addr, Op::Scan).unwrap();
-        sim.run_for(ms(10)).unwrap();
+    sim.inject(&[SerialReads(0, 15), SerialReads(1, partners_read)])?;
+    for at in 0..2000 {
+        calls.push(sim.call(1, block(at % distinct), Op::Scan)?);
+        sim.run_for(ms(10))?;
+        is_timely &= calls.iter().nth_back(499).is_none_or(|&it| sim.result(it).is_some());
     }
-    assert!(sim.counters(1).failovers > 0, "it stays");
+    Ok([sim.counters(1).failovers > 0, is_timely])
+}
+
+/// Credit keeps the disk's own queue short, so no work is overdue there.
+#[test]
+fn a_disk_that_is_too_slow_for_calls_that_wait_in_nodes_gives_way_to_a_quicker_one() -> Verdict {
+    assert_eq!(overload_beside(5, 2000)?, [true, true]);
+    Ok(())
+}
+
+#[test]
+fn but_not_to_one_that_is_less_than_twice_as_quick_or_if_calls_share_their_reads() -> Verdict {
+    assert_eq!([overload_beside(15, 2000)?, overload_beside(9, 2000)?], [[false, false]; 2]);
+    assert_eq!(overload_beside(5, BLOCKS)?, [false, true]);
+    Ok(())
 }

@@ -129,3 +129,21 @@ fn a_power_cut_that_tears_many_writes_leaves_no_disk_suspect() {
         ensure(!sim.status(0).unwrap().is_suspect, Promise::Progress, || "it is suspect".into())
     });
 }
+
+#[test]
+fn lost_blocks_that_are_overwritten_under_their_readers_count_once() -> Verdict {
+    let (mut sim, lost) = (filled(config())?, Vec::from_iter(blocks().take(7)));
+    sim.excuse(&[Failure::Corrupt]);
+    for &addr in &lost {
+        sim.inject(&[Damage(0, addr), Damage(1, addr)])?;
+        scan(&mut sim, addr)?;
+    }
+    sim.inject(&[StallReads(0)])?;
+    lost.iter().try_for_each(|&addr| sim.call(1, addr, Op::Scan).map(drop))?;
+    sim.run_for(ms(20))?;
+    lost.iter().try_for_each(|&addr| sim.write(0, addr, Placement::Uncached).map(drop))?;
+    sim.inject(&[ResumeDisk(0)])?;
+    sim.run_for(ms(500))?;
+    assert!(!sim.status(0).unwrap().is_suspect);
+    sim.finish()
+}

@@ -124,7 +124,7 @@ mod tests {
         assert_eq!(partners.map(|it| is_sick(after(&[(200, QUEUE)]), it)), [false, true]);
     }
 
-    /// Until work is overdue, only a rate under a quarter of another's counts. That is known issue 448.
+    /// Until work is overdue, only a rate under a quarter of another's counts.
     #[test]
     fn nor_do_those_of_its_only_partner_once_work_is_overdue() {
         let (it, partner) = (after(&[(200, QUEUE)]), after(&[(400, QUEUE)]));

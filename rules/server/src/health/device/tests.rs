@@ -238,3 +238,24 @@ fn reads_of_one_tier_hide_no_hang_of_the_other() {
         assert!(it.device.is_hung());
     }
 }
+
+#[test]
+fn a_disk_that_has_recovered_judges_only_one_that_is_far_slower() {
+    let (mut it, idle) = (Watched::default(), Doing::default());
+    it.run(ms(3000), reading(100, ms(3000)));
+    it.run(ms(3000), reading(3000, NONE));
+    it.run(ms(3000), writing(1, 3, ms(3000)));
+    it.tick(idle);
+    let accuses = |rate| {
+        let mut partner = Watched::default();
+        partner.run(ms(3000), reading(rate, ms(3000)));
+        it.accuses(&partner)
+    };
+    assert_eq!([300, 2000].map(accuses), [true, false]);
+}
+
+#[test]
+fn of_two_disks_that_have_both_become_slow_neither_is_dropped() {
+    let slow = reading(300, ms(3000));
+    assert_eq!(dropped_after(reading(3000, ms(200)), slow, slow), None);
+}

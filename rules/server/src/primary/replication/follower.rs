@@ -111,7 +111,7 @@ impl Primary {
 
     /// Whether a write would be only on a disk that does not give blocks back.
     pub(in crate::primary) fn lacks_a_working_disk(&self, cx: &Cx<'_>) -> bool {
-        cx.host.disk_fails_now() && !self.has_mirror(cx) && Guard::FailingDiskNeedsMirror.holds()
+        cx.may_lose_writes() && !self.has_mirror(cx) && Guard::FailingDiskNeedsMirror.holds()
     }
 
     /// No write past this has committed, as the in-sync mirror has not stored it.

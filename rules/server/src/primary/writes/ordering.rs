@@ -37,7 +37,7 @@ impl Primary {
         refusal: Option<Reply<'static>>,
     ) {
         // With no mirror there are no repairs to show whether the disk gives back what it takes.
-        if cx.is_on_trial()
+        if cx.wants_specimen()
             && !self.has_mirror(cx)
             && let Some(content) = write.content.filter(|it| it.is_intact())
         {
