@@ -50,7 +50,10 @@ const REGRESSIONS: &[u64] = &[
     4_000_004_195,
     5_007_702_439,
     9_000_001_048,
+    9_000_004_490,
+    9_000_004_537,
     9_000_006_883,
+    10_000_000_415,
 ];
 
 fn run_all(seeds: impl ParallelIterator<Item = u64>) -> Totals {

@@ -70,7 +70,7 @@ impl Purpose {
 }
 
 /// A read of the disk.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Load {
     pub addr: BlockAddr,
     /// The version that was published when it began, unless it is of a replaced one.

@@ -33,8 +33,10 @@ impl Cx<'_> {
         } else {
             Purpose::Supply { to, is_confirmed: !condition.is_unconfirmed }
         };
-        if !self.host.work.is_swamped() {
-            self.load(entry.shard, Load { addr, version, term: entry.term, purpose });
+        // A search asks again each second, however slow this disk is. One answer serves all its rounds.
+        let (load, work) = (Load { addr, version, term: entry.term, purpose }, &self.host.work);
+        if !work.is_swamped() && !work.is_loading(|it| *it == load) {
+            self.load(entry.shard, load);
         }
     }
 

@@ -307,3 +307,18 @@ fn but_not_to_one_that_is_less_than_twice_as_quick_or_if_calls_share_their_reads
     assert_eq!(overload_beside(5, BLOCKS)?, [false, true]);
     Ok(())
 }
+
+#[test]
+fn repairs_that_are_asked_for_again_do_not_bury_a_slow_supplier() -> Verdict {
+    let homes = vec![[ServerId(0), ServerId(1)]; 16];
+    let mut sim = filled(Config { homes, ..config() })?;
+    sim.inject(&[SetLanes(0, 4), Crash(S0), Start(S0)])?;
+    sim.await_health()?;
+    sim.inject(&[SerialReads(1, 30)])?;
+    await_failure_of(&mut sim, 0, FailBlocks(100))?;
+    sim.run_for(ms(20_000))?;
+    let read = sim.call(2, BLOCK, Op::Scan)?;
+    sim.run_for(ms(5000))?;
+    assert!(matches!(sim.result(read), Some(Done::Read(..))));
+    sim.finish()
+}
