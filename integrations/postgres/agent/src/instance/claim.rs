@@ -11,7 +11,7 @@ use super::REBUILD;
 use super::convert::{self, OTHER_MOMENT, Stamp};
 use super::head::{Label, OTHER_DATA};
 use super::marks::Outside;
-use super::run::{self, Run};
+use super::run::{self, Progress, Run};
 
 const SUPERSEDED: &str = "another data directory has taken it over since this one was started";
 const OUTRUN: &str = "this data directory has run on its own files since it was copied there; move \
@@ -37,6 +37,7 @@ fn other_volume() -> String {
 /// What the working directory has to show.
 pub struct Claim {
     pub run: Run,
+    progress: Progress,
     /// An earlier release's, until the directory is converted.
     pub stamp: Option<Stamp>,
     /// Whether this follows a crash. Only a person's start takes a volume back from a successor.
@@ -50,7 +51,7 @@ impl Claim {
         let reader = EngineVolume::open(file, name, options)?;
         let about = Control::new(file).volume(name)?;
         let id = (file.id, about.id);
-        let known = Run::load()?;
+        let (known, progress) = Run::load()?.unzip();
         let mut stamp = None;
         if !known.as_ref().is_some_and(|run| run.is_converted) {
             stamp = Stamp::load()?;
@@ -68,7 +69,8 @@ impl Claim {
             bail!(if is_instance { other_directory() } else { OTHER_DATA.into() });
         }
         let has_begun = known.is_some();
-        let this = Self { run: known.unwrap_or_else(|| Run::draft(id)), stamp, is_restart };
+        let run = known.unwrap_or_else(|| Run::draft(id));
+        let this = Self { run, progress: progress.unwrap_or_default(), stamp, is_restart };
         ensure!(this.run.volume == id, other_volume());
         match (&about.attachment, &this.stamp) {
             (None, _) => this.check(&Label::read(&reader)?, about.blocks)?,
@@ -97,7 +99,7 @@ impl Claim {
                 ensure!(head.instance == self.run.instance && !is_left_behind, other_directory());
                 ensure!(self.run.is_converted || head.control == convert::read_control()?, OUTRUN);
                 ensure!(
-                    (head.runs, head.redo()) >= (self.run.runs, self.run.redo),
+                    (head.runs, head.redo()) >= (self.run.runs, self.progress.redo),
                     "it is older than this data directory; to go back to it, make a directory with \
                      {REBUILD}"
                 );

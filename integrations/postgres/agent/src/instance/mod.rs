@@ -38,7 +38,7 @@ use claim::Claim;
 pub use commands::{move_onto, rebuild};
 use head::{Head, Label};
 use register::Register;
-use run::Run;
+use run::{Progress, Run};
 use saver::Saver;
 use skeleton::{Kept, Skeleton};
 pub use wal::Groups;
@@ -100,8 +100,17 @@ impl Instance {
         let chunks = Arc::new(log.chunks);
         let shipper =
             Shipper::new(Blocks::new(&volume, &space)?, Arc::clone(&chunks), seals, &head.wal);
-        let mut saver =
-            Saver { channel, blocks, head, skeleton, chunks, register, run, _directory_lock: lock };
+        let mut saver = Saver {
+            channel,
+            blocks,
+            head,
+            skeleton,
+            chunks,
+            register,
+            run,
+            progress: Progress::default(),
+            _directory_lock: lock,
+        };
         // PostgreSQL is about to act on edits, such as a new `standby.signal`.
         saver.save_files(false)?;
         Ok(Self { volume, space, register: Arc::clone(&saver.register), saver, shipper })
@@ -153,12 +162,12 @@ fn write_control(head: &Head) -> Result<()> {
 fn begin_run(blocks: &Blocks, head: &mut Head, run: &mut Run, next: wal::Anchor) -> Result<()> {
     // No power cut may bring back the WAL of another run.
     File::open(layout::WAL)?.sync_all()?;
-    (run.ids, run.runs, run.redo) = (vec![head.wal.run, next.run], head.runs, 0);
+    (run.ids, run.runs) = (vec![head.wal.run, next.run], head.runs);
     run.mark = None;
     run.save()?;
     (head.wal, head.runs) = (next, head.runs + 1);
     head.write(blocks)?;
-    (run.ids, run.runs, run.redo) = (vec![next.run], head.runs, 0);
+    (run.ids, run.runs) = (vec![next.run], head.runs);
     run.mark = Some(marks::write(&blocks.volume)?);
     run.save()
 }

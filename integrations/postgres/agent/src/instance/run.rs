@@ -33,9 +33,6 @@ pub struct Run {
     pub instance: u64,
     /// The volume has had at least this many runs.
     pub runs: u64,
-    /// In the last of those, it has had a checkpoint with this redo point.
-    #[serde(default)]
-    pub redo: u64,
     /// The directory's WAL agrees with the volume's if the last run is one of these.
     pub ids: Vec<u64>,
     /// The volume's [mark](super::marks) from this directory's last start, unless that was cut short.
@@ -47,30 +44,44 @@ pub struct Run {
     pub is_converted: bool,
 }
 
+/// The file's further fields. 0.4.0 passes over them, and writes none.
+#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
+#[serde(default)]
+pub struct Progress {
+    /// In its last run, the volume has had a checkpoint with this redo point.
+    pub redo: u64,
+}
+
 impl Run {
     /// That of a directory which is about to be brought onto a volume.
     pub fn draft(volume: (ClusterId, VolumeId)) -> Self {
         let (instance, ids, settings) = (random::number(), vec![random::number()], BTreeMap::new());
-        Self { volume, instance, runs: 0, redo: 0, ids, mark: None, settings, is_converted: false }
+        Self { volume, instance, runs: 0, ids, mark: None, settings, is_converted: false }
     }
 
     /// Reads the working directory's.
-    pub fn load() -> Result<Option<Self>> {
+    pub fn load() -> Result<Option<(Self, Progress)>> {
         for name in [FILE, DRAFT] {
             if let Some(text) = unless_missing(fs::read(name)).context(name)? {
-                let run = serde_json::from_slice(&text).with_context(|| {
-                    format!("{name} is damaged; make a new directory with {}", super::REBUILD)
-                })?;
-                return Ok(Some(Self { is_converted: name == FILE, ..run }));
+                let damaged =
+                    || format!("{name} is damaged; make a new directory with {}", super::REBUILD);
+                let run = serde_json::from_slice(&text).with_context(damaged)?;
+                let progress = serde_json::from_slice(&text).with_context(damaged)?;
+                return Ok(Some((Self { is_converted: name == FILE, ..run }, progress)));
             }
         }
         Ok(None)
     }
 
     pub fn save(&self) -> Result<()> {
+        self.save_with(Progress::default())
+    }
+
+    pub fn save_with(&self, Progress { redo }: Progress) -> Result<()> {
         let name = if self.is_converted { FILE } else { DRAFT };
-        let text = serde_json::to_string_pretty(self).expect("it has a JSON form") + "\n";
-        replace(name, text.as_bytes()).context(name)?;
+        let mut fields = serde_json::to_value(self).expect("it has a JSON form");
+        fields["redo"] = redo.into();
+        replace(name, format!("{fields:#}\n").as_bytes()).context(name)?;
         if self.is_converted {
             unless_missing(fs::remove_file(DRAFT)).context(DRAFT)?;
         }

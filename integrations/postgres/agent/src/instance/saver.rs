@@ -11,7 +11,7 @@ use onecopy_postgres_channel::{Channel, Reply, Request, Slot};
 use super::blocks::Blocks;
 use super::head::Head;
 use super::register::Register;
-use super::run::Run;
+use super::run::{Progress, Run};
 use super::skeleton::{Occasion, Skeleton};
 use super::wal::Chunks;
 
@@ -23,6 +23,7 @@ pub struct Saver {
     pub(super) chunks: Arc<Chunks>,
     pub(super) register: Arc<Register>,
     pub(super) run: Run,
+    pub(super) progress: Progress,
     pub(super) _directory_lock: File,
 }
 
@@ -52,7 +53,7 @@ impl Saver {
         self.switch()?;
         // PostgreSQL goes on to remove the WAL that would bring an older volume up to date.
         if self.head.redo() != before {
-            self.save_run(Run { redo: self.head.redo(), ..self.run.clone() });
+            self.save_run(self.run.clone(), Progress { redo: self.head.redo() });
         }
         Ok(())
     }
@@ -67,14 +68,17 @@ impl Saver {
         self.switch()?;
         self.chunks.trim(&self.blocks, self.head.wal.first)?;
         self.register.seals.trim(oldest);
-        self.save_run(Run { settings: self.skeleton.settings(), ..self.run.clone() });
+        self.save_run(
+            Run { settings: self.skeleton.settings(), ..self.run.clone() },
+            self.progress,
+        );
         Ok(())
     }
 
     /// On a full disk, settings only go on counting as edited here, and the last checkpoint counts.
-    fn save_run(&mut self, run: Run) {
-        if run != self.run && run.save().is_ok() {
-            self.run = run;
+    fn save_run(&mut self, run: Run, progress: Progress) {
+        if (&run, progress) != (&self.run, self.progress) && run.save_with(progress).is_ok() {
+            (self.run, self.progress) = (run, progress);
         }
     }
 
