@@ -19,4 +19,7 @@ stays_in_the_copy = os.path.exists(path)
 pg.control("stop")
 must("cp", "segment", path)
 pg.start()
-verdict(os.path.exists(path) and not stays_in_the_copy, f"kept: {os.path.exists(path)}; in the old copy: {stays_in_the_copy}")
+verdict(
+    os.path.exists(path) and not stays_in_the_copy,
+    f"kept: {os.path.exists(path)}; in the old copy: {stays_in_the_copy}",
+)
