@@ -150,6 +150,10 @@ fn they_come_back_from_the_survivor_once_the_other_server_is_declared_lost() {
     forge(&dir.path().join("server-1"), 101);
     let mut cluster = upgraded(dir.path());
     await_disputes(&cluster, 1);
+    eventually("the other blocks are compared", || {
+        let warnings = onecopy_inspect::status(cluster.file()).warnings;
+        warnings.iter().all(|it| it.code != "blocks-uncompared")
+    });
     cluster.kill(server(1));
     let onecopy = |line| Onecopy::new(line).cluster(cluster.file_path());
     let volume = Client::connect(cluster.file(), Options::default()).unwrap().volume("db").unwrap();

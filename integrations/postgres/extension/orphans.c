@@ -1,5 +1,5 @@
 /*
- * Drops the relations that a crash has left without a row in pg_class.  On files an
+ * Drops the relations and databases that a crash has left without a row.  On files an
  * administrator deletes those, but a volume gives back every file that is deleted.
  */
 #include "postgres.h"
@@ -7,15 +7,25 @@
 #include "access/heapam.h"
 #include "access/table.h"
 #include "access/xact.h"
+#include "access/xloginsert.h"
 #include "catalog/pg_class.h"
+#include "catalog/pg_database.h"
 #include "catalog/pg_tablespace.h"
 #include "catalog/storage.h"
+#include "commands/dbcommands.h"
+#include "commands/dbcommands_xlog.h"
 #include "funcapi.h"
 #include "miscadmin.h"
+#include "postmaster/bgwriter.h"
+#include "storage/bufmgr.h"
 #include "storage/fd.h"
+#include "storage/lmgr.h"
+#include "storage/md.h"
 #include "storage/proc.h"
 #include "storage/procarray.h"
+#include "storage/procsignal.h"
 #include "storage/reinit.h"
+#include "storage/volume.h"
 #include "tcop/utility.h"
 #include "utils/builtins.h"
 #include "utils/inval.h"
@@ -47,9 +57,9 @@ add_files(List *found, Oid tablespace)
 	return found;
 }
 
-/* The locators of this database's files. */
+/* Those that hold databases. */
 static List *
-list_files(void)
+list_tablespaces(void)
 {
 	Relation	catalog = table_open(TableSpaceRelationId, AccessShareLock);
 	TableScanDesc scan = table_beginscan_catalog(catalog, 0, NULL);
@@ -60,48 +70,115 @@ list_files(void)
 		Oid			tablespace = ((Form_pg_tablespace) GETSTRUCT(row))->oid;
 
 		if (tablespace != GLOBALTABLESPACE_OID)
-			found = add_files(found, tablespace);
+			found = lappend_oid(found, tablespace);
 	}
 	table_endscan(scan);
 	table_close(catalog, AccessShareLock);
 	return found;
 }
 
-/* A relation's file is made before its row shows.  This waits for prepared transactions too. */
+/* A file is made before its row shows.  This waits for prepared transactions too. */
 static void
-await_transactions(void)
+await_transactions(bool of_all_databases)
 {
 	int			count;
-	VirtualTransactionId *running = GetCurrentVirtualXIDs(InvalidTransactionId, false, false,
+	VirtualTransactionId *running = GetCurrentVirtualXIDs(InvalidTransactionId, false, of_all_databases,
 														  PROC_IS_AUTOVACUUM, &count);
 
 	for (int i = 0; i < count; i++)
 		VirtualXactLock(running[i], true);
 }
 
-/* The numbers of the files that pg_class names now. */
+/* The locators of the files that pg_class names now. */
 static HTAB *
 list_owned(void)
 {
-	HASHCTL		about = {.keysize = sizeof(Oid), .entrysize = sizeof(Oid), .hcxt = CurrentMemoryContext};
+	HASHCTL		about = {.keysize = sizeof(RelFileLocator), .entrysize = sizeof(RelFileLocator), .hcxt = CurrentMemoryContext};
 	HTAB	   *owned = hash_create("files", 1024, &about, HASH_ELEM | HASH_BLOBS | HASH_CONTEXT);
 	Relation	catalog = table_open(RelationRelationId, AccessShareLock);
 	Snapshot	latest = RegisterSnapshot(GetLatestSnapshot());
 	TableScanDesc scan = table_beginscan(catalog, latest, 0, NULL);
 
 	for (HeapTuple row; (row = heap_getnext(scan, ForwardScanDirection));)
-		hash_search(owned, &((Form_pg_class) GETSTRUCT(row))->relfilenode, HASH_ENTER, NULL);
+	{
+		Form_pg_class form = (Form_pg_class) GETSTRUCT(row);
+		Oid			tablespace = OidIsValid(form->reltablespace) ? form->reltablespace : MyDatabaseTableSpace;
+
+		hash_search(owned, &(RelFileLocator) {tablespace, MyDatabaseId, form->relfilenode}, HASH_ENTER, NULL);
+	}
 	table_endscan(scan);
 	UnregisterSnapshot(latest);
 	table_close(catalog, AccessShareLock);
 	return owned;
 }
 
+static void
+report(ReturnSetInfo *result, const char *path)
+{
+	tuplestore_putvalues(result->setResult, result->setDesc, (Datum[]) {CStringGetTextDatum(path)}, (bool[]) {false});
+}
+
+/* A move of this database that never committed has left these too, and they would bar the next. */
+static void
+remove_remains_of_move(Oid tablespace)
+{
+	char	   *path = GetDatabasePath(MyDatabaseId, tablespace);
+
+	if (tablespace == MyDatabaseTableSpace)
+		return;
+	unlink(psprintf("%s/PG_VERSION", path));
+	unlink(psprintf("%s/pg_filenode.map", path));
+}
+
+/* As DROP DATABASE does it. */
+static void
+drop_directory(Oid tablespace, Oid database)
+{
+	xl_dbase_drop_rec record = {.db_id = database, .ntablespaces = 1};
+
+	DropDatabaseBuffers(database);
+	ForgetDatabaseSyncRequests(database);
+	RequestCheckpoint(CHECKPOINT_IMMEDIATE | CHECKPOINT_FORCE | CHECKPOINT_WAIT);
+	WaitForProcSignalBarrier(EmitProcSignalBarrier(PROCSIGNAL_BARRIER_SMGRRELEASE));
+	rmtree(GetDatabasePath(database, tablespace), true);
+	VolumeDropDatabase(tablespace, database);
+	XLogBeginInsert();
+	XLogRegisterData((char *) &record, MinSizeOfDbaseDropRec);
+	XLogRegisterData((char *) &tablespace, sizeof(Oid));
+	XLogFlush(XLogInsert(RM_DBASE_ID, XLOG_DBASE_DROP | XLR_SPECIAL_REL_UPDATE));
+}
+
+static void
+drop_orphaned_databases(ReturnSetInfo *result, Oid tablespace)
+{
+	char	   *path = GetDatabasePath(MyDatabaseId, tablespace);
+	DIR		   *directory;
+
+	get_parent_directory(path);
+	directory = AllocateDir(path);
+	for (struct dirent *entry; (entry = ReadDir(directory, path));)
+	{
+		char	   *rest;
+		Oid			database = strtoul(entry->d_name, &rest, 10);
+
+		if (*rest || !OidIsValid(database) || get_database_name(database))
+			continue;
+		await_transactions(true);
+		LockSharedObject(DatabaseRelationId, database, 0, AccessExclusiveLock);
+		if (get_database_name(database))
+			continue;
+		drop_directory(tablespace, database);
+		report(result, GetDatabasePath(database, tablespace));
+	}
+	FreeDir(directory);
+}
+
 Datum
 onecopy_drop_orphans(PG_FUNCTION_ARGS)
 {
 	ReturnSetInfo *result = (ReturnSetInfo *) fcinfo->resultinfo;
-	List	   *files;
+	List	   *tablespaces = list_tablespaces();
+	List	   *files = NIL;
 	HTAB	   *owned;
 
 	PreventCommandIfReadOnly("onecopy_drop_orphans()");
@@ -110,23 +187,26 @@ onecopy_drop_orphans(PG_FUNCTION_ARGS)
 		ereport(ERROR, errmsg("onecopy_drop_orphans() must be its transaction's first change"));
 	InitMaterializedSRF(fcinfo, MAT_SRF_USE_EXPECTED_DESC);
 
-	files = list_files();
-	await_transactions();
+	foreach_oid(tablespace, tablespaces)
+	{
+		drop_orphaned_databases(result, tablespace);
+		remove_remains_of_move(tablespace);
+		files = add_files(files, tablespace);
+	}
+	await_transactions(false);
 	owned = list_owned();
 	AcceptInvalidationMessages();
 	foreach_ptr(RelFileLocator, at, files)
 	{
 		RelationData orphan = {.rd_locator = *at, .rd_backend = INVALID_PROC_NUMBER};
 
-		if (hash_search(owned, &at->relNumber, HASH_FIND, NULL) ||
-			OidIsValid(RelationMapFilenumberToOid(at->relNumber, false)))
+		if (hash_search(owned, at, HASH_FIND, NULL) ||
+			(at->spcOid == MyDatabaseTableSpace && OidIsValid(RelationMapFilenumberToOid(at->relNumber, false))))
 			continue;
 		/* The commit's record names it, so standbys drop it too. */
 		GetCurrentTransactionId();
 		RelationDropStorage(&orphan);
-		tuplestore_putvalues(result->setResult, result->setDesc,
-							 (Datum[]) {CStringGetTextDatum(relpathperm(*at, MAIN_FORKNUM))},
-							 (bool[]) {false});
+		report(result, relpathperm(*at, MAIN_FORKNUM));
 	}
 	return (Datum) 0;
 }
