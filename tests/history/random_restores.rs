@@ -178,8 +178,16 @@ impl Run {
         let spare = scratch();
         copy(dir, spare.path());
         let open = || Tiers::open(spare.path(), TierOptions::default()).unwrap();
+        // A child that another thread has forked keeps the lock until its `exec`.
+        let await_lock = || {
+            let file = fs::File::open(spare.path().join("blocks")).unwrap();
+            file.lock().and_then(|()| file.unlock()).unwrap();
+        };
         open().close().unwrap();
-        let (damaged, store) = (find_damage(spare.path()).unwrap().blocks, open());
+        await_lock();
+        let damaged = find_damage(spare.path()).unwrap().blocks;
+        await_lock();
+        let store = open();
         for (&addr, writes) in &self.writes {
             let shard = addr.shard(shards);
             let version = Some(store.version(shard, addr));

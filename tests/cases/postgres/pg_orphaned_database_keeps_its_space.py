@@ -26,7 +26,12 @@ else:
     time.sleep(0.02)
 crash(pg)
 pg.start()
-left = lambda: sum(map(os.path.getsize, glob.glob("data/pg_tblspc/*/*/*/*"))) >> 10
+
+
+def left():
+    return sum(map(os.path.getsize, glob.glob("data/pg_tblspc/*/*/*/*"))) >> 10
+
+
 assert left() and pg.do("select count(*) from pg_database where dattablespace <> 1663") == "0", "set-up failed"
 print("the crash has left", left(), "KiB")
 for db in [] if CONTROL else ["postgres", "app"]:

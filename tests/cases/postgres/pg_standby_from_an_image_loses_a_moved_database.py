@@ -6,7 +6,7 @@ from pg_replicas import *
 
 small_cluster()
 primary = Postgres("primary", 5501, new_volume("primary"), "wal_keep_size = 1GB").start()
-primary.do("create database app", "create tablespace fast location ''")
+primary.do("create database app", "set allow_in_place_tablespaces = on", "create tablespace fast location ''")
 primary.do("create table t as select generate_series(1, 1000) n", "checkpoint", db="app")
 crash(primary)
 assert within(10, lambda: oc("volume", "detach", "primary").returncode == 0), "set-up failed: it stays attached"
