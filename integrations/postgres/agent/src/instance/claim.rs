@@ -63,7 +63,7 @@ impl Claim {
             );
         }
         let known = known.filter(|run| run.is_converted || run.volume == id);
-        let mut outside = Outside::new(file, &about)?;
+        let outside = Outside::new(file, &about);
         if known.is_none() && stamp.is_none() && !outside.is_empty()? {
             let is_instance = about.attachment.is_some() || outside.is_marked()?;
             bail!(if is_instance { other_directory() } else { OTHER_DATA.into() });

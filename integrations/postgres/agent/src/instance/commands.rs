@@ -40,7 +40,7 @@ pub fn rebuild(cluster: &Path, name: &str, directory: &Path) -> Result<()> {
     fs::create_dir_all(directory).with_context(|| format!("cannot make {directory:?}"))?;
     ensure!(fs::read_dir(directory)?.next().is_none(), "{directory:?} is not empty");
     fs::set_permissions(directory, Permissions::from_mode(0o700))?;
-    ensure!(Outside::new(&file, &about)?.is_marked()?, NO_INSTANCE);
+    ensure!(Outside::new(&file, &about).is_marked()?, NO_INSTANCE);
 
     let volume = attach(&file, name)?;
     let Label::Head(head, _) = Label::read(&volume)? else { bail!(NO_INSTANCE) };
