@@ -6,3 +6,4 @@
 - **Fix.** A conversion that has begun on this volume skips that check. The stamp is still checked after attaching.
 - **Test.** `an_imported_volume_of_an_earlier_release_is_not_refused_after_a_failed_start`.
 - **Cost.** None.
+- **Since.** The first case still failed: the conversion was noted only after attaching, and the kill came in between. It is now noted before. The test has a start that fails there.

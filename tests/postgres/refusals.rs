@@ -85,12 +85,18 @@ fn an_imported_volume_of_an_earlier_release_is_not_refused_after_a_failed_start(
     // An import keeps the stamp, but neither the volume's id nor its blocks' versions.
     let label = format!("{:BLOCK_SIZE$}", "onecopy for PostgreSQL, format 1, stamp last");
     let version = site.attach().write(1, label.as_bytes(), Placement::Uncached).unwrap().version;
+    let fill_table =
+        |byte| site.attach().write(0, &[byte; BLOCK_SIZE], Placement::Uncached).unwrap();
+    fill_table(0xff);
     site.detach();
     let stamp = json!({
         "stamps": ["last"], "witness": [3, version], "volume": [site.cluster.file().id, 999],
         "blocks": 0, "tablespaces": {},
     });
     site.sh(&format!("echo '{stamp}' >data-{FIRST}/onecopy_stamp"));
+    // One start fails as soon as it has attached, and one during the copy.
+    site.assert_refused(FIRST, &["its table of extents is damaged"]);
+    fill_table(0);
     site.assert_refused(FIRST, &["the volume is full"]);
     site.cluster.onecopy("volume resize pg --size 4GiB").ok();
     let _postgres = Instance::start(&site, FIRST);

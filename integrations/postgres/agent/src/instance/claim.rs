@@ -73,7 +73,13 @@ impl Claim {
         let this = Self { run, progress: progress.unwrap_or_default(), stamp, is_restart };
         ensure!(this.run.volume == id, other_volume());
         match (&about.attachment, &this.stamp) {
-            (None, _) => this.check(&Label::read(&reader)?, about.blocks)?,
+            (None, stamp) => {
+                this.check(&Label::read(&reader)?, about.blocks)?;
+                // If this start is cut short, the next finds the volume attached and cannot read it.
+                if stamp.is_some() {
+                    this.run.save()?;
+                }
+            }
             // The conversion has checked this volume once, and does so again when it has attached.
             (Some(_), Some(stamp)) if has_begun && stamp.volume.is_some_and(|it| it != id) => {}
             (Some(_), Some(stamp)) => {
