@@ -3,6 +3,7 @@
 //! There is one queue for the whole node. While it is empty, an operation takes no lock here.
 //! A volume that has nothing in it passes it, so that it does not wait for another's bulk load.
 
+mod long_calls;
 mod remainder;
 mod room;
 mod waiting;

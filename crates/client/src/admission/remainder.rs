@@ -26,6 +26,14 @@ enum Work {
     Discards { volume: VolumeId, blocks: Range<u64>, taken: BTreeSet<u64> },
 }
 
+/// Some of the 2 to the `power` blocks from `first` on. Spans of one power sort by place, so those
+/// that may hold a block are neighbours.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Span {
+    pub power: u32,
+    pub first: BlockAddr,
+}
+
 /// The same operation, with its bytes in another form.
 pub(crate) fn convert<A, B>(operation: Operation<A>, bytes: impl FnOnce(A) -> B) -> Operation<B> {
     match operation {
@@ -82,7 +90,25 @@ impl Remainder {
         }
     }
 
-    pub(super) fn take_next(&mut self) -> Option<Pending> {
+    /// A batch has one for each operation, and a range one in all.
+    pub(super) fn spans(&self) -> impl Iterator<Item = Span> {
+        let batch = if let Work::Batch(list) = &self.work { Some(list.keys()) } else { None };
+        let others = batch.into_iter().flatten().skip(1).map(|&(addr, _)| addr);
+        self.first().into_iter().chain(others).filter_map(|addr| self.span_at(addr))
+    }
+
+    /// What is left of the span that has or had this block.
+    pub(super) fn span_at(&self, addr: BlockAddr) -> Option<Span> {
+        match &self.work {
+            Work::Batch(_) => self.has(addr).then_some(Span { power: 0, first: addr }),
+            Work::Discards { blocks, .. } => self.first().map(|first| Span {
+                power: (blocks.end - blocks.start).next_power_of_two().ilog2(),
+                first,
+            }),
+        }
+    }
+
+    fn take_next(&mut self) -> Option<Pending> {
         self.take_on(self.first()?)
     }
 

@@ -13,6 +13,7 @@ use onecopy_node_rules::Operation;
 use onecopy_wire::map::Volumes;
 use onecopy_wire::{Block, BlockAddr, Time, VolumeId};
 
+use super::long_calls::LongCalls;
 use super::remainder::Remainder;
 use crate::recipient::Recipient;
 
@@ -28,8 +29,8 @@ pub(crate) struct Pending {
 
 enum Entry {
     One(Pending),
-    /// The turn of the remainder with this number.
-    More(u64),
+    /// The turn of the long calls.
+    More,
 }
 
 #[derive(Default)]
@@ -38,8 +39,9 @@ pub(super) struct Waiting {
     entries: BTreeMap<u64, (Time, Entry)>,
     by_block: BTreeSet<(BlockAddr, u64)>,
     by_deadline: BTreeSet<(Time, u64)>,
-    /// By number, so in the order that their calls started.
-    remainders: BTreeMap<u64, Remainder>,
+    long_calls: LongCalls,
+    /// Whether their turn is among the entries.
+    has_more: bool,
     next_number: u64,
     /// Entries before this one wait for a size, or behind one that does.
     scan_from: u64,
@@ -78,39 +80,38 @@ impl Waiting {
 
     /// Whether an operation on this block waits.
     pub fn has(&self, addr: BlockAddr) -> bool {
-        !self.is_empty()
-            && (self.first_on(addr).is_some() || self.remainders.values().any(|it| it.has(addr)))
+        !self.is_empty() && (self.first_on(addr).is_some() || self.long_calls.has(addr))
     }
 
     /// Whether an operation on this volume waits.
     pub fn has_volume(&self, volume: VolumeId) -> bool {
         let next = self.by_block.range((BlockAddr::new(volume, 0), 0)..).next().map(|it| it.0);
-        let long_calls = self.remainders.values().filter_map(Remainder::first);
-        long_calls.chain(next).any(|addr| addr.volume() == volume)
+        next.is_some_and(|addr| addr.volume() == volume) || self.long_calls.has_volume(volume)
     }
 
     /// Whether it may hold a write that is still to start.
     pub fn has_writes(&self) -> bool {
         let is_write = |it: &Pending| is_write(&it.operation) && !it.recipient.is_unwanted();
         self.entries.values().any(|(_, entry)| matches!(entry, Entry::One(it) if is_write(it)))
-            || self.remainders.values().any(|it| !it.is_unwanted())
+            || self.long_calls.is_any_wanted()
     }
 
     pub fn push(&mut self, pending: Pending, deadline: Time) {
         self.purge();
-        self.bring_forward(pending.addr, u64::MAX, deadline);
+        for earlier in self.long_calls.take_on(pending.addr) {
+            self.append(Entry::One(earlier), deadline);
+        }
         self.append(Entry::One(pending), deadline);
     }
 
     pub fn push_remainder(&mut self, remainder: Remainder, deadline: Time) {
-        self.remainders.retain(|_, it| !it.is_unwanted());
         self.purge();
-        self.remainders.insert(self.next_number, remainder);
-        self.append(Entry::More(self.next_number), deadline);
+        self.long_calls.push(remainder, deadline);
+        self.queue_long_calls();
     }
 
-    /// The next operation to start, with its deadline. A remainder whose turn comes puts `share`
-    /// more at the back, with `new_deadline`, so a long call neither starves others nor times out.
+    /// The next operation to start, with its deadline. In their turn the long calls put `share`
+    /// more at the back, with `new_deadline`, so they neither starve others nor time out.
     pub fn pop(
         &mut self,
         volumes: &Volumes,
@@ -126,7 +127,7 @@ impl Waiting {
                 continue;
             }
             match self.remove(number) {
-                (_, Entry::More(remainder)) => self.refill(remainder, share, new_deadline),
+                (_, Entry::More) => self.refill(share, new_deadline),
                 (_, Entry::One(pending)) if pending.recipient.is_unwanted() => {}
                 (deadline, Entry::One(pending)) => return Some((pending, deadline)),
             }
@@ -144,21 +145,19 @@ impl Waiting {
     }
 
     pub fn next_deadline(&self) -> Time {
-        self.by_deadline.first().map_or(Time::NEVER, |&(deadline, _)| deadline)
+        let own = self.by_deadline.first().map_or(Time::NEVER, |&(deadline, _)| deadline);
+        own.min(self.long_calls.next_deadline())
     }
 
     /// Fails every entry whose deadline is `by` or earlier.
     pub fn expire(&mut self, by: Time) {
         while let Some(&(_, number)) = self.by_deadline.first().filter(|it| it.0 <= by) {
             self.scan_from = 0;
-            match self.remove(number).1 {
-                Entry::One(pending) => self.failed.push(pending),
-                Entry::More(remainder) => {
-                    let remainder = self.remainders.remove(&remainder);
-                    remainder.into_iter().for_each(|it| it.fail(&mut self.failed));
-                }
+            if let (_, Entry::One(pending)) = self.remove(number) {
+                self.failed.push(pending);
             }
         }
+        self.long_calls.expire(by, &mut self.failed);
     }
 
     fn first_on(&self, addr: BlockAddr) -> Option<u64> {
@@ -169,7 +168,7 @@ impl Waiting {
     fn append(&mut self, entry: Entry, usual: Time) {
         let own = match &entry {
             Entry::One(pending) => pending.recipient.deadline,
-            Entry::More(remainder) => self.remainders[remainder].deadline(),
+            Entry::More => None,
         };
         let deadline = own.unwrap_or(usual);
         self.by_deadline.insert((deadline, self.next_number));
@@ -183,53 +182,44 @@ impl Waiting {
     fn remove(&mut self, number: u64) -> (Time, Entry) {
         let removed = self.entries.remove(&number).expect("it was just seen");
         self.by_deadline.remove(&(removed.0, number));
-        if let Entry::One(pending) = &removed.1 {
-            self.by_block.remove(&(pending.addr, number));
+        match &removed.1 {
+            Entry::One(pending) => _ = self.by_block.remove(&(pending.addr, number)),
+            Entry::More => self.has_more = false,
         }
         removed
     }
 
-    /// Queues what the remainders before number `before` still have to do to a block.
-    fn bring_forward(&mut self, addr: BlockAddr, before: u64, deadline: Time) {
-        let mut earlier = Vec::new();
-        for (_, remainder) in self.remainders.range_mut(..before) {
-            earlier.extend(std::iter::from_fn(|| remainder.take_on(addr)));
-        }
-        self.remainders.retain(|_, remainder| !remainder.is_empty());
-        earlier.into_iter().for_each(|pending| self.append(Entry::One(pending), deadline));
-    }
-
-    fn refill(&mut self, number: u64, share: usize, deadline: Time) {
-        // Out of the map meanwhile, so that its next turn comes after this share.
-        let Some(mut remainder) = self.remainders.remove(&number) else { return };
-        if remainder.is_unwanted() {
-            return;
-        } else if remainder.has_failed() {
-            return remainder.fail(&mut self.failed);
-        }
-        for pending in std::iter::from_fn(|| remainder.take_next()).take(share) {
-            self.bring_forward(pending.addr, number, deadline);
+    fn refill(&mut self, share: usize, deadline: Time) {
+        for pending in self.long_calls.take_share((share, deadline), &mut self.failed) {
             self.append(Entry::One(pending), deadline);
         }
-        if !remainder.is_empty() {
-            self.remainders.insert(number, remainder);
-            self.append(Entry::More(number), deadline);
+        self.queue_long_calls();
+    }
+
+    fn queue_long_calls(&mut self) {
+        if self.long_calls.count() > 0 && !std::mem::replace(&mut self.has_more, true) {
+            self.append(Entry::More, Time::NEVER);
         }
+    }
+
+    fn size(&self) -> usize {
+        self.entries.len() + self.long_calls.size()
     }
 
     /// Forgets what nobody waits for, each time that the queue has doubled.
     fn purge(&mut self) {
-        self.purge_at = self.purge_at.min(2 * self.entries.len()).max(MIN_PURGE);
-        if self.entries.len() < self.purge_at {
+        self.purge_at = self.purge_at.min(2 * self.size()).max(MIN_PURGE);
+        if self.size() < self.purge_at {
             return;
         }
+        self.long_calls.purge();
         self.entries.retain(|_, (_, entry)| match entry {
             Entry::One(pending) => !pending.recipient.is_unwanted(),
-            Entry::More(remainder) => self.remainders.contains_key(remainder),
+            Entry::More => true,
         });
         self.by_block.retain(|(_, number)| self.entries.contains_key(number));
         self.by_deadline.retain(|(_, number)| self.entries.contains_key(number));
-        (self.purge_at, self.scan_from) = (2 * self.entries.len(), 0);
+        (self.purge_at, self.scan_from) = (2 * self.size(), 0);
     }
 }
 
@@ -237,6 +227,71 @@ impl Waiting {
 mod tests {
     use super::*;
     use crate::mailbox::Mailbox;
+
+    const SHARE: usize = 16;
+
+    /// Its deadline tells which call an operation is of.
+    fn recipient(call: u64) -> Recipient {
+        Recipient::of(&Mailbox::default(), 0).by(Some(Time(call)))
+    }
+
+    /// The queue is locked meanwhile, so no deadline is met.
+    #[test]
+    fn many_ranges_are_not_all_unrolled_to_start_one_operation() {
+        let mut waiting = Waiting::default();
+        for call in 0..1000 {
+            let blocks = call * 100..(call + 1) * 100;
+            let range = Remainder::discards(recipient(call), VolumeId(1), blocks);
+            waiting.push_remainder(range, Time::NEVER);
+        }
+        for started in 0..3000 {
+            let (_, call) = waiting.pop(&Volumes::default(), (SHARE, Time::NEVER)).unwrap();
+            assert!(waiting.by_block.len() <= SHARE, "{} are queued", waiting.by_block.len());
+            assert_eq!(call, Time(started % 1000));
+        }
+    }
+
+    #[test]
+    fn overlapping_calls_start_each_operation_once_and_in_each_blocks_order() {
+        let (mut waiting, volumes) = (Waiting::default(), Volumes::default());
+        let (mut called, mut started) = (Vec::new(), Vec::new());
+        let pop = |waiting: &mut Waiting| {
+            waiting.pop(&volumes, (SHARE, Time::NEVER)).map(|(it, call)| (it.addr, call.0))
+        };
+        for call in 0..5000_u64 {
+            let dice = onecopy_wire::checksum(&call.to_le_bytes()).0.to_le_bytes().map(u64::from);
+            let (volume, first) = (VolumeId(1 + dice[0] as u32 % 2), dice[1]);
+            let (addr, len) =
+                (|block| BlockAddr::new(volume, block), 1 + (dice[2] >> (dice[3] % 8)));
+            let blocks = match dice[4] % 3 {
+                0 => {
+                    let (operation, recipient) = (Operation::Read, recipient(call));
+                    waiting.push(Pending { addr: addr(first), operation, recipient }, Time::NEVER);
+                    vec![first]
+                }
+                1 => {
+                    let range = Remainder::discards(recipient(call), volume, first..first + len);
+                    waiting.push_remainder(range, Time::NEVER);
+                    Vec::from_iter(first..first + len)
+                }
+                _ => {
+                    let blocks = Vec::from_iter((0..len).map(|it| it * first % 100));
+                    let list =
+                        (0..).zip(&blocks).map(|(tag, &it)| (tag, addr(it), Operation::Read));
+                    let batch = Remainder::batch(recipient(call), list.collect());
+                    waiting.push_remainder(batch, Time::NEVER);
+                    blocks
+                }
+            };
+            assert!(waiting.has_volume(volume) && blocks.iter().all(|&it| waiting.has(addr(it))));
+            called.extend(blocks.into_iter().map(|block| (addr(block), call)));
+            started.extend(std::iter::from_fn(|| pop(&mut waiting)).take(dice[5] as usize % 80));
+        }
+        started.extend(std::iter::from_fn(|| pop(&mut waiting)));
+        called.sort_by_key(|it| it.0);
+        started.sort_by_key(|it| it.0);
+        assert!(called == started && waiting.is_empty() && !waiting.has_volume(VolumeId(1)));
+    }
 
     #[test]
     fn dropped_calls_do_not_pile_up_while_there_is_no_room() {
