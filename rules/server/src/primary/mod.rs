@@ -19,6 +19,7 @@ use onecopy_wire::session::Reply;
 use onecopy_wire::{BlockAddr, NodeId, ServerId, ShardId, Term, Time, Version};
 use rustc_hash::FxHashMap;
 
+use self::cache::claims::Claims;
 pub(crate) use self::cache::hedges::Hedges;
 pub(super) use self::cache::holdings::Holdings;
 pub use self::cache::sharing::{Contention, Readership};
@@ -88,6 +89,7 @@ pub(super) struct Primary {
     has_doubtful_session: bool,
     holdings: Holdings,
     transits: Transits,
+    claims: Claims,
     arrivals: Arrivals,
     held: HeldWrites,
     turns: Turns,
@@ -142,6 +144,7 @@ impl Primary {
             has_doubtful_session: false,
             holdings: Holdings::default(),
             transits: Transits::default(),
+            claims: Claims::default(),
             log: Log::after(start),
             ages,
             arrivals: Arrivals::default(),
@@ -211,6 +214,7 @@ impl Primary {
         self.note_ended_writes(cx);
         self.age_receipts(cx);
         self.holdings.sweep();
+        self.claims.forget_given_up(cx.now);
         self.log.examine_again();
         self.commit_durable(cx);
         self.advance_resyncs(cx);

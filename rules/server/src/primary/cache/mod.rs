@@ -1,5 +1,6 @@
 //! The directory: where each block's one cached copy is, and how a read moves it.
 
+pub(super) mod claims;
 pub(super) mod fetches;
 pub(super) mod hedges;
 pub(super) mod holdings;

@@ -4,7 +4,7 @@ use onecopy_protocol::guard::Guard;
 use onecopy_protocol::known_map::is_deleted;
 use onecopy_wire::activity::Activity;
 use onecopy_wire::session::{Demand, Failure, Reply, Source};
-use onecopy_wire::{BlockAddr, Checksum, Content, UNREAD, Version};
+use onecopy_wire::{BlockAddr, Checksum, Content, Version};
 
 use crate::cache::Resident;
 use crate::lane::disk_work::ZEROS;
@@ -153,21 +153,6 @@ impl Primary {
         let grant = may_have.then(|| self.grant(cx, caller, (version, checksum))).flatten();
         cx.host.counters.reclaims += u64::from(grant.is_some());
         cx.reply(caller, grant, Reply::Reclaimed);
-    }
-
-    /// Grants a block without its bytes, once its other copy is gone.
-    pub(in crate::primary) fn claim(&mut self, cx: &mut Cx<'_>, caller: Caller) {
-        let addr = caller.addr;
-        self.recall(cx, addr, Demand::Drop);
-        if self.holdings.get(addr).is_some() || !self.may_grant_now(cx, caller.sender.node, addr) {
-            return cx.turn_away(caller, Reply::Busy);
-        }
-        if let Some((slot, _)) = cx.host.ram.find(addr) {
-            cx.host.ram.remove(cx.net, slot);
-        }
-        let version = cx.disk.version(self.shard, addr);
-        let grant = self.grant(cx, caller, (version, UNREAD));
-        cx.reply(caller, grant, Reply::Claimed(version));
     }
 
     pub(in crate::primary) fn load(
