@@ -92,6 +92,18 @@ fn a_scans_ring_displaces_nothing_from_ram() {
 }
 
 #[test]
+fn a_write_that_fails_unsent_ends_its_blocks_grant() {
+    let setup = Setup::new();
+    let (engine, _) = sharer(&setup, 8);
+    let (grant, ..) = take(&engine, 3);
+    eventually("it holds the block", || engine.holds(grant));
+    let hasty = engine.with_timeout(std::time::Duration::ZERO);
+    assert!(hasty.write(3, &content(3, 1), Placement::Keep).is_err());
+    assert!(!engine.holds(grant));
+    setup.expect_copies(3, &[]);
+}
+
+#[test]
 fn another_nodes_write_or_claim_recalls_a_buffer() {
     let setup = Setup::new();
     let ((engine, recalls), (rival, _), pool) =

@@ -50,6 +50,17 @@ impl<F: Frames + ?Sized> Node<F> {
         }
     }
 
+    /// An engine's buffer has the bytes of a write that is not sent yet, and may never be. So its grant
+    /// must not vouch for it. An attached engine asks no grant for that.
+    pub fn end_grant_for_write(&mut self, io: &mut Io<'_, F>, addr: BlockAddr) {
+        if self.frames.are_engines()
+            && !self.is_attached()
+            && let Some((frame, ..)) = self.remove_frame(io, addr)
+        {
+            self.send_notice(io, frame, (Reason::Unwanted, 0), None);
+        }
+    }
+
     /// An engine has given a buffer up. Says whether its grant was still current.
     pub fn give_up(
         &mut self,

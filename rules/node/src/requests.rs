@@ -58,6 +58,7 @@ impl<F: Frames + ?Sized> Node<F> {
             self.races.note_retry(addr);
         }
         self.enqueue(io, addr, waiter);
+        self.end_grant_for_write(io, addr);
         // Asking only after the conflict would cost a round trip.
         if has_condition && !self.lines.has(addr) && self.races.expect_loss(addr, false) {
             self.ask_for_turn(io, addr);

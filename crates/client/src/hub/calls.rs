@@ -32,7 +32,7 @@ impl Hub {
         }
         // Otherwise a hit would pass the write.
         if is_write(&operation) {
-            self.with_lane(lane, |runtime| runtime.evict_if_pooled(addr));
+            self.with_lane(lane, |runtime| runtime.uncache_for_write(addr));
         }
         self.admit(|admission| admission.push(addr, operation, recipient));
         LaneSet::default()

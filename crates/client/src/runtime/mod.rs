@@ -133,6 +133,9 @@ impl Runtime {
         let deadline = recipient.deadline.unwrap_or(self.world.now + self.world.common.timeout);
         let op = self.world.calls.begin((addr.block(), is_write(&operation)), recipient, true);
         if self.world.closed || deadline <= self.world.now {
+            if is_write(&operation) {
+                self.drive(|node, io| node.end_grant_for_write(io, addr));
+            }
             return self.world.complete(op, Outcome::Failed(Failure::Unavailable));
         }
         let operation = convert(operation, |bytes| self.node.page(&bytes));
@@ -170,10 +173,12 @@ impl Runtime {
         self.drive(|node, io| node.on_map(io, update));
     }
 
-    /// An engine's grant is left alone.
-    pub fn evict_if_pooled(&mut self, addr: BlockAddr) {
-        if self.node.frames().get(addr).is_some_and(|(_, page)| page.is_some()) {
-            self.drive(|node, io| node.evict(io, addr));
+    /// Ends the block's cached copy, for a write that the node does not get yet.
+    pub fn uncache_for_write(&mut self, addr: BlockAddr) {
+        match self.node.frames().get(addr).map(|(_, page)| page.is_some()) {
+            Some(true) => _ = self.drive(|node, io| node.evict(io, addr)),
+            Some(false) => _ = self.drive(|node, io| node.end_grant_for_write(io, addr)),
+            None => {}
         }
     }
 
