@@ -153,3 +153,59 @@ fn an_engine_is_taken_for_gone_only_once_the_servers_have_been_in_reach_for_a_wh
     }
     Ok(())
 }
+
+/// The engine is further away than its rival, who has `depth` calls open at all times.
+#[test]
+fn a_shared_claim_does_not_starve_behind_another_nodes_calls() {
+    for (op, depth) in [(Op::Write(Placement::Keep), 8), (Op::Read, 1)] {
+        let mut sim = Sim::healthy(Config { engines: 1, ..config() }).unwrap();
+        sim.inject(&[Delay(Host::Node(0), 20)]).unwrap();
+        sim.read(0, block(1)).unwrap();
+        let (mut calls, mut claim) = (vec![None; depth], None);
+        for millis in 0..600 {
+            let call = &mut calls[millis % depth];
+            if call.is_none_or(|it| sim.result(it).is_some()) {
+                *call = Some(sim.call(1, BLOCK, op).unwrap());
+            }
+            if millis == 200 {
+                claim = Some(sim.call(0, BLOCK, Op::Claim).unwrap());
+            }
+            sim.run_for(ms(1)).unwrap();
+        }
+        let done = sim.result(claim.unwrap());
+        assert!(matches!(done, Some(Done::Claimed(_))), "{done:?} beside {op:?}");
+    }
+}
+
+#[test]
+fn servers_that_start_before_their_network_give_a_running_engine_time_to_dial() -> Verdict {
+    let mut sim = attached()?;
+    let nodes = [0, 1, POOL].map(Host::Node);
+    sim.inject(&nodes.map(Isolate))?;
+    sim.inject(&[Crash(S0), Crash(S1), Start(S0), Start(S1)])?;
+    sim.run_for(ms(5500))?;
+    sim.inject(&[Crash(nodes[1]), Rejoin(nodes[1]), Start(nodes[1])])?;
+    sim.inject_after(ms(500), Rejoin(N0));
+    sim.look(1);
+    sim.run_to(|sim| sim.attachment_state(1) != Some(AttachmentState::Looking))?;
+    assert_eq!(sim.attachment_state(1), Some(AttachmentState::Occupied));
+    Ok(())
+}
+
+#[test]
+fn a_shared_engines_grant_ends_with_a_write_that_is_never_sent() -> Verdict {
+    let mut config = Config { engines: 1, ..config() };
+    config.node.timeout = ms(1000);
+    let mut sim = Sim::healthy(config)?;
+    sim.excuse(&OUTAGE);
+    sim.write(0, BLOCK, Placement::Keep)?;
+    assert_eq!(sim.holders(BLOCK)?, [N0]);
+    sim.inject(&[Crash(S0), Crash(S1)])?;
+    sim.run_for(ms(100))?;
+    let write = Op::Write(Placement::Keep);
+    assert_eq!(sim.perform(0, BLOCK, write)?, Done::Failed(Failure::Unavailable));
+    sim.repair()?;
+    sim.run_for(ms(5000))?;
+    assert_eq!(sim.holders(BLOCK)?, []);
+    sim.finish()
+}

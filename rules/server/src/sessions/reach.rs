@@ -1,6 +1,6 @@
 //! Whether nodes have been able to reach this lane for long enough that one's absence says anything.
 //!
-//! They have not just after its start. Nor have they after all of them fell silent together, as the
+//! They have not until the first of them is heard. Nor have they after all of them fell silent together, as the
 //! fault may have been the server's own. A node that gave up meanwhile seems to have hung up.
 
 use onecopy_protocol::timing::LEASE;
@@ -15,8 +15,9 @@ pub(super) struct Reach {
     last_word: Time,
     /// The last word before the last outage. One node's lasting silence is only one outage.
     outage_after: Time,
-    is_out: bool,
-    /// The first tick since the start, or since the end of an outage.
+    /// Some node has spoken since the start, and since the last outage.
+    is_reached: bool,
+    /// The first tick since then.
     since: Option<Time>,
     has_waited_for_all: bool,
     /// Until then, those that have connected.
@@ -37,7 +38,7 @@ impl Reach {
     pub fn hear(&mut self, now: Time, expected: impl FnOnce() -> Option<Time>) {
         self.look_for_outage(now, expected);
         self.last_word = now;
-        if std::mem::take(&mut self.is_out) {
+        if !std::mem::replace(&mut self.is_reached, true) {
             (self.since, self.has_waited_for_all) = (None, false);
             self.early_callers.clear();
         }
@@ -56,7 +57,7 @@ impl Reach {
         if now - self.last_word > LEASE
             && let Some(last) = expected().filter(|&it| it > self.outage_after)
         {
-            (self.outage_after, self.is_out) = (last, true);
+            (self.outage_after, self.is_reached) = (last, false);
         }
     }
 }
