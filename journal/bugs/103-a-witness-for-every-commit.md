@@ -106,3 +106,23 @@ A third server could witness some more of these writes. The two runs stay alike 
 Found by: the review of 317d1f6.
 
 **Closed** by bd13b7b9: [no pair serves on its own word](../no-pair-on-its-own.md).
+
+## The coordinators go back too
+
+Then only a node that saw a lost write can expose it, by a version that lies in [a gap between two terms](196-a-node-was-not-believed-late.md). That had two limits.
+
+**A disk forgot the gap after 128 changes of primary.** Nearly all gaps are those of failovers, in which a member kept running, so they hold no lost write.
+From version 6 on, a term that begins from disks alone skips 2⁴² versions and not 2³⁸. A full table drops its oldest narrow gap first, but keeps the last 28 of any kind.
+The width needs no new field on disks or in messages. `a_node_exposes_a_loss_after_any_number_of_changes_of_primary` now passes with 256 changes, and fails without `RestartSkipsMore`.
+Each such restart costs as many versions as 17 failovers.
+
+The gap is still dropped once the shard has started from its disks 100 more times, with the node away throughout. `a_node_exposes_a_loss_after_any_number_of_restarts_of_both_servers` is expected to fail.
+
+| option | why it lost |
+|---|---|
+| keep every such gap | the table has to fit the frame that begins a resync |
+| merge the two oldest gaps, or refuse all versions before them | any node that has read only old blocks would stop a shard with whole disks |
+
+**The node dies, with both servers, before any disk has synced its report.** No fix exists. Take a second run, in which the node dies just before it reports, and a third, in which the lost write was never made.
+When all starts again, every disk has the same bytes in the three runs, and no process remembers anything. The third must serve, as a power cut may cost only time. So the first serves too.
+Storing the report in more places only shortens the moment, since the test stalls every sync, and the coordinators are down.

@@ -131,6 +131,10 @@ impl MapState {
                 if !is_lost && admits(entry, primary, mirror, position) {
                     entry.awaits_merge &= mirror.is_none();
                     entry.begin_membership();
+                    let position = match self.map.version >= ClusterVersion(6) {
+                        true => members::may_have_reached(entry, primary, position),
+                        false => position,
+                    };
                     set_members(entry, primary, mirror, position, unix_seconds);
                     update.shards.push(*entry);
                 }

@@ -21,6 +21,15 @@ pub(super) fn admits(
         && (entry.primary == Some(primary) || !is_behind)
 }
 
+/// How far the shard may have got, if `primary` is to lead with its disk at `position`.
+pub(super) fn may_have_reached(entry: &ShardEntry, primary: Member, position: Version) -> Version {
+    let is_restart = entry.primary.is_some() && entry.in_sync().all(|it| it != primary);
+    if !is_restart || !Guard::RestartSkipsMore.holds() {
+        return position;
+    }
+    versions::past_restart(entry.start.max(entry.floor).max(position))
+}
+
 /// `position` is how far the shard is known to have got, beyond what the entry says.
 pub(super) fn set_members(
     entry: &mut ShardEntry,

@@ -146,6 +146,8 @@ pub enum Guard {
     BehindDiskRefuses,
     /// 18: nor does one whose history has skipped a version that a node has seen.
     SkippedVersionRefuses,
+    /// 18: a term that begins from disks alone skips more versions, so its gap outlasts those of failovers.
+    RestartSkipsMore,
     /// 18: a primary commits only what its witness knows to be on its disks.
     CommitIsWitnessed,
     /// 18: a coordinator takes no note of a term that its map or its log may have ended.

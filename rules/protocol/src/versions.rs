@@ -5,6 +5,7 @@
 //! even a shard that has few left can fail over without end.
 
 use onecopy_wire::Version;
+use onecopy_wire::gaps::Gaps;
 use onecopy_wire::map::ShardEntry;
 
 use crate::guard::Guard;
@@ -21,6 +22,12 @@ pub fn next_start(entry: &ShardEntry, position: Version) -> Version {
         true => step(entry.start.max(entry.floor).max(position), 26),
         false => step(position, 26),
     }
+}
+
+/// How far to take a shard that has `reached` this, if no member has kept running. Its disks may be
+/// old copies, and they tell such a term's gap from a failover's by its width.
+pub fn past_restart(reached: Version) -> Version {
+    reached.max(LAST.min(Version(reached.0 + Gaps::least_of_restart(reached))))
 }
 
 /// Past anything that a lost disk can have held, if the map knows that it had `reached` this.

@@ -19,11 +19,24 @@ pub struct Gaps {
 impl Gaps {
     /// How many are kept, as every mark stores them all.
     pub const MAX: usize = 128;
+    /// These stay whatever their kind, as a machine may also go back together with its memory.
+    const LATEST: usize = 28;
 
-    /// A term begins at `mark`, and the history before it has ended at `position`.
+    /// A term skips at least so many versions if it begins from disks alone. That is 2⁴² in a new
+    /// shard, and 16 times what a failover skips.
+    pub fn least_of_restart(position: Version) -> u64 {
+        (u64::MAX - position.0) >> 22
+    }
+
+    /// A term begins at `mark`, and the history before it has ended at `position`. Disks go back
+    /// while their servers are down, so the gaps of restarts are the last to be forgotten.
     pub fn add(&mut self, position: Version, mark: Version) {
         if self.between.len() >= Self::MAX {
-            self.between.remove(0);
+            let is_failover = |&(position, mark): &(Version, Version)| {
+                mark.0.saturating_sub(position.0) < Self::least_of_restart(position)
+            };
+            let older = &self.between[..Self::MAX - Self::LATEST];
+            self.between.remove(older.iter().position(is_failover).unwrap_or(0));
         }
         self.between.push((position, mark));
     }

@@ -15,6 +15,7 @@ use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{
     Change, ClusterMap, MapUpdate, Proposal, ServerInfo, Servers, ShardEntry, Volume, Volumes,
 };
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Time, Version, VolumeId};
 
 use crate::config::Config;
@@ -107,7 +108,12 @@ impl Coordinators {
         };
         let servers = Servers { revision: 0, by_id: (0..config.servers).map(info).collect() };
         let mut coordinators = Self {
-            state: MapState::new(ClusterMap { shards, servers, ..ClusterMap::default() }),
+            state: MapState::new(ClusterMap {
+                shards,
+                servers,
+                version: ClusterVersion::NEWEST,
+                ..ClusterMap::default()
+            }),
             epoch: Epoch::default(),
             past: Vec::new(),
             told: BTreeMap::new(),

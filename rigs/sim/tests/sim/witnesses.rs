@@ -403,16 +403,28 @@ fn a_node_exposes_a_loss_after_further_changes_of_primary() {
     }
 }
 
-// A known issue: a disk keeps the gaps of only so many terms.
+#[test]
+fn a_node_exposes_a_loss_after_any_number_of_changes_of_primary() {
+    needs(Guard::RestartSkipsMore, Fresh, || {
+        let (mut sim, addr) = unaware(config())?;
+        for _ in 0..Gaps::MAX {
+            sim.inject(&[Crash(S0)])?;
+            sim.run_to(|sim| sim.in_sync() == [S1] && sim.duty(1) == Duty::Serving)?;
+            sim.inject(&[Start(S0)])?;
+            sim.run_to(|sim| sim.in_sync() == [S0, S1] && sim.duty(0) == Duty::Serving)?;
+        }
+        is_exposed_by_its_writer(sim, addr)
+    });
+}
+
+// A known issue: a disk keeps the gaps of only so many restarts.
 #[test]
 #[should_panic(expected = "promise: Fresh")]
-fn a_node_exposes_a_loss_after_any_number_of_changes_of_primary() {
+fn a_node_exposes_a_loss_after_any_number_of_restarts_of_both_servers() {
     let (mut sim, addr) = unaware(config()).unwrap();
-    for _ in 0..Gaps::MAX / 2 {
-        sim.inject(&[Crash(S0)]).unwrap();
-        sim.run_to(|sim| sim.in_sync() == [S1] && sim.duty(1) == Duty::Serving).unwrap();
-        sim.inject(&[Start(S0)]).unwrap();
-        sim.run_to(|sim| sim.in_sync() == [S0, S1] && sim.duty(0) == Duty::Serving).unwrap();
+    for _ in 0..Gaps::MAX {
+        sim.inject(&[Crash(S0), Crash(S1), Start(S0), Start(S1)]).unwrap();
+        sim.await_health().unwrap();
     }
     is_exposed_by_its_writer(sim, addr).unwrap();
 }
