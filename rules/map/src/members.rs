@@ -27,7 +27,7 @@ pub(super) fn may_have_reached(entry: &ShardEntry, primary: Member, position: Ve
     if !is_restart || !Guard::RestartSkipsMore.holds() {
         return position;
     }
-    versions::past_restart(entry.start.max(entry.floor).max(position))
+    versions::past_restart(position)
 }
 
 /// `position` is how far the shard is known to have got, beyond what the entry says.
