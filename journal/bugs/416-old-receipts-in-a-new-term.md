@@ -25,3 +25,20 @@ Found by: a separate check of the clients' fixes.
 
 **Since then.** Once a table is crowded, both disks drop the receipts of the nodes that said `Goodbye`. A mark already stores a whole table, so that needed no new record, and the test passes.
 Programs that are killed still leave theirs for up to 10 s.
+
+## Killed writers
+
+A trace of the same scenario with kills showed that the deep writer was not slow but stopped: it ended no write for 8 s.
+
+**Cause.** A crowded shard always has room for a writer's oldest open write. But a refusal cuts the writer's credit to one, and the node then resent some other write at each tick, which was refused again.
+
+**Fix.** A node resends a shard's oldest open write first, and those with equal deadlines in the order called. `nodes_that_were_just_killed_never_stop_a_deep_writer` shows it.
+
+**Left open.** That writer now ends about 250 writes a second until the receipts are old, so its 4,096 still take 9.2 s. `nodes_that_were_just_killed_do_not_slow_a_deep_writer` is expected to fail.
+
+| tried | result |
+|---|---|
+| 64 receipts and not 8, with no cut in credit, before that fix | 9.1 s |
+| a credit of at least 8, after it | 9.3 s |
+
+Dropping the receipts when a connection ends would cost a node that only dials again its "applies once".

@@ -239,7 +239,8 @@ impl<F: Frames + ?Sized> Node<F> {
         }
     }
 
-    /// Those with the nearest deadlines come first. A deep queue that waits for credit costs no search.
+    /// A shard's oldest open write comes first, as it may be the only one that has room for its receipt.
+    /// Then come those with the nearest deadlines. A deep queue that waits for credit costs no search.
     fn take_unsent(
         &mut self,
         chosen: impl Fn(&ShardEntry) -> bool,
@@ -254,7 +255,16 @@ impl<F: Frames + ?Sized> Node<F> {
             *has_unsent |= is_unsent && !is_taken;
             is_taken
         }));
-        unsent.sort_by_key(|(_, queue)| queue.waiters.first().map(|waiter| waiter.deadline));
+        unsent.sort_by_key(|(addr, queue)| {
+            let oldest = shards[addr.shard(shards.len()).0 as usize].unconfirmed.front();
+            queue.waiters.first().map(|first| {
+                (
+                    first.write.is_none_or(|it| Some(&it.number) != oldest),
+                    first.deadline,
+                    first.place,
+                )
+            })
+        });
         unsent
     }
 

@@ -4,7 +4,7 @@ use onecopy_node_rules::OpId;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::timing::LEASE;
 use onecopy_sim::Fault::*;
-use onecopy_sim::{Config, Done, Host, Load, Op, Sim, Verdict, ms};
+use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Sim, Verdict, ms};
 use onecopy_wire::ServerId;
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::receipts::Receipts;
@@ -360,6 +360,28 @@ fn nor_after_a_hand_back_to_a_server_that_has_restarted() {
 
 #[test]
 fn nodes_that_have_just_closed_do_not_hold_a_deep_writer() {
+    deep_writer_ends_in_time_after(Close);
+}
+
+// A known issue: it has room for few receipts until theirs are old.
+#[test]
+#[should_panic(expected = "their receipts held it")]
+fn nodes_that_were_just_killed_do_not_slow_a_deep_writer() {
+    deep_writer_ends_in_time_after(|node| Crash(Host::Node(node)));
+}
+
+#[test]
+fn nodes_that_were_just_killed_never_stop_a_deep_writer() -> Verdict {
+    let (mut sim, calls) = deep_writer_after(|node| Crash(Host::Node(node)));
+    let open = |sim: &Sim| calls.iter().filter(|&&call| sim.result(call).is_none()).count();
+    while let before @ 1.. = open(&sim) {
+        sim.run_for(ms(1000))?;
+        assert!(open(&sim) < before, "no write has ended for a second");
+    }
+    Ok(())
+}
+
+fn deep_writer_after(end: fn(usize) -> Fault) -> (Sim, Vec<OpId>) {
     let mut sim = Sim::healthy(Config { nodes: GONE + 2, inspections: 0.0, ..config() }).unwrap();
     sim.excuse(&OUTAGE);
     let write = Op::Write(Placement::Uncached);
@@ -371,9 +393,14 @@ fn nodes_that_have_just_closed_do_not_hold_a_deep_writer() {
         (0..1000).for_each(|number| _ = sim.call(node, own(number), write).unwrap());
     }
     sim.run_for(ms(900)).unwrap();
-    sim.inject(&Vec::from_iter((1..=GONE).map(Close))).unwrap();
+    sim.inject(&Vec::from_iter((1..=GONE).map(end))).unwrap();
     let calls = (0..4096).map(|number| sim.call(0, block(1 + number % 16), write).unwrap());
     let calls = Vec::from_iter(calls);
+    (sim, calls)
+}
+
+fn deep_writer_ends_in_time_after(end: fn(usize) -> Fault) {
+    let (mut sim, calls) = deep_writer_after(end);
     let tenths = tenths_until_done(&mut sim, &calls).unwrap();
     assert!(tenths < 50, "their receipts held it for {tenths} tenths of a second");
 }
