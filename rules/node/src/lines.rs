@@ -166,6 +166,10 @@ impl<P> Lines<P> {
         })
     }
 
+    pub fn serves_losers(&self, addr: BlockAddr) -> bool {
+        self.0.get(&addr).is_some_and(Line::serves_losers)
+    }
+
     /// A write with no condition is called.
     pub fn note_plain_write(&mut self, addr: BlockAddr) {
         let Some(line) = self.0.get_mut(&addr).filter(|it| !it.serves_losers()) else { return };

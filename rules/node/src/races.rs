@@ -120,7 +120,8 @@ impl Retry {
 }
 
 impl<F: Frames + ?Sized> Node<F> {
-    /// Ends a caller's conditional write, now or when its time has come. Tend the row afterwards.
+    /// Ends a conditional write, or one that races with those, now or when its time has come.
+    /// Tend the row afterwards.
     pub(super) fn end_conditional(
         &mut self,
         io: &mut Io<'_, F>,

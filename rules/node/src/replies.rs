@@ -329,9 +329,13 @@ impl<F: Frames + ?Sized> Node<F> {
             if let Some(grant) = grant.filter(|_| !matches!(waiter.operation, Operation::Scan)) {
                 io.net.granted(waiter.op, grant);
             }
-            match waiter.condition() {
-                Some(_) => self.end_conditional(io, it.addr, &waiter, outcome.clone()),
-                None => io.net.complete(waiter.op, outcome.clone()),
+            // Its caller's next write would come between a loser's read and write.
+            let is_rival = matches!(outcome, Outcome::Written(_))
+                && waiter.update.is_none()
+                && self.lines.serves_losers(it.addr);
+            match waiter.condition().is_some() || is_rival {
+                true => self.end_conditional(io, it.addr, &waiter, outcome.clone()),
+                false => io.net.complete(waiter.op, outcome.clone()),
             }
         }
     }
