@@ -33,3 +33,8 @@ A write that is retried over 5 s later, past 5,120 other writers, still ends as 
 The manual gives the outline, and leaves these to the code.
 
 - Rule 8: A shard keeps 1,024 receipts for each of its last 5,120 writers, and 30,720 in all. Past that a retry gets "outcome unknown". So a node sends no write that is 1,024 past its oldest open one, and hears twice a second of a floor that has risen by 256, which its retries name. While the writers of the last 5 to 10 s have 16,384, one that has 8 gets `Busy`, and from 25,600 any does, except for its oldest open write. While those writers are 4,096, a credential that has brought 16 of them brings no more. The receipts of nodes that said `Goodbye` go when they fill the table. Heartbeats tell the mirror which writes are older. A new primary goes by that once its term is 1.25 s old. A restored node uses its write numbers again. So a first attempt is not looked up, and a receipt counts only for the same block, bytes, condition and moment of the first attempt, which is its nanosecond mixed with a random number. It must also be above the version that the node knew of then.
+
+## Why it stays open
+
+A shard cannot tell a killed writer from a frozen one that will retry. To judge every retry it must keep a receipt for each of them, and nothing bounds their number.
+With a bounded table it can only refuse new writers for good, or answer "unknown", which is true. A larger table would move the limit, and has to be sent in parts. That was not built.

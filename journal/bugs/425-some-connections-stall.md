@@ -43,3 +43,6 @@ among the known issues, since that one draws its stalls at random and mostly pas
 Found by: the review of 317d1f6.
 
 **Since then,** [the relay](../relay.md) has replaced all moves for a node's sake.
+
+**With two servers,** no rule among them and the node can help. The winner has acknowledged writes that the other lacks, and neither the node nor the other server reaches it.
+So any answer from the other could be old, and `so_it_is_with_no_third_server` stays an expected failure. Only a further path would do, such as blocks relayed by the coordinators. That was not built.
