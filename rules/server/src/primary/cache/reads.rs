@@ -3,7 +3,7 @@
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::known_map::is_deleted;
 use onecopy_wire::activity::Activity;
-use onecopy_wire::session::{Demand, Failure, Reply, Source};
+use onecopy_wire::session::{Failure, Reply, Source};
 use onecopy_wire::{BlockAddr, Checksum, Content, Version};
 
 use crate::cache::Resident;
