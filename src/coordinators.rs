@@ -9,7 +9,7 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use onecopy_auth::Holder;
-use onecopy_cluster::{Address, ClusterFile, Control, CoordinatorEntry, VoterSet, replace_file};
+use onecopy_cluster::{Address, ClusterFile, Control, ControlError, CoordinatorEntry, VoterSet, replace_file};
 use onecopy_inspect::name_some;
 use onecopy_os::durable;
 use serde_json::json;
@@ -84,7 +84,7 @@ fn change(add: &[Address], drain: &[u32], global: &Global) -> Result<()> {
     replace_file(&draft, text.as_bytes()).with_context(|| format!("cannot write {draft:?}"))?;
     await_start(&control, &newcomers, &draft);
     if is_change {
-        control.change_coordinators(next.clone())?;
+        hand_over(&control, &next)?;
     }
     // The file may have been edited during the wait.
     let _turn = file_lock::lock(path)?;
@@ -100,6 +100,20 @@ fn change(add: &[Address], drain: &[u32], global: &Global) -> Result<()> {
         path.display()
     );
     global.print(&json!({ "coordinators": next.ids() }), text)
+}
+
+/// The coordinators confirm a change only once every member votes, and one may be down or cut off.
+fn hand_over(control: &Control, next: &VoterSet) -> Result<()> {
+    match control.change_coordinators(next.clone()) {
+        Err(ControlError::Unavailable(_)) if control.voter_set().is_ok_and(|it| it == *next) => {
+            remark(
+                "the change has taken effect, but not all of the new coordinators vote, so one \
+                 more failure may stop the cluster; see `onecopy status`, and check their links",
+            );
+            Ok(())
+        }
+        outcome => Ok(outcome?),
+    }
 }
 
 /// Each gets an id that no coordinator has had and no credential has named, unless an interrupted run

@@ -65,13 +65,25 @@ fn opening(node: &Node) -> Result<Option<Command>, Error> {
     if !ledger.is_formed() {
         return Ok(Some(Command::Form(HistoryId(node.run), node.file.initial_map()?)));
     }
-    let next = || set_back::await_heirs(node, &ledger).unwrap_or(Command::BeginEpoch);
+    let next = || set_back::await_heirs(&ledger).unwrap_or(Command::BeginEpoch);
     Ok(is_epoch_due(node, &ledger).then(next))
 }
 
 /// Whether the ledger's epoch is from before the coordinators last started with none voting.
 pub fn is_epoch_due(node: &Node, ledger: &Ledger) -> bool {
     ledger.epoch_began <= node.cold_start.get().copied().unwrap_or_default()
+}
+
+/// A founder may have started its set just before the others restarted, and then knows of no cold
+/// start. They give no lease until one of them has led, and begun an epoch.
+pub async fn seek_lead_for_epoch(node: &Node) -> Infallible {
+    while is_epoch_due(node, &node.machine.ledger.borrow()) {
+        sleep(LEAST_REIGN).await;
+        if is_epoch_due(node, &node.machine.ledger.borrow()) {
+            ask_for_lead(node).await;
+        }
+    }
+    std::future::pending().await
 }
 
 /// Passes the lead, if it has it, to the follower that answered last. The servers on its host may be

@@ -185,6 +185,7 @@ impl Node {
             result = leading::announce_reigns(self, raft) => result,
             never = leading::hush_without_majority(self, raft, &is_hushed) => match never {},
             never = leading::resign_if_disk_lags(self, raft) => match never {},
+            never = leading::seek_lead_for_epoch(self) => match never {},
             result = consensus::campaign_on_silence(raft) => result,
             result = consensus::compact_by_size(raft, &self.machine) => result,
             never = probes::watch_links(self, raft, links) => match never {},

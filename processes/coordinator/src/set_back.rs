@@ -10,12 +10,9 @@ use crate::ledger::Ledger;
 use crate::node::Node;
 
 /// What a leader must commit before it begins an epoch.
-pub fn await_heirs(node: &Node, ledger: &Ledger) -> Option<Command> {
-    // A process that its set was handed to has run on since, so it comes from no backup.
-    let was_handed_over =
-        node.machine.store.founders.of(node.voter_set.generation).contains(&node.run);
+pub fn await_heirs(ledger: &Ledger) -> Option<Command> {
     // A map that has had no epoch is new, or `restore` has made it from the servers' own disks.
-    if was_handed_over || ledger.epoch_began == 0 || !has_list(ledger) {
+    if ledger.epoch_began == 0 || !has_list(ledger) {
         return None;
     }
     let edits = ledger.state.edits_for_cold_start();

@@ -51,6 +51,13 @@ pub async fn change(node: &Node, next: VoterSet) -> Result<Answer, String> {
         Ok(runs) => BTreeSet::from_iter(runs),
         Err(refusal) => return Ok(Answer::VotersChanged(Err(refusal))),
     };
+    // The epoch goes on, so a majority of the founders must have one that has voted in it throughout.
+    let mut staying = next.clone();
+    staying.members.retain(|it| node.machine.ledger.borrow().voters.contains(&it.id));
+    let others: Vec<Progress> = ask_others(node, &staying, || Request::Progress(None)).await?;
+    if !others.iter().all(|it| it.votes_in(node.voter_set.generation)) {
+        return Err("not all of the coordinators that are to stay vote yet".into());
+    }
     founders.insert(node.machine.store.founders.own_run(next.generation));
     node.commit(Command::Close(next, founders)).await?;
     Err(HANDING_OVER.into())

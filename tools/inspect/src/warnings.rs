@@ -157,7 +157,7 @@ fn not_serving(Status { shards, .. }: &Status) -> Option<Warning> {
         code: "not-serving",
         cause: format!("{count} of {total} shards have no primary in full service"),
         remedy: "a start, takeover or hand-back needs up to 5 s; after that, see the other warnings. \
-                 The shards of a server that failed while the coordinators all restarted or changed \
+                 The shards of a server that failed while the coordinators all restarted \
                  wait for it, or for `onecopy declare-lost`",
     })
 }

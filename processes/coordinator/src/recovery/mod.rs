@@ -25,13 +25,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use onecopy_cluster::CoordinatorEntry;
 use onecopy_protocol::guard::Guard;
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 pub use self::progress::Progress;
-use self::progress::{are_founders, check_memories, check_set};
+use self::progress::{are_founders, check_memories, check_set, was_handed_over};
 use crate::command::Command;
 use crate::consensus::Vote;
 use crate::floors::{self, Report};
@@ -128,9 +130,7 @@ impl Recovery<'_> {
     async fn attempt(&mut self) -> Result<Image, Obstacle> {
         self.testimonies.clear();
         let own = Progress::of(self.node);
-        let everyone = self.peers.iter_mut().chain(&mut self.outsiders);
-        let mut answers = join_all(everyone.map(|peer| progress(self.node, peer, &own))).await;
-        answers.truncate(self.peers.len());
+        let mut answers = self.ask_everyone(&own).await;
         self.check_voters(&own.voters)?;
         self.choose_lineage(&mut answers);
         let mut without_leader = None;
@@ -163,7 +163,7 @@ impl Recovery<'_> {
         }
         if answers.iter().any(Result::is_err) && are_founders(&own, answers.iter().flatten()) {
             let image = self.node.machine.store.image().clone();
-            self.note_cold_start(&image, answers.iter().flatten());
+            self.note_cold_start(&image, answers.iter().flatten().chain([&own]));
             return Ok(image);
         }
         let others = answers.into_iter().collect::<Result<Vec<_>, _>>().map_err(|missing| {
@@ -197,8 +197,29 @@ impl Recovery<'_> {
                 return Err(COMPARING.into());
             }
         }
-        self.note_cold_start(&image, others.iter());
+        self.note_cold_start(&image, others.iter().chain([&own]));
         Ok(image)
+    }
+
+    /// One answer for each of `peers`. Nothing is served until a new set starts, so a founder
+    /// soon asks again though a minority is silent. Its patience grows, as it may need a slow one.
+    async fn ask_everyone(&mut self, own: &Progress) -> Vec<Result<Progress, Obstacle>> {
+        let late = |peer| Err(failed(peer, &rejected("it has yet to answer")).into());
+        let (node, mut answers) = (self.node, Vec::from_iter(self.peers.iter().map(late)));
+        let everyone = self.peers.iter_mut().chain(&mut self.outsiders).enumerate();
+        let asked = everyone.map(|(at, peer)| progress(node, peer, own).map(move |it| (at, it)));
+        let mut asked = FuturesUnordered::from_iter(asked);
+        let (mut silent, patience) = (answers.len(), LONGEST_PAUSE.max(self.started.elapsed()));
+        loop {
+            let next = match own.founders.contains(&own.run) && silent <= own.voters.len() / 2 {
+                true => timeout(patience, asked.next()).await.unwrap_or_default(),
+                false => asked.next().await,
+            };
+            let Some((at, answer)) = next else { return answers };
+            if let Some(place) = answers.get_mut(at) {
+                (*place, silent) = (answer, silent - 1);
+            }
+        }
     }
 
     /// The others may be a majority that commits nothing, as one has a slow link. They must all have
@@ -263,10 +284,11 @@ impl Recovery<'_> {
     fn note_cold_start<'a>(
         &self,
         image: &Image,
-        others: impl Iterator<Item = &'a Progress> + Clone,
+        all: impl Iterator<Item = &'a Progress> + Clone,
     ) {
-        let cold_start = match others.clone().any(|progress| progress.voting) {
-            true => others.filter_map(|progress| progress.cold_start).max(),
+        let cold_start = match all.clone().any(|progress| progress.voting) {
+            true => all.filter_map(|progress| progress.cold_start).max(),
+            false if was_handed_over(image, all) => None,
             false => Some(image.last().index),
         };
         cold_start.map(|index| self.node.cold_start.set(index));

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use onecopy_wire::history::MapMark;
+use onecopy_wire::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::{LogId, Vote};
@@ -87,6 +88,14 @@ pub(super) fn are_founders<'a>(own: &Progress, others: impl Iterator<Item = &'a 
         founders.contains(&it.run) && it.sightings.shows_only(founders, voters, *run)
     };
     founders.contains(run) && others.filter(vouches).count() >= voters.len() / 2
+}
+
+/// Whether a majority has had `image` in memory since the last set ended, and has yet to vote. It is
+/// then no backup and no copy, so its epoch goes on. Releases before version 6 would await a new one.
+pub(super) fn was_handed_over<'a>(image: &Image, all: impl Iterator<Item = &'a Progress>) -> bool {
+    let founders = all.filter(|it| it.founders.contains(&it.run) && it.last == image.last());
+    founders.count() > image.snapshot.voters.len() / 2
+        && image.snapshot.version() >= Some(ClusterVersion(6))
 }
 
 /// A majority of empty directories may hide disks that are yet to be mounted, and that alone hold

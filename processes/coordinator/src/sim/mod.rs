@@ -203,6 +203,21 @@ fn a_new_set_starts_though_a_member_dies_as_it_is_handed_the_map() {
 }
 
 #[test]
+fn a_set_that_is_handed_the_map_goes_on_in_its_epoch() {
+    always(newcomers::same_epoch);
+}
+
+#[test]
+fn a_new_set_agrees_on_its_epoch_though_most_of_it_restarts() {
+    always(newcomers::restarted_majority);
+}
+
+#[test]
+fn a_new_set_does_not_wait_for_a_link_that_is_cut() {
+    always(newcomers::cut_link);
+}
+
+#[test]
 fn a_founder_that_was_replaced_before_it_woke_does_not_vote() {
     always(newcomers::replaced_founder);
     #[cfg(debug_assertions)]

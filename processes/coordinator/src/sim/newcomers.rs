@@ -5,15 +5,19 @@ use std::time::Duration;
 
 use onecopy_cluster::VoterSet;
 use onecopy_cluster::messages::Call;
+use rand::Rng;
 use rand::seq::SliceRandom;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::histories::{SETTLING, pass, prove_whole};
+use super::host::visit;
 use super::machine::{self, Machine};
-use super::restarts::{calm, cut};
+use super::restarts::{calm, cut, expect};
 use super::scheduler::{self, Owner};
 use super::world::with;
 use super::{HEALING, any_size, operators};
+use crate::consensus::PEER_TIMEOUT;
+use crate::leading::is_epoch_due;
 
 /// Has a newcomer take any member's place. Returns the new set in any order, as soon as some
 /// coordinator has applied the change.
@@ -39,6 +43,51 @@ pub async fn death() {
     ids[..ids.len() / 2].iter().copied().for_each(machine::crash);
     prove_whole().await;
     pass();
+}
+
+/// Servers take nothing over in a new epoch until they have heard their partners in it.
+pub async fn same_epoch() {
+    let ids = hand_over(any_size()).await;
+    let dead = with(|world| world.rng.random_range(0..=ids.len() / 2));
+    ids[..dead].iter().copied().for_each(machine::crash);
+    prove_whole().await;
+    expect(!has_new_epoch().await, "a set that was handed over has begun an epoch");
+    pass();
+}
+
+/// Most members restart just then, and so may come from a backup, though one runs on.
+pub async fn restarted_majority() {
+    let ids = hand_over(3).await;
+    sleep(with(|world| world.delay() * world.rng.random_range(0..30))).await;
+    for &id in &ids[1..] {
+        machine::crash(id);
+        machine::start(id);
+    }
+    prove_whole().await;
+    sleep(SETTLING * 5).await;
+    for id in ids {
+        let is_due = visit(id, async |node| is_epoch_due(&node, &node.machine.ledger.borrow()));
+        expect(matches!(is_due.await, Ok(false)), "no progress: a coordinator awaits an epoch");
+    }
+    pass();
+}
+
+/// Two members cannot reach each other.
+pub async fn cut_link() {
+    let (ids, began) = (hand_over(3).await, Instant::now());
+    cut(ids[0], ids[1]);
+    while operators::list_volumes().await == 0 {}
+    expect(began.elapsed() < PEER_TIMEOUT, "slow: a new set has waited for a silent member");
+    pass();
+}
+
+/// Whether the epoch is a later one than the cluster's first.
+async fn has_new_epoch() -> bool {
+    while operators::list_volumes().await == 0 {}
+    sleep(SETTLING).await;
+    let leader = with(|world| world.leader()).expect("a calm cluster has a leader");
+    let ledger = leader.machine.ledger.borrow();
+    ledger.authors.front().is_none_or(|&(_, author)| author != ledger.epoch.id)
 }
 
 /// One freezes before it votes, and another process takes its address and helps to commit what a

@@ -49,7 +49,7 @@ impl Shard {
         // One that only awaits its nominee says so itself.
         if cx.host.heard_in_epoch(self.entry.shard, id).is_none() && cx.host.awaited.insert(id) {
             tracing::warn!(
-                "server {id} has not answered since the coordinators all restarted or changed, and \
+                "server {id} has not answered since the coordinators all restarted, and \
                  they may be from a backup; its shards wait for it, or for `onecopy declare-lost {id}`"
             );
         }
