@@ -8,11 +8,12 @@ use onecopy_auth::{AuthError, Credential, Holder};
 use onecopy_net::{Connection, NetError, handshake};
 use onecopy_wire::Serial;
 use onecopy_wire::frame::FrameError;
+use onecopy_wire::version::ClusterVersion;
 use serde::de::DeserializeOwned;
 
 use crate::CoordinatorEntry;
-use crate::messages::{Answer, Call, Caller, MAX_REPLY, Purpose, Reply, Welcome};
-use crate::roster::{Report, Roster};
+use crate::messages::{Answer, Call, Caller, FOLLOWS, MAX_REPLY, Purpose, Reply, Welcome};
+use crate::roster::{Report, Roster, Way};
 
 /// A fresh dial gets through a healed network sooner than the kernel's next try would.
 const DIAL_PATIENCE: Duration = Duration::from_secs(1);
@@ -38,6 +39,8 @@ pub(crate) enum Failure {
     Rejected(String),
     #[error("{0}")]
     TryAgain(String),
+    #[error("{FOLLOWS}")]
+    Follows(u32),
     #[error("it leads, but no majority of the coordinators that this process reaches is behind it")]
     Unconfirmed,
 }
@@ -85,11 +88,61 @@ pub(crate) fn open(
     deadline: Instant,
 ) -> Result<(Connection, bool), Failure> {
     let connection = dial(credential, to, purpose, deadline)?;
+    take_welcome(credential, roster, (to, Way::Direct), connection, deadline)
+}
+
+/// The same, but through a follower if `to` leads and cannot be reached.
+pub(crate) fn open_by_any_way(
+    credential: &Credential,
+    roster: &Roster,
+    to: &CoordinatorEntry,
+    purpose: Purpose,
+    deadline: Instant,
+) -> Result<(Connection, bool), Failure> {
+    let (dialled, way) = (Instant::now(), roster.detours.lock().way_to(to.id));
+    let follower = roster.to_dial().into_iter().find(|it| Some(it.id) == way);
+    let opened = match &follower {
+        Some(follower) => open_through(credential, roster, [follower, to], purpose, deadline),
+        None => open(credential, roster, to, purpose, deadline),
+    };
+    match (&opened, follower) {
+        (Err(it), None) if !it.needs_operator() => roster.detours.lock().note_miss(to.id, dialled),
+        (Ok(_), Some(_)) => {}
+        _ => roster.detours.lock().forget_misses(to.id),
+    }
+    opened
+}
+
+/// The caller and the leader have their own TLS, so the follower can read and forge nothing.
+fn open_through(
+    credential: &Credential,
+    roster: &Roster,
+    [follower, to]: [&CoordinatorEntry; 2],
+    purpose: Purpose,
+    deadline: Instant,
+) -> Result<(Connection, bool), Failure> {
+    let (connection, _) = open(credential, roster, follower, Purpose::Call, deadline)?;
+    if connection.version() < ClusterVersion(6) {
+        return Err(Failure::Silent);
+    }
+    ask(&connection, &Call::Tunnel(to.id), deadline)?;
+    let connection = connection.enter_tunnel(Holder::Coordinator(to.id), deadline)?;
+    connection.send(&handshake::plain_hello(credential, Caller { coordinator: to.id, purpose }))?;
+    take_welcome(credential, roster, (to, Way::Tunnel), connection, deadline)
+}
+
+fn take_welcome(
+    credential: &Credential,
+    roster: &Roster,
+    (to, way): (&CoordinatorEntry, Way),
+    connection: Connection,
+    deadline: Instant,
+) -> Result<(Connection, bool), Failure> {
     let mut revoked = BTreeSet::new();
     let Welcome { build, voter_set, epoch, leads } =
         receive(&connection, Some(credential), deadline, |it| revoked = it)?;
     connection.agree_with(build)?;
-    let report = Report { pass: connection.peer(), voter_set, epoch, revoked };
+    let report = Report { pass: connection.peer(), voter_set, epoch, revoked, way };
     roster.note_welcome(credential, to.id, report);
     Ok((connection, leads))
 }
@@ -115,14 +168,19 @@ pub(crate) fn call(
     call: &Call,
     deadline: Instant,
 ) -> Result<(Answer, Connection), Failure> {
-    let (connection, leads) = open(credential, roster, to, Purpose::Call, deadline)?;
     let is_for_leader =
         !matches!(call, Call::Status | Call::Builds | Call::LastHeard(_) | Call::Refuse(_));
+    let open = if is_for_leader { open_by_any_way } else { open };
+    let (connection, leads) = open(credential, roster, to, Purpose::Call, deadline)?;
     let confirm = || roster.confirm(to.id, deadline.min(after(CONFIRMATION)));
     if leads && is_for_leader {
         confirm()?;
     }
-    let answer = ask(&connection, call, deadline)?;
+    let answer = ask(&connection, call, deadline);
+    if let Err(Failure::Follows(leader)) = answer {
+        roster.detours.lock().note_follower(to.id, leader, Instant::now());
+    }
+    let answer = answer?;
     // It has been elected since its welcome, or that was false.
     if !leads && is_for_leader {
         confirm()?;
@@ -138,6 +196,7 @@ pub(crate) fn ask(
     connection.send(call)?;
     match receive(connection, None, deadline, drop)? {
         Answer::TryAgain(reason) => Err(Failure::TryAgain(reason)),
+        Answer::Follows(leader) => Err(Failure::Follows(leader)),
         answer => Ok(answer),
     }
 }

@@ -9,6 +9,7 @@ mod connection;
 mod control;
 mod credentials;
 mod data_dir;
+mod detours;
 mod entries;
 mod file;
 mod held;

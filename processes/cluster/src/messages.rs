@@ -31,6 +31,9 @@ pub const MAX_PROPOSALS: usize = 512;
 /// The longest frame that a coordinator sends.
 pub const MAX_REPLY: usize = 128 << 20;
 
+/// Why a follower does not lead.
+pub const FOLLOWS: &str = "it follows another";
+
 /// The first frame of a connection.
 pub type Hello = onecopy_wire::frame::Hello<Caller>;
 
@@ -84,7 +87,7 @@ pub enum Reply<T> {
 }
 
 /// An operator's question or order. Only a leader that a majority confirms answers, except to
-/// [`Call::Status`], [`Call::Builds`], [`Call::LastHeard`] and [`Call::Refuse`].
+/// [`Call::Status`], [`Call::Builds`], [`Call::LastHeard`], [`Call::Refuse`] and [`Call::Tunnel`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each is named after its answer")]
 pub enum Call {
@@ -99,6 +102,8 @@ pub enum Call {
     HighestId,
     WitnessedMap,
     Builds,
+    /// Asks a follower for a way to this coordinator, which leads it. Since version 6.
+    Tunnel(u32),
 }
 
 /// The answer to a [`Call`].
@@ -146,6 +151,10 @@ pub enum Answer {
     HighestId(u32),
     /// This coordinator's build, and those of the processes that have a link to it.
     Builds(Builds),
+    /// As [`Self::TryAgain`], from one that hears this leader. Since version 6.
+    Follows(u32),
+    /// All further bytes pass to and from the leader, starting with a new handshake. Since version 6.
+    Tunnel,
 }
 
 /// Names a coordinator's time as leader. A later one is greater.
@@ -220,6 +229,8 @@ pub enum ToLink {
     Heard,
     /// The leader's answer to a [`FromLink::Health`].
     Judgement(Judgement),
+    /// Comes after a [`Self::NotLeading`] from one that hears this leader. Since version 6.
+    Follows(u32),
 }
 
 /// From a server, on its connection for notes.

@@ -15,6 +15,7 @@ use onecopy_wire::history::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::connection::Failure;
+use crate::detours::Detours;
 use crate::{ClusterFile, CoordinatorEntry};
 
 /// A set of coordinators.
@@ -60,6 +61,15 @@ pub(crate) struct Report {
     pub voter_set: VoterSet,
     pub epoch: Epoch,
     pub revoked: BTreeSet<Serial>,
+    pub way: Way,
+}
+
+/// How a coordinator was reached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Way {
+    Direct,
+    /// It counts in no majority, or one address that leads to a copy would count twice.
+    Tunnel,
 }
 
 /// The newest set that a process believes, and what each coordinator has told it.
@@ -68,6 +78,7 @@ pub(crate) struct Roster {
     listed: Vec<CoordinatorEntry>,
     state: Mutex<State>,
     reported: Condvar,
+    pub detours: Mutex<Detours>,
     /// Read once, since calls run on threads of their own.
     needs_majority: bool,
     needs_vouching: bool,
@@ -88,6 +99,7 @@ impl Roster {
             listed,
             state: Mutex::new(State { newest, ..State::default() }),
             reported: Condvar::new(),
+            detours: Mutex::default(),
             needs_majority: Guard::LeaderOfShownEpoch.holds(),
             needs_vouching: Guard::MajorityVouchesForCoordinator.holds(),
         }
@@ -206,6 +218,6 @@ impl State {
 
     fn has_majority(&self, set: &VoterSet, agrees: impl Fn(&Report) -> bool) -> bool {
         let reports = set.members.iter().filter_map(|member| self.reports.get(&member.id));
-        reports.filter(|it| agrees(it)).count() > set.members.len() / 2
+        reports.filter(|it| it.way == Way::Direct && agrees(it)).count() > set.members.len() / 2
     }
 }

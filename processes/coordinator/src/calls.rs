@@ -7,20 +7,35 @@ use onecopy_map_rules::space::Outlook;
 use onecopy_map_rules::{Action, Order, Refusal};
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::version::{ClusterVersion, Since};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
 use crate::consensus::PEER_TIMEOUT;
-use crate::framed::{Ended, Framed};
+use crate::framed::{Ended, Framed, unless_displaced};
 use crate::ledger::Ledger;
 use crate::node::Node;
-use crate::{builds, deciding, floors, rights, signs_of_life, succession};
+use crate::permits::Permit;
+use crate::{builds, deciding, floors, rights, signs_of_life, succession, tunnels};
 
-/// Answers calls until the caller has none.
-pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
+const OWN_CONNECTION: &str = "it needs its own connection";
+
+/// Answers calls until the caller has none. A tunnel needs `another_place`, for its second socket.
+pub async fn serve(
+    node: &Node,
+    framed: &mut Framed,
+    another_place: impl FnOnce(&Holder) -> Result<(OwnedSemaphorePermit, Permit), Ended>,
+) -> Result<(), Ended> {
     loop {
         let call = timeout(PEER_TIMEOUT, framed.receive(MAX_REQUEST)).await??;
         check(&framed.peer().holder, &call)?;
-        framed.reply(answer(node, call).await.unwrap_or_else(Answer::TryAgain)).await?;
+        if let Call::Tunnel(leader) = call {
+            let (_socket, permit) = another_place(&framed.peer().holder)?;
+            return unless_displaced(Some(&permit), tunnels::serve(node, framed, leader)).await?;
+        }
+        let answer = answer(node, call).await.unwrap_or_else(|reason| {
+            tunnels::offer(node, framed).map_or(Answer::TryAgain(reason), Answer::Follows)
+        });
+        framed.reply(answer).await?;
     }
 }
 
@@ -31,7 +46,7 @@ pub fn answer_on_link(node: &Node, holder: Holder, call: Call) -> impl Future<Ou
     let allowed = match (check(&holder, &call), call) {
         (Err(refusal), _) => Err(refusal.to_string()),
         // It must not stop half-way when the link ends.
-        (_, Call::ChangeVoters(_)) => Err("it needs its own connection".into()),
+        (_, Call::ChangeVoters(_)) => Err(OWN_CONNECTION.into()),
         (_, call) => Ok(call),
     };
     let answered = async move { answer(node, allowed?).await };
@@ -96,6 +111,7 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
             read(node, |ledger| Answer::Basis(ledger.state.basis(&action))).await
         }
         Call::HighestId => read(node, |ledger| Answer::HighestId(ledger.highest_id)).await,
+        Call::Tunnel(_) => Err(OWN_CONNECTION.into()),
         Call::ChangeVoters(next) => succession::change(node, next).await,
         // Without a reign the map may not be formed yet.
         Call::Execute(_) if node.reign.borrow().is_none() => Err(node.why_not_leading()),

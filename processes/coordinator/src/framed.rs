@@ -11,7 +11,7 @@ use onecopy_auth::{AuthError, Channel, Credential, Holder, Pass};
 use onecopy_cluster::messages::Reply;
 use onecopy_net::{Connection, FRAME_PATIENCE, Framer, NetError, socket};
 use onecopy_wire::frame::FrameError;
-use onecopy_wire::version::{Build, Mismatch, Party};
+use onecopy_wire::version::{Build, ClusterVersion, Mismatch, Party};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
@@ -125,6 +125,27 @@ impl Framed {
     /// See [`Framer::agree_with`].
     pub fn agree_with(&mut self, build: Build) -> Result<(), Ended> {
         Ok(self.framer.agree_with(build)?)
+    }
+
+    pub fn version(&self) -> ClusterVersion {
+        self.framer.version()
+    }
+
+    /// Joins it to `other`, until either hangs up. The caller must have sent nothing ahead.
+    pub async fn pass_bytes(&mut self, mut other: TcpStream) -> Result<(), Ended> {
+        for stream in [&self.stream, &other] {
+            socket::limit_unsent(stream)?;
+            socket::end_when_dead(stream)?;
+        }
+        let (mut from_caller, mut to_caller) = self.stream.split();
+        let (mut from_other, mut to_other) = other.split();
+        let passed = async {
+            tokio::select! {
+                out = tokio::io::copy(&mut from_caller, &mut to_other) => out,
+                back = tokio::io::copy(&mut from_other, &mut to_caller) => back,
+            }
+        };
+        Ok(unless_displaced(self.permit.as_ref(), passed).await?.map(drop)?)
     }
 
     /// The process at the other end, and what it runs.

@@ -54,6 +54,7 @@ mod store;
 mod succession;
 mod sync_times;
 mod threads;
+mod tunnels;
 mod vetting;
 mod witness;
 

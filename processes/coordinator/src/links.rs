@@ -27,7 +27,7 @@ use crate::framed::{Ended, Framed};
 use crate::node::Node;
 use crate::notes::{self, Arrival};
 use crate::runs::ServerLock;
-use crate::{calls, echoes, leading, rights, set_back};
+use crate::{calls, echoes, leading, rights, set_back, tunnels};
 
 /// How many frames of one link's proposals may be uncommitted. Later ones are gathered into one, and
 /// only when that is full is the link no longer read. A server repeats its proposals during a slow
@@ -263,7 +263,11 @@ impl Link<'_> {
         self.tell_epoch().await?;
         match reign {
             Some(reign) => self.send(ToLink::Leading(reign)).await,
-            None => self.send(ToLink::NotLeading(self.node.why_not_leading())).await,
+            None => {
+                self.send(ToLink::NotLeading(self.node.why_not_leading())).await?;
+                let Some(leader) = tunnels::offer(self.node, self.framed) else { return Ok(()) };
+                self.send(ToLink::Follows(leader)).await
+            }
         }
     }
 

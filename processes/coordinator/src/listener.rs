@@ -49,7 +49,8 @@ pub async fn accept(
     let listener = TcpListener::from_std(listener)?;
     let limit = open_files.saturating_sub(SPARE as u64 + OWN_FILES).clamp(16, MAX_CALLERS) as usize;
     let sockets = Arc::new(Semaphore::new(limit + SPARE));
-    let door = Door { node, runtimes, note_lanes: note_lanes.into(), permits: Permits::new(limit) };
+    let (note_lanes, permits) = (note_lanes.into(), Permits::new(limit));
+    let door = Door { node, runtimes, note_lanes, permits, sockets: Arc::clone(&sockets) };
     let mut strangers = Strangers::<JoinHandle<()>>::default();
     loop {
         let most = if sockets.available_permits() == 0 { 1 } else { MAX_STRANGERS };
@@ -75,6 +76,7 @@ struct Door {
     runtimes: Runtimes,
     note_lanes: Arc<NoteLanes>,
     permits: Arc<Permits>,
+    sockets: Arc<Semaphore>,
 }
 
 impl Door {
@@ -90,13 +92,17 @@ impl Door {
             _ => self.runtimes.callers,
         };
         let (node, note_lanes, framed) = (self.node, self.note_lanes, framed.handed_over());
+        let (sockets, permits) = (self.sockets, self.permits);
+        let another_place = move |holder: &Holder| {
+            Ok((sockets.try_acquire_owned().map_err(|_| Ended::Crowded)?, permits.take(holder)?))
+        };
         runtime.spawn(async move {
             let _held = socket;
             let Ok(mut framed) = framed.await else { return };
             let result = match purpose {
                 Purpose::Peer => crate::answering::serve(&node, &mut framed).await,
                 Purpose::Link => links::serve(&node, &mut framed).await,
-                Purpose::Call => calls::serve(&node, &mut framed).await,
+                Purpose::Call => calls::serve(&node, &mut framed, another_place).await,
                 Purpose::Notes => return drop(note_lanes.serve(framed).await),
             };
             framed.finish(result).await;

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use onecopy_auth::Credential;
-use onecopy_cluster::messages::Reign;
+use onecopy_cluster::messages::{FOLLOWS, Reign};
 use onecopy_cluster::{ClusterFile, CoordinatorEntry, CoordinatorState, VoterSet};
 use onecopy_map_rules::health::Judge;
 use onecopy_protocol::guard::Guard;
@@ -288,11 +288,17 @@ impl Node {
         Some(stored.iter().map(|(&id, it)| (id, end.saturating_sub(it.next_index()))).collect())
     }
 
+    /// The leader, if that is another and is heard.
+    pub fn followed(&self) -> Option<u32> {
+        let leader = self.raft().ok()?.metrics().borrow_watched().current_leader;
+        leader.filter(|_| self.state().0 == CoordinatorState::Follower)
+    }
+
     pub fn why_not_leading(&self) -> String {
         match self.state() {
             (_, Some(problem)) => problem,
             (CoordinatorState::Leader, None) => NO_MAJORITY.into(),
-            (_, None) => "it follows another".into(),
+            (_, None) => FOLLOWS.into(),
         }
     }
 

@@ -76,8 +76,9 @@ impl Shared {
 
     /// Serves one connection until it fails, or the link is dropped.
     fn listen(self: &Arc<Self>, to: &CoordinatorEntry) -> Result<(), Failure> {
-        let (line, _) =
-            connection::open(&self.credential, &self.roster, to, Purpose::Link, after(SILENCE))?;
+        // A server asks for another leader instead, and its partners pass the map on to it.
+        let open = if self.own_run.is_some() { connection::open } else { connection::open_by_any_way };
+        let (line, _) = open(&self.credential, &self.roster, to, Purpose::Link, after(SILENCE))?;
         self.dial_members();
         if self.state.lock().mark.is_some() {
             line.send(&FromLink::Resume)?;
@@ -97,7 +98,7 @@ impl Shared {
                 })?;
             // These change nothing on one coordinator's word.
             let is_harmless =
-                matches!(message, ToLink::Epoch(_) | ToLink::NotLeading(_) | ToLink::Heard);
+                matches!(message, ToLink::Epoch(_) | ToLink::NotLeading(_) | ToLink::Follows(_) | ToLink::Heard);
             if !is_trusted && !is_harmless {
                 self.roster.trust(to.id, after(KEEPALIVE))?;
                 is_trusted = true;
@@ -115,6 +116,9 @@ impl Shared {
                     let mut state = self.state.lock();
                     state.lines.insert(to.id, (Arc::clone(&line), None));
                     state.failures.insert(to.id, (to.clone(), Failure::TryAgain(reason)));
+                }
+                ToLink::Follows(leader) => {
+                    self.roster.detours.lock().note_follower(to.id, leader, Instant::now());
                 }
                 ToLink::Update(mark, update) => self.deliver(mark, update),
                 ToLink::Answer(number, answer) => self.note_answer(number, answer),
