@@ -14,7 +14,7 @@ use crate::node::Node;
 use crate::peers::{Appended, Request, Response, Sender, rejected};
 use crate::probes::Fitness;
 use crate::recovery::{self, Progress};
-use crate::{builds, leading, vetting};
+use crate::{builds, leading, signs_of_life, vetting};
 
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
     loop {
@@ -94,7 +94,9 @@ pub async fn answer(node: &Node, sender: Sender, request: Request) -> Result<Res
         }
         Request::Builds => Response::Builds(builds::seen_by(node)),
         Request::Echo(padding) => Response::Echo(padding),
-        Request::LastHeard(server) => Response::LastHeard(node.heartbeats.age(server)),
+        Request::LastHeard(server, position) => {
+            Response::LastHeard(signs_of_life::last_heard(node, server, position).await?)
+        }
         Request::Probe => Response::Probed(Fitness::of(node)),
         Request::Image => Response::Image(node.machine.store.image().clone().into()),
         Request::ConfirmedImage => {

@@ -78,8 +78,10 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
                 )
             });
             let (findings, outlook) = judged.unwrap_or_default();
-            let awaited =
-                Vec::from_iter(node.machine.ledger.borrow().state.awaited().keys().copied());
+            let awaited = {
+                let state = &node.machine.ledger.borrow().state;
+                state.awaited().keys().copied().filter(|&id| state.holds_others_up(id)).collect()
+            };
             Ok(Answer::Status {
                 pid: std::process::id(),
                 state,
@@ -116,12 +118,12 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
         // Without a reign the map may not be formed yet.
         Call::Execute(_) if node.reign.borrow().is_none() => Err(node.why_not_leading()),
         Call::Execute(order) => {
+            // The tool then looks again, and says who runs.
+            if !signs_of_life::fence(node, &order).await? {
+                return Ok(Answer::Executed(Err(Refusal::Stale)));
+            }
             if deciding::judges_disks(&order) {
                 ask_witnesses(node).await?;
-            }
-            // The tool then looks again, and says who runs.
-            if signs_of_life::gives_up_running_server(node, &order).await? {
-                return Ok(Answer::Executed(Err(Refusal::Stale)));
             }
             if let Action::Finalize(version) = order.action {
                 let holdouts = builds::holdouts(node, version).await;

@@ -12,7 +12,7 @@ use onecopy_protocol::guard::Guard;
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::version::ClusterVersion;
-use onecopy_wire::{ShardId, Term};
+use onecopy_wire::{ServerId, ShardId, Term};
 use serde::{Deserialize, Serialize};
 
 /// An entry of the log.
@@ -71,6 +71,14 @@ impl Command {
     pub fn terms(&self) -> impl Iterator<Item = (ShardId, Term)> {
         self.edits().iter().filter_map(|edit| match edit {
             MapEdit::Shard { entry, .. } => Some((entry.shard, entry.term)),
+            _ => None,
+        })
+    }
+
+    /// The servers that may be awaited once this has committed.
+    pub fn awaited(&self) -> impl Iterator<Item = ServerId> {
+        self.edits().iter().filter_map(|edit| match *edit {
+            MapEdit::Awaited(server, Some(_)) => Some(server),
             _ => None,
         })
     }

@@ -4,7 +4,7 @@
 //! that the last one left, and none can void another. Only a batch that was given up and commits after
 //! all, or a change of leader, makes the rules run twice.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use onecopy_cluster::messages::MAX_PROPOSALS;
 use onecopy_map_rules::space::Survey;
 use onecopy_map_rules::{Action, MapEdit, Order, Outcome, Refusal};
 use onecopy_protocol::guard::Guard;
+use onecopy_wire::ServerId;
 use onecopy_wire::map::{Change, ClusterMap, Proposal, ShardEntry};
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
@@ -21,7 +22,7 @@ use crate::command::{Command, Decision};
 use crate::consensus::PEER_TIMEOUT;
 use crate::ledger::Applied;
 use crate::node::Node;
-use crate::{floors, host};
+use crate::{floors, host, signs_of_life};
 
 /// How many frames of proposals, and orders, may wait. When it is full, the links are not read.
 const QUEUE: usize = 1024;
@@ -38,6 +39,7 @@ enum Submission {
     Positions(oneshot::Sender<()>),
     Plan(oneshot::Sender<()>),
     Edit(MapEdit, oneshot::Sender<()>),
+    Fences(BTreeSet<ServerId>, bool, oneshot::Sender<()>),
 }
 
 /// Proposals and orders on their way into the log. Those that arrive during one commit share the next.
@@ -77,6 +79,11 @@ impl Proposals {
     /// Whether an edit that rests on no part of the map is known to have been made.
     pub async fn edit(&self, edit: MapEdit) -> bool {
         self.ask(|done| Submission::Edit(edit, done)).await.is_some()
+    }
+
+    /// Whether these servers' fences are known to have been put up, or lifted.
+    pub async fn set_fences(&self, servers: BTreeSet<ServerId>, is_fenced: bool) -> bool {
+        self.ask(|done| Submission::Fences(servers, is_fenced, done)).await.is_some()
     }
 
     async fn ask<T>(&self, submission: impl FnOnce(oneshot::Sender<T>) -> Submission) -> Option<T> {
@@ -124,7 +131,10 @@ struct Batch {
     copiers: Vec<oneshot::Sender<()>>,
     /// Those that want the planner run, whatever else changes.
     planners: Vec<oneshot::Sender<()>>,
-    edits: Vec<(MapEdit, oneshot::Sender<()>)>,
+    edits: Vec<MapEdit>,
+    fences: Vec<(ServerId, bool)>,
+    /// Those that wait for either.
+    editors: Vec<oneshot::Sender<()>>,
 }
 
 impl Batch {
@@ -136,7 +146,14 @@ impl Batch {
             }
             Submission::Positions(done) => self.copiers.push(done),
             Submission::Plan(done) => self.planners.push(done),
-            Submission::Edit(edit, done) => self.edits.push((edit, done)),
+            Submission::Edit(edit, done) => {
+                self.edits.push(edit);
+                self.editors.push(done);
+            }
+            Submission::Fences(servers, is_fenced, done) => {
+                self.fences.extend(servers.into_iter().map(|id| (id, is_fenced)));
+                self.editors.push(done);
+            }
             Submission::Order(_, done) if done.is_closed() => {}
             Submission::Order(order, done) => {
                 self.orders.push(order);
@@ -161,8 +178,15 @@ impl Batch {
             floors::raises(node, &ledger, self.to_raise(ledger.state.map()).into_iter());
         proposals.extend(&self.proposals);
         let space = Survey { reports: node.disks.reports(), is_news: !self.planners.is_empty() };
-        let (decided, verdicts) = ledger.state.decide(&proposals, &self.orders, Some(space), now);
-        let edits = self.edits.iter().map(|(edit, _)| edit.clone()).chain(decided).collect();
+        let mut orders = self.orders.clone();
+        let is_void = |&at: &usize| !signs_of_life::fences_stand(node, &ledger, &orders[at]);
+        let void = Vec::from_iter((0..orders.len()).filter(is_void));
+        void.iter().rev().for_each(|&at| drop(orders.remove(at)));
+        let (decided, mut verdicts) = ledger.state.decide(&proposals, &orders, Some(space), now);
+        void.iter().for_each(|&at| verdicts.insert(at, Err(Refusal::Stale)));
+        // These come first, so that none replaces a graver doubt.
+        let fences = self.fences.iter().flat_map(|&(id, is)| ledger.state.edit_for_fence(id, is));
+        let edits = fences.chain(self.edits.iter().cloned()).chain(decided).collect();
         let has_proposals = !self.servers.is_empty() || node.has_witnessed.load(Relaxed);
         (Decision { read_at: ledger.position(), has_proposals, edits }, verdicts)
     }
@@ -198,7 +222,7 @@ impl Batch {
 
     fn answer(self, verdicts: Vec<Verdict>) {
         assert_eq!(verdicts.len(), self.callers.len(), "each order has a verdict");
-        let editors = self.edits.into_iter().map(|(_, done)| done);
+        let editors = self.editors.into_iter();
         for done in editors.chain(self.servers).chain(self.copiers).chain(self.planners) {
             let _ = done.send(());
         }

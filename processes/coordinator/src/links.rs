@@ -89,10 +89,8 @@ impl Heartbeats {
         self.0.lock().get(&server).map(Instant::elapsed)
     }
 
-    fn note(&self, holder: &Holder) {
-        if let Holder::Server(id) = *holder {
-            self.0.lock().insert(id, Instant::now());
-        }
+    pub fn note(&self, server: ServerId) {
+        self.0.lock().insert(server, Instant::now());
     }
 }
 
@@ -287,9 +285,9 @@ impl Link<'_> {
 
     /// One that gives no lease yet does not answer, as a server counts on those that do.
     async fn answer_heartbeat(&mut self) -> Result<(), Ended> {
-        let (node, holder) = (self.node, &self.framed.peer().holder);
-        node.heartbeats.note(holder);
-        if !matches!(holder, Holder::Server(_)) || node.raft().is_err() {
+        let Holder::Server(server) = self.framed.peer().holder else { return Ok(()) };
+        self.node.heartbeats.note(server);
+        if self.node.raft().is_err() {
             return Ok(());
         }
         self.framed.reply(ToLink::Heard).await

@@ -91,11 +91,12 @@ fn raise(node: &Node, arrivals: &[&Arrival]) -> Option<Vec<Vec<ShardPromise>>> {
         true => Some(store.whole_after(ledger.applied)?),
         false => None,
     };
-    let mut next_terms = BTreeMap::new();
+    let (mut next_terms, mut next_awaited) = (BTreeMap::new(), Vec::new());
     for command in image.iter().flat_map(|it| it.commands_after(ledger.position())) {
         if command.may_end_every_term() {
             return None;
         }
+        next_awaited.extend(command.awaited());
         for (shard, term) in command.terms() {
             next_terms.entry(shard).and_modify(|it| *it = term.max(*it)).or_insert(term);
         }
@@ -111,6 +112,14 @@ fn raise(node: &Node, arrivals: &[&Arrival]) -> Option<Vec<Vec<ShardPromise>>> {
             == (seen.history, seen.epoch, note.epoch)
             && !leading::is_epoch_due(node, &ledger);
         if !is_ours && Guard::GiverOfOwnEpoch.holds() {
+            return Vec::new();
+        }
+        // Its partner may have passed it on, so its heartbeats may not come here.
+        let author = note.author.server;
+        if ledger.state.map().servers.by_id.contains_key(&author) {
+            node.heartbeats.note(author);
+        }
+        if ledger.state.awaited().contains_key(&author) || next_awaited.contains(&author) {
             return Vec::new();
         }
         store.witness.take(history, |it| it.take((server, note), ledger.state.map(), may_end))

@@ -91,8 +91,9 @@ pub enum Request {
     Builds,
     /// The same padding, which is as long as a block. Since version 6.
     Echo(String),
-    /// How long ago the receiver heard this server, if it has. Since version 6.
-    LastHeard(ServerId),
+    /// How long ago the receiver heard this server, if it has. It answers once it has applied the log
+    /// up to this position. Since version 6.
+    LastHeard(ServerId, u64),
 }
 
 impl Request {
@@ -109,7 +110,7 @@ impl Request {
             | PassLead
             | Positions { .. } => true,
             Progress(_) | Vet | Image | ConfirmedImage | Withdraw | Dismiss(_) | Introduce(_)
-            | RunIn(_) | Probe | Builds | Echo(_) | LastHeard(_) => false,
+            | RunIn(_) | Probe | Builds | Echo(_) | LastHeard(..) => false,
         }
     }
 }

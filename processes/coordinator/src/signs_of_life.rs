@@ -1,6 +1,8 @@
 //! Keeps an order from giving up a server that runs.
 //!
-//! The operator's tool has looked too, but its order may have been on its way for seconds.
+//! The operator's tool has looked too, but the server may wake at any moment. So the leader first
+//! commits a **fence**, behind which no write of that server is acknowledged. Only then does it ask a
+//! majority whether they have heard it. A server that runs lifts its fence, which voids the order.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -8,28 +10,84 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use onecopy_map_rules::{Action, Order, Succession};
-use onecopy_protocol::timing::LOST_AFTER;
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::{LOST_AFTER, TICK};
 use onecopy_wire::ServerId;
 use onecopy_wire::version::ClusterVersion;
+use tokio::time::{sleep, timeout};
 
+use crate::consensus::PEER_TIMEOUT;
+use crate::framed::Ended;
+use crate::ledger::Ledger;
 use crate::node::Node;
 use crate::peers::Request;
 
-pub async fn gives_up_running_server(node: &Node, order: &Order) -> Result<bool, String> {
-    let given_up = |all: &[Succession]| {
-        BTreeSet::from_iter(all.iter().flat_map(Succession::given_up).copied())
+/// Fences the servers that `order` gives up. Says whether they have all been silent until then.
+pub async fn fence(node: &Node, order: &Order) -> Result<bool, String> {
+    let (servers, has_fences) = {
+        let ledger = node.machine.ledger.borrow();
+        (given_up(&ledger, order), has_fences(&ledger))
     };
-    let servers = match &order.action {
-        Action::DeclareLost { server, successions, .. } => {
-            &given_up(successions) | &BTreeSet::from([*server])
+    // One that plainly runs is not held up.
+    let mut has_run = is_any_heard(node, &servers).await?;
+    if !has_run && has_fences && !servers.is_empty() {
+        if !node.proposals.set_fences(servers.clone(), true).await {
+            return Err(node.why_not_leading());
         }
-        Action::AcceptLoss { successions, .. } => given_up(successions),
-        _ => return Ok(false),
+        has_run = is_any_heard(node, &servers).await?;
+    }
+    let is_fenced = |&id| node.machine.ledger.borrow().state.edit_for_fence(id, false).is_some();
+    if has_run && servers.iter().any(is_fenced) {
+        node.proposals.set_fences(servers, false).await;
+    }
+    Ok(!has_run)
+}
+
+/// Whether `order` may be decided on `ledger`. Another order may have put a lifted fence back, but this
+/// leader has then heard the server.
+pub fn fences_stand(node: &Node, ledger: &Ledger, order: &Order) -> bool {
+    let stands = |server| {
+        ledger.state.awaited().contains_key(&server) && !is_lately(node.heartbeats.age(server))
     };
-    for server in servers {
+    !has_fences(ledger) || given_up(ledger, order).into_iter().all(stands)
+}
+
+/// A follower's answer, once it has applied the leader's log up to `position`.
+pub async fn last_heard(
+    node: &Node,
+    server: ServerId,
+    position: u64,
+) -> Result<Option<Duration>, Ended> {
+    let applied = async {
+        while node.machine.ledger.borrow().position() < position {
+            sleep(TICK).await;
+        }
+    };
+    timeout(PEER_TIMEOUT, applied).await?;
+    Ok(node.heartbeats.age(server))
+}
+
+fn has_fences(ledger: &Ledger) -> bool {
+    ledger.version() >= Some(ClusterVersion(6)) && Guard::LostServerIsFenced.holds()
+}
+
+/// None if the order is stale, or has been carried out and is owed its receipt.
+fn given_up(ledger: &Ledger, order: &Order) -> BTreeSet<ServerId> {
+    let (lost, successions) = match &order.action {
+        Action::DeclareLost { server, successions, .. } => (Some(server), successions),
+        Action::AcceptLoss { successions, .. } => (None, successions),
+        _ => return BTreeSet::new(),
+    };
+    let is_open =
+        ledger.state.basis(&order.action) == order.basis && !ledger.state.has_receipt(order.id);
+    let all = successions.iter().flat_map(Succession::given_up).chain(lost);
+    all.copied().filter(|_| is_open).collect()
+}
+
+async fn is_any_heard(node: &Node, servers: &BTreeSet<ServerId>) -> Result<bool, String> {
+    for &server in servers {
         if is_heard(node, server).await? {
-            // An order that has been carried out is owed its receipt.
-            return Ok(node.machine.ledger.borrow().state.basis(&order.action) == order.basis);
+            return Ok(true);
         }
     }
     Ok(false)
@@ -37,17 +95,22 @@ pub async fn gives_up_running_server(node: &Node, order: &Order) -> Result<bool,
 
 /// A server acknowledges writes only while a majority hears it, so any majority has one that does.
 async fn is_heard(node: &Node, server: ServerId) -> Result<bool, String> {
-    let (voters, version) = {
+    let (voters, version, position) = {
         let ledger = node.machine.ledger.borrow();
-        (ledger.voters.clone(), ledger.state.map().version)
+        (ledger.voters.clone(), ledger.state.map().version, ledger.revised)
     };
     let peers = node.peers().into_iter().filter(|peer| voters.contains(&peer.entry.id));
-    let asked = peers
-        .map(|mut it| async move { it.ask::<Option<Duration>>(Request::LastHeard(server)).await });
+    let asked = peers.map(|mut it| async move {
+        it.ask::<Option<Duration>>(Request::LastHeard(server, position)).await
+    });
     let mut answers = FuturesUnordered::from_iter(asked);
     let mut ages = vec![node.heartbeats.age(server)];
     while ages.len() < node.majority && version >= ClusterVersion(6) {
         ages.extend(answers.next().await.ok_or("no majority tells it whom it hears")?);
     }
-    Ok(ages.into_iter().flatten().any(|age| age < LOST_AFTER))
+    Ok(ages.into_iter().any(is_lately))
+}
+
+fn is_lately(age: Option<Duration>) -> bool {
+    age.is_some_and(|age| age < LOST_AFTER)
 }

@@ -19,6 +19,8 @@ pub enum Doubt {
     Unheard,
     /// It has seen a later map, in which any shard may have moved to it.
     Ahead,
+    /// An order is about to give it up, unless it has run. This casts no doubt on others.
+    Fenced,
 }
 
 impl MapState {
@@ -29,7 +31,22 @@ impl MapState {
 
     /// Whether the shard's in-sync servers may have old blocks, and so must get no lease.
     pub fn is_in_doubt(&self, entry: &ShardEntry) -> bool {
-        self.awaited().iter().any(|(&id, &why)| why == Doubt::Ahead || may_be_heir(entry, id))
+        self.awaited().iter().any(|(&id, why)| match why {
+            Doubt::Unheard => may_be_heir(entry, id),
+            Doubt::Ahead => true,
+            Doubt::Fenced => false,
+        })
+    }
+
+    /// Whether other servers may have to wait for it.
+    pub fn holds_others_up(&self, server: ServerId) -> bool {
+        self.awaited().get(&server).is_some_and(|&why| why != Doubt::Fenced)
+    }
+
+    /// What fences `server`, or ends that. No coordinator takes any awaited server's notes.
+    pub fn edit_for_fence(&self, server: ServerId, is_fenced: bool) -> Option<MapEdit> {
+        let [from, to] = [!is_fenced, is_fenced].map(|it| it.then_some(Doubt::Fenced));
+        (self.awaited().get(&server).copied() == from).then_some(MapEdit::Awaited(server, to))
     }
 
     /// What coordinators that may be a backup must commit, before they give any lease. One that the
@@ -37,7 +54,7 @@ impl MapState {
     pub fn edits_for_cold_start(&self) -> Vec<MapEdit> {
         let is_alone = |it: &&ShardEntry| it.primary.is_some() && it.mirror.is_none();
         let lone = Vec::from_iter(self.map.shards.iter().filter(is_alone));
-        let others = self.map.servers.by_id.keys().filter(|id| !self.awaited().contains_key(id));
+        let others = self.map.servers.by_id.keys().filter(|&&id| !self.holds_others_up(id));
         let heirs = others.filter(|&&id| lone.iter().any(|entry| may_be_heir(entry, id)));
         heirs.map(|&id| MapEdit::Awaited(id, Some(Doubt::Unheard))).collect()
     }

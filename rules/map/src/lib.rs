@@ -195,6 +195,11 @@ impl MapState {
         self.map.volumes.revision.checked_sub(order.basis).is_some_and(|since| since <= others)
     }
 
+    /// Whether the order with this id is known to have been carried out.
+    pub fn has_receipt(&self, order: u64) -> bool {
+        self.receipts.iter().any(|(id, _)| *id == order)
+    }
+
     /// Carries out an operator's order. Returns its outcome, and what watchers must hear of.
     pub fn execute(
         &mut self,

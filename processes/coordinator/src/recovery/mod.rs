@@ -281,11 +281,7 @@ impl Recovery<'_> {
     }
 
     /// Whoever leads first must know of a start that has had no epoch yet.
-    fn note_cold_start<'a>(
-        &self,
-        image: &Image,
-        all: impl Iterator<Item = &'a Progress> + Clone,
-    ) {
+    fn note_cold_start<'a>(&self, image: &Image, all: impl Iterator<Item = &'a Progress> + Clone) {
         let cold_start = match all.clone().any(|progress| progress.voting) {
             true => all.filter_map(|progress| progress.cold_start).max(),
             false if was_handed_over(image, all) => None,

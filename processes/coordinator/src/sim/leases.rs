@@ -21,7 +21,8 @@ use super::machine::Machine;
 use super::scheduler::{self, Owner};
 use super::world::with;
 use super::{HEALING, any_size, faults, machine, operators, repeat, start};
-use crate::command::Command;
+use crate::command::{Command, Decision};
+use crate::ledger::Applied;
 use crate::notes::{self, Arrival};
 
 /// Enough for an election, or for every coordinator to hear of the last commit.
@@ -73,6 +74,7 @@ pub async fn take_over() -> ShardEntry {
     }
 }
 
+/// The primary goes on asking, so this passes the leader's look for signs of life by.
 async fn write_off(primary: Member) {
     let (Answer::Map(map), _) = operators::call(Call::Map).await else { panic!() };
     let successions = Succession::all_without(&map, primary.server);
@@ -81,7 +83,21 @@ async fn write_off(primary: Member) {
     let (Answer::Basis(basis), _) = operators::call(Call::Basis(action.clone())).await else {
         panic!()
     };
-    operators::call(Call::Execute(Order { id, basis, action })).await;
+    let order = [Order { id, basis, action }];
+    loop {
+        if let Some(leader) = with(|world| world.leader()) {
+            let decision = {
+                let ledger = leader.machine.ledger.borrow();
+                let (edits, _) = ledger.state.decide(&[], &order, None, 0);
+                Decision { read_at: ledger.position(), has_proposals: false, edits }
+            };
+            let commit = visit(leader.id, async |it| it.commit(Command::Decide(decision)).await);
+            if let Ok(Ok(Ok(Applied::InEffect))) = timeout(SETTLING, commit).await {
+                return;
+            }
+        }
+        sleep(HEARTBEAT).await;
+    }
 }
 
 /// Each holder asks every machine at each heartbeat, drained ones too.

@@ -12,7 +12,7 @@ use onecopy_cluster::VoterSet;
 use onecopy_cluster::messages::{Answer, Call, MapMark};
 use onecopy_map_rules::witness::{Positions, Tally};
 use onecopy_map_rules::{Action, MapEdit, Order, Source, Succession};
-use onecopy_protocol::timing::{HEARTBEAT, LEASE};
+use onecopy_protocol::timing::{HEARTBEAT, LEASE, LOST_AFTER};
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
 use onecopy_wire::notes::{Note, Promise, ShardNote};
@@ -326,6 +326,32 @@ async fn command_that_judges_a_disk() {
     pass();
 }
 
+/// A lone primary wakes and writes, at any moment while the order to give it up is carried out.
+async fn waking_beside_its_loss() {
+    let ([_, followers @ ..], entry) = open().await;
+    sleep(LOST_AFTER).await;
+    let (Answer::Map(map), _) = operators::call(Call::Map).await else { panic!() };
+    let server = entry.home[0];
+    let successions = Succession::all_without(&map, server);
+    let action = Action::DeclareLost { server, epoch: 0, successions };
+    let (Answer::Basis(basis), _) = operators::call(Call::Basis(action.clone())).await else {
+        panic!()
+    };
+    let order = operators::call(Call::Execute(Order { id: 1, basis, action }));
+    let waking = async {
+        sleep(with(|world| world.delay() * world.rng.random_range(0..8))).await;
+        note(entry, entry.start, &followers).await
+    };
+    let (_, witnessed) = futures_util::future::join(order, waking).await;
+    if first_shard().await.term == entry.term {
+        sleep(SETTLING).await;
+        write(entry, &followers).await;
+    } else {
+        expect(witnessed.is_none(), "lost: a server was given up though it had just written");
+    }
+    pass();
+}
+
 /// As after a restore, the logs are replaced and the positions stay.
 async fn new_history_on_old_positions() {
     let (ids, entry) = open().await;
@@ -409,6 +435,7 @@ cases! {
     the_maps_floor_follows: idle_after_a_write, LeaderCopiesPositions, "stale floor";
     an_old_disk_wins_no_term: takeover_from_behind, LeaderJudgesByPositions, "behind";
     no_command_takes_it_for_whole: command_that_judges_a_disk, CommandAsksMajority, "behind";
+    no_server_is_given_up_with_a_new_write: waking_beside_its_loss, LostServerIsFenced, "lost";
     positions_end_with_their_history: new_history_on_old_positions, PositionsOfOwnHistory, "foreign";
     hosts_refill_an_empty_majority: both_witnesses_start_empty, HostRemembersPositions, "lost";
     or_else_it_waits: both_witnesses_lose_their_positions, LostPositionsCountAsEmpty, "lost";
