@@ -9,7 +9,9 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use onecopy_auth::Holder;
-use onecopy_cluster::{Address, ClusterFile, Control, ControlError, CoordinatorEntry, VoterSet, replace_file};
+use onecopy_cluster::{
+    Address, ClusterFile, Control, ControlError, CoordinatorEntry, VoterSet, replace_file,
+};
 use onecopy_inspect::name_some;
 use onecopy_os::durable;
 use serde_json::json;

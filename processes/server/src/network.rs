@@ -13,7 +13,7 @@ use onecopy_server_rules::{ConnId, CopyObserver, LaneReport, ServerNet};
 use onecopy_wire::health::Report;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::lanes::{Route, ServerLane};
-use onecopy_wire::map::Proposal;
+use onecopy_wire::map::{Proposal, Volumes};
 use onecopy_wire::notes::Note;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::proof::Proof;
@@ -123,6 +123,10 @@ impl ServerNet for Network {
 
     fn coordinators_due(&self) -> Time {
         self.process.map_link.coordinators_due()
+    }
+
+    fn take_volumes(&mut self, volumes: Volumes) {
+        self.process.map_link.take_volumes(volumes);
     }
 
     fn report_health(&mut self, report: Report) {

@@ -6,7 +6,7 @@ use onecopy_protocol::copies::CopyEvent;
 use onecopy_wire::health::Report;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::lanes::{Route, ServerLane};
-use onecopy_wire::map::Proposal;
+use onecopy_wire::map::{Proposal, Volumes};
 use onecopy_wire::notes::Note;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::ToNode;
@@ -66,6 +66,8 @@ pub trait ServerNet: CopyObserver {
     fn gather_note(&mut self, note: Note);
     /// By when their leader and a majority should next be heard. It is long past if either is missed.
     fn coordinators_due(&self) -> Time;
+    /// Has the process record these, as if the coordinators had sent them, and give them to every lane.
+    fn take_volumes(&mut self, volumes: Volumes);
     /// Tries once to get this to the leading coordinator, which answers with a judgement.
     fn report_health(&mut self, report: Report);
 }

@@ -38,6 +38,8 @@ pub enum PeerMessage<'a> {
     Promise(Box<Promise>),
     /// A block for the next heartbeat to follow, as a link may carry only small messages.
     Ballast(#[serde(borrow)] Bytes<'a>),
+    /// Answers [`Beat::wants_volumes_after`]. Since version 6.
+    Volumes(Volumes),
 }
 
 /// Between a shard's heir and its partner, after an accepted loss.
@@ -119,6 +121,8 @@ pub struct Beat {
     pub is_disk_late: bool,
     /// A node has told it that no way leads to the receiver.
     pub is_missed: Since<6, bool>,
+    /// The revision of its volumes, while the coordinators cannot tell it of a later one.
+    pub wants_volumes_after: Since<6, Option<u64>>,
     /// It has caught up on all that it can, and is willing to lead.
     pub fit_to_lead: bool,
     /// It has been asked to stop.

@@ -77,7 +77,8 @@ impl Shared {
     /// Serves one connection until it fails, or the link is dropped.
     fn listen(self: &Arc<Self>, to: &CoordinatorEntry) -> Result<(), Failure> {
         // A server asks for another leader instead, and its partners pass the map on to it.
-        let open = if self.own_run.is_some() { connection::open } else { connection::open_by_any_way };
+        let open =
+            if self.own_run.is_some() { connection::open } else { connection::open_by_any_way };
         let (line, _) = open(&self.credential, &self.roster, to, Purpose::Link, after(SILENCE))?;
         self.dial_members();
         if self.state.lock().mark.is_some() {
@@ -97,8 +98,10 @@ impl Shared {
                     self.roster.amend(&self.credential, to.id, |it| it.revoked = revoked);
                 })?;
             // These change nothing on one coordinator's word.
-            let is_harmless =
-                matches!(message, ToLink::Epoch(_) | ToLink::NotLeading(_) | ToLink::Follows(_) | ToLink::Heard);
+            let is_harmless = matches!(
+                message,
+                ToLink::Epoch(_) | ToLink::NotLeading(_) | ToLink::Follows(_) | ToLink::Heard
+            );
             if !is_trusted && !is_harmless {
                 self.roster.trust(to.id, after(KEEPALIVE))?;
                 is_trusted = true;

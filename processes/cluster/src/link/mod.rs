@@ -21,7 +21,7 @@ use onecopy_net::Connection;
 use onecopy_os::clock;
 use onecopy_os::sync::{Condvar, Mutex};
 use onecopy_wire::history::Epoch;
-use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, ShardEntry};
+use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, ShardEntry, Volumes};
 use onecopy_wire::{ServerId, Time};
 use serde::{Deserialize, Serialize};
 
@@ -177,6 +177,19 @@ impl MapLink {
     pub fn require(&self, mark: MapMark) {
         let mut state = self.0.state.lock();
         state.told = state.told.max(Some(mark));
+    }
+
+    /// How far it or a partner in its epoch has seen the map's history.
+    pub fn furthest_mark(&self) -> MapMark {
+        let state = self.0.state.lock();
+        let own = state.mark.unwrap_or_default();
+        state.told.filter(|it| it.epoch == own.epoch).map_or(own, |told| told.max(own))
+    }
+
+    /// Gives the owner volumes that a partner has passed on, after the mark that they rest on.
+    pub fn take_volumes(&self, volumes: Volumes) {
+        let update = MapUpdate { volumes: Some(volumes), ..MapUpdate::default() };
+        self.0.on_update.lock()(self.furthest_mark(), update);
     }
 
     /// Why it does not follow the coordinators' leader, if it has refused that one's map.

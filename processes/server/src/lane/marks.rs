@@ -89,7 +89,9 @@ impl Lane {
     }
 
     fn tell_mark(&mut self, partner: ServerLane) {
-        self.machine.net.to_peer(partner, &PeerMessage::Seen(self.process.map_link.mark()));
+        self.machine
+            .net
+            .to_peer(partner, &PeerMessage::Seen(self.process.map_link.furthest_mark()));
     }
 }
 

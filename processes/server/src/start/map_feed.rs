@@ -63,7 +63,7 @@ pub fn follow_map(
         floors.send_entries(&update.shards);
         let mut unmarked = unmarked.lock();
         let (latest, sum) = unmarked.get_or_insert_default();
-        *latest = mark;
+        *latest = mark.max(*latest);
         add_update(sum, &update);
         let _ = bell.try_send(());
     });

@@ -367,6 +367,13 @@ impl World {
         }
     }
 
+    /// A server has them from a partner, and its lanes hear of them once they are on its disk.
+    pub fn take_volumes(&mut self, host: Host, volumes: Volumes) {
+        let update = Rc::new(MapUpdate { volumes: Some(volumes), ..MapUpdate::default() });
+        let delay = self.map_delay();
+        self.wake(host, delay, Input::Map(self.machine(host).epoch, update));
+    }
+
     /// Sends the whole map to the watchers that missed some of it.
     pub fn catch_watchers_up(&mut self) {
         for host in std::mem::take(&mut self.coordinators.behind) {

@@ -11,7 +11,7 @@ use onecopy_wire::frame::{Caller, PartnerHello};
 use onecopy_wire::health::Report;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::lanes::{Route, ServerLane};
-use onecopy_wire::map::Proposal;
+use onecopy_wire::map::{Proposal, Volumes};
 use onecopy_wire::notes::Note;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::{Reply, ToNode};
@@ -238,6 +238,10 @@ impl ServerNet for ServerWires<'_> {
 
     fn coordinators_due(&self) -> Time {
         self.world.coordinators_due(self.shared.host)
+    }
+
+    fn take_volumes(&mut self, volumes: Volumes) {
+        self.world.take_volumes(self.shared.host, volumes);
     }
 
     fn report_health(&mut self, report: Report) {

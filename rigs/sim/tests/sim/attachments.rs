@@ -121,6 +121,17 @@ fn a_reload_does_not_double_a_buffer_that_has_lost_its_grant() {
 }
 
 #[test]
+fn an_engine_attaches_and_writes_though_a_server_is_cut_from_the_coordinators() -> Verdict {
+    let mut sim = attached()?;
+    sim.inject(&[Cut(Host::Coordinators, S0), Cut(S0, Host::Coordinators)])?;
+    sim.detach(0)?;
+    start(&mut sim, 1)?;
+    let done = sim.perform(1, BLOCK, Op::Write(Placement::Keep))?;
+    assert!(!matches!(done, Done::Failed(_)), "{done:?}");
+    finish(sim)
+}
+
+#[test]
 fn an_engine_that_slept_through_its_successor_writes_nothing() -> Verdict {
     let mut sim = attached()?;
     sim.excuse(&OUTAGE);

@@ -44,6 +44,7 @@ impl Shards {
             PeerMessage::Leased(leased) => self.on_leased(cx, peer, sender, leased),
             // Only the process around these rules knows the map's history.
             PeerMessage::Seen(_) | PeerMessage::Ballast(_) => {}
+            PeerMessage::Volumes(volumes) => cx.on_volumes(peer, volumes),
             PeerMessage::Note(note) => self.relay_note(cx, sender, note),
             PeerMessage::Promise(promise) => self.on_promise(cx, &promise),
             PeerMessage::ToMirror(shard, term, message) => {

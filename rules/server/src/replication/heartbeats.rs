@@ -96,6 +96,7 @@ impl Shards {
             traffic: cx.host.traffic(),
             is_disk_late: cx.host.health.disk().wait() > LATE,
             is_missed: Since(cx.host.health.nodes_missing(peer).next().is_some()),
+            wants_volumes_after: Since(cx.wants_volumes_after()),
             fit_to_lead,
             is_leaving,
         }
@@ -108,6 +109,7 @@ impl Shards {
         sender: Member,
         mut beat: Beat,
     ) {
+        cx.offer_volumes(peer, &beat);
         let partner = cx.host.partners.link_mut(peer);
         partner.note_beat(cx.now, &mut beat);
         // Its own then shares the answer's packet, and the two ends stay in step.

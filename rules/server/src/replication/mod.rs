@@ -15,4 +15,5 @@ pub(crate) mod majority_lease;
 pub(crate) mod partner;
 pub(crate) mod partners;
 pub(crate) mod presence;
+pub(crate) mod volumes;
 pub(crate) mod witness;

@@ -41,6 +41,8 @@ pub(crate) struct Partner {
     pub leases: StandingLeases,
     /// The revision of this server's roster that the link has carried.
     pub roster_sent: Option<u64>,
+    /// That of the volumes that it has been sent, while it asks for them.
+    pub volumes_sent: Option<u64>,
     /// The nodes that it could answer.
     pub roster: Arc<[NodeId]>,
     /// The most that it has had on the present link, and since when.
@@ -73,7 +75,7 @@ impl Partner {
             self.health = LinkHealth::new(now);
         }
         (self.link, self.link_changed, self.beat_due) = (link, now, true);
-        (self.roster_sent, self.leaving_since) = (None, None);
+        (self.roster_sent, self.volumes_sent, self.leaving_since) = (None, None, None);
         (self.fit_to_lead, self.rates, self.traffic, self.leases) = Default::default();
         (self.write_rates, self.is_disk_overdue) = Default::default();
         self.most_nodes = (0, now);
