@@ -7,6 +7,7 @@ use onecopy_cluster::{ClusterFile, Control, LossReport, Succession};
 use onecopy_inspect::ServerState::{self, Behind, Down, Mismatch, Silent};
 use onecopy_inspect::{PartnerDisks, name_some, partner_disks, refusal_by, who_hears};
 use onecopy_wire::map::ClusterMap;
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{ServerId, ShardId};
 use serde_json::json;
 
@@ -54,6 +55,8 @@ struct Stakes {
     map: ClusterMap,
     disks: PartnerDisks,
     report: LossReport,
+    /// Those of the servers to be given up that have seen a later map.
+    ahead: Vec<ServerId>,
 }
 
 impl Stakes {
@@ -61,7 +64,21 @@ impl Stakes {
         let map = control.witnessed_map()?;
         let report = LossReport::of(&map, server)?;
         let disks = partner_disks(file, &map, server);
-        Ok(Self { report: report.given(&disks.successions), map, disks })
+        let ahead =
+            if map.version >= ClusterVersion(6) { control.servers_ahead()? } else { Vec::new() };
+        let mut stakes = Self { report: report.given(&disks.successions), map, disks, ahead };
+        let silent = stakes.silent();
+        stakes.ahead.retain(|id| *id == server || silent.contains(id));
+        Ok(stakes)
+    }
+
+    fn set_back(&self) -> Option<String> {
+        Some(format!(
+            "AT RISK: every shard, as {} has seen a later map than the coordinators have, and may \
+             hold writes that no other server has\n  put the coordinators' latest directories back, \
+             or see `onecopy restore --help`; going on LOSES those writes, and serves older blocks",
+            name_some("server", &self.ahead)?
+        ))
     }
 
     /// The servers that do not answer, and whose disks a merge would go without.
@@ -86,17 +103,18 @@ impl Stakes {
             );
         }
         ensure!(
-            self.report.at_risk.iter().all(|shard| shown.report.at_risk.contains(shard)),
+            self.report.at_risk.iter().all(|shard| shown.report.at_risk.contains(shard))
+                && self.ahead.iter().all(|id| shown.ahead.contains(id)),
             "more shards are at risk than a moment ago, so nothing was changed; repeat the command"
         );
         others.into_iter().try_for_each(|id| check_unheard(file, id))
     }
 
     fn at_risk(&self, fate: &str) -> String {
-        let mut text = match name_some("shard", &self.report.at_risk) {
-            Some(shards) => format!("AT RISK, with no other current copy: {shards}\n  they {fate}"),
-            None => "no acknowledged write is at risk".into(),
-        };
+        let lone = name_some("shard", &self.report.at_risk)
+            .map(|shards| format!("AT RISK, with no other current copy: {shards}\n  they {fate}"));
+        let risks = lone.into_iter().chain(self.set_back()).reduce(|all, it| all + "\n" + &it);
+        let mut text = risks.unwrap_or("no acknowledged write is at risk".into());
         let whole = self.disks.successions.iter().filter(|it| it.is_whole());
         let earlier = whole.filter(|it| !it.is_exact(&self.map)).map(|it| it.shard);
         text.extend(name_some("shard", earlier).map(|shards| {
@@ -110,7 +128,11 @@ impl Stakes {
 
     fn print(&self, global: &Global, applied: bool, text: &str) -> Result<()> {
         let LossReport { mut survived, mut at_risk } = self.report.clone();
-        at_risk.extend(survived.extract_if(.., |shard| self.disks.behind.contains(shard)));
+        at_risk.extend(
+            survived.extract_if(.., |shard| {
+                self.disks.behind.contains(shard) || !self.ahead.is_empty()
+            }),
+        );
         let unproven = &self.disks.unproven;
         let json = json!({
             "applied": applied, "survived": survived, "at_risk": at_risk, "unproven": unproven
@@ -133,6 +155,8 @@ pub fn declare_lost(declare: DeclareOptions, global: &Global) -> Result<()> {
         if accept_data_loss {
             check_has_copies(&now.disks, options.force)?;
             now.check_loss(&file, &shown, server, options.force)?;
+        } else if let Some(names) = name_some("server", &now.ahead) {
+            bail!("{names} has seen a later map, so giving it up needs --accept-data-loss");
         } else if let Some(shards) = name_some("shard", &now.disks.unwitnessed) {
             bail!(
                 "only server {server} can show that its partner has every write of {shards}, as \
@@ -166,7 +190,9 @@ pub fn declare_lost(declare: DeclareOptions, global: &Global) -> Result<()> {
 fn declared_stakes(stakes: &Stakes, accept_data_loss: bool) -> String {
     let (report, PartnerDisks { behind, unproven, unwitnessed, incomplete, .. }) =
         (&stakes.report, &stakes.disks);
-    let is_whole = |shard: &&ShardId| !behind.contains(shard) && !unproven.contains(shard);
+    let is_whole = |shard: &&ShardId| {
+        !behind.contains(shard) && !unproven.contains(shard) && stakes.ahead.is_empty()
+    };
     let whole = report.survived.iter().filter(is_whole).count();
     let mut lines = vec![format!("{whole} shards go on from their mirror, whole")];
     lines.extend(name_some("shard", unproven).map(|shards| {
@@ -189,7 +215,10 @@ fn declared_stakes(stakes: &Stakes, accept_data_loss: bool) -> String {
              they stay unavailable until its right disk returns, or you run `onecopy accept-loss`"
         )
     }));
-    if behind.is_empty() && unproven.is_empty() || !report.at_risk.is_empty() {
+    if behind.is_empty() && unproven.is_empty()
+        || !report.at_risk.is_empty()
+        || !stakes.ahead.is_empty()
+    {
         lines.push(stakes.at_risk(if accept_data_loss { MERGED } else { STUCK }));
     }
     if accept_data_loss && !incomplete.is_empty() {

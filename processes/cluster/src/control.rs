@@ -118,6 +118,14 @@ impl Control {
         }
     }
 
+    /// The servers that have seen a later map than the coordinators'. Ask only once that has version 6.
+    pub fn servers_ahead(&self) -> Result<Vec<ServerId>, ControlError> {
+        match self.racers.call(Call::Ahead, self.deadline())? {
+            Answer::Ahead(servers) => Ok(servers),
+            _ => Err(wrong_answer()),
+        }
+    }
+
     /// What declaring `server` lost would mean. Changes nothing.
     pub fn at_risk(&self, server: ServerId) -> Result<LossReport, ControlError> {
         Ok(LossReport::of(&self.map()?, server)?)

@@ -104,6 +104,8 @@ pub enum Call {
     Builds,
     /// Asks a follower for a way to this coordinator, which leads it. Since version 6.
     Tunnel(u32),
+    /// Since version 6.
+    Ahead,
 }
 
 /// The answer to a [`Call`].
@@ -155,6 +157,8 @@ pub enum Answer {
     Follows(u32),
     /// All further bytes pass to and from the leader, starting with a new handshake. Since version 6.
     Tunnel,
+    /// The servers that have seen a later map. Since version 6.
+    Ahead(Vec<ServerId>),
 }
 
 /// Names a coordinator's time as leader. A later one is greater.

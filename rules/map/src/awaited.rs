@@ -38,6 +38,11 @@ impl MapState {
         })
     }
 
+    /// Those that have seen a later map. Any shard may have writes that only they hold.
+    pub fn ahead(&self) -> impl Iterator<Item = ServerId> {
+        self.awaited().iter().filter(|(_, why)| **why == Doubt::Ahead).map(|(&id, _)| id)
+    }
+
     /// Whether other servers may have to wait for it.
     pub fn holds_others_up(&self, server: ServerId) -> bool {
         self.awaited().get(&server).is_some_and(|&why| why != Doubt::Fenced)

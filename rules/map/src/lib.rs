@@ -170,7 +170,7 @@ impl MapState {
             | Action::Volume { .. } => self.map.volumes.revision,
             Action::DeclareLost { server, .. } | Action::AcceptLoss { server, .. } => {
                 let homed = self.map.shards.iter().filter(|entry| entry.home.contains(server));
-                homed.map(|entry| entry.changes()).sum()
+                homed.map(|entry| entry.changes()).sum::<u64>() + self.ahead().count() as u64
             }
             Action::Servers { .. } | Action::Relocate(_) => self.map.servers.revision,
             Action::Finalize(_) => self.map.version.0.into(),
