@@ -65,7 +65,6 @@ pub struct UpdateOptions {
 
 pub fn add(options: AddOptions, global: &Global) -> Result<()> {
     global.cluster_file()?;
-    let _turn = file_lock::lock(global.cluster_path()?)?;
     let AddOptions { host, domain, disks, replaces } = options;
     ensure!(host.domain.is_none() || domain.is_none(), "give the domain once: =DOMAIN or --domain");
     let host =
@@ -108,6 +107,7 @@ fn try_add(
     may_end_drain: bool,
     global: &Global,
 ) -> Result<Option<Addition>> {
+    let _turn = file_lock::lock(global.cluster_path()?)?;
     let (address, domain) = (host.address(SERVER_PORT)?, host.domain.clone());
     let (path, mut file) = (global.cluster_path()?, global.cluster_file()?);
     let (control, listed) = (Control::new(&file), file.servers.len());

@@ -68,7 +68,10 @@ pub enum Error {
     )]
     UnfinishedWrite,
     /// Some shard did not answer an engine that was attaching.
-    #[error("cannot attach, as some shard has no server that answers; see `onecopy status`")]
+    #[error(
+        "cannot attach, as some shard has no server that answers; see `onecopy status`, and try \
+         again; the volume may stay attached until then, or until `onecopy volume detach`"
+    )]
     ShardUnavailable,
     /// A setting is out of bounds.
     #[error("`{name}` must be {allowed}")]

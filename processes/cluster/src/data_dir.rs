@@ -7,6 +7,7 @@ use std::path::{self, Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
+use onecopy_os::file_system::is_no_space;
 use onecopy_os::sync::Mutex;
 use onecopy_os::{durable, random};
 use onecopy_wire::history::HistoryId;
@@ -252,9 +253,8 @@ impl DataDir {
 impl DataDirError {
     /// Whether a file could not be written for want of room.
     pub fn is_full(&self) -> bool {
-        use ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
         matches!(self, Self::File { cause, .. }
-            if matches!(cause.kind(), StorageFull | QuotaExceeded | FileTooLarge))
+            if is_no_space(cause))
     }
 }
 

@@ -4,10 +4,10 @@ use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
 use onecopy_os::durable;
-use onecopy_wire::ClusterId;
 use onecopy_wire::history::HistoryId;
+use onecopy_wire::{ClusterId, crc32c};
 
-use crate::{ClusterFile, Role};
+use crate::{ClusterFile, DataDir, Role};
 
 /// Names the one directory for the notes.
 const STATE_VAR: &str = "ONECOPY_STATE";
@@ -32,6 +32,19 @@ impl HostNotes {
         let usual = usual.chain(users.map(|dir| dir.join("onecopy")));
         let places = var(STATE_VAR).map_or_else(|| usual.collect(), |named| vec![named]);
         Self { places, cluster: file.id, role }
+    }
+
+    /// What a directory's notes are named after: its path as given, since a symlink may be switched to a
+    /// snapshot, and then its real one, since a process may come by another link.
+    pub fn names_of(dir: &DataDir) -> Vec<u32> {
+        let given = PathBuf::from_iter(dir.path().components());
+        // A directory in another mount namespace has no real path here.
+        let real = given.canonicalize().ok().filter(|it| *it != given);
+        [given]
+            .iter()
+            .chain(&real)
+            .map(|path| crc32c(path.as_os_str().as_encoded_bytes()))
+            .collect()
     }
 
     /// A note that shows that some process of the cluster has run on this host.

@@ -26,6 +26,8 @@ use crate::{CoordinatorState, Interest, VoterSet};
 
 /// The longest frame that a coordinator accepts from a caller.
 pub const MAX_REQUEST: usize = 64 << 10;
+/// The same on a server's link. Its report of space may list every shard of the largest cluster.
+pub const MAX_SERVER_REQUEST: usize = 256 << 10;
 /// The most proposals in one frame. So many fit [`MAX_REQUEST`].
 pub const MAX_PROPOSALS: usize = 512;
 /// The longest frame that a coordinator sends.

@@ -1,10 +1,11 @@
 //! A file that only holds space, so that a process can still write its small files on a full disk.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use onecopy_os::file_system::is_no_space;
 use rustix::fs::{FallocateFlags, fallocate};
 
 const NAME: &str = "reserve";
@@ -56,8 +57,7 @@ pub fn draw_on<T>(dir: &Path, mut write: impl FnMut() -> io::Result<T>) -> io::R
 }
 
 fn is_full<T>(outcome: &io::Result<T>) -> bool {
-    let kind = outcome.as_ref().err().map(io::Error::kind);
-    matches!(kind, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+    outcome.as_ref().is_err_and(is_no_space)
 }
 
 pub fn length(path: &Path) -> u64 {

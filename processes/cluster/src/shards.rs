@@ -28,6 +28,14 @@ impl ClusterFile {
         (MOST.min(self.servers.len() * MOST_LED) as u32).max(self.shards_for_growth())
     }
 
+    /// [`Self::initial_map`], for the founding itself. Later the file may list fewer servers.
+    pub fn founding_map(&self) -> Result<ClusterMap, FileError> {
+        match (self.shards, self.most_shards()) {
+            (Some(wanted), most) if wanted > most => Err(FileError::TooManyShards { wanted, most }),
+            _ => self.initial_map(),
+        }
+    }
+
     /// The map that a new cluster of these servers starts with.
     pub fn initial_map(&self) -> Result<ClusterMap, FileError> {
         let mut map = onecopy_map_rules::initial_map(&self.failure_domains()?)?;
@@ -43,5 +51,31 @@ impl ClusterFile {
                 .insert(entry.id, ServerInfo { address, domain, ..ServerInfo::default() });
         }
         Ok(map)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use onecopy_wire::frame::framed;
+    use onecopy_wire::space::SpaceReport;
+
+    use super::*;
+    use crate::messages::{FromLink, MAX_SERVER_REQUEST};
+
+    #[test]
+    fn a_server_can_report_the_space_of_every_shard() {
+        let blocks = (0..MOST as u32).map(|id| (ShardId(id), u64::MAX)).collect();
+        let report = FromLink::Space(SpaceReport { blocks, ..SpaceReport::default() });
+        assert!(framed(&report).len() <= MAX_SERVER_REQUEST);
+    }
+
+    #[test]
+    fn a_cluster_is_not_founded_with_fewer_shards_than_its_file_asks_for() {
+        let address = |port| format!("127.0.0.1:{port}").parse().unwrap();
+        let mut file = ClusterFile::new([1].map(address), [2, 3].map(address));
+        file.shards = Some(file.most_shards());
+        assert_eq!(file.founding_map().unwrap().shards.len(), 4096);
+        file.shards = Some(4097);
+        assert!(matches!(file.founding_map(), Err(FileError::TooManyShards { most: 4096, .. })));
     }
 }

@@ -48,6 +48,8 @@ pub enum FileError {
     HastyRemirror,
     #[error("{0:?} is not UTF-8, so a cluster file cannot name it; choose another directory")]
     NotText(PathBuf),
+    #[error("`shards` is {wanted}, and these servers can start with {most} at most; lower it")]
+    TooManyShards { wanted: u32, most: u32 },
     #[error("the cluster file has no server {0}; check --id")]
     NoSuchServer(ServerId),
     #[error("the cluster file has no coordinator {0}; check --id")]

@@ -18,7 +18,7 @@ use crate::Error;
 use crate::image::Image;
 use crate::log_file::{self, Found};
 use crate::sync_times::SyncTimes;
-use crate::witness::{self, Witness, Writer, host_note};
+use crate::witness::{self, Witness, Writer, host_notes};
 
 const RESCUED: &str = "map";
 /// The note of a map that no start takes up.
@@ -88,8 +88,14 @@ impl Directory {
     }
 
     fn hosts_positions(&self) -> witness::file::Contents {
-        let note = self.notes.read(&host_note(&self.data));
-        note.and_then(|(_, bytes)| witness::file::parse(&bytes).ok()).unwrap_or_default()
+        let notes = host_notes(&self.data).filter_map(|kind| self.notes.read(&kind));
+        let mut copies = notes.filter_map(|(_, bytes)| witness::file::parse(&bytes).ok());
+        let mut sum = copies.next().unwrap_or_default();
+        for other in copies.filter(|it| it.history == sum.history) {
+            sum.positions.merge(&other.positions);
+            sum.is_whole &= other.is_whole;
+        }
+        sum
     }
 
     /// Call it when the others turn out to hold another history. One of the two will be moved aside,
@@ -157,7 +163,10 @@ impl Directory {
     pub fn note_stopped(&self, committed: Option<MapMark>) {
         let Some((running, _)) = self.notes.read(RUNNING) else { return };
         let sync = |(path, _)| File::open(path).and_then(|file| file.sync_data());
-        if self.notes.read(&host_note(&self.data)).map(sync).is_some_and(|synced| synced.is_err()) {
+        if host_notes(&self.data)
+            .filter_map(|kind| self.notes.read(&kind))
+            .any(|it| sync(it).is_err())
+        {
             return;
         }
         let mark = committed.or_else(|| self.remembered());

@@ -63,7 +63,7 @@ pub async fn announce_reigns(node: &Node, raft: &Raft) -> Result<Infallible, Err
 fn opening(node: &Node) -> Result<Option<Command>, Error> {
     let ledger = node.machine.ledger.borrow();
     if !ledger.is_formed() {
-        return Ok(Some(Command::Form(HistoryId(node.run), node.file.initial_map()?)));
+        return Ok(Some(Command::Form(HistoryId(node.run), node.file.founding_map()?)));
     }
     let next = || set_back::await_heirs(&ledger).unwrap_or(Command::BeginEpoch);
     Ok(is_epoch_due(node, &ledger).then(next))

@@ -10,7 +10,7 @@ use futures_util::{FutureExt, StreamExt};
 use onecopy_auth::Holder;
 use onecopy_cluster::Interest;
 use onecopy_cluster::messages::{
-    Answer, FromLink, KEEPALIVE, MAX_PROPOSALS, MAX_REQUEST, MapMark, ToLink,
+    Answer, FromLink, KEEPALIVE, MAX_PROPOSALS, MAX_REQUEST, MAX_SERVER_REQUEST, MapMark, ToLink,
 };
 use onecopy_map_rules::MapEdit;
 use onecopy_map_rules::runs::Run;
@@ -96,6 +96,8 @@ impl Heartbeats {
 
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
     let _listing = node.linked.list(framed.caller()?);
+    let is_server = matches!(framed.peer().holder, Holder::Server(_));
+    let longest = if is_server { MAX_SERVER_REQUEST } else { MAX_REQUEST };
     let mut link = Link {
         node,
         framed,
@@ -146,7 +148,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                 challenged?;
                 link.send(ToLink::Challenge).await?;
             }
-            message = link.framed.receive(MAX_REQUEST), if has_room => {
+            message = link.framed.receive(longest), if has_room => {
                 match message? {
                     FromLink::Watch { interest, seen, told, has_map } => {
                         link.start(interest, seen, told, has_map).await?;

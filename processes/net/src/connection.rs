@@ -16,10 +16,15 @@ use serde::Serialize;
 
 use crate::{Framer, NetError, Waker, socket};
 
+/// Room for a proposal for every shard of the largest cluster.
+const MAX_UNSENT: usize = 2 << 20;
+
 /// An authenticated connection that carries frames. One thread may receive while others send.
 pub struct Connection {
     socket: TcpStream,
     framer: Mutex<Framer>,
+    /// What the socket had no room for. Lock `framer` first.
+    unsent: Mutex<Vec<u8>>,
 }
 
 impl Connection {
@@ -45,7 +50,7 @@ impl Connection {
     fn shake_hands(socket: TcpStream, tls: Channel, deadline: Instant) -> Result<Self, NetError> {
         let mut framer = Framer::new(tls);
         (&socket).write_all(&framer.pending())?;
-        let connection = Self { socket, framer: Mutex::new(framer) };
+        let connection = Self::of(socket, framer);
         while connection.framer.lock().channel().peer().is_none() {
             connection.fill(deadline)?;
         }
@@ -54,7 +59,7 @@ impl Connection {
 
     /// Takes over one that has shaken hands.
     pub fn of(socket: TcpStream, framer: Framer) -> Self {
-        Self { socket, framer: Mutex::new(framer) }
+        Self { socket, framer: Mutex::new(framer), unsent: Mutex::default() }
     }
 
     /// Who is at the other end.
@@ -75,16 +80,32 @@ impl Connection {
     /// Sends a message.
     pub fn send(&self, message: &impl Serialize) -> Result<(), NetError> {
         let mut framer = self.framer.lock();
+        (&self.socket).write_all(&std::mem::take(&mut *self.unsent.lock()))?;
         Ok((&self.socket).write_all(&framer.encode(message))?)
     }
 
-    /// Sends a message without waiting. The socket's buffer is the only queue: if that is full, the
-    /// other side has stopped reading, and the connection ends.
+    /// Sends a message without waiting. What the socket has no room for leaves with later sends and
+    /// receives. If too much gathers, the other side has stopped reading, and the connection ends.
     pub fn send_or_hang_up(&self, message: &impl Serialize) {
         let mut framer = self.framer.lock();
-        let (wire, flags) = (framer.encode(message), SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
-        if net::send(&self.socket, &wire, flags) != Ok(wire.len()) {
-            self.hang_up();
+        self.queue(framer.encode(message));
+    }
+
+    /// Hold the lock of `framer`, so that records leave in their order.
+    fn queue(&self, wire: Vec<u8>) {
+        let mut unsent = self.unsent.lock();
+        match unsent.is_empty() {
+            true if wire.is_empty() => return,
+            true => *unsent = wire,
+            false => unsent.extend(wire),
+        }
+        match net::send(&self.socket, &unsent, SendFlags::DONTWAIT | SendFlags::NOSIGNAL) {
+            Ok(sent) if unsent.len() - sent <= MAX_UNSENT => *unsent = unsent.split_off(sent),
+            Err(Errno::AGAIN) if unsent.len() <= MAX_UNSENT => {}
+            _ => {
+                *unsent = Vec::new();
+                self.hang_up();
+            }
         }
     }
 
@@ -107,6 +128,7 @@ impl Connection {
             Err(Errno::AGAIN) => {}
             Err(errno) => return Err(errno.into()),
         }
+        self.queue(Vec::new());
         std::iter::from_fn(|| framer.next_body(limit).transpose()).collect()
     }
 
@@ -148,9 +170,8 @@ impl Connection {
         };
         let mut framer = self.framer.lock();
         let opened = framer.feed(&wire[..count]);
-        let answered = (&self.socket).write_all(&framer.pending());
-        opened?;
-        Ok(answered?)
+        self.queue(framer.pending());
+        Ok(opened?)
     }
 }
 

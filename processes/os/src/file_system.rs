@@ -24,3 +24,9 @@ pub fn name_of(path: &Path) -> io::Result<&'static str> {
 pub fn is_memory(name: &str) -> bool {
     matches!(name, "tmpfs" | "ramfs")
 }
+
+/// Whether a write failed for want of room: on the disk, in a quota, or under a limit on a file's size.
+pub fn is_no_space(cause: &io::Error) -> bool {
+    use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    matches!(cause.kind(), StorageFull | QuotaExceeded | FileTooLarge)
+}

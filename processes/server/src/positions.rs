@@ -5,19 +5,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::Duration;
 use std::{io, mem, thread};
 
+use onecopy_cluster::HostNotes;
 use onecopy_map_rules::witness::floor_of;
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::notes::{Promise, ShardNote};
-use onecopy_wire::{ShardId, Version, crc32c};
+use onecopy_wire::{ShardId, Version};
 use parking_lot::Mutex;
 
 use crate::directories::Directories;
@@ -47,7 +46,7 @@ impl NoteFiles {
     /// as the file system may be full when a record is due.
     fn open(directories: &Directories, history: HistoryId, shards: usize) -> io::Result<Self> {
         let mut files = Vec::new();
-        for owner in owners_of(directories, history)? {
+        for owner in owners_of(directories, history) {
             let name = name_of(FLOORS, owner);
             let path = match directories.notes.read(&name) {
                 Some((path, _)) => Ok(path),
@@ -137,7 +136,7 @@ impl NoteWriter {
 /// How far release 0.3.0 had acknowledged each shard's writes with no witness.
 pub fn unwitnessed(directories: &Directories, history: HistoryId) -> io::Result<Positions> {
     let mut furthest = Positions::new();
-    for owner in owners_of(directories, history)? {
+    for owner in owners_of(directories, history) {
         if let Some((_, note)) = directories.notes.read(&name_of(UNWITNESSED, owner)) {
             raise(&mut furthest, &note, owner);
         }
@@ -148,7 +147,7 @@ pub fn unwitnessed(directories: &Directories, history: HistoryId) -> io::Result<
 /// The furthest that any note of this host shows for each shard.
 pub fn noted(directories: &Directories, history: HistoryId) -> io::Result<Positions> {
     let mut furthest = Positions::new();
-    for owner in owners_of(directories, history)? {
+    for owner in owners_of(directories, history) {
         let names = [UNWITNESSED, FLOORS].map(|kind| name_of(kind, owner));
         for note in names.iter().flat_map(|it| directories.notes.read_every(it)) {
             raise(&mut furthest, &note, owner);
@@ -157,13 +156,8 @@ pub fn noted(directories: &Directories, history: HistoryId) -> io::Result<Positi
     Ok(furthest)
 }
 
-/// By the path as given, since a symlink may be switched to a snapshot, and by the real one, since
-/// a command may come by another link.
-fn owners_of(directories: &Directories, history: HistoryId) -> io::Result<BTreeSet<Owner>> {
-    let given: PathBuf = std::path::absolute(directories.data.path())?.components().collect();
-    // A directory in another mount namespace has no real path here.
-    let paths = given.canonicalize().into_iter().chain([given]);
-    Ok(paths.map(|path| (history, crc32c(path.as_os_str().as_bytes()))).collect())
+fn owners_of(directories: &Directories, history: HistoryId) -> BTreeSet<Owner> {
+    HostNotes::names_of(&directories.data).into_iter().map(|sum| (history, sum)).collect()
 }
 
 /// Each directory has its own files, so that no copy overwrites the original's records.
@@ -227,7 +221,7 @@ mod tests {
         let dirs = directories(&file, "data");
         NoteFiles::open(&dirs, HISTORY, SHARDS).unwrap();
         assert_eq!(found(&dirs), Version::ZERO);
-        let name = name_of(FLOORS, owners_of(&dirs, HISTORY).unwrap().pop_first().unwrap());
+        let name = name_of(FLOORS, owners_of(&dirs, HISTORY).pop_first().unwrap());
         let made = dirs.notes.read(&name).unwrap().0.metadata().unwrap();
         assert_eq!(made.size(), (SHARDS * SLOT) as u64);
     }

@@ -21,18 +21,19 @@ const MAX_UNWRITTEN: usize = 256;
 
 pub struct RamLists {
     dir: PathBuf,
-    unwritten: SyncSender<(ShardId, Weak<WarmList>)>,
+    unwritten: SyncSender<(ShardId, Weak<WarmList>, bool)>,
 }
 
 impl RamLists {
     pub fn open(directories: &Arc<Directories>) -> io::Result<Self> {
-        let (unwritten, lists) = mpsc::sync_channel::<(_, Weak<_>)>(MAX_UNWRITTEN);
+        let (unwritten, lists) = mpsc::sync_channel::<(_, Weak<_>, _)>(MAX_UNWRITTEN);
         let locked = Arc::downgrade(directories);
         thread::Builder::new().name("ram-lists".into()).spawn(move || {
-            for (shard, list) in lists {
+            for (shard, list, may_grow) in lists {
                 if let Some((directories, list)) = locked.upgrade().zip(list.upgrade())
                     && directories.check().is_ok()
-                    && let Err(error) = write(&path_of(directories.data.path(), shard), &list)
+                    && let Err(error) =
+                        write(&path_of(directories.data.path(), shard), &list, may_grow)
                 {
                     tracing::debug!(
                         "cannot save the list of shard {shard}'s blocks in RAM: {error}"
@@ -52,8 +53,9 @@ impl RamLists {
         read(&path)
     }
 
-    pub fn save(&self, shard: ShardId, list: &Arc<WarmList>) {
-        let _ = self.unwritten.try_send((shard, Arc::downgrade(list)));
+    /// Unless its file `may_grow`, the list is cut to fit. A full disk's last bytes are for the map.
+    pub fn save(&self, shard: ShardId, list: &Arc<WarmList>, may_grow: bool) {
+        let _ = self.unwritten.try_send((shard, Arc::downgrade(list), may_grow));
     }
 }
 
@@ -71,9 +73,10 @@ fn read(path: &Path) -> Option<WarmList> {
 }
 
 /// In place, as ext4 flushes a file that replaces another, which would hold the store's syncs up.
-fn write(path: &Path, list: &WarmList) -> io::Result<()> {
+fn write(path: &Path, list: &WarmList, may_grow: bool) -> io::Result<()> {
+    let rows = if may_grow { usize::MAX } else { path.metadata()?.len() as usize / ROW };
     let mut bytes = Vec::new();
-    for (addr, reads) in list.iter() {
+    for (addr, reads) in list.iter().take(rows) {
         bytes.extend(addr.0.to_le_bytes());
         bytes.push(reads);
     }
@@ -88,12 +91,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn on_a_full_disk_no_list_is_made_or_grows() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, mut list) = (path_of(dir.path(), ShardId(0)), WarmList::default());
+        list.extend([(BlockAddr(1), 1)]);
+        assert!(write(&path, &list, false).is_err() && !path.exists());
+        write(&path, &list, true).unwrap();
+        list.extend([(BlockAddr(2), 1)]);
+        write(&path, &list, false).unwrap();
+        assert_eq!(read(&path).unwrap().iter().count(), 1);
+    }
+
+    #[test]
     fn a_shorter_list_replaces_a_longer_and_a_damaged_one_is_ignored() {
         let file = tempfile::NamedTempFile::new().unwrap();
         for count in [9, 3] {
             let mut list = WarmList::default();
             list.extend((0..count).map(|it| (BlockAddr(it.into()), it)));
-            write(file.path(), &list).unwrap();
+            write(file.path(), &list, true).unwrap();
             assert!(read(file.path()).unwrap().iter().eq(list.iter()));
         }
         file.as_file().write_all_at(b"x", 10).unwrap();

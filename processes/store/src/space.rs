@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 
+pub use onecopy_os::file_system::is_no_space;
 use onecopy_wire::{BLOCK_SIZE, space};
 
 use crate::device::{Bounds, Device, Slot, byte_offset};
@@ -325,11 +326,6 @@ impl Resize {
 
 fn slots_for_entries(bytes: u64) -> i64 {
     2 * (bytes / PAGE_BYTES as u64) as i64
-}
-
-pub fn is_no_space(cause: &io::Error) -> bool {
-    use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
-    matches!(cause.kind(), StorageFull | QuotaExceeded | FileTooLarge)
 }
 
 /// The runs of neighbours among slots in rising order.

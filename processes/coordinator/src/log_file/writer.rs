@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use onecopy_cluster::{DataDir, DataDirError};
 use onecopy_os::durable;
+use onecopy_os::file_system::is_no_space;
 use tokio::sync::mpsc;
 
 use super::{NAME, encode};
@@ -71,7 +72,7 @@ pub fn until_there_is_room(
     let mut has_warned = false;
     loop {
         match write() {
-            Err(cause) if is_full(&cause) => {
+            Err(cause) if is_no_space(&cause) => {
                 if !std::mem::replace(&mut has_warned, true) {
                     tracing::warn!("{name} waits for room on its disk; free some space ({cause})");
                 }
@@ -85,10 +86,6 @@ pub fn until_there_is_room(
 pub fn as_io_error(error: DataDirError) -> io::Error {
     let kind = if error.is_full() { ErrorKind::StorageFull } else { ErrorKind::Other };
     io::Error::new(kind, error)
-}
-
-fn is_full(cause: &io::Error) -> bool {
-    matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
 fn spare_bytes(log_bytes: u64) -> u64 {
@@ -181,7 +178,7 @@ impl Writer {
             })
         };
         match self.dir.with_reserve(&mut write) {
-            Err(cause) if is_full(&cause) => {
+            Err(cause) if is_no_space(&cause) => {
                 let contents = [&self.contents, added].concat();
                 return self.take_up(self.dir.replace_with_spare(NAME, &contents), contents);
             }

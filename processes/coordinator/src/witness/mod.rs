@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 
 use self::file::{Contents, Cursor, Write};
-pub use self::writer::{Writer, host_note};
+pub use self::writer::{Writer, host_notes};
 use crate::Error;
 use crate::image::Image;
 use crate::node::fatal;

@@ -10,7 +10,6 @@ use std::time::Instant;
 
 use onecopy_cluster::{DataDir, HostNotes};
 use onecopy_os::durable;
-use onecopy_wire::crc32c;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, OFlags, Statx, StatxFlags, fcntl_setfl, statx};
 use tokio::runtime::Builder;
@@ -23,11 +22,10 @@ use crate::sync_times::SyncTimes;
 /// Without the times: once those have been read, the next write dirties the inode too.
 const IDENTITY: StatxFlags = StatxFlags::INO.union(StatxFlags::SIZE);
 
-/// The kind of the host's copy of the file. It is not synced, so it holds until a reboot.
+/// The kinds of the host's copies of the file. They are not synced, so they hold until a reboot.
 /// Each directory has its own, as a copy of the cluster on this host has positions of the same history.
-pub fn host_note(dir: &DataDir) -> String {
-    let path = PathBuf::from_iter(dir.path().components());
-    format!("{:08x}.witnessed", crc32c(path.as_os_str().as_encoded_bytes()))
+pub fn host_notes(dir: &DataDir) -> impl Iterator<Item = String> + use<> {
+    HostNotes::names_of(dir).into_iter().map(|name| format!("{name:08x}.witnessed"))
 }
 
 /// A lane flushes on its own thread. The writer's does it for those that must not block.
@@ -41,7 +39,7 @@ pub struct Writer {
 struct Files {
     cursor: Cursor,
     own: OwnFile,
-    hosts: HostCopy,
+    hosts: Vec<HostCopy>,
 }
 
 impl Writer {
@@ -52,7 +50,8 @@ impl Writer {
         notes: HostNotes,
         times: Arc<SyncTimes>,
     ) -> io::Result<Arc<Self>> {
-        let hosts = HostCopy { notes, kind: host_note(&dir), file: None, has_failed: false };
+        let copy = |kind| HostCopy { notes: notes.clone(), kind, file: None, has_failed: false };
+        let hosts = host_notes(&dir).map(copy).collect();
         let own = OwnFile { path: dir.path().join(NAME), dir, file: None };
         let writer = Arc::new(Self {
             witness,
@@ -82,7 +81,7 @@ impl Writer {
                 *slot = None;
                 return;
             }
-            files.hosts.follow(write);
+            files.hosts.iter_mut().for_each(|copy| copy.follow(write));
             self.times.note(began.elapsed());
         }
         self.witness.finish(flush);

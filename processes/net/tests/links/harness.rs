@@ -30,7 +30,7 @@ pub struct Loop {
     pub inbox: Inbox,
     pub listener: TcpListener,
     pub credential: Credential,
-    admin: Credential,
+    pub admin: Credential,
     pub seen: Vec<(LinkId, Event)>,
     /// What it answers to each frame.
     pub answer: Option<Vec<u8>>,

@@ -1,5 +1,6 @@
 //! Links, driven by hand against plain sockets and against each other.
 
+mod bursts;
 mod crowds;
 mod harness;
 mod light;

@@ -20,7 +20,7 @@ use onecopy_map_rules::link::KEEPALIVE;
 use onecopy_net::{LinkId, Poller, Ready};
 use onecopy_os::{LeaseClock, clock};
 use onecopy_protocol::timing::TICK;
-use onecopy_server_rules::disk::Synced;
+use onecopy_server_rules::disk::{Disk, Synced};
 use onecopy_server_rules::{Server, ServerIo};
 use onecopy_store::Tiers;
 use onecopy_wire::frame::Caller;
@@ -189,7 +189,7 @@ impl Lane {
         self.machine.apply(Server::tick);
         self.process.map_link.release_notes(&self.machine.net.note_reader);
         for (shard, list) in self.machine.server.take_ram_lists() {
-            self.process.ram_lists.save(shard, &list);
+            self.process.ram_lists.save(shard, &list, !self.machine.store.is_nearly_full());
         }
         if let Some(mut pool) = self.process.ram_pool.try_lock() {
             self.machine.server.share_ram(&mut pool);
