@@ -10,6 +10,18 @@
 
 **Cost:** none known.
 
-**Still open.** The failover held in both runs that got that far. But in 2 of 5 starts the new cluster did not settle, within 30 s and within 120 s, on a debug build and a busy host.
-Each shard that changes its members or ends a resync calls `beat_now`, and that heartbeat lists every unsettled shard and has both ends review them all. The servers then fall silent, and put each other out.
-Heartbeats should be sent once for a batch of events, but still before any message that rests on a new entry. So the script stays an expected failure, and often passes.
+## Forming the pairs
+
+In 2 of 5 starts the new cluster still did not settle. Each shard that ended a resync had a heartbeat sent, which lists every unsettled shard and has both ends review them all. The servers fell silent, and put each other out.
+
+**Fix.** A partner's messages about single shards make a **run**. Heartbeats and the review wait for its end: for any other event, or the end of the round. So no node's request meets a state that has not been reviewed.
+A new entry is still told at once, before any message that rests on it.
+
+With 4,096 shards on two lanes, in one run each of a debug build, the pairs formed in 2.2 s and a restarted server rejoined in 3.6 s. Before, neither had ended after 20 s.
+A message that lists only the changed shards was not built, as its leases would wait for the next heartbeat.
+
+**Tests.** The case, `pairs_that_form_in_one_round_share_a_heartbeat` and `random_runs_in_long_rounds_keep_every_promise`. In the simulator's other runs each message has its own round, as before.
+
+A first model had every run end 10 µs late. Seed 26771 then had a `write_if` wait 5.01 s behind others of its node for one hot block, after a failover. That is [544](544-a-late-conflict.md), which is still open.
+
+**Left.** A heartbeat, an update of the map and a node's hello each still cost work for every unsettled shard.

@@ -80,6 +80,8 @@ pub struct Config {
     pub dirty_evictions: f64,
     /// The chance, after an event, that a lane has the time to compress one more block.
     pub spare_time: f64,
+    /// Whether messages that reach a lane within microseconds share a round. If not, each has its own.
+    pub has_long_rounds: bool,
     /// The chance, each time, that a bit of some compressed block flips.
     pub ram_damage: f64,
     /// A connection with this many bytes waiting is backed up.
@@ -131,6 +133,7 @@ impl Default for Config {
             map_mishaps: 0.0,
             dirty_evictions: 0.0,
             spare_time: 0.0,
+            has_long_rounds: false,
             ram_damage: 0.0,
             backed_up_bytes: 1 << 18,
             backed_up_peer_bytes: (512 << 10) + (4 << 20),
@@ -225,6 +228,7 @@ impl Config {
             map_mishaps: 0.0,
             dirty_evictions: dice.pick(&[0.0, 0.0, 0.1]),
             spare_time: 0.0,
+            has_long_rounds: false,
             ram_damage: 0.0,
             backed_up_bytes: dice.pick(&[0, 1 << 13, 1 << 18, 1 << 18]),
             drift_ppm: dice.pick(&[0, 100_000]),

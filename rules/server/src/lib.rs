@@ -163,7 +163,10 @@ impl Server {
 
     /// When to call [`Self::on_deadline`], for what cannot wait for a tick.
     pub fn deadline(&self) -> Time {
-        self.host.hedges.deadline().min(self.host.pacer.deadline())
+        match self.host.is_in_run {
+            true => Time::ZERO,
+            false => self.host.hedges.deadline().min(self.host.pacer.deadline()),
+        }
     }
 
     /// Does what [`Self::deadline`] was for, if that has come.
@@ -174,10 +177,29 @@ impl Server {
         });
     }
 
+    /// Does what has waited for the end of a run of a partner's messages, as any other event would.
+    pub fn end_run(&mut self, io: &mut ServerIo<'_>) {
+        if self.host.is_in_run {
+            self.handle_as(io, false, |_, _| {});
+        }
+    }
+
     /// Runs one event, and then whatever it has made due.
     fn handle<T>(
         &mut self,
         io: &mut ServerIo<'_>,
+        event: impl FnOnce(&mut Shards, &mut Cx<'_>) -> T,
+    ) -> T {
+        self.end_run(io);
+        self.handle_as(io, false, event)
+    }
+
+    /// An event `is_in_run` if it may come for each shard in a row. Heartbeats and the review of all
+    /// shards then wait for the end of that run: for any other event, or for the deadline.
+    fn handle_as<T>(
+        &mut self,
+        io: &mut ServerIo<'_>,
+        is_in_run: bool,
         event: impl FnOnce(&mut Shards, &mut Cx<'_>) -> T,
     ) -> T {
         let Self { shards, host } = self;
@@ -188,7 +210,9 @@ impl Server {
                 primary.reload(cx, addr, Purpose::Reload);
             }
         }
-        while cx.host.review_due || !cx.host.reviews_due.is_empty() {
+        let may_wait = !std::mem::take(&mut cx.host.has_new_entry) && is_in_run;
+        cx.host.is_in_run = may_wait && cx.host.review_due;
+        while !cx.host.is_in_run && (cx.host.review_due || !cx.host.reviews_due.is_empty()) {
             let (mut proposals, named) = (Vec::new(), std::mem::take(&mut cx.host.reviews_due));
             if std::mem::take(&mut cx.host.review_due) {
                 shards.wake_unless_calm(cx);

@@ -75,7 +75,14 @@ impl Lane {
         at: &mut Surroundings<'_>,
         event: impl FnOnce(&mut Server, &mut ServerIo<'_>) -> T,
     ) -> T {
-        let result = at.io(self.id, &mut self.links, |io| event(&mut self.server, io));
+        let ends_round = !at.world.config.has_long_rounds;
+        let result = at.io(self.id, &mut self.links, |io| {
+            let result = event(&mut self.server, io);
+            if ends_round {
+                self.server.end_run(io);
+            }
+            result
+        });
         self.use_spare_time(at.world);
         if self.server.deadline() < self.alarm {
             self.alarm = self.server.deadline();

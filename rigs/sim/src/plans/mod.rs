@@ -183,6 +183,13 @@ pub fn run_seed_in_one_lane(seed: u64, trace: bool) -> Verdict<Totals> {
     run(seed, trace, |config| config, |load| load)
 }
 
+/// The same with lanes, whose rounds may each take many messages.
+pub fn run_seed_in_long_rounds(seed: u64, trace: bool) -> Verdict<Totals> {
+    let adjust =
+        |config| Config { has_long_rounds: true, ..config }.with_lanes(&mut Dice::new(!seed));
+    run(seed, trace, adjust, |load| load)
+}
+
 fn run(
     seed: u64,
     trace: bool,

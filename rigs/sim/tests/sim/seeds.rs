@@ -1,8 +1,10 @@
 //! Random runs.
 
 use onecopy_sim::{
-    Fault, Load, Path, Plan, Totals, Verdict, ms, run_seed, run_seed_in_one_lane, scale,
+    Config, Fault, Host, Load, Path, Plan, Sim, Totals, Verdict, ms, run_seed,
+    run_seed_in_long_rounds, run_seed_in_one_lane, scale,
 };
+use onecopy_wire::ServerId;
 use rayon::prelude::*;
 
 use crate::script::{OUTAGE, busy, config};
@@ -160,6 +162,26 @@ fn seeds_that_once_failed_pass() {
 #[test]
 fn a_conditional_write_is_told_of_its_conflict_soon_after_a_failover() {
     crate::bad_links::expect_no_wait(run_seed(26_771, false).map(drop));
+}
+
+#[test]
+fn random_runs_in_long_rounds_keep_every_promise() {
+    (0..400).into_par_iter().for_each(|seed| {
+        run_seed_in_long_rounds(seed, false).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+    });
+}
+
+#[test]
+fn pairs_that_form_in_one_round_share_a_heartbeat() -> Verdict {
+    const SHARDS: u64 = 200;
+    let [apart, together] = [false, true].map(|has_long_rounds| {
+        let homes = vec![[0, 1].map(ServerId); SHARDS as usize];
+        let sim = Sim::healthy(Config { homes, has_long_rounds, ..config() });
+        sim.map(|it| it.messages_of(Host::Server(0)))
+    });
+    let (apart, together) = (apart?, together?);
+    assert!(together + SHARDS / 2 < apart, "{together} messages, against {apart}");
+    Ok(())
 }
 
 #[test]

@@ -84,6 +84,10 @@ pub(crate) struct Host {
     pub review_due: bool,
     /// The same for these shards alone. A node sends such news for each shard in turn.
     pub reviews_due: Vec<ShardId>,
+    /// Both wait for the end of a run of like events.
+    pub is_in_run: bool,
+    /// The present event has brought one, of which a partner must hear at once.
+    pub has_new_entry: bool,
     last_token: Token,
 }
 
@@ -137,6 +141,8 @@ impl Host {
             offered: 0,
             review_due: true,
             reviews_due: Vec::new(),
+            is_in_run: false,
+            has_new_entry: false,
             last_token: Token(mix(mix(me.incarnation.0) ^ name)),
         }
     }
@@ -212,6 +218,7 @@ impl Cx<'_> {
 
     /// Keeps a link with each server that a shard needs one with.
     pub fn meet_peers(&mut self, entry: &ShardEntry) {
+        self.host.has_new_entry = true;
         for id in self.host.linked_for(entry) {
             self.add_link(self.host.partners.lanes.locate(id, entry.shard), Partner::met_at);
             self.host.beat_now(entry.shard, id);

@@ -18,7 +18,11 @@ impl Server {
         peer: ServerLane,
         message: PeerMessage<'_>,
     ) {
-        self.handle(io, |shards, cx| {
+        let is_for_one_shard = matches!(
+            message,
+            PeerMessage::ToPrimary(..) | PeerMessage::ToMirror(..) | PeerMessage::Merge(..)
+        );
+        self.handle_as(io, is_for_one_shard, |shards, cx| {
             let Some(partner) = cx.host.partners.links.get_mut(&peer) else { return };
             partner.heard = cx.now;
             if let Some(sender) = partner.link.filter(|_| !cx.host.health.disk().is_hung()) {
