@@ -36,5 +36,5 @@ If a server is down and its twin from a copy of the cluster dials the original's
 **Left.**
 
 - Nothing of this holds until version 6 is finalized.
-- An heir that the backup does not name for the shard is not awaited until it refuses, if all that the backup names have run with no memory of the later map, or are declared lost. One that has no shard in the backup is not awaited at all.
+- An heir that the backup does not name for the shard is not awaited until it refuses, if all that the backup names have run with no memory of the later map, or are declared lost. One that the backup lacks, or has drained, is not awaited at all.
 - Disks that go back with the coordinators cannot be dated.

@@ -27,7 +27,11 @@ impl LossReport {
     /// What losing `server` would mean, as far as the map shows. Changes nothing.
     pub fn of(map: &ClusterMap, server: ServerId) -> Result<Self, Refusal> {
         let is_known = map.servers.by_id.contains_key(&server);
-        if !map.shards.iter().any(|it| it.involves(server) || is_known && it.may_be_on(server)) {
+        let has_shards =
+            map.shards.iter().any(|it| it.involves(server) || is_known && it.may_be_on(server));
+        // Until it is drained, even one with no shard holds an upgrade back.
+        let is_member = is_known && !map.servers.is_draining(server);
+        if !has_shards && !is_member {
             return Err(Refusal::NoSuchServer(server));
         }
         let mut report = Self::default();
@@ -187,5 +191,22 @@ fn drop_holders(entry: &mut ShardEntry, heir: ServerId, holders: &[ServerId], se
     {
         entry.former.remove(other);
         entry.home = [heir, other];
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use onecopy_wire::map::ServerInfo;
+
+    use super::*;
+
+    #[test]
+    fn a_server_with_no_shard_can_be_declared_lost_until_it_is_drained() {
+        let (mut map, server) = (ClusterMap::default(), ServerId(2));
+        assert!(LossReport::of(&map, server).is_err());
+        for is_draining in [false, true] {
+            map.servers.by_id.insert(server, ServerInfo { is_draining, ..ServerInfo::default() });
+            assert_eq!(LossReport::of(&map, server).is_err(), is_draining);
+        }
     }
 }
