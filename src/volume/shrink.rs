@@ -15,7 +15,8 @@ use super::{PRIMARY_TIMEOUT, progress};
 use crate::output::remark;
 
 const OLD_COPIES: &str = "a disk that is out of sync may still have the blocks that were cut off, so \
-    the volume cannot grow until every shard has its mirror and none is moving; see `onecopy status`";
+    the volume cannot grow until every shard has its mirror, none is moving, and none that has moved \
+    has a damaged block or a suspect disk; see `onecopy status`";
 
 /// Finishes the volume's shrink, if it has one under way and no disk has missed it.
 pub fn finish(file: &ClusterFile, control: &Control, mut volume: Volume) -> Result<Volume> {

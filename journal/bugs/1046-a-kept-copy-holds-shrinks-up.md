@@ -1,0 +1,9 @@
+# 1046: one lost block keeps every shrunk volume from growing
+
+**Found by** a test of the operator's tools at 54975c0d, case stuck/lost_block_keeps_a_shrunk_volume_from_growing.py. **Open.**
+
+**Cause.** Since [1007](1007-a-shrink-waits-for-every-copy.md) a shrink ends only while no shard has a former holder. One stays for as long as its shard has a damaged block or a suspect disk.
+
+The wait guards against a wrong answer: an accepted loss would merge that holder's blocks from past the new end. So it stays, and the error now names this cause.
+
+Nothing else was built. The shrink could end if each former holder listed nothing past the end, but it may be stopped by then. Or the map could keep each shrink's size for as long as such a holder lasts, which needs a new stored format.
