@@ -106,7 +106,8 @@ fn check_answered(silent: BTreeSet<ServerId>) -> Result<()> {
     match name_some("server", silent) {
         Some(servers) => bail!(
             "no answer from {servers}, which may have a better copy; start it, or if it is gone \
-             for good, run `onecopy declare-lost` for it"
+             for good, run `onecopy declare-lost` for it; if it runs, its disk fails to read that \
+             copy, so try again, or give that up by using --save and `onecopy write`"
         ),
         None => Ok(()),
     }

@@ -42,8 +42,9 @@ pub fn run(
         let is_lost_version = |it: &KeptCopy| it.version == Some(kept.version);
         let chosen = kept.copies.iter().find(|it| lost.copy_on(server) == Some(&Copy::of(it)));
         // The write frees every copy, so the acknowledged version gives way to no other.
-        let chosen =
-            chosen.filter(|it| is_lost_version(it) || !kept.copies.iter().any(is_lost_version));
+        let is_kept = kept.copies.iter().any(is_lost_version)
+            || lost.copies.iter().any(|it| it.version == Some(kept.version));
+        let chosen = chosen.filter(|it| is_lost_version(it) || !is_kept);
         let is_restored = match chosen.filter(|_| kept.silent.is_empty()) {
             Some(copy) => write_if_lost(&volume, lost, &copy.bytes).with_context(|| {
                 format!("stopped at block {}, with {} restored", lost.block, restored.len())

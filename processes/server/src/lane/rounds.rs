@@ -3,6 +3,7 @@
 use onecopy_net::{Chore, Inbox, LinkId, Links, Poller, Ready, Turns};
 use onecopy_os::clock;
 use onecopy_server_rules::Server;
+use onecopy_server_rules::disk::Loaded;
 use onecopy_wire::Time;
 use onecopy_wire::inspect::Answer;
 
@@ -178,7 +179,14 @@ impl Lane {
             let machine = &mut self.machine;
             let Some(read) = machine.store.next_read(clock::now()) else { break };
             if read.is_for_operator() {
-                self.to_front.answer(read.tag, Answer::Kept(read.kept()));
+                let answer = match read.loaded() {
+                    // The error may pass, and these may be the only right bytes.
+                    Loaded::Unreadable => {
+                        Answer::Unavailable("its disk failed to read the block".into())
+                    }
+                    _ => Answer::Kept(read.kept()),
+                };
+                self.to_front.answer(read.tag, answer);
             } else {
                 machine.apply(|server, io| server.on_loaded(io, read.tag, read.loaded()));
             }
