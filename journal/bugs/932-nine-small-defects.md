@@ -10,7 +10,7 @@
 | An attach that timed out did not say that the volume may stay attached | It says so | None |
 | The lists of RAM grew on a full disk | They are cut to fit their files | `on_a_full_disk_no_list_is_made_or_grows` |
 | Too large a `shards` was cut down in silence | The founding is refused | `a_cluster_is_not_founded_with_fewer_shards_than_its_file_asks_for` |
-| "The disk is full" had five definitions | It has one | None |
+| "The disk is full" had four definitions | They are one. The bookmark keeps its own: with this one, a server under a limit on file size waited for ever | `a_server_that_cannot_write_its_record_stops` showed that |
 | A coordinator found its host's note only by the path as given | It names its notes as a server does, and merges them | None |
 
 **Cost.** A coordinator whose directory is reached by a link writes its note twice.

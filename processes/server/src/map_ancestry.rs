@@ -4,14 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, OnceLock};
-use std::thread;
+use std::{io, thread};
 
 use onecopy_cluster::{DataDir, DataDirError};
 use onecopy_map_rules::ancestry::{Found, Objection, Past, needs_sync};
 use onecopy_map_rules::last_known::LastKnown;
 use onecopy_net::Waker;
 use onecopy_os::clock;
-use onecopy_os::file_system::is_no_space;
 use onecopy_store::{Label, Store, Tiers};
 use onecopy_wire::history::{Epoch, HistoryId, MapMark};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
@@ -216,7 +215,7 @@ impl MapAncestry {
         let written = self.timed(|| {
             loop {
                 match self.directories.data.with_reserve(|| bookmark.advance(mark, durably)) {
-                    Err(cause) if is_no_space(&cause) => {
+                    Err(cause) if cause.kind() == io::ErrorKind::StorageFull => {
                         thread::sleep(DataDir::CHECK_GAP);
                     }
                     outcome => break outcome,
