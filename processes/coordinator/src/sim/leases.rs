@@ -91,7 +91,12 @@ async fn write_off(primary: Member) {
                 let (edits, _) = ledger.state.decide(&[], &order, None, 0);
                 Decision { read_at: ledger.position(), has_proposals: false, edits }
             };
-            let commit = visit(leader.id, async |it| it.commit(Command::Decide(decision)).await);
+            // A replacement runs on another machine than the one with its id.
+            let hosts = |it: &Machine| it.node.as_ref().is_some_and(|it| Arc::ptr_eq(it, &leader));
+            let host = with(|world| world.machines.iter().find(|it| hosts(it.1)).map(|it| *it.0));
+            let commit = visit(host.expect("it runs"), async |it| {
+                it.commit(Command::Decide(decision)).await
+            });
             if let Ok(Ok(Ok(Applied::InEffect))) = timeout(SETTLING, commit).await {
                 return;
             }
