@@ -54,7 +54,7 @@ fn the_handshake_offers_the_volume_and_survives_bad_options() {
     ] {
         assert_eq!(client.option(option, data)[0].0, 1 << 31 | error);
     }
-    let export = [&[0, 0][..], &SIZE.to_be_bytes(), &[0x01, 0x6d]].concat();
+    let export = [&[0, 0][..], &SIZE.to_be_bytes(), &[0x09, 0x6d]].concat();
     for info_then_go in [6, 7] {
         assert_eq!(client.option(info_then_go, b"\0\0\0\x04disk\0\0")[0], (3, export.clone()));
     }

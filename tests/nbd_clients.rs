@@ -117,7 +117,7 @@ impl Host {
             (gateway.socket.to_str().unwrap(), gateway.socket.with_extension("pid"));
         // It stays in the foreground, so that it ends with the test.
         let daemon = recipe("qemu-storage-daemon").replace("disk.sock", socket);
-        let daemon = daemon.replace("--daemonize", &format!("--pidfile {ready:?}"));
+        let daemon = daemon.replace("--daemonize", "").replace("disk.pid", ready.to_str().unwrap());
         let touch = recipe("touch");
         let daemon = spawn(format!("mkdir -p data; {touch}; exec unshare --mount {daemon}"));
         eventually("the disk is there", || ready.exists());
@@ -146,7 +146,7 @@ fn an_unpatched_database_on_a_file_system_keeps_every_commit() {
     cluster.onecopy("volume create disk --size 48MiB").ok();
     let mut gateway = Gateway::start(&cluster, "disk --exclusive");
     let mut first = Host::start(&cluster, &gateway);
-    first.run(&format!("/sbin/{} >&2; {}", recipe("mkfs"), recipe("mount")));
+    first.run(&format!("PATH=$PATH:/sbin; {} >&2; {}", recipe("cmp"), recipe("mount")));
     first.run("sqlite3 data/db 'pragma journal_mode = wal; create table rows (bytes)'");
     first.run(COMMITS);
     cluster.kill(server(0));

@@ -2,7 +2,8 @@
 
 The case is one of the functions below. With `spilt_` before its name the transaction has written to the database,
 so the table fails with a handle open, which keeps SQLite from unlocking. That ends the connection, as does
-a failure beside a cursor or in a `RELEASE`, or a `full` database. Then every later statement must fail. In the other cases none may.
+a failure beside a cursor or in a `RELEASE` or a reset, or a `full` database.
+Then every later statement must fail. In the other cases none may.
 """
 
 import contextlib
@@ -15,7 +16,7 @@ CHANGE = "PRAGMA user_version = 2; CREATE TABLE later (a); UPDATE notes SET body
 FRESH = {"PRAGMA user_version": [(2,)], "SELECT * FROM notes": [("new",)], "SELECT * FROM later": []}
 LISTED = "SELECT 1 FROM sqlite_master WHERE name = 'later'"
 HAS_SPILT = CASE.startswith("spilt_")
-ENDS = HAS_SPILT or CASE.startswith(("beside", "released", "full"))
+ENDS = HAS_SPILT or CASE.startswith(("beside", "released", "reset", "full"))
 
 
 def assert_nothing_is_old() -> None:
@@ -67,17 +68,17 @@ def reset() -> None:
 
 def reset_and_ping() -> None:
     reset()
-    assert answer(db, "SELECT 1") == [(1,)]
+    assert has_ended(answer(db, "SELECT 1"))
 
 
 def reset_and_begin() -> None:
     reset()
-    db.execute("BEGIN")
+    assert has_ended(answer(db, "BEGIN"))
 
 
 def reset_and_new_table() -> None:
     reset()
-    assert answer(db, "SELECT * FROM later") == [], "the schema is old"
+    assert has_ended(answer(db, "SELECT * FROM later")), "the schema is old"
 
 
 def new_table() -> None:

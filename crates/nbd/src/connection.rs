@@ -19,7 +19,7 @@ use crate::jobs::Jobs;
 use crate::line::{Member, Place};
 use crate::message::{Command, Errno};
 use crate::outbound::Outbound;
-use crate::tenancy::Parting;
+use crate::tenancy::{Parting, Register};
 
 /// How long a client may be silent in its handshake.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
@@ -47,23 +47,20 @@ struct Connection {
 /// Serves a client until it leaves. After any work, it polls for the file's `poll` before it sleeps.
 /// Once the gateway `is_stopping` it answers nothing, so a client that reconnects asks again.
 pub fn serve(stream: UnixStream, gateway: &Gateway) {
-    gateway.guests.arrive();
-    // It closes only once the parting is noted, as its client may stop the gateway next.
-    let mut connection = None;
-    let ending = Connection::open(stream, gateway)
-        .and_then(|opened| opened.map_or(Ok(true), |it| connection.insert(it).run(gateway)));
-    let has_written = connection.as_ref().is_some_and(|it| it.has_written);
-    let has_left = ending.unwrap_or_else(|error| {
-        match error.kind() {
-            _ if is_hang_up(&error) => return true,
-            ErrorKind::WouldBlock => {
-                tracing::warn!("closed a connection: the client stalled in its handshake")
-            }
-            _ => tracing::warn!("closed a connection: {error}"),
+    let served =
+        Connection::open(stream, gateway).and_then(|opened| match (opened, &gateway.register) {
+            (None, _) => Ok(()),
+            (Some(mut it), None) => it.run(gateway).map(drop),
+            // It closes only once the parting is noted, as its client may stop the gateway next.
+            (Some(mut it), Some(register)) => it.run_as_guest(gateway, register),
+        });
+    match served {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => {
+            tracing::warn!("closed a connection: the client stalled in its handshake")
         }
-        false
-    });
-    gateway.guests.part(if has_left { Parting::Left { has_written } } else { Parting::Cut });
+        Err(error) if !is_hang_up(&error) => tracing::warn!("closed a connection: {error}"),
+        _ => {}
+    }
 }
 
 impl Connection {
@@ -95,6 +92,20 @@ impl Connection {
             place,
             ahead: None,
         }))
+    }
+
+    fn run_as_guest(&mut self, gateway: &Gateway, register: &Register) -> io::Result<()> {
+        let pid = onecopy_os::peer_pid(&self.stream)?;
+        if let Err(error) = register.arrive(pid) {
+            register.part(pid, Parting::Left { has_written: false });
+            return Err(io::Error::other(error));
+        }
+        let ending = self.run(gateway);
+        // A client that a stop has cut off may close its other connections, and come back.
+        let has_written = self.has_written && !gateway.is_stopping.load(SeqCst);
+        let has_left = ending.as_ref().map_or_else(is_hang_up, |&it| it);
+        register.part(pid, if has_left { Parting::Left { has_written } } else { Parting::Cut });
+        ending.map(drop)
     }
 
     /// Returns whether it was the client that ended it.

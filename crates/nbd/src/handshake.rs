@@ -12,8 +12,8 @@ const REPLY_MAGIC: u64 = 0x0003_e889_0455_65a9;
 
 const FIXED_NEWSTYLE: u16 = 1;
 const NO_ZEROES: u16 = 1 << 1;
-/// Has flags, flush, FUA, trim, write-zeroes and multi-conn.
-const TRANSMISSION_FLAGS: u16 = 1 | 1 << 2 | 1 << 3 | 1 << 5 | 1 << 6 | 1 << 8;
+/// Has flags, flush, FUA, trim, write-zeroes, multi-conn and fast zeros.
+const TRANSMISSION_FLAGS: u16 = 1 | 1 << 2 | 1 << 3 | 1 << 5 | 1 << 6 | 1 << 8 | 1 << 11;
 const READ_ONLY: u16 = 1 << 1;
 
 const EXPORT_NAME: u32 = 1;

@@ -43,7 +43,7 @@ use signal_hook::iterator::Signals;
 
 use self::line::Line;
 use self::listings::Listings;
-use self::tenancy::{Guests, Tenancy};
+use self::tenancy::{Register, Tenancy};
 
 /// The most connections at once. Further ones are closed at once.
 const MAX_CONNECTIONS: usize = 64;
@@ -115,8 +115,8 @@ struct Gateway {
     timeout: Option<Duration>,
     /// How long a connection polls after any work.
     spin: Duration,
-    guests: Guests,
-    /// Only if it is exclusive.
+    /// It has these two only if it is exclusive.
+    register: Option<Arc<Register>>,
     line: Option<Arc<Line>>,
     is_stopping: AtomicBool,
 }
@@ -139,19 +139,19 @@ pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Re
     // The listings follow a server only from an address that they know the map to have had.
     let mut file = file.clone();
     file.learn_servers(&map.servers);
+    let listings = Listings::start(file.clone(), volume.clone()).map_err(Error::Thread)?;
+    let attach = || Tenancy::begin((&file, &volume), &options.socket, patience);
+    let tenancy = options.exclusive.then(attach).transpose()?;
     let gateway = Arc::new(Gateway {
-        listings: Listings::start(file.clone(), volume.clone()).map_err(Error::Thread)?,
+        listings,
         volume,
         cache_bytes: options.cache,
         timeout: options.timeout,
         spin: file.poll,
-        guests: Guests::default(),
+        register: tenancy.as_ref().map(|it| it.register.clone()),
         line: options.exclusive.then(Arc::default),
         is_stopping: AtomicBool::new(false),
     });
-    let attach =
-        || Tenancy::begin((&file, &gateway.volume), &options.socket, &gateway.guests, patience);
-    let tenancy = options.exclusive.then(attach).transpose()?;
     let shared = Arc::clone(&gateway);
     thread::spawn(move || accept(&listener, &shared));
     on_ready();
@@ -162,7 +162,7 @@ pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Re
     }
     gateway.is_stopping.store(true, SeqCst);
     client.close();
-    let released = tenancy.map_or(Ok(()), |it| it.end(&gateway.guests));
+    let released = tenancy.map_or(Ok(()), Tenancy::end);
     recording.map_or(Ok(()), Recording::finish).map_err(Error::Record)?;
     released
 }

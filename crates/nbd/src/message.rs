@@ -18,6 +18,8 @@ const CHUNK_MAGIC: u32 = 0x668e_33ef;
 const FUA: u16 = 1;
 const NO_HOLE: u16 = 1 << 1;
 const ONE_EXTENT: u16 = 1 << 3;
+/// Zeros are always discards, so it changes nothing.
+const FAST_ZERO: u16 = 1 << 4;
 
 const LAST_CHUNK: u16 = 1;
 const EMPTY_CHUNK: u16 = 0;
@@ -112,7 +114,7 @@ impl Header {
     /// The bytes that it covers in an export of `size`, or why it is refused.
     pub fn range(&self, size: u64) -> Result<Range<u64>, Errno> {
         let allowed = match self.command {
-            Command::WriteZeroes => FUA | NO_HOLE,
+            Command::WriteZeroes => FUA | NO_HOLE | FAST_ZERO,
             Command::Status => FUA | ONE_EXTENT,
             _ => FUA,
         };

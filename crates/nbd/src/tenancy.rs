@@ -3,10 +3,10 @@
 //! A client outlives its gateway, and reconnects to the next as if nothing had happened. So a note
 //! beside the socket names the gateway's node, until the host reboots or its clients have left.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{fs, iter};
 
@@ -18,13 +18,18 @@ use crate::Error;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
-/// The clients that may still have some of the volume in their caches.
+/// A client's process id, or 0 if it is in a namespace that the gateway cannot see.
+pub type Pid = i32;
+
+/// A process that may still have some of the volume in its caches.
 #[derive(Default)]
-pub struct Guests {
-    connected: AtomicUsize,
-    /// One has lost its connection through no wish of its own.
-    is_any_away: AtomicBool,
+struct Guest {
+    connections: usize,
+    /// It has lost one through no wish of its own.
+    is_away: bool,
 }
+
+type Guests = BTreeMap<Pid, Guest>;
 
 /// How a client's connection ended.
 pub enum Parting {
@@ -34,73 +39,84 @@ pub enum Parting {
     Left { has_written: bool },
 }
 
-impl Guests {
-    pub fn arrive(&self) {
-        self.connected.fetch_add(1, SeqCst);
-    }
-
-    pub fn part(&self, parting: Parting) {
-        match parting {
-            Parting::Cut => self.is_any_away.store(true, SeqCst),
-            Parting::Left { has_written: true } => self.is_any_away.store(false, SeqCst),
-            Parting::Left { has_written: false } => {}
-        }
-        self.connected.fetch_sub(1, SeqCst);
-    }
-
-    fn have_left(&self) -> bool {
-        self.connected.load(SeqCst) == 0 && !self.is_any_away.load(SeqCst)
-    }
-}
-
 /// An exclusive gateway's hold on its volume.
 pub struct Tenancy {
     attached: Attached,
+    pub register: Arc<Register>,
+}
+
+/// The guests, as the note has them.
+pub struct Register {
     note: Note,
+    own: NodeId,
+    guests: Mutex<Guests>,
 }
 
 impl Tenancy {
     pub fn begin(
         (file, volume): (&ClusterFile, &Volume),
         socket: &Path,
-        guests: &Guests,
         patience: Duration,
     ) -> Result<Self, Error> {
         let (note, own) = (Note::beside(socket)?, volume.client().id());
-        let attached = match note.read()? {
-            None => Attached::new(file, volume, Access::Exclusive, patience)?,
-            Some(earlier) => {
-                guests.is_any_away.store(true, SeqCst);
+        let (attached, guests) = match note.read()? {
+            None => (Attached::new(file, volume, Access::Exclusive, patience)?, Guests::new()),
+            Some((earlier, guests)) => {
                 // If it dies while it attaches, the next must not take it for another host.
-                note.write(earlier.iter().copied().chain([own]))?;
-                match Attached::resume(file, volume, &earlier, patience) {
-                    Ok(Some(attached)) => attached,
-                    Ok(None) => {
-                        note.write(earlier)?;
-                        return Err(Error::Outdated {
-                            volume: volume.name().into(),
-                            note: note.path,
-                        });
-                    }
-                    Err(error) => return Err(error.into()),
-                }
+                note.write(earlier.iter().copied().chain([own]), &guests)?;
+                let Some(attached) = Attached::resume(file, volume, &earlier, patience)? else {
+                    note.write(earlier, &guests)?;
+                    return Err(Error::Outdated { volume: volume.name().into(), note: note.path });
+                };
+                (attached, guests)
             }
         };
-        note.write([own])?;
-        Ok(Self { attached, note })
+        note.write([own], &guests)?;
+        Ok(Self { attached, register: Arc::new(Register { note, own, guests: guests.into() }) })
     }
 
     /// Close the node first.
-    pub fn end(self, guests: &Guests) -> Result<(), Error> {
+    pub fn end(self) -> Result<(), Error> {
         self.attached.release()?;
-        match guests.have_left() {
-            true => fs::remove_file(&self.note.path).or_else(|it| self.note.unless_missing(it)),
+        let (note, guests) = (&self.register.note, self.register.guests());
+        match guests.is_empty() {
+            true => fs::remove_file(&note.path).or_else(|it| note.unless_missing(it)),
             false => Ok(()),
         }
     }
 }
 
-/// A line with the host's boot id, and one for each node that may have had the last attachment.
+impl Register {
+    /// Serve the connection only if this succeeds, and call [`Self::part`] either way.
+    pub fn arrive(&self, pid: Pid) -> Result<(), Error> {
+        let mut guests = self.guests();
+        let is_new = !guests.contains_key(&pid);
+        guests.entry(pid).or_default().connections += 1;
+        if is_new { self.note.write([self.own], &guests) } else { Ok(()) }
+    }
+
+    pub fn part(&self, pid: Pid, parting: Parting) {
+        let mut guests = self.guests();
+        let guest = guests.get_mut(&pid).expect("it has arrived");
+        guest.connections -= 1;
+        match parting {
+            Parting::Cut => guest.is_away = true,
+            Parting::Left { has_written } => guest.is_away &= !has_written || pid == 0,
+        }
+        if guest.connections == 0 && !guest.is_away {
+            guests.remove(&pid);
+            // A note that names too many only lasts longer.
+            drop(self.note.write([self.own], &guests));
+        }
+    }
+
+    fn guests(&self) -> MutexGuard<'_, Guests> {
+        self.guests.lock().expect("no holder panics")
+    }
+}
+
+/// A line with the host's boot id, one for each node that may have had the last attachment, and one
+/// for each guest.
 struct Note {
     path: PathBuf,
     boot: String,
@@ -114,19 +130,22 @@ impl Note {
     }
 
     /// `None` if there is none since the host booted.
-    fn read(&self) -> Result<Option<Vec<NodeId>>, Error> {
+    fn read(&self) -> Result<Option<(Vec<NodeId>, Guests)>, Error> {
         let text = match fs::read_to_string(&self.path) {
             Ok(text) => text,
             Err(cause) => return self.unless_missing(cause).map(|()| None),
         };
         let mut lines = text.lines();
         let is_current = lines.next() == Some(&self.boot);
+        let pids = lines.clone().filter_map(|line| line.strip_prefix("pid ")?.parse().ok());
+        let guests = pids.map(|pid| (pid, Guest { connections: 0, is_away: true }));
         let nodes = lines.filter_map(|line| u64::from_str_radix(line, 16).ok().map(NodeId));
-        Ok(is_current.then(|| nodes.collect()))
+        Ok(is_current.then(|| (nodes.collect(), guests.collect())))
     }
 
-    fn write(&self, nodes: impl IntoIterator<Item = NodeId>) -> Result<(), Error> {
+    fn write(&self, nodes: impl IntoIterator<Item = NodeId>, guests: &Guests) -> Result<(), Error> {
         let lines = iter::once(self.boot.clone()).chain(nodes.into_iter().map(|it| it.to_string()));
+        let lines = lines.chain(guests.keys().map(|pid| format!("pid {pid}")));
         let text = String::from_iter(lines.map(|line| line + "\n"));
         replace_file(&self.path, text.as_bytes()).map_err(|cause| self.failed(cause))
     }

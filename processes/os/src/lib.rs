@@ -11,6 +11,7 @@ pub mod file_system;
 pub mod fork;
 pub mod heap;
 mod lease_clock;
+mod peer;
 pub mod random;
 pub mod slots;
 pub mod spin;
@@ -20,3 +21,4 @@ pub mod work;
 
 pub use bell::Bell;
 pub use lease_clock::{Jump, LeaseClock};
+pub use peer::peer_pid;

@@ -3,6 +3,7 @@
 //! They are known by `PRAGMA writable_schema`, which is on while they run. They get a copy of the
 //! whole database in place of a lock, and wait until it is made.
 
+use std::ffi::c_void;
 use std::ptr;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use libsqlite3_sys::*;
 
 use super::shared::{SharedDatabase, pause};
+use super::{routines, stack};
 use crate::control::Level;
 use crate::error::{Error, Result, say};
 use crate::lock::Lock;
@@ -29,6 +31,12 @@ pub unsafe fn init(db: *mut sqlite3) {
         // This clears the error, which would fail a connection that is being opened.
         sqlite3_exec(db, c"".as_ptr(), None, ptr::null_mut(), ptr::null_mut());
     }
+}
+
+/// Its commands, such as `.import`, commit through `sqlite3_exec` and drop the result.
+pub unsafe fn is_shells_own_statement() -> bool {
+    let exec = routines().exec.map(|it| it as *const c_void);
+    IS_SHELL.load(Relaxed) && exec.is_some_and(|it| stack::callers().contains(&it))
 }
 
 /// Has the shell exit with status 1 in the end, as it does after a statement's error.

@@ -28,7 +28,14 @@ impl Caller {
         let (is_writer, is_autocommit) = (runs_a_writer(db), sqlite3_get_autocommit(db) != 0);
         // SQLite reopens the transaction of a `RELEASE` that has failed, though it has rolled that back.
         let is_release = || !is_writer && running_statements(db).any(|it| has_word(it, "release"));
-        if is_sole && is_autocommit && (is_writer || has_write_lock) && !is_release() {
+        // Such a write, or a blob handle, may commit as it is reset or closed. Programs drop that result.
+        let gives_rows = || {
+            has_write_lock
+                && running_statements(db)
+                    .any(|it| sqlite3_column_count(it) > 0 || text_of(it).is_empty())
+        };
+        let is_whole = is_sole && is_autocommit && (is_writer || has_write_lock);
+        if is_whole && !is_release() && !gives_rows() {
             Self::WholeTransaction
         } else if has_write_lock && !(is_sole && is_writer) {
             Self::InsideWrite

@@ -10,6 +10,7 @@ use onecopy_os::thread::without_cancellation;
 use super::alone::Alone;
 use super::registry::Registration;
 use super::shared::SharedDatabase;
+use super::stranded::TemporaryWriter;
 use super::{
     closing_code, code, dump, pragmas, running_statements, serialize, sole_writer, stranded,
 };
@@ -30,6 +31,7 @@ pub struct Handle {
     has_guessed_page_size: bool,
     /// See [`stranded::note_rollback`].
     has_failed_unlock: bool,
+    temporary_writer: Option<TemporaryWriter>,
     /// The statement that last asked to write. If it comes again, as in a busy timeout, it skips
     /// the shared lock, which a rival's commit would have to wait for.
     last_writer: Option<Box<[u8]>>,
@@ -47,6 +49,7 @@ impl Handle {
             is_dumping,
             has_guessed_page_size,
             has_failed_unlock: false,
+            temporary_writer: None,
             last_writer: None,
         }
     }
@@ -76,7 +79,15 @@ impl Handle {
             self.has_guessed_page_size && running_statements(db).next().is_none();
         self.alone = Some(alone);
         self.database.note_lock();
+        self.temporary_writer = TemporaryWriter::watch(&self.database);
         Ok(())
+    }
+
+    unsafe fn read<T>(&self, work: impl FnMut(&mut Database) -> Result<T>) -> Result<T> {
+        if let Some(writer) = &self.temporary_writer {
+            writer.check(&self.database);
+        }
+        serialize::read(&self.database, work)
     }
 }
 
@@ -158,8 +169,8 @@ unsafe extern "C" fn read(
         handle(file).has_guessed_page_size = peeked != SQLITE_OK;
         return SQLITE_OK;
     }
-    let Handle { database, file, .. } = handle(file);
-    match serialize::read(database, |it| it.read(*file, offset as u64, into)) {
+    let handle = handle(file);
+    match handle.read(|it| it.read(handle.file, offset as u64, into)) {
         Ok(false) => SQLITE_IOERR_SHORT_READ,
         result => code(result.map(drop), SQLITE_IOERR_READ),
     }
@@ -298,8 +309,8 @@ unsafe extern "C" fn fetch(
     at: *mut *mut c_void,
 ) -> c_int {
     *at = ptr::null_mut();
-    let Handle { database, pinned, .. } = handle(file);
-    let page = serialize::read(database, |it| it.pin(offset as u64, size as usize));
+    let page = handle(file).read(|it| it.pin(offset as u64, size as usize));
+    let pinned = &mut handle(file).pinned;
     let lend = |page: Page| {
         *at = page[offset as usize % BLOCK_SIZE..].as_ptr().cast_mut().cast();
         pinned.push(page);

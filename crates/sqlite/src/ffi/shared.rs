@@ -77,6 +77,7 @@ impl SharedDatabase {
         loop {
             let error = match self.attempt(&mut work) {
                 Err(error) if self.is_ended_by(&error) => error,
+                Err(error) if self.may_be_dropped(&error) => return Err(self.end(error)),
                 result => return result,
             };
             if !error.is_outage() {
@@ -106,6 +107,12 @@ impl SharedDatabase {
         !error.is_refusal()
             && self.0.has_locked.load(Relaxed)
             && self.caller() != Caller::WholeTransaction
+    }
+
+    unsafe fn may_be_dropped(&self, error: &Error) -> bool {
+        !error.is_refusal()
+            && self.0.has_write_lock.load(Relaxed)
+            && dump::is_shells_own_statement()
     }
 
     unsafe fn refuse(&self, cause: &Arc<Error>) -> Error {

@@ -8,7 +8,7 @@ use libsqlite3_sys::*;
 
 use super::fatal::runs_a_writer;
 use super::shared::SharedDatabase;
-use super::{code, expire_statements, has_word, running_statements, text_of};
+use super::{code, expire_statements, has_word, running_statements, sole_writer, text_of};
 use crate::error::Error;
 
 /// Call it as a rollback ends. Says whether to fail its unlock: SQLite tells nobody, but then refuses
@@ -42,6 +42,32 @@ pub unsafe fn note_rollback(database: &SharedDatabase) -> bool {
         expire_statements(db);
     }
     may_be_left_over
+}
+
+/// The statement that a transaction is, if it may write a temporary table. A rollback of that makes no
+/// call to the VFS, so the transaction may be left over unseen.
+pub struct TemporaryWriter(Box<[u8]>);
+
+impl TemporaryWriter {
+    /// Call it once a transaction has begun. One with a lock needs no watching, as it gets no snapshot.
+    pub unsafe fn watch(database: &SharedDatabase) -> Option<Self> {
+        let db = database.connection();
+        let may_be =
+            sqlite3_db_readonly(db, c"temp".as_ptr()) == 0 && sqlite3_get_autocommit(db) != 0;
+        let text = may_be.then(|| sole_writer(db)).flatten()?;
+        let has_snapshot = database.if_open(|it| it.lock.has_snapshot()).ok()??;
+        if !has_snapshot {
+            drop(database.if_open(|it| it.lock.strand()));
+        }
+        has_snapshot.then(|| Self(text.into()))
+    }
+
+    /// Call it before each read.
+    pub unsafe fn check(&self, database: &SharedDatabase) {
+        if !running_statements(database.connection()).any(|it| text_of(it) == &*self.0) {
+            drop(database.if_open(|it| it.lock.strand()));
+        }
+    }
 }
 
 /// Call it as a transaction ends whose unlock was failed. A write reports such a refusal before it has

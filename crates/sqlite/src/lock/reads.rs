@@ -90,6 +90,10 @@ impl Lock {
         (state.is_stranded, state.snapshot) = (true, None);
     }
 
+    pub fn has_snapshot(&self) -> bool {
+        self.state().snapshot.is_some()
+    }
+
     pub fn confirm_if_stranded(&self) -> Result<()> {
         let mut state = self.state();
         if state.is_stranded { state.lock_entry.confirm() } else { Ok(()) }
