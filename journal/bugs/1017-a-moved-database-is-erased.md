@@ -7,5 +7,4 @@
   A base backup has the same replay, so it fails if a database was moved while it ran.
 - **Test.** `tests/cases/run 1017`.
 - **Cost.** Replay pauses for a restartpoint after that command and after `CREATE DATABASE ... STRATEGY file_copy`. A backup beside a move must be taken again.
-- **Since.** A test of this fix copied a database with `file_copy` during a backup, and dropped the original. The verified backup lacked the copy.
-  Such a copy now fails a running backup too: postgres/pg_backup_beside_a_file_copy_lacks_the_database.py.
+- **Since then.** [1033](1033-a-move-in-crash-recovery.md) and [1056](1056-a-copy-during-a-backup.md) closed two more forms.
