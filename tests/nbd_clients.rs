@@ -93,7 +93,7 @@ fn a_discard_gives_zeros_with_the_options_of_the_manuals_recipe() {
 /// The command of the manual's recipe that begins so, with its paths in the working directory.
 fn recipe(program: &str) -> String {
     let manual = include_str!("../docs/nbd.md").replace("\\\n", "");
-    let line = manual.lines().find(|it| it.starts_with(program)).unwrap();
+    let line = manual[manual.find(program).unwrap()..].lines().next().unwrap();
     line.split('#').next().unwrap().replace("/run/", "").replace("/srv/db", "data")
 }
 
@@ -146,7 +146,7 @@ fn an_unpatched_database_on_a_file_system_keeps_every_commit() {
     cluster.onecopy("volume create disk --size 48MiB").ok();
     let mut gateway = Gateway::start(&cluster, "disk --exclusive");
     let mut first = Host::start(&cluster, &gateway);
-    first.run(&format!("PATH=$PATH:/sbin; {} >&2; {}", recipe("cmp"), recipe("mount")));
+    first.run(&format!("PATH=$PATH:/sbin; {} >&2; {}", recipe("cmp"), recipe("mount -o")));
     first.run("sqlite3 data/db 'pragma journal_mode = wal; create table rows (bytes)'");
     first.run(COMMITS);
     cluster.kill(server(0));
@@ -160,7 +160,7 @@ fn an_unpatched_database_on_a_file_system_keeps_every_commit() {
     drop(first);
     let gateway = Gateway::start(&cluster, "disk --exclusive");
     let mut second = Host::start(&cluster, &gateway);
-    second.run(&recipe("mount"));
+    second.run(&recipe("mount -o"));
     let found = second.run("sqlite3 data/db 'pragma integrity_check; select count(*) from rows'");
     assert_eq!(found, ["ok", "60"]);
     second.run("umount data; /sbin/e2fsck -fn disk");

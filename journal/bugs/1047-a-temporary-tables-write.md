@@ -9,6 +9,7 @@
 **Fix.** On a connection with temporary tables, a transaction that is one writing statement gets no snapshot if its lock is lost. If it began with one, it reads only while that statement runs.
 
 **What failed.** A rollback hook passed both cases, and would cover more. But the extension promises to set none, and [a hook's argument kills Perl](334-the-commit-hooks-argument.md).
+A test of the next form found that it ended a cursor which outlived a sound `RETURNING`, so the watch now ends at a first row.
 
 **Test.** `tests/cases/run 1047`.
 

@@ -8,6 +8,8 @@
 
 **Fix.** The recipe's daemon has a `--pidfile`, whose lock refuses a second. Its `mkfs`, which asks nothing without a terminal, runs only on an empty volume.
 
+**What failed.** With `--pidfile` alone, a test of this fix found that the refused daemon leaves a dead mount. So the recipe first looks for one.
+
 **What lost,** on paper. Letting only one process write through an exclusive gateway would break clients that fork, such as fio.
 
 **Test.** `tests/cases/run 1052`, which runs the manual's text. **Cost:** none.

@@ -83,10 +83,9 @@ impl Handle {
         Ok(())
     }
 
-    unsafe fn read<T>(&self, work: impl FnMut(&mut Database) -> Result<T>) -> Result<T> {
-        if let Some(writer) = &self.temporary_writer {
-            writer.check(&self.database);
-        }
+    unsafe fn read<T>(&mut self, work: impl FnMut(&mut Database) -> Result<T>) -> Result<T> {
+        self.temporary_writer =
+            self.temporary_writer.take().and_then(|it| it.check(&self.database));
         serialize::read(&self.database, work)
     }
 }
@@ -169,8 +168,8 @@ unsafe extern "C" fn read(
         handle(file).has_guessed_page_size = peeked != SQLITE_OK;
         return SQLITE_OK;
     }
-    let handle = handle(file);
-    match handle.read(|it| it.read(handle.file, offset as u64, into)) {
+    let which = handle(file).file;
+    match handle(file).read(|it| it.read(which, offset as u64, into)) {
         Ok(false) => SQLITE_IOERR_SHORT_READ,
         result => code(result.map(drop), SQLITE_IOERR_READ),
     }

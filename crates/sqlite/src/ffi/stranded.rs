@@ -62,11 +62,13 @@ impl TemporaryWriter {
         has_snapshot.then(|| Self(text.into()))
     }
 
-    /// Call it before each read.
-    pub unsafe fn check(&self, database: &SharedDatabase) {
-        if !running_statements(database.connection()).any(|it| text_of(it) == &*self.0) {
+    /// Call it before each read. The watch ends once the statement gives a row, as it has then written all.
+    pub unsafe fn check(self, database: &SharedDatabase) -> Option<Self> {
+        let writer = running_statements(database.connection()).find(|&it| text_of(it) == &*self.0);
+        if writer.is_none() {
             drop(database.if_open(|it| it.lock.strand()));
         }
+        (sqlite3_data_count(writer?) == 0).then_some(self)
     }
 }
 
