@@ -6,10 +6,7 @@
 
 **Cause.** Completions that nobody collected were dropped with their grants.
 
-**Fix.** Their blocks are evicted to storage RAM: by the drop if they have arrived, and otherwise by the lane that gets them. The drop still waits only for writes.
+**Tried, and undone** (4dee6649). The drop, or the lane that got such a completion later, evicted its block to storage RAM. The script then held.
+But a test of that fix took the same blocks again at once. Takes that share a request share its grant, so 32 of 32 blocks ended up in both the engine and storage RAM, which is worse.
 
-**Test.** The script.
-
-**Cost.** A copy of a reference for each grant, which was not timed.
-
-**Left.** The grants of writes and claims stay, as the engine has those buffers. So do those of a `SharedQueue` whose every clone is dropped.
+**Open.** A fix has to know whether any other caller got the same grant. The script is expected to fail.

@@ -13,7 +13,7 @@ use std::task::{Poll, Waker};
 use onecopy_node_rules::Update;
 use onecopy_os::sync::Mutex;
 
-use crate::{Completion, Grant, Page};
+use crate::{Completion, Grant};
 
 /// The most idle mailboxes that a thread keeps.
 const MAX_SPARES: usize = 256;
@@ -24,13 +24,6 @@ thread_local!(static SPARES: RefCell<Vec<Mailbox>> = const { RefCell::new(Vec::n
 pub(crate) struct Delivery {
     pub completion: Completion,
     pub grant: Option<Grant>,
-}
-
-impl Delivery {
-    /// The copy that it brings, if it answers an engine's take.
-    pub fn into_taken(self) -> Option<(Grant, Page)> {
-        Some((self.grant?, self.completion.result.ok()?.into_page()?))
-    }
 }
 
 impl From<Completion> for Delivery {

@@ -200,29 +200,13 @@ impl Queue {
     }
 
     /// Each ends by its deadline.
-    /// Waits for its writes, and hands over the completions that were not collected.
-    pub(crate) fn close(&mut self, mut each: impl FnMut(Delivery)) {
-        self.flush();
-        // A tied queue's writes end with their client, and the background thread keeps the deadlines.
-        if self.hub().is_inherited() || self.tied_to.is_some() || self.mailbox.is_abandoned() {
-            return;
-        }
-        if !self.client.is_background_thread() {
-            self.finish_writes(&mut each);
-        }
-        self.mailbox.abandon();
-        self.mailbox.drain(each);
-    }
-
-    fn finish_writes(&mut self, mut each: impl FnMut(Delivery)) {
+    fn finish_writes(&mut self) {
         let mut writes = self.tags.iter().filter(|it| it.1.is_write).count();
         while writes > 0 {
             let next =
                 Waiter::new(self.hub(), false).until(Time::NEVER, |it| self.mailbox.poll(it));
-            if let Some(it) = next {
-                writes -= usize::from(self.tags[it.completion.tag as usize].is_write);
-                each(it);
-            }
+            writes -=
+                usize::from(next.is_some_and(|it| self.tags[it.completion.tag as usize].is_write));
         }
     }
 
@@ -237,7 +221,15 @@ impl Drop for Queue {
             // The child may have closed its descriptors, and opened others under those numbers.
             mem::forget((self.doorbell.take(), self.tied_to.take(), self.mailbox.clone()));
         }
-        self.close(drop);
+        self.flush();
+        // A tied queue's writes end with their client, and the background thread keeps the deadlines.
+        if self.hub().is_inherited() || self.tied_to.is_some() {
+            return;
+        }
+        match self.client.is_background_thread() {
+            true => self.mailbox.abandon(),
+            false => self.finish_writes(),
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use onecopy_protocol::ahead::Hint;
 use onecopy_wire::block::STRIPE_BLOCKS;
 use onecopy_wire::{BlockAddr, Time};
 
-use super::{EngineCompletion, EngineRequest, EngineVolume, Eviction};
+use super::{EngineCompletion, EngineRequest, EngineVolume};
 use crate::limit::Limit;
 use crate::{Queue, Result};
 
@@ -74,16 +74,6 @@ impl EngineQueue {
     /// See [`Queue::descriptor`].
     pub fn descriptor(&mut self) -> Result<BorrowedFd<'_>> {
         self.queue.descriptor()
-    }
-}
-
-impl Drop for EngineQueue {
-    fn drop(&mut self) {
-        self.queue.close(|delivery| {
-            if let Some((grant, page)) = delivery.into_taken() {
-                self.engine.evict(grant, &page, Eviction::Normal);
-            }
-        });
     }
 }
 

@@ -31,8 +31,6 @@ struct Call {
 pub(super) struct Calls {
     open: Slab<Call>,
     pub failed_writes: u64,
-    /// The blocks that an engine took through a queue which it has dropped.
-    pub uncollected: Vec<(Grant, Page)>,
     wakers: Wakers,
     /// Those that have been given up since the last round.
     freed: Places,
@@ -79,15 +77,7 @@ impl Calls {
             mailbox.leave_update(*update);
         }
         let result = result_of(outcome, block, closed).map_err(|error| explain(error, common));
-        let mailbox = match &recipient.to {
-            Destination::Mailbox(mailbox) if grant.is_some() => Some(mailbox.clone()),
-            _ => None,
-        };
         self.wakers.extend(recipient.deliver(result, grant));
-        // After the delivery, so that either this or the queue's drop finds it.
-        if let Some(mailbox) = mailbox.filter(|it| it.is_abandoned()) {
-            mailbox.drain(|it| self.uncollected.extend(it.into_taken()));
-        }
     }
 
     pub fn has_writes(&self) -> bool {

@@ -208,9 +208,6 @@ impl Runtime {
     }
 
     pub fn flush(&mut self) {
-        while let Some((grant, page)) = self.world.calls.uncollected.pop() {
-            self.drive(|node, io| node.give_up(io, grant, Reason::Evicted, Some(&page)));
-        }
         for (hint, method) in self.hints.drain(..) {
             match method {
                 _ if self.world.closed => {}
