@@ -6,3 +6,5 @@
 - **Fix.** A segment gets it only once the volume has all of it.
 - **Test.** `tests/cases/run 1042`.
 - **Cost.** With an archive, writing WAL waits for the volume at each segment's end, where PostgreSQL on files waits for its disk. So in an outage `local` commits stop there.
+- **Since.** That wait holds `WALWriteLock`. When the postmaster was killed, the waiter ended with it held, and other processes stayed for ever. It now releases its locks first:
+  `wal_that_the_volume_lacks_is_seen_by_nobody_and_comes_back_only_with_its_directory`.

@@ -48,6 +48,7 @@ extern void onecopy_found_wal(Agent *, uint64 end);
 extern void onecopy_wrote_wal(Agent *, uint64 start, Bytes pages);
 extern WalRange onecopy_volatile_wal(Agent *);
 extern void onecopy_synced_wal(Agent *, uint64 end);
+extern bool onecopy_try_await_wal(Agent *, uint64 end);
 extern uint64 onecopy_await_wal(Agent *, uint64 end);
 extern void onecopy_commit(Agent *, uint64 end);
 extern Failure onecopy_save_control(Agent *, const void *control, size_t size);

@@ -53,9 +53,24 @@ wrote_wal(const char *pages, XLogRecPtr start, XLogRecPtr end)
 	onecopy_wrote_wal(agent, start, (Bytes) {pages, end - start});
 }
 
+/*
+ * If the postmaster died too, nobody would end those who wait for our locks.  They
+ * can confirm no later WAL, as they would first come to the same wait.
+ */
+static void
+await_wal_as_writer(XLogRecPtr end)
+{
+	if (onecopy_try_await_wal(agent, end))
+		return;
+	LWLockReleaseAll();
+	_exit(2);
+}
+
 XLogRecPtr
 await_wal(XLogRecPtr end)
 {
+	if (LWLockHeldByMe(WALWriteLock))
+		WAIT_FOR(WAIT_COMMIT, await_wal_as_writer(end));
 	WAIT_FOR(WAIT_COMMIT, end = onecopy_await_wal(agent, end));
 	return end;
 }

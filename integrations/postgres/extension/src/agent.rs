@@ -97,12 +97,23 @@ impl Agent {
 
     /// Waits until the WAL is stored up to `end`, as far as it was written. Returns how far it is.
     pub fn await_wal(&self, end: u64) -> u64 {
+        if !self.try_await_wal(end) {
+            crash();
+        }
+        let wal = self.channel.wal();
+        wal.lsn(wal.stored.get())
+    }
+
+    /// The same, but it gives false if the agent is gone.
+    pub fn try_await_wal(&self, end: u64) -> bool {
         let wal = self.channel.wal();
         let end = wal.position(end).min(wal.written.get());
         while !wal.store(end) {
-            self.crash_if_gone();
+            if self.is_gone() {
+                return false;
+            }
         }
-        wal.lsn(wal.stored.get())
+        true
     }
 
     pub fn exchange(&self, slot: Slot<'_>) -> Result<(), String> {

@@ -221,6 +221,12 @@ extern "C" fn onecopy_synced_wal(agent: &Agent, end: u64) {
     wal.synced.raise(wal.position(end));
 }
 
+/// Waits as [`onecopy_await_wal`] does, but gives false if the agent is gone.
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_try_await_wal(agent: &Agent, end: u64) -> bool {
+    agent.try_await_wal(end)
+}
+
 #[unsafe(no_mangle)]
 extern "C" fn onecopy_await_wal(agent: &Agent, end: u64) -> u64 {
     agent.await_wal(end)
