@@ -11,3 +11,5 @@
 **Tests.** `servers_that_start_before_their_network_give_a_running_engine_time_to_dial` in the simulator, and the script.
 
 **Cost.** An engine that takes over from a dead one waits 3 s if it is the first node that some lane hears, however long ago that server started.
+
+**Still open.** With the fix, the script showed it in 2 of 16 outages on a busy host, against 5 of 7 before. That was not traced. A dial that the engine gives up just as it arrives would count as its death, as in 1043.

@@ -19,13 +19,16 @@ if IS_MOVE:
     spawn("command", "psql", "-p", 5501, "-c", "alter database app set tablespace fast", **nobody())
     await_true(pg, "select count(*) = 1 from pg_stat_activity where wait_event = 'transactionid'")
     pg.do("create table later ()")
-else:
+    crash(pg)
+    pg.start()
+# Nothing holds that command, so it may commit before the crash.
+while not IS_MOVE and not glob.glob("data/pg_tblspc/*/*/*/[0-9]*"):
     spawn("command", "psql", "-p", 5501, "-c", "create database copy template app tablespace fast", **nobody())
     while sum(map(os.path.getsize, glob.glob("data/pg_tblspc/*/*/*/[0-9]*"))) < 30 << 20:
         time.sleep(0.001)
     time.sleep(0.02)
-crash(pg)
-pg.start()
+    crash(pg)
+    pg.start().do("drop database if exists copy")
 
 
 def left():
