@@ -11,3 +11,8 @@
 **Test.** That case.
 
 **Cost.** Beside a sector that stays unreadable, the operator must use `--save` and `write`.
+
+## Wrong bytes in place of errors
+
+A test of this fix had the disk flip bits for a while, and 64 of 64 writes were lost. So the command also refuses while any other disk fails most reads.
+The test is loss/recover_overwrites_a_copy_that_read_wrongly.py. On a disk that reads well otherwise, a block that reads wrongly each time still counts as rotten.

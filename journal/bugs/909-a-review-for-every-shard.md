@@ -23,5 +23,6 @@ A message that lists only the changed shards was not built, as its leases would 
 **Tests.** The case, `pairs_that_form_in_one_round_share_a_heartbeat` and `random_runs_in_long_rounds_keep_every_promise`. In the simulator's other runs each message has its own round, as before.
 
 A first model had every run end 10 µs late. Seed 26771 then had a `write_if` wait 5.01 s behind others of its node for one hot block, after a failover. That is [544](544-a-late-conflict.md), which is still open.
+`flash_is_asked_for_a_held_block_only_once_its_holder_is_late` also failed under it, as flash answered before the peer. That was not traced. A second reader counts the present default as weaker, since real lanes always batch.
 
 **Left.** A heartbeat, an update of the map and a node's hello each still cost work for every unsettled shard.

@@ -1,9 +1,9 @@
 //! Puts kept bytes back by ordinary conditional writes, so that no later write is undone.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use onecopy_client::{Error, Failure, Placement, Volume, WriteOptions};
 use onecopy_cluster::ClusterFile;
-use onecopy_inspect::{Keepers, KeptCopy, count};
+use onecopy_inspect::{Keepers, KeptCopy, count, name_some, status};
 use onecopy_wire::{Block, ServerId, map};
 use serde_json::json;
 
@@ -35,6 +35,7 @@ pub fn run(
     found: &[Lost],
     global: &Global,
 ) -> Result<()> {
+    check_disks_read(file, server)?;
     let (volume, mut restored, mut left) = (open_again(file, record)?, Vec::new(), Vec::new());
     for lost in found {
         // The bytes are fetched again, since a whole volume's may not fit in memory.
@@ -62,6 +63,18 @@ pub fn run(
         runs(&left)
     );
     Ok(())
+}
+
+/// A disk that gives wrong bytes for most reads may be whole behind a bad cable.
+fn check_disks_read(file: &ClusterFile, source: ServerId) -> Result<()> {
+    let failing = status(file).damage.failing_disks.into_iter().filter(|&it| it != source);
+    match name_some("server", Vec::from_iter(failing)) {
+        Some(servers) => bail!(
+            "nothing was changed, as most reads fail on {servers}, which may have a better copy; \
+             mend that, or give it up by using --save and `onecopy write`"
+        ),
+        None => Ok(()),
+    }
 }
 
 /// Says whether it wrote. The read makes every holder try the block once more.

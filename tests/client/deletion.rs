@@ -137,7 +137,7 @@ fn no_cache_answers_once_the_command_has_deleted_the_volume() {
 }
 
 #[test]
-fn deleting_fails_aloud_if_a_server_cannot_hear_of_it() {
+fn deleting_waits_until_a_partner_has_told_a_server_that_is_cut_off() {
     let mut setup = Setup::new();
     let relays = Relays::start(&setup.cluster);
     setup.cluster.kill(server(0));
@@ -151,10 +151,8 @@ fn deleting_fails_aloud_if_a_server_cannot_hear_of_it() {
         leads() && setup.cluster.onecopy("status").json()["healthy"] == true
     });
     relays.cut();
-    setup
-        .cluster
-        .onecopy(&format!("volume delete {NAME} --yes"))
-        .fails("is deleted, but server 0 cannot hear");
+    setup.cluster.onecopy(&format!("volume delete {NAME} --yes")).ok();
+    setup.cluster.assert_knows_the_volumes(0);
 }
 
 #[test]

@@ -90,6 +90,17 @@ impl TestCluster {
         assert!(audit.is_clean(), "{audit:?}");
     }
 
+    pub fn assert_knows_the_volumes(&self, server: usize) {
+        use onecopy_net::admin::ServerClient;
+        use onecopy_wire::inspect::{Answer, Query};
+
+        let (entry, own) = (&self.file().servers[server], self.file().client_credential().unwrap());
+        let link = ServerClient::connect(entry.address.as_str(), entry.id, &own, PATIENCE);
+        let Answer::Status(status) = link.unwrap().ask(&Query::Status).unwrap() else { panic!() };
+        let latest = onecopy_cluster::Control::new(self.file()).volumes().unwrap();
+        assert_eq!(status.volumes_revision, latest.revision);
+    }
+
     /// A database node in this process, with `cache` bytes.
     pub fn client(&self, cache: u64) -> Client {
         Client::connect(self.file(), Options { cache, ..Options::default() }).unwrap()

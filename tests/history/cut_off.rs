@@ -42,7 +42,7 @@ fn with_last_routed_if(
 
 #[test]
 #[cfg(debug_assertions)]
-fn a_deletion_fails_if_a_server_that_only_mirrors_cannot_hear_of_it() {
+fn a_deletion_waits_for_a_server_that_only_mirrors() {
     let (cluster, route) = routed_pair();
     fs::write(cluster.data_dir(server(1)).join("fault"), "fail-reads 100").unwrap();
     eventually("server 1 mirrors every shard", || {
@@ -50,8 +50,16 @@ fn a_deletion_fails_if_a_server_that_only_mirrors_cannot_hear_of_it() {
         let status = status(cluster.file());
         status.shards.unprotected.is_empty() && status.servers[0].leads == status.shards.total
     });
+    let (mut file, path) = (cluster.file().clone(), cluster.dir().join("blind.toml"));
+    file.servers[1].address = route.to(file.servers[1].address.clone());
+    file.save(&path).unwrap();
+    cluster.onecopy("volume create w --size 1MiB").ok();
     route.cut();
-    cluster.onecopy("volume delete v --yes").fails("is deleted, but server 1 cannot hear");
+    cluster.onecopy("volume delete w --yes").cluster(&path).fails("server 1 did not confirm");
+
+    // Its partner tells it.
+    cluster.onecopy("volume delete v --yes").ok();
+    cluster.assert_knows_the_volumes(1);
 }
 
 #[test]

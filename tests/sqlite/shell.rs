@@ -14,6 +14,8 @@ pub fn library() -> String {
     Path::new(BINARY).with_file_name("libonecopy_sqlite").display().to_string()
 }
 
+pub const REOPEN: &str = ".open file:db?vfs=onecopy&pool=1MiB\n.timeout 60000";
+
 /// One `sqlite3` process, and so one node.
 pub struct Shell {
     child: Child,
@@ -43,7 +45,7 @@ impl Shell {
 
     /// As a program must after an error that has ended its connection.
     pub fn reopen(&mut self) {
-        self.run(".open file:db?vfs=onecopy&pool=1MiB\n.timeout 60000");
+        self.run(REOPEN);
     }
 
     /// What it printed, or `None` if it has died.

@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use rustix::process::Signal;
 
 use crate::common::{TestCluster, eventually, server};
-use crate::shell::{Shell, signal};
+use crate::shell::{REOPEN, Shell, signal};
 use crate::{ACCOUNTS, assert_sound, bank, lossy};
 
 const WORKERS: usize = 3;
@@ -55,12 +55,14 @@ impl Load {
             self.acknowledged.lock().unwrap().push(id);
         } else {
             assert_eq!(worker, 0, "a worker that no fault hit was told: {said}");
-            shell.try_run("ROLLBACK;")?;
+            let undone = shell.try_run("ROLLBACK;")?;
+            reopen_if_told(shell, &(said + &undone))?;
         }
         if id.is_multiple_of(16) {
             let total = shell.try_run("SELECT sum(balance) FROM accounts;")?;
             let was_fenced = worker == 0 && total.contains("another took its lock");
             assert!(was_fenced || total == (ACCOUNTS * 100).to_string(), "{total}");
+            reopen_if_told(shell, &total)?;
         }
         Some(())
     }
@@ -94,6 +96,10 @@ impl Load {
         cluster.settle();
         self.await_transfers();
     }
+}
+
+fn reopen_if_told(shell: &mut Shell, said: &str) -> Option<()> {
+    if said.contains("Close this connection") { shell.try_run(REOPEN).map(drop) } else { Some(()) }
 }
 
 /// Runs the workers on `file` for as long as `faults` takes, and then checks the books.

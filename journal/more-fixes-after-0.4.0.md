@@ -1,0 +1,55 @@
+# More fixes after 0.4.0: their cost, and what was checked
+
+This follows [the first fixes](first-fixes-after-0.4.0.md), which ended at 473bcb1a.
+
+## Cost
+
+`bench --workload larkspur --rate 20k` for 5 s on `up --servers 3`, with the `quick` profile, on 32 cores. Then one server was killed under `--rate 2k`. Three runs of each, in turn:
+
+| | a2ec272c | d7a60970 |
+|---|--:|--:|
+| a write's median, in µs | 2,087 (1,711 to 2,167) | 2,386 (2,302 to 2,642) |
+| a miss's median, in µs | 81 (79 to 84) | 81 (76 to 87) |
+| the longest call around the kill, in ms | 88 (72 to 90) | 86 (78 to 90) |
+
+So all fixes since 0.4.0 cost a write 14%. A failover from a silent server was not timed.
+
+## Promises
+
+Two independent tests recorded clients' calls under faults, before the fixes that they led to.
+
+| commit | record | broke |
+|---|---|---|
+| 473bcb1a | 23 rounds, 7.1 million calls | M3, M4, G4, G5 and G8 by 1027; V9 by 468. 65 held, and their list was not kept. |
+| 54975c0d | 13 rounds, 11.7 million calls, with `init`'s layout and faults of whole hosts | N5 by 1036 and 1043; E3 by 1037; F2 by 1044; V9 once, in a burst on one block that took 8.2 s and did not repeat in 15 tries. |
+
+The second record had no loss or wrong answer; its bugs were staged apart. These held in it: P1 to P6, F1, F3, F4, S1 to S4, S7, S8, S10, S11, R1 to R7, C3, L1 to L4, O1 to O4, U1 to U4, D1 to D4,
+V1 to V4, V6 to V8, V10, V12, V15, G1, G2, M1 to M3, B2, E1, E2 and E4 to E6. V13 and H2 held in part. It did not try the others.
+
+## Checked at 54975c0d
+
+- PostgreSQL lost none of 118,489 confirmed commits in 162 rounds of crashes, lost hosts, promotions and fail-backs. The three runs that ended well had `wal_recycle = off`, to avoid 1040.
+  Two others ended on a stray history file and on a standby that asked for WAL behind its slot. Those resemble stock PostgreSQL's ways, which was not confirmed.
+- A real 0.4.0 was upgraded under load, taken back, upgraded and finalized: 239,764 calls, none wrong or failed. So were 76 random clusters of earlier releases, with a stop.
+
+## Not checked
+
+- Many new cases of PostgreSQL and of the coordinators ran two to five times, not 20. So did PostgreSQL's own suites.
+- Few of the coordinators' new unit and simulator tests were seen to fail without their fix.
+- Nobody has staged an attack on the fixes of 852, 856, 887 to 889, 927, 1011, 1012, 1014 to 1016, 1018, 1022 to 1026 and 1028.
+
+## Tests that a second reader found weaker
+
+- The simulator batches as real lanes do only in 400 seeds. See [909](bugs/909-a-review-for-every-shard.md). Its map is no longer at version 5.
+- `a_restarted_server_waits_for_the_partner_that_it_had_proposed` now passes by 166's wait alone. The simulator still covers nominees.
+- `two_unconfirmed_copies_that_differ…` gained a write in e2601ca2, as a disk on which no block reads does not lead again by itself.
+- Three of the deleted tests of a disk's speed have no heir, and only one fault test in CI has `init`'s shards.
+
+## Leads, from reading
+
+- An heir on an empty directory ends its own wait after a cold start, so 166's old reads may return. Any former holder's `Missed` vouches for a lone CRC, which may widen 115.
+- A start believes the coordinators about its last commit before it checks their history. `lost_in` stays set on a server that returns nearly full, so `recover` does not wait for it.
+- The NBD gateway's note goes with a runtime directory. After a `restore`, an old note may pass.
+- `touch standby.signal` in an old directory that has the file is no edit, so it may start as a primary. A stray history file cannot be deleted from a volume.
+- A skeleton may have a slot without its snapshot. Half a segment from before a `move` keeps its `.ready`. A gap in the current segment refuses each standby that reconnects.
+- A `settle` behind a timed-out `take` keeps its frame, as in 928. A second `detach` after one that timed out may give `Superseded`.
