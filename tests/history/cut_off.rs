@@ -51,7 +51,8 @@ fn a_deletion_waits_for_a_server_that_only_mirrors() {
         status.shards.unprotected.is_empty() && status.servers[0].leads == status.shards.total
     });
     let (mut file, path) = (cluster.file().clone(), cluster.dir().join("blind.toml"));
-    file.servers[1].address = route.to(file.servers[1].address.clone());
+    // An address that answers as another server keeps the command from trying a relay.
+    file.servers[1].address = Route::new().to(file.servers[0].address.clone());
     file.save(&path).unwrap();
     cluster.onecopy("volume create w --size 1MiB").ok();
     route.cut();
