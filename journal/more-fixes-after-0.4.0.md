@@ -32,6 +32,14 @@ V1 to V4, V6 to V8, V10, V12, V15, G1, G2, M1 to M3, B2, E1, E2 and E4 to E6. V1
   Two others ended on a stray history file and on a standby that asked for WAL behind its slot. Those resemble stock PostgreSQL's ways, which was not confirmed.
 - A real 0.4.0 was upgraded under load, taken back, upgraded and finalized: 239,764 calls, none wrong or failed. So were 76 random clusters of earlier releases, with a stop.
 
+## The simulator
+
+Of 100,000 seeds at d7a60970, one was [1057](bugs/1057-a-copy-freed-before-the-repair-was-durable.md). In 13 the cluster did not become healthy in 30 s, with no wrong answer:
+19169, 26069, 1000002894, 1000003245, 1000008061, 9000006153, 10000001273, 10000001281, 10000003468, 10000004890, 10000005761, 10000006999, 10000007114.
+
+Four were looked at, and none was traced to the end. In 19169 a lone primary gets no witness after a cold start; the model ends a server's wait only at a fault, which may be the cause.
+1000002894 and 1000003245 keep unreadable blocks of format 1. In 10000005761 shards were still changing hands 8 s before the end.
+
 ## Not checked
 
 - Many new cases of PostgreSQL and of the coordinators ran two to five times, not 20. So did PostgreSQL's own suites.

@@ -107,7 +107,7 @@ pub struct Beat {
     pub is_nearly_full: bool,
     /// Its disk fails most reads.
     pub fails_reads: bool,
-    /// Its disk is suspect or has yet to be read in full, so it may have damage that nobody has met.
+    /// Its disk is suspect, has yet to be read in full, or has repairs that are not yet durable.
     pub may_hide_damage: bool,
     /// How quickly its disk works.
     pub rates: Rates,

@@ -56,6 +56,7 @@ const REGRESSIONS: &[u64] = &[
     9_000_004_537,
     9_000_006_883,
     10_000_000_415,
+    10_000_005_937,
 ];
 
 fn run_all(seeds: impl ParallelIterator<Item = u64>) -> Totals {

@@ -42,6 +42,7 @@ pub(crate) struct Progress {
 pub(crate) struct DiskWork {
     staged: Ticket,
     synced: Synced,
+    pub last_repair: Ticket,
     /// The last record that each shard waits for, until that is durable.
     awaited: FxHashMap<ShardId, Ticket>,
     /// With when each began.
@@ -65,6 +66,10 @@ pub(crate) struct DiskWork {
 impl DiskWork {
     pub fn new() -> Self {
         Self { purge_due: true, ..Self::default() }
+    }
+
+    pub fn has_sealed_its_repairs(&self) -> bool {
+        self.last_repair <= self.synced.durable
     }
 
     /// Returns the shards that may have waited for this.

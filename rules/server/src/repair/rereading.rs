@@ -103,6 +103,11 @@ impl Cx<'_> {
         self.disk.is_suspect() || self.host.rereading.is_due(self.disk)
     }
 
+    /// Or damage that a power cut would bring back, as a repair counts before it is durable.
+    pub fn may_need_other_copies(&self) -> bool {
+        self.may_hide_damage() || !self.host.work.has_sealed_its_repairs()
+    }
+
     /// A block that was not known to be damaged could not be read.
     pub fn note_failed_read(&mut self) {
         if self.disk.note_failed_read() {

@@ -89,7 +89,7 @@ impl Shards {
             disk_full,
             is_nearly_full: cx.disk.is_nearly_full(),
             fails_reads: cx.host.health.disk().reads().is_failing(),
-            may_hide_damage: cx.may_hide_damage(),
+            may_hide_damage: cx.may_need_other_copies(),
             rates: cx.host.health.disk().rates(),
             write_rates: Since(cx.host.health.disk().write_rates()),
             is_disk_overdue: Since(cx.host.has_overdue_work(cx.now)),

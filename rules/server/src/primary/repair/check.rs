@@ -163,7 +163,7 @@ impl Primary {
         }
         let own = cx.disk.damage(self.shard);
         let mirrored = if self.followers.is_empty() { own } else { mirrored? };
-        let may_hide_damage = cx.may_hide_damage()
+        let may_hide_damage = cx.may_need_other_copies()
             || !self.followers.is_empty()
                 && cx.host.partners.of(self.shard, self.partner).may_hide_damage;
         // A former holder's copy may be the only one that can second an unconfirmed block.

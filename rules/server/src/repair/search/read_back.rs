@@ -82,7 +82,7 @@ impl Cx<'_> {
             tracing::warn!(block = ?addr, "repaired a damaged block{doubt}");
             self.host.counters.repairs += 1;
         }
-        self.apply(shard, &Record::Copy { addr, version, content });
+        self.host.work.last_repair = self.apply(shard, &Record::Copy { addr, version, content });
     }
 
     /// Whether a resync's copy would free bytes of its own version, which this disk has or has kept.
