@@ -51,6 +51,7 @@ Four were looked at, and none was traced to the end. In 19169 a lone primary get
 - The simulator batches as real lanes do only in 400 seeds. See [909](bugs/909-a-review-for-every-shard.md). Its map is no longer at version 5.
 - `a_restarted_server_waits_for_the_partner_that_it_had_proposed` now passes by 166's wait alone. The simulator still covers nominees.
 - `two_unconfirmed_copies_that_differ…` gained a write in e2601ca2, as a disk on which no block reads does not lead again by itself.
+- Since 911's fix, no test reaches the refusal of `volume delete` for a server that cannot hear the coordinators.
 - Three of the deleted tests of a disk's speed have no heir, and only one fault test in CI has `init`'s shards.
 
 ## Leads, from reading
@@ -61,3 +62,12 @@ Four were looked at, and none was traced to the end. In 19169 a lone primary get
 - `touch standby.signal` in an old directory that has the file is no edit, so it may start as a primary. A stray history file cannot be deleted from a volume.
 - A skeleton may have a slot without its snapshot. Half a segment from before a `move` keeps its `.ready`. A gap in the current segment refuses each standby that reconnects.
 - A `settle` behind a timed-out `take` keeps its frame, as in 928. A second `detach` after one that timed out may give `Superseded`.
+- 1033's restartpoint may run `archive_cleanup_command` on a primary. A timeout of the kernel's NBD client would count as its leaving.
+
+## Seen, and not traced
+
+- A standby that was fed by an archive, lost just after its replay and started as a primary, once lacked 8,000 rows that it had replayed. It had confirmed them to nobody.
+- After a lost host, two files that `onecopy_drop_orphans()` had removed come back, until it is called again.
+- A cursor that a function opens inside a temporary table's `INSERT` ends a read-only SQLite connection.
+- The review's case of 880 took 35.5 s beside a search of seeds, and then 8.4 and 13.7 s. That of 863 ran out of time on a disk, and holds on tmpfs.
+  That of 815 no longer holds its order back, since 912's fix gets it past the cut. Those of 834 and 847 need other programs, and were not run on the last build.
