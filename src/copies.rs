@@ -14,6 +14,8 @@ use crate::output::{self, or_dash};
 
 /// The most unreachable processes listed for people. The JSON has them all.
 const LISTED: usize = 20;
+/// How often an audit begins again because a server has joined since it read the map.
+const RESTARTS: u32 = 3;
 
 pub fn locate(Target { volume, block }: Target, global: &Global) -> Result<()> {
     let file = global.current_cluster_file()?;
@@ -27,8 +29,15 @@ pub fn locate(Target { volume, block }: Target, global: &Global) -> Result<()> {
 }
 
 pub fn audit(global: &Global) -> Result<()> {
-    let (file, verified) = global.cluster_file_to_report_on()?;
-    let audit = onecopy_inspect::audit(&file);
+    let mut restarts = 0..RESTARTS;
+    let (audit, verified) = loop {
+        let (file, verified) = global.cluster_file_to_report_on()?;
+        let audit = onecopy_inspect::audit(&file);
+        let has_joined = verified && audit.unreachable.iter().any(Unreachable::is_unlisted);
+        if !has_joined || audit.found_damage() || restarts.next().is_none() {
+            break (audit, verified);
+        }
+    };
     global.print_report(verified, &audit, &describe_audit(&audit)?)?;
     ensure!(
         !audit.found_damage(),

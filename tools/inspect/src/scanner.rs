@@ -34,6 +34,15 @@ pub struct Unreachable {
     pub cause: String,
 }
 
+const UNLISTED: &str = "it is not in this cluster file";
+
+impl Unreachable {
+    /// Whether it is a server that has shards, and was not asked.
+    pub fn is_unlisted(&self) -> bool {
+        self.cause == UNLISTED
+    }
+}
+
 pub struct Scanner<'a> {
     file: &'a ClusterFile,
     pub census: Census,
@@ -332,6 +341,6 @@ fn silent_in(census: &Census) -> impl Iterator<Item = (Cache, String)> {
     let silent = census.servers.iter().filter_map(|(&server, answer)| {
         Some((Cache::Ram(server), answer.as_ref().err()?.to_string()))
     });
-    let unlisted = |server| (Cache::Ram(server), "it is not in this cluster file".into());
+    let unlisted = |server| (Cache::Ram(server), UNLISTED.into());
     silent.chain(census.unlisted().into_iter().map(unlisted))
 }
