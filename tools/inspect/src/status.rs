@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use onecopy_cluster::{ClusterFile, Control, CoordinatorState, CoordinatorStatus, ServerEntry};
 use onecopy_os::file_system::is_memory;
@@ -24,6 +24,9 @@ use crate::words::printable;
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often the servers are asked again, if shards have moved since they answered.
 const RETAKES: usize = 2;
+/// A hand-over has ended by then, even one that waits out a frozen node's lease.
+const HAND_OVER: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(50);
 
 /// The cluster at a glance. The field names are those of `status --json`.
 #[derive(Clone, Debug, Serialize)]
@@ -34,8 +37,8 @@ pub struct Status {
     pub reported: Verdict,
     /// A majority of the coordinators gave the map. Without it, a revoked server may pass for a true one.
     pub verified: bool,
-    /// It is verified, and every shard has both copies in sync, on servers that answered, know of no damage
-    /// and answer calls in time.
+    /// It is verified, and every shard serves with both copies in sync, on servers that answered, know of no
+    /// damage and answer calls in time.
     pub healthy: bool,
     /// It is healthy, every shard is in full service at its usual primary, none is moving, no node
     /// misses a server, and the coordinators have a leader that every server hears, and none that is
@@ -73,11 +76,11 @@ pub struct Status {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Verdict {
-    /// It has both copies in sync.
+    /// It serves, with both copies in sync.
     Healthy,
     /// It serves from one copy, has damage, takes no writes, or lets calls time out.
     Degraded,
-    /// It does not serve, for want of a copy or of the coordinators.
+    /// It does not serve, whatever the reason.
     Unavailable,
     /// It serves, if the servers that answered are to be believed.
     Unverified,
@@ -117,8 +120,20 @@ pub struct Resync {
     pub blocks_copied: u64,
 }
 
-/// Asks every server and coordinator at once. Takes a second or two if some are silent.
+/// Asks every server and coordinator at once. Takes a second or two if some are silent, or if a
+/// mirrored shard does not serve.
 pub fn status(file: &ClusterFile) -> Status {
+    let started = Instant::now();
+    loop {
+        let status = look(file);
+        if !status.may_be_handing_over() || started.elapsed() >= HAND_OVER {
+            return status;
+        }
+        thread::sleep(POLL);
+    }
+}
+
+fn look(file: &ClusterFile) -> Status {
     thread::scope(|scope| {
         let census = scope.spawn(|| Census::take(file, ANSWER_TIMEOUT));
         let control = Control::new(file).with_timeout(ANSWER_TIMEOUT);
@@ -164,21 +179,14 @@ impl Status {
         map: Option<ClusterMap>,
     ) -> Self {
         let (shards, damage) = (Shards::of(&census), Damage::of(&census));
-        let has_leader = coordinators.iter().any(|it| it.leader);
-        let is_halted = shards.not_serving.iter().any(|shard| {
-            let primary = census.map.shards[shard.0 as usize].primary;
-            !has_leader || census.status_of(primary).is_some_and(|it| it.misses_coordinators)
-        });
-        let healthy = shards.unprotected.is_empty()
+        let is_whole = shards.unprotected.is_empty()
             && damage.is_empty()
             && shards.full == 0
-            && !is_halted
             && !census.present().any(|it| it.has_timeouts.0);
-        let stopped = |shard| shards.not_serving.binary_search(shard).is_ok();
-        let reported = match (healthy, is_halted || shards.unprotected.iter().any(stopped)) {
-            (true, _) => Verdict::Healthy,
-            (false, false) => Verdict::Degraded,
-            (false, true) => Verdict::Unavailable,
+        let reported = match (shards.not_serving.is_empty(), is_whole) {
+            (true, true) => Verdict::Healthy,
+            (true, false) => Verdict::Degraded,
+            (false, _) => Verdict::Unavailable,
         };
         let is_in_doubt = map.is_none() && reported != Verdict::Unavailable;
         let verdict = if is_in_doubt { Verdict::Unverified } else { reported };
@@ -199,7 +207,6 @@ impl Status {
             settled: verdict == Verdict::Healthy
                 && coordinated
                 && census.present().all(|server| server.unreached_partners.is_empty())
-                && shards.not_serving.is_empty()
                 && shards.displaced + shards.moving == 0,
             trial: file.is_trial() || census.present().any(|it| is_memory(&it.device)),
             warnings: Vec::new(),
@@ -216,6 +223,13 @@ impl Status {
         };
         status.warnings = warnings(&status, &census);
         status
+    }
+
+    /// Whether some shards do not serve, and may only be on their way to their mirrors.
+    fn may_be_handing_over(&self) -> bool {
+        let Shards { not_serving, unprotected, .. } = &self.shards;
+        let is_mirrored = |shard| unprotected.binary_search(shard).is_err();
+        self.verified && !not_serving.is_empty() && not_serving.iter().all(is_mirrored)
     }
 
     /// Whether a majority of the coordinators follows a leader.

@@ -200,3 +200,21 @@ fn ok_to_stop_asks_again_if_a_partner_answered_before_its_shards_moved_to_it() {
     fake.change(|world| world.early_statuses = 1);
     assert_eq!(last_copies(&fake.file, &[ServerId(1)]).unwrap(), []);
 }
+
+#[test]
+fn a_mirrored_shard_that_does_not_serve_makes_the_cluster_unavailable() {
+    let fake = Fake::with_coordinator(2);
+    assert!(status(&fake.file).healthy);
+    fake.change(|world| world.stopped_statuses = usize::MAX);
+    let status = status(&fake.file);
+    assert_eq!((status.verdict, status.healthy), (Verdict::Unavailable, false));
+    assert_eq!((status.shards.not_serving.len(), status.shards.unprotected.len()), (1, 0));
+}
+
+#[test]
+fn status_waits_for_the_end_of_a_hand_over() {
+    let fake = Fake::with_coordinator(2);
+    fake.change(|world| world.stopped_statuses = 2);
+    let status = status(&fake.file);
+    assert!(status.healthy && status.shards.not_serving.is_empty(), "{:?}", status.warnings);
+}

@@ -181,7 +181,13 @@ impl Server {
     }
 
     fn shard_status(&self, io: &ServerIo<'_>, shard: &Shard) -> ShardStatus {
+        // A lease needs neither the coordinators' disks nor a stored epoch, but every write does.
+        let commits_nothing = shard.lacks_witness_for(CUT_OFF_AFTER, &self.host.stalls)
+            || !io.net.has_stored(self.host.epoch);
         let duty = match &shard.role {
+            Role::Primary(it) if commits_nothing && it.duty(io.now) == Duty::Serving => {
+                Duty::Starting
+            }
             Role::Primary(primary) => primary.duty(io.now),
             Role::Mirror(_) if shard.entry.mirror == Some(self.host.me) => Duty::Mirroring,
             Role::Mirror(_)

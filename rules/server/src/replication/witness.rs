@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use onecopy_map_rules::witness::{Tally, Witnessed, floor_of};
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::timing::TICK;
+use onecopy_protocol::timing::{Stalls, TICK};
 use onecopy_wire::map::{Change, Proposal};
 use onecopy_wire::notes::{MAX_NOTED, Note, Promise, ShardNote, ShardPromise};
 use onecopy_wire::peer::PeerMessage;
@@ -126,6 +126,12 @@ impl Shard {
     /// `None` until one has. The map's own floor trails it.
     pub(crate) fn witnessed_floor(&self) -> Option<Version> {
         self.notes.highest.map(|highest| floor_of(&self.entry, highest))
+    }
+
+    /// Whether its writes wait for the coordinators, who have witnessed none for so long.
+    pub(crate) fn lacks_witness_for(&self, time: Duration, stalls: &Stalls) -> bool {
+        self.primary().is_some_and(|it| it.unwitnessed().is_some())
+            && self.notes.owed_since.is_some_and(|since| stalls.waited(since) >= time)
     }
 
     fn take_due_note(&mut self, cx: &mut Cx<'_>) -> Option<ShardNote> {

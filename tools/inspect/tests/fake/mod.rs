@@ -49,6 +49,8 @@ pub struct World {
     pub early_statuses: usize,
     /// So many are from an earlier term, in which it only mirrored.
     pub mirrors_statuses: usize,
+    /// In so many, its first shard has both copies and does not serve.
+    pub stopped_statuses: usize,
     /// The blocks that each server cannot read, and whether they are lost.
     pub damaged: BTreeMap<(ServerId, BlockAddr), bool>,
     /// Blocks that move to their other place, under a new token, after every question.
@@ -224,6 +226,13 @@ impl World {
                     (entry.term.0, entry.revision) = (entry.term.0 - 1, entry.revision - 1);
                     shard.duty = Duty::Mirroring;
                 }
+                Answer::Status(Box::new(status))
+            }
+            Query::Status if server == ServerId(0) && self.stopped_statuses > 0 => {
+                self.stopped_statuses -= 1;
+                let mut status = self.status(server);
+                let led = status.shards.iter_mut().find(|it| it.duty == Duty::Serving);
+                led.unwrap().duty = Duty::Starting;
                 Answer::Status(Box::new(status))
             }
             Query::Status => Answer::Status(Box::new(self.status(server))),
