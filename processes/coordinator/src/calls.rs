@@ -72,8 +72,9 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
             let judged = leads.then(|| {
                 let ledger = node.machine.ledger.borrow();
                 let map = ledger.state.map();
+                let findings = node.judge.lock().findings(node.uptime(), map);
                 (
-                    node.judge.lock().findings(node.uptime(), map),
+                    crate::space::with_lasting_cuts(node, findings),
                     Outlook::of(map, &node.disks.reports()),
                 )
             });

@@ -27,7 +27,7 @@ use crate::framed::{Ended, Framed};
 use crate::node::Node;
 use crate::notes::{self, Arrival};
 use crate::runs::ServerLock;
-use crate::{calls, echoes, leading, rights, set_back, tunnels};
+use crate::{calls, echoes, leading, rights, set_back, space, tunnels};
 
 /// How many frames of one link's proposals may be uncommitted. Later ones are gathered into one, and
 /// only when that is full is the link no longer read. A server repeats its proposals during a slow
@@ -220,6 +220,7 @@ async fn propose(node: &Node, server: ServerId, mut proposals: Vec<Proposal>) ->
         let ledger = node.machine.ledger.borrow();
         let (map, shard) = (ledger.state.map(), it.shard.0 as usize);
         rights::concerns(server, it, map)
+            && !matches!(it.change, Change::Absent(id) if space::is_cut_from(node, id, server))
             && !map.shards.get(shard).is_some_and(|entry| node.refusers.forbids(entry, it.change))
     });
     if node.proposals.submit(proposals).await { shards } else { BTreeSet::new() }

@@ -4,8 +4,10 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onecopy_map_rules::space::Reports;
+use onecopy_map_rules::space::{Reports, are_cut_apart};
+use onecopy_protocol::timing::LOST_AFTER;
 use onecopy_wire::ServerId;
+use onecopy_wire::health::{Evidence, Finding, State};
 use onecopy_wire::space::SpaceReport;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -38,6 +40,26 @@ impl Disks {
     pub fn reports(&self) -> Arc<Reports> {
         Arc::clone(&self.reports.lock())
     }
+}
+
+/// Whether `server` runs, and is only cut from this `partner`. It is then not absent.
+pub fn is_cut_from(node: &Node, server: ServerId, partner: ServerId) -> bool {
+    let runs = |id| node.heartbeats.age(id).is_some_and(|age| age < LOST_AFTER);
+    are_cut_apart(&node.disks.reports(), server, partner) && runs(server) && runs(partner)
+}
+
+/// Adds the cuts that have outlasted the shards of their two servers.
+pub fn with_lasting_cuts(node: &Node, mut findings: Vec<Finding>) -> Vec<Finding> {
+    for (&server, report) in node.disks.reports().iter() {
+        let mut diallers = report.unreached.0.range(..server);
+        if let Some(&partner) = diallers.find(|&&it| is_cut_from(node, server, it))
+            && findings.iter().all(|it| it.server != server)
+        {
+            let (state, evidence) = (State::Rejoining, Evidence::Cut);
+            findings.push(Finding { server, state, partner, evidence, back_off: Duration::ZERO });
+        }
+    }
+    findings
 }
 
 pub async fn plan_while_leading(node: &Node) -> Infallible {

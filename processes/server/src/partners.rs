@@ -1,6 +1,9 @@
 //! Keeps a lane's links, one with each lane of a partner that it needs. The lower id dials.
+//!
+//! A link that was given up in a lasting cut is still dialled now and then, until its server answers.
+//! Meanwhile the coordinators give the two no shard to share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use onecopy_cluster::ClusterFile;
@@ -9,6 +12,7 @@ use onecopy_os::clock;
 use onecopy_protocol::timing::REDIAL;
 use onecopy_wire::frame::{Caller, PartnerHello};
 use onecopy_wire::lanes::{LaneTable, Route, ServerLane};
+use onecopy_wire::map::Servers;
 use onecopy_wire::{LaneId, Member, ServerId, Time};
 
 use crate::network::Remote;
@@ -29,6 +33,15 @@ struct Partner {
     state: State,
     pause: Duration,
     route: Route,
+    /// When the link was last up or its server answered, or else when it was first needed.
+    reached: Time,
+    is_needed: bool,
+}
+
+impl Partner {
+    fn down_for(&self, now: Time) -> Duration {
+        if matches!(self.state, State::Up { .. }) { Duration::ZERO } else { now - self.reached }
+    }
 }
 
 /// Why a server's dial is turned down.
@@ -47,23 +60,61 @@ pub struct Partners {
     me: Member,
     lane: (LaneId, LaneTable),
     /// With the addresses of the servers that have joined since it was written.
-    pub file: ClusterFile,
+    file: ClusterFile,
+    /// Those that are absent or draining, and so are given no shard anyway.
+    closed: BTreeSet<ServerId>,
     by_id: BTreeMap<ServerLane, Partner>,
 }
 
 impl Partners {
     pub fn new(me: Member, lane: (LaneId, LaneTable), file: ClusterFile) -> Self {
-        Self { me, lane, file, by_id: BTreeMap::new() }
+        Self { me, lane, file, closed: BTreeSet::new(), by_id: BTreeMap::new() }
+    }
+
+    pub fn learn_servers(&mut self, servers: &Servers) {
+        self.file.learn_servers(servers);
+        let closed = servers.by_id.iter().filter(|(_, it)| it.is_draining || it.is_absent());
+        self.closed = closed.map(|(&id, _)| id).collect();
     }
 
     pub fn add(&mut self, peer: ServerLane, route: Route) {
-        let state = State::Down { dial_at: Time::ZERO };
-        self.by_id.insert(peer, Partner { state, pause: Duration::ZERO, route });
+        let (state, reached) = (State::Down { dial_at: Time::ZERO }, clock::now());
+        let new = Partner { state, pause: Duration::ZERO, route, reached, is_needed: true };
+        let partner = self.by_id.entry(peer).or_insert(new);
+        (partner.route, partner.is_needed) = (route, true);
+        if let State::Down { dial_at } = &mut partner.state {
+            *dial_at = Time::ZERO;
+        }
     }
 
     pub fn remove(&mut self, peer: ServerLane, links: &mut Links<Remote>) {
         self.hang_up(peer, links);
-        self.by_id.remove(&peer);
+        // The other end may have begun to count a moment earlier.
+        let lasting = self.file.remirror_after / 2;
+        match self.by_id.get_mut(&peer) {
+            Some(partner) if partner.down_for(clock::now()) > lasting => partner.is_needed = false,
+            _ => _ = self.by_id.remove(&peer),
+        }
+    }
+
+    /// A server has dialled or answered, if only with a refusal.
+    pub fn note_reached(&mut self, server: ServerId, links: &mut Links<Remote>) {
+        let mut unneeded = Vec::new();
+        for (&peer, partner) in self.by_id.iter_mut().filter(|it| it.0.server == server) {
+            partner.reached = clock::now();
+            unneeded.extend((!partner.is_needed).then_some(peer));
+        }
+        unneeded.into_iter().for_each(|peer| self.remove(peer, links));
+    }
+
+    /// The servers with which a link has been down for `remirror_after`.
+    pub fn unreached(&self, now: Time) -> BTreeSet<ServerId> {
+        let down = self.by_id.iter().filter(|(_, it)| it.down_for(now) >= self.file.remirror_after);
+        down.map(|(peer, _)| peer.server).collect()
+    }
+
+    pub fn needs(&self, peer: ServerLane) -> bool {
+        self.by_id.get(&peer).is_some_and(|it| it.is_needed)
     }
 
     pub fn ids(&self) -> Vec<ServerLane> {
@@ -80,7 +131,7 @@ impl Partners {
 
     /// Whether `caller` may come in on `link`.
     pub fn check_caller(&self, caller: ServerLane, link: LinkId) -> Result<(), Unwelcome> {
-        if caller.server >= self.me.server || !self.by_id.contains_key(&caller) {
+        if caller.server >= self.me.server || !self.needs(caller) {
             return Err(Unwelcome::NoPartner { me: self.me.server, caller });
         }
         if self.open_link(caller) > Some(link) { Err(Unwelcome::Overtaken) } else { Ok(()) }
@@ -119,7 +170,11 @@ impl Partners {
         } else {
             (partner.pause * 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
         };
-        partner.state = State::Down { dial_at: now + partner.pause };
+        let pause = if partner.is_needed { partner.pause } else { REDIAL };
+        partner.state = State::Down { dial_at: now + pause };
+        if open_for.is_some() {
+            partner.reached = now;
+        }
         open_for.is_some()
     }
 
@@ -135,6 +190,7 @@ impl Partners {
     pub fn dial(&mut self, now: Time, links: &mut Links<Remote>) {
         for (&peer, partner) in self.by_id.range_mut(ServerLane::first_of(self.me.server)..) {
             if matches!(partner.state, State::Down { dial_at } if dial_at <= now)
+                && (partner.is_needed || !self.closed.contains(&peer.server))
                 && let Ok(entry) = self.file.server(peer.server)
             {
                 let ((lane, table), route) = (self.lane.clone(), partner.route);

@@ -27,6 +27,12 @@ const BYTES_PER_BLOCK: u64 = BLOCK_SIZE as u64 * 65 / 64;
 /// The last report of each server that has made one to this leader.
 pub type Reports = BTreeMap<ServerId, SpaceReport>;
 
+/// Whether each of two servers says that it cannot link with the other. One that has restarted says no such thing.
+pub fn are_cut_apart(reports: &Reports, one: ServerId, other: ServerId) -> bool {
+    let misses = |by, id| reports.get(&by).is_some_and(|it| it.unreached.0.contains(&id));
+    misses(one, other) && misses(other, one)
+}
+
 /// What a leader knows of the disks when it decides.
 pub struct Survey {
     /// As they stand.

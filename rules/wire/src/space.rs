@@ -1,10 +1,11 @@
 //! How large a server's disk is, and what it holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::ShardId;
+use crate::version::Since;
+use crate::{ServerId, ShardId};
 
 /// The tier that holds all of a server's blocks, in bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,4 +39,6 @@ pub struct SpaceReport {
     pub is_nearly_full: bool,
     /// How many blocks it has of each shard, be that copy whole, on its way or left over.
     pub blocks: BTreeMap<ShardId, u64>,
+    /// The servers with which it has failed to link for `remirror_after`, and ever since.
+    pub unreached: Since<6, BTreeSet<ServerId>>,
 }

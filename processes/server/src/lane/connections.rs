@@ -85,6 +85,7 @@ impl Lane {
 
     fn admit_partner(&mut self, link: LinkId, hello: &PartnerHello) {
         let peer = hello.origin();
+        self.note_partner_reached(peer);
         // A server that should not dial is refused below, and its table is not believed.
         if peer.server < self.process.me.server
             && !self.machine.apply(|server, io| server.on_peer_lanes(io, peer.server, &hello.table))
@@ -128,10 +129,19 @@ impl Lane {
     /// A partner has let this lane's dial in.
     pub(super) fn on_welcome(&mut self, link: LinkId, remote: Remote, member: Member) {
         let Remote::Partner(peer) = remote else { unreachable!("a lane dials only partners") };
+        self.note_partner_reached(peer);
+        if !self.machine.net.partners.needs(peer) {
+            return;
+        }
         match self.machine.server.may_link(member, peer.lane) {
             true => self.on_partner_up(link, peer, member),
             false => self.lose_partner(peer, &STILL_LINKED),
         }
+    }
+
+    fn note_partner_reached(&mut self, peer: ServerLane) {
+        let Network { partners, links, .. } = &mut self.machine.net;
+        partners.note_reached(peer.server, links);
     }
 
     fn on_partner_up(&mut self, link: LinkId, peer: ServerLane, member: Member) {
@@ -145,6 +155,11 @@ impl Lane {
     pub(super) fn on_closed(&mut self, link: LinkId, remote: Remote, error: &NetError) {
         self.process.complaints.note_end(remote, self.origins.at(link), error);
         self.forget(link, remote, error);
+        if let (Remote::Partner(peer), NetError::OtherLanes(_) | NetError::Refused(_)) =
+            (remote, error)
+        {
+            self.note_partner_reached(peer);
+        }
         if let (Remote::Partner(peer), NetError::OtherLanes(table)) = (remote, error) {
             self.machine.apply(|server, io| server.on_peer_lanes(io, peer.server, table));
         }

@@ -160,7 +160,7 @@ impl Lane {
 
     fn on_map(&mut self, update: MapUpdate) {
         if let Some(servers) = &update.servers {
-            self.machine.net.partners.file.learn_servers(servers);
+            self.machine.net.partners.learn_servers(servers);
         }
         if update.version.is_some() {
             self.machine.net.links.dismiss_outdated();
@@ -208,7 +208,9 @@ impl Lane {
         if now >= self.next_space_report {
             self.next_space_report = now + KEEPALIVE;
             let (lane, lanes) = (LaneId(self.to_front.lane as _), self.process.mailboxes.len());
-            self.process.map_link.report_space(lane, lanes, self.machine.store.space_report());
+            let mut report = self.machine.store.space_report();
+            report.unreached.0 = self.machine.net.partners.unreached(now);
+            self.process.map_link.report_space(lane, lanes, report);
         }
     }
 

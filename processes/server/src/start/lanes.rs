@@ -51,7 +51,7 @@ impl Site<'_> {
         for (id, (parts, mut store)) in table.lanes().zip(parts.into_iter().zip(stores)) {
             let (process, me) = (Arc::clone(self.process), self.process.me);
             let mut partners = Partners::new(me, (id, table.clone()), self.file.clone());
-            partners.file.learn_servers(&self.map.servers);
+            partners.learn_servers(&self.map.servers);
             let links = self.front_links.sibling(&parts.poller);
             let mut net = Network {
                 note_reader: Arc::new(NoteReader {

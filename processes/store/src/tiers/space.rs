@@ -40,7 +40,7 @@ impl Tiers {
         let shards = self.flash.index().shards().chain(self.lowest().index().shards());
         let blocks = shards.map(|shard| (shard, self.blocks(shard))).filter(|it| it.1 > 0);
         let (space, is_nearly_full) = (self.space(), self.is_nearly_full());
-        SpaceReport { space, is_nearly_full, blocks: blocks.collect() }
+        SpaceReport { space, is_nearly_full, blocks: blocks.collect(), ..Default::default() }
     }
 
     /// The tier that must hold every block.

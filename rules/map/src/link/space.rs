@@ -18,12 +18,16 @@ pub struct SpaceReporter {
 impl SpaceReporter {
     /// Takes the part of one of `lanes`. Once each has given one, returns the whole if it is news.
     pub fn note(&mut self, lane: LaneId, lanes: usize, part: SpaceReport) -> Option<&SpaceReport> {
-        let mut whole = SpaceReport { blocks: BTreeMap::new(), ..part };
+        let mut whole =
+            SpaceReport { blocks: BTreeMap::new(), unreached: Default::default(), ..part };
         self.lanes.insert(lane, part);
         if self.lanes.len() < lanes {
             return None;
         }
-        whole.blocks.extend(std::mem::take(&mut self.lanes).into_values().flat_map(|it| it.blocks));
+        for part in std::mem::take(&mut self.lanes).into_values() {
+            whole.blocks.extend(part.blocks);
+            whole.unreached.0.extend(part.unreached.0);
+        }
         let is_news = self.told.as_ref().is_none_or(|told| differ(told, &whole));
         is_news.then(|| &*self.told.insert(whole))
     }
@@ -37,6 +41,7 @@ impl SpaceReporter {
 fn differ(old: &SpaceReport, new: &SpaceReport) -> bool {
     let changes = old.blocks.values().zip(new.blocks.values()).map(|(old, &new)| old.abs_diff(new));
     old.is_nearly_full != new.is_nearly_full
+        || old.unreached != new.unreached
         || !old.blocks.keys().eq(new.blocks.keys())
         || changes.sum::<u64>() > old.blocks.values().sum::<u64>() / PRECISION
         || old.space.capacity.abs_diff(new.space.capacity) > old.space.capacity / PRECISION

@@ -9,7 +9,7 @@ use onecopy_wire::map::{ClusterMap, ShardEntry, Standing};
 use onecopy_wire::space::Space;
 
 use crate::SHARDS_LED;
-use crate::space::{CEILING, Reports, held};
+use crate::space::{CEILING, Reports, are_cut_apart, held};
 
 /// Shares may be off by one part in so many, where that saves a link.
 const LINK_WORTH: usize = 24;
@@ -124,9 +124,16 @@ impl<'a> Layout<'a> {
         Some(held(reports.get(&id)?, entry.shard))
     }
 
-    /// Whether `newcomer` could take the place of `leaver`, by its domain.
+    pub fn are_cut_apart(&self, one: ServerId, other: ServerId) -> bool {
+        self.reports.is_some_and(|it| are_cut_apart(it, one, other))
+    }
+
+    /// Whether `newcomer` could take the place of `leaver`, by its domain and its links.
     pub fn could_replace(&self, entry: &ShardEntry, leaver: ServerId, newcomer: &Holder) -> bool {
-        !entry.involves(newcomer.id) && newcomer.domain != self[entry.partner_of(leaver)].domain
+        let stayer = entry.partner_of(leaver);
+        !entry.involves(newcomer.id)
+            && newcomer.domain != self[stayer].domain
+            && !self.are_cut_apart(stayer, newcomer.id)
     }
 
     /// The same, and by its room.

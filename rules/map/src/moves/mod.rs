@@ -16,7 +16,7 @@ use onecopy_wire::map::{ClusterMap, MapUpdate, ShardEntry, Standing};
 use self::layout::Layout;
 use super::NOBODY;
 use super::members::assert_stays_valid;
-use crate::space::{ALIKE, CEILING, OVERRUN, Reports, TIGHT};
+use crate::space::{ALIKE, CEILING, OVERRUN, Reports, TIGHT, are_cut_apart};
 
 /// Starts the moves that are due and calls off those that are not. Adds the changes to `update`.
 pub(super) fn plan(map: &mut ClusterMap, reports: Option<&Reports>, update: &mut MapUpdate) {
@@ -49,11 +49,17 @@ pub(super) fn are_due(map: &ClusterMap, reports: &Reports) -> bool {
     !suits_as_formed(map, Some(reports)) && planned(map, Some(reports)) != map.shards
 }
 
-/// The first placement stands until a server changes, if the disks are alike and none is tight.
+/// The first placement stands until a server changes, if the disks are alike, none is tight and no
+/// link is cut.
 fn suits_as_formed(map: &ClusterMap, reports: Option<&Reports>) -> bool {
     let mut disks = reports.into_iter().flat_map(Reports::values).map(|it| it.space);
     let largest = disks.clone().map(|it| it.size).max().unwrap_or_default();
+    let has_cut = |all: &Reports| {
+        all.iter()
+            .any(|(&id, it)| it.unreached.0.iter().any(|&other| are_cut_apart(all, id, other)))
+    };
     map.servers.revision == 0
+        && !reports.is_some_and(has_cut)
         && disks
             .all(|it| it.size as f64 >= largest as f64 * (1.0 - ALIKE) && it.fullness() <= TIGHT)
 }
@@ -95,8 +101,11 @@ impl Layout<'_> {
                 && stayer.domain != leaver.domain
                 && self.would_take_back(entry, leaver, newcomer);
             // Only the stayer makes the copy, and one that is being replaced may never return.
-            let is_stuck = !stayer.is_open() && !entry.has_in_sync(stayer.id);
-            let is_unfit = !newcomer.is_open() || stayer.domain == newcomer.domain;
+            let is_stuck = !stayer.is_open() && !entry.has_in_sync(stayer.id)
+                || self.is_lost_to(entry, stayer.id);
+            let is_unfit = !newcomer.is_open()
+                || stayer.domain == newcomer.domain
+                || self.are_cut_apart(stayer.id, newcomer.id);
             if is_unfit || is_stuck || is_needless {
                 self.redirect(shard, leaver.id, None);
             }
@@ -195,7 +204,8 @@ impl Layout<'_> {
 
     /// Whether the shard has given up waiting for this server.
     fn is_lost_to(&self, entry: &ShardEntry, id: ServerId) -> bool {
-        !entry.has_in_sync(id) && self[id].standing == Standing::Absent
+        let is_cut_off = || self.are_cut_apart(id, entry.partner_of(id));
+        !entry.has_in_sync(id) && (self[id].standing == Standing::Absent || is_cut_off())
     }
 }
 

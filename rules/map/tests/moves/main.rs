@@ -23,6 +23,8 @@ struct Cluster {
     /// Those of the first servers, which have reported. With none, space plays no part.
     disks: Vec<Space>,
     shard_blocks: u64,
+    /// The first of each says that it cannot link with the second.
+    unreached: Vec<(u32, u32)>,
 }
 
 impl Cluster {

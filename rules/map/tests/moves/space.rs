@@ -49,6 +49,9 @@ impl Cluster {
         for it in reports.values_mut() {
             it.space.used = it.blocks.values().sum::<u64>() * BLOCK_SIZE as u64;
         }
+        for &(by, other) in &self.unreached {
+            reports.get_mut(&ServerId(by)).unwrap().unreached.0.insert(ServerId(other));
+        }
         reports
     }
 
@@ -315,4 +318,25 @@ mod timings {
             }
         }
     }
+}
+
+#[test]
+fn two_servers_that_are_cut_apart_share_no_shard_until_either_says_otherwise() {
+    let mut cluster = Cluster::on_disks(&[100; 4], 4, 0.1);
+    let is_shared = |it: &&ShardEntry| it.involves(ServerId(0)) && it.involves(ServerId(1));
+    let shared = |it: &Cluster| Vec::from_iter(it.shards().iter().filter(is_shared).copied());
+    for entry in shared(&cluster) {
+        cluster.propose(entry, members(entry.home[0], None));
+    }
+    cluster.unreached = vec![(0, 1)];
+    assert_eq!(cluster.replan(), 0);
+    cluster.unreached.push((1, 0));
+    cluster.replan();
+    assert_eq!((cluster.unprotected(), shared(&cluster)), (0, vec![]));
+    cluster.order(None, &[3]).unwrap();
+    cluster.replan();
+    assert!(cluster.state.map().has_retired(ServerId(3)) && shared(&cluster).is_empty());
+    cluster.unreached.remove(0);
+    cluster.replan();
+    cluster.assert_even(0..3);
 }
