@@ -16,4 +16,17 @@ The first write that a lane is given starts those trials, which go ahead of call
 
 **Cost.** After a start, each lane of a suspect disk writes nine spare blocks, one a tick at most. Writes that have no mirror wait for them.
 
-**Left.** A disk that has shown no error is trusted, and so is one that spoils under three quarters of its blocks, whenever its last trial was good.
+## A disk that spoils only some blocks
+
+Trials still cleared a disk that spoils under three quarters. Case loss/lone_suspect_disk_spoils_some_writes.py spoils one write in three, and 40 of 256 acknowledged blocks were lost.
+
+**Fix.** A suspect disk with no mirror turns each write away, puts its bytes in a spare place and reads them back, as for a repair. The next attempt takes that very place, so the protocol is unchanged. The case now loses none of 256.
+
+**Tests.** `a_suspect_disk_that_loses_some_of_its_writes_loses_none_that_it_took_alone` fails without the guard. `a_write_takes_the_place_that_was_kept_for_it_and_others_are_freed` covers the store.
+Three tests of older guards now switch this one off too, as it saves their writes.
+
+**What lost,** on paper. Stricter trials are still only a sample. Reading a block back after it is ordered cannot replace it once a later write of it is staged. Writing a commit again in place never gets past a bad sector.
+
+**Cost.** Such a write takes two syncs, a read and two round trips. It was not timed.
+
+**Left.** A disk that is not yet suspect is trusted. So are the writes that were already ordered when the mirror failed.

@@ -262,6 +262,8 @@ pub enum Guard {
     WorseDiskAccusesNobody,
     /// 20: a disk that fails its reads orders no write unless a mirror takes it too.
     FailingDiskNeedsMirror,
+    /// 20: a suspect disk with no mirror orders a write only once it has given those bytes back.
+    LoneWriteIsReadBack,
     /// 20: only good reads of the kind that failed end a disk's failing.
     ReadsClearOwnKind,
     /// 30: only one process of a server may propose, and a second one exits.

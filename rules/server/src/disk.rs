@@ -308,6 +308,16 @@ pub trait Disk {
     /// and is not written again. Otherwise the place is freed.
     fn write_and_read_back(&mut self, shard: ShardId, addr: BlockAddr, it: Content<'_>, tag: u64);
 
+    /// Keeps the place of the good result that is being handled. The next write of that block with
+    /// those bytes takes it.
+    fn keep_spare(&mut self);
+
+    /// Whether such a place is kept.
+    fn has_spare(&self, addr: BlockAddr, checksum: Checksum) -> bool;
+
+    /// Frees it, if it is.
+    fn free_spare(&mut self, addr: BlockAddr, checksum: Checksum);
+
     /// Starts to read some of the store's own bookkeeping. The result comes back with `tag`, and
     /// says only whether it is [`Loaded::Unreadable`].
     fn probe(&mut self, tag: u64);

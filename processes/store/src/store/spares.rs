@@ -4,7 +4,8 @@
 
 use std::collections::VecDeque;
 
-use onecopy_wire::{BlockAddr, Content, ShardId, Version};
+use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Version};
+use rustc_hash::FxHashMap;
 
 use super::Store;
 use crate::format::{Body, Entry, Location, Place, Sum};
@@ -16,6 +17,8 @@ pub struct Spares {
     unflushed: VecDeque<(u64, u64, Request)>,
     /// The read whose result the server is handling, and whether it gave the bytes.
     offered: Option<(Request, bool)>,
+    /// Those that have been read back, and wait for their writes.
+    kept: FxHashMap<(BlockAddr, Checksum), Location>,
 }
 
 impl Spares {
@@ -30,6 +33,11 @@ impl Spares {
             *is_good && it.addr == addr && it.place.location().map(|it| it.sum) == sum
         };
         self.offered.take_if(fits)?.0.place.location()
+    }
+
+    /// The same, of those that are kept.
+    pub fn take_kept(&mut self, addr: BlockAddr, checksum: Checksum) -> Option<Location> {
+        self.kept.remove(&(addr, checksum))
     }
 }
 
@@ -68,6 +76,26 @@ impl Store {
         if read.request.owner == Owner::Spare {
             self.free_spare();
             self.spares.offered = Some((read.request, !read.has_failed()));
+        }
+    }
+
+    pub(crate) fn keep_spare(&mut self) {
+        let (read, _) = self.spares.offered.take_if(|it| it.1).expect("a good result is handled");
+        let Some(location @ Location { sum: Sum::Checksum(sum), .. }) = read.place.location()
+        else {
+            unreachable!("a spare place has bytes and a checksum")
+        };
+        self.free_kept_spare(read.addr, Checksum(sum));
+        self.spares.kept.insert((read.addr, Checksum(sum)), location);
+    }
+
+    pub(crate) fn has_spare(&self, addr: BlockAddr, checksum: Checksum) -> bool {
+        self.spares.kept.contains_key(&(addr, checksum))
+    }
+
+    pub(crate) fn free_kept_spare(&mut self, addr: BlockAddr, checksum: Checksum) {
+        if let Some(Location { slot, .. }) = self.spares.take_kept(addr, checksum) {
+            self.slots.retire(slot, 0);
         }
     }
 

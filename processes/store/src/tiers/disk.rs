@@ -94,6 +94,18 @@ impl Disk for Tiers {
         self.flash.write_and_read_back(shard, addr, it, tag);
     }
 
+    fn keep_spare(&mut self) {
+        self.flash.keep_spare();
+    }
+
+    fn has_spare(&self, addr: BlockAddr, checksum: Checksum) -> bool {
+        self.flash.has_spare(addr, checksum)
+    }
+
+    fn free_spare(&mut self, addr: BlockAddr, checksum: Checksum) {
+        self.flash.free_kept_spare(addr, checksum);
+    }
+
     fn probe(&mut self, tag: u64) {
         // The disk behind flash holds most blocks, so it is the one to doubt.
         self.backing.as_mut().map_or(&mut self.flash, |backing| &mut backing.disk).probe(tag);

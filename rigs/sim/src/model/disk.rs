@@ -76,9 +76,11 @@ pub struct SimDisk {
     pub landings: Vec<Landing>,
     pub strays: usize,
     /// The block whose spare bytes have just been read back.
-    pub spare: Option<BlockAddr>,
+    pub spare: Option<(BlockAddr, Checksum)>,
+    /// Those that wait for their writes, until the process ends.
+    pub kept_spares: Vec<(BlockAddr, Checksum)>,
     /// The reads that are of spare bytes.
-    spare_reads: BTreeMap<(LaneId, u64), ShardId>,
+    spare_reads: BTreeMap<(LaneId, u64), (ShardId, Checksum)>,
     /// It has no room while this many records are not durable.
     pub reserve: Option<usize>,
     /// If it has a flash cache, the blocks that have earned a place there by a read.
@@ -251,8 +253,7 @@ impl SimDisk {
             self.unpublished.insert(self.last_ticket, (shard, addr, cell));
         }
         let (releases, notes) = Default::default();
-        let is_read_back =
-            matches!(record, Record::Copy { addr, .. } if self.spare.take() == Some(addr));
+        let is_read_back = matches!(record, Record::Copy { addr, .. } if self.spare.take().is_some_and(|it| it.0 == addr));
         self.unsynced.push_back(Staged {
             shard,
             record,
@@ -335,6 +336,12 @@ impl Disk for SimDisk {
             self.judge(ensure(!(adds && self.full), Promise::Contract, overrun));
         }
         self.visible.shard_mut(shard).state.note(record);
+        let has_spare = match *record {
+            Record::Write { addr, content: Some(it), .. } => {
+                self.kept_spares.extract_if(.., |kept| *kept == (addr, it.checksum)).count() > 0
+            }
+            _ => false,
+        };
         let (record, block) = match record.clone() {
             Record::Write { addr, version, id, content } => {
                 let cell = Cell::of(version, content);
@@ -352,7 +359,9 @@ impl Disk for SimDisk {
                 (Record::Mark { position, term, complete, receipts }, None)
             }
         };
-        self.stage_cell(shard, record, block)
+        let ticket = self.stage_cell(shard, record, block);
+        self.unsynced.back_mut().expect("it was just staged").is_read_back |= has_spare;
+        ticket
     }
 
     fn stage_missing(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
@@ -399,8 +408,20 @@ impl Disk for SimDisk {
         let cell = Cell::of(Version::ZERO, Some(it));
         let refusal = || format!("a spare copy of {addr:?} is damaged, or has no room");
         self.judge(ensure(cell.is_good() && self.has_room(), Promise::Contract, refusal));
-        self.spare_reads.insert((self.lane, tag), shard);
+        self.spare_reads.insert((self.lane, tag), (shard, it.checksum));
         self.start_read(addr, cell, tag);
+    }
+
+    fn keep_spare(&mut self) {
+        self.kept_spares.push(self.spare.take().expect("a good result is handled"));
+    }
+
+    fn has_spare(&self, addr: BlockAddr, checksum: Checksum) -> bool {
+        self.kept_spares.contains(&(addr, checksum))
+    }
+
+    fn free_spare(&mut self, addr: BlockAddr, checksum: Checksum) {
+        self.kept_spares.retain(|&it| it != (addr, checksum));
     }
 
     fn probe(&mut self, tag: u64) {

@@ -133,7 +133,8 @@ fn those_runs_find_a_failing_disk_that_takes_writes_alone() {
 
     for guard in [Guard::ReadsClearOwnKind, Guard::FailingDiskNeedsMirror] {
         let is_found = |seed| run_seed(seed, false).is_err_and(|it| it.detail.contains("alone"));
-        assert!(guard.without(|| with_failing_disks().any(is_found)), "{guard:?}");
+        let search = || guard.without(|| with_failing_disks().any(is_found));
+        assert!(Guard::LoneWriteIsReadBack.without(search), "{guard:?}");
     }
 }
 

@@ -513,3 +513,13 @@ fn nothing_is_lost_when_both_hosts_go_back_to_before_an_outage() {
         });
     }
 }
+
+#[test]
+fn a_primary_whose_writes_find_no_witness_says_that_it_does_not_serve() -> Verdict {
+    let mut sim = busy(config(), onecopy_sim::Load::default())?;
+    sim.excuse(&OUTAGE);
+    sim.inject(&[0, 1, 2].map(|it| Afflict(it, onecopy_sim::Ailment::SlowDisk)))?;
+    sim.run_to(|sim| sim.duty(0) == Duty::Starting)?;
+    assert_eq!(sim.in_sync(), [S0, S1]);
+    sim.finish()
+}

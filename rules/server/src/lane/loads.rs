@@ -25,6 +25,9 @@ impl Shards {
         if load.purpose == Purpose::TrialOfWrite {
             return cx.count_read(ReadKind::ReadBack, loaded.content().is_none());
         }
+        if let Purpose::LoneWrite(checksum) = load.purpose {
+            return cx.on_lone_write_read((load.addr, checksum), loaded.content().is_some());
+        }
         // The bytes that failed are no longer the block's.
         if is_overtaken && loaded.content().is_none() {
             let shard = self.id_of(load.addr);
@@ -73,6 +76,7 @@ impl Shards {
 
     pub(crate) fn tend_repairs(&mut self, cx: &mut Cx<'_>) {
         cx.count_own_failures();
+        cx.expire_lone_writes();
         cx.host.work.searches = self.by_id.active().map(|it| it.repairs.open_searches()).sum();
         self.by_id.for_each_active(|shard| {
             shard.repairs.expire(cx, &shard.entry);
@@ -156,7 +160,7 @@ impl Shard {
         match (load.purpose, loaded.content()) {
             (Purpose::Supply { .. } | Purpose::SupplyReplaced { .. }, _) => {}
             (Purpose::Trial | Purpose::TrialOfDamaged | Purpose::TrialOfWrite, _) => {}
-            (Purpose::Probe | Purpose::ReadBack { .. }, _) => {}
+            (Purpose::Probe | Purpose::ReadBack { .. } | Purpose::LoneWrite(_), _) => {}
             (Purpose::Unmirrored { .. } | Purpose::Reread, _) => {}
             (Purpose::MirrorScrub, _) => {
                 cx.host.counters.scrubbed += 1;
@@ -220,6 +224,7 @@ impl Shard {
             | Purpose::Supply { .. }
             | Purpose::SupplyReplaced { .. }
             | Purpose::ReadBack { .. }
+            | Purpose::LoneWrite(_)
             | Purpose::Retry
             | Purpose::Trial
             | Purpose::TrialOfDamaged

@@ -1,7 +1,7 @@
 //! A read of the disk, and what it is for.
 
 use onecopy_wire::peer::Sample;
-use onecopy_wire::{BlockAddr, ServerId, Term, Version};
+use onecopy_wire::{BlockAddr, Checksum, ServerId, Term, Version};
 
 /// Why a block is being read.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,6 +33,8 @@ pub(crate) enum Purpose {
     ReadBack {
         is_confirmed: bool,
     },
+    /// Of a write's bytes, before a suspect disk orders it with no mirror.
+    LoneWrite(Checksum),
     /// It is damaged, and no other server has supplied it.
     Retry,
     /// To see whether the disk fails every read, or how quick it is.

@@ -116,13 +116,13 @@ impl SimDisk {
         let is_spare = self.spare_reads.contains_key(&tag);
         let is_new = is_spare || self.new_blocks.contains(&addr);
         let is_probe = cell.stamp == Some(Stamp::DIRTY) && addr == BlockAddr::default();
-        if let Some(shard) = self.spare_reads.remove(&tag) {
+        if let Some((shard, checksum)) = self.spare_reads.remove(&tag) {
             cell.version = self.visible.shard(shard).cell(addr).version;
             let fate = self.unreliability.fate_of_write(dice);
             self.strays += usize::from(fate == Fate::Misdirected);
             cell.harm = (fate != Fate::Landed).then_some(Harm::Replaced(Stamp::DIRTY));
             self.failed_reads.extend(cell.harm.map(|_| (addr, cell.version)));
-            self.spare = cell.harm.is_none().then_some(addr);
+            self.spare = cell.harm.is_none().then_some((addr, checksum));
         }
         let has_slot = cell.stamp.is_some() && !cell.is_barred();
         let fails = has_slot

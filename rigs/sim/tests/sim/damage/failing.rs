@@ -76,9 +76,15 @@ fn of_two_partners_that_are_cut_apart_the_suspect_one_is_dropped() -> Verdict {
     Ok(())
 }
 
+/// As [`needs`], where reading each write back would stop it too.
+fn needs_beside_read_back(guard: Guard, promise: Promise, scenario: impl Fn() -> Verdict) {
+    scenario().unwrap();
+    Guard::LoneWriteIsReadBack.without(|| needs(guard, promise, scenario));
+}
+
 #[test]
 fn a_disk_that_dies_while_it_is_alone_acknowledges_no_more_writes() {
-    needs(Guard::FailingDiskNeedsMirror, Promise::Saved, || {
+    needs_beside_read_back(Guard::FailingDiskNeedsMirror, Promise::Saved, || {
         let mut sim = filled(config())?;
         sim.inject(&[Crash(S1)])?;
         sim.run_to(|sim| sim.in_sync() == [S0])?;
@@ -148,7 +154,7 @@ fn ensure_no_write_is_acknowledged(sim: &mut Sim) -> Verdict {
 #[test]
 fn good_bookkeeping_does_not_clear_a_disk_that_fails_its_blocks() {
     for lanes in [1, 3] {
-        needs(Guard::ReadsClearOwnKind, Promise::Saved, || {
+        needs_beside_read_back(Guard::ReadsClearOwnKind, Promise::Saved, || {
             let mut sim = filled(config())?;
             sim.inject(&[SetLanes(0, lanes), Crash(S0), Start(S0)])?;
             sim.await_health()?;

@@ -147,3 +147,24 @@ fn lost_blocks_that_are_overwritten_under_their_readers_count_once() -> Verdict 
     assert!(!sim.status(0).unwrap().is_suspect);
     sim.finish()
 }
+
+#[test]
+fn a_suspect_disk_that_loses_some_of_its_writes_loses_none_that_it_took_alone() {
+    for chance in [10, 50] {
+        needs(Guard::LoneWriteIsReadBack, Promise::Saved, || {
+            let mut sim = filled(config())?;
+            wear_and_meet(&mut sim, Rot(60))?;
+            await_pass(&mut sim)?;
+            sim.inject(&[Crash(S1)])?;
+            sim.run_to(|sim| sim.in_sync() == [S0])?;
+            sim.inject(&[Wear(0, onecopy_sim::Wear::LoseWrites(chance))])?;
+            for addr in blocks() {
+                sim.write(0, addr, Placement::Uncached)?;
+                let is_kept = sim.good_holders(addr) == [0];
+                ensure(is_kept, Promise::Saved, || format!("{addr:?} is lost"))?;
+            }
+            sim.inject(&[Wear(0, onecopy_sim::Wear::LoseWrites(0))])?;
+            sim.finish()
+        });
+    }
+}
