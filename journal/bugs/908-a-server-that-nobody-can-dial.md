@@ -16,4 +16,19 @@ With `remirror_after` at 20 s, both forms of the case have two copies of all sha
 
 **Cost.** If a server is added while shards have one copy, some of them are copied twice: first to the old servers, and then for its share.
 
-**Left.** Shards with two copies are still offered to such a server once in each `remirror_after`, so `status` shows them as moving.
+## A lasting cut between two partners
+
+**Shown by** case failover/lasting_cut_between_partners.py. With `remirror_after` at 2 s, five shards were still to move 45 s after the cut, and `status` no longer named it.
+
+**Cause.** The map knows only absent servers, and both of these run. The planner favours pairs that share few shards, so it chose this one again and again.
+
+**Fix.** A server's report of its space lists those with which it has had no link for `remirror_after`. It goes on dialling them every 2 s, and any answer ends that.
+While two list each other, the leader counts neither as absent, mirrors their shards elsewhere, and gives them none to share. A restarted server lists nobody, so its return is not held up.
+
+**Tests.** The case is at rest 2 s after the tie is broken, its drain ends, and the shares are even 2 s after the cut heals. It holds with `pair` too. `two_servers_that_are_cut_apart_share_no_shard_until_either_says_otherwise` covers the planner.
+
+**What lost,** on paper. A leader that only remembers the failed pair never learns that the cut has healed. Leaving the move pending keeps shrinks and drains from ending.
+
+**Cost.** A field in version 6, and a dial every 2 s for each link that is cut.
+
+**Left.** After a restart of either server, moves between the two are tried for one more `remirror_after`. A link that passes handshakes and no block does not count as cut.
