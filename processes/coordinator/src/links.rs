@@ -309,7 +309,7 @@ impl Link<'_> {
             let ledger = node.machine.ledger.borrow();
             let mut judge = node.judge.lock();
             judge.note_heard_by_majority(echoes::heard_by_majority(node));
-            judge.hear(node.uptime(), report, &ledger.state.map().servers)
+            judge.hear(node.uptime(), report, ledger.state.map())
         };
         self.send(ToLink::Judgement(judgement)).await
     }

@@ -21,8 +21,9 @@ impl World {
         if !self.is_awake(Host::Coordinators) || self.coordinators.is_barred(from.host) {
             return;
         }
-        let servers = self.coordinators.map().servers.clone();
-        let mut judgement = self.coordinators.judge.hear(self.timeline.now(), report, &servers);
+        let mut judge = std::mem::take(&mut self.coordinators.judge);
+        let mut judgement = judge.hear(self.timeline.now(), report, self.coordinators.map());
+        self.coordinators.judge = judge;
         self.falsify(from.host, report, &mut judgement);
         self.trace(Host::Coordinators, format_args!("judges {report:?}: {:?}", judgement.verdicts));
         if self.reaches_map(from.host) {

@@ -15,7 +15,7 @@ use std::time::Duration;
 use onecopy_protocol::health::LATE;
 use onecopy_wire::health::{Dispute, Finding, Judgement, MAX_OBSERVERS, Report};
 use onecopy_wire::lanes::ServerLane;
-use onecopy_wire::map::{ClusterMap, Servers};
+use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{NodeId, ServerId, Time};
 
 use self::records::Records;
@@ -62,18 +62,17 @@ struct Silence {
 
 impl Judge {
     /// Takes a lane's evidence, and decides its disputes. The cost does not grow with the cluster.
-    pub fn hear(&mut self, now: Time, report: &Report, servers: &Servers) -> Judgement {
+    pub fn hear(&mut self, now: Time, report: &Report, map: &ClusterMap) -> Judgement {
         let near = ServerLane { server: report.author.server, lane: report.lane };
         self.note(now, near, report);
         let verdict = |dispute: &Dispute| {
             self.is_fit_to_judge(now, near, dispute).then_some(())?;
             let evidence = self.case(now, near, dispute).decide()?;
-            let verdict =
-                self.records.rule(now, report.author, dispute.partner, evidence, servers)?;
+            let verdict = self.records.rule(now, report.author, dispute.partner, evidence, map)?;
             Some((dispute.peer(), verdict))
         };
         let known =
-            report.disputes.iter().filter(|it| servers.by_id.contains_key(&it.partner.server));
+            report.disputes.iter().filter(|it| map.servers.by_id.contains_key(&it.partner.server));
         let verdicts = known.filter_map(verdict).collect();
         Judgement { lane: report.lane, answers: report.sent, made: now, verdicts }
     }

@@ -5,14 +5,12 @@ use std::time::Duration;
 
 use onecopy_protocol::health::{FIRST_BACK_OFF, LASTING, LONGEST_BACK_OFF};
 use onecopy_wire::health::{Evidence, Finding, State, Verdict};
-use onecopy_wire::map::{ClusterMap, Servers};
+use onecopy_wire::map::{ClusterMap, ShardEntry};
 use onecopy_wire::{Member, ServerId, Time};
 
 #[derive(Default)]
 pub(super) struct Records {
     by_server: BTreeMap<ServerId, Record>,
-    /// Of the servers that are out for slowness, the one that stays out longest, and until when.
-    slow: (ServerId, Time),
 }
 
 /// The last verdict on a process. A restart wipes the slate, so that a mended server need not wait.
@@ -35,12 +33,12 @@ impl Records {
         asker: Member,
         accused: Member,
         evidence: Evidence,
-        servers: &Servers,
+        map: &ClusterMap,
     ) -> Option<Verdict> {
-        let is_slow = matches!(evidence, Evidence::Slow(_) | Evidence::Narrow(..));
-        let is_elsewhere = servers.domain(self.slow.0) != servers.domain(accused.server);
+        let domain = map.servers.domain(accused.server);
+        let mut elsewhere = self.by_server.iter().filter(|it| map.servers.domain(*it.0) != domain);
         let is_out = self.keeps_out(now, asker).is_some();
-        if is_slow && (is_out || is_elsewhere && now < self.slow.1) {
+        if is_slowness(evidence) && (is_out || elsewhere.any(|it| it.1.is_out_as_slow(now, map))) {
             return None;
         }
         let last = self.of(accused).filter(|it| now - it.out_until < LONGEST_BACK_OFF);
@@ -50,9 +48,6 @@ impl Records {
             _ => Record::after(last, now, (accused, asker.server), evidence),
         };
         self.by_server.insert(accused.server, record);
-        if is_slow && record.out_until + FIRST_BACK_OFF > self.slow.1 {
-            self.slow = (accused.server, record.out_until + FIRST_BACK_OFF);
-        }
         match evidence {
             Evidence::Cut if now >= record.out_until => Some(Verdict::Tie),
             Evidence::Narrow(..) => Some(Verdict::Narrow(record.out_until - now)),
@@ -105,6 +100,17 @@ impl Record {
         now < self.out_until || evidence == self.evidence && now - self.ruled < LASTING
     }
 
+    /// Whether some shard still goes without it for its slowness, or has it on probation.
+    fn is_out_as_slow(&self, now: Time, map: &ClusterMap) -> bool {
+        let is_successor = |it: Member| it.server == self.member.server && it != self.member;
+        let counts_on_it = |entry: &ShardEntry| {
+            entry.home.contains(&self.member.server) && !entry.in_sync().any(is_successor)
+        };
+        is_slowness(self.evidence)
+            && now < self.out_until + FIRST_BACK_OFF
+            && map.shards.iter().any(counts_on_it)
+    }
+
     fn state(&self, now: Time, map: &ClusterMap) -> State {
         let server = self.member.server;
         let homes = || map.shards.iter().filter(|it| it.home.contains(&server));
@@ -121,4 +127,8 @@ impl Record {
             State::Up
         }
     }
+}
+
+fn is_slowness(evidence: Evidence) -> bool {
+    matches!(evidence, Evidence::Slow(_) | Evidence::Narrow(..))
 }

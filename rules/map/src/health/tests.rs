@@ -1,8 +1,8 @@
 use onecopy_protocol::health::FIRST_BACK_OFF;
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::health::{Resource, Shortfall, Verdict};
-use onecopy_wire::map::ServerInfo;
-use onecopy_wire::{Incarnation, LaneId, Member};
+use onecopy_wire::map::{ServerInfo, Servers, ShardEntry};
+use onecopy_wire::{Incarnation, LaneId, Member, ShardId};
 
 use super::*;
 
@@ -16,6 +16,8 @@ struct Court {
     /// The lane that asks, and its nodes.
     lane: LaneId,
     observers: Observations,
+    /// In place of a shard of servers 4 and 0, and one of 4 and 1.
+    shards: Option<Vec<ShardEntry>>,
 }
 
 impl Court {
@@ -46,7 +48,10 @@ impl Court {
             observers: self.observers.clone(),
             least_lags: Vec::new(),
         };
-        let judgement = self.judge.hear(self.now, &report, &Servers { revision: 1, by_id });
+        let shards = self.shards.clone().unwrap_or_else(|| [0, 1].map(shard_with).into());
+        let servers = Servers { revision: 1, by_id };
+        let map = ClusterMap { shards, servers, ..Default::default() };
+        let judgement = self.judge.hear(self.now, &report, &map);
         judgement.verdicts.first().map(|it| it.1)
     }
 }
@@ -56,6 +61,21 @@ fn only_one_domain_is_out_for_slowness() {
     let mut court = Court::default();
     let verdicts = [0, 1, 2].map(|accused| court.ask(4, accused, Some(SLOW)).is_some());
     assert_eq!(verdicts, [true, true, false]);
+}
+
+fn shard_with(id: u32) -> ShardEntry {
+    ShardEntry::unformed(ShardId(id), [4, id].map(ServerId))
+}
+
+#[test]
+fn a_slow_server_that_has_restarted_or_has_no_shard_keeps_no_other_in() {
+    let successor = Member { server: ServerId(0), incarnation: Incarnation(2) };
+    for shard in [ShardEntry { mirror: Some(successor), ..shard_with(0) }, shard_with(1)] {
+        let mut court = Court::default();
+        assert!(court.ask(4, 0, Some(SLOW)).is_some() && court.ask(4, 2, Some(SLOW)).is_none());
+        court.shards = Some(vec![shard]);
+        assert!(court.ask(4, 2, Some(SLOW)).is_some());
+    }
 }
 
 #[test]
