@@ -78,7 +78,7 @@ fn a_write_takes_the_place_that_was_kept_for_it_and_others_are_freed() {
     let (content, size) = (Content::of(&bytes), medium.image().slots);
     for round in 0..2000 {
         if round % 2 == 0 {
-            driver.store.free_kept_spare(addr, content.checksum);
+            driver.store.free_spare(addr, content.checksum);
         }
         driver.store.write_and_read_back(shard, addr, content, 0);
         while let Some(deadline) = driver.store.deadline() {

@@ -391,6 +391,7 @@ fn a_server_with_a_narrow_link_leaves_although_the_nodes_are_30_ms_away() -> Ver
     })
 }
 
+/// Nor is either thrown out for silence, when a queue holds the heartbeats up as long as a cut would.
 #[test]
 fn two_servers_whose_links_are_equally_narrow_blame_nobody_for_lateness() -> Verdict {
     use rayon::prelude::*;

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use onecopy_protocol::health::{LONGEST_BACK_OFF, PROMPT, SICK};
+use onecopy_protocol::health::{FIRST_BACK_OFF, LONGEST_BACK_OFF, PROMPT, SICK};
 use onecopy_protocol::meter::{Meter, Work};
 use onecopy_wire::Time;
 use onecopy_wire::health::{Rate, Resource, Shortfall};
@@ -17,6 +17,8 @@ pub(super) struct Throughput {
     queued: Duration,
     is_saturated: bool,
     baseline: f64,
+    /// Its rate when it was last saturated, and when that was, for as long as a server is on probation.
+    last_limit: Option<(u32, Time)>,
     /// The time that it has spent since its last good work.
     fruitless: Duration,
 }
@@ -36,6 +38,10 @@ impl Throughput {
         self.queue.note(now, Work { done: 0, busy: self.queued });
         // A device that ends its work in batches has a moment with none that is old.
         self.is_saturated = self.queue.is_saturated() || self.is_saturated && self.has_queue();
+        self.last_limit = match self.is_saturated && wait >= PROMPT {
+            true => Some((self.rate(), now)),
+            false => self.last_limit.filter(|&(_, at)| now - at < FIRST_BACK_OFF),
+        };
         let remembered = self.baseline * (1.0 - run.div_duration_f64(LONGEST_BACK_OFF));
         self.baseline = remembered.max(self.rate().into());
     }
@@ -58,9 +64,11 @@ impl Throughput {
             return Some(Shortfall { resource, rate, baseline: self.rate() });
         }
         // With little work a device shows less than it can do. With a queue, it has no such excuse.
+        // Nor is it any better for having just worked its own queue off.
+        let limit = self.last_limit.map_or(u32::MAX, |(it, _)| it.max(self.rate()));
         let baseline = match self.has_queue() {
             true => self.rate(),
-            false => partner.baseline.max(self.baseline as u32).max(1),
+            false => partner.baseline.max(self.baseline as u32).min(limit).max(1),
         };
         (rate.saturating_mul(SICK) < baseline).then_some(Shortfall { resource, rate, baseline })
     }

@@ -259,3 +259,29 @@ fn of_two_disks_that_have_both_become_slow_neither_is_dropped() {
     let slow = reading(300, ms(3000));
     assert_eq!(dropped_after(reading(3000, ms(200)), slow, slow), None);
 }
+
+#[test]
+fn the_first_of_two_slow_disks_to_finish_judges_nobody() {
+    let [mut first, second] = [(); 2].map(|()| {
+        let mut it = Watched::default();
+        it.run(ms(3000), reading(3000, ms(200)));
+        it.run(ms(3000), reading(300, ms(3000)));
+        it
+    });
+    for _ in 0..100 {
+        first.tick(Doing::default());
+        assert!(!first.accuses(&second));
+    }
+    first.run(ms(2500), Doing::default());
+    assert!(first.accuses(&second));
+}
+
+#[test]
+fn a_disk_with_an_idle_partner_is_judged_by_its_other_partners() {
+    let is_slow_beside = |other| {
+        let mut partners = [writing(100, 1, NONE), other].into_iter();
+        partners.any(|it| dropped_after(Doing::default(), swamped(600), it).is_some())
+    };
+    let others = [600, 20_000].map(|rate| writing(rate, 256, NONE));
+    assert_eq!(others.map(is_slow_beside), [false, true]);
+}
