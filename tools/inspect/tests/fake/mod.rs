@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use onecopy_auth::Stream;
 use onecopy_cluster::messages::{self, Reply, Welcome};
-use onecopy_cluster::{Address, ClusterFile, Role, VoterSet};
+use onecopy_cluster::{Address, ClusterFile, CoordinatorState, Role, VoterSet};
 use onecopy_wire::frame::{self, Caller, Greeting, Hello};
 use onecopy_wire::inspect::*;
 use onecopy_wire::map::{ClusterMap, ShardEntry};
@@ -157,11 +157,23 @@ fn give_maps(stream: &Stream, world: &Mutex<World>) -> io::Result<()> {
     let mut reply = Vec::new();
     let welcome = Welcome { build: Build::THIS, voter_set, epoch: Default::default(), leads: true };
     frame::encode(&Reply::Message(welcome), &mut reply);
+    read_frame(stream)?;
     loop {
-        read_frame(stream)?;
         stream.send(&std::mem::take(&mut reply))?;
-        let map = messages::Answer::Map(world.lock().unwrap().map.clone());
-        frame::encode(&Reply::Message(map), &mut reply);
+        let answer = match ClusterVersion::NEWEST.decode(&read_frame(stream)?).unwrap() {
+            messages::Call::Status => messages::Answer::Status {
+                pid: 1,
+                state: CoordinatorState::Leader,
+                problem: None,
+                refusers: Vec::new(),
+                awaited: Default::default(),
+                findings: Vec::new(),
+                outlook: Default::default(),
+                lags: Default::default(),
+            },
+            _ => messages::Answer::Map(world.lock().unwrap().map.clone()),
+        };
+        ClusterVersion::NEWEST.encode(&Reply::Message(answer), &mut reply);
     }
 }
 
