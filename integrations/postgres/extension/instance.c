@@ -12,7 +12,8 @@
 #include "onecopy.h"
 
 StaticAssertDecl(offsetof(ControlFileData, xlog_seg_size) == 228, "a conversion reads it from there");
-StaticAssertDecl(offsetof(ControlFileData, state) == 16 && offsetof(ControlFileData, checkPointCopy.redo) == 40,
+StaticAssertDecl(offsetof(ControlFileData, state) == 16 && offsetof(ControlFileData, checkPointCopy.redo) == 40 &&
+				 offsetof(ControlFileData, checkPointCopy.ThisTimeLineID) == 48,
 				 "the agent reads them from there");
 
 /* Of the postmaster, and in no header. */
@@ -171,6 +172,7 @@ const VolumeInstance onecopy_instance = {
 	.wrote_wal = wrote_wal,
 	.sync_wal = sync_wal,
 	.await_wal = await_wal,
+	.show_replayed = show_replayed,
 	.end_transaction = end_transaction,
 	.save_control = save_control,
 	.save_files = save_files,
@@ -180,5 +182,6 @@ const VolumeInstance onecopy_instance = {
 	.check_part = check_part,
 	.wal_agrees = wal_agrees,
 	.report_overwritten = report_overwritten,
+	.end_recovery = drop_deleted_orphans,
 	.drop_database = drop_database,
 };

@@ -48,6 +48,7 @@ extern void onecopy_found_wal(Agent *, uint64 end);
 extern void onecopy_wrote_wal(Agent *, uint64 start, Bytes pages);
 extern WalRange onecopy_volatile_wal(Agent *);
 extern void onecopy_synced_wal(Agent *, uint64 end);
+extern bool onecopy_store_wal(Agent *, uint64 end);
 extern bool onecopy_try_await_wal(Agent *, uint64 end);
 extern uint64 onecopy_await_wal(Agent *, uint64 end);
 extern void onecopy_commit(Agent *, uint64 end);
@@ -70,6 +71,13 @@ extern PageId page_of(SMgrRelation, ForkNumber, BlockNumber);
 extern ssize_t read_segment(const VolumeSegment *, int fd, char *bytes, size_t length, off_t offset);
 extern off_t measure_segment(const VolumeSegment *, off_t of_file);
 extern void check(int elevel, Failure);
+
+/* orphans.c */
+extern List *drop_orphaned_databases(bool (*is_chosen) (const char *path));
+extern List *drop_orphaned_relations(bool (*is_chosen) (const char *path));
+
+/* deleted.c */
+extern void drop_deleted_orphans(void);
 
 /* settings.c */
 extern void set_up_settings(void);
@@ -100,5 +108,6 @@ extern void begin_wait(Wait);
 extern bool is_interrupted(void);
 extern bool must_repeat(Failure);
 extern void begin_read(void);
+extern void show_replayed(void);
 
 #endif

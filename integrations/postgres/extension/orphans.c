@@ -1,6 +1,5 @@
 /*
- * Drops the relations and databases that a crash has left without a row.  On files an
- * administrator deletes those, but a volume gives back every file that is deleted.
+ * Drops the relations and databases that a crash has left without a row.
  */
 #include "postgres.h"
 
@@ -33,11 +32,14 @@
 #include "utils/relmapper.h"
 #include "utils/snapmgr.h"
 
+#include "onecopy.h"
+
 PG_FUNCTION_INFO_V1(onecopy_drop_orphans);
 
 static List *
-add_files(List *found, Oid tablespace)
+list_files(Oid tablespace)
 {
+	List	   *found = NIL;
 	char	   *path = GetDatabasePath(MyDatabaseId, tablespace);
 	DIR		   *directory = AllocateDir(path);
 
@@ -57,23 +59,17 @@ add_files(List *found, Oid tablespace)
 	return found;
 }
 
-/* Those that hold databases. */
+/* Those that hold databases.  A worker that has no database cannot read their catalog. */
 static List *
 list_tablespaces(void)
 {
-	Relation	catalog = table_open(TableSpaceRelationId, AccessShareLock);
-	TableScanDesc scan = table_beginscan_catalog(catalog, 0, NULL);
-	List	   *found = NIL;
+	DIR		   *directory = AllocateDir("pg_tblspc");
+	List	   *found = list_make1_oid(DEFAULTTABLESPACE_OID);
 
-	for (HeapTuple row; (row = heap_getnext(scan, ForwardScanDirection));)
-	{
-		Oid			tablespace = ((Form_pg_tablespace) GETSTRUCT(row))->oid;
-
-		if (tablespace != GLOBALTABLESPACE_OID)
-			found = lappend_oid(found, tablespace);
-	}
-	table_endscan(scan);
-	table_close(catalog, AccessShareLock);
+	for (struct dirent *entry; (entry = ReadDir(directory, "pg_tblspc"));)
+		if (access(psprintf("pg_tblspc/%s/" TABLESPACE_VERSION_DIRECTORY, entry->d_name), F_OK) == 0)
+			found = lappend_oid(found, atooid(entry->d_name));
+	FreeDir(directory);
 	return found;
 }
 
@@ -112,12 +108,6 @@ list_owned(void)
 	return owned;
 }
 
-static void
-report(ReturnSetInfo *result, const char *path)
-{
-	tuplestore_putvalues(result->setResult, result->setDesc, (Datum[]) {CStringGetTextDatum(path)}, (bool[]) {false});
-}
-
 /* A move of this database that never committed has left these too, and they would bar the next. */
 static void
 remove_remains_of_move(Oid tablespace)
@@ -126,8 +116,9 @@ remove_remains_of_move(Oid tablespace)
 
 	if (tablespace == MyDatabaseTableSpace)
 		return;
-	unlink(psprintf("%s/PG_VERSION", path));
-	unlink(psprintf("%s/pg_filenode.map", path));
+	/* No record of the WAL would remove them again after a crash. */
+	if ((unlink(psprintf("%s/PG_VERSION", path)) == 0) | (unlink(psprintf("%s/pg_filenode.map", path)) == 0))
+		VolumeSaveFiles(true);
 }
 
 /* As DROP DATABASE does it. */
@@ -148,38 +139,107 @@ drop_directory(Oid tablespace, Oid database)
 	XLogFlush(XLogInsert(RM_DBASE_ID, XLOG_DBASE_DROP | XLR_SPECIAL_REL_UPDATE));
 }
 
-static void
-drop_orphaned_databases(ReturnSetInfo *result, Oid tablespace)
+/* Drops the chosen directories that no database owns, and returns their paths. */
+List *
+drop_orphaned_databases(bool (*is_chosen) (const char *path))
 {
-	char	   *path = GetDatabasePath(MyDatabaseId, tablespace);
-	DIR		   *directory;
+	List	   *dropped = NIL;
 
-	get_parent_directory(path);
-	directory = AllocateDir(path);
-	for (struct dirent *entry; (entry = ReadDir(directory, path));)
+	foreach_oid(tablespace, list_tablespaces())
 	{
-		char	   *rest;
-		Oid			database = strtoul(entry->d_name, &rest, 10);
+		char	   *parent = GetDatabasePath(MyDatabaseId, tablespace);
+		DIR		   *directory;
 
-		if (*rest || !OidIsValid(database) || get_database_name(database))
-			continue;
-		await_transactions(true);
-		LockSharedObject(DatabaseRelationId, database, 0, AccessExclusiveLock);
-		if (get_database_name(database))
-			continue;
-		drop_directory(tablespace, database);
-		report(result, GetDatabasePath(database, tablespace));
+		get_parent_directory(parent);
+		directory = AllocateDir(parent);
+		for (struct dirent *entry; (entry = ReadDir(directory, parent));)
+		{
+			char	   *rest;
+			Oid			database = strtoul(entry->d_name, &rest, 10);
+			char	   *path = GetDatabasePath(database, tablespace);
+
+			if (*rest || !OidIsValid(database) || !is_chosen(path) || get_database_name(database))
+				continue;
+			await_transactions(true);
+			LockSharedObject(DatabaseRelationId, database, 0, AccessExclusiveLock);
+			if (get_database_name(database))
+				continue;
+			drop_directory(tablespace, database);
+			dropped = lappend(dropped, path);
+		}
+		FreeDir(directory);
 	}
-	FreeDir(directory);
+	return dropped;
+}
+
+static List *
+without_owned(List *files)
+{
+	HTAB	   *owned = list_owned();
+	List	   *left = NIL;
+
+	AcceptInvalidationMessages();
+	foreach_ptr(RelFileLocator, at, files)
+		if (!hash_search(owned, at, HASH_FIND, NULL) &&
+			!(at->spcOid == MyDatabaseTableSpace && OidIsValid(RelationMapFilenumberToOid(at->relNumber, false))))
+			left = lappend(left, at);
+	return left;
+}
+
+static bool
+has_chosen(List *files, bool (*is_chosen) (const char *path))
+{
+	foreach_ptr(RelFileLocator, at, files)
+		if (is_chosen(relpathperm(*at, MAIN_FORKNUM)))
+			return true;
+	return false;
+}
+
+/*
+ * The same for this database's relations, which go when the transaction commits.  If
+ * one is chosen, all go, as nothing tells which were its indexes and its TOAST table.
+ */
+List *
+drop_orphaned_relations(bool (*is_chosen) (const char *path))
+{
+	List	   *files = NIL;
+	List	   *dropped = NIL;
+
+	foreach_oid(tablespace, list_tablespaces())
+	{
+		if (is_chosen(GetDatabasePath(MyDatabaseId, tablespace)))
+			remove_remains_of_move(tablespace);
+		files = list_concat(files, list_files(tablespace));
+	}
+	/* A slip of the hand must not keep a worker waiting. */
+	if (!has_chosen(files = without_owned(files), is_chosen))
+		return NIL;
+	await_transactions(false);
+	if (!has_chosen(files = without_owned(files), is_chosen))
+		return NIL;
+	foreach_ptr(RelFileLocator, at, files)
+	{
+		RelationData orphan = {.rd_locator = *at, .rd_backend = INVALID_PROC_NUMBER};
+
+		/* The commit's record names it, so standbys drop it too. */
+		GetCurrentTransactionId();
+		RelationDropStorage(&orphan);
+		dropped = lappend(dropped, relpathperm(*at, MAIN_FORKNUM));
+	}
+	return dropped;
+}
+
+static bool
+is_any(const char *path)
+{
+	return true;
 }
 
 Datum
 onecopy_drop_orphans(PG_FUNCTION_ARGS)
 {
 	ReturnSetInfo *result = (ReturnSetInfo *) fcinfo->resultinfo;
-	List	   *tablespaces = list_tablespaces();
-	List	   *files = NIL;
-	HTAB	   *owned;
+	List	   *databases;
 
 	PreventCommandIfReadOnly("onecopy_drop_orphans()");
 	/* A rollback could need a file whose row this transaction has changed. */
@@ -187,26 +247,8 @@ onecopy_drop_orphans(PG_FUNCTION_ARGS)
 		ereport(ERROR, errmsg("onecopy_drop_orphans() must be its transaction's first change"));
 	InitMaterializedSRF(fcinfo, MAT_SRF_USE_EXPECTED_DESC);
 
-	foreach_oid(tablespace, tablespaces)
-	{
-		drop_orphaned_databases(result, tablespace);
-		remove_remains_of_move(tablespace);
-		files = add_files(files, tablespace);
-	}
-	await_transactions(false);
-	owned = list_owned();
-	AcceptInvalidationMessages();
-	foreach_ptr(RelFileLocator, at, files)
-	{
-		RelationData orphan = {.rd_locator = *at, .rd_backend = INVALID_PROC_NUMBER};
-
-		if (hash_search(owned, at, HASH_FIND, NULL) ||
-			(at->spcOid == MyDatabaseTableSpace && OidIsValid(RelationMapFilenumberToOid(at->relNumber, false))))
-			continue;
-		/* The commit's record names it, so standbys drop it too. */
-		GetCurrentTransactionId();
-		RelationDropStorage(&orphan);
-		report(result, relpathperm(*at, MAIN_FORKNUM));
-	}
+	databases = drop_orphaned_databases(is_any);
+	foreach_ptr(char, path, list_concat(databases, drop_orphaned_relations(is_any)))
+		tuplestore_putvalues(result->setResult, result->setDesc, (Datum[]) {CStringGetTextDatum(path)}, (bool[]) {false});
 	return (Datum) 0;
 }

@@ -4,6 +4,7 @@
 #include "access/parallel.h"
 #include "access/xact.h"
 #include "access/xlog.h"
+#include "access/xlogrecovery.h"
 #include "access/xlogutils.h"
 #include "catalog/namespace.h"
 #include "executor/executor.h"
@@ -124,6 +125,24 @@ begin_read(void)
 		return;
 	await_lease();
 	has_waited = true;
+}
+
+/*
+ * On files, WAL from an archive is flushed before it is replayed.  A volume gets it
+ * afterwards, so whoever shows its commits waits for that.
+ */
+void
+show_replayed(void)
+{
+	XLogRecPtr	end = GetCurrentReplayRecPtr(NULL);
+	bool		is_stored = !waits_for_lease || IsInitProcessingMode();
+
+	while (!is_stored)
+	{
+		WAIT_FOR(WAIT_COMMIT, is_stored = onecopy_store_wal(agent, end));
+		if (!is_stored && has_interrupt())
+			CHECK_FOR_INTERRUPTS();
+	}
 }
 
 /* A cursor goes on with no new snapshot, and may read what none covers, such as a sequence. */

@@ -116,6 +116,16 @@ impl Agent {
         true
     }
 
+    /// The same, but it gives false after one bounded sleep.
+    pub fn store_wal(&self, end: u64) -> bool {
+        let wal = self.channel.wal();
+        let is_stored = wal.store(wal.position(end).min(wal.written.get()));
+        if !is_stored {
+            self.crash_if_gone();
+        }
+        is_stored
+    }
+
     pub fn exchange(&self, slot: Slot<'_>) -> Result<(), String> {
         self.wait(slot.post()).outcome().map(drop)
     }

@@ -221,6 +221,12 @@ extern "C" fn onecopy_synced_wal(agent: &Agent, end: u64) {
     wal.synced.raise(wal.position(end));
 }
 
+/// Tells whether [`onecopy_await_wal`] would return at once, after one bounded sleep if not.
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_store_wal(agent: &Agent, end: u64) -> bool {
+    agent.store_wal(end)
+}
+
 /// Waits as [`onecopy_await_wal`] does, but gives false if the agent is gone.
 #[unsafe(no_mangle)]
 extern "C" fn onecopy_try_await_wal(agent: &Agent, end: u64) -> bool {
