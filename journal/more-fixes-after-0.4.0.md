@@ -59,15 +59,13 @@ Four were looked at, and none was traced to the end. In 19169 a lone primary get
 - An heir on an empty directory ends its own wait after a cold start, so 166's old reads may return. Any former holder's `Missed` vouches for a lone CRC, which may widen 115.
 - A start believes the coordinators about its last commit before it checks their history. `lost_in` stays set on a server that returns nearly full, so `recover` does not wait for it.
 - The NBD gateway's note goes with a runtime directory. After a `restore`, an old note may pass.
-- `touch standby.signal` in an old directory that has the file is no edit, so it may start as a primary. A stray history file cannot be deleted from a volume.
-- A skeleton may have a slot without its snapshot. Half a segment from before a `move` keeps its `.ready`. A gap in the current segment refuses each standby that reconnects.
+- PostgreSQL's leads have been staged, and are bugs 1061 to 1067. One more is true and stays: a block that is lost from the current segment refuses each standby that reconnects.
+  It asks for the whole segment, and zeros would overwrite its good WAL. A standby from a new backup follows.
 - A `settle` behind a timed-out `take` keeps its frame, as in 928. A second `detach` after one that timed out may give `Superseded`.
-- 1033's restartpoint may run `archive_cleanup_command` on a primary. A timeout of the kernel's NBD client would count as its leaving.
+- A timeout of the kernel's NBD client would count as its leaving.
 
 ## Seen, and not traced
 
-- A standby that was fed by an archive, lost just after its replay and started as a primary, once lacked 8,000 rows that it had replayed. It had confirmed them to nobody.
-- After a lost host, two files that `onecopy_drop_orphans()` had removed come back, until it is called again.
 - A cursor that a function opens inside a temporary table's `INSERT` ends a read-only SQLite connection.
 - The review's case of 880 took 35.5 s beside a search of seeds, and then 8.4 and 13.7 s. That of 863 ran out of time on a disk, and holds on tmpfs.
   That of 815 no longer holds its order back, since 912's fix gets it past the cut. Those of 834 and 847 need other programs, and were not run on the last build.

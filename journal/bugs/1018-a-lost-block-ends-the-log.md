@@ -9,4 +9,14 @@
 - **Test.** `tests/cases/run 1018`. `wal_beyond_a_gap_never_comes_back` staged a write that never arrived by discarding one that had, which is this bug.
   It now expects the refusal, then lowers the counts to what such a crash would leave, and goes on as before.
 - **Cost.** One more write of a block at each pause in the WAL.
-- **Left.** A block of the last groups before a crash under load has no witness, and cannot be told from one that never arrived.
+
+## A block with no witness
+
+A block of the last groups before a crash has none. Case `pg_lost_block_of_the_last_commit.py` lost a confirmed commit so, both from a full block and from a spare one.
+
+- **Fix.** The agent writes nothing but pieces, and a place that it never reached has an older piece or no data. So a start asks the servers whether the zeros at the log's end are data, and refuses if they are.
+  Of the spare blocks, only the one after the longest tail can have had more. The message names a way on: an export and an import drop such zeros.
+- **Cost.** Up to two listings of a few blocks at each start. A lost place just past the true end is refused too.
+- **Still open.** A block that is discarded, or left out of a salvaged image, has no data, and one that is put back from a backup may have an older piece. That is byte for byte the volume of a crash a moment earlier.
+  `tests/cases/open.txt` has the case. Refusing a gap that has blocks behind it would refuse the images of ordinary crashes. Waiting for a witness before each answer would double a commit's time,
+  and only move the problem to the loss of a block with its witness. Neither was built.

@@ -104,6 +104,7 @@ pub struct Node<F: Frames + ?Sized> {
     settings: NodeSettings,
     frames: Box<F>,
     volumes: Volumes,
+    has_heard_of_loss: bool,
     shards: Vec<Shard>,
     links: LinkTable,
     lanes: KnownLanes,
@@ -179,6 +180,7 @@ impl<F: Frames + ?Sized> Node<F> {
             deadlines: Deadlines::default(),
             reclaimer: Reclaimer::default(),
             attaching: None,
+            has_heard_of_loss: false,
             stalls: Stalls::default(),
             traffic: Traffic::default(),
             idle: IdleWork::default(),
@@ -204,6 +206,11 @@ impl<F: Frames + ?Sized> Node<F> {
     /// The newest volumes that it knows.
     pub fn volumes(&self) -> &Volumes {
         &self.volumes
+    }
+
+    /// Whether a loss has been accepted since its first map.
+    pub fn has_heard_of_loss(&self) -> bool {
+        self.has_heard_of_loss
     }
 
     /// A server sent a message.
@@ -321,6 +328,7 @@ impl<F: Frames + ?Sized> Node<F> {
         let Some(shard) = self.shards.get_mut(entry.shard.0 as usize) else { return false };
         let Some(old) = merge_entry(&mut shard.entry, entry) else { return false };
         shard.has_changed_term |= old.term != entry.term;
+        self.has_heard_of_loss |= entry.loss_accepted_below > old.loss_accepted_below;
         self.relink(&old);
         if !self.has_shard(entry.shard) {
             return false;

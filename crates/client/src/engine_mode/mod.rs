@@ -130,6 +130,12 @@ impl EngineVolume {
         }
     }
 
+    /// Whether an operator has accepted a loss since it opened, so that some blocks may have gone
+    /// back. No lock and no system call.
+    pub fn has_heard_of_loss(&self) -> bool {
+        self.volume.hub().common.has_heard_of_loss()
+    }
+
     /// Makes a queue for up to `depth` requests (1 to 16,384).
     pub fn queue(&self, depth: usize) -> Result<EngineQueue> {
         Ok(EngineQueue { engine: self.clone(), queue: self.volume.client().queue(depth)? })

@@ -62,6 +62,7 @@ pub(crate) struct Common {
     /// The clock by which other threads must judge this node's leases.
     pub lease_clock: LeaseClock,
     pub background: Waker,
+    has_heard_of_loss: AtomicBool,
     pub catalog: Mutex<Catalog>,
     /// The catalog's. It rises before the handles see a new size, so no request has an older one.
     volumes_revision: AtomicU64,
@@ -93,6 +94,7 @@ impl Common {
             started: clock::now(),
             lease_clock: LeaseClock::default(),
             background,
+            has_heard_of_loss: false.into(),
             volumes_revision: volumes.revision.into(),
             catalog: Mutex::new(Catalog::new(volumes)),
             refusals: Mutex::default(),
@@ -109,6 +111,16 @@ impl Common {
         let mut catalog = self.catalog.lock();
         self.volumes_revision.fetch_max(heard.revision, SeqCst);
         catalog.merge(heard);
+    }
+
+    pub(super) fn note_loss(&self) {
+        if !self.has_heard_of_loss() {
+            self.has_heard_of_loss.store(true, SeqCst);
+        }
+    }
+
+    pub fn has_heard_of_loss(&self) -> bool {
+        self.has_heard_of_loss.load(SeqCst)
     }
 
     /// The catalog's volumes, if they are past `revision`.

@@ -278,6 +278,9 @@ impl Runtime {
     }
 
     fn show_volumes(&mut self) {
+        if self.node.has_heard_of_loss() {
+            self.world.common.note_loss();
+        }
         let volumes = self.node.volumes();
         if std::mem::replace(&mut self.shown_volumes, volumes.revision) != volumes.revision {
             self.world.common.merge_volumes(volumes);

@@ -10,6 +10,7 @@ use onecopy_cluster::Control;
 use super::REBUILD;
 use super::convert::{self, OTHER_MOMENT, Stamp};
 use super::head::{Label, OTHER_DATA};
+use super::losses::{self, Losses};
 use super::marks::Outside;
 use super::run::{self, Progress, Run};
 
@@ -37,6 +38,8 @@ fn other_volume() -> String {
 /// What the working directory has to show.
 pub struct Claim {
     pub run: Run,
+    pub outside: Outside,
+    pub losses: Losses,
     progress: Progress,
     /// An earlier release's, until the directory is converted.
     pub stamp: Option<Stamp>,
@@ -70,14 +73,16 @@ impl Claim {
         }
         let has_begun = known.is_some();
         let run = known.unwrap_or_else(|| Run::draft(id));
-        let this = Self { run, progress: progress.unwrap_or_default(), stamp, is_restart };
-        ensure!(this.run.volume == id, other_volume());
+        ensure!(run.volume == id, other_volume());
+        let progress = progress.unwrap_or_default();
+        let losses = losses::check(file, progress.losses.as_ref())?;
+        let this = Self { run, outside, losses, progress, stamp, is_restart };
         match (&about.attachment, &this.stamp) {
             (None, stamp) => {
                 this.check(&Label::read(&reader)?, about.blocks)?;
                 // If this start is cut short, the next finds the volume attached and cannot read it.
                 if stamp.is_some() {
-                    this.run.save()?;
+                    this.run.save(&this.losses)?;
                 }
             }
             // The conversion has checked this volume once, and does so again when it has attached.
@@ -85,11 +90,11 @@ impl Claim {
             (Some(_), Some(stamp)) => {
                 ensure!(stamp.volume.is_none_or(|it| it == id), other_volume());
                 let (block, version) = stamp.witness;
-                ensure!(outside.version_of(block)? == version, OTHER_MOMENT);
+                ensure!(this.outside.version_of(block)? == version, OTHER_MOMENT);
             }
             (Some(_), None) => {
                 if let Some(mark) = this.run.mark.filter(|_| is_restart) {
-                    ensure!(outside.mark()? == mark, SUPERSEDED);
+                    ensure!(this.outside.mark()? == mark, SUPERSEDED);
                 }
             }
         }

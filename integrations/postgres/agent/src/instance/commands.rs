@@ -54,11 +54,12 @@ pub fn rebuild(cluster: &Path, name: &str, directory: &Path) -> Result<()> {
     // It has no WAL of another run, so the first start keeps what is brought to it.
     let (instance, runs, ids) = (head.instance, head.runs, vec![head.wal.run]);
     let mut run = Run { instance, runs, ids, is_converted: true, ..draft };
+    let losses = super::losses::check(&file, None)?;
     // It comes first, so that half a directory is never taken for one with pages of its own.
-    run.save()?;
+    run.save(&losses)?;
     super::make_directory(&mut blocks, &head, &skeleton, &mut run)?;
     super::write_control(&head)?;
-    run.save()?;
+    run.save(&losses)?;
     point_at(cluster, &file, name)?;
     Ok(rustix::fs::syncfs(File::open(".")?)?)
 }

@@ -13,9 +13,10 @@ const BLOCK: u64 = 1;
 const PRODUCT: &[u8] = b"onecopy for PostgreSQL, format ";
 const STAMP: &[u8] = b"1, stamp ";
 const HEAD: &[u8] = b"3\n";
-/// Where `pg_control` has the instance's state, and its last checkpoint's redo point.
+/// Where `pg_control` has the instance's state, and its last checkpoint's redo point and timeline.
 const STATE: usize = 16;
 const REDO: usize = 40;
+const TIMELINE: usize = 48;
 /// The states after a clean stop of a primary and of a standby.
 const SHUT_DOWN: [u32; 2] = [1, 2];
 
@@ -47,6 +48,15 @@ impl Head {
 
     pub fn is_shut_down(&self) -> bool {
         SHUT_DOWN.contains(&u32::from_ne_bytes(self.control_field(STATE)))
+    }
+
+    pub fn is_stopped_primary(&self) -> bool {
+        u32::from_ne_bytes(self.control_field(STATE)) == SHUT_DOWN[0]
+    }
+
+    /// That of the last checkpoint.
+    pub fn timeline(&self) -> u32 {
+        u32::from_ne_bytes(self.control_field(TIMELINE))
     }
 
     /// All of `pg_control`.

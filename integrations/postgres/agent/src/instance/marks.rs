@@ -53,7 +53,7 @@ impl Outside {
             && self.with_data(0..u64::MAX)?.next().is_none())
     }
 
-    fn with_data(&self, blocks: Range<u64>) -> Result<impl Iterator<Item = u64> + use<>> {
+    pub fn with_data(&self, blocks: Range<u64>) -> Result<impl Iterator<Item = u64> + use<>> {
         let blocks = blocks.start.min(self.blocks)..blocks.end.min(self.blocks);
         Ok(self.list(blocks)?.with_data.into_iter())
     }

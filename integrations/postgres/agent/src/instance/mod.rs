@@ -13,8 +13,10 @@ mod blocks;
 mod claim;
 mod commands;
 mod convert;
+mod deleted;
 mod head;
 mod layout;
+mod losses;
 mod marks;
 mod register;
 mod run;
@@ -36,7 +38,9 @@ use crate::space::Space;
 pub use blocks::Blocks;
 use claim::Claim;
 pub use commands::{move_onto, rebuild};
+use deleted::Deleted;
 use head::{Head, Label};
+use losses::Losses;
 use register::Register;
 use run::{Progress, Run};
 use saver::Saver;
@@ -76,25 +80,32 @@ impl Instance {
         let lock = run::lock()?;
         let claim = Claim::make(file, name, is_restart)?;
         let volume = attachment::open(file, name, channel.buffers().len())?;
+        // The volume tells only of the losses that come after it was opened.
+        let losses = losses::check(file, Some(&claim.losses))?;
         let space = Space::open(&volume)?;
         let mut blocks = Blocks::new(&volume, &space)?;
         let ((mut head, lists), mut run) = (take_head(&mut blocks, &claim)?, claim.run);
         if !std::mem::replace(&mut run.is_converted, true) {
-            run.save()?;
+            run.save(&losses)?;
         }
 
         let mut skeleton = Skeleton::load(&mut blocks, head.skeleton)?;
         space.require_writes(skeleton.list_writes(lists))?;
+        let ran_last = run.ids.contains(&head.wal.run);
+        let deleted = if ran_last { Deleted::find(&skeleton) } else { Deleted::default() };
         let kept = make_directory(&mut blocks, &head, &skeleton, &mut run)?;
+        deleted.list_relations(&skeleton);
         convert::Stamp::retire(&volume)?;
         space.reset(&skeleton.lengths())?;
         let needs = wal::Needs { redo: head.redo(), archives, keeps_older: kept.saw_stop };
-        let log = wal::restore(&mut blocks, &head.wal, &skeleton, needs, random::number())?;
+        let log =
+            wal::restore(&mut blocks, &claim.outside, &head, &skeleton, needs, random::number())?;
         skeleton.forget_unused_segments();
+        deleted.remove_unused_histories(&head)?;
         let seals = Arc::new(log.seals);
         let register = Arc::new(Register::take_stock(channel, Arc::clone(&seals))?);
         channel.wal().set_found(log.found.0, log.found.1);
-        begin_run(&blocks, &mut head, &mut run, log.anchor)?;
+        begin_run(&blocks, &mut head, &mut run, &losses, log.anchor)?;
         write_control(&head)?;
 
         let chunks = Arc::new(log.chunks);
@@ -108,7 +119,7 @@ impl Instance {
             chunks,
             register,
             run,
-            progress: Progress::default(),
+            progress: Progress::at_start(&losses),
             _directory_lock: lock,
         };
         // PostgreSQL is about to act on edits, such as a new `standby.signal`.
@@ -127,8 +138,8 @@ fn take_head(blocks: &mut Blocks, claim: &Claim) -> Result<(Head, usize)> {
         return Ok((head, lists));
     }
     crate::log("copying the data directory onto the volume");
-    claim.run.save()?;
-    Ok((convert::convert(blocks, &claim.run, claim.stamp.as_ref())?, 0))
+    claim.run.save(&claim.losses)?;
+    Ok((convert::convert(blocks, claim)?, 0))
 }
 
 /// Makes all of the working directory but `pg_control` and the WAL that is in the log.
@@ -159,15 +170,21 @@ fn write_control(head: &Head) -> Result<()> {
 }
 
 /// The directory names both runs while the head changes, so that a crash costs it no WAL.
-fn begin_run(blocks: &Blocks, head: &mut Head, run: &mut Run, next: wal::Anchor) -> Result<()> {
+fn begin_run(
+    blocks: &Blocks,
+    head: &mut Head,
+    run: &mut Run,
+    losses: &Losses,
+    next: wal::Anchor,
+) -> Result<()> {
     // No power cut may bring back the WAL of another run.
     File::open(layout::WAL)?.sync_all()?;
     (run.ids, run.runs) = (vec![head.wal.run, next.run], head.runs);
     run.mark = None;
-    run.save()?;
+    run.save(losses)?;
     (head.wal, head.runs) = (next, head.runs + 1);
     head.write(blocks)?;
     (run.ids, run.runs) = (vec![next.run], head.runs);
     run.mark = Some(marks::write(&blocks.volume)?);
-    run.save()
+    run.save(losses)
 }

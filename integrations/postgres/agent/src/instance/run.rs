@@ -14,8 +14,10 @@ use onecopy_os::{durable, random};
 use onecopy_wire::{ClusterId, Version, VolumeId};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 
 use super::layout::{GUARD, unless_missing};
+use super::losses::Losses;
 
 /// The patches know this name too.
 const FILE: &str = "onecopy_run";
@@ -45,11 +47,19 @@ pub struct Run {
 }
 
 /// The file's further fields. 0.4.0 passes over them, and writes none.
-#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
+#[derive(Clone, Default, PartialEq, Deserialize)]
 #[serde(default)]
 pub struct Progress {
     /// In its last run, the volume has had a checkpoint with this redo point.
     pub redo: u64,
+    /// Those that there had been when the directory last took the volume.
+    pub losses: Option<Losses>,
+}
+
+impl Progress {
+    pub fn at_start(losses: &Losses) -> Self {
+        Self { redo: 0, losses: Some(losses.clone()) }
+    }
 }
 
 impl Run {
@@ -73,14 +83,14 @@ impl Run {
         Ok(None)
     }
 
-    pub fn save(&self) -> Result<()> {
-        self.save_with(Progress::default())
+    pub fn save(&self, losses: &Losses) -> Result<()> {
+        self.save_with(&Progress::at_start(losses))
     }
 
-    pub fn save_with(&self, Progress { redo }: Progress) -> Result<()> {
+    pub fn save_with(&self, Progress { redo, losses }: &Progress) -> Result<()> {
         let name = if self.is_converted { FILE } else { DRAFT };
         let mut fields = serde_json::to_value(self).expect("it has a JSON form");
-        fields["redo"] = redo.into();
+        (fields["redo"], fields["losses"]) = (json!(redo), json!(losses));
         replace(name, format!("{fields:#}\n").as_bytes()).context(name)?;
         if self.is_converted {
             unless_missing(fs::remove_file(DRAFT)).context(DRAFT)?;
@@ -98,6 +108,12 @@ fn replace(name: &str, bytes: &[u8]) -> io::Result<()> {
     renameat_with(CWD, SPARE, CWD, name, RenameFlags::EXCHANGE)
         .or_else(|_| fs::rename(SPARE, name))?;
     File::open(".")?.sync_all()
+}
+
+/// Whether this file was written after the directory's record.
+pub fn is_older_than(path: &str) -> bool {
+    let written = |path| fs::metadata(path).and_then(|it| it.modified());
+    matches!((written(FILE), written(path)), (Ok(record), Ok(other)) if record < other)
 }
 
 pub fn has_guard() -> bool {

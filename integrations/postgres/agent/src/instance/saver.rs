@@ -53,7 +53,10 @@ impl Saver {
         self.switch()?;
         // PostgreSQL goes on to remove the WAL that would bring an older volume up to date.
         if self.head.redo() != before {
-            self.save_run(self.run.clone(), Progress { redo: self.head.redo() });
+            self.save_run(
+                self.run.clone(),
+                Progress { redo: self.head.redo(), ..self.progress.clone() },
+            );
         }
         Ok(())
     }
@@ -70,14 +73,14 @@ impl Saver {
         self.register.seals.trim(oldest);
         self.save_run(
             Run { settings: self.skeleton.settings(), ..self.run.clone() },
-            self.progress,
+            self.progress.clone(),
         );
         Ok(())
     }
 
     /// On a full disk, settings only go on counting as edited here, and the last checkpoint counts.
     fn save_run(&mut self, run: Run, progress: Progress) {
-        if (&run, progress) != (&self.run, self.progress) && run.save_with(progress).is_ok() {
+        if (&run, &progress) != (&self.run, &self.progress) && run.save_with(&progress).is_ok() {
             (self.run, self.progress) = (run, progress);
         }
     }

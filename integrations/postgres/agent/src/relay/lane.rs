@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::{iter, mem};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use onecopy_client::{Block, EngineCompletion, EngineRequest, Placement, SharedQueue, Source};
 use onecopy_os::clock;
 use onecopy_postgres_channel::{Counter, Reply, Slot};
@@ -60,6 +60,8 @@ impl Lane {
                 relay.groups.complete(completion.tag, stored);
             }
         }
+        // The restart is then refused, and says what to do.
+        ensure!(!relay.volume.has_heard_of_loss(), "a loss was accepted, so pages may be old");
         let earlier_wal = mem::replace(&mut self.stored_wal, stored.get());
         let has_news = relay.channel.has_letters() || earlier_wal != self.stored_wal;
         if self.completions.is_empty() && !has_news {

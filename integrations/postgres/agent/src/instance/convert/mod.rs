@@ -16,6 +16,7 @@ use onecopy_client::BLOCK_SIZE;
 use onecopy_postgres_channel::Fork;
 
 use super::blocks::Blocks;
+use super::claim::Claim;
 use super::head::Head;
 use super::layout::{
     CONTENTS, CONTROL, FILE_BLOCKS, Kind, TABLESPACES, children, kind, relation_file,
@@ -59,7 +60,8 @@ pub fn check_is_whole() -> Result<()> {
 }
 
 /// Returns the head that it has written.
-pub fn convert(blocks: &mut Blocks, run: &Run, stamp: Option<&Stamp>) -> Result<Head> {
+pub fn convert(blocks: &mut Blocks, claim: &Claim) -> Result<Head> {
+    let (run, stamp) = (&claim.run, claim.stamp.as_ref());
     link_tablespaces().context(TABLESPACE_MAP)?;
     check_is_whole()?;
     let on_volume = stamp.map_or(Ok(BTreeSet::new()), Stamp::tablespaces_on_volume)?;
@@ -79,7 +81,7 @@ pub fn convert(blocks: &mut Blocks, run: &Run, stamp: Option<&Stamp>) -> Result<
     let mut stored = Skeleton::default();
     let skeleton = stored.save(blocks, Occasion::Conversion(segments))?;
     // The first start must tell a file that was deleted since from one that it never had.
-    Run { settings: stored.settings(), ..run.clone() }.save()?;
+    Run { settings: stored.settings(), ..run.clone() }.save(&claim.losses)?;
     let wal = wal::Anchor { segments, first: 0, run: run.ids[0], run_start: 0 };
     let mut head = Head { instance: run.instance, runs: 0, blocks: 0, wal, skeleton, control };
     run::write_guard()?;

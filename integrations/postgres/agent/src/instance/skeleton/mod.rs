@@ -185,6 +185,10 @@ impl Skeleton {
         self.get(path).is_some()
     }
 
+    pub fn paths(&self) -> impl Iterator<Item = &str> {
+        self.entries().map(|(path, _)| &**path)
+    }
+
     /// How often the first so many `lists` of extents had been written when it was stored.
     pub fn list_writes(&self, lists: usize) -> &[u64] {
         &self.list_writes[..lists.min(self.list_writes.len())]

@@ -16,6 +16,7 @@ use crate::instance::blocks::Blocks;
 use crate::instance::layout::{
     FILE_BLOCKS, Kind, SLOTS, TABLESPACES, children, kind, relation_file, unless_missing,
 };
+use crate::instance::run;
 
 /// What stays in the directory, even if the skeleton lacks it.
 #[derive(Clone, Copy)]
@@ -100,7 +101,7 @@ impl Skeleton {
             let local = local.map(|bytes| Digest::of(&bytes).checksum);
             let is_lost = local.is_none() && NEEDED_SETTINGS.contains(&&**path);
             let is_edited = local.as_ref() != base.get(path) && !is_lost;
-            if is_edited || local.as_ref() == stored.get(path) {
+            if is_edited || is_touched_signal(path) || local.as_ref() == stored.get(path) {
                 continue;
             }
             let merged = match self.get(path) {
@@ -145,6 +146,11 @@ impl Skeleton {
         }
         Ok(())
     }
+}
+
+/// `touch` makes a standby, even of an old directory that still has the file.
+fn is_touched_signal(path: &str) -> bool {
+    path == "standby.signal" && run::is_older_than(path)
 }
 
 /// A slot's file has a magic number, and then the checksum of its rest.

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::{Contents, Digest, Entry, HEAP, Listing, Occasion};
 use crate::instance::blocks::Blocks;
-use crate::instance::layout::{Checked, Kind, WAL, checked, children, kind, unless_missing};
+use crate::instance::layout::{Checked, Kind, SLOTS, WAL, checked, children, kind, unless_missing};
 use crate::instance::register::{Parts, Register};
 
 /// No instance starts without these, so their removal is not meant.
@@ -47,8 +47,14 @@ impl<'a> Scan<'a> {
 
     /// Lists this part of the directory. It fails if someone other than PostgreSQL has changed that.
     pub fn list(&mut self, is_wanted: impl Fn(&str) -> bool, old: &Listing) -> Result<Listing> {
-        let (mut new, paths) = (Listing::new(), children("")?.into_iter());
-        paths.filter(|it| is_wanted(it)).try_for_each(|it| self.visit(it, old, &mut new))?;
+        let (mut new, mut paths) = (Listing::new(), children("")?);
+        // A change must be read before those that it rests on. A slot follows its snapshot in
+        // pg_logical, and a history in pg_wal the removal of the signal files.
+        paths.sort_by_cached_key(|it| (it != SLOTS, it != WAL));
+        paths
+            .into_iter()
+            .filter(|it| is_wanted(it))
+            .try_for_each(|it| self.visit(it, old, &mut new))?;
         // A segment is removed before its status, so it must not be listed before that.
         if new.contains_key(WAL) {
             self.visit_segments(old, &mut new)?;

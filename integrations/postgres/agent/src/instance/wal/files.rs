@@ -69,14 +69,16 @@ impl<'a> Files<'a> {
         settled.into_iter().flatten().try_for_each(|piece| self.write_whole(piece))
     }
 
-    /// Gives the timeline and the range with which the whole records end.
-    pub fn finish(mut self, keeps_older: bool) -> Result<(u32, Range<u64>)> {
+    /// Gives the timeline and the range with which the whole records end. Recovery has yet to pass
+    /// the ends of the `moved` segments.
+    pub fn finish(mut self, moved: &[&str], keeps_older: bool) -> Result<(u32, Range<u64>)> {
         self.end_stretch(false)?;
         if !keeps_older {
             self.remove_outdated()?;
         }
         // A segment from an archive is stored only as far as it was replayed. Replay marks it again.
-        for (path, _) in self.written.iter().filter(|(_, it)| !it.is_full) {
+        let paths = self.written.keys().map(String::as_str).chain(moved.iter().copied());
+        for path in paths.filter(|&path| !self.written.get(path).is_some_and(|it| it.is_full)) {
             let status = ready_status(path);
             unless_missing(fs::remove_file(&status)).context(status)?;
         }

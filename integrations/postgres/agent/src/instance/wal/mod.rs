@@ -7,6 +7,7 @@
 //!   gap is never taken for more of the log, and needs no erasing.
 //! - A block with room to spare says how many blocks were stored before it was sent. So one that is
 //!   lost later does not pass for the log's end. After a pause, one more says so of the last.
+//!   Nor does one that someone has [rewritten].
 //! - Writing the pieces to their files, in order, gives the WAL back, whatever its timelines.
 //!   A piece may go back, and replace the torn record that ended the last [stretch].
 
@@ -18,6 +19,7 @@ mod page;
 mod piece;
 mod reader;
 mod restore;
+mod rewritten;
 mod seals;
 mod segment;
 mod shipper;

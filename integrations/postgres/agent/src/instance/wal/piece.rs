@@ -50,6 +50,12 @@ impl Piece {
         counts.max().unwrap_or(0)
     }
 
+    /// That of a block's bytes, if it can be a piece at all.
+    pub fn length(block: &[u8]) -> Option<usize> {
+        let length = u32::from_le_bytes(block.as_chunks().0[HEADER / 4 - 1]) as usize;
+        (length <= CAPACITY).then_some(length)
+    }
+
     /// Gives none for a block that was never written.
     pub fn decode(block: &[u8]) -> Option<Self> {
         let words = block.as_chunks().0;

@@ -2,15 +2,17 @@
 
 use std::ops::Range;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use onecopy_client::BLOCK_SIZE;
 
 use super::chunks::CHUNK;
 use super::files::Files;
 use super::gaps::Gaps;
 use super::piece::Piece;
-use super::{Anchor, Chunks, Needs, Seals, Segments, TAILS};
+use super::{Anchor, Chunks, Needs, Seals, Segments, TAILS, rewritten};
 use crate::instance::blocks::{Blocks, Salvage};
+use crate::instance::head::Head;
+use crate::instance::marks::Outside;
 use crate::instance::skeleton::Skeleton;
 
 pub struct Restored {
@@ -26,11 +28,13 @@ pub struct Restored {
 /// log reads as before.
 pub fn restore(
     blocks: &mut Blocks,
-    anchor: &Anchor,
+    outside: &Outside,
+    head: &Head,
     skeleton: &Skeleton,
     mut needs: Needs,
     new_run: u64,
 ) -> Result<Restored> {
+    let anchor = &head.wal;
     let chunks = Chunks::load(blocks, anchor)?;
     if skeleton.has("backup_label") {
         needs.redo = 0;
@@ -38,7 +42,8 @@ pub fn restore(
     let seals = Seals::new(anchor.segments);
     // Later ones may have WAL that the volume lacks. The log gets them as they are replayed.
     let is_past = |path: &&str| anchor.segments.start(path) + anchor.segments.0 <= needs.redo;
-    for path in skeleton.moved_segments().filter(is_past) {
+    let (past, later): (Vec<_>, Vec<_>) = skeleton.moved_segments().partition(is_past);
+    for path in past {
         let bytes = skeleton.restore_in_place(blocks, path)?;
         seals.note(Segments::timeline(path), anchor.segments.start(path), &bytes);
     }
@@ -47,6 +52,7 @@ pub fn restore(
     let stored = anchor.run_start.max(skeleton.log_block()).max(Piece::stored(&tails, anchor.run));
     let gaps = Gaps::new(anchor.segments, skeleton, &seals, needs);
     read_chunks(blocks, anchor, &chunks, stored, gaps, &mut files)?;
+    check_end(blocks, outside, head, &chunks, &tails)?;
 
     let tails = tails.chunks(BLOCK_SIZE).filter_map(Piece::decode);
     let tails = tails.filter(|it| it.is_block(chunks.last(), anchor));
@@ -56,9 +62,30 @@ pub fn restore(
         blocks.write(chunks.append(blocks, &sealed)?, &sealed.encode())?;
         blocks.sync()?;
     }
-    let found = files.finish(needs.keeps_older)?;
+    let found = files.finish(&later, needs.keeps_older)?;
     let anchor = Anchor { run: new_run, run_start: chunks.last(), ..*anchor };
     Ok(Restored { chunks, seals, anchor, found })
+}
+
+/// Fails if the log ends where someone else has written, unless PostgreSQL knows where it ends.
+fn check_end(
+    blocks: &mut Blocks,
+    outside: &Outside,
+    head: &Head,
+    chunks: &Chunks,
+    tails: &[u8],
+) -> Result<()> {
+    let (next, spoilt) = (chunks.last(), rewritten::find(outside, TAILS.start, tails)?);
+    if !head.is_stopped_primary() {
+        rewritten::check_tails(tails, &spoilt, head.wal.run, next)?;
+        if let Some(fork) = chunks.fork(next) {
+            let place = blocks.locate(fork, (next % CHUNK) as u32)?;
+            let found = rewritten::find(outside, place, &blocks.read(place..place + 1)?)?;
+            ensure!(found.is_empty(), "block {next} of its WAL is missing: {}", rewritten::WAY_ON);
+        }
+    }
+    // They must not count against the next run.
+    spoilt.into_iter().try_for_each(|it| Ok(blocks.volume.discard_range(it..it + 1)?))
 }
 
 /// Reads the full blocks. At least so many have been `stored`.

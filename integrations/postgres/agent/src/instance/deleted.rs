@@ -1,0 +1,57 @@
+//! Files that someone has deleted. A start makes them all again, but the instance may not need some,
+//! which an administrator must be able to get rid of.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+
+use super::head::Head;
+use super::layout::{Kind, WAL, children, kind};
+use super::skeleton::Skeleton;
+use super::wal::Segments;
+
+/// The extension drops those of its paths that the catalogs do not name, and removes it.
+/// Base backups leave its directory empty.
+const LIST: &str = "pg_stat_tmp/onecopy_deleted";
+
+#[derive(Default)]
+pub struct Deleted(Vec<String>);
+
+impl Deleted {
+    /// It also finds what PostgreSQL has removed since the skeleton, which recovery removes again.
+    pub fn find(skeleton: &Skeleton) -> Self {
+        Self(skeleton.paths().filter(|it| !Path::new(it).exists()).map(Into::into).collect())
+    }
+
+    /// Adds the relations and directories to those of earlier starts.
+    pub fn list_relations(&self, skeleton: &Skeleton) {
+        let earlier = fs::read_to_string(LIST).unwrap_or_default();
+        let paths = self.0.iter().map(String::as_str).chain(earlier.lines());
+        let is_listed = |path: &&str| {
+            skeleton.has(path) && matches!(kind(path), Kind::Relation(..) | Kind::Directory)
+        };
+        let lines = BTreeSet::from_iter(paths.filter(is_listed).map(|it| format!("{it}\n")));
+        // A start needs no room on the disk.
+        if !lines.is_empty()
+            && let Err(error) = fs::write(LIST, String::from_iter(lines))
+        {
+            crate::log(format_args!("deleted orphans stay, as {LIST} cannot be written: {error}"));
+        }
+    }
+
+    /// A promotion that is cut short leaves the history of a timeline that never began, and perhaps
+    /// its first file. No standby starts with it. Call this once the WAL has been restored.
+    pub fn remove_unused_histories(&self, head: &Head) -> Result<()> {
+        let segments = children(WAL)?.into_iter().filter(|it| kind(it) == Kind::Segment);
+        let to_replay = segments.filter(|_| !head.is_stopped_primary());
+        let latest = to_replay.map(|it| Segments::timeline(&it)).fold(head.timeline(), u32::max);
+        let last_used = format!("{WAL}/{latest:08X}.history");
+        let is_history = |path: &str| path.len() == last_used.len() && path.ends_with(".history");
+        for path in self.0.iter().filter(|it| is_history(it) && **it > last_used) {
+            fs::remove_file(path).with_context(|| format!("cannot remove {path}"))?;
+        }
+        Ok(())
+    }
+}
