@@ -180,15 +180,19 @@ impl Repairs {
             && self.is_uncompared(condition, wanted)
         {
             let search = self.searches.get_mut(&wanted)?;
-            // Another disk's word that it missed the write counts, unless this one has other bytes.
-            let has_no_other = sender == cx.host.me.server || cx.is_missing(entry, wanted);
-            let has_missed =
-                cx.has_missed(entry, wanted) || search.offers.is_never_mirrored() && has_no_other;
+            let has_missed = cx.has_missed(entry, wanted);
+            if has_missed {
+                search.offers.note_missed_by(cx.host.me.server);
+            }
+            // The word of those that missed the write counts, unless this disk has other bytes.
+            let has_no_other =
+                has_missed || sender == cx.host.me.server || cx.is_missing(entry, wanted);
             // Its own kept version can second an offer, but is not stored as a repair.
             let is_seconded = content.is_intact() && search.offers.note(sender, content.checksum);
+            let is_only_copy = has_no_other && search.offers.is_never_mirrored(cx, entry);
             let is_taken_alone = search.rounds == ROUNDS
                 && !search.offers.contradict(content.checksum)
-                && (has_missed && is_told_by_crc(content) || !Guard::LoneCrcIsBarred.holds());
+                && (is_only_copy && is_told_by_crc(content) || !Guard::LoneCrcIsBarred.holds());
             if !(is_seconded && sender != cx.host.me.server || is_taken_alone) {
                 search.note_answer(cx, entry, wanted, sender);
                 return None;
@@ -230,7 +234,7 @@ impl Repairs {
         }
         let search = self.searches.get_mut(&wanted)?;
         if supply == Supply::Missed {
-            search.offers.note_never_mirrored();
+            search.offers.note_missed_by(sender);
         }
         // Bytes that were damaged on their way are no refusal.
         if bytes.is_none() && !search.refused.contains(&sender) {
@@ -263,7 +267,9 @@ impl Repairs {
                 }
                 Err(LoadFailure::NoAnswer)
             }
-            Some(Some(own)) if condition.is_unconfirmed && search.offers.clear_own(cx, own) => {
+            Some(Some(own))
+                if condition.is_unconfirmed && search.offers.clear_own(cx, entry, own) =>
+            {
                 if is_current && condition.flaw.is_some() {
                     cx.disk.confirm(entry.shard, wanted.0, own.checksum);
                     cx.disk.set_flaw(entry.shard, wanted.0, None);

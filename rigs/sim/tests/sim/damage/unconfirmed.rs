@@ -45,8 +45,6 @@ fn two_unconfirmed_copies_that_differ_are_both_damaged_even_in_a_move() -> Verdi
         sim.run_to(|sim| sim.map().has_retired(ServerId(1)))?;
         assert_eq!(damage(&mut sim, 0).lost, BLOCKS);
         blocks().try_for_each(|addr| scan(&mut sim, addr).map(drop))?;
-        // A disk on which no block reads counts as failing, and does not lead again until one does.
-        sim.write(0, block(1), Placement::Uncached)?;
         sim.finish()
     };
     needs(Guard::UnconfirmedIsCompared, Promise::Saved, || drain_beside(0));
@@ -363,6 +361,37 @@ fn and_the_server_that_has_taken_its_place_if_it_starts_late() -> Verdict {
         }
     }
     Ok(())
+}
+
+/// The old release was stopped in a move, so a third disk lacks writes that both holders had. Any of
+/// the primary's may be a wrong page, which only the mirror's copy would show.
+#[test]
+fn a_newcomer_that_had_yet_to_get_a_block_does_not_vouch_for_it() {
+    for order in [&[][..], &[Replace(2, 1)]] {
+        for mirror in [&[][..], &[Wear(1, Rot(100)), Start(S1)]] {
+            needs(Guard::EveryHolderMissedIt, Promise::Fresh, || {
+                let mut config = config_with_spare();
+                config.server.resync_blocks_per_s = 50;
+                let mut sim = filled(config)?;
+                sim.excuse(&[Failure::Corrupt, Failure::Unavailable]);
+                sim.inject(&[Drain(1)])?;
+                sim.run_to(|sim| blocks().any(|addr| sim.good_holders(addr).contains(&2)))?;
+                sim.inject(&[Wear(1, Migrate), Wear(2, Migrate)])?;
+                sim.run_to(|sim| sim.in_sync() == [S0])?;
+                let rest = Vec::from_iter(blocks().filter(|&it| sim.good_holders(it) == [0, 1]));
+                assert!(rest.len() > 2, "the move is nearly over");
+                sim.inject(
+                    &[&[Wear(0, Migrate)], order, mirror, &[Start(S0), Start(S2)]].concat(),
+                )?;
+                sim.run_for(ms(20_000))?;
+                let reads = rest.into_iter().map(|addr| sim.call(1, addr, Op::Scan));
+                reads.collect::<Verdict<Vec<_>>>()?.into_iter().try_for_each(|read| {
+                    let has_failed = matches!(sim.wait(read)?, Done::Failed(_));
+                    ensure(has_failed, Promise::Fresh, || "an uncompared page was served".into())
+                })
+            });
+        }
+    }
 }
 
 #[test]

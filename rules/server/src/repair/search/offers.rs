@@ -4,6 +4,7 @@
 //! A copy that stays alone counts as lost, but only until a server comes that vouches for it.
 
 use onecopy_protocol::guard::Guard;
+use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{BLOCK_SIZE, Checksum, Content, ServerId, crc32c};
 use smallvec::SmallVec;
 
@@ -24,7 +25,8 @@ pub(super) fn is_told_by_crc(content: Content<'_>) -> bool {
 #[derive(Default)]
 pub(super) struct Offers {
     copies: SmallVec<[(ServerId, Checksum); 2]>,
-    is_never_mirrored: bool,
+    /// Those who have said that the write never reached them.
+    missed_by: SmallVec<[ServerId; 2]>,
 }
 
 impl Offers {
@@ -36,13 +38,20 @@ impl Offers {
         is_seconded
     }
 
-    /// No second copy was lost, as there never was one. Any kill or resync leaves such writes.
-    pub fn note_never_mirrored(&mut self) {
-        self.is_never_mirrored = true;
+    pub fn note_missed_by(&mut self, sender: ServerId) {
+        if !self.missed_by.contains(&sender) {
+            self.missed_by.push(sender);
+        }
     }
 
-    pub fn is_never_mirrored(&self) -> bool {
-        self.is_never_mirrored
+    /// No second copy was lost, as there never was one. Any kill or resync leaves such writes.
+    ///
+    /// One holder's word is not enough: a move's newcomer has missed writes that both others had. Nor
+    /// can all be asked during a move.
+    pub fn is_never_mirrored(&self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
+        let are_all_heard = entry.newcomer.is_none()
+            && cx.host.sources(entry).all(|id| self.missed_by.contains(&id) || self.has(id));
+        !self.missed_by.is_empty() && (are_all_heard || !Guard::EveryHolderMissedIt.holds())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -58,9 +67,9 @@ impl Offers {
     }
 
     /// Whether this disk's unconfirmed bytes may be used, given that no offer contradicts them.
-    pub fn clear_own(&self, cx: &Cx<'_>, own: Content<'_>) -> bool {
+    pub fn clear_own(&self, cx: &Cx<'_>, entry: &ShardEntry, own: Content<'_>) -> bool {
         self.copies.iter().any(|&(server, _)| server != cx.host.me.server)
-            || self.is_never_mirrored && is_told_by_crc(own)
+            || self.is_never_mirrored(cx, entry) && is_told_by_crc(own)
             || !Guard::LoneCrcIsBarred.holds()
             || !Guard::UnconfirmedIsCompared.holds()
     }
