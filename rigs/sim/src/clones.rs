@@ -176,6 +176,7 @@ impl Sim {
         self.world.coordinators.unbar(host);
         self.note_copies_that_a_clone_lacks();
         self.world.catch_watchers_up();
+        self.world.review_heartbeats();
         Ok(true)
     }
 

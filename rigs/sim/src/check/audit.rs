@@ -72,10 +72,21 @@ impl Sim {
 
     /// Runs until the cluster is healthy.
     pub fn await_health(&mut self) -> Verdict {
-        self.eventually(HEALTHY_WITHIN, |sim| {
+        let verdict = self.eventually(HEALTHY_WITHIN, |sim| {
             let healthy = sim.is_healthy();
             ensure(healthy, Promise::Progress, || "the cluster does not become healthy".into())
-        })
+        });
+        verdict.inspect_err(|_| self.trace_state())
+    }
+
+    fn trace_state(&mut self) {
+        for entry in &self.map().shards {
+            self.world.trace(Host::Coordinators, format_args!("STATE {entry:?}"));
+        }
+        for server in 0..self.servers.len() {
+            let status = self.status(server);
+            self.world.trace(Host::Server(server), format_args!("STATE {status:?}"));
+        }
     }
 
     /// Runs until every call has ended.

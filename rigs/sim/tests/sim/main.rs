@@ -22,6 +22,7 @@ mod files;
 mod flat_cost;
 mod guards;
 #[cfg(debug_assertions)]
+mod healing;
 mod hot_rows;
 #[cfg(debug_assertions)]
 mod lanes;

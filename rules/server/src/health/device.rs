@@ -42,6 +42,7 @@ pub(crate) struct Device {
     unsynced: VecDeque<(Ticket, Time)>,
     /// How long its oldest read and its oldest write had waited at the last tick.
     own_waits: [Duration; 2],
+    wanted_wait: Duration,
     /// The longest of those, of any lane.
     wait: Duration,
     /// Flash, and the disk behind it.
@@ -128,7 +129,10 @@ impl Device {
         self.own_waits = oldest.map(|since| since.map_or(Duration::ZERO, |it| stalls.waited(it)));
         let [read, write] = [0, 1].map(|at| self.own_waits[at].max(elsewhere.waits[at]));
         self.wait = read.max(write);
-        self.measure_rates((now, stalls.waited(self.now)), [read, write]);
+        // A scrub keeps reads open however slow the disk is, and a failover would spare nobody a wait.
+        self.wanted_wait = self.work.oldest_wanted.map_or(Duration::ZERO, |it| stalls.waited(it));
+        let wanted = self.wanted_wait.max(elsewhere.wanted_wait);
+        self.measure_rates((now, stalls.waited(self.now)), [wanted, write]);
         self.cannot_write = self.recording_since.is_some_and(|it| stalls.waited(it) > SUSPECT)
             || self.queueing.awaits_space;
         if self.is_hung || self.wait > LATE {
@@ -144,7 +148,7 @@ impl Device {
         let last = service.iter().rposition(|it| it.reads > 0);
         for (at, tier) in self.tiers.iter_mut().enumerate() {
             let wait = match service[at].has_queue {
-                true => self.wait,
+                true => read_wait.max(write_wait),
                 false if last == Some(at) => read_wait,
                 false => Duration::ZERO,
             };
@@ -210,6 +214,7 @@ impl Device {
     pub fn health(&self) -> DiskHealth {
         DiskHealth {
             waits: self.own_waits,
+            wanted_wait: self.wanted_wait,
             is_stuck: self.is_stuck,
             fails_reads: self.failed_reads.fails_now(),
             is_unproven: !self.failed_reads.is_proven(),

@@ -34,6 +34,8 @@ pub(crate) struct Progress {
     pub durable: Ticket,
     /// When the oldest load that is under way began.
     pub oldest_load: Option<Time>,
+    /// The same, of those whose bytes somebody wants.
+    pub oldest_wanted: Option<Time>,
     pub writes_moved: Time,
     pub loads_moved: Time,
 }
@@ -151,7 +153,9 @@ impl DiskWork {
     pub fn progress(&self) -> Progress {
         let Self { staged, writes_moved, loads_moved, .. } = *self;
         let oldest_load = self.loads.values().map(|&(_, began)| began).min();
-        Progress { staged, durable: self.synced.durable, oldest_load, writes_moved, loads_moved }
+        let wanted = self.loads.values().filter(|(load, _)| !load.purpose.only_checks());
+        let (oldest_wanted, durable) = (wanted.map(|&(_, began)| began).min(), self.synced.durable);
+        Progress { staged, durable, oldest_load, oldest_wanted, writes_moved, loads_moved }
     }
 }
 

@@ -49,6 +49,8 @@ pub struct LaneReport {
 pub(crate) struct DiskHealth {
     /// How long its oldest read and its oldest write have waited.
     pub waits: [Duration; 2],
+    /// That of the oldest read whose bytes somebody wants.
+    pub wanted_wait: Duration,
     pub is_stuck: bool,
     pub fails_reads: bool,
     pub is_unproven: bool,
@@ -108,6 +110,7 @@ impl Siblings {
         let reports = self.fresh().filter(|_| Guard::LanesShareDiskHealth.holds());
         reports.fold(DiskHealth::default(), |worst, report| DiskHealth {
             waits: [0, 1].map(|at| worst.waits[at].max(report.disk.waits[at])),
+            wanted_wait: worst.wanted_wait.max(report.disk.wanted_wait),
             is_stuck: worst.is_stuck || report.disk.is_stuck,
             fails_reads: worst.fails_reads || report.disk.fails_reads,
             is_unproven: worst.is_unproven || report.disk.is_unproven,

@@ -164,7 +164,10 @@ impl Cx<'_> {
         let host = &mut *self.host;
         let (pacer, is_rationed) = (&mut host.pacer, host.admission.is_rationed());
         let floor = (host.work.open_loads() - pacer.open_reads) / CALLERS_PER_JOB;
-        pacer.reads.revise(self.now, floor, is_rationed || host.health.disk().nears_saturation());
+        // A scrub's own queue saturates no disk, but the next caller would wait behind it.
+        let has_queue =
+            host.health.disk().nears_saturation() || !host.health.disk().has_time_ahead();
+        pacer.reads.revise(self.now, floor, is_rationed || has_queue);
         // A disk with slow syncs always has such a wait, and fewer copies would only lower its rate.
         let floor = host.work.open_records().saturating_sub(pacer.open_writes.len());
         pacer.writes.revise(self.now, LEAST_WRITES.max(floor / CALLERS_PER_JOB), is_rationed);

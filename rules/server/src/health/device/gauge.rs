@@ -82,7 +82,10 @@ impl Cx<'_> {
             let has_queue = it.rates[Resource::FlashReads as usize].saturated.is_some();
             has_queue && has_one_tier(&it.rates) && it.live(stalls).is_some()
         }) && has_one_tier(&device.rates());
+        // Or two slow disks would give each other a queue for ever. One that has it shows its rate.
+        let is_saturated = device.rates()[Resource::FlashReads as usize].saturated.is_some();
         if !is_wanted
+            || is_saturated
             || !work.has_time_ahead(device)
             || work.is_loading(|load| load.purpose == Purpose::Trial)
         {

@@ -83,7 +83,8 @@ impl Watched {
             if doing.commits[FLASH].is_some() { [NONE, self.wait] } else { [self.wait, NONE] };
         self.stalls.tick(now);
         self.device.note_queueing(self.totals);
-        self.device.measure_lag(now, &self.stalls, DiskHealth { waits, ..DiskHealth::default() });
+        let elsewhere = DiskHealth { waits, wanted_wait: waits[0], ..DiskHealth::default() };
+        self.device.measure_lag(now, &self.stalls, elsewhere);
         self.device.check_progress(&self.stalls, DiskHealth::default());
     }
 
