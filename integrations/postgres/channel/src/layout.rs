@@ -131,6 +131,7 @@ pub fn kind(path: &str) -> Kind {
 fn in_tablespace(tablespace: u32, path: &[&str]) -> Kind {
     match (path, path[0].parse()) {
         (["pgsql_tmp"], _) => Kind::Temporary,
+        (["pgsql_tmp", name], _) if name.starts_with("pgsql_tmp") => Kind::Temporary,
         ([_], Ok(_)) => Kind::Directory,
         ([_, name], Ok(database)) => in_database(tablespace, database, name),
         _ => Kind::Local,

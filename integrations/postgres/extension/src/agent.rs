@@ -43,7 +43,9 @@ impl Agent {
     ) -> io::Result<Self> {
         let channel = Channel::create(buffers as usize)?;
         let [memory, doorbell] = channel.descriptors()?;
-        let child = Command::new(program)
+        let mut command = Command::new(program);
+        // SAFETY: it only calls `signal`, which is safe after a fork.
+        let child = unsafe { command.pre_exec(ignore_requests_to_stop) }
             .args([OsStr::new("serve"), cluster, volume])
             .arg(std::process::id().to_string())
             .stdin(memory)
@@ -185,6 +187,15 @@ impl Drop for Agent {
         let _ = pidfd_send_signal(&self.process, Signal::KILL);
         let _ = waitid(WaitId::PidFd(self.process.as_fd()), WaitIdOptions::EXITED);
     }
+}
+
+/// An init system sends these to every process of an instance, whose shutdown still needs the agent.
+fn ignore_requests_to_stop() -> io::Result<()> {
+    for signal in [libc::SIGHUP, libc::SIGINT, libc::SIGTERM] {
+        // SAFETY: it installs no handler.
+        unsafe { libc::signal(signal, libc::SIG_IGN) };
+    }
+    Ok(())
 }
 
 /// Writes that the agent had accepted may be lost, so only crash recovery can follow.

@@ -18,7 +18,7 @@ use onecopy_postgres_channel::{Counter, Counters, Fork};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 
-use self::extents::{Extents, Use, first_block};
+use self::extents::{EXTENT, Extents, Use, first_block};
 pub use self::placement::{Placement, is_own};
 use crate::attachment::STORAGE_TIMEOUT;
 
@@ -119,7 +119,12 @@ impl Space {
             self.discard([tail])?;
             self.placement().note_tail_discarded(fork);
             let lack = self.placement().lack(fork, length);
-            let reserve = if is_own(fork) { 0 } else { self.reserve() };
+            let reserve = match length {
+                _ if is_own(fork) => 0,
+                // TRUNCATE and VACUUM make small forks before they free anything.
+                ..=EXTENT => self.reserve() / 2,
+                _ => self.reserve(),
+            };
             ensure!(self.stock(table, lack, reserve)? || self.sweep(table)?, Full);
         }
         Ok(())

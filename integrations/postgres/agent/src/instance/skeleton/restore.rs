@@ -131,6 +131,10 @@ impl Skeleton {
                     matches!(first, Some(Entry::Relation(it)) if index < it.div_ceil(FILE_BLOCKS))
                 }
                 Kind::Segment => kept.wal,
+                // A scratch disk may be mounted there.
+                Kind::Temporary if path.ends_with("/pgsql_tmp") && !is_link() => {
+                    self.prune(&path, kept).map(|()| true)?
+                }
                 Kind::Temporary => is_link(),
                 Kind::Settings | Kind::SettingsDirectory | Kind::Local => true,
             };
