@@ -33,8 +33,26 @@ The simulator's scenarios for nominees, and two for the witness, run with the wa
 **Cost.** After a restart of all the coordinators, a degraded shard waits for its missing server or for `declare-lost`, even if that was given before. That narrows P2.
 If a server is down and its twin from a copy of the cluster dials the original's leader, every shard stops until the true one is back or is declared lost. The log gains an edit in version 6.
 
-**Left.**
+## An heir on an empty directory
 
-- Nothing of this holds until version 6 is finalized.
-- An heir that the backup does not name for the shard is not awaited until it refuses, if all that the backup names have run with no memory of the later map, or are declared lost. One that the backup lacks, or has drained, is not awaited at all.
-- Disks that go back with the coordinators cannot be dated.
+**Found by** reading, in a test of the operator's tools. Staged on real processes, the given-up server served old blocks as soon as its heir ran on an empty directory.
+
+**Cause.** Any run under the map ended the wait, though an empty directory can refuse no map.
+
+**Fix.** The leader gives no map to an awaited server whose directory has never had one. That server stores nothing, and sends no heartbeats, so `declare-lost` works while it waits.
+Letting it run without ending the wait was not built: its next start would pass for one that remembers. I first turned away a directory with a damaged `map.seen` too, which hid its own, better message.
+
+**Test.** `an_heir_on_an_empty_directory_does_not_end_the_wait_for_its_disk`.
+
+**Cost.** After a restart of all the coordinators, an awaited server whose disk was replaced needs `declare-lost`, as a dead one does, and its shards wait until then.
+That includes a planned stop of the whole cluster in which that server stopped before its partner and the coordinators.
+
+## Left
+
+All of these need coordinators that were started directly on a backup, without their hosts' notes.
+
+- The backup shows a pair in sync, and the server that went on alone returns on an empty directory. Its heartbeat vouches for the map, and its partner serves old blocks.
+  `nor_does_a_partner_on_an_empty_directory_vouch_for_a_backup` is expected to fail. Every disk then holds what it would after a power cut that cost a healthy pair one disk, which must heal by itself. So no rule can serve in one and wait in the other.
+- The same holds for a disk that goes back with the coordinators.
+- An heir that the backup does not name for the shard is not awaited until it refuses, if all that the backup names have run with no memory of the later map, or are declared lost. No list can name a server that was added after the backup.
+- Nothing is awaited until version 6 is finalized, as 0.4.0 could not read the list.

@@ -366,6 +366,7 @@ impl Link<'_> {
             return self.send(if is_ours { ToLink::SetBack } else { ToLink::OtherHistory }).await;
         }
         if let Some(run) = self.introduced.take() {
+            set_back::check_memory(&ledger.borrow(), run.member.server, seen)?;
             self.server_lock.seek(self.node, self.framed, run).await?;
         }
         self.watch = Some((interest, seen.filter(|_| has_map)));

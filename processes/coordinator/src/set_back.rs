@@ -3,9 +3,11 @@
 
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::ServerId;
+use onecopy_wire::history::MapMark;
 use onecopy_wire::version::ClusterVersion;
 
 use crate::command::{Command, Decision};
+use crate::framed::Ended;
 use crate::ledger::Ledger;
 use crate::node::Node;
 
@@ -30,6 +32,19 @@ pub async fn note_refusal(node: &Node, server: ServerId) {
     if let Some(edit) = edit {
         node.proposals.edit(edit).await;
     }
+}
+
+/// Gives no map to an awaited server that remembers none. It could not tell a backup, and would
+/// remember this map at its next start.
+pub fn check_memory(ledger: &Ledger, server: ServerId, seen: Option<MapMark>) -> Result<(), Ended> {
+    let has_run = seen.is_some_and(|it| it != MapMark::start_of(it.history));
+    if has_run || !ledger.state.holds_others_up(server) {
+        return Ok(());
+    }
+    Err(Ended::Rejected(format!(
+        "shards wait for the disk of server {server}, and this directory has no record of the map; \
+         mount that disk, or if it is gone, run `onecopy declare-lost {server}`"
+    )))
 }
 
 fn has_list(ledger: &Ledger) -> bool {

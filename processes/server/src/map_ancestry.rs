@@ -52,7 +52,11 @@ impl MapAncestry {
         mark_first_release(&directories)?;
         let found = bookmark::read(directories.data.path())?;
         let seen = found.starting_mark(directories.history()?);
-        let seen = seen.map_err(|objection| explain(objection, &directories))?;
+        let mut seen = seen.map_err(|objection| explain(objection, &directories))?;
+        // One that has lost only its bookmark is no empty directory: `check` judges it by its epoch.
+        if let Some(mark) = seen.as_mut().filter(|it| it.position == 0) {
+            mark.epoch.id = directories.data.identity().epoch.unwrap_or_default();
+        }
         let known = known_map::read(directories.data.path())?.unwrap_or_default().lasting();
         let known = Mutex::new((known, None));
         let (bookmark, told, bell, durable, failure) = Default::default();

@@ -171,8 +171,8 @@ fn awaited(status: &Status) -> Option<Warning> {
              backup, so shards wait for it",
             name_some("server", &leader.awaited.0)?
         ),
-        remedy: "start it; if it is gone, and the coordinators are on their latest disks, run \
-                 `onecopy declare-lost` for it",
+        remedy: "start it on its own disk; if that is gone, and the coordinators are on their \
+                 latest disks, run `onecopy declare-lost` for it",
     })
 }
 
