@@ -20,4 +20,4 @@ None of those was built.
 **Tests.** That case, and `only_a_leader_that_is_still_followed_well_after_a_miss_is_worth_a_detour`.
 
 **Cost.** Four kinds of message in version 6. A tunnel takes two of a follower's places, and stays in use after the cut has ended. The leader sees the follower's address as the caller's.
-Servers take no tunnel, so one that is cut from the leader still cannot start. Its partners serve its shards meanwhile.
+Servers take no tunnel, and [ask for another leader](1076-a-server-cut-from-the-leader-could-not-start.md).

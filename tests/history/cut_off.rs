@@ -144,3 +144,32 @@ fn a_rolling_restart_stops_at_a_server_that_returns_out_of_reach_and_goes_on_onc
     cluster.onecopy("status --wait 90s").ok();
     cluster.onecopy("ok-to-stop 1").ok();
 }
+
+#[test]
+fn a_server_starts_though_it_is_cut_from_the_leading_coordinator() {
+    let mut cluster = filled(TestCluster::start(2));
+    cluster.kill(server(1));
+    crate::write(&cluster, "v", 2);
+    let (mut file, path) = (cluster.file().clone(), cluster.dir().join("cut.toml"));
+    let mut leader = None;
+    eventually("one leads", || {
+        leader = status(cluster.file()).coordinators.iter().position(|it| it.leader);
+        leader.is_some()
+    });
+    let address = &mut file.coordinators[leader.unwrap()].address;
+    *address = Route::new().to_if(address.clone(), || false);
+    file.save(&path).unwrap();
+    cluster.set_cluster_file(server(1), path);
+    cluster.restart(server(1)).unwrap();
+    cluster.settle();
+    cluster.kill(server(0));
+    crate::expect(&cluster, "v", 2);
+}
+
+#[test]
+fn a_deletion_names_a_server_that_hears_neither_the_coordinators_nor_a_partner() {
+    let (mut cluster, route) = routed_pair();
+    route.cut();
+    cluster.kill(server(0));
+    cluster.onecopy("volume delete v --yes").fails("server 1 cannot hear the coordinators");
+}

@@ -177,11 +177,22 @@ fn a_restarted_server_waits_for_the_partner_that_it_had_proposed() {
     cluster.terminate(server(1)).unwrap();
     cluster.kill(server(0));
 
-    cluster.restart(server(1)).unwrap();
+    // The coordinators' own wait ends, and server 1 does not hear of it.
     COORDINATORS.into_iter().for_each(|role| cluster.restart(role).unwrap());
+    crate::expect_warning(&cluster, "server-awaited", "server 0");
+    cluster.restart(server(0)).unwrap();
+    eventually("nobody is awaited", || {
+        status(cluster.file()).coordinators.iter().any(|it| it.leader && it.awaited.0.is_empty())
+    });
+    cluster.kill(server(0));
+
+    cluster.restart(server(1)).unwrap();
     let volume = cluster.client(0).volume("v").unwrap().with_timeout(Duration::from_secs(5));
     assert!(volume.read_many(BLOCKS).is_err(), "it went on alone");
-    crate::expect_warning(&cluster, "server-awaited", "server 0");
+    eventually("server 1 says why it waits", || {
+        let log = fs::read_to_string(cluster.log_path(server(1))).unwrap();
+        log.contains("`onecopy declare-lost 0`")
+    });
     cluster.onecopy("declare-lost 0 --yes").ok();
     expect(&cluster, "v", 2);
 }

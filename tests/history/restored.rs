@@ -266,8 +266,8 @@ fn a_server_that_cannot_write_its_record_stops() {
     write(&cluster, "w", 1);
 }
 
-#[test]
-fn a_server_that_was_given_up_serves_nothing_under_a_backup_until_its_heir_is_lost() {
+/// Server 0 runs with round 2, under a backup in which it leads alone. Its heir has stopped with round 3.
+fn with_forgotten_heir() -> TestCluster {
     let mut cluster = filled(TestCluster::start(2));
     cluster.kill(server(1));
     write(&cluster, "v", 2);
@@ -283,6 +283,12 @@ fn a_server_that_was_given_up_serves_nothing_under_a_backup_until_its_heir_is_lo
     fs::remove_dir_all(cluster.file().credentials.join("state")).unwrap();
     restore(&mut cluster);
     cluster.restart(server(0)).unwrap();
+    cluster
+}
+
+#[test]
+fn a_server_that_was_given_up_serves_nothing_under_a_backup_until_its_heir_is_lost() {
+    let mut cluster = with_forgotten_heir();
     let client = cluster.client(0);
     let hasty = client.volume("v").unwrap().with_timeout(onecopy_protocol::timing::LEASE * 3);
     expect_warning(&cluster, "server-awaited", "server 1");
@@ -297,4 +303,46 @@ fn a_server_that_was_given_up_serves_nothing_under_a_backup_until_its_heir_is_lo
     hasty.read(BLOCKS.start).unwrap_err();
     Control::new(cluster.file()).declare_lost(ServerId(1), false).unwrap();
     expect(&cluster, "v", 2);
+}
+
+#[test]
+fn an_heir_on_an_empty_directory_does_not_end_the_wait_for_its_disk() {
+    let mut cluster = with_forgotten_heir();
+    swap_disk(&mut cluster, server(1));
+    let client = cluster.client(0);
+    let hasty = client.volume("v").unwrap().with_timeout(onecopy_protocol::timing::LEASE * 3);
+    // The second start finds whatever the first has stored.
+    for _ in 0..2 {
+        cluster.kill(server(1));
+        cluster.restart(server(1)).unwrap();
+        assert!(hasty.read(BLOCKS.start).is_err(), "an old block is served");
+    }
+    eventually("it says why it waits", || {
+        let log = fs::read_to_string(cluster.log_path(server(1))).unwrap();
+        log.contains("`onecopy declare-lost 1`")
+    });
+    eventually("it is given up as it waits", || {
+        cluster.onecopy("declare-lost 1 --yes").output().status.success()
+    });
+    cluster.settle();
+    expect(&cluster, "v", 2);
+}
+
+/// A known issue: all that is left is what a power cut leaves that costs a pair one disk.
+#[test]
+#[should_panic(expected = "an old block is served")]
+fn nor_does_a_partner_on_an_empty_directory_vouch_for_a_backup() {
+    let mut cluster = filled(TestCluster::start(2));
+    cluster.freeze_together(COORDINATORS).unwrap();
+    back_up(&cluster);
+    cluster.kill(server(0));
+    COORDINATORS.into_iter().for_each(|role| cluster.thaw(role).unwrap());
+    write(&cluster, "v", 2);
+    kill_all(&mut cluster);
+    swap_disk(&mut cluster, server(1));
+    fs::remove_dir_all(cluster.file().credentials.join("state")).unwrap();
+    restore(&mut cluster);
+    cluster.start_all().unwrap();
+    let read = cluster.client(0).volume("v").unwrap().read(0).ok();
+    assert!(read.is_none_or(|page| page[..] == pattern(0, 2)), "an old block is served");
 }

@@ -89,7 +89,8 @@ impl Shared {
         let (mut next_heartbeat, mut is_trusted) = (Instant::now(), false);
         let mut has_note_line = false;
         while !self.state.lock().dropped {
-            if own_run.is_some() && Instant::now() >= next_heartbeat {
+            let is_due = own_run.is_some() && Instant::now() >= next_heartbeat;
+            if is_due && !self.state.lock().is_turned_away() {
                 line.send_or_hang_up(&FromLink::Heartbeat);
                 next_heartbeat = after(KEEPALIVE / 2);
             }

@@ -211,6 +211,10 @@ impl MapLink {
             if let Some(refusal) = state.refusal {
                 return Err(refusal());
             }
+            // Only the leader admits a server, and that may be the one coordinator out of reach.
+            if self.0.own_run.is_some() && clock::now() - state.leader_heard >= lines::SILENCE {
+                state.review_stranding(clock::now());
+            }
             let error =
                 ControlError::from_failures(state.failures.values().map(|(to, it)| (to, it)));
             if matches!(error, ControlError::Rejected(_)) || Instant::now() >= deadline {
@@ -247,6 +251,11 @@ impl State {
     fn leader(&self) -> Option<&Arc<Connection>> {
         let (line, reign) = self.lines.values().max_by_key(|(_, reign)| reign)?;
         reign.map(|_| line)
+    }
+
+    /// Such a server can do nothing, and its heartbeats would keep an operator from giving it up.
+    fn is_turned_away(&self) -> bool {
+        self.first_map.is_none() && self.failures.values().any(|(_, it)| it.needs_operator())
     }
 
     fn review_stranding(&mut self, now: Time) {

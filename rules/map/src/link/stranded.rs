@@ -1,4 +1,4 @@
-//! Asks another coordinator to lead, when a server's proposals wait for a leader that it cannot hear.
+//! Asks another coordinator to lead, when a server's start or proposals wait for a leader that it cannot hear.
 //!
 //! The leader stays the only way into the map, as it alone tells a server from a copy of it.
 
