@@ -25,4 +25,11 @@ Keeping every such commit was not tried: a power cut that tears one write on bot
 
 **Cost.** Before version 6, each start reads its last commit twice. One that finds it torn opens its store only once the coordinators answer.
 
-**Left.** With the coordinators lost too, `restore` has nobody to ask. It drops the commit and [names the shard](806-restore-dropped-an-unsealed-write.md). A commit whose head or journal page is spoiled in both copies cannot be kept.
+## The wrong coordinators were asked
+
+A test of the operator's tools found by reading that the start believed any coordinators. Staged with ones of another history, both servers dropped the commit before they refused the map, and the true ones then found the disks behind.
+
+**Fix.** It asks only coordinators whose history passes through its bookmark. That costs such a start one more map. The test is `nor_if_the_servers_first_meet_coordinators_of_another_history`.
+
+**Left.** A backup that every bookmark passes is [103](103-a-witness-for-every-commit.md)'s case. The other forms are not silent.
+A server that is out of sync drops the commit, which its partner has. With the coordinators lost too, `restore` has nobody to ask. It drops the commit and [names the shard](806-restore-dropped-an-unsealed-write.md). A commit whose head or journal page is spoiled in both copies cannot be kept.

@@ -60,15 +60,47 @@ fn unpack(name: &str) -> TempDir {
 }
 
 /// Release 0.4.0 had acknowledged round 1, and was killed before either disk had sealed the last of it.
-#[test]
-fn a_spoiled_block_on_each_disk_costs_no_write_that_was_acknowledged_unsealed() {
+fn spoiled_and_unsealed() -> TempDir {
     let dir = unpack("0.4.0-unsealed");
     for (id, block) in [(0, 15), (1, 14)] {
         let data = dir.path().join(format!("server-{id}"));
         replace(&data, &pattern(block, 1), &pattern(block, 2));
         assert_ne!(onecopy_store::Store::first_writes_in_doubt(&data).unwrap(), []);
     }
+    dir
+}
+
+#[test]
+fn a_spoiled_block_on_each_disk_costs_no_write_that_was_acknowledged_unsealed() {
+    let dir = spoiled_and_unsealed();
     let cluster = LocalCluster::start(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
+    let volume = Client::connect(cluster.file(), Options::default()).unwrap().volume("db").unwrap();
+    assert_holds(&volume, 0..16, 1);
+}
+
+#[test]
+fn nor_if_the_servers_first_meet_coordinators_of_another_history() {
+    let dir = spoiled_and_unsealed();
+    let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
+    let (servers, mut coordinators) = ([server(0), server(1)], cluster.processes());
+    coordinators.retain(|role| !servers.contains(role));
+    for &role in &coordinators {
+        fs::rename(cluster.data_dir(role), cluster.data_dir(role).with_extension("true")).unwrap();
+        cluster.restart(role).unwrap();
+    }
+    eventually("they found a history", || Control::new(cluster.file()).map().is_ok());
+    servers.into_iter().for_each(|role| cluster.restart(role).unwrap());
+    eventually("the servers refuse it", || {
+        cluster.reap();
+        servers.iter().all(|&role| cluster.pid(role).is_none())
+    });
+    for &role in &coordinators {
+        cluster.kill(role);
+        fs::remove_dir_all(cluster.data_dir(role)).unwrap();
+        fs::rename(cluster.data_dir(role).with_extension("true"), cluster.data_dir(role)).unwrap();
+    }
+    fs::remove_dir_all(cluster.file().credentials.join("state")).unwrap();
+    cluster.start_all().unwrap();
     let volume = Client::connect(cluster.file(), Options::default()).unwrap().volume("db").unwrap();
     assert_holds(&volume, 0..16, 1);
 }

@@ -7,7 +7,7 @@ use std::os::fd::BorrowedFd;
 use std::thread;
 use std::time::Duration;
 
-use onecopy_cluster::Control;
+use onecopy_cluster::{ControlError, MapLink};
 use onecopy_store::Store;
 use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{ServerId, ShardId, Version};
@@ -18,14 +18,16 @@ use crate::directories::Directories;
 
 /// No release that acknowledges before the seal runs in a directory of this version.
 const SEALS_FIRST: ClusterVersion = ClusterVersion(6);
-const ASK_TIMEOUT: Duration = Duration::from_secs(3);
+/// Enough for a dial and a confirmed map on the slowest link that makes a majority.
+const ASK_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// Whether the store's last commit looks torn, and was witnessed. `None` if the server was stopped
-/// while it waited to know.
+/// while it waited to know. The answer is acted on for good, so it comes only from coordinators whose
+/// map `link` has taken.
 pub fn is_flushed(
     id: ServerId,
     directories: &Directories,
-    witnesses: impl FnOnce() -> Control,
+    link: impl Fn() -> MapLink,
     stop: BorrowedFd<'_>,
 ) -> Result<Option<bool>, ServerError> {
     let writes = match directories.version() < SEALS_FIRST {
@@ -35,9 +37,11 @@ pub fn is_flushed(
     if writes.is_empty() {
         return Ok(Some(false));
     }
-    let witnesses = witnesses().with_timeout(ASK_TIMEOUT);
     while !is_readable(stop)? {
-        match witnesses.witnessed_map() {
+        // Other coordinators may answer each try.
+        let link = link();
+        let witnesses = link.control().with_timeout(ASK_TIMEOUT);
+        match link.first_map(ASK_TIMEOUT).and_then(|_| witnesses.witnessed_map()) {
             Ok(map) => {
                 let is_witnessed = |&(shard, version): &(ShardId, Version)| {
                     let entry = map.shards.get(shard.0 as usize);
@@ -45,6 +49,8 @@ pub fn is_flushed(
                 };
                 return Ok(Some(writes.iter().any(is_witnessed)));
             }
+            Err(ControlError::SetBack) => return Err(ServerError::MapLost),
+            Err(ControlError::OtherHistory) => return Err(ServerError::OtherHistory),
             Err(error) => {
                 tracing::warn!(
                     "waiting to learn whether the last commit was acknowledged: {error}"

@@ -12,7 +12,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use onecopy_cluster::{ClusterFile, Control, ControlError, MapLink, OwnRun, Role};
+use onecopy_cluster::{ClusterFile, ControlError, Interest, MapLink, OwnRun, Role};
 use onecopy_copy_log::{CopyLog, Owner};
 use onecopy_map_rules::runs::Run;
 use onecopy_net::{Links, Poller, socket};
@@ -75,8 +75,9 @@ pub fn start(
     // Opening the store writes to it, so directories that do not belong together are refused first.
     let map_ancestry = MapAncestry::read(directories)?;
     restore::note_undone_as_torn(file, id, &map_ancestry.directories)?;
-    let witnesses = || Control::with_credential(file, credential.clone());
-    let Some(is_flushed) = last_commit::is_flushed(id, &map_ancestry.directories, witnesses, stop)?
+    let (interest, seen) = (Interest::Server(id), map_ancestry.seen);
+    let link = || MapLink::resume(file, credential.clone(), interest, seen, None, |_, _| {});
+    let Some(is_flushed) = last_commit::is_flushed(id, &map_ancestry.directories, link, stop)?
     else {
         return Ok(None);
     };
