@@ -68,6 +68,18 @@ fn a_full_disk_that_is_out_of_sync_holds_up_no_write_and_joins_only_once_it_has_
     })
 }
 
+/// `recover` and the finalize wait for no server that is declared lost.
+#[test]
+fn a_server_that_returns_with_a_full_disk_is_no_longer_declared_lost() -> Verdict {
+    let is_lost = |sim: &Sim| sim.map().servers.is_declared_lost(onecopy_wire::ServerId(1));
+    let mut sim = Sim::healthy(config())?;
+    sim.inject(&[Crash(S1), DiskFull(1, true), DeclareLost(1)])?;
+    sim.run_to(|sim| is_lost(sim))?;
+    sim.inject(&[Start(S1)])?;
+    sim.run_to(|sim| !is_lost(sim))?;
+    sim.finish()
+}
+
 #[test]
 fn a_mirror_whose_sync_fails_acknowledges_nothing_and_leaves_service() -> Verdict {
     let mut sim = Sim::healthy(config())?;

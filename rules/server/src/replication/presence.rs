@@ -66,7 +66,9 @@ impl Cx<'_> {
                 && !rests
                 && !self.disk.is_nearly_full()
         };
-        if standing != mapped && (!mapped.is_given_up() || may_return()) {
+        // It may take writes however unfit it is, so the tools must wait for it again.
+        let is_lost = presence.servers.is_declared_lost(me);
+        if standing != mapped && (!mapped.is_given_up() || is_lost || may_return()) {
             let change = Change::Standing(me, standing);
             self.host.presence.next_report = self.now + GAP;
             self.net
