@@ -15,4 +15,18 @@
 ## Wrong bytes in place of errors
 
 A test of this fix had the disk flip bits for a while, and 64 of 64 writes were lost. So the command also refuses while any other disk fails most reads.
-The test is loss/recover_overwrites_a_copy_that_read_wrongly.py. On a disk that reads well otherwise, a block that reads wrongly each time still counts as rotten.
+The test is loss/recover_overwrites_a_copy_that_read_wrongly.py.
+
+## Flash, and a drained server
+
+A later test of the operator's tools found three holes, each of which lost acknowledged writes.
+
+| hole | fix |
+|---|---|
+| After an error on flash, the disk tier's older bytes were the answer. | The error is the answer. The tool asks for the older bytes apart, so `--save` still gets them. |
+| The source was excused from the check for a failing disk, though its flash may have the lost version. | It is not. |
+| That check went by `status`, which leaves a drained server out. | It asks every server that may keep a shard, before the question and after it. A suspect disk counts too while it has no shard or is being reread. |
+
+The tests are loss/recover_overwrites_a_copy_on_failing_flash.py and loss/recover_overwrites_a_drained_servers_copy.py. Refusing for every suspect disk was not built: eight rotten blocks make one, and those are what the command is for.
+
+On a disk that reads well otherwise, a block that fails its checksum at each of the command's reads counts as rotten. That is no silent loss: the block is reported as lost, and the operator orders it replaced.

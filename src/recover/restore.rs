@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use onecopy_client::{Error, Failure, Placement, Volume, WriteOptions};
 use onecopy_cluster::ClusterFile;
-use onecopy_inspect::{Keepers, KeptCopy, count, name_some, status};
+use onecopy_inspect::{Keepers, KeptCopy, count, name_some};
 use onecopy_wire::{Block, ServerId, map};
 use serde_json::json;
 
@@ -35,7 +35,9 @@ pub fn run(
     found: &[Lost],
     global: &Global,
 ) -> Result<()> {
-    check_disks_read(file, server)?;
+    check_disks_read(keepers)?;
+    // The question may have waited for long.
+    check_disks_read(&Keepers::connect(file, Default::default()))?;
     let (volume, mut restored, mut left) = (open_again(file, record)?, Vec::new(), Vec::new());
     for lost in found {
         // The bytes are fetched again, since a whole volume's may not fit in memory.
@@ -65,12 +67,11 @@ pub fn run(
     Ok(())
 }
 
-/// A disk that gives wrong bytes for most reads may be whole behind a bad cable.
-fn check_disks_read(file: &ClusterFile, source: ServerId) -> Result<()> {
-    let failing = status(file).damage.failing_disks.into_iter().filter(|&it| it != source);
-    match name_some("server", Vec::from_iter(failing)) {
+/// The source counts too, as its flash may have the lost version.
+fn check_disks_read(keepers: &Keepers) -> Result<()> {
+    match name_some("server", keepers.misreading()) {
         Some(servers) => bail!(
-            "nothing was changed, as most reads fail on {servers}, which may have a better copy; \
+            "nothing was changed, as reads fail on {servers}, which may have a better copy; \
              mend that, or give it up by using --save and `onecopy write`"
         ),
         None => Ok(()),

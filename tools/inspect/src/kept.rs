@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use onecopy_cluster::ClusterFile;
 use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
-use onecopy_wire::inspect::{Answer, KeptBytes, Query};
+use onecopy_wire::inspect::{Answer, KeptBytes, Query, ServerStatus};
 use onecopy_wire::map::{ClusterMap, Servers, ShardEntry};
 use onecopy_wire::{Block, BlockAddr, ServerId, Version, checksum};
 use serde::Serialize;
@@ -60,6 +60,7 @@ pub struct Keepers {
     servers: Vec<ServerId>,
     /// Those that answered at first.
     reached: BTreeSet<ServerId>,
+    misreading: BTreeSet<ServerId>,
     links: BTreeMap<ServerId, ServerClient>,
 }
 
@@ -70,8 +71,21 @@ impl Keepers {
         let present = file.servers.iter().filter(|it| census.servers[&it.id].is_ok());
         let reached = present.clone().map(|it| it.id).collect();
         let links = present.filter_map(|it| Some((it.id, dial(file, it, DEFAULT_TIMEOUT).ok()?)));
+        // One that has no shard, or has just started, has made no reads to judge it by.
+        let misreads = |it: &&ServerStatus| {
+            it.fails_reads || it.is_suspect && (it.shards.is_empty() || it.is_rereading)
+        };
+        let keeps_any = |&id: &ServerId| census.map.shards.iter().any(|it| it.may_be_on(id));
+        let misreading = census.present().filter(misreads).map(|it| it.member.server);
+        let misreading = misreading.filter(keeps_any).collect();
         let (links, servers) = (links.collect(), census.servers.into_keys().collect());
-        Self { map: ClusterMap { servers: standings, ..census.map }, servers, reached, links }
+        Self {
+            map: ClusterMap { servers: standings, ..census.map },
+            servers,
+            reached,
+            misreading,
+            links,
+        }
     }
 
     /// `None` if the block's primary does not tell its version.
@@ -80,23 +94,22 @@ impl Keepers {
         let mut kept =
             Kept { version: self.version(&entry, addr)?, copies: vec![], silent: vec![] };
         for server in self.keepers_of(&entry) {
-            let mut answer = self.ask(server, &Query::Kept(entry.shard, addr, kept.version));
-            // A rotten copy must not hide the server's other bytes: its present ones, or the newest
+            let mut is_silent = false;
+            // A bad copy must not hide the server's other bytes: its present ones, or the newest
             // that a write has replaced.
-            for wanted in [Version::ZERO, Version(u64::MAX)] {
-                if answer == Some(Answer::Kept(None)) {
-                    answer = self.ask(server, &Query::Kept(entry.shard, addr, wanted));
+            for wanted in [kept.version, Version::ZERO, Version(u64::MAX)] {
+                match self.ask(server, &Query::Kept(entry.shard, addr, wanted)) {
+                    Some(Answer::Kept(None)) => {}
+                    Some(Answer::Kept(Some(bytes))) => {
+                        let copy = KeptCopy::of(server, bytes, kept.version);
+                        is_silent |= copy.is_none();
+                        kept.copies.extend(copy);
+                        break;
+                    }
+                    _ => is_silent |= self.is_awaited(server),
                 }
             }
-            match answer {
-                Some(Answer::Kept(None)) => {}
-                Some(Answer::Kept(Some(it))) => match KeptCopy::of(server, it, kept.version) {
-                    Some(copy) => kept.copies.push(copy),
-                    None => kept.silent.push(server),
-                },
-                _ if self.is_awaited(server) => kept.silent.push(server),
-                _ => {}
-            }
+            kept.silent.extend(is_silent.then_some(server));
         }
         Some(kept)
     }
@@ -106,6 +119,11 @@ impl Keepers {
     pub fn absent(&self) -> BTreeSet<ServerId> {
         let keepers = self.map.shards.iter().flat_map(|entry| self.keepers_of(entry));
         keepers.filter(|&it| !self.links.contains_key(&it) && self.is_awaited(it)).collect()
+    }
+
+    /// The servers whose disks gave wrong bytes for most reads, and may be whole behind a bad cable.
+    pub fn misreading(&self) -> &BTreeSet<ServerId> {
+        &self.misreading
     }
 
     /// Only an operator's word ends the wait for a server, and not for one that is running.

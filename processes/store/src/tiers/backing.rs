@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use onecopy_server_rules::disk::{Ticket, Torn};
+use onecopy_server_rules::disk::{Loaded, Ticket, Torn};
 use onecopy_wire::peer::Record;
 use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 use rustc_hash::FxHashMap;
@@ -290,7 +290,8 @@ impl Backing {
     }
 }
 
-/// Whether flash gave no bytes, and not because the block was discarded or erased.
+/// Whether flash gave no bytes, and not because the block was discarded or erased. An error may
+/// pass, so no older bytes may hide it.
 fn may_be_kept_below(read: &FinishedRead) -> bool {
-    read.request.place.is_unwritten() || read.loaded().content().is_none()
+    read.request.place.is_unwritten() || matches!(read.loaded(), Loaded::Damaged)
 }
