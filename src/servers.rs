@@ -5,7 +5,9 @@ use std::{fs, iter, thread};
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use onecopy_auth::Pass;
-use onecopy_cluster::{ClusterFile, Control, ControlError, Refusal, Role, ServerEntry};
+use onecopy_cluster::{
+    ClusterFile, Control, ControlError, Refusal, Role, ServerEntry, servers_needed,
+};
 use onecopy_inspect::{count, name_some};
 use onecopy_os::durable;
 use onecopy_wire::map::{ClusterMap, ServerInfo, ShardEntry, Standing};
@@ -203,6 +205,9 @@ fn try_add(
 pub fn drain(DrainOptions { servers, wait }: DrainOptions, global: &Global) -> Result<()> {
     let (file, (ids, names)) = (global.cluster_file()?, servers.named());
     let control = Control::new(&file);
+    if let Some(needed) = servers_needed(&control.map()?, &ids) {
+        bail!("the cluster's shards need at least {needed} servers; add a server first");
+    }
     let moving = control.change_servers(None, &ids)?;
     let text = format!("draining {names}, with {} to move", count(moving.len(), "shard"));
     if !wait {

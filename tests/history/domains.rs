@@ -79,3 +79,17 @@ fn an_old_cluster_file_reverts_no_domain_unasked() {
     cluster.onecopy("update-servers").fails("repeat the command with --yes");
     assert_eq!(Control::new(cluster.file()).map().unwrap().servers, servers);
 }
+
+#[test]
+fn a_drain_leaves_no_server_more_shards_than_a_founding_could() {
+    let spec = Spec { servers: Some(4), ..Default::default() };
+    let (dir, binary) = (scratch(), BINARY.as_ref());
+    let mut cluster = LocalCluster::prepare(binary, dir.path(), &spec).unwrap();
+    let mut file = cluster.file().clone();
+    file.shards = Some(4097);
+    cluster.set_file(file).unwrap();
+    crate::COORDINATORS.into_iter().for_each(|role| cluster.restart(role).unwrap());
+    let onecopy = |line| crate::common::Onecopy::new(line).cluster(cluster.file_path());
+    onecopy("drain 3").ok();
+    onecopy("drain 2").fails("need at least 3 servers");
+}

@@ -1,8 +1,8 @@
 //! How many shards a new cluster has. That never changes, so it bounds the cluster's growth.
 
 use onecopy_map_rules::SHARDS_LED;
-use onecopy_wire::ShardId;
 use onecopy_wire::map::{ClusterMap, ServerInfo, ShardEntry};
+use onecopy_wire::{ServerId, ShardId};
 
 use crate::{ClusterFile, FileError};
 
@@ -52,6 +52,15 @@ impl ClusterFile {
         }
         Ok(map)
     }
+}
+
+/// How many servers the map's shards need, if draining these would leave fewer.
+pub fn servers_needed(map: &ClusterMap, drained: &[ServerId]) -> Option<usize> {
+    let members = map.servers.by_id.keys().filter(|&&id| !map.servers.is_draining(id));
+    let (leaving, staying): (Vec<ServerId>, _) = members.partition(|id| drained.contains(id));
+    let needed = map.shards.len().div_ceil(MOST_LED);
+    // The map itself refuses to go below two.
+    (!leaving.is_empty() && (2..needed).contains(&staying.len())).then_some(needed)
 }
 
 #[cfg(test)]
