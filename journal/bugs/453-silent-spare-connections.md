@@ -18,14 +18,15 @@ Raft drops a leader's connections when its term ends. Each was kept as a spare, 
 Now only one that has answered in the last 300 ms is kept. `only_a_connection_that_has_just_answered_is_kept_as_a_spare` fails without that.
 This was found by reading, and no slow election was traced to it. It costs a dial in the background.
 
-## Left open
+## On slow links
 
-A probe is overdue a round trip and 550 ms after the last answer, and a campaign begins about a second after the last heartbeat. So on a link of over about 350 ms the campaign can come first, and take a dead spare.
-`an_election_on_slow_links_does_not_wait_for_silent_spare_connections` is expected to fail. It passes if no spare is ever taken.
+A probe is overdue a round trip and 550 ms after the last answer, and a campaign begins about a second after the last heartbeat. So on a link of over about 350 ms the campaign could come first, and take a dead spare.
 
-| option | why it lost, on paper |
-|---|---|
-| Doubt the spares as soon as the leader is silent | A dead leader looks the same, and that election is what the spares are for. |
-| Send each vote's request on a spare and on a new connection | It doubles the requests of every election to save one campaign. The rest is still dials over a slow link, as in [412](412-a-leader-on-a-slow-link.md). |
+**Fix.** A pre-vote goes out on a spare and on a new connection, and the first answer counts. It changes nothing at the voter, so a second copy is harmless. If the new connection wins, the vote uses it too.
+Doubting the spares as soon as the leader is silent was not built: a dead leader looks the same, and that election is what the spares are for.
+
+**Test.** `an_election_on_slow_links_does_not_wait_for_silent_spare_connections`, which was expected to fail.
+
+**Cost.** Each pre-vote begins a dial, which is dropped when the spare answers. An election that has to dial over such links is still slow, as in [412](412-a-leader-on-a-slow-link.md).
 
 Found by: a separate check of the fix of [450](450-distant-coordinators.md), which brought the spares in.

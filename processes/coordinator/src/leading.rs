@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::command::Command;
 use crate::consensus::{LEADER_SILENCE, Raft};
 use crate::ledger::Ledger;
-use crate::node::{Node, fatal};
+use crate::node::{HUNG_DISK, Node, fatal};
 use crate::peers::Request;
 use crate::{Error, echoes, set_back};
 
@@ -112,17 +112,23 @@ pub async fn resign_if_disk_lags(node: &Node, raft: &Raft) -> Infallible {
         let metrics = raft.metrics();
         let metrics = metrics.borrow_watched();
         let stored = metrics.replication.as_ref()?;
-        let done = metrics.last_applied.max(*stored.get(&node.id)?);
+        // The followers can commit without it, but with a hung disk it is shown as no leader.
+        let applied = metrics.last_applied.filter(|_| node.machine.store.lag() < HUNG_DISK);
+        let done = applied.max(*stored.get(&node.id)?);
         let (&heir, &furthest) = stored.iter().max_by_key(|(_, stored)| **stored)?;
         (furthest > done).then_some((heir, done))
     };
-    let mut stuck = (None, Instant::now());
+    let (mut stuck, mut warned_at) = ((None, Instant::now()), None);
     loop {
         sleep(DISK_PATIENCE / 10).await;
         match outpacer() {
             Some((heir, done)) if stuck.0 == Some(done) => {
                 if stuck.1.elapsed() >= DISK_PATIENCE {
-                    tracing::warn!("its disk holds the map up, so coordinator {heir} is to lead");
+                    if warned_at.replace(done) != Some(done) {
+                        tracing::warn!(
+                            "its disk holds the map up, so coordinator {heir} is to lead"
+                        );
+                    }
                     let _ = raft.trigger().transfer_leader(heir).await;
                     stuck.0 = None;
                 }

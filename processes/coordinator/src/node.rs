@@ -42,7 +42,7 @@ use crate::{Error, floors, host, leading, recovery, succession};
 
 /// How long a caller waits for near coordinators to confirm their leader.
 const CONFIRMATION: Duration = Duration::from_millis(600);
-const HUNG_DISK: Duration = Duration::from_secs(4);
+pub const HUNG_DISK: Duration = Duration::from_secs(4);
 /// An entry may wait for the sync before its own.
 const SLOWEST_COMMIT: Duration = HUNG_DISK.saturating_mul(2);
 /// Time for an entry to reach Raft's task.

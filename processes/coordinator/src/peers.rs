@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures_util::future::select_ok;
 use onecopy_auth::Credential;
 use onecopy_cluster::CoordinatorEntry;
 use onecopy_wire::ServerId;
@@ -310,7 +311,15 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.rpc(Request::PreVote(request)).await?)
+        // The spares may have died with the leader's connection, and no probe can have shown that yet.
+        let mut dialled = Peer::new(&self.credential, &self.entry, self.sender, &self.vetted);
+        let ways = [&mut *self, &mut dialled];
+        let asked = ways.map(|way| Box::pin(way.rpc(Request::PreVote(request.clone()))));
+        let answer = select_ok(asked).await?.0;
+        if let Some((spares, line)) = self.spares.as_ref().zip(dialled.line.take()) {
+            spares.put_first(line, FRESH);
+        }
+        Ok(answer)
     }
 
     async fn transfer_leader(

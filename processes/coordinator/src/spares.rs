@@ -23,11 +23,15 @@ const PAUSE: Duration = Duration::from_millis(300);
 pub struct Spares {
     lines: Mutex<VecDeque<Line>>,
     trusted_until: Mutex<Option<Instant>>,
+    proven: Mutex<Option<(Line, Instant)>>,
 }
 
 impl Spares {
     /// Gives none while a probe is overdue. They may all be dead, though a dial would get through.
     pub fn take(&self) -> Option<Line> {
+        if let Some((line, _)) = self.proven.lock().take().filter(|it| Instant::now() < it.1) {
+            return Some(line);
+        }
         self.trusted_until.lock().filter(|&end| Instant::now() < end)?;
         self.lines.lock().pop_front()
     }
@@ -42,6 +46,11 @@ impl Spares {
         if lines.len() < SPARES {
             lines.push_back(line);
         }
+    }
+
+    /// For one that has outrun a spare. It is the next to be given, if that is within `span`.
+    pub fn put_first(&self, line: Line, span: Duration) {
+        *self.proven.lock() = Some((line, Instant::now() + span));
     }
 
     /// Gives the one that has been idle for longest in exchange.

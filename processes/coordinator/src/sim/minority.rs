@@ -68,6 +68,17 @@ pub async fn hung_leader() {
     pass();
 }
 
+/// The leader's syncs hang, and both followers store its entries.
+pub async fn hung_leader_that_commits() {
+    calm(3).await;
+    let hung = with(|world| world.leader()).expect("a calm cluster has a leader").id;
+    with(|world| world.machine(hung).slow = Duration::from_secs(1000));
+    operators::create_volume().await;
+    let has_resigned = || with(|world| world.leader()).is_some_and(|it| it.id != hung);
+    within(Duration::from_secs(10), "the leader keeps the lead", has_resigned).await;
+    pass();
+}
+
 /// The leader's link is slow, but not so slow that the followers miss its heartbeats.
 pub async fn distant_leader() {
     calm(any_size()).await;

@@ -235,6 +235,11 @@ fn a_leader_whose_syncs_hang_makes_way_for_a_sound_majority() {
 }
 
 #[test]
+fn so_does_one_whose_followers_commit_without_it() {
+    always(minority::hung_leader_that_commits);
+}
+
+#[test]
 fn a_coordinator_that_is_restarted_beside_a_hung_disk_makes_a_majority_again() {
     always(minority::restart_beside_a_hung_disk);
 }
@@ -264,9 +269,7 @@ fn an_election_does_not_wait_for_spare_connections_that_have_gone_silent() {
     always(minority::forgotten_connections);
 }
 
-/// A known issue: no probe is overdue yet when the campaign begins.
 #[test]
-#[should_panic(expected = "no pre-vote is won")]
 fn an_election_on_slow_links_does_not_wait_for_silent_spare_connections() {
     always(minority::forgotten_distant_connections);
 }
