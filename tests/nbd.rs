@@ -430,6 +430,20 @@ fn a_gateway_whose_client_may_remain_goes_on_only_if_no_other_host_came_between(
 }
 
 #[test]
+fn so_it_is_though_the_sockets_directory_has_been_emptied() {
+    let (cluster, mut gateway) = ended_under_a_client(Signal::KILL);
+    fs::remove_file(gateway.socket.with_added_extension("attached")).unwrap();
+    visit_from_another_host(&cluster);
+    gateway.command(&cluster).fails("another host may have had");
+
+    let refusal = String::from_utf8(gateway.command(&cluster).output().stderr).unwrap();
+    let (_, notes) = refusal.trim().rsplit_once(" remove ").unwrap();
+    notes.split(" and ").for_each(|note| fs::remove_file(note).unwrap());
+    gateway.restart(&cluster);
+    assert_eq!(gateway.connect().read(0, 3), b"new");
+}
+
+#[test]
 fn a_refused_gateway_leaves_the_volume_to_the_host_that_has_it() {
     let (cluster, old) = ended_under_a_client(Signal::KILL);
     let mut new = Gateway::start(&cluster, "disk --exclusive");

@@ -90,9 +90,9 @@ pub enum Error {
     #[error(
         "another host may have had volume {volume:?} since this one's last gateway, whose clients \
          would destroy it from their old caches; reboot this host, or end those clients without \
-         letting them write and remove {note}"
+         letting them write and remove {notes}"
     )]
-    Outdated { volume: String, note: PathBuf },
+    Outdated { volume: String, notes: String },
     #[error("cannot use {path}, which keeps an outdated host off the volume: {cause}")]
     Note { path: PathBuf, cause: io::Error },
     #[error("cannot start a thread: {0}")]

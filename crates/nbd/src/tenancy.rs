@@ -2,21 +2,23 @@
 //!
 //! A client outlives its gateway, and reconnects to the next as if nothing had happened. So a note
 //! beside the socket names the gateway's node, until the host reboots or its clients have left.
+//! A copy is among the host's notes, as a runtime directory goes with its service or its login.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::path::{self, Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{fs, iter};
 
 use onecopy_client::{Access, Attached, Volume};
-use onecopy_cluster::{ClusterFile, replace_file};
-use onecopy_wire::NodeId;
+use onecopy_cluster::{ClusterFile, HostNotes, replace_file};
+use onecopy_wire::{NodeId, crc32c};
 
 use crate::Error;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+const KIND: &str = "attached";
 
 /// A client's process id, or 0 if it is in a namespace that the gateway cannot see.
 pub type Pid = i32;
@@ -58,7 +60,7 @@ impl Tenancy {
         socket: &Path,
         patience: Duration,
     ) -> Result<Self, Error> {
-        let (note, own) = (Note::beside(socket)?, volume.client().id());
+        let (note, own) = (Note::beside(file, socket)?, volume.client().id());
         let (attached, guests) = match note.read()? {
             None => (Attached::new(file, volume, Access::Exclusive, patience)?, Guests::new()),
             Some((earlier, guests)) => {
@@ -66,7 +68,11 @@ impl Tenancy {
                 note.write(earlier.iter().copied().chain([own]), &guests)?;
                 let Some(attached) = Attached::resume(file, volume, &earlier, patience)? else {
                     note.write(earlier, &guests)?;
-                    return Err(Error::Outdated { volume: volume.name().into(), note: note.path });
+                    let notes = Vec::from_iter(note.files().map(|it| it.display().to_string()));
+                    return Err(Error::Outdated {
+                        volume: volume.name().into(),
+                        notes: notes.join(" and "),
+                    });
                 };
                 (attached, guests)
             }
@@ -80,7 +86,9 @@ impl Tenancy {
         self.attached.release()?;
         let (note, guests) = (&self.register.note, self.register.guests());
         match guests.is_empty() {
-            true => fs::remove_file(&note.path).or_else(|it| note.unless_missing(it)),
+            true => {
+                note.files().try_for_each(fs::remove_file).or_else(|it| note.unless_missing(it))
+            }
             false => Ok(()),
         }
     }
@@ -119,19 +127,28 @@ impl Register {
 /// for each guest.
 struct Note {
     path: PathBuf,
+    copies: HostNotes,
     boot: String,
 }
 
 impl Note {
-    fn beside(socket: &Path) -> Result<Self, Error> {
+    fn beside(file: &ClusterFile, socket: &Path) -> Result<Self, Error> {
         let boot = fs::read_to_string(BOOT_ID);
         let boot = boot.map_err(|cause| Error::Note { path: BOOT_ID.into(), cause })?;
-        Ok(Self { path: socket.with_added_extension("attached"), boot: boot.trim().into() })
+        let whole =
+            path::absolute(socket).map_err(|cause| Error::Note { path: socket.into(), cause })?;
+        let name = format!("gateway {:08x}", crc32c(whole.as_os_str().as_encoded_bytes()));
+        let (path, copies) = (socket.with_added_extension(KIND), HostNotes::new(file, name));
+        Ok(Self { path, copies, boot: boot.trim().into() })
+    }
+
+    fn files(&self) -> impl Iterator<Item = PathBuf> {
+        iter::once(self.path.clone()).chain(self.copies.paths(KIND)).filter(|it| it.exists())
     }
 
     /// `None` if there is none since the host booted.
     fn read(&self) -> Result<Option<(Vec<NodeId>, Guests)>, Error> {
-        let text = match fs::read_to_string(&self.path) {
+        let text = match fs::read_to_string(self.files().next().as_ref().unwrap_or(&self.path)) {
             Ok(text) => text,
             Err(cause) => return self.unless_missing(cause).map(|()| None),
         };
@@ -147,6 +164,12 @@ impl Note {
         let lines = iter::once(self.boot.clone()).chain(nodes.into_iter().map(|it| it.to_string()));
         let lines = lines.chain(guests.keys().map(|pid| format!("pid {pid}")));
         let text = String::from_iter(lines.map(|line| line + "\n"));
+        if let Err(cause) = self.copies.write(KIND, text.as_bytes()) {
+            tracing::warn!(
+                "cannot keep a copy of {:?}: {cause}; set ONECOPY_STATE to a directory that lasts",
+                self.path
+            );
+        }
         replace_file(&self.path, text.as_bytes()).map_err(|cause| self.failed(cause))
     }
 

@@ -7,7 +7,7 @@ use onecopy_os::durable;
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::{ClusterId, crc32c};
 
-use crate::{ClusterFile, DataDir, Role};
+use crate::{ClusterFile, DataDir};
 
 /// Names the one directory for the notes.
 const STATE_VAR: &str = "ONECOPY_STATE";
@@ -20,18 +20,18 @@ const HAS_RUN: &str = "ran";
 pub struct HostNotes {
     places: Vec<PathBuf>,
     cluster: ClusterId,
-    role: Role,
+    role: String,
 }
 
 impl HostNotes {
     /// In `ONECOPY_STATE`, or else among the credentials, or else in the user's state directory.
-    pub fn new(file: &ClusterFile, role: Role) -> Self {
+    pub fn new(file: &ClusterFile, role: impl ToString) -> Self {
         let var = |name| env::var_os(name).filter(|it| !it.is_empty()).map(PathBuf::from);
         let users = var("XDG_STATE_HOME").or_else(|| Some(var("HOME")?.join(".local/state")));
         let usual = [file.credentials.join("state")].into_iter();
         let usual = usual.chain(users.map(|dir| dir.join("onecopy")));
         let places = var(STATE_VAR).map_or_else(|| usual.collect(), |named| vec![named]);
-        Self { places, cluster: file.id, role }
+        Self { places, cluster: file.id, role: role.to_string() }
     }
 
     /// What a directory's notes are named after: its path as given, since a symlink may be switched to a
@@ -71,8 +71,12 @@ impl HostNotes {
 
     /// This process's note of that kind, and where it is.
     pub fn read(&self, kind: &str) -> Option<(PathBuf, Vec<u8>)> {
-        let mut paths = self.places.iter().map(|place| self.path(place, kind));
-        paths.find_map(|path| fs::read(&path).ok().map(|bytes| (path, bytes)))
+        self.paths(kind).find_map(|path| fs::read(&path).ok().map(|bytes| (path, bytes)))
+    }
+
+    /// Where that note may be.
+    pub fn paths(&self, kind: &str) -> impl Iterator<Item = PathBuf> {
+        self.places.iter().map(move |place| self.path(place, kind))
     }
 
     /// That note from each place that has one, and from where a packaged service keeps it.
