@@ -1,18 +1,31 @@
 # 1050: a read transaction that SQLite leaves over can give an old first page
 
-**Found by** a test of [169's fix](169-sqlite-old-answer-after-a-failed-commit.md). It is open.
+**Found by** a test of [169's fix](169-sqlite-old-answer-after-a-failed-commit.md).
 
-**How it shows.** Inside a loop over `VALUES`, an insert into a full-text table breaks a constraint. After the loop and a pause, `sqlite_master` lacks a table that another process has made.
-By reading, the same follows a failed write to a temporary virtual table. [1047's fix](1047-a-temporary-tables-write.md) also misses one that rolls a `BEGIN` back, and in a snapshot it misses a retry of the same statement and pages that SQLite has copied.
+## Beside a cursor
 
-**Cause.** The extension trusts an open cursor to end the transaction, and one that reads no table ends none. SQLite then keeps the first page, and reads it with no call.
+**How it showed.** Inside a loop over `VALUES`, an insert into a full-text table broke a constraint. After the loop and a pause, `sqlite_master` lacked a table that another process had made.
+
+**Cause.** The extension trusted any open cursor to end the transaction, and one that reads no table ends none. SQLite then keeps the first page, and reads it with no call.
+
+**Fix.** Only the query that took the lock is trusted. Beside any other cursor the virtual tables are rolled back early, as for a sole write, so nothing is left over.
+Failing the unlock there was not built: it would refuse every later statement of the loop.
+
+**Test.** `sqlite_old_schema_beside_a_cursor.py`.
+
+**Cost.** A query's text is copied as it takes the lock. After such a failure, another cursor ends with `SQLITE_ABORT` if it has yet to open one of its tables.
+
+## After a write to a temporary virtual table
+
+This is open, and `sqlite_old_schema_after_a_temporary_tables_write.py` is expected to fail. [1047's fix](1047-a-temporary-tables-write.md) guards the rows.
+It misses a failure that rolls a `BEGIN` back, and in a snapshot a retry of the same statement and pages that SQLite has copied.
+
+The volume has no write lock, so SQLite makes no call to its VFS between that failure and the next read of the first page. No VFS alone can close it.
 
 | option | why it lost |
 |---|---|
-| Trust no cursor | The way to refuse that page ends every cursor, so a caught constraint error would break ordinary loops. |
-| Ask whether the cursor reads the database | SQLite has no call for that. |
-| End the connection at a temporary table's failure | It would do so for a plain constraint error, with no fault. |
+| A rollback hook | It was built, as 1047 tells. A program's own replaces it, and its argument kills Perl. |
+| In that hook, end the transaction by finishing an unused backup into the database | By SQLite's source that would drop the first page too, but it has the hook's faults. Not built. |
+| Refuse the volume to a connection with a temporary virtual table | It breaks sound programs, and misses a table that is made inside the transaction. Not built. |
 
-None of those was built. A rollback hook was, as 1047 tells, but it cannot refuse the first page either.
-
-**Test.** `tests/cases/run 1050` is expected to fail.
+The cure is in SQLite: `sqlite3RollbackAll` should roll the virtual tables back before the databases.
