@@ -39,10 +39,24 @@ To close the rest, every node would need a lease from the coordinators, or proof
 
 **Cost.** Without a majority, a cluster file that lacks a server no longer finds it. An audit names it as unreachable.
 
-## A node that hears no majority stops
+## Closed for running nodes
 
-This was weighed again after 0.4.0, and not built. As it stands it would break a promise: a node that is cut only from the coordinators follows a takeover and goes on (`PartnerTellsWhoLeads`).
+**Tried first.** A node that hears no majority simply stops. That stopped a node which was cut only from the coordinators, though its server was true, and the protocol promises that such a node goes on.
 
-- Believing a server only while a second process is heard keeps that promise, as every true process passes revocations on. But a stolen host has a server's key and a coordinator's.
-- The whole fix lets a node hear the majority through any server: it sends a nonce, and gets back the coordinators' signed lists. A thief can then only pass on the truth, or nothing.
-  That is a new exchange, which 912 could share.
+**Fix.** A node that is served while it has heard no majority for 3 s asks each coordinator through a tunnel of that server. It stops only if no majority has vouched for the server 9 s later.
+Only leases and answers start that time, so an outage of the coordinators ends no connection. A revoked coordinator is one voice, and keeps no node going.
+
+| option | why it lost |
+|---|---|
+| Believe a server while a second is heard | It stops a true lone survivor of two, and two stolen keys pass. |
+| The coordinators sign the time, and servers pass it on | It rests on wall clocks, and costs every node messages all the time. |
+
+Neither was built.
+
+**Tests.** `a_node_that_hears_only_a_revoked_server_refuses_it` was the expected failure. It now reads for 15 s, where it slept for 5.
+`a_node_that_is_cut_from_the_coordinators_goes_on_with_one_true_server` fails without the tunnel.
+
+**Cost.** One query of version 6. A node that is cut from the coordinators makes two handshakes for each of them about every 3 s.
+It stops if most of the coordinators that it knows are replaced during the cut, or if it reaches its only server through a relay.
+
+**Left.** Without the coordinators, the tools do not name a revoked server.

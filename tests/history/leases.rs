@@ -99,10 +99,28 @@ fn a_pair_that_is_cut_off_with_its_node_answers_nothing_once_both_are_declared_l
     }
 }
 
-/// A known issue: a node takes its server's word for the coordinators' lease.
+/// Longer than a node believes servers for which no majority vouches.
+const UNVOUCHED: Duration = Duration::from_secs(15);
+
+#[test]
+fn a_node_that_is_cut_from_the_coordinators_goes_on_with_one_true_server() {
+    let mut cluster = filled(TestCluster::start(2));
+    let (route, mut rack) = (Route::new(), cluster.file().clone());
+    rack.coordinators.iter_mut().for_each(|it| it.address = route.to(it.address.clone()));
+    let node = Client::connect(&rack, Options::default()).unwrap();
+    let volume = node.volume("v").unwrap();
+    route.cut();
+    cluster.kill(server(0));
+    let began = Instant::now();
+    for round in (2..).take_while(|_| began.elapsed() < UNVOUCHED) {
+        volume.write(0, &pattern(0, round)).unwrap();
+        assert_eq!(volume.read(0).unwrap()[..], pattern(0, round));
+        thread::sleep(LEASE / 10);
+    }
+}
+
 #[cfg(debug_assertions)]
 #[test]
-#[should_panic(expected = "it believes a revoked key")]
 fn a_node_that_hears_only_a_revoked_server_refuses_it() {
     let mut cluster = filled(TestCluster::start(2));
     let (route, mut rack) = (Route::new(), cluster.file().clone());
@@ -119,8 +137,11 @@ fn a_node_that_hears_only_a_revoked_server_refuses_it() {
     route.cut();
     let serial = cluster.file().credential_of(server(1)).unwrap().serial();
     Control::new(cluster.file()).revoke(serial).unwrap();
-    thread::sleep(LEASE * 4);
-    let is_believed = inside.read(1).is_ok();
+    let began = Instant::now();
+    while began.elapsed() < UNVOUCHED && inside.read(0).is_ok() {
+        thread::sleep(LEASE / 10);
+    }
+    let is_believed = [0, 1].into_iter().any(|it| inside.read(it).is_ok());
     drop(stop);
     thief.join().unwrap().unwrap();
     assert!(!is_believed, "it believes a revoked key");

@@ -81,7 +81,13 @@ impl Client {
         });
         let map = link.first_map(options.connect_timeout)?;
         let (size_bell, sizes_wanted) = mpsc::sync_channel(1);
-        let site = Site { file: &file.as_of(&map), credential: &credential, map: &map, options };
+        let site = Site {
+            file: &file.as_of(&map),
+            credential: &credential,
+            map: &map,
+            options,
+            vouching: link.vouching(),
+        };
         let (parts, pools) = site.build(poller.waker(), size_bell, frames)?;
         let hub = Hub::new(parts, options, poll).map_err(Error::system("make a poller"))?;
         let client = Shared {

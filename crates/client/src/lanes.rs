@@ -7,7 +7,7 @@ use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
 use onecopy_auth::Credential;
-use onecopy_cluster::ClusterFile;
+use onecopy_cluster::{ClusterFile, Vouching};
 use onecopy_copy_log::{CopyLog, Owner};
 use onecopy_net::{Inbox, LinkEvent, Links, NetError, Poller, Waker};
 use onecopy_node_rules::{Node, NodeSettings, Shares};
@@ -32,6 +32,7 @@ pub(crate) struct Site<'a> {
     pub credential: &'a Credential,
     pub map: &'a ClusterMap,
     pub options: &'a Options,
+    pub vouching: Arc<Vouching>,
 }
 
 impl Site<'_> {
@@ -42,7 +43,7 @@ impl Site<'_> {
         size_bell: SyncSender<()>,
         frames: impl FnOnce(Vec<Pool>, usize) -> io::Result<(Budget, Vec<Box<AnyFrames>>)>,
     ) -> Result<(Parts, Box<[Reader]>)> {
-        let Self { file, credential, map, options } = *self;
+        let Self { file, credential, map, options, .. } = *self;
         let (shares, known) = self.plan().map_err(Error::system("make a poller"))?;
         let (count, shards) = (shares.count(), map.shards.len());
         let reserving = || Error::system("reserve memory for a cache of this size");
@@ -55,7 +56,13 @@ impl Site<'_> {
         let seed = NodeId(random::number());
         let (owner, volumes) =
             (Owner::Node(credential.holder().node_id(seed)), map.volumes.clone());
-        let common = Common::new((credential.clone(), seed), options, (count, volumes), background);
+        let common = Common::new(
+            (credential.clone(), seed),
+            Arc::clone(&self.vouching),
+            options,
+            (count, volumes),
+            background,
+        );
         let common = Arc::new(common);
         let poller = Poller::new(Duration::ZERO).map_err(Error::system("make a poller"))?;
         let lane = |(lane, frames)| {

@@ -5,15 +5,16 @@ use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
 
 use onecopy_auth::{AuthError, Credential, Holder};
+use onecopy_net::admin::ServerClient;
 use onecopy_net::{Connection, NetError, handshake};
 use onecopy_wire::Serial;
 use onecopy_wire::frame::FrameError;
 use onecopy_wire::version::ClusterVersion;
 use serde::de::DeserializeOwned;
 
-use crate::CoordinatorEntry;
 use crate::messages::{Answer, Call, Caller, FOLLOWS, MAX_REPLY, Purpose, Reply, Welcome};
 use crate::roster::{Report, Roster, Way};
+use crate::{CoordinatorEntry, ServerEntry};
 
 /// A fresh dial gets through a healed network sooner than the kernel's next try would.
 const DIAL_PATIENCE: Duration = Duration::from_secs(1);
@@ -129,6 +130,23 @@ fn open_through(
     let connection = connection.enter_tunnel(Holder::Coordinator(to.id), deadline)?;
     connection.send(&handshake::plain_hello(credential, Caller { coordinator: to.id, purpose }))?;
     take_welcome(credential, roster, (to, Way::Tunnel), connection, deadline)
+}
+
+/// Asks a coordinator, through a server, whether that server's credential still holds.
+pub(crate) fn vouches(
+    credential: &Credential,
+    to: &CoordinatorEntry,
+    server: &ServerEntry,
+    deadline: Instant,
+) -> Result<bool, Failure> {
+    let timeout = deadline.saturating_duration_since(Instant::now());
+    let relay = ServerClient::connect(server.address.as_str(), server.id, credential, timeout)?;
+    let (serial, mut revoked) = (relay.peer().serial, BTreeSet::new());
+    let connection = relay.into_tunnel(to.id, deadline)?;
+    let caller = Caller { coordinator: to.id, purpose: Purpose::Call };
+    connection.send(&handshake::plain_hello(credential, caller))?;
+    let _: Welcome = receive(&connection, None, deadline, |it| revoked = it)?;
+    Ok(!revoked.contains(&serial))
 }
 
 fn take_welcome(

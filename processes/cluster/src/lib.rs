@@ -40,7 +40,7 @@ pub use self::file::ClusterFile;
 pub use self::held::Gone;
 pub use self::host_notes::HostNotes;
 pub use self::identity::Identity;
-pub use self::link::{Interest, MapLink, NoteReader, OwnRun};
+pub use self::link::{Interest, MapLink, NoteReader, OwnRun, Vouching};
 pub use self::roll_call::{CoordinatorState, CoordinatorStatus};
 pub use self::roster::VoterSet;
 pub use self::shards::servers_needed;

@@ -64,6 +64,16 @@ impl ServerClient {
         Ok(Self { connection, timeout })
     }
 
+    /// A connection through the server to a coordinator, with TLS from end to end. Since version 6.
+    pub fn into_tunnel(self, coordinator: u32, deadline: Instant) -> Result<Connection, NetError> {
+        let Holder::Server(server) = self.peer().holder else {
+            unreachable!("it dialled a server")
+        };
+        self.connection.send(&Query::Tunnel(coordinator))?;
+        await_welcome(&self.connection, server, deadline)?;
+        self.connection.enter_tunnel(Holder::Coordinator(coordinator), deadline)
+    }
+
     /// What the server has shown.
     pub fn peer(&self) -> Pass {
         self.connection.peer()

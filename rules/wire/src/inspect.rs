@@ -84,6 +84,9 @@ pub enum Query {
     /// If the disk is suspect, forget its failed reads and read it again. Only an administrator may
     /// ask. Answered by [`Answer::Cleared`].
     ClearSuspect,
+    /// Carry bytes to this coordinator, for a node that is cut from it. It is answered by a greeting,
+    /// as [`crate::frame::Caller::Relay`] is. Since version 6.
+    Tunnel(u32),
 }
 
 /// The most rows in a page.

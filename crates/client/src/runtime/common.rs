@@ -1,11 +1,13 @@
 //! What a node's lanes have in common. A lane may take any lock here, and no other while it does.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use onecopy_auth::Credential;
+use onecopy_cluster::Vouching;
 use onecopy_net::{LinkId, Waker};
 use onecopy_node_rules::{AttachmentState, Rank};
 use onecopy_os::sync::Mutex;
@@ -53,6 +55,7 @@ pub(crate) struct Asker {
 
 pub(crate) struct Common {
     pub credential: Credential,
+    pub(super) vouching: Arc<Vouching>,
     /// See [`onecopy_auth::Holder::node_id`].
     pub seed: NodeId,
     pub label: String,
@@ -82,12 +85,14 @@ impl Common {
     /// `background` wakes the poller that the background thread will wait on.
     pub fn new(
         (credential, seed): (Credential, NodeId),
+        vouching: Arc<Vouching>,
         options: &Options,
         (lanes, volumes): (usize, Volumes),
         background: Waker,
     ) -> Self {
         Self {
             credential,
+            vouching,
             seed,
             label: options.label.clone(),
             timeout: options.timeout.min(LONGEST_TIMEOUT),

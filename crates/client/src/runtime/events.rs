@@ -1,13 +1,14 @@
 //! A lane's turn: what its sockets have brought, and the passing of time.
 
-use std::mem;
+use std::{io, mem};
 
 use onecopy_net::{LinkEvent, LinkId, NetError, Turns};
 use onecopy_node_rules::{Node, NodeNet};
 use onecopy_os::clock;
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::lanes::ServerLane;
-use onecopy_wire::session::ToNode;
+use onecopy_wire::session::{Reply, ToNode};
+use onecopy_wire::version::ClusterVersion;
 
 use super::world::World;
 use super::{AnyFrames, Asker, Chore, Question, Runtime};
@@ -54,6 +55,14 @@ impl Runtime {
             }
         }
         self.world.links.check_credentials(now);
+        let World { common, file, served_by, believes_servers, .. } = &mut self.world;
+        // An older server has no tunnel to the coordinators.
+        let server = served_by.take().filter(|_| common.credential.version() >= ClusterVersion(6));
+        *believes_servers = common.vouching.review(now, server.and_then(|it| file.server(it).ok()));
+        if !*believes_servers {
+            // It ends every lease, which a revoked server may have made long.
+            self.drive(Node::on_clock_jump);
+        }
     }
 }
 
@@ -65,6 +74,9 @@ fn on_event(
 ) {
     let error = match event {
         LinkEvent::Frame(body) => match world.links.version(link).decode(body) {
+            Ok(message) if !is_believed(world, server, &message) => {
+                io::Error::other("the coordinators do not vouch for it").into()
+            }
             Ok(message) => {
                 note_message(world, Asker { lane: node.lane().0.into(), link }, &message);
                 return node.on_message(&mut world.io(), server, message);
@@ -94,6 +106,23 @@ fn on_event(
     };
     world.note_lost(server, &error);
     node.on_disconnected(&mut world.io(), server);
+}
+
+/// Notes a message that a true server sends only under the coordinators' lease.
+fn is_believed(world: &mut World, from: ServerLane, message: &ToNode<'_>) -> bool {
+    let serves = match message {
+        ToNode::Reply { reply, .. } => !matches!(
+            reply,
+            Reply::NotPrimary(_) | Reply::Busy | Reply::Failed(_) | Reply::Again | Reply::Skipped
+        ),
+        ToNode::Renewed { leases, .. } => !leases.is_empty(),
+        ToNode::Attended(answer) => answer.is_renewed,
+        _ => false,
+    };
+    if serves {
+        world.served_by = Some(from.server);
+    }
+    !serves || world.believes_servers
 }
 
 fn note_message(world: &mut World, asker: Asker, message: &ToNode<'_>) {

@@ -10,10 +10,10 @@ use onecopy_node_rules::{Grant, NodeIo, NodeNet, OpId, Outcome, Way};
 use onecopy_os::random;
 use onecopy_pool::Page;
 use onecopy_protocol::copies::CopyEvent;
-use onecopy_wire::Time;
 use onecopy_wire::frame::Caller;
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::session::{Notice, Reason, ToServer};
+use onecopy_wire::{ServerId, Time};
 use rustc_hash::FxHashMap;
 
 use super::Common;
@@ -34,6 +34,10 @@ pub(super) struct World {
     pub undialled: Vec<ServerLane>,
     /// With the addresses of the servers that have joined since it was written.
     pub file: ClusterFile,
+    /// The last to have served the node since the last tick.
+    pub served_by: Option<ServerId>,
+    /// See [`onecopy_cluster::Vouching`].
+    pub believes_servers: bool,
     copy_log: Option<CopyLog>,
     link_to: FxHashMap<ServerLane, LinkId>,
     dials: FxHashMap<ServerLane, u64>,
@@ -56,6 +60,8 @@ impl World {
             now: Time::ZERO,
             undialled: Vec::new(),
             file: file.clone(),
+            served_by: None,
+            believes_servers: true,
             copy_log,
             link_to: FxHashMap::default(),
             dials: FxHashMap::default(),

@@ -7,7 +7,7 @@ use onecopy_net::Connection;
 use onecopy_os::{clock, random, thread};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
 
-use super::Shared;
+use super::{Interest, Shared};
 use crate::connection::{self, Failure, after};
 use crate::messages::{FromLink, KEEPALIVE, MapMark, Purpose, Reign, ToLink};
 use crate::{ControlError, CoordinatorEntry};
@@ -51,6 +51,7 @@ impl Shared {
                 tracing::warn!("coordinator {id} at {address}: {failure}");
                 warned = Some(failure.to_string());
             }
+            self.ask_through_server(to);
             let is_member = self.roster.to_dial().contains(to);
             // A call may have heard of this one's successor.
             self.dial_members();
@@ -98,6 +99,9 @@ impl Shared {
                 connection::receive(&line, Some(&self.credential), after(SILENCE), |revoked| {
                     self.roster.amend(&self.credential, to.id, |it| it.revoked = revoked);
                 })?;
+            if self.interest == Interest::Everything {
+                self.note_voucher(to.id);
+            }
             // These change nothing on one coordinator's word.
             let is_harmless = matches!(
                 message,

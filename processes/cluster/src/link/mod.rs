@@ -10,6 +10,7 @@ mod lines;
 mod notes;
 mod own_run;
 mod space;
+mod vouching;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -28,6 +29,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::calls::LinkCalls;
 pub use self::notes::NoteReader;
 pub use self::own_run::OwnRun;
+pub use self::vouching::Vouching;
 use crate::connection::{Failure, after};
 use crate::messages::{Answer, FromLink, MAX_PROPOSALS, MapMark, Reign};
 use crate::race::FirstTry;
@@ -70,6 +72,7 @@ struct Shared {
     on_judgement: OnceLock<health::OnJudgement>,
     on_promise: OnceLock<leases::OnPromise>,
     notes: notes::Notes,
+    vouching: Arc<Vouching>,
     state: Mutex<State>,
     /// Signalled at the first map, at an answer, at a failure, and when the link is dropped.
     changed: Condvar,
@@ -138,6 +141,7 @@ impl MapLink {
             on_judgement: OnceLock::new(),
             on_promise: OnceLock::new(),
             notes: notes::Notes::default(),
+            vouching: Arc::default(),
             state: Mutex::new(State {
                 first_map: None,
                 mark: seen,
@@ -236,6 +240,11 @@ impl MapLink {
         state.proposals.hold(epoch, proposals, now);
         state.leader().inspect(|leader| leader.send_or_hang_up(&FromLink::Ping));
         state.review_stranding(now);
+    }
+
+    /// Those that it dials.
+    pub fn coordinators(&self) -> Vec<CoordinatorEntry> {
+        self.0.roster.to_dial()
     }
 
     /// By when a majority and a leader should next have been heard. It is long past if either is not

@@ -4,16 +4,17 @@ use std::fmt::Display;
 use std::sync::atomic::Ordering::Relaxed;
 
 use onecopy_auth::Holder;
+use onecopy_cluster::Address;
 use onecopy_map_rules::runs::Reach;
 use onecopy_net::LinkId;
 use onecopy_os::clock;
 use onecopy_protocol::health::LAGGING;
 use onecopy_server_rules::lane_for;
-use onecopy_wire::ServerId;
 use onecopy_wire::frame::{Caller, Greeting, PartnerHello};
 use onecopy_wire::lanes::Route;
 
 use super::Front;
+use super::relay::NoTunnel;
 use crate::mail::Letter;
 use crate::network::Remote;
 use crate::{connection_limits, rights};
@@ -22,7 +23,7 @@ impl Front {
     pub(super) fn on_hello(&mut self, link: LinkId, caller: Caller) {
         match caller {
             Caller::Admin => self.admit_tool(link),
-            Caller::Relay(to) => self.open_tunnel(link, to),
+            Caller::Relay(to) => self.open_tunnel(link, self.relay.address_of(to)),
             Caller::Probe(route) => self.answer_probe(link, route),
             Caller::Server(copy) if copy.member.server == self.process.me.server => {
                 self.refuse_copy(link)
@@ -54,10 +55,10 @@ impl Front {
         }
     }
 
-    fn open_tunnel(&mut self, link: LinkId, to: ServerId) {
+    pub(super) fn open_tunnel(&mut self, link: LinkId, to: Result<Address, NoTunnel>) {
         let Some(pass) = self.links.peer(link).cloned() else { return };
         let welcome = || self.links.open_tunnel(link, self.process.me);
-        if let Err(refusal) = self.relay.open((pass, to), welcome) {
+        if let Err(refusal) = to.and_then(|to| self.relay.open((pass, to), welcome)) {
             self.refuse(link, &refusal);
         }
     }

@@ -14,6 +14,7 @@ use onecopy_wire::inspect::{Answer, FRAME_PAGE, PAGE, Query, Scope, ServerStatus
 use onecopy_wire::proof::Attestation;
 
 use super::Front;
+use super::relay::NoTunnel;
 use crate::mail::{Letter, Question};
 use crate::rights;
 
@@ -47,6 +48,11 @@ impl Inquiries {
 impl Front {
     pub(super) fn on_query(&mut self, tool: LinkId, query: Query) {
         self.withdraw_query(tool);
+        if let Query::Tunnel(to) = query {
+            let members = self.process.map_link.coordinators();
+            let address = members.into_iter().find(|it| it.id == to).map(|it| it.address);
+            return self.open_tunnel(tool, address.ok_or(NoTunnel::NoCoordinator(to)));
+        }
         if let Err(why) = self.check_query(tool, &query) {
             return self.links.send(tool, &Answer::Unavailable(why));
         }

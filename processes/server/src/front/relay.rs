@@ -1,4 +1,4 @@
-//! Passes bytes between a caller and another server that it is cut from.
+//! Passes bytes between a caller and a server or a coordinator that it is cut from.
 //!
 //! The two have their own TLS, so the relay can read and forge nothing. It has a thread of its own,
 //! which starts with the first tunnel, and no lane knows of it.
@@ -8,7 +8,7 @@ use std::time::Duration;
 use std::{io, net};
 
 use onecopy_auth::{Credential, Pass};
-use onecopy_cluster::ClusterFile;
+use onecopy_cluster::{Address, ClusterFile};
 use onecopy_net::{HANDSHAKE_TIMEOUT, socket};
 use onecopy_protocol::places::gives_way;
 use onecopy_wire::ServerId;
@@ -32,6 +32,8 @@ const LINGER: Duration = HANDSHAKE_TIMEOUT;
 pub enum NoTunnel {
     #[error("it relays only to the other servers in the map, and server {0} is none")]
     Unknown(ServerId),
+    #[error("it knows of no coordinator {0}")]
+    NoCoordinator(u32),
     #[error(transparent)]
     Full(Full),
     #[error("it cannot start to relay: {0}")]
@@ -64,15 +66,18 @@ impl Relay {
         }
     }
 
+    pub fn address_of(&self, to: ServerId) -> Result<Address, NoTunnel> {
+        let entry = self.file.server(to).ok().filter(|_| self.mapped.0.contains(&to));
+        Ok(entry.filter(|_| to != self.me).ok_or(NoTunnel::Unknown(to))?.address.clone())
+    }
+
     /// Finds a place for a tunnel, and only then has the caller welcomed.
     pub fn open(
         &mut self,
-        (pass, to): (Pass, ServerId),
+        (pass, to): (Pass, Address),
         welcome: impl FnOnce() -> Option<net::TcpStream>,
     ) -> Result<(), NoTunnel> {
-        let entry = self.file.server(to).ok().filter(|_| self.mapped.0.contains(&to));
-        let entry = entry.filter(|_| to != self.me).ok_or(NoTunnel::Unknown(to))?;
-        let address = entry.address.as_str().to_owned();
+        let address = to.as_str().to_owned();
         self.make_room(pass.holder.to_string())?;
         let thread = match &mut self.thread {
             Some(thread) => thread,

@@ -38,8 +38,8 @@ impl Server {
                 Answer::Unavailable(format!("node {node} is not connected to this server"))
             }
             Query::ClearSuspect => Answer::Unavailable("only the store counts failed reads".into()),
-            Query::Revoke(..) => {
-                Answer::Unavailable("only a process has connections to end".into())
+            Query::Revoke(..) | Query::Tunnel(_) => {
+                Answer::Unavailable("only a process has connections".into())
             }
             Query::LastHeard { server, by: None } => {
                 let heard = self.host.partners.with(server).map(|(_, it)| it.heard).max();

@@ -273,6 +273,7 @@ impl World {
             Query::LastHeard { .. } => Answer::LastHeard(None),
             Query::Checksums(..) => Answer::Checksums(Default::default()),
             Query::Revoke(..) => Answer::Revoked,
+            Query::Tunnel(_) => unreachable!("only a node asks for one"),
             Query::ClearSuspect => Answer::Cleared { was_suspect: false },
             Query::PastEnd { .. } | Query::Stored { .. } => unreachable!("a scan lists no volume"),
             Query::Kept(..) => unreachable!("a scan reads no block"),
