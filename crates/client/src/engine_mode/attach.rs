@@ -118,7 +118,8 @@ impl Attached {
         let (client, refused) = (volume.client(), || Error::Attached(volume.name().to_owned()));
         let replacing = look(volume, access, patience)?;
         let attachment = granted(client.0.control.attach(volume, client.id(), replacing))?;
-        Self::start(file, volume, attachment.ok_or_else(refused)?, patience)
+        let attached = Self::clear(file, volume, attachment.ok_or_else(refused)?, patience)?;
+        if access == Access::Inspect { Ok(attached) } else { attached.start() }
     }
 
     /// Attaches only if the volume's last attachment was to one of `earlier`, of which only the first
@@ -140,10 +141,11 @@ impl Attached {
             (None, Some(&after)) => control.reattach(volume, node, after),
             _ => return Ok(None),
         };
-        granted(answer)?.map(|it| Self::start(file, volume, it, patience)).transpose()
+        granted(answer)?.map(|it| Self::clear(file, volume, it, patience)?.start()).transpose()
     }
 
-    fn start(
+    /// Returns once no other node can read or write.
+    fn clear(
         file: &ClusterFile,
         volume: &Volume,
         attachment: Attachment,
@@ -156,13 +158,17 @@ impl Attached {
             .each_lane(|it| it.drive(|node, io| node.attach(io, id, generation, map.clone())))
             .for_each(drop);
         wait_for(volume, patience, |it| it != AttachmentState::Clearing)?;
-        let state =
-            wait_for(volume, Duration::MAX, |it| !matches!(it, AttachmentState::Waiting(_)))?;
-        if state == AttachmentState::Superseded {
-            return Err(Error::Superseded);
-        }
         let attachment = Mutex::new(Some(attachment));
         Ok(Self { volume: volume.clone(), file: file.clone(), attachment })
+    }
+
+    /// Returns once no other node trusts a buffer.
+    fn start(self) -> Result<Self> {
+        let has_waited = |it| !matches!(it, AttachmentState::Waiting(_));
+        match wait_for(&self.volume, Duration::MAX, has_waited)? {
+            AttachmentState::Superseded => Err(Error::Superseded),
+            _ => Ok(self),
+        }
     }
 
     /// Opens the volume to other nodes. Close the node first.
@@ -194,6 +200,8 @@ impl From<&Volume> for VolumeRef {
 fn look(volume: &Volume, access: Access, patience: Duration) -> Result<Option<Attachment>> {
     let (hub, id) = (volume.hub(), volume.id());
     let replacing = hub.common.catalog.lock().volumes().attachment(id);
+    let has_ended = replacing.is_some_and(|it| access == Access::After(it.node));
+    let access = if has_ended { Access::TakeOver } else { access };
     hub.each_lane(|it| it.drive(|node, io| node.look_at(io, id))).for_each(drop);
     let found = wait_for(volume, patience, |it| it != AttachmentState::Looking)?;
     if found == AttachmentState::Occupied && access != Access::TakeOver {

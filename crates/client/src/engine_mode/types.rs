@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use onecopy_node_rules::Grant;
-use onecopy_wire::Version;
+use onecopy_wire::{NodeId, Version};
 
 use crate::{Options, Page, Result, WriteOptions};
 
@@ -18,6 +18,11 @@ pub enum Access {
     // second start by mistake would stop a healthy engine. Use it to fail over. See
     // journal/exclusive-attachment.md.
     TakeOver,
+    /// As `Exclusive`, but this node is known to have ended, so its silence is not waited for.
+    After(NodeId),
+    /// As `Exclusive`, but `open` returns a lease sooner, while the earlier engine may still trust its
+    /// buffers. It is for a tool that writes no block which an engine keeps.
+    Inspect,
     /// Any node. The engine asks [`super::EngineVolume::holds`] before each use of a buffer.
     // Lets other nodes use the volume too; not measured. Off, as an engine that trusts its buffers
     // would read old blocks. Use it if the engine asks each time. See

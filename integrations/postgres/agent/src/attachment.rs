@@ -4,7 +4,9 @@ use std::os::unix::process::parent_id;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use onecopy_client::{BLOCK_SIZE, ClusterFile, EngineOptions, EngineVolume, Error, Options};
+use onecopy_client::{
+    Access, BLOCK_SIZE, ClusterFile, EngineOptions, EngineVolume, Error, Options,
+};
 use onecopy_postgres_channel::SLOTS;
 
 /// Storage that does not answer is waited for, as a disk would be.
@@ -16,7 +18,12 @@ pub const STORAGE_TIMEOUT: Duration = Duration::from_hours(365 * 24);
 #[error("another instance is running on it; stop that one first")]
 pub struct Occupied;
 
-pub fn open(file: &ClusterFile, name: &str, buffers: usize) -> Result<EngineVolume> {
+pub fn open(
+    file: &ClusterFile,
+    name: &str,
+    access: Access,
+    buffers: usize,
+) -> Result<EngineVolume> {
     let node = Options {
         cache: ((buffers + SLOTS) * BLOCK_SIZE) as u64,
         label: format!("postgres {}", parent_id()),
@@ -25,7 +32,8 @@ pub fn open(file: &ClusterFile, name: &str, buffers: usize) -> Result<EngineVolu
         read_ahead: Some(onecopy_client::ReadAhead::Off),
         ..Options::default()
     };
-    match EngineVolume::open(file, name, EngineOptions { node, ..EngineOptions::default() }) {
+    match EngineVolume::open(file, name, EngineOptions { access, node, ..EngineOptions::default() })
+    {
         Err(Error::Attached(_)) => bail!(Occupied),
         opened => Ok(opened?),
     }

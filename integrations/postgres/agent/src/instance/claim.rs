@@ -101,6 +101,11 @@ impl Claim {
         Ok(this)
     }
 
+    /// A server that was away during the `rebuild` would take seconds to count that as ended.
+    pub fn access(&self) -> Access {
+        self.progress.builder.map_or(Access::Exclusive, Access::After)
+    }
+
     /// Fails unless a volume with this label and size is the directory's.
     pub fn check(&self, label: &Label, blocks: u64) -> Result<()> {
         let found = match label {

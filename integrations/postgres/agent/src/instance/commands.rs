@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use onecopy_client::{ClusterFile, EngineVolume};
+use onecopy_client::{Access, ClusterFile, EngineVolume};
 use onecopy_cluster::Control;
 use onecopy_os::durable;
 
@@ -18,7 +18,7 @@ use super::claim::Claim;
 use super::head::Label;
 use super::layout::CONTROL;
 use super::marks::{self, Outside};
-use super::run::{self, Run};
+use super::run::{self, Progress, Run};
 use super::skeleton::Skeleton;
 use crate::attachment::{self, Occupied};
 use crate::space::Space;
@@ -42,7 +42,7 @@ pub fn rebuild(cluster: &Path, name: &str, directory: &Path) -> Result<()> {
     fs::set_permissions(directory, Permissions::from_mode(0o700))?;
     ensure!(Outside::new(&file, &about).is_marked()?, NO_INSTANCE);
 
-    let volume = attach(&file, name)?;
+    let volume = attach(&file, name, Access::Inspect)?;
     let Label::Head(head, _) = Label::read(&volume)? else { bail!(NO_INSTANCE) };
     // The old host must not take the volume back after a crash.
     marks::write(&volume)?;
@@ -59,7 +59,7 @@ pub fn rebuild(cluster: &Path, name: &str, directory: &Path) -> Result<()> {
     run.save(&losses)?;
     super::make_directory(&mut blocks, &head, &skeleton, &mut run)?;
     super::write_control(&head)?;
-    run.save(&losses)?;
+    run.save_with(&Progress { builder: Some(volume.id()), ..Progress::at_start(&losses) })?;
     point_at(cluster, &file, name)?;
     Ok(rustix::fs::syncfs(File::open(".")?)?)
 }
@@ -79,15 +79,15 @@ pub fn move_onto(cluster: &Path, name: &str, directory: &Path) -> Result<()> {
     let _lock = run::lock()?;
     let claim = Claim::make(&file, name, false)?;
     ensure!(!claim.run.is_converted, "{directory:?} is on this volume already");
-    let volume = attach(&file, name)?;
+    let volume = attach(&file, name, Access::Exclusive)?;
     super::take_head(&mut Blocks::new(&volume, &Space::open(&volume)?)?, &claim)?;
     point_at(cluster, &file, name)
 }
 
-fn attach(file: &ClusterFile, name: &str) -> Result<EngineVolume> {
+fn attach(file: &ClusterFile, name: &str, access: Access) -> Result<EngineVolume> {
     let started = Instant::now();
     loop {
-        match attachment::open(file, name, 0) {
+        match attachment::open(file, name, access, 0) {
             Err(error) if error.is::<Occupied>() && started.elapsed() < HOLDER_PATIENCE => {
                 thread::sleep(Duration::from_millis(100));
             }

@@ -79,7 +79,7 @@ impl Instance {
     ) -> Result<Self> {
         let lock = run::lock()?;
         let claim = Claim::make(file, name, is_restart)?;
-        let volume = attachment::open(file, name, channel.buffers().len())?;
+        let volume = attachment::open(file, name, claim.access(), channel.buffers().len())?;
         // The volume tells only of the losses that come after it was opened.
         let losses = losses::check(file, Some(&claim.losses))?;
         let space = Space::open(&volume)?;

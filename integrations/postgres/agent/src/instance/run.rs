@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use onecopy_os::{durable, random};
-use onecopy_wire::{ClusterId, Version, VolumeId};
+use onecopy_wire::{ClusterId, NodeId, Version, VolumeId};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -54,11 +54,13 @@ pub struct Progress {
     pub redo: u64,
     /// Those that there had been when the directory last took the volume.
     pub losses: Option<Losses>,
+    /// The node of the `rebuild` that made the directory, until its first start.
+    pub builder: Option<NodeId>,
 }
 
 impl Progress {
     pub fn at_start(losses: &Losses) -> Self {
-        Self { redo: 0, losses: Some(losses.clone()) }
+        Self { losses: Some(losses.clone()), ..Self::default() }
     }
 }
 
@@ -87,10 +89,11 @@ impl Run {
         self.save_with(&Progress::at_start(losses))
     }
 
-    pub fn save_with(&self, Progress { redo, losses }: &Progress) -> Result<()> {
+    pub fn save_with(&self, Progress { redo, losses, builder }: &Progress) -> Result<()> {
         let name = if self.is_converted { FILE } else { DRAFT };
         let mut fields = serde_json::to_value(self).expect("it has a JSON form");
         (fields["redo"], fields["losses"]) = (json!(redo), json!(losses));
+        fields["builder"] = json!(builder);
         replace(name, format!("{fields:#}\n").as_bytes()).context(name)?;
         if self.is_converted {
             unless_missing(fs::remove_file(DRAFT)).context(DRAFT)?;
