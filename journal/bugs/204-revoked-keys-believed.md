@@ -59,4 +59,4 @@ Neither was built.
 **Cost.** One query of version 6. A node that is cut from the coordinators makes two handshakes for each of them about every 3 s.
 It stops if most of the coordinators that it knows are replaced during the cut, or if it reaches its only server through a relay.
 
-**Left.** Without the coordinators, the tools do not name a revoked server.
+**`status`** names a revoked server again while the coordinators are down. A server's status has its signed revocations, which count only then. The test is `the_tools_name_a_revoked_server_while_the_coordinators_are_down`.

@@ -264,9 +264,7 @@ fn the_tools_refuse_a_revoked_server() {
     assert_server_2_is_refused(&cluster);
 }
 
-// A known issue: the tools call the whole report unverified, but take no server's word on a revocation.
 #[test]
-#[should_panic(expected = "status shows the revoked server")]
 fn the_tools_name_a_revoked_server_while_the_coordinators_are_down() {
     let mut cluster = TestCluster::start(3);
     revoke_elsewhere(&cluster, serial_of(&cluster, Holder::Server(ServerId(2))));

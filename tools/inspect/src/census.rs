@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use onecopy_auth::{Credential, Pass};
 use onecopy_cluster::{ClusterFile, ServerEntry};
 use onecopy_net::NetError;
 use onecopy_wire::inspect::{Answer, Duty, Query, ServerStatus, ShardStatus};
@@ -55,6 +56,8 @@ pub struct Census {
     pub nodes: BTreeMap<NodeId, KnownNode>,
     /// The newest entry that anyone knows of each shard.
     pub map: ClusterMap,
+    /// What each server that answered has shown.
+    passes: BTreeMap<ServerId, Pass>,
 }
 
 /// The file may have more or fewer servers than the cluster was formed with.
@@ -71,21 +74,38 @@ impl Census {
             match client.ask(&Query::Status)? {
                 Answer::Status(status) => match status.refused_map {
                     Some(why) => Err(Silence::OtherHistory(why)),
-                    None => Ok(*status),
+                    None => Ok((client.peer(), *status)),
                 },
                 other => Err(other.into()),
             }
         };
         let answers = parallel::map(&file.servers, |entry| (entry.id, ask(entry)));
         let mut map = file.initial_map().unwrap_or_default();
-        if let Some(status) = answers.iter().find_map(|(_, answer)| answer.as_ref().ok()) {
+        if let Some((_, status)) = answers.iter().find_map(|(_, answer)| answer.as_ref().ok()) {
             resize(&mut map, status.shard_count);
         }
-        Self::of(map, answers.into_iter().collect())
+        let passes = answers.iter().filter_map(|(id, it)| Some((*id, it.as_ref().ok()?.0.clone())));
+        let passes = passes.collect();
+        let servers = answers.into_iter().map(|(id, it)| (id, it.map(|(_, status)| status)));
+        Self { passes, ..Self::of(map, servers.collect()) }
+    }
+
+    /// Refuses the servers that another shows to be revoked. It is for when no coordinator can tell.
+    pub fn without_revoked(mut self, own: &Credential) -> Self {
+        for (id, pass) in &self.passes {
+            let told = self.servers[id].iter().flat_map(|it| &it.revoked.0);
+            told.for_each(|(serials, signed)| own.note_hearsay(pass, serials, signed));
+        }
+        for (&id, pass) in &self.passes {
+            if let Err(error) = own.check(pass) {
+                self.servers.insert(id, Err(NetError::from(error).into()));
+            }
+        }
+        self
     }
 
     pub fn of(map: ClusterMap, servers: BTreeMap<ServerId, Result<ServerStatus, Silence>>) -> Self {
-        let mut census = Self { servers, nodes: BTreeMap::new(), map };
+        let mut census = Self { servers, nodes: BTreeMap::new(), map, passes: BTreeMap::new() };
         let mut entries = Vec::new();
         for status in census.servers.values().flatten() {
             entries.extend(status.shards.iter().map(|shard| shard.entry));

@@ -205,6 +205,7 @@ impl Front {
         status.files_gone = process.map_ancestry.directories.gone().map(ToString::to_string);
         status.refused_map = process.map_link.refusal().map(|it| it.to_string());
         status.refused_copy = process.own_run.last_copy().map(|(at, ago)| (at, ago.as_secs()));
+        status.revoked.0 = self.links.credential().attested_beyond(0).unwrap_or_default().1;
         status.cpu_micros = clock::cpu_used().as_micros() as u64;
         status.work_micros = work::total().as_micros() as u64;
     }

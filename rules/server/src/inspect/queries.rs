@@ -148,6 +148,7 @@ impl Server {
             pid: 0,
             refused_copy: None,
             files_gone: None,
+            revoked: Default::default(),
             refused_map: None,
             cpu_micros: 0,
             work_micros: 0,

@@ -1,6 +1,6 @@
 //! What a server reports of itself, its shards and its nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 use super::{Damage, Progress, Task};
 use crate::activity::Activity;
 use crate::map::ShardEntry;
+use crate::proof::Attestation;
 use crate::space::Space;
 use crate::version::{Builds, Since};
-use crate::{Member, NodeId, ServerId, Version, VolumeId};
+use crate::{Member, NodeId, Serial, ServerId, Version, VolumeId};
 
 /// A server's state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +42,8 @@ pub struct ServerStatus {
     pub has_long_queue: bool,
     /// A node has said in the last seconds that calls to it ran out of time.
     pub has_timeouts: Since<6, bool>,
+    /// The credentials that it knows to be revoked, by what attests them.
+    pub revoked: Since<6, Vec<(BTreeSet<Serial>, Attestation)>>,
     /// The running partners that some node reaches by no way, or whose moves wait as none has found them.
     pub unreached_partners: Vec<ServerId>,
     /// Its disk's size and use.
