@@ -115,6 +115,17 @@ extern "C" fn run(work: *mut c_void) -> *mut c_void {
     ptr::null_mut()
 }
 
+/// Lets this thread and its later ones take a signal that the parent process had blocked.
+pub fn unblock_signal(signal: i32) {
+    let mut signals = MaybeUninit::uninit();
+    // SAFETY: the first call fills `signals`.
+    unsafe {
+        libc::sigemptyset(signals.as_mut_ptr());
+        libc::sigaddset(signals.as_mut_ptr(), signal);
+        libc::pthread_sigmask(libc::SIG_UNBLOCK, signals.as_ptr(), ptr::null_mut());
+    }
+}
+
 /// A thread that `start` makes inherits the mask, so there is no moment at which it lacks it.
 fn without_signals<T>(start: impl FnOnce() -> T) -> T {
     let (mut blocked, mut before) = (MaybeUninit::uninit(), MaybeUninit::uninit());

@@ -62,9 +62,11 @@ impl Attaching {
 
 impl<F: Frames + ?Sized> Node<F> {
     /// Starts finding out whether `volume` has a living holder. That also makes the servers hear
-    /// this node before the map names it, so that it is not itself taken for gone.
-    pub fn look_at(&mut self, io: &mut Io<'_, F>, volume: VolumeId) {
-        self.await_every_shard(io, volume, AttachmentState::Looking, self.volumes.revision);
+    /// this node before the map names it, so that it is not itself taken for gone. One that
+    /// `takes_over` needs no more than that, so any answer will do.
+    pub fn look_at(&mut self, io: &mut Io<'_, F>, volume: VolumeId, takes_over: bool) {
+        let revision = if takes_over { Attended::UNSURE } else { self.volumes.revision };
+        self.await_every_shard(io, volume, AttachmentState::Looking, revision);
     }
 
     /// The coordinators have named this node at `generation`. `map` was read after that, so each

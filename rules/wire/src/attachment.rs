@@ -44,3 +44,9 @@ pub struct Attended {
     /// The shards in which no other node holds, reads or writes a block of the volume, or ever will.
     pub cleared: Vec<(ShardId, Term)>,
 }
+
+impl Attended {
+    /// The revision of an answer that cannot tell yet whether the holder is alive. It is older than
+    /// any volume, so the asker repeats its question.
+    pub const UNSURE: u64 = 0;
+}

@@ -202,9 +202,10 @@ fn look(volume: &Volume, access: Access, patience: Duration) -> Result<Option<At
     let replacing = hub.common.catalog.lock().volumes().attachment(id);
     let has_ended = replacing.is_some_and(|it| access == Access::After(it.node));
     let access = if has_ended { Access::TakeOver } else { access };
-    hub.each_lane(|it| it.drive(|node, io| node.look_at(io, id))).for_each(drop);
+    let takes_over = access == Access::TakeOver;
+    hub.each_lane(|it| it.drive(|node, io| node.look_at(io, id, takes_over))).for_each(drop);
     let found = wait_for(volume, patience, |it| it != AttachmentState::Looking)?;
-    if found == AttachmentState::Occupied && access != Access::TakeOver {
+    if found == AttachmentState::Occupied && !takes_over {
         return Err(Error::Attached(volume.name().to_owned()));
     }
     Ok(replacing)

@@ -17,6 +17,8 @@ use std::os::fd::AsFd;
 use std::os::unix::process::parent_id;
 use std::path::{self, PathBuf};
 use std::sync::Once;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use std::{io, process, thread};
 
@@ -28,6 +30,7 @@ use onecopy_cluster::{ControlError, FileError};
 use onecopy_inspect::ListError;
 use onecopy_postgres_channel::{Channel, REFUSED, Reply, Request, SLOTS};
 use rustix::process::{Signal, getppid, kill_process, set_parent_process_death_signal};
+use signal_hook::consts::SIGUSR1;
 
 use crate::attachment::Occupied;
 use crate::instance::{Instance, Start};
@@ -36,6 +39,9 @@ use crate::space::keeper;
 
 /// PostgreSQL takes 0 and 1 for clean exits, and restarts after any other.
 const CRASH: i32 = 2;
+
+/// The postmaster has asked it to end, so calls that fail are no news.
+static IS_LEAVING: AtomicBool = AtomicBool::new(false);
 
 /// Holds the onecopy volume of a PostgreSQL instance.
 #[derive(Parser)]
@@ -86,6 +92,7 @@ fn serve(path: &str, name: &str, postmaster: u32) -> Result<()> {
         .with_writer(io::stderr)
         .init();
     set_parent_process_death_signal(Some(Signal::KILL))?;
+    onecopy_os::thread::unblock_signal(SIGUSR1);
     // An orphan would hold the volume for ever.
     ensure!(parent_id() == postmaster, "the postmaster has ended");
     let ends =
@@ -139,6 +146,7 @@ fn start_up(
     channel.set_spin(file.poll, relay::cores() * 3 / 4);
     let Instance { volume, space, saver, register, shipper } =
         Instance::start(&file, name, channel, start).with_context(|| format!("volume {name:?}"))?;
+    leave_on_signal(volume.clone())?;
     let saver = spawn("saver", &volume, channel, |letters| saver.serve(letters))?;
     let kept = space.clone();
     let keeper =
@@ -173,6 +181,18 @@ fn spawn<T: Send + 'static>(
     Ok(sender)
 }
 
+/// Without a goodbye, the next start would wait until the servers have missed this agent.
+fn leave_on_signal(volume: EngineVolume) -> io::Result<()> {
+    let mut signals = signal_hook::iterator::Signals::new([SIGUSR1])?;
+    let leave = move || {
+        signals.forever().next();
+        IS_LEAVING.store(true, SeqCst);
+        volume.close();
+        process::exit(CRASH)
+    };
+    thread::Builder::new().name("leave".into()).spawn(leave).map(drop)
+}
+
 /// A log that is full or closed must not end the agent.
 fn log(message: impl Display) {
     let _ = writeln!(io::stderr(), "onecopy: {message}");
@@ -180,6 +200,9 @@ fn log(message: impl Display) {
 
 fn stop(volume: &EngineVolume, channel: &Channel, error: &anyhow::Error) -> ! {
     static FIRST: Once = Once::new();
+    while IS_LEAVING.load(SeqCst) {
+        thread::park();
+    }
     FIRST.call_once(|| channel.last_words().set(&format!("{error:#}")));
     log(format_args!("{error:#}"));
     if let (Lease::Ended, Some(postmaster)) = (volume.lease(), getppid()) {

@@ -16,6 +16,8 @@ use rustix::process::{
 
 /// How long to wait before looking for a free slot again.
 const BACKOFF: Duration = Duration::from_micros(500);
+/// How long the agent has to tell the servers that it ends.
+const GOODBYE_TIME: Timespec = Timespec { tv_sec: 2, tv_nsec: 0 };
 
 pub const INTERRUPTED: &str = "interrupted while waiting for the volume";
 
@@ -183,7 +185,10 @@ impl Drop for Agent {
     /// Nothing is lost: a clean shutdown's checkpoint has waited for its writes, and any other is
     /// followed by recovery. The volume stays attached, which keeps other programs out of it.
     fn drop(&mut self) {
-        // Both fail if the postmaster has already reaped it.
+        // These fail if the postmaster has already reaped it.
+        let _ = pidfd_send_signal(&self.process, Signal::USR1);
+        let mut process = [PollFd::new(&self.process, PollFlags::IN)];
+        let _ = rustix::io::retry_on_intr(|| poll(&mut process, Some(&GOODBYE_TIME)));
         let _ = pidfd_send_signal(&self.process, Signal::KILL);
         let _ = waitid(WaitId::PidFd(self.process.as_fd()), WaitIdOptions::EXITED);
     }

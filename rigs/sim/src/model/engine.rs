@@ -69,7 +69,7 @@ impl Sim {
 
     /// Has an engine find out whether the volume has a living holder.
     pub fn look(&mut self, node: usize) {
-        self.nodes[node].drive_all(&mut self.world, |it, io| it.look_at(io, VOLUME));
+        self.nodes[node].drive_all(&mut self.world, |it, io| it.look_at(io, VOLUME, false));
     }
 
     /// Has the coordinators name an engine as the volume's attachment, whoever has it now.

@@ -1,5 +1,7 @@
 //! Exclusive attachment: for each of its guards, a check that fails when it is switched off.
 
+use std::time::Duration;
+
 use onecopy_node_rules::AttachmentState;
 use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
@@ -219,4 +221,64 @@ fn a_shared_engines_grant_ends_with_a_write_that_is_never_sent() -> Verdict {
     sim.run_for(ms(5000))?;
     assert_eq!(sim.holders(BLOCK)?, []);
     sim.finish()
+}
+
+/// What engine 1 finds, and how long that takes.
+fn look(sim: &mut Sim) -> Verdict<(AttachmentState, Duration)> {
+    let began = sim.now();
+    sim.look(1);
+    sim.run_to(|sim| sim.attachment_state(1) != Some(AttachmentState::Looking))?;
+    Ok((sim.attachment_state(1).unwrap(), sim.now() - began))
+}
+
+fn long_attached() -> Verdict<Sim> {
+    let mut sim = attached()?;
+    sim.run_for(ms(4000)).map(|()| sim)
+}
+
+#[test]
+fn an_engine_whose_connections_are_reset_is_not_taken_for_gone() -> Verdict {
+    // The longer is an outage, as the servers hear no other node meanwhile.
+    for before in [200, 5000] {
+        let mut sim = long_attached()?;
+        sim.inject(&[Close(1), Close(POOL), Refuse(N0, S0), Refuse(N0, S1)])?;
+        sim.inject(&[HangUp(N0, S0), HangUp(N0, S1)])?;
+        sim.run_for(ms(before))?;
+        sim.inject(&[Start(Host::Node(1))])?;
+        sim.inject_after(ms(1000), Rejoin(N0));
+        assert_eq!(look(&mut sim)?.0, AttachmentState::Occupied, "after {before} ms");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_server_that_has_just_come_to_lead_gives_a_running_engine_time_to_find_it() -> Verdict {
+    let mut sim = long_attached()?;
+    assert_eq!(look(&mut sim)?.0, AttachmentState::Occupied);
+    sim.run_for(ms(4000))?;
+    sim.inject(&[Cut(N0, S1)])?;
+    // The mirror hears another node, so it has had no outage.
+    for _ in 0..8 {
+        sim.inject(&[Close(POOL), Start(Host::Node(POOL))])?;
+        sim.perform(POOL, BLOCK, Op::Read)?;
+        sim.run_for(ms(1100))?;
+    }
+    sim.inject(&[Leave(0)])?;
+    sim.run_for(ms(300))?;
+    sim.inject_after(ms(1000), Rejoin(N0));
+    assert_eq!(look(&mut sim)?.0, AttachmentState::Occupied);
+    Ok(())
+}
+
+#[test]
+fn an_engine_is_gone_at_once_if_it_closes_and_after_three_seconds_if_it_is_killed() -> Verdict {
+    for (end, wait) in [(Close(0), 0..300), (Crash(N0), 2700..3400)] {
+        let mut sim = long_attached()?;
+        sim.inject(&[end])?;
+        sim.run_for(ms(50))?;
+        let (found, took) = look(&mut sim)?;
+        assert_eq!(found, AttachmentState::Vacant);
+        assert!(wait.contains(&took.as_millis()), "{took:?} after {end:?}");
+    }
+    Ok(())
 }

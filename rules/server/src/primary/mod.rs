@@ -61,6 +61,8 @@ enum Phase {
 pub(super) struct Primary {
     shard: ShardId,
     term: Term,
+    /// When this server began to lead.
+    pub began: Time,
     /// The shard's other home server.
     partner: ServerId,
     phase: Phase,
@@ -126,6 +128,7 @@ impl Primary {
         let mut primary = Self {
             shard: entry.shard,
             term: entry.term,
+            began: cx.now,
             partner: entry.partner_of(cx.host.me.server),
             phase: Phase::Fenced,
             term_record: TermRecord::Due,

@@ -11,7 +11,7 @@ use crate::Shards;
 use crate::lane::host::Cx;
 use crate::sessions::Sender;
 
-/// An attachment's node is taken for gone once it has hung up, or been silent for this long.
+/// An attachment's node is taken for gone once it has said goodbye, or been silent for this long.
 /// That only decides who is refused. Taking over from a living node is as safe.
 pub(super) const GONE: Duration = Duration::from_secs(3);
 
@@ -21,13 +21,15 @@ impl Shards {
         let attachment = cx.host.volumes.attachment(volume);
         let heard = attachment.and_then(|it| cx.host.nodes.last_heard(it.node));
         let is_alive = heard.is_some_and(|at| cx.now - at < GONE);
-        // The holder may be about to dial again. The asker repeats its question.
-        if !is_alive && attachment.is_some_and(|it| cx.host.nodes.is_yet_to_dial(it.node)) {
-            return;
-        }
+        // The holder may be about to dial again, or to hear that this lane leads.
+        let is_unsure = !is_alive
+            && attachment.is_some_and(|it| {
+                cx.host.nodes.reach.is_yet_to_dial(it.node)
+                    || self.primaries().all(|it| cx.now - it.began < GONE)
+            });
         let mut answer = Attended {
             asked,
-            revision: cx.host.volumes.revision,
+            revision: if is_unsure { Attended::UNSURE } else { cx.host.volumes.revision },
             attachment,
             is_alive,
             is_renewed: false,

@@ -137,7 +137,7 @@ pub(crate) struct Nodes {
     pub(super) contests: Contests,
     /// The relayed connections that have ended, and still count as open and silent.
     pub(super) severed: Vec<ConnId>,
-    reach: Reach,
+    pub(super) reach: Reach,
     last_session: SessionId,
     time: LogicalTime,
     /// When the newest connection arrived, even if it has ended, and whose it was.
@@ -294,12 +294,13 @@ impl Nodes {
     }
 
     pub(super) fn disconnect(&mut self, conn: ConnId) {
-        if let Some(Connection { sender, .. }) = self.connections.remove(&conn)
+        if let Some(Connection { sender, heard, .. }) = self.connections.remove(&conn)
             && let Some(listing) = self.roster.get_mut(&sender.node)
             && let Some((_, conn)) = listing.lanes.get_mut(&sender.lane)
         {
             *conn = None;
             self.departing.insert(sender.node);
+            self.reach.note_drop(sender.node, heard);
         }
     }
 
@@ -382,11 +383,6 @@ impl Nodes {
     /// The one on which the node spoke last.
     pub fn connection_of(&self, node: NodeId) -> Option<ConnId> {
         self.roster.get(&node)?.connections().max_by_key(|&conn| self.last_heard_on(conn))
-    }
-
-    /// Whether the node's absence may be due only to this server's own start, or its own outage.
-    pub(super) fn is_yet_to_dial(&self, node: NodeId) -> bool {
-        self.reach.is_yet_to_dial(node)
     }
 
     /// When a connected node last spoke.

@@ -1,11 +1,12 @@
 //! Whether nodes have been able to reach this lane for long enough that one's absence says anything.
 //!
 //! They have not until the first of them is heard. Nor have they after all of them fell silent together, as the
-//! fault may have been the server's own. A node that gave up meanwhile seems to have hung up.
+//! fault may have been the server's own. The end of a connection is only silence, since a firewall's
+//! reset looks just like a process's death.
 
 use onecopy_protocol::timing::LEASE;
 use onecopy_wire::{NodeId, Time};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::attachments::GONE;
 
@@ -22,12 +23,15 @@ pub(super) struct Reach {
     has_waited_for_all: bool,
     /// Until then, those that have connected.
     early_callers: FxHashSet<NodeId>,
+    /// The last word of each node whose connection has lately ended with no goodbye.
+    dropped: FxHashMap<NodeId, Time>,
 }
 
 impl Reach {
     /// `expected` gives the last word of the nodes that should have gone on speaking.
     pub fn tick(&mut self, now: Time, expected: impl FnOnce() -> Option<Time>) {
         self.look_for_outage(now, expected);
+        self.dropped.retain(|_, heard| now - *heard < GONE);
         if !self.has_waited_for_all && now - *self.since.get_or_insert(now) >= GONE {
             (self.has_waited_for_all, self.early_callers) = (true, FxHashSet::default());
         }
@@ -48,14 +52,25 @@ impl Reach {
         self.early_callers.extend((!self.has_waited_for_all).then_some(node));
     }
 
+    pub fn note_drop(&mut self, node: NodeId, heard: Time) {
+        let last = self.dropped.entry(node).or_default();
+        *last = heard.max(*last);
+    }
+
+    pub fn note_goodbye(&mut self, node: NodeId) {
+        self.dropped.remove(&node);
+    }
+
     pub fn is_yet_to_dial(&self, node: NodeId) -> bool {
-        !self.has_waited_for_all && !self.early_callers.contains(&node)
+        self.dropped.contains_key(&node)
+            || !self.has_waited_for_all && !self.early_callers.contains(&node)
     }
 
     #[inline]
     fn look_for_outage(&mut self, now: Time, expected: impl FnOnce() -> Option<Time>) {
         if now - self.last_word > LEASE
-            && let Some(last) = expected().filter(|&it| it > self.outage_after)
+            && let Some(last) = expected().max(self.dropped.values().copied().max())
+            && last > self.outage_after
         {
             (self.outage_after, self.is_reached) = (last, false);
         }
