@@ -12,4 +12,5 @@
 
 **Cost.** An engine that takes over from a dead one waits 3 s if it is the first node that some lane hears, however long ago that server started.
 
-**Still open.** With the fix, the script showed it in 2 of 16 outages on a busy host, against 5 of 7 before. That was not traced. A dial that the engine gives up just as it arrives would count as its death, as in 1043.
+**A second fix.** The script still showed it in 2 of 16 outages on a busy host, against 5 of 7 before. That was not traced. By reading, a dial that the engine gave up just as it arrived counted as its death.
+Since [1043](1043-resets-oust-an-engine.md), it counts as a word from it.

@@ -10,4 +10,7 @@
 
 **Test.** The script, in CI. **Cost:** none.
 
+**A second form,** found by a reading of that fix. Any later call of the block, such as a `settle`, made the node keep the frame. Now only the callers of the answered request count.
+`a_take_that_timed_out_leaves_no_frame_for_a_settle_behind_it` shows it.
+
 **Left.** A write that timed out still gets its frame, as the engine may well keep that buffer.

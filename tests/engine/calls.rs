@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU64;
 use std::sync::mpsc;
+use std::task::Waker;
 
 use onecopy_client::{
     Access, BLOCK_SIZE, EngineOptions, EngineRequest, EngineVolume, Error, Eviction, Failure,
@@ -208,4 +209,63 @@ fn any_clone_of_a_shared_queue_gets_what_another_has_submitted() {
     ended.sort_by_key(|it| it.tag);
     assert!(ended.pop().unwrap().result.is_err() && one.take().is_none());
     assert!(ended.pop().unwrap().result.unwrap().page.unwrap()[..] == bytes);
+}
+
+/// An attached engine whose first `blocks` are in storage RAM.
+fn with_blocks_in_ram(setup: &Setup, blocks: u64) -> EngineVolume {
+    let engine = setup.open(Access::Exclusive).unwrap();
+    for block in 0..blocks {
+        engine.write(block, &content(block, 1), Placement::Evict).unwrap();
+        setup.expect_copies(block, &[Tier::Ram]);
+    }
+    engine
+}
+
+#[test]
+fn a_dropped_queue_gives_back_the_takes_that_were_not_collected() {
+    let setup = Setup::new();
+    let engine = with_blocks_in_ram(&setup, 5);
+    let (mut queue, mut shared) =
+        (engine.queue(4).unwrap(), engine.shared_queue(Waker::noop().clone()));
+    queue.submit(0, EngineRequest::Take(0)).unwrap();
+    queue.submit(0, EngineRequest::Claim(1)).unwrap();
+    shared.submit(0, EngineRequest::Take(2)).unwrap();
+    queue.flush();
+    shared.flush();
+    (0..3).for_each(|block| setup.expect_copies(block, &[Tier::Database]));
+    // These are still on their way.
+    queue.submit(0, EngineRequest::Take(3)).unwrap();
+    queue.submit(0, EngineRequest::Write(4, &content(4, 2), Placement::Keep.into())).unwrap();
+    drop((queue, shared));
+    eventually("every take has ended", || engine.counters().ram_hits == 3);
+    [0, 2, 3].into_iter().for_each(|block| setup.expect_copies(block, &[Tier::Ram]));
+    setup.expect_copies(1, &[]);
+    setup.expect_copies(4, &[Tier::Database]);
+    setup.cluster.assert_audit_is_clean();
+}
+
+#[test]
+fn a_grant_that_takes_share_is_given_back_only_if_none_is_collected() {
+    let setup = Setup::new();
+    let engine = setup.open(Access::Exclusive).unwrap();
+    // Behind a write, both takes wait for the same request.
+    let take_twice = |block| {
+        let mut queues = [(); 2].map(|()| engine.queue(2).unwrap());
+        queues[0]
+            .submit(0, EngineRequest::Write(block, &content(block, 1), Placement::Evict.into()))
+            .unwrap();
+        queues.iter_mut().for_each(|it| it.submit(0, EngineRequest::Take(block)).unwrap());
+        queues
+    };
+    let [dropped, mut kept] = take_twice(0);
+    let grant = kept.wait(PATIENCE).unwrap().result.unwrap().grant.unwrap();
+    drop(dropped);
+    setup.cluster.assert_audit_is_clean();
+    setup.expect_copies(0, &[Tier::Database]);
+    assert!(engine.release(grant));
+
+    let hits = engine.counters().ram_hits;
+    drop(take_twice(1));
+    eventually("both takes have ended", || engine.counters().ram_hits == hits + 2);
+    setup.expect_copies(1, &[Tier::Ram]);
 }

@@ -24,11 +24,13 @@ thread_local!(static SPARES: RefCell<Vec<Mailbox>> = const { RefCell::new(Vec::n
 pub(crate) struct Delivery {
     pub completion: Completion,
     pub grant: Option<Grant>,
+    /// It has the grant of a take or a claim, for which there is no buffer until it is collected.
+    pub is_take: bool,
 }
 
 impl From<Completion> for Delivery {
     fn from(completion: Completion) -> Self {
-        Self { completion, grant: None }
+        Self { completion, grant: None, is_take: false }
     }
 }
 
@@ -38,6 +40,7 @@ struct Contents {
     waker: Option<Waker>,
     /// The update whose turn the last completion gave.
     update: Option<Update>,
+    refuses_takes: bool,
 }
 
 #[derive(Default)]
@@ -81,6 +84,24 @@ impl Mailbox {
         let mut contents = self.0.contents.lock();
         contents.completions.push_back(delivery);
         contents.waker.take()
+    }
+
+    /// As [`Self::deliver`], but gives the take back if nobody would collect it.
+    pub fn offer_take(&self, take: Delivery) -> Result<Option<Waker>, Delivery> {
+        let mut contents = self.0.contents.lock();
+        if contents.refuses_takes {
+            return Err(take);
+        }
+        contents.completions.push_back(take);
+        Ok(contents.waker.take())
+    }
+
+    /// Gives the takes that are there, and accepts no more.
+    pub fn refuse_takes(&self) -> VecDeque<Delivery> {
+        let mut contents = self.0.contents.lock();
+        let (takes, others) = contents.completions.drain(..).partition(|it| it.is_take);
+        (contents.completions, contents.refuses_takes) = (others, true);
+        takes
     }
 
     /// Call it before the turn is delivered.

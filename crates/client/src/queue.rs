@@ -33,7 +33,7 @@ const MAX_WATCHERS: usize = 64;
 /// a dropped future's do.
 pub struct Queue {
     client: Client,
-    mailbox: Mailbox,
+    pub(crate) mailbox: Mailbox,
     depth: usize,
     /// The tags of what is in flight. The mailbox knows only their keys.
     tags: Slab<Tag>,

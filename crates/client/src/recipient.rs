@@ -87,6 +87,7 @@ impl Recipient {
                 (mailbox, first.into_inner().map_or(Ok(Response::Written(Version::ZERO)), Err))
             }
         };
-        mailbox.deliver(Delivery { completion: Completion { tag: self.tag, result }, grant })
+        let completion = Completion { tag: self.tag, result };
+        mailbox.deliver(Delivery { completion, grant, is_take: false })
     }
 }

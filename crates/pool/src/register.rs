@@ -22,7 +22,8 @@ pub struct Register {
     issuer: Issuer,
     account: Account,
     allocator: Allocator,
-    frames: Slab<(Frame, Grant)>,
+    /// Each with the number of calls that got its grant, and may have handed it to the engine.
+    frames: Slab<(Frame, Grant, usize)>,
     indexes: FxHashMap<BlockAddr, usize>,
     /// The last victim. An engine that sends its notices never fills the register.
     hand: usize,
@@ -77,7 +78,7 @@ impl Register {
         self.account.budget().clone()
     }
 
-    fn entry(&self, addr: BlockAddr) -> Option<&(Frame, Grant)> {
+    fn entry(&self, addr: BlockAddr) -> Option<&(Frame, Grant, usize)> {
         self.frames.get(*self.indexes.get(&addr)?)
     }
 
@@ -109,20 +110,21 @@ impl Frames for Register {
     }
 
     fn install(&mut self, frame: Frame, _: Page) {
-        let index = self.frames.insert((frame, self.issuer.begin(frame.addr, frame.lease)));
+        let index = self.frames.insert((frame, self.issuer.begin(frame.addr, frame.lease), 1));
         assert!(self.indexes.insert(frame.addr, index).is_none(), "{:?} has a frame", frame.addr);
         self.account.note_install();
         self.show_size();
     }
 
     fn regrant(&mut self, frame: Frame) {
-        let (old, grant) = self.frames.get_mut(self.indexes[&frame.addr]).expect("it is indexed");
+        let (old, grant, _) =
+            self.frames.get_mut(self.indexes[&frame.addr]).expect("it is indexed");
         *old = frame;
         self.issuer.move_to(*grant, frame.lease);
     }
 
     fn remove(&mut self, addr: BlockAddr) -> Option<(Frame, Option<Page>, u8)> {
-        let (frame, grant) = self.frames.remove(self.indexes.remove(&addr)?);
+        let (frame, grant, _) = self.frames.remove(self.indexes.remove(&addr)?);
         self.issuer.end(grant);
         self.account.note_removal();
         self.show_size();
@@ -150,6 +152,16 @@ impl Frames for Register {
 
     fn block_of(&self, grant: Grant) -> Option<BlockAddr> {
         self.issuer.checker.block_of(grant)
+    }
+
+    fn share(&mut self, addr: BlockAddr, takers: usize) {
+        self.frames[self.indexes[&addr]].2 = takers;
+    }
+
+    fn lose_taker(&mut self, addr: BlockAddr) -> bool {
+        let (_, _, takers) = &mut self.frames[self.indexes[&addr]];
+        *takers = takers.checked_sub(1).expect("each taker was counted");
+        *takers == 0
     }
 
     fn hit(&self, _: BlockAddr, _: Time) -> Option<(Version, Page)> {

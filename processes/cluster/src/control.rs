@@ -178,7 +178,9 @@ impl Control {
         action: impl Fn(Vec<Succession>) -> Action,
         mut choose: impl FnMut() -> Result<Vec<Succession>, E>,
     ) -> Result<LossReport, E> {
-        Ok(as_loss(self.order_with(&action(Vec::new()), || choose().map(&action))?)?)
+        Ok(as_loss(
+            self.order_with(random::number(), &action(Vec::new()), || choose().map(&action))?,
+        )?)
     }
 
     /// Adds a server and drains others, in one step. Returns the shards that are moving then.
@@ -245,17 +247,18 @@ impl Control {
 
     /// Carries out `action` on whatever the map is by then.
     pub(crate) fn order(&self, action: Action) -> Result<Outcome, ControlError> {
-        self.order_with(&action, || Ok(action.clone()))
+        self.order_with(random::number(), &action, || Ok(action.clone()))
     }
 
     /// Carries out `action` on a map that has passed `check`, whose time does not count.
     fn order_with<E: From<ControlError>>(
         &self,
+        id: u64,
         like: &Action,
         mut decide: impl FnMut() -> Result<Action, E>,
     ) -> Result<Outcome, E> {
         let mut deadline = self.deadline();
-        let (id, mut basis) = (random::number(), self.basis(like, deadline)?);
+        let mut basis = self.basis(like, deadline)?;
         loop {
             let began = Instant::now();
             let action = decide()?;

@@ -75,6 +75,27 @@ impl<F: Frames + ?Sized> Node<F> {
         true
     }
 
+    /// Nobody will collect the result of a take or a claim that got this grant. `from_ram` is what it
+    /// took out of storage RAM, which returns there unless another call has the same grant.
+    pub fn give_up_uncollected(
+        &mut self,
+        io: &mut Io<'_, F>,
+        grant: Grant,
+        from_ram: Option<&Block>,
+    ) {
+        let Some(addr) = self.frames.block_of(grant) else { return };
+        if !self.frames.lose_taker(addr) {
+            return;
+        }
+        if from_ram.is_some() {
+            self.give_up(io, grant, Reason::Evicted, from_ram);
+        } else {
+            // The engine may have had the block before it asked.
+            self.note_ungranted(addr);
+            self.give_up(io, grant, Reason::Unwanted, None);
+        }
+    }
+
     pub(super) fn send_notice(
         &mut self,
         io: &mut Io<'_, F>,

@@ -94,6 +94,14 @@ pub trait Frames {
         None
     }
 
+    /// So many of an engine's calls get the grant of the block's new frame.
+    fn share(&mut self, _: BlockAddr, _takers: usize) {}
+
+    /// One of those calls' results will never be collected. Says whether that is true of them all.
+    fn lose_taker(&mut self, _: BlockAddr) -> bool {
+        false
+    }
+
     /// A block's frame, readable or hidden. This is no hit.
     fn get(&self, addr: BlockAddr) -> Option<(Frame, Option<Self::Page>)>;
 

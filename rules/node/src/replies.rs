@@ -188,9 +188,9 @@ impl<F: Frames + ?Sized> Node<F> {
         }
     }
 
-    /// An engine's callers have all given up, so a frame would stand for bytes that nobody has.
+    /// Those who asked for an engine's grant have given up, so a frame would stand for bytes that nobody has.
     fn is_for_no_buffer(&self, it: &Answered<F::Page>) -> bool {
-        self.frames.are_engines() && it.queue.waiters.iter().all(|waiter| waiter.is_given_up)
+        self.frames.are_engines() && it.grant.is_some() && it.takers() == 0
     }
 
     fn return_unread(
@@ -306,6 +306,9 @@ impl<F: Frames + ?Sized> Node<F> {
             let frame = Frame { addr: it.addr, version, checksum, token, lease, is_proven };
             self.install(io, frame, page);
             it.is_installed = true;
+            if it.waiters.len() > 1 {
+                self.frames.share(it.addr, it.takers());
+            }
         }
     }
 
@@ -342,6 +345,12 @@ impl<F: Frames + ?Sized> Node<F> {
 }
 
 impl<P> Answered<P> {
+    /// How many of its callers still wait to put the block in a buffer.
+    fn takers(&self) -> usize {
+        let waiters = self.queue.waiters[self.waiters.clone()].iter();
+        waiters.filter(|it| !it.is_given_up && it.operation.fills_buffer()).count()
+    }
+
     /// The waiter of a write or a confirmation, unless it has given up.
     fn writer(&self) -> Option<&Waiter<P>> {
         self.queue.waiters[self.waiters.clone()].first()

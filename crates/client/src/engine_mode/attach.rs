@@ -105,6 +105,8 @@ pub struct Attached {
     volume: Volume,
     file: ClusterFile,
     attachment: Mutex<Option<Attachment>>,
+    /// The id of the order to detach, however often that is called.
+    order: u64,
 }
 
 impl Attached {
@@ -159,7 +161,7 @@ impl Attached {
             .for_each(drop);
         wait_for(volume, patience, |it| it != AttachmentState::Clearing)?;
         let attachment = Mutex::new(Some(attachment));
-        Ok(Self { volume: volume.clone(), file: file.clone(), attachment })
+        Ok(Self { volume: volume.clone(), file: file.clone(), attachment, order: random::number() })
     }
 
     /// Returns once no other node trusts a buffer.
@@ -177,7 +179,7 @@ impl Attached {
         let mut held = self.attachment.lock();
         let Some(attachment) = *held else { return Ok(()) };
         let control = &self.volume.client().0.control;
-        match control.detach(&self.volume, attachment) {
+        match control.detach_as(self.order, &self.volume, attachment) {
             Err(ControlError::Refused(Refusal::Attached(_))) => return Err(Error::Superseded),
             result => result?,
         };

@@ -26,7 +26,7 @@ pub use types::{
     Access, Answer, EngineCompletion, EngineOptions, EngineRequest, Eviction, Lease, OnRecall,
 };
 
-use crate::mailbox::Delivery;
+use crate::mailbox::{Delivery, Mailbox};
 use crate::runtime::{Job, Runtime};
 use crate::volume::Prepared;
 use crate::{Block, Counters, NodeId, Request, Result, Volume, WriteOptions};
@@ -138,7 +138,9 @@ impl EngineVolume {
 
     /// Makes a queue for up to `depth` requests (1 to 16,384).
     pub fn queue(&self, depth: usize) -> Result<EngineQueue> {
-        Ok(EngineQueue { engine: self.clone(), queue: self.volume.client().queue(depth)? })
+        let queue = self.volume.client().queue(depth)?;
+        let _uncollected = Uncollected(self.clone(), queue.mailbox.clone());
+        Ok(EngineQueue { _uncollected, engine: self.clone(), queue })
     }
 
     /// The volume's size in blocks.
@@ -186,7 +188,7 @@ impl EngineVolume {
         }
     }
 
-    fn completion(&self, Delivery { completion, grant }: Delivery) -> EngineCompletion {
+    fn completion(&self, Delivery { completion, grant, .. }: Delivery) -> EngineCompletion {
         let result = match completion.result {
             Ok(it) => Ok(Answer { version: it.version(), grant, page: it.into_page() }),
             Err(error) => Err(self.explain(error)),
@@ -211,6 +213,24 @@ impl EngineVolume {
             hub.leave(lane, Job::GiveUp(grant, reason, bytes.map(|it| Box::new(*it))));
         }
         was_current
+    }
+}
+
+/// When dropped, gives back the takes in a queue's mailbox, and those that are yet to arrive.
+struct Uncollected(EngineVolume, Mailbox);
+
+impl Drop for Uncollected {
+    fn drop(&mut self) {
+        let hub = self.0.volume.hub();
+        if hub.is_inherited() {
+            return;
+        }
+        for take in self.1.refuse_takes() {
+            let block = take.grant.and_then(|grant| self.0.checker.block_of(grant));
+            if let Some(addr) = block.filter(|_| !hub.common.is_closed()) {
+                hub.leave(hub.shares.index_of(addr), Job::Uncollected(Box::new(take)));
+            }
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! An engine's requests, many in flight from one thread.
 
+use std::fmt;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
@@ -8,14 +9,15 @@ use onecopy_protocol::ahead::Hint;
 use onecopy_wire::block::STRIPE_BLOCKS;
 use onecopy_wire::{BlockAddr, Time};
 
-use super::{EngineCompletion, EngineRequest, EngineVolume};
+use super::{EngineCompletion, EngineRequest, EngineVolume, Uncollected};
 use crate::limit::Limit;
 use crate::{Queue, Result};
 
 /// Takes requests without blocking, and gives their completions in the order that they end. Its
-/// owner does the I/O, as a [`Queue`]'s does.
-#[derive(Debug)]
+/// owner does the I/O, as a [`Queue`]'s does. Dropping it gives back the takes that were not collected.
 pub struct EngineQueue {
+    /// Is dropped first, as the queue discards completions while it waits for its writes.
+    pub(super) _uncollected: Uncollected,
     pub(super) engine: EngineVolume,
     pub(super) queue: Queue,
 }
@@ -74,6 +76,12 @@ impl EngineQueue {
     /// See [`Queue::descriptor`].
     pub fn descriptor(&mut self) -> Result<BorrowedFd<'_>> {
         self.queue.descriptor()
+    }
+}
+
+impl fmt::Debug for EngineQueue {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "EngineQueue({:?}, {:?})", self.engine, self.queue)
     }
 }
 

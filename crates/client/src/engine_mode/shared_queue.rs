@@ -3,12 +3,13 @@
 use std::mem;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use onecopy_wire::Time;
 
-use super::{EngineCompletion, EngineRequest, EngineVolume};
+use super::{EngineCompletion, EngineRequest, EngineVolume, Uncollected};
 use crate::hub::{LaneSet, Waiter};
 use crate::limit::Limit;
 use crate::mailbox::Mailbox;
@@ -20,6 +21,7 @@ use crate::{Completion, Result};
 /// socket also handles it, and wakes no other. The engine must limit the requests in flight.
 #[derive(Clone)]
 pub struct SharedQueue {
+    _uncollected: Arc<Uncollected>,
     engine: EngineVolume,
     mailbox: Mailbox,
     waker: Waker,
@@ -30,8 +32,9 @@ impl EngineVolume {
     /// Makes a queue for several threads. Once it was found empty, `waker` is woken by the thread
     /// that adds the next completion.
     pub fn shared_queue(&self, waker: Waker) -> SharedQueue {
-        let (mailbox, unsent) = Default::default();
-        SharedQueue { engine: self.clone(), mailbox, waker, unsent }
+        let (mailbox, unsent): (Mailbox, _) = Default::default();
+        let _uncollected = Arc::new(Uncollected(self.clone(), mailbox.clone()));
+        SharedQueue { _uncollected, engine: self.clone(), mailbox, waker, unsent }
     }
 }
 

@@ -11,9 +11,10 @@ use smallvec::SmallVec;
 
 use super::Common;
 use crate::admission::Places;
+use crate::mailbox::Delivery;
 use crate::queue::has_hung_up;
 use crate::recipient::{Destination, Recipient};
-use crate::{Counters, Error, Page, Response, Result};
+use crate::{Completion, Counters, Error, Page, Response, Result};
 
 /// The callers of ended operations, to be woken once the lane is unlocked.
 pub(crate) type Wakers = SmallVec<[Waker; 16]>;
@@ -31,6 +32,8 @@ struct Call {
 pub(super) struct Calls {
     open: Slab<Call>,
     pub failed_writes: u64,
+    /// The takes of queues that their engine has dropped.
+    pub uncollected: Vec<Delivery>,
     wakers: Wakers,
     /// Those that have been given up since the last round.
     freed: Places,
@@ -77,7 +80,16 @@ impl Calls {
             mailbox.leave_update(*update);
         }
         let result = result_of(outcome, block, closed).map_err(|error| explain(error, common));
-        self.wakers.extend(recipient.deliver(result, grant));
+        match &recipient.to {
+            Destination::Mailbox(mailbox) if grant.is_some() && !is_write => {
+                let completion = Completion { tag: recipient.tag, result };
+                match mailbox.offer_take(Delivery { completion, grant, is_take: true }) {
+                    Ok(waker) => self.wakers.extend(waker),
+                    Err(take) => self.uncollected.push(take),
+                }
+            }
+            _ => self.wakers.extend(recipient.deliver(result, grant)),
+        }
     }
 
     pub fn has_writes(&self) -> bool {

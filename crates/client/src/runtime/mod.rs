@@ -25,13 +25,14 @@ use onecopy_protocol::ahead::Hint;
 use onecopy_protocol::known_map::has_victim_cache;
 use onecopy_protocol::settings::ReadAhead;
 use onecopy_wire::map::MapUpdate;
-use onecopy_wire::session::{Failure, Reason, ToServer};
+use onecopy_wire::session::{Failure, Reason, Source, ToServer};
 use onecopy_wire::{Block, BlockAddr, Time};
 use world::World;
 
-use crate::Counters;
 use crate::admission::{Pending, Places, Verdict, convert, is_write};
+use crate::mailbox::Delivery;
 use crate::recipient::Recipient;
+use crate::{Counters, Response};
 
 /// The library's pool, or the register of a database engine's own buffers.
 pub(crate) type AnyFrames = dyn Frames<Page = Page> + Send;
@@ -41,6 +42,7 @@ pub(crate) enum Job {
     Call(Verdict),
     Hint(Hint, ReadAhead),
     GiveUp(Grant, Reason, Option<Box<Block>>),
+    Uncollected(Box<Delivery>),
     Ready(Ready),
 }
 
@@ -111,6 +113,7 @@ impl Runtime {
             Job::GiveUp(grant, reason, bytes) => {
                 self.drive(|node, io| node.give_up(io, grant, reason, bytes.as_deref()));
             }
+            Job::Uncollected(take) => self.give_back(*take),
             Job::Hint(hint, method) => self.hints.push((hint, method)),
             Job::Call(Verdict::Start(Pending { addr, operation, recipient })) => {
                 self.start(addr, operation, recipient);
@@ -208,6 +211,9 @@ impl Runtime {
     }
 
     pub fn flush(&mut self) {
+        while let Some(take) = self.world.calls.uncollected.pop() {
+            self.give_back(take);
+        }
         for (hint, method) in self.hints.drain(..) {
             match method {
                 _ if self.world.closed => {}
@@ -271,6 +277,14 @@ impl Runtime {
 
     pub fn counters(&self) -> Counters {
         self.world.counters
+    }
+
+    /// Ends the grant of a take that nobody will collect.
+    pub fn give_back(&mut self, Delivery { completion, grant, .. }: Delivery) {
+        let grant = grant.expect("a take has a grant");
+        let page = completion.result.ok().and_then(Response::into_page);
+        let from_ram = page.filter(|it| it.source() == Source::Ram);
+        self.drive(|node, io| node.give_up_uncollected(io, grant, from_ram.as_deref()));
     }
 
     fn index(&self) -> usize {

@@ -151,7 +151,18 @@ impl Control {
         volume: impl Into<VolumeRef>,
         attachment: Attachment,
     ) -> Result<Volume, ControlError> {
-        self.edit(volume, VolumeEdit::Detach(attachment))
+        self.detach_as(random::number(), volume, attachment)
+    }
+
+    /// The same as a given `order`, so that a further call succeeds if an earlier one applied unseen.
+    pub fn detach_as(
+        &self,
+        order: u64,
+        volume: impl Into<VolumeRef>,
+        attachment: Attachment,
+    ) -> Result<Volume, ControlError> {
+        let action = Action::Volume { volume: volume.into(), edit: VolumeEdit::Detach(attachment) };
+        as_volume(self.order_with::<ControlError>(order, &action, || Ok(action.clone()))?)
     }
 
     fn edit(&self, volume: impl Into<VolumeRef>, edit: VolumeEdit) -> Result<Volume, ControlError> {

@@ -282,3 +282,21 @@ fn an_engine_is_gone_at_once_if_it_closes_and_after_three_seconds_if_it_is_kille
     }
     Ok(())
 }
+
+#[test]
+fn a_take_that_timed_out_leaves_no_frame_for_a_settle_behind_it() -> Verdict {
+    let mut config = Config { engines: 1, ..config() };
+    config.node.timeout = ms(300);
+    let mut sim = Sim::healthy(config)?;
+    sim.excuse(&OUTAGE);
+    start(&mut sim, 0)?;
+    sim.write(0, BLOCK, Placement::Evict)?;
+    sim.inject(&[Cut(S0, N0)])?;
+    assert_eq!(sim.perform(0, BLOCK, Op::Read)?, Done::Failed(Failure::Unavailable));
+    sim.inject_after(ms(10), Rejoin(N0));
+    let done = sim.perform(0, BLOCK, Op::Settle)?;
+    assert!(!matches!(done, Done::Failed(_)), "{done:?}");
+    sim.run_for(ms(100))?;
+    assert_eq!(sim.holders(BLOCK)?, [S0]);
+    finish(sim)
+}
