@@ -7,7 +7,7 @@
 **Cause.** A server took a holder whose connections had all ended for dead. A reset from a firewall looks like that of a killed process.
 A holder speaks only to primaries, so a server that had just come to lead also took it for silent.
 
-**Fix.** Only a `Goodbye` shows that an engine has ended. Any other end of a connection is silence from its last word on, which also counts towards an outage. A lane whose terms are all younger than 3 s gives no verdict.
+**Fix.** Only a `Goodbye` shows that an engine has ended. Any other end of a connection is silence from its last word on, which also counts towards an outage. A lane that has led none of its shards for 3 s gives no verdict.
 
 While a lane cannot tell, it answers with revision 0, which every release ignores. It used to give no answer, so the asker would have hung up on a healthy server after each crash. `TakeOver` accepts that answer, and no longer waits.
 

@@ -204,6 +204,7 @@ impl Shard {
             Role::Outside(candidate) => candidate.unmirrored.take(),
             _ => None,
         };
+        let began = self.primary().map_or(cx.now, |it| it.began);
         let old_role = std::mem::replace(&mut self.role, Role::Outside(Candidate::default()));
         let (previous_term, mut warm) = match old_role {
             Role::Mirror(mut mirror) if old.mirror == me => {
@@ -221,6 +222,7 @@ impl Shard {
         if entry.primary == me {
             warm.fill_from(&self.last_in_ram, cx.host.ram.server_capacity());
             let mut primary = Primary::new(cx, entry, previous_term, warm, unmirrored);
+            primary.began = began;
             primary.on_majority_lease(cx, self.majority_lease.until(cx.host));
             self.role = Role::Primary(Box::new(primary));
         } else if entry.mirror == me {

@@ -61,7 +61,7 @@ enum Phase {
 pub(super) struct Primary {
     shard: ShardId,
     term: Term,
-    /// When this server began to lead.
+    /// When this server began to lead, in this term or in those just before it.
     pub began: Time,
     /// The shard's other home server.
     partner: ServerId,
