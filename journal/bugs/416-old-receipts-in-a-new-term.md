@@ -40,5 +40,10 @@ A trace of the same scenario with kills showed that the deep writer was not slow
 |---|---|
 | 64 receipts and not 8, with no cut in credit, before that fix | 9.1 s |
 | a credit of at least 8, after it | 9.3 s |
+| that, and a `Resume` at each of the writer's commits | 9.2 s |
+| that, and counting only the receipts of its earlier writes against its 8 | 9.2 s, at about 390 writes a second |
+
+A trace shows why. Receipts go only from a writer's oldest open write on, and its blocks' pipelines interleave their numbers, so most of its 8 wait for some refused write.
+A larger allowance would be used up by more killed writers. The last two tries were undone.
 
 Dropping the receipts when a connection ends would cost a node that only dials again its "applies once".

@@ -87,10 +87,10 @@ impl Mailbox {
     }
 
     /// As [`Self::deliver`], but gives the take back if nobody would collect it.
-    pub fn offer_take(&self, take: Delivery) -> Result<Option<Waker>, Delivery> {
+    pub fn offer_take(&self, take: Delivery) -> Result<Option<Waker>, Box<Delivery>> {
         let mut contents = self.0.contents.lock();
         if contents.refuses_takes {
-            return Err(take);
+            return Err(Box::new(take));
         }
         contents.completions.push_back(take);
         Ok(contents.waker.take())

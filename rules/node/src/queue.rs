@@ -130,13 +130,26 @@ pub(super) struct Queue<P> {
     pub is_turned_away: bool,
     /// Its request waits for credit, or for room in its link's window.
     pub is_deferred: bool,
+    /// The last place that had been given out when its latest settle was sent.
+    pub settling: u64,
+    /// The same of one that has been answered. Settles up to there need only the block's version.
+    pub settled: u64,
 }
 
 impl<P> Default for Queue<P> {
     fn default() -> Self {
         let (waiters, in_flight, pipelined, [is_stalled, is_turned_away, is_deferred]) =
             Default::default();
-        Self { waiters, in_flight, pipelined, is_stalled, is_turned_away, is_deferred }
+        Self {
+            waiters,
+            in_flight,
+            pipelined,
+            is_stalled,
+            is_turned_away,
+            is_deferred,
+            settling: 0,
+            settled: 0,
+        }
     }
 }
 

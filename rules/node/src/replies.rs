@@ -146,7 +146,10 @@ impl<F: Frames + ?Sized> Node<F> {
                 self.take_grant(io, it, (version, UNREAD), blank);
                 self.finish(io, it, &Outcome::Claimed(version));
             }
-            Reply::Settled(version) => self.finish(io, it, &Outcome::Settled(version)),
+            Reply::Settled(version) => {
+                it.queue.settled = it.queue.settling;
+                self.finish(io, it, &Outcome::Settled(version));
+            }
             Reply::Reclaimed => match (self.frames.get(it.addr), it.grant) {
                 (Some((frame, _)), Some(LeasedGrant { token, is_proven, .. })) => {
                     it.grant = None;

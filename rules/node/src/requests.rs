@@ -114,6 +114,7 @@ impl<F: Frames + ?Sized> Node<F> {
                     self.send_request(io, server, addr, Action::Claim, 1)
                 }
                 0 if matches!(queue.waiters[0].operation, Operation::Settle) => {
+                    queue.settling = self.last_place;
                     self.send_request(io, server, addr, Action::Settle, 1)
                 }
                 0 => {

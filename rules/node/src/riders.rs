@@ -4,7 +4,8 @@
 //! that write's bytes once they have committed. They were ordered after the read was called, so
 //! they are fresh. If the write is never ordered, neither are those that name it as their
 //! predecessor, and the rider is sent in the usual way. A write on the condition of an earlier
-//! version rides too, as it can only end in a conflict.
+//! version rides too, as it can only end in a conflict. So does a settle, if another that was sent
+//! since its call has been answered.
 
 use onecopy_wire::session::{Failure, Source};
 use onecopy_wire::{BlockAddr, Version, ZERO_BLOCK};
@@ -36,7 +37,12 @@ impl<F: Frames + ?Sized> Node<F> {
         let seen = self.shard(self.shard_of(addr)).seen;
         let is_doomed =
             |it: &Waiter<_>| it.write.is_none() && it.condition().is_some_and(|it| it <= seen);
-        let riders = behind.iter().take_while(|it| it.is_reader() || is_doomed(it)).count();
+        let is_settled =
+            |it: &Waiter<_>| matches!(it.operation, Operation::Settle) && it.place <= queue.settled;
+        let riders = behind
+            .iter()
+            .take_while(|it| it.is_reader() || is_doomed(it) || is_settled(it))
+            .count();
         if write.is_plain_write()
             && (write.write.is_none() || !Guard::RiderPrecedesFirstSend.holds())
             && behind.get(riders).is_some_and(Waiter::is_plain_write)
@@ -58,7 +64,14 @@ impl<F: Frames + ?Sized> Node<F> {
         if page.is_none()
             && let Some(blocks) = self.end_before(addr)
         {
-            return queue.fail_riders(io, place, Failure::OutOfRange { blocks });
+            while let Some(at) = queue.first_rider(place) {
+                let mut rider = queue.remove(at);
+                match rider.operation {
+                    Operation::Settle => io.net.complete(rider.op, Outcome::Settled(version)),
+                    _ => rider.fail(io, Failure::OutOfRange { blocks }),
+                }
+            }
+            return;
         }
         // A discard that changed nothing spoils no condition, and no write has followed it.
         while let Some(at) = queue.first_rider(place)
@@ -67,6 +80,9 @@ impl<F: Frames + ?Sized> Node<F> {
             let rider = queue.remove(at);
             if rider.is_writer() {
                 io.net.complete(rider.op, Outcome::Conflict(version));
+                continue;
+            } else if matches!(rider.operation, Operation::Settle) {
+                io.net.complete(rider.op, Outcome::Settled(version));
                 continue;
             }
             if rider.operation.fills_buffer() {

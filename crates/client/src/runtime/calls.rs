@@ -85,7 +85,7 @@ impl Calls {
                 let completion = Completion { tag: recipient.tag, result };
                 match mailbox.offer_take(Delivery { completion, grant, is_take: true }) {
                     Ok(waker) => self.wakers.extend(waker),
-                    Err(take) => self.uncollected.push(take),
+                    Err(take) => self.uncollected.push(*take),
                 }
             }
             _ => self.wakers.extend(recipient.deliver(result, grant)),

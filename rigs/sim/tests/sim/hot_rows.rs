@@ -670,9 +670,7 @@ fn they_win_though_a_caller_on_their_own_node_writes_again_at_once() {
     }
 }
 
-// A known issue: a write that follows a settle joins the block's line anew.
 #[test]
-#[should_panic(expected = "promise: Progress")]
 fn no_caller_waits_long_behind_its_nodes_settles_and_writes_of_a_hot_block() {
     mixed_callers(&[Op::Settle, Op::Write(Keep)].repeat(8)).unwrap();
 }
