@@ -300,3 +300,16 @@ fn a_take_that_timed_out_leaves_no_frame_for_a_settle_behind_it() -> Verdict {
     assert_eq!(sim.holders(BLOCK)?, [S0]);
     finish(sim)
 }
+
+#[test]
+fn an_engine_that_has_closed_is_not_waited_for_after_an_outage() -> Verdict {
+    let mut sim = long_attached()?;
+    sim.inject(&[Close(0), Close(1), Close(POOL), Start(Host::Node(POOL))])?;
+    sim.perform(POOL, BLOCK, Op::Read)?;
+    sim.inject(&[Crash(Host::Node(POOL))])?;
+    sim.run_for(ms(2000))?;
+    sim.inject(&[Start(Host::Node(1))])?;
+    let (found, took) = look(&mut sim)?;
+    assert!(found == AttachmentState::Vacant && took < ms(300), "{found:?} after {took:?}");
+    Ok(())
+}

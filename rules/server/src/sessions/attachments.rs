@@ -23,7 +23,7 @@ impl Shards {
         let is_alive = heard.is_some_and(|at| cx.now - at < GONE);
         // The holder may be about to dial again, or to hear that this lane leads.
         let is_unsure = !is_alive
-            && attachment.is_some_and(|it| {
+            && attachment.filter(|it| !cx.host.nodes.reach.has_closed(it.node)).is_some_and(|it| {
                 cx.host.nodes.reach.is_yet_to_dial(it.node)
                     || self.primaries().all(|it| cx.now - it.began < GONE)
             });

@@ -135,7 +135,7 @@ impl Shards {
             }
             ToServer::Goodbye => {
                 self.disconnect(cx, sender.conn);
-                cx.host.nodes.reach.note_goodbye(sender.node);
+                cx.host.nodes.reach.note_goodbye(sender.node, &cx.host.volumes);
                 for primary in self.primaries() {
                     primary.on_hello(cx, sender.node, sender.lane);
                     primary.on_goodbye(cx, sender.node);

@@ -5,6 +5,7 @@
 //! reset looks just like a process's death.
 
 use onecopy_protocol::timing::LEASE;
+use onecopy_wire::map::Volumes;
 use onecopy_wire::{NodeId, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -25,6 +26,8 @@ pub(super) struct Reach {
     early_callers: FxHashSet<NodeId>,
     /// The last word of each node whose connection has lately ended with no goodbye.
     dropped: FxHashMap<NodeId, Time>,
+    /// The nodes that have said goodbye, and left a volume attached.
+    closed: FxHashSet<NodeId>,
 }
 
 impl Reach {
@@ -57,8 +60,14 @@ impl Reach {
         *last = heard.max(*last);
     }
 
-    pub fn note_goodbye(&mut self, node: NodeId) {
+    pub fn note_goodbye(&mut self, node: NodeId, volumes: &Volumes) {
         self.dropped.remove(&node);
+        let holders = volumes.by_id.values().filter_map(|it| Some(it.attachment?.node));
+        self.closed = holders.filter(|&it| it == node || self.has_closed(it)).collect();
+    }
+
+    pub fn has_closed(&self, holder: NodeId) -> bool {
+        self.closed.contains(&holder)
     }
 
     pub fn is_yet_to_dial(&self, node: NodeId) -> bool {
