@@ -28,3 +28,10 @@ as from `revoked.txt`, does not count before it has paired, since the map may th
 
 - Signing the history's id does not tell a copy from the original, since a copy of the disks has the same id.
 - A pause that an operator dismisses is what `accept-loss` already is. A proof from before a `restore` is true, and is the one thing that can expose a `restore` from an outdated disk.
+
+## An attempt that failed
+
+A server was made to let no limited node's proof stop others behind a witnessed floor, with one more filter in `proved_version`. The copy's proof then stopped nothing.
+But three tests of tests/security/claims.rs failed, `a_revoked_signer_counts_while_the_map_is_older_than_its_revocation` among them: a shard that a node had proved to lack a write went on serving all others.
+
+That is a wrong answer in place of a stop, so it was undone. A copy's proof has the same bytes as one from a future that this cluster has lost with its coordinators, so no rule can take one and refuse the other.
