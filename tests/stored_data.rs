@@ -80,12 +80,15 @@ archives! {
         outage_7c9d4db: "7c9d4db-outage", assert_whole_after_outage;
         stopped_0_4_0: "0.4.0", assert_whole_after_events;
         killed_0_4_0: "0.4.0-killed", assert_whole_after_events;
+        stopped_0_5_0: "0.5.0", assert_whole_after_events;
+        killed_0_5_0: "0.5.0-killed", assert_whole_after_events;
     }
     exports {
         exports_of_5184592_import: "5184592-exports";
         exports_of_317d1f6_import: "317d1f6-exports";
         exports_of_7c9d4db_import: "7c9d4db-exports";
         exports_of_0_4_0_import: "0.4.0-exports";
+        exports_of_0_5_0_import: "0.5.0-exports";
     }
 }
 
