@@ -55,11 +55,14 @@ impl<F: Frames + ?Sized> Node<F> {
             return false;
         };
         let primary = self.shard(self.shard_of(addr)).primary();
-        let is_too_late = primary.is_some_and(|it| self.is_too_late(it, first, io.now));
-        if is_too_late {
-            self.pop_waiter(addr, queue).fail(io, Failure::Unavailable);
+        let Some(server) = primary.filter(|&it| self.is_too_late(it, first, io.now)) else {
+            return false;
+        };
+        if first.counts_as_timeout() {
+            self.link(server).note_timeout();
         }
-        is_too_late
+        self.pop_waiter(addr, queue).fail(io, Failure::Unavailable);
+        true
     }
 
     /// Whether the first waiter's request must wait for room. If so, it gets its place in line.

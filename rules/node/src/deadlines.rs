@@ -9,7 +9,7 @@ use std::time::Duration;
 use onecopy_wire::{BlockAddr, Time};
 
 use super::link_table::LinkTable;
-use super::queue::Queue;
+use super::queue::{Queue, Waiter};
 use super::shard::Shard;
 use super::{Frames, Io, Node, NodeIo};
 use onecopy_protocol::health::LATE;
@@ -109,6 +109,13 @@ impl<F: Frames + ?Sized> Node<F> {
     }
 }
 
+impl<P> Waiter<P> {
+    /// A caller that allows little time says nothing about the cluster.
+    pub(super) fn counts_as_timeout(&self) -> bool {
+        self.deadline >= self.called + LATE && !self.is_given_up
+    }
+}
+
 /// Their request stays in flight, so the block's next write cannot pass one that was given up.
 fn fail_expired<P>(
     io: &mut NodeIo<'_, P>,
@@ -119,9 +126,8 @@ fn fail_expired<P>(
 ) {
     while let Some(at) = queue.waiters.iter().position(|waiter| waiter.deadline <= by) {
         let waiter = &queue.waiters[at];
-        // A caller that allows less says nothing about the cluster.
-        if (waiter.called + LATE..=io.now).contains(&waiter.deadline)
-            && !waiter.is_given_up
+        if waiter.deadline <= io.now
+            && waiter.counts_as_timeout()
             && let Some(link) = shard.primary().and_then(|it| links.get_mut(&it))
         {
             link.note_timeout();

@@ -185,3 +185,16 @@ fn a_witness_that_turns_slow_is_not_taken_for_a_queue() -> Verdict {
     assert!(waits.len() > 200 && mean(&waits) > ms(250), "{} in {:?}", waits.len(), mean(&waits));
     Ok(())
 }
+
+#[test]
+fn writes_that_fail_unsent_are_reported_as_timeouts() -> Verdict {
+    let mut config = Config { record_delay: ms(10), inspections: 0.0, ..config() };
+    config.node.timeout = ms(6000);
+    let mut sim = Sim::healthy(config)?;
+    sim.excuse(&OUTAGE);
+    let calls = Vec::from_iter((0..2000).map(|it| sim.call(0, block(it), WRITE).unwrap()));
+    sim.run_for(ms(7000))?;
+    assert!(calls.iter().any(|&it| matches!(sim.result(it), Some(Done::Failed(_)))));
+    assert!(sim.status(0).unwrap().has_timeouts.0);
+    Ok(())
+}

@@ -162,7 +162,7 @@ impl Budget {
             }
             return;
         };
-        self.is_draining = credit < self.most && self.is_time_to_drain(now, target);
+        self.is_draining = credit < self.most && self.is_time_to_drain(now, target.min(LEASE));
         if self.is_draining {
             self.ration = Some(Ration { credit, demand, followed: now });
             return;
@@ -200,11 +200,43 @@ impl Budget {
     }
 
     fn target(&self, has_light_volume: bool) -> Duration {
-        let knee = KNEE * self.unloaded_wait.unwrap_or_default();
-        LEASE.min(if has_light_volume { knee } else { QUEUE_TIME.max(2 * knee) })
+        let alone = self.unloaded_wait.unwrap_or_default();
+        // However little credit there is, a write may have to wait for the commit before its own.
+        let (knee, longest) = (KNEE * alone, LEASE.max(2 * alone));
+        longest.min(if has_light_volume { knee } else { QUEUE_TIME.max(2 * knee) })
     }
 
     fn done_in(&self, time: Duration) -> f64 {
         self.meter.rate().map_or(FIRST, |rate| rate * time.as_secs_f64()).clamp(LEAST, self.most)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    /// How many of 100 writers have a write open after a minute, if each takes `wait` however many there are.
+    fn open_at(wait: Duration) -> usize {
+        let (mut budget, mut waits, mut open) =
+            (Budget::new(1024), Waits::default(), VecDeque::new());
+        let (has_light_volume, siblings, is_overdue) = Default::default();
+        let pressure = Pressure { demand: 100.0, flows: 1, has_light_volume, siblings, is_overdue };
+        for now in (1..2360).map(|tick| Time::ZERO + TICK * tick) {
+            while let Some(began) = open.pop_front_if(|began| now - *began >= wait) {
+                waits.add(now - began, 1);
+            }
+            budget.observe(now, &waits, open.len(), &pressure);
+            budget.revise(now, &pressure);
+            let credit = if budget.is_draining() { LEAST } else { budget.credit() };
+            open.resize(open.len().max(credit.min(pressure.demand) as usize), now);
+        }
+        open.len()
+    }
+
+    #[test]
+    fn credit_is_not_cut_for_a_wait_that_one_write_alone_would_have() {
+        assert_eq!([600, 1300, 1800].map(Duration::from_millis).map(open_at), [100; 3]);
     }
 }
