@@ -48,3 +48,8 @@ The simulator's test passes. On real processes this is unproven: in two runs on 
 
 The nodes were short of CPU themselves, at a load of 700, so these runs do not tell the changes apart. The lanes took most of the core in each. It needs a host with idle cores for the nodes.
 Probes through relays are further dials in such a storm. A node sends none through a server that is silent for it too.
+
+**After [909's fix](909-a-review-for-every-shard.md)** the case still fails, in an optimized build too. The servers' core now has time to spare, and the nodes' three are full.
+The profile of the nodes is led by their ticks over links that are down, and not by TLS. Each server keeps about 512 connections in their handshakes, so the nodes seem too slow to end them.
+
+**Tried for that, and not kept.** A node looked at an idle link that is down only in that lane's turn. After 40 s the emptiest server had 1,442 files open, and 633 with `poll` off, against 639 without it. It needs 4,000.

@@ -3,10 +3,20 @@
 **Shown by** four servers under 1,200 calls a second, one of which lost 40% of its packets. In 1 of 10 runs, calls took up to 5.8 s, and in the check of the promises one write took 6.5 s.
 No call failed, and no answer was wrong. 317d1f6 was worse, with up to 12.3 s.
 
-**Cause**, by reading and not traced. A partner is given up for silence or lateness on one lane's link. Each connection backs off on its own, so some heartbeats pass in time while other connections stall.
+**Cause.** Each connection backs off on its own, and each lane's link had to fail before its lane could drop the server. That is slowest at a loss of about 28%.
+In the one spell that was traced, the links failed 2.5, 3.5, 4.25, 6 and 7.25 s after the loss began, and a write took 5.5 s.
 
-**Not fixed.** Five later runs were made to trace it, and none showed it: their longest calls took 1.6 to 2.7 s. No change was aimed at it, so it stays open.
+**Partly fixed.** Once a server is out for its lag, links that only lag get that verdict too. `a_server_that_is_out_for_its_lag_is_out_on_the_links_that_only_lag_too` fails without that.
 
-**Test.** `tests/cases/failover/lossy_server.py` is expected to fail. It depends on chance, and did in 2 of 4 runs.
+| longest call of a spell, in 44 spells at 27 to 41%, side by side | mean | worst |
+|---|--:|--:|
+| before | 2.4 s | 5.5 s |
+| now | 2.0 s | 4.2 s |
+
+**Cost.** A wrong verdict may cost the resync of more shards.
+
+**Left.** Nothing bounds the time until the first link fails, and a verdict for silence does not spread, as it may concern one lane. So a node's own connection can still stall for 5 s.
+
+**Test.** `tests/cases/failover/lossy_server.py` is expected to fail. It depends on chance, and did in 2 of 4 early runs. In 40 later spells at its 40%, before this fix, no call took over 2.9 s.
 
 Found by: the check of the promises under load.

@@ -26,3 +26,9 @@ A first model had every run end 10 µs late. Seed 26771 then had a `write_if` wa
 `flash_is_asked_for_a_held_block_only_once_its_holder_is_late` also failed under it, as flash answered before the peer. That was not traced. A second reader counts the present default as weaker, since real lanes always batch.
 
 **Left.** A heartbeat, an update of the map and a node's hello each still cost work for every unsettled shard.
+
+## Many shards on a server that is short of CPU
+
+[Three rounds of the promise check](../promise-check-10.md#what-broke) with 1,024 shards had calls of up to 19.7 s. Their seeds, 512052, 512048 and 512024, now break no promise on two cores, in one run each.
+Two such servers of one lane then shared a single core with their coordinators, four nodes and three busy loops. The map did not change without a fault, and through a kill and a restart the longest call took 0.9 s.
+Their resync had not ended after 20 s.

@@ -16,6 +16,8 @@ struct Court {
     /// The lane that asks, and its nodes.
     lane: LaneId,
     observers: Observations,
+    /// No link has failed.
+    only_lags: bool,
     /// In place of a shard of servers 4 and 0, and one of 4 and 1.
     shards: Option<Vec<ShardEntry>>,
 }
@@ -27,7 +29,8 @@ impl Court {
         let info =
             |id: u32| ServerInfo { domain: Some((id / 2).to_string()), ..Default::default() };
         let by_id = (0..6).map(|id| (ServerId(id), info(id))).collect();
-        let (lane, answers, has_failed) = (self.lane, self.now, shortfall.is_none());
+        let (lane, answers, has_failed) =
+            (self.lane, self.now, shortfall.is_none() && !self.only_lags);
         self.now = self.now + TICK;
         let dispute = Dispute {
             missed_by: 0,
@@ -116,4 +119,16 @@ fn a_leader_judges_only_once_a_majority_has_heard_it_since_the_dispute_began() {
     assert!((0..1000).all(|_| court.ask(0, 2, None).is_none()));
     court.judge.note_heard_by_majority(court.now);
     assert_eq!(court.ask(0, 2, None), Some(Verdict::Out(Duration::ZERO)));
+}
+
+#[test]
+fn a_server_that_is_out_for_its_lag_is_out_on_the_links_that_only_lag_too() {
+    let mut court = Court::default();
+    let mut ask = |asker, accused, lag, only_lags| {
+        (court.observers, court.only_lags) = (vec![(NodeId(1), lag)], only_lags);
+        court.ask(asker, accused, None).is_some()
+    };
+    assert!(!ask(0, 2, 2 * LATE, false) && !ask(4, 0, Duration::ZERO, true));
+    assert!(ask(2, 0, Duration::ZERO, false));
+    assert!(ask(4, 0, Duration::ZERO, true) && !ask(0, 4, 2 * LATE, true));
 }

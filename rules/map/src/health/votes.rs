@@ -36,7 +36,10 @@ impl Case {
             return Some(Evidence::Unreached(self.dispute.missed_by));
         }
         if !self.dispute.has_failed {
-            return self.dispute.shortfall.map(Evidence::Slow).or_else(|| self.narrowness());
+            // Each connection of a lossy host stalls by itself, so its nodes may wait while this one only lags.
+            let known = self.far_is_out_for.filter(|it| matches!(it, Evidence::Lags(..)));
+            let slowness = self.dispute.shortfall.map(Evidence::Slow);
+            return slowness.or_else(|| self.narrowness()).or(known);
         }
         // An end that serves no node may be the sick one. The other gets time to have the lead moved,
         // in case it is cut only from this coordinator.
