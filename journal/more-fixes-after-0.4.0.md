@@ -30,6 +30,7 @@ V1 to V4, V6 to V8, V10, V12, V15, G1, G2, M1 to M3, B2, E1, E2 and E4 to E6. V1
 
 - PostgreSQL lost none of 118,489 confirmed commits in 162 rounds of crashes, lost hosts, promotions and fail-backs. The three runs that ended well had `wal_recycle = off`, to avoid 1040.
   Two others ended on a stray history file and on a standby that asked for WAL behind its slot. Those resemble stock PostgreSQL's ways, which was not confirmed.
+  Later, at 2c5077b8 with `wal_recycle` on, five runs of 20 rounds all ended well, with 79,451 confirmed commits.
 - A real 0.4.0 was upgraded under load, taken back, upgraded and finalized: 239,764 calls, none wrong or failed. So were 76 random clusters of earlier releases, with a stop.
 
 ## The simulator

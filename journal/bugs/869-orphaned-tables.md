@@ -10,3 +10,4 @@
   Dropping just that file was tried, and left its TOAST table in the tablespace. So the worker drops all orphans of that database, as the function does.
 - **Test.** `tests/cases/run 869`. One case calls the function, and the other deletes the file.
 - **Cost.** The extension has a version 3. A start looks for each file once more, and needs two free workers if it finds some deleted.
+  An orphan's file that a power cut or a crash late in a checkpoint has left missing counts as deleted too.

@@ -162,6 +162,8 @@ drop_orphaned_databases(bool (*is_chosen) (const char *path))
 				continue;
 			await_transactions(true);
 			LockSharedObject(DatabaseRelationId, database, 0, AccessExclusiveLock);
+			/* A transaction stops counting as running before it sends its invalidations. */
+			InvalidateSystemCaches();
 			if (get_database_name(database))
 				continue;
 			drop_directory(tablespace, database);
