@@ -20,10 +20,10 @@ A new entry is still told at once, before any message that rests on it.
 With 4,096 shards on two lanes, in one run each of a debug build, the pairs formed in 2.2 s and a restarted server rejoined in 3.6 s. Before, neither had ended after 20 s.
 A message that lists only the changed shards was not built, as its leases would wait for the next heartbeat.
 
-**Tests.** The case, `pairs_that_form_in_one_round_share_a_heartbeat` and `random_runs_in_long_rounds_keep_every_promise`. In the simulator's other runs each message has its own round, as before.
+**Tests.** The case and `pairs_that_form_in_one_round_share_a_heartbeat`. Every scenario and seed of the simulator has such runs, which end 10 µs late.
 
-A first model had every run end 10 µs late. Seed 26771 then had a `write_if` wait 5.01 s behind others of its node for one hot block, after a failover. That is [544](544-a-late-conflict.md), which is still open.
-`flash_is_asked_for_a_held_block_only_once_its_holder_is_late` also failed under it, as flash answered before the peer. That was not traced. A second reader counts the present default as weaker, since real lanes always batch.
+At first only 400 seeds did, as two tests failed. In `flash_is_asked_for_a_held_block_only_once_its_holder_is_late` the dice had moved, and gave the holder's answer 102 µs, so it was late indeed.
+That test now checks the time, in 20 timings. In seed 26771 a `write_if` waited 5.01 s behind others of its node, which is [544](544-a-late-conflict.md). It passes now, but only as the dice have moved again.
 
 **Left.** A heartbeat, an update of the map and a node's hello each still cost work for every unsettled shard.
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use onecopy_node_rules::{NodeSettings, Resting};
 use onecopy_protocol::settings::{Fence, Population, ServerSettings, Sharing};
 use onecopy_wire::block::STRIPE_BLOCKS;
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{BlockAddr, ServerId, Version, VolumeId};
 
 use crate::dice::{Dice, ms, us};
@@ -70,6 +71,8 @@ pub struct Config {
     pub checks_seals_of_pairs: bool,
     /// Whether a lone primary waits for its possible heirs in a new epoch, as it does from version 6 on.
     pub awaits_heirs: bool,
+    /// That of the map. Until an upgrade is finalized, new builds run under the old one.
+    pub version: ClusterVersion,
     /// The typical time to or from the coordinators.
     pub map_delay: Duration,
     /// Each message costs a coordinator time, and the others wait for it.
@@ -128,12 +131,13 @@ impl Default for Config {
             seal_delay: Duration::ZERO,
             checks_seals_of_pairs: true,
             awaits_heirs: true,
+            version: ClusterVersion::NEWEST,
             map_delay: ms(2),
             busy_coordinators: false,
             map_mishaps: 0.0,
             dirty_evictions: 0.0,
             spare_time: 0.0,
-            has_long_rounds: false,
+            has_long_rounds: true,
             ram_damage: 0.0,
             backed_up_bytes: 1 << 18,
             backed_up_peer_bytes: (512 << 10) + (4 << 20),
@@ -228,7 +232,6 @@ impl Config {
             map_mishaps: 0.0,
             dirty_evictions: dice.pick(&[0.0, 0.0, 0.1]),
             spare_time: 0.0,
-            has_long_rounds: false,
             ram_damage: 0.0,
             backed_up_bytes: dice.pick(&[0, 1 << 13, 1 << 18, 1 << 18]),
             drift_ppm: dice.pick(&[0, 100_000]),

@@ -6,6 +6,7 @@ use onecopy_map_rules::{Action, NewServer, VolumeEdit};
 use onecopy_protocol::timing::TICK;
 use onecopy_server_rules::Lies;
 use onecopy_wire::map::Share;
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{BlockAddr, Member, ServerId, ShardId};
 
 use crate::Sim;
@@ -148,6 +149,8 @@ pub enum Fault {
     WriteOffUnseen(usize),
     /// An operator lets the shards that only a server held go on with what it and the others have.
     AcceptDiskLoss(usize),
+    /// An operator finalizes an upgrade.
+    Finalize,
     /// An operator deletes the volume with this id.
     DeleteVolume(u32),
     /// An operator turns the victim cache of the volume with this id on or off.
@@ -343,6 +346,7 @@ impl Sim {
             Fault::WriteOff(at) => self.declare_lost(at, true)?,
             Fault::WriteOffUnseen(at) => self.declare_unseen_lost(at, true)?,
             Fault::AcceptDiskLoss(at) => self.accept_disk_loss(at)?,
+            Fault::Finalize => self.order(Action::Finalize(ClusterVersion::NEWEST))?,
             Fault::DeleteVolume(id) => self.order(volume_action(id, VolumeEdit::Delete))?,
             Fault::VictimCache(id, on) => {
                 self.order(volume_action(id, VolumeEdit::VictimCache(on)))?

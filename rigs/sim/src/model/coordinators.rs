@@ -111,7 +111,7 @@ impl Coordinators {
             state: MapState::new(ClusterMap {
                 shards,
                 servers,
-                version: ClusterVersion::NEWEST,
+                version: config.version,
                 ..ClusterMap::default()
             }),
             epoch: Epoch::default(),
@@ -222,7 +222,8 @@ impl World {
     pub fn begin_epoch(&mut self) {
         self.coverage.note(Path::NewEpoch, true);
         self.coordinators.epoch.id += 1;
-        if self.config.awaits_heirs && Guard::ColdStartAwaitsHeirs.holds() {
+        let has_list = self.coordinators.map().version >= ClusterVersion(6);
+        if has_list && self.config.awaits_heirs && Guard::ColdStartAwaitsHeirs.holds() {
             let state = &mut self.coordinators.state;
             state.edits_for_cold_start().into_iter().for_each(|edit| state.edit(edit));
         }

@@ -19,12 +19,13 @@ use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
 use onecopy_wire::session::Placement;
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{BlockAddr, Time, Version};
 
 use crate::check::{Promise, Verdict, ensure};
 use crate::dice::{Dice, ms};
 use crate::model::coordinators::Coordinators;
-use crate::{Config, Coverage, Load, Op, Sim};
+use crate::{Config, Coverage, Fault, Load, Op, Sim};
 
 /// Where release 0.2.0 ran out of terms.
 const LAST_TERM_OF_FORMAT_1: Version = Version(1_048_575 << 44);
@@ -183,13 +184,6 @@ pub fn run_seed_in_one_lane(seed: u64, trace: bool) -> Verdict<Totals> {
     run(seed, trace, |config| config, |load| load)
 }
 
-/// The same with lanes, whose rounds may each take many messages.
-pub fn run_seed_in_long_rounds(seed: u64, trace: bool) -> Verdict<Totals> {
-    let adjust =
-        |config| Config { has_long_rounds: true, ..config }.with_lanes(&mut Dice::new(!seed));
-    run(seed, trace, adjust, |load| load)
-}
-
 fn run(
     seed: u64,
     trace: bool,
@@ -209,12 +203,20 @@ fn run(
     if (seed / 20) % 4 == 3 {
         config.first_version = LAST_TERM_OF_FORMAT_1;
     }
+    // A fifth are in an upgrade, which some finalize on the way.
+    let upgrade = ((seed / 20) % 5 == 4).then(|| Dice::new(seed ^ 1 << 55).up_to(ms(30_000)));
+    if upgrade.is_some() {
+        config.version = ClusterVersion::OLDEST;
+    }
     let load = add_load(Load::draw(dice, &config));
     if trace {
         println!("{:?}\n{config:?}\n{load:?}", Plan::of(seed));
     }
     let run = || {
         let mut sim = Sim::boot(config.clone())?;
+        if let Some(delay) = upgrade {
+            sim.inject_after(delay, Fault::Finalize);
+        }
         match Plan::of(seed) {
             Plan::Quiet => quiet(&mut sim, &load)?,
             Plan::Cloned => clones::run(&mut sim, dice, config, &load)?,

@@ -33,17 +33,27 @@ fn an_evicted_block_lands_in_ram_and_leaves_it_when_read_back() -> Verdict {
     Ok(())
 }
 
-/// Flash is the faster here, so it answers whenever it is asked.
+/// Flash is the faster here, so it answers whenever it is asked. One message in a hundred takes long
+/// enough to make even a running holder late.
 #[test]
 fn flash_is_asked_for_a_held_block_only_once_its_holder_is_late() -> Verdict {
-    let mut sim = Sim::healthy(Config { network_delay: us(10), read_delay: us(1), ..config() })?;
-    let version = sim.write(0, BLOCK, Placement::Keep)?;
-    assert_eq!(sim.read(1, BLOCK)?, (version, Source::Peer));
-    sim.inject(&[Fault::Freeze(Host::Node(0))])?;
-    let asked = sim.now();
-    assert_eq!(sim.read(1, BLOCK)?, (version, Source::Flash));
-    assert!(sim.now() - asked < us(500));
-    sim.finish()
+    let mut from_peer = 0;
+    for seed in 0..20 {
+        let config = Config { seed, network_delay: us(10), read_delay: us(1), ..config() };
+        let mut sim = Sim::healthy(config)?;
+        let version = sim.write(0, BLOCK, Placement::Keep)?;
+        let asked = sim.now();
+        let is_from_peer = sim.read(1, BLOCK)? == (version, Source::Peer);
+        assert!(is_from_peer || sim.now() - asked > us(110));
+        from_peer += u32::from(is_from_peer);
+        sim.inject(&[Fault::Freeze(Host::Node(0))])?;
+        let asked = sim.now();
+        assert_eq!(sim.read(1, BLOCK)?, (version, Source::Flash));
+        assert!(sim.now() - asked < us(500));
+        sim.finish()?;
+    }
+    assert!(from_peer >= 16, "{from_peer}");
+    Ok(())
 }
 
 #[test]

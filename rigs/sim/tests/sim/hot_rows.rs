@@ -617,15 +617,15 @@ fn a_loop_whose_rivals_have_gone_waits_only_for_its_writes() -> Verdict {
 /// Each of five distant nodes has an updater, two loops of conditional writes, and a caller who
 /// queues `script` again and again. Tells how often each of those three kinds wrote.
 fn mixed_callers(script: &[Op]) -> Verdict<[u32; 3]> {
-    mixed_callers_paced(script, None)
+    mixed_callers_paced(config(), script, None)
 }
 
 /// With a `period` in milliseconds, the script is queued that often, and nobody waits for it.
-fn mixed_callers_paced(script: &[Op], period: Option<u32>) -> Verdict<[u32; 3]> {
+fn mixed_callers_paced(config: Config, script: &[Op], period: Option<u32>) -> Verdict<[u32; 3]> {
     let scripts = [&[QUICK][..], &[Op::Read], script];
     let kinds = (0..5).flat_map(|node| [0, 1, 1, 2].map(|kind| (node, kind, None)));
     let (mut callers, mut wins) = (Vec::from_iter(kinds), [0; 3]);
-    let mut sim = distant(Config { nodes: 5, ..config() }, 60)?;
+    let mut sim = distant(Config { nodes: 5, ..config }, 60)?;
     for millis in 0..20_000 {
         for (node, kind, call) in &mut callers {
             let done = call.map(|it| sim.result(it));
@@ -651,7 +651,7 @@ fn mixed_callers_paced(script: &[Op], period: Option<u32>) -> Verdict<[u32; 3]> 
 fn a_nodes_later_writes_do_not_keep_passing_its_update_while_its_other_callers_race() {
     let script = [Op::Scan, Op::Discard, Op::WriteIf(Version(1)), Op::Write(Keep)].repeat(5);
     needs(Guard::WritesPassUpdateOnce, Progress, || {
-        mixed_callers_paced(&script, Some(200)).map(drop)
+        for_each_timing(8, |config| mixed_callers_paced(config, &script, Some(200)).map(drop))
     });
 }
 

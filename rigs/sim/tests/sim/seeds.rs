@@ -2,7 +2,7 @@
 
 use onecopy_sim::{
     Config, Fault, Host, Load, Path, Plan, Sim, Totals, Verdict, ms, run_seed,
-    run_seed_in_long_rounds, run_seed_in_one_lane, scale,
+    run_seed_in_one_lane, scale,
 };
 use onecopy_wire::ServerId;
 use rayon::prelude::*;
@@ -173,13 +173,6 @@ fn seeds_that_once_failed_pass() {
 #[test]
 fn a_conditional_write_is_told_of_its_conflict_soon_after_a_failover() {
     crate::bad_links::expect_no_wait(run_seed(26_771, false).map(drop));
-}
-
-#[test]
-fn random_runs_in_long_rounds_keep_every_promise() {
-    (0..400).into_par_iter().for_each(|seed| {
-        run_seed_in_long_rounds(seed, false).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
-    });
 }
 
 #[test]

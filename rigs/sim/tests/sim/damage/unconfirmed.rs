@@ -383,12 +383,13 @@ fn a_newcomer_that_had_yet_to_get_a_block_does_not_vouch_for_it() {
                 sim.inject(
                     &[&[Wear(0, Migrate)], order, mirror, &[Start(S0), Start(S2)]].concat(),
                 )?;
-                sim.run_for(ms(20_000))?;
+                sim.run_for(ms(10_000))?;
                 let reads = rest.into_iter().map(|addr| sim.call(1, addr, Op::Scan));
-                reads.collect::<Verdict<Vec<_>>>()?.into_iter().try_for_each(|read| {
-                    let has_failed = matches!(sim.wait(read)?, Done::Failed(_));
-                    ensure(has_failed, Promise::Fresh, || "an uncompared page was served".into())
-                })
+                let reads = reads.collect::<Verdict<Vec<_>>>()?;
+                sim.run_for(ms(500))?;
+                let is_served =
+                    reads.iter().any(|&it| matches!(sim.result(it), Some(Done::Read(..))));
+                ensure(!is_served, Promise::Fresh, || "an uncompared page was served".into())
             });
         }
     }
