@@ -328,3 +328,18 @@ fn repairs_that_are_asked_for_again_do_not_bury_a_slow_supplier() -> Verdict {
     assert!(matches!(sim.result(read), Some(Done::Read(..))));
     sim.finish()
 }
+
+#[test]
+fn a_failing_disk_takes_no_write_while_it_drops_a_mirror_that_leaves() -> Verdict {
+    let mut sim = filled(config())?;
+    sim.excuse(&[Failure::Corrupt, Failure::Unavailable, Failure::OutcomeUnknown]);
+    sim.inject(&[Wear(0, FailReads(100)), Wear(1, FailReads(100))])?;
+    blocks().try_for_each(|addr| scan(&mut sim, addr).map(drop))?;
+    sim.set_load(Some(Load::default()));
+    sim.run_for(ms(3000))?;
+    let [primary, Host::Server(mirror)] = sim.in_sync()[..] else { panic!("it has no mirror") };
+    sim.inject(&[Cut(Host::Coordinators, primary), Leave(mirror)])?;
+    sim.run_to(|sim| sim.in_sync() == [primary])?;
+    sim.call(0, block(1), Op::Write(Placement::Uncached))?;
+    sim.run_for(ms(500))
+}

@@ -111,7 +111,13 @@ impl Primary {
 
     /// Whether a write would be only on a disk that does not give blocks back.
     pub(in crate::primary) fn lacks_a_working_disk(&self, cx: &Cx<'_>) -> bool {
-        cx.may_lose_writes() && !self.has_mirror(cx) && Guard::FailingDiskNeedsMirror.holds()
+        cx.may_lose_writes() && !self.keeps_mirror(cx) && Guard::FailingDiskNeedsMirror.holds()
+    }
+
+    /// One that is being dropped may already be out of the map, and never store the next write.
+    pub(in crate::primary) fn keeps_mirror(&self, cx: &Cx<'_>) -> bool {
+        self.has_mirror(cx)
+            && !self.followers.iter().any(|it| it.is_in_sync() && it.has_failed(cx, self.shard))
     }
 
     /// No write past this has committed, as the in-sync mirror has not stored it.

@@ -154,7 +154,8 @@ impl Primary {
         if block.is_none() && write.content.is_some() {
             return Some(Reply::Failed(Failure::DamagedInTransit));
         }
-        if let Some(block) = block.as_ref().filter(|_| cx.disk.is_suspect() && !self.has_mirror(cx))
+        if let Some(block) =
+            block.as_ref().filter(|_| cx.disk.is_suspect() && !self.keeps_mirror(cx))
             && !cx.may_store_alone(self.shard, addr, block.content())
         {
             cx.turn_away(caller, Reply::Busy);
