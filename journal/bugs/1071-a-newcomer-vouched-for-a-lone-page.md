@@ -7,11 +7,13 @@ with no comparison. A wrong page with a private seed would have passed, though t
 
 **Cause.** One holder's `Missed` was taken for proof that a write never had a second copy.
 
-**Fix.** Every other holder must say so, and no move may be under way, as not all can be asked then. The guard is `EveryHolderMissedIt`.
+**Fix.** A server notes each shard's partner in `blocks.partners` when it is converted, and only that pair's word counts. One that has no such note must hear it from every other holder. The guard is `OnlyPartnerVouches`.
 
-**Test.** `a_newcomer_that_had_yet_to_get_a_block_does_not_vouch_for_it`. The simulator's checker had made the same mistake: in seed 2114 it demanded that such a page be served beside a rotten mirror.
-It now goes by whether two disks ever had the block.
+**What failed.** At first every holder always had to say so. But a new disk answers like a replaced one, so after a move that was called off, writes that the mirror had missed needed `recover`: 5 of 24,000 seeds.
 
-**Cost.** A write that the mirror had missed is not read until a move ends. It needs `recover` if two new servers have held the shard before that mirror is back, as a new disk answers like a rotten or replaced one.
+**Tests.** `a_newcomer_that_had_yet_to_get_a_block_does_not_vouch_for_it` and `and_the_mirror_itself_after_a_move_that_was_called_off`.
+The simulator's checker had made the same mistake: in seed 2114 it demanded that such a page be served beside a rotten mirror. It now goes by whether two disks ever had the block.
 
-**Left.** A holder that an accepted loss has taken off the shard's list is not asked. Nor can a mirror with an empty disk tell that it once had the block, so it believes a newcomer whose move was called off.
+**Cost.** A write that the mirror had missed needs `recover`, if neither present server has the note and some holder is new. Stores that 0.3.0 or 0.4.0 converted have none.
+
+**Left.** A server without the note cannot ask a holder that an accepted loss or a `restore` has taken off the shard's list.

@@ -3,7 +3,7 @@
 use onecopy_server_rules::disk::Disk;
 use onecopy_server_rules::disk::ShardState;
 use onecopy_wire::block::mix;
-use onecopy_wire::{BlockAddr, ShardId, Version};
+use onecopy_wire::{BlockAddr, ServerId, ShardId, Version};
 
 use crate::Sim;
 use crate::check::Verdict;
@@ -245,6 +245,8 @@ impl Sim {
         for entry in &self.world.coordinators.map().shards {
             let image = self.servers[at].disk.durable.shard_mut(entry.shard);
             image.was_converted |= image.state != ShardState::default();
+            let me = ServerId(at as u32);
+            image.partner_in_format_1 = entry.home.contains(&me).then(|| entry.partner_of(me));
         }
         self.note_lone_copies();
     }

@@ -300,8 +300,8 @@ pub enum Guard {
     LoneCrcIsBarred,
     /// 49: a copy that is alone is on the list of damaged blocks, and is asked about until it is not.
     LoneCrcIsAskedAgain,
-    /// 49: it passes for a write that was never mirrored only once every other holder has said so.
-    EveryHolderMissedIt,
+    /// 49: it passes for a write that was never mirrored only on the word of its mirror of that time.
+    OnlyPartnerVouches,
     /// 51: a disk on which several blocks have turned out damaged is read in full.
     DamagedDiskIsReread,
     /// 51: so is one that may be a copy of a running server's.

@@ -10,7 +10,7 @@ use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::{Receipts, WriteId};
 use onecopy_wire::space::Space;
-use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Term, Version, VolumeId};
+use onecopy_wire::{BlockAddr, Checksum, Content, ServerId, ShardId, Term, Version, VolumeId};
 
 /// After this many failed reads a disk is suspect.
 pub const SUSPECT_AFTER: u32 = 8;
@@ -398,6 +398,9 @@ pub trait Disk {
     /// Whether this very disk held the shard in the store's format 1. A block of that time which it
     /// lacks then never reached it.
     fn was_converted(&self, shard: ShardId) -> bool;
+
+    /// The other of the shard's two servers at that time, if this was one and has noted it.
+    fn partner_in_format_1(&self, shard: ShardId) -> Option<ServerId>;
 
     /// Whether the disk has shown damage or may be a copy, and has yet to be read in full.
     fn needs_rereading(&self) -> bool;

@@ -116,7 +116,8 @@ pub fn start(
         Search::start(&info.address, me, &credential)?.finish()?;
     }
     check_domain(file, id, &map)?;
-    store.health().set_converted(converted::shards(&map_ancestry.directories.data, &store, &map)?);
+    let converted = converted::shards(&map_ancestry.directories.data, &store, &map, id)?;
+    store.health().set_converted(converted);
     map_ancestry.begin(|| map_link.mark(), parts.iter().map(|it| it.poller.waker()).collect())?;
     map_ancestry.directories.raise_version(credential.version())?;
     let history = map_link.mark().history;

@@ -9,7 +9,7 @@ use onecopy_server_rules::disk::{
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::peer::Record;
 use onecopy_wire::space::Space;
-use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Version, VolumeId};
+use onecopy_wire::{BlockAddr, Checksum, Content, ServerId, ShardId, Version, VolumeId};
 
 use super::Tiers;
 use crate::Store;
@@ -229,6 +229,10 @@ impl Disk for Tiers {
 
     fn has_barriers(&self) -> bool {
         self.flash.has_barriers()
+    }
+
+    fn partner_in_format_1(&self, shard: ShardId) -> Option<ServerId> {
+        self.health.partner_in_format_1(shard)
     }
 
     fn was_converted(&self, shard: ShardId) -> bool {

@@ -1,13 +1,13 @@
 //! What all lanes know of their disks' health. The server keeps it in files beside the store.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::thread::Thread;
 
 use onecopy_server_rules::disk::{RereadPlace, SUSPECT_AFTER, ScrubPlace};
-use onecopy_wire::ShardId;
+use onecopy_wire::{ServerId, ShardId};
 
 /// The health of both tiers together.
 #[derive(Default)]
@@ -17,7 +17,7 @@ pub struct Health {
     scrub_places: Mutex<BTreeMap<ShardId, ScrubPlace>>,
     reread_places: Mutex<BTreeMap<ShardId, RereadPlace>>,
     current_pass: AtomicU32,
-    converted: OnceLock<BTreeSet<ShardId>>,
+    converted: OnceLock<BTreeMap<ShardId, Option<ServerId>>>,
     saver: OnceLock<Thread>,
 }
 
@@ -69,13 +69,17 @@ impl Health {
         self.current_pass.fetch_max(pass, SeqCst);
     }
 
-    /// Notes the shards that the disk held in format 1. Call it once, at the start.
-    pub fn set_converted(&self, shards: BTreeSet<ShardId>) {
+    /// Notes the shards that the disk held in format 1, and with whom. Call it once, at the start.
+    pub fn set_converted(&self, shards: BTreeMap<ShardId, Option<ServerId>>) {
         self.converted.set(shards).expect("a server starts once");
     }
 
     pub(super) fn was_converted(&self, shard: ShardId) -> bool {
-        self.converted.get().is_some_and(|shards| shards.contains(&shard))
+        self.converted.get().is_some_and(|shards| shards.contains_key(&shard))
+    }
+
+    pub(super) fn partner_in_format_1(&self, shard: ShardId) -> Option<ServerId> {
+        *self.converted.get()?.get(&shard)?
     }
 
     /// Returns the count before, if it has changed.

@@ -18,7 +18,7 @@ use onecopy_wire::inspect::Damage;
 use onecopy_wire::lanes::LaneTable;
 use onecopy_wire::peer::Record;
 use onecopy_wire::space::Space;
-use onecopy_wire::{BlockAddr, Checksum, Content, LaneId, ShardId, Version, VolumeId};
+use onecopy_wire::{BlockAddr, Checksum, Content, LaneId, ServerId, ShardId, Version, VolumeId};
 use rustc_hash::FxHashMap;
 
 use super::image::{Cell, Harm, Image};
@@ -529,6 +529,10 @@ impl Disk for SimDisk {
 
     fn has_barriers(&self) -> bool {
         !self.lacks_barriers
+    }
+
+    fn partner_in_format_1(&self, shard: ShardId) -> Option<ServerId> {
+        self.durable.shard(shard).partner_in_format_1
     }
 
     fn was_converted(&self, shard: ShardId) -> bool {

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use onecopy_server_rules::disk::{Cause, Condition, Flaw, RereadPlace, ScrubPlace, ShardState};
 use onecopy_wire::inspect::Damage;
-use onecopy_wire::{Block, BlockAddr, Content, ShardId, Version, checksum, crc32c};
+use onecopy_wire::{Block, BlockAddr, Content, ServerId, ShardId, Version, checksum, crc32c};
 use rustc_hash::FxHashMap;
 
 use crate::stamp::Stamp;
@@ -98,6 +98,7 @@ pub struct ShardImage {
     /// Its position without the last commit that a start left out, and with it.
     pub left_out: Option<(Version, Version)>,
     pub was_converted: bool,
+    pub partner_in_format_1: Option<ServerId>,
     blocks: BTreeMap<BlockAddr, Cell>,
     damaged: BTreeSet<BlockAddr>,
     unconfirmed: u64,

@@ -363,13 +363,23 @@ fn and_the_server_that_has_taken_its_place_if_it_starts_late() -> Verdict {
     Ok(())
 }
 
+#[test]
+fn and_the_mirror_itself_after_a_move_that_was_called_off() -> Verdict {
+    let (mut sim, barred) = with_missed_writes(filled(config_with_spare())?)?;
+    sim.inject(&[Drain(1), Replace(2, 1), Start(S0), Start(S1)])?;
+    assert!(sim.map().shards[0].former.contains(ServerId(2)), "no move was called off");
+    sim.run_for(ms(10_000))?;
+    assert_all_good_but(&mut sim, &barred);
+    Ok(())
+}
+
 /// The old release was stopped in a move, so a third disk lacks writes that both holders had. Any of
 /// the primary's may be a wrong page, which only the mirror's copy would show.
 #[test]
 fn a_newcomer_that_had_yet_to_get_a_block_does_not_vouch_for_it() {
     for order in [&[][..], &[Replace(2, 1)]] {
-        for mirror in [&[][..], &[Wear(1, Rot(100)), Start(S1)]] {
-            needs(Guard::EveryHolderMissedIt, Promise::Fresh, || {
+        for mirror in [&[][..], &[Wear(1, Rot(100)), Start(S1)], &[EmptyDisk(1), Start(S1)]] {
+            needs(Guard::OnlyPartnerVouches, Promise::Fresh, || {
                 let mut config = config_with_spare();
                 config.server.resync_blocks_per_s = 50;
                 let mut sim = filled(config)?;

@@ -46,12 +46,18 @@ impl Offers {
 
     /// No second copy was lost, as there never was one. Any kill or resync leaves such writes.
     ///
-    /// One holder's word is not enough: a move's newcomer has missed writes that both others had. Nor
-    /// can all be asked during a move.
+    /// Only the two servers of that time can say so: a newcomer has missed writes that both had. A
+    /// disk that does not know them must hear every holder, which it cannot during a move.
+    /// An empty one never decides, as it may have replaced the second copy.
     pub fn is_never_mirrored(&self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
-        let are_all_heard = entry.newcomer.is_none()
-            && cx.host.sources(entry).all(|id| self.missed_by.contains(&id) || self.has(id));
-        !self.missed_by.is_empty() && (are_all_heard || !Guard::EveryHolderMissedIt.holds())
+        let has_missed = |id| self.missed_by.contains(&id);
+        let is_pair_heard = (cx.disk.partner_in_format_1(entry.shard))
+            .is_some_and(|id| has_missed(id) || self.has(id) && has_missed(cx.host.me.server));
+        let are_all_heard = cx.disk.was_converted(entry.shard)
+            && entry.newcomer.is_none()
+            && cx.host.sources(entry).all(|id| has_missed(id) || self.has(id));
+        !self.missed_by.is_empty()
+            && (is_pair_heard || are_all_heard || !Guard::OnlyPartnerVouches.holds())
     }
 
     pub fn is_empty(&self) -> bool {
