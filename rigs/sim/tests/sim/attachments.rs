@@ -241,12 +241,15 @@ fn an_engine_whose_connections_are_reset_is_not_taken_for_gone() -> Verdict {
     // The longer is an outage, as the servers hear no other node meanwhile.
     for before in [200, 5000] {
         let mut sim = long_attached()?;
-        sim.inject(&[Close(1), Close(POOL), Refuse(N0, S0), Refuse(N0, S1)])?;
-        sim.inject(&[HangUp(N0, S0), HangUp(N0, S1)])?;
+        sim.inject(&[Close(1), Close(POOL), HangUp(N0, S0), HangUp(N0, S1)])?;
+        sim.run_for(ms(1))?;
+        sim.inject(&[Refuse(N0, S0), Refuse(N0, S1)])?;
         sim.run_for(ms(before))?;
         sim.inject(&[Start(Host::Node(1))])?;
         sim.inject_after(ms(1000), Rejoin(N0));
-        assert_eq!(look(&mut sim)?.0, AttachmentState::Occupied, "after {before} ms");
+        let (found, took) = look(&mut sim)?;
+        assert_eq!(found, AttachmentState::Occupied, "after {before} ms");
+        assert!(took >= ms(1000), "a connection outlived the resets");
     }
     Ok(())
 }
