@@ -140,11 +140,6 @@ impl Kind {
         matches!(self, Self::Restart | Self::FreezeCoordinators)
     }
 
-    /// Whether a server fails just as the coordinators' set changes, so that its shards may wait for it.
-    pub fn strands_shards(self) -> bool {
-        matches!(self, Self::KillInChange | Self::CutInChange | Self::EmptyDiskInChange)
-    }
-
     pub fn needs_proxies(self) -> bool {
         use Kind::*;
         matches!(

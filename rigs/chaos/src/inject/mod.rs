@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use onecopy_check::record::Entry;
-use onecopy_check::{Excused, Fault, RESUME_LIMIT};
+use onecopy_check::{Excused, Fault};
 use onecopy_cluster::{Control, Role, replace_file};
 use onecopy_os::clock;
-use onecopy_wire::{ServerId, ShardId, Time};
+use onecopy_wire::{ServerId, Time};
 use rand::Rng;
 use rand::rngs::StdRng;
 
@@ -38,8 +38,6 @@ pub struct Injection<'a> {
     chance: f64,
     start: Time,
     victims: Vec<Party>,
-    /// The shards that may wait for the server.
-    stranded: Vec<ShardId>,
 }
 
 impl<'a> Injection<'a> {
@@ -53,17 +51,11 @@ impl<'a> Injection<'a> {
         let servers = &stage.cluster.file().servers;
         let server = Role::Server(servers[rng.random_range(0..servers.len() as u32) as usize].id);
         let (node, chance) = (Party::Node(rng.random_range(0..stage.nodes.len())), rng.random());
-        let (victims, stranded) = Default::default();
-        Self { stage, kind, options, server, node, chance, start: Time::ZERO, victims, stranded }
+        Self { stage, kind, options, server, node, chance, start: Time::ZERO, victims: Vec::new() }
     }
 
     /// Injects the fault and undoes it. It is recorded even if the cluster fails to cope.
     pub fn perform(mut self) -> Result<Fault> {
-        if self.kind.strands_shards() {
-            let map = Control::new(self.stage.cluster.file()).map()?;
-            let held = map.shards.iter().filter(|it| it.involves(self.id()));
-            self.stranded = held.map(|it| it.shard).collect();
-        }
         self.start = clock::now();
         let result = self.act();
         let fault = self.record(self.kind)?;
@@ -147,11 +139,9 @@ impl<'a> Injection<'a> {
             Kind::FreezeCoordinators | Kind::DiskFull | Kind::FreezeNode | Kind::CutNode => {
                 PAST_A_LEASE
             }
-            // Any other shard that waits for the end then breaks the limit.
-            kind if kind.strands_shards() => RESUME_LIMIT + PAST_A_LEASE,
             _ => Duration::ZERO,
         };
-        if self.kind != Kind::Stall && !self.kind.stops_service() && !self.kind.strands_shards() {
+        if self.kind != Kind::Stall && !self.kind.stops_service() {
             self.stage.await_service(victims)?;
             // The victim must miss some writes, or it has nothing to catch up on.
             sleep(self.options.calm);
@@ -261,7 +251,6 @@ impl<'a> Injection<'a> {
         let excused = match kind {
             Kind::KillSurvivors | Kind::UnmountedCluster => Excused::Everybody,
             _ if kind.stops_service() => Excused::Everybody,
-            _ if kind.strands_shards() => Excused::Shards(self.stranded.clone()),
             Kind::DiskFull => Excused::Writes,
             _ if hit_node => Excused::Nodes(names(&[self.node])),
             _ => Excused::Nobody,
