@@ -75,7 +75,11 @@ impl Sim {
     pub(crate) fn note_servers_given_up(&mut self) {
         for at in 0..self.servers.len() {
             if self.map().servers.standing(ServerId(at as u32)).is_given_up() {
-                let copies = self.unconfirmed_on(at);
+                // It may have been away since before the others were converted.
+                let cells = self.servers[at].disk.durable.cells().into_iter();
+                let held = FxHashSet::from_iter(cells.map(|(_, addr, cell)| (addr, cell.version)));
+                let old = (0..self.servers.len()).flat_map(|it| self.unconfirmed_on(it));
+                let copies = Vec::from_iter(old.filter(|it| held.contains(it)));
                 self.harmed.touched.extend(copies);
             }
         }
