@@ -8,12 +8,15 @@
 
 **Cause.** The extension trusted any open cursor to end the transaction, and one that reads no table ends none. SQLite then keeps the first page, and reads it with no call.
 
-**Fix.** Only the query that took the lock is trusted. Beside any other cursor the virtual tables are rolled back early, as for a sole write, so nothing is left over.
+**Fix.** A cursor that was open before the lock, on a connection with no other database, reads no table. Beside it the virtual tables are rolled back early, as for a sole write.
+Doing so beside every cursor but the one that took the lock was built first, and caused [1090](1090-a-table-disconnected-under-its-cursor.md).
 Failing the unlock there was not built: it would refuse every later statement of the loop.
 
 **Test.** `sqlite_old_schema_beside_a_cursor.py`.
 
-**Cost.** A query's text is copied as it takes the lock. After such a failure, another cursor ends with `SQLITE_ABORT` if it has yet to open one of its tables.
+**Cost.** Each lock walks the connection's statements once more.
+
+**Left.** Such a cursor that begins under the lock, or on a connection with temporary tables, is still trusted.
 
 ## After a write to a temporary virtual table
 

@@ -57,6 +57,6 @@ Neither was built.
 `a_node_that_is_cut_from_the_coordinators_goes_on_with_one_true_server` fails without the tunnel.
 
 **Cost.** One query of version 6. A node that is cut from the coordinators makes two handshakes for each of them about every 3 s.
-It stops if most of the coordinators that it knows are replaced during the cut, or if it reaches its only server through a relay.
+It stops if most of the coordinators that it knows are replaced during the cut.
 
 **`status`** names a revoked server again while the coordinators are down. A server's status has its signed revocations, which count only then. The test is `the_tools_name_a_revoked_server_while_the_coordinators_are_down`.

@@ -18,6 +18,7 @@ use onecopy_wire::{NodeId, crc32c};
 use crate::Error;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+const HOST_NAME: &str = "/proc/sys/kernel/hostname";
 const KIND: &str = "attached";
 
 /// A client's process id, or 0 if it is in a namespace that the gateway cannot see.
@@ -133,11 +134,13 @@ struct Note {
 
 impl Note {
     fn beside(file: &ClusterFile, socket: &Path) -> Result<Self, Error> {
-        let boot = fs::read_to_string(BOOT_ID);
-        let boot = boot.map_err(|cause| Error::Note { path: BOOT_ID.into(), cause })?;
-        let whole =
-            path::absolute(socket).map_err(|cause| Error::Note { path: socket.into(), cause })?;
-        let name = format!("gateway {:08x}", crc32c(whole.as_os_str().as_encoded_bytes()));
+        let failed = |path: &Path, cause| Error::Note { path: path.into(), cause };
+        let read = |path: &str| fs::read_to_string(path).map_err(|it| failed(path.as_ref(), it));
+        let (boot, host) = (read(BOOT_ID)?, read(HOST_NAME)?);
+        let whole = path::absolute(socket).map_err(|it| failed(socket, it))?;
+        // Hosts and containers may share their credentials' directory.
+        let key = [host.as_bytes(), whole.as_os_str().as_encoded_bytes()].concat();
+        let name = format!("gateway {:08x}", crc32c(&key));
         let (path, copies) = (socket.with_added_extension(KIND), HostNotes::new(file, name));
         Ok(Self { path, copies, boot: boot.trim().into() })
     }

@@ -132,21 +132,21 @@ fn open_through(
     take_welcome(credential, roster, (to, Way::Tunnel), connection, deadline)
 }
 
-/// Asks a coordinator, through a server, whether that server's credential still holds.
-pub(crate) fn vouches(
+/// Asks a coordinator, through a server, which credentials are revoked.
+pub(crate) fn revoked_through(
     credential: &Credential,
     to: &CoordinatorEntry,
     server: &ServerEntry,
     deadline: Instant,
-) -> Result<bool, Failure> {
+) -> Result<BTreeSet<Serial>, Failure> {
     let timeout = deadline.saturating_duration_since(Instant::now());
     let relay = ServerClient::connect(server.address.as_str(), server.id, credential, timeout)?;
-    let (serial, mut revoked) = (relay.peer().serial, BTreeSet::new());
+    let mut revoked = BTreeSet::new();
     let connection = relay.into_tunnel(to.id, deadline)?;
     let caller = Caller { coordinator: to.id, purpose: Purpose::Call };
     connection.send(&handshake::plain_hello(credential, caller))?;
     let _: Welcome = receive(&connection, None, deadline, |it| revoked = it)?;
-    Ok(!revoked.contains(&serial))
+    Ok(revoked)
 }
 
 fn take_welcome(

@@ -1,4 +1,4 @@
-"""A program loops over a query that does not read the database, and one of its inserts into a full-text table breaks a constraint. The loop ends.
+"""A program loops over a query that reads no table, and one of its inserts into a full-text table breaks a constraint. The loop ends.
 The process is then paused while another makes a table.
 
 Must hold: the loop's other inserts are stored, and a new query of `sqlite_master` lists that table.
@@ -13,27 +13,28 @@ create(
     CREATE TRIGGER indexed AFTER INSERT ON notes BEGIN INSERT INTO words (rowid, a) VALUES (new.id, new.a); END""",
 )
 connections = []
-for before, query in [
-    ("SELECT 1", "VALUES (1), (2), (3)"),
-    ("BEGIN IMMEDIATE", "VALUES (1), (2), (3)"),
-    ("CREATE TEMP TABLE numbers AS VALUES (1), (2), (3)", "SELECT * FROM numbers"),
+for query in [
+    "VALUES (1), (2), (3)",
+    "WITH up (n) AS (SELECT 1 UNION SELECT n + 1 FROM up WHERE n < 3) SELECT n FROM up",
 ]:
     for failing in (1, 2):
         db = connect("app")
         connections.append(db)
-        db.execute(before)
         rows = db.execute(query)
         for (number,) in rows.fetchall() if CONTROL else rows:
             if number == failing:
-                print(answer(db, "INSERT OR ROLLBACK INTO notes VALUES (105, 'y'), (103, 'z'), (1, 'x')"))
+                print(answer(db, "INSERT INTO notes VALUES (105, 'y'), (103, 'z'), (1, 'x')"))
             elif number < 3:
-                db.execute("INSERT INTO words VALUES (?)", ["undone" if db.in_transaction else "kept"])
+                db.execute("INSERT INTO words VALUES ('kept')")
 freeze_during("app", "CREATE TABLE new (a)")
 found = [
-    (answer(db, "SELECT name FROM sqlite_master WHERE name = 'new'"), answer(db, "SELECT a FROM words('kept OR undone')"))
+    (
+        answer(db, "SELECT name FROM sqlite_master WHERE name = 'new'"),
+        answer(db, "SELECT a FROM words('kept OR y OR z')"),
+    )
     for db in connections
 ]
 for db in connections:
     db.close()
 print(f"searches for the new table and the inserts give {found}")
-sys.exit(0 if all(it == ([("new",)], [("kept",)] * 5) for it in found) else 1)
+sys.exit(0 if all(it == ([("new",)], [("kept",)] * 4) for it in found) else 1)

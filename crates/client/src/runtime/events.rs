@@ -58,7 +58,9 @@ impl Runtime {
         let World { common, file, served_by, believes_servers, .. } = &mut self.world;
         // An older server has no tunnel to the coordinators.
         let server = served_by.take().filter(|_| common.credential.version() >= ClusterVersion(6));
-        *believes_servers = common.vouching.review(now, server.and_then(|it| file.server(it).ok()));
+        *believes_servers = common
+            .vouching
+            .review(now, server.and_then(|(it, hop)| Some((it, file.server(hop).ok()?))));
         if !*believes_servers {
             // It ends every lease, which a revoked server may have made long.
             self.drive(Node::on_clock_jump);
@@ -74,7 +76,7 @@ fn on_event(
 ) {
     let error = match event {
         LinkEvent::Frame(body) => match world.links.version(link).decode(body) {
-            Ok(message) if !is_believed(world, server, &message) => {
+            Ok(message) if !is_believed(world, (link, server), &message) => {
                 io::Error::other("the coordinators do not vouch for it").into()
             }
             Ok(message) => {
@@ -109,7 +111,11 @@ fn on_event(
 }
 
 /// Notes a message that a true server sends only under the coordinators' lease.
-fn is_believed(world: &mut World, from: ServerLane, message: &ToNode<'_>) -> bool {
+fn is_believed(
+    world: &mut World,
+    (link, from): (LinkId, ServerLane),
+    message: &ToNode<'_>,
+) -> bool {
     let serves = match message {
         ToNode::Reply { reply, .. } => !matches!(
             reply,
@@ -120,7 +126,7 @@ fn is_believed(world: &mut World, from: ServerLane, message: &ToNode<'_>) -> boo
         _ => false,
     };
     if serves {
-        world.served_by = Some(from.server);
+        world.note_service(link, from);
     }
     !serves || world.believes_servers
 }

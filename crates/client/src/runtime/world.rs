@@ -13,7 +13,7 @@ use onecopy_protocol::copies::CopyEvent;
 use onecopy_wire::frame::Caller;
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::session::{Notice, Reason, ToServer};
-use onecopy_wire::{ServerId, Time};
+use onecopy_wire::{Serial, ServerId, Time};
 use rustc_hash::FxHashMap;
 
 use super::Common;
@@ -34,13 +34,14 @@ pub(super) struct World {
     pub undialled: Vec<ServerLane>,
     /// With the addresses of the servers that have joined since it was written.
     pub file: ClusterFile,
-    /// The last to have served the node since the last tick.
-    pub served_by: Option<ServerId>,
+    /// The credential that first served the node since the last tick, and the first hop to it.
+    pub served_by: Option<(Serial, ServerId)>,
     /// See [`onecopy_cluster::Vouching`].
     pub believes_servers: bool,
     copy_log: Option<CopyLog>,
     link_to: FxHashMap<ServerLane, LinkId>,
     dials: FxHashMap<ServerLane, u64>,
+    relays: FxHashMap<ServerLane, ServerId>,
 }
 
 impl World {
@@ -65,6 +66,7 @@ impl World {
             copy_log,
             link_to: FxHashMap::default(),
             dials: FxHashMap::default(),
+            relays: FxHashMap::default(),
         }
     }
 
@@ -77,6 +79,13 @@ impl World {
         self.disconnect(lane);
         self.counters.disconnections += 1;
         self.common.refusals.lock().note_lost(self.now, lane.server, error);
+    }
+
+    pub fn note_service(&mut self, link: LinkId, server: ServerLane) {
+        if self.served_by.is_none() {
+            let first_hop = self.relays.get(&server).copied().unwrap_or(server.server);
+            self.served_by = self.links.peer(link).map(|it| (it.serial, first_hop));
+        }
     }
 
     pub fn is_connected(&self) -> bool {
@@ -152,6 +161,7 @@ impl NodeNet<Page> for World {
     fn connect_by(&mut self, way: Way, server: ServerLane, dial: u64, route: Route) {
         if let Way::Relay(relay) = way {
             tracing::info!("server {} answers only through server {relay}", server.server);
+            self.relays.insert(server, relay);
         }
         let link = self.probes.take(server, way);
         self.note_dial(server, dial, link);
@@ -174,6 +184,7 @@ impl NodeNet<Page> for World {
         if let Some(dial) = self.dials.remove(&server) {
             self.common.dials.lock().remove(&(server, dial));
         }
+        self.relays.remove(&server);
         self.undialled.retain(|other| *other != server);
         if let Some(link) = self.link_to.remove(&server) {
             self.links.close(link);

@@ -31,7 +31,7 @@ pub struct Handle {
     has_guessed_page_size: bool,
     /// See [`stranded::note_rollback`].
     has_failed_unlock: bool,
-    locking_query: Option<Box<[u8]>>,
+    tableless_cursors: Vec<Box<[u8]>>,
     temporary_writer: Option<TemporaryWriter>,
     /// The statement that last asked to write. If it comes again, as in a busy timeout, it skips
     /// the shared lock, which a rival's commit would have to wait for.
@@ -50,7 +50,7 @@ impl Handle {
             is_dumping,
             has_guessed_page_size,
             has_failed_unlock: false,
-            locking_query: None,
+            tableless_cursors: Vec::new(),
             temporary_writer: None,
             last_writer: None,
         }
@@ -81,7 +81,7 @@ impl Handle {
             self.has_guessed_page_size && running_statements(db).next().is_none();
         self.alone = Some(alone);
         self.database.note_lock();
-        self.locking_query = stranded::locking_query(db);
+        self.tableless_cursors = stranded::tableless_cursors(db);
         self.temporary_writer = TemporaryWriter::watch(&self.database);
         Ok(())
     }
@@ -247,7 +247,7 @@ unsafe extern "C" fn unlock(file: *mut sqlite3_file, level: c_int) -> c_int {
     handle.alone.take_if(|_| !keep_shared);
     if handle.database.set_write_lock(false) && keep_shared {
         handle.has_failed_unlock =
-            stranded::note_rollback(&handle.database, handle.locking_query.as_deref());
+            stranded::note_rollback(&handle.database, &handle.tableless_cursors);
     } else if !keep_shared && mem::take(&mut handle.has_failed_unlock) {
         stranded::note_end(&handle.database);
     }

@@ -8,27 +8,27 @@ use libsqlite3_sys::*;
 
 use super::fatal::runs_a_writer;
 use super::shared::SharedDatabase;
-use super::{code, expire_statements, has_word, running_statements, sole_writer, text_of};
+use super::{code, expire_statements, has_word, running_statements, schemas, sole_writer, text_of};
 use crate::error::Error;
 
-/// The text of the query that is taking the lock. Of all cursors, only that one is known to read the
-/// database, and so to end the transaction as it ends.
-pub unsafe fn locking_query(db: *mut sqlite3) -> Option<Box<[u8]>> {
-    let mut at_work = running_statements(db).filter(|&it| !is_cursor(it));
-    let sole = at_work.next().filter(|_| at_work.next().is_none())?;
-    (sqlite3_stmt_readonly(sole) != 0).then(|| text_of(sole).into())
-}
-
-unsafe fn is_cursor(statement: *mut sqlite3_stmt) -> bool {
-    sqlite3_stmt_readonly(statement) != 0 && sqlite3_data_count(statement) > 0
+/// The texts of the open cursors that are known to read no table, and so to end no transaction.
+/// Call it as the lock is taken.
+pub unsafe fn tableless_cursors(db: *mut sqlite3) -> Vec<Box<[u8]>> {
+    let has_only_main = || {
+        sqlite3_db_readonly(db, c"temp".as_ptr()) < 0
+            && schemas::attached(db).is_ok_and(|it| it.is_empty())
+    };
+    let earlier = running_statements(db).filter(|&it| sqlite3_data_count(it) > 0);
+    earlier.filter(|_| has_only_main()).map(|it| text_of(it).into()).collect()
 }
 
 /// Call it as a rollback ends. Says whether to fail its unlock: SQLite tells nobody, but then refuses
 /// every page until the read transaction has ended, which is at once unless it is left over.
-pub unsafe fn note_rollback(database: &SharedDatabase, locking_query: Option<&[u8]>) -> bool {
+pub unsafe fn note_rollback(database: &SharedDatabase, tableless: &[Box<[u8]>]) -> bool {
     let db = database.connection();
+    let matters = |&it: &_| !tableless.iter().any(|text| **text == *text_of(it));
     let (handles, statements): (Vec<_>, Vec<_>) =
-        running_statements(db).partition(|&it| text_of(it).is_empty());
+        running_statements(db).filter(matters).partition(|&it| text_of(it).is_empty());
     if handles.is_empty() {
         return false;
     }
@@ -36,20 +36,18 @@ pub unsafe fn note_rollback(database: &SharedDatabase, locking_query: Option<&[u
     if sqlite3_txn_state(db, c"main".as_ptr()) != SQLITE_TXN_WRITE {
         return false;
     }
-    let (cursors, at_work): (Vec<_>, Vec<_>) = statements.iter().partition(|&&it| is_cursor(it));
-    let has_reader = cursors.iter().any(|&it| Some(text_of(it)) == locking_query);
-    if !has_reader && matches!(at_work[..], [sole] if sqlite3_stmt_readonly(sole) == 0) {
+    if matches!(statements[..], [sole] if sqlite3_stmt_readonly(sole) == 0) {
         roll_back_virtual_tables(db);
         return false;
     }
     // The transaction has seen nothing yet, so it must not get a snapshot if the lock is lost.
     drop(database.if_open(|it| it.lock.strand()));
-    // A reader's transaction is the program's own, and `ROLLBACK` ends it after the tables.
+    // A cursor's transaction is the program's own, and `ROLLBACK` ends it after the tables.
     let ends_it = |&it| match sqlite3_column_count(it) {
         0 => sqlite3_stmt_readonly(it) != 0 && has_word(it, "rollback"),
         _ => sqlite3_data_count(it) > 0,
     };
-    let may_be_left_over = !has_reader && !at_work.iter().any(ends_it);
+    let may_be_left_over = !statements.iter().any(ends_it);
     // Private pages and prepared pragmas would answer with no call here. Expiry would end a cursor.
     sqlite3_db_release_memory(db);
     if may_be_left_over || statements.len() <= 1 {
@@ -99,8 +97,8 @@ pub unsafe fn end(database: &SharedDatabase) {
     code(Err(database.end(Error::Stranded)), SQLITE_IOERR_UNLOCK);
 }
 
-/// Has them close their handles now, so that SQLite unlocks. Call it only as the sole statement at
-/// work, which writes, ends: then no table is at work, and a handle's end commits nothing.
+/// Has them close their handles now, so that SQLite unlocks. Call it only as the sole statement, which
+/// writes, ends: then no table is in use, and a handle's end commits nothing.
 unsafe fn roll_back_virtual_tables(db: *mut sqlite3) {
     // No other call does it. This one rolls them back and disconnects them, and then finds the statement.
     let refusal = sqlite3_close(db);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use onecopy_os::clock;
 use onecopy_os::sync::Mutex;
-use onecopy_wire::Time;
+use onecopy_wire::{Serial, Time};
 
 use super::lines::SILENCE;
 use super::{MapLink, Shared};
@@ -30,28 +30,30 @@ struct State {
 
 struct Doubt {
     since: Time,
-    /// The last that has served the node.
-    server: ServerEntry,
+    /// The credential of the last to have served the node.
+    server: Serial,
+    /// That server, or the relay through which the node reaches it.
+    first_hop: ServerEntry,
     is_final: bool,
 }
 
 impl Vouching {
-    /// Whether the node may still be served. Call it at each tick, with a server that has served it since the last.
-    pub fn review(&self, now: Time, served_by: Option<&ServerEntry>) -> bool {
+    /// Whether the node may still be served. Call it at each tick, with a server that has served it
+    /// since the last, and the first hop to that.
+    pub fn review(&self, now: Time, served_by: Option<(Serial, &ServerEntry)>) -> bool {
         let mut state = self.0.lock();
-        if let Some(server) = served_by.filter(|_| now > state.majority_heard + SILENCE).cloned() {
-            match &mut state.doubt {
-                Some(doubt) => doubt.server = server,
-                none => *none = Some(Doubt { since: now, server, is_final: false }),
-            }
+        if let Some((server, hop)) = served_by.filter(|_| now > state.majority_heard + SILENCE) {
+            let (since, is_final) =
+                state.doubt.take().map_or((now, false), |it| (it.since, it.is_final));
+            state.doubt = Some(Doubt { since, server, first_hop: hop.clone(), is_final });
         }
         let Some(doubt) = &mut state.doubt else { return true };
         if !doubt.is_final && now > doubt.since + PATIENCE {
             doubt.is_final = true;
             tracing::warn!(
-                "server {} may be revoked, as no majority of the coordinators answers through it; \
+                "a server's credential {} may be revoked, as no majority of the coordinators vouches for it; \
                  calls wait until one is heard",
-                doubt.server.id
+                doubt.server
             );
         }
         !doubt.is_final
@@ -82,9 +84,12 @@ impl Shared {
 
     /// Call it when a coordinator cannot be reached.
     pub(super) fn ask_through_server(&self, to: &CoordinatorEntry) {
-        let doubted = self.vouching.0.lock().doubt.as_ref().map(|it| it.server.clone());
-        if let Some(server) = doubted
-            && let Ok(true) = connection::vouches(&self.credential, to, &server, after(SILENCE))
+        let doubted =
+            self.vouching.0.lock().doubt.as_ref().map(|it| (it.server, it.first_hop.clone()));
+        if let Some((server, hop)) = doubted
+            && let Ok(revoked) =
+                connection::revoked_through(&self.credential, to, &hop, after(SILENCE))
+            && !revoked.contains(&server)
         {
             self.note_voucher(to.id);
         }
