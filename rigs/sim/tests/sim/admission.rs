@@ -198,3 +198,34 @@ fn writes_that_fail_unsent_are_reported_as_timeouts() -> Verdict {
     assert!(sim.status(0).unwrap().has_timeouts.0);
     Ok(())
 }
+
+/// How long 85 writes of a block take, `after` so many milliseconds in which the mirrors have been
+/// 200 ms apart. Other `callers` write a block at a time, one of them to another volume.
+fn burst_after_a_delay(callers: usize, after: usize) -> Verdict<usize> {
+    let mut sim = Sim::healthy(Config { nodes: 5, volumes: vec![true; 2], ..config() })?;
+    [S0, S1].into_iter().for_each(|it| sim.inject_after(ms(2000), Delay(it, 52)));
+    let (mut load, mut burst, mut millis) = (vec![None; callers], Vec::new(), 0);
+    while millis <= 2000 + after || burst.iter().any(|&it| sim.result(it).is_none()) {
+        for (k, call) in load.iter_mut().enumerate() {
+            if millis % 200 == k * 5 && call.is_none_or(|it| sim.result(it).is_some()) {
+                let addr = BlockAddr::new(VolumeId(1 + u32::from(k == 0)), k as u64 + 1);
+                *call = Some(sim.call(k % 5, addr, WRITE)?);
+            }
+        }
+        if millis == 2000 + after {
+            burst = (0..85).map(|_| sim.call(0, BLOCK, WRITE)).collect::<Verdict<_>>()?;
+        }
+        millis += 1;
+        sim.run_for(ms(1))?;
+    }
+    Ok(millis - 2000 - after)
+}
+
+#[test]
+fn credit_does_not_stay_at_its_least_once_every_write_has_become_slow() -> Verdict {
+    for (callers, after) in [(12, 1000), (20, 4000), (40, 25_000)] {
+        let took = burst_after_a_delay(callers, after)?;
+        assert!(took < 5000, "it took {took} ms beside {callers} callers");
+    }
+    Ok(())
+}

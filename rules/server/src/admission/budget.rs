@@ -133,8 +133,11 @@ impl Budget {
     }
 
     /// Light callers are not held back, so their requests stay when the queue is drained.
+    /// The least credit counts as a drain if the wait that is left is too long for their queue.
     fn is_loaded(&self, pressure: &Pressure) -> bool {
-        let few = if self.is_draining { LEAST + LIGHT } else { LEAST };
+        let has_slowed = self.ration.is_some_and(|it| it.credit <= LEAST)
+            && self.unloaded_wait.is_some_and(|it| self.wait.0 > it.mul_f64(LEAST + LIGHT));
+        let few = if self.is_draining || has_slowed { LEAST + LIGHT } else { LEAST };
         self.open.max(pressure.siblings.open).round() > few
     }
 
