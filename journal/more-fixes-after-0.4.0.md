@@ -39,7 +39,7 @@ Of 100,000 seeds at d7a60970, one was [1057](bugs/1057-a-copy-freed-before-the-r
 19169, 26069, 1000002894, 1000003245, 1000008061, 9000006153, 10000001273, 10000001281, 10000003468, 10000004890, 10000005761, 10000006999, 10000007114.
 
 Four were looked at, and none was traced to the end. In 19169 a lone primary gets no witness after a cold start; the model ends a server's wait only at a fault, which may be the cause.
-1000002894 and 1000003245 keep unreadable blocks of format 1. In 10000005761 shards were still changing hands 8 s before the end.
+1000002894 and 1000003245 keep unreadable blocks of format 1. In 10000005761 shards were still changing hands 8 s before the end. All were [traced later](bugs/897-seeds-that-do-not-become-healthy.md#thirteen-more-seeds).
 
 ## Not checked
 

@@ -7,3 +7,10 @@
 The wait guards against a wrong answer: an accepted loss would merge that holder's blocks from past the new end. So it stays, and the error now names this cause.
 
 Nothing else was built. The shrink could end if each former holder listed nothing past the end, but it may be stopped by then. Or the map could keep each shrink's size for as long as such a holder lasts, which needs a new stored format.
+
+A second look, also on paper, found no simpler way.
+
+| option | against |
+|---|---|
+| End the shrink once both present servers have its discards, which they keep for good | If both disks are then lost, the former holder brings the old blocks back. |
+| Merge nothing from a former holder, or nothing past the least size | After such a loss, blocks that it alone has would read as zeros. |

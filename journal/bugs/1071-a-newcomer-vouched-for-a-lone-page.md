@@ -12,7 +12,7 @@ with no comparison. A wrong page with a private seed would have passed, though t
 **What failed.** At first every holder always had to say so. But a new disk answers like a replaced one, so after a move that was called off, writes that the mirror had missed needed `recover`: 5 of 24,000 seeds.
 
 **Tests.** `a_newcomer_that_had_yet_to_get_a_block_does_not_vouch_for_it` and `and_the_mirror_itself_after_a_move_that_was_called_off`.
-The simulator's checker had made the same mistake: in seed 2114 it demanded that such a page be served beside a rotten mirror. It now goes by whether two disks ever had the block.
+The simulator's checker had made the same mistake: in seed 2114 it demanded that such a page be served beside a rotten mirror. It now demands that only if one of the pair had missed the write.
 
 **Cost.** A write that the mirror had missed needs `recover`, if neither present server has the note and some holder is new. Stores that 0.3.0 or 0.4.0 converted have none.
 

@@ -8,3 +8,13 @@
 Of 1,000 seeds with a failing disk, one did not become healthy. That was [1039](1039-repairs-bury-a-slow-supplier.md), which is fixed.
 
 **Not fixed.** The shard and the write were not staged again, so their causes are unknown.
+
+## Thirteen more seeds
+
+| seeds | cause |
+|---|---|
+| 19169, 26069, 1000008061 | The model. A server that a clone had displaced was let in again, but stayed awaited until the next fault. Real coordinators end that wait as soon as it runs. |
+| 9000006153, and seven with a failing disk | [1072](1072-two-disks-gauge-each-other.md) and [1073](1073-a-scrub-put-its-disk-out.md). That plan mends a slow disk by making its reads instant, which was kept, as it is the harder case. |
+| 1000002894, 1000003245 | [1074](1074-lost-blocks-kept-a-disk-failing.md). |
+
+1072 needs slow disks, and 1074 lost blocks, so neither is known to explain the shard or the write.

@@ -25,8 +25,6 @@ pub struct Harmed {
     doomed: FxHashSet<(BlockAddr, Version)>,
     /// Some copy has had only the CRC of format 1.
     converted: FxHashSet<(BlockAddr, Version)>,
-    /// Two have.
-    mirrored: FxHashSet<(BlockAddr, Version)>,
 }
 
 impl Sim {
@@ -48,10 +46,8 @@ impl Sim {
 
     /// Reads of a good copy of format 1 may fail while a fault leaves it alone.
     pub(crate) fn note_lone_copies(&mut self) {
-        let mut met = FxHashSet::default();
         for copy in Vec::from_iter((0..self.servers.len()).flat_map(|at| self.unconfirmed_on(at))) {
             self.harmed.converted.insert(copy);
-            self.harmed.mirrored.extend(met.replace(copy));
             if self.is_unvouched(copy.0, copy.1) {
                 self.harmed.touched.insert(copy);
             }
@@ -115,11 +111,11 @@ impl Sim {
         let copies = cells.iter().map(|&(_, it)| it).filter(|it| it.version == version);
         let mut intact = copies.clone().filter(|it| it.harm.is_none() && !it.is_missing());
         let (Some(only), None) = (intact.next(), intact.next()) else { return false };
-        let was_missed = !self.harmed.mirrored.contains(&(addr, version))
-            && cells.iter().any(|&(image, cell)| {
-                let has_kept = image.replaced(addr, version).next().is_some();
-                image.was_converted && !has_kept && (cell.version < version || cell.is_missing())
-            });
+        let was_missed = cells.iter().any(|&(image, cell)| {
+            let has_kept = image.replaced(addr, version).next().is_some();
+            let was_of_pair = image.was_converted && image.partner_in_format_1.is_some();
+            was_of_pair && !has_kept && (cell.version < version || cell.is_missing())
+        });
         let is_contradicted = copies.clone().any(|it| matches!(it.harm, Some(Harm::Replaced(_))));
         let is_told_by_crc = only.stamp.is_some_and(|it| !it.ends_in_crc());
         only.condition.is_unconfirmed && (is_contradicted || !(was_missed && is_told_by_crc))
