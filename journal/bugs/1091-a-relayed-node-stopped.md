@@ -8,6 +8,8 @@
 
 **Fix.** It asks through the first hop of that connection, and looks in the answer for the credential of the last.
 
+A node with a round trip of 520 ms stopped too, as a tunnel had the time of one dial. It now has that of two.
+
 **Test.** `tests/cases/run 1091`.
 
 **Cost.** None.

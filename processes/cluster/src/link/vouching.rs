@@ -15,8 +15,10 @@ use super::{MapLink, Shared};
 use crate::connection::{self, after};
 use crate::{CoordinatorEntry, ServerEntry};
 
-/// Time for a dial to fail and for a tunnel to answer, and as much again as either takes.
-const PATIENCE: Duration = SILENCE.saturating_mul(3);
+/// A tunnel takes two dials.
+const TUNNEL_TIME: Duration = SILENCE.saturating_mul(2);
+/// Time for a dial to fail, and for a tunnel to answer.
+const PATIENCE: Duration = SILENCE.saturating_add(TUNNEL_TIME);
 
 /// Whether the coordinators stand behind a node's servers.
 #[derive(Default)]
@@ -88,7 +90,7 @@ impl Shared {
             self.vouching.0.lock().doubt.as_ref().map(|it| (it.server, it.first_hop.clone()));
         if let Some((server, hop)) = doubted
             && let Ok(revoked) =
-                connection::revoked_through(&self.credential, to, &hop, after(SILENCE))
+                connection::revoked_through(&self.credential, to, &hop, after(TUNNEL_TIME))
             && !revoked.contains(&server)
         {
             self.note_voucher(to.id);
