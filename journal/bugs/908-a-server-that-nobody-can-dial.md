@@ -29,6 +29,8 @@ While two list each other, the leader counts neither as absent, mirrors their sh
 
 **What lost,** on paper. A leader that only remembers the failed pair never learns that the cut has healed. Leaving the move pending keeps shrinks and drains from ending.
 
+A later test found that `partners-cut` outlasted the cut if one of the two was drained, as a drained server was not dialled. It now is, which the case shows with `own`.
+
 **Cost.** A field in version 6, and a dial every 2 s for each link that is cut.
 
 **Left.** After a restart of either server, moves between the two are tried for one more `remirror_after`. A link that passes handshakes and no block does not count as cut.

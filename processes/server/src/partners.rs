@@ -61,20 +61,20 @@ pub struct Partners {
     lane: (LaneId, LaneTable),
     /// With the addresses of the servers that have joined since it was written.
     file: ClusterFile,
-    /// Those that are absent or draining, and so are given no shard anyway.
-    closed: BTreeSet<ServerId>,
+    /// They say so themselves when they return, and are dialled only then.
+    absent: BTreeSet<ServerId>,
     by_id: BTreeMap<ServerLane, Partner>,
 }
 
 impl Partners {
     pub fn new(me: Member, lane: (LaneId, LaneTable), file: ClusterFile) -> Self {
-        Self { me, lane, file, closed: BTreeSet::new(), by_id: BTreeMap::new() }
+        Self { me, lane, file, absent: BTreeSet::new(), by_id: BTreeMap::new() }
     }
 
     pub fn learn_servers(&mut self, servers: &Servers) {
         self.file.learn_servers(servers);
-        let closed = servers.by_id.iter().filter(|(_, it)| it.is_draining || it.is_absent());
-        self.closed = closed.map(|(&id, _)| id).collect();
+        let absent = servers.by_id.iter().filter(|(_, it)| it.is_absent());
+        self.absent = absent.map(|(&id, _)| id).collect();
     }
 
     pub fn add(&mut self, peer: ServerLane, route: Route) {
@@ -190,7 +190,7 @@ impl Partners {
     pub fn dial(&mut self, now: Time, links: &mut Links<Remote>) {
         for (&peer, partner) in self.by_id.range_mut(ServerLane::first_of(self.me.server)..) {
             if matches!(partner.state, State::Down { dial_at } if dial_at <= now)
-                && (partner.is_needed || !self.closed.contains(&peer.server))
+                && (partner.is_needed || !self.absent.contains(&peer.server))
                 && let Ok(entry) = self.file.server(peer.server)
             {
                 let ((lane, table), route) = (self.lane.clone(), partner.route);

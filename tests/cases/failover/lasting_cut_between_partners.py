@@ -1,5 +1,5 @@
 """Only the link between two of four servers is cut, for longer than `remirror_after`. A third is then drained.
-With `pair` there are only those two.
+With `pair` there are only those two. With `own`, one of the two is drained.
 
 Must hold: the map comes to rest, with two copies of each shard if there is a place for them, and `status` names the cut.
 The drain ends. Once the cut heals, the two share shards again."""
@@ -7,6 +7,7 @@ The drain ends. Once the cut heals, the two share shards again."""
 from hosts import *
 
 REMIRROR_AFTER, IS_PAIR = 2, "pair" in sys.argv
+DRAINED = 1 if "own" in sys.argv else 3
 rig = Rig(2 if IS_PAIR else 4, 3, hosts=True, seats=["n0", "n1", "n2"], start=False, poll="0s")
 path = rig.env["ONECOPY_CLUSTER"]
 text = re.sub(r"(?m)^(threads|shards|remirror_after) = .*\n", "", open(path).read())
@@ -37,7 +38,7 @@ def is_at_rest(seen):
 
 
 def has_even_shares(seen):
-    shares = [sum(lane["shards"] for lane in it["lanes"]) for it in seen.get("servers", []) if it["id"] != 3]
+    shares = [sum(lane["shards"] for lane in it["lanes"]) for it in seen.get("servers", []) if it["id"] != DRAINED]
     return seen.get("settled") and max(shares) - min(shares) <= 2 and not names_the_cut(seen)
 
 
@@ -48,7 +49,7 @@ expect("their shards are unavailable", lambda seen: seen.get("verdict") == "unav
 rig.load(RATE=50, DEPTH=8, WRITES=0.2, BLOCKS=1024, SECS=200)
 expect("the map is at rest", is_at_rest, lasting=3 * REMIRROR_AFTER)
 if not IS_PAIR:
-    rig.run("drain", 3)
+    rig.run("drain", DRAINED)
     expect("the drain has ended", lambda seen: is_at_rest(seen) and not seen["draining"], lasting=REMIRROR_AFTER)
 rig.heal("s0")
 expect("the shares are even again", has_even_shares)
