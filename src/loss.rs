@@ -1,6 +1,7 @@
 //! `declare-lost` and `accept-loss`: going on without a server or a disk that will not come back.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use onecopy_cluster::{ClusterFile, Control, LossReport, Succession};
@@ -76,7 +77,9 @@ impl Stakes {
         Some(format!(
             "AT RISK: every shard, as {} has seen a later map than the coordinators have, and may \
              hold writes that no other server has\n  put the coordinators' latest directories back, \
-             or see `onecopy restore --help`; going on LOSES those writes, and serves older blocks",
+             or see `onecopy restore --help`; going on LOSES those writes, and serves older blocks\n  \
+             if they are on their latest directories, it has run under a backup of them, and only \
+             what it was sent then is lost; start it on an empty directory afterwards",
             name_some("server", &self.ahead)?
         ))
     }
@@ -172,8 +175,8 @@ pub fn declare_lost(declare: DeclareOptions, global: &Global) -> Result<()> {
     }
     options.agree(&text, &format!("Nobody hears from server {server}. Is it stopped?"))?;
     // It may have come back while the question or the order waited, or a partner's disk have gone.
-    shown.report =
-        control.declare_lost_with(server, || choose(&Stakes::look(&file, &control, server)?))?;
+    shown.report = patient(&file)
+        .declare_lost_with(server, || choose(&Stakes::look(&file, &control, server)?))?;
     let next = match shown.report.at_risk.len() {
         stuck if stuck > 0 && !accept_data_loss => format!("{stuck} shards {STUCK}"),
         _ if !shown.disks.behind.is_empty() => {
@@ -185,6 +188,11 @@ pub fn declare_lost(declare: DeclareOptions, global: &Global) -> Result<()> {
         ),
     };
     shown.print(global, true, &format!("server {server} is declared lost; {next}"))
+}
+
+/// Such an order takes some fifteen round trips between the coordinators.
+fn patient(file: &ClusterFile) -> Control {
+    Control::new(file).with_timeout(Duration::from_secs(30))
 }
 
 fn declared_stakes(stakes: &Stakes, accept_data_loss: bool) -> String {
@@ -308,7 +316,7 @@ pub fn accept_loss(options: Options, global: &Global) -> Result<()> {
     shown.check_loss(&file, &shown, server, options.force)?;
     options.agree(&text, &format!("Is there no newer disk for server {server}?"))?;
     // A holder may have come back while the question waited, and must not be given up.
-    control.accept_loss(server, || {
+    patient(&file).accept_loss(server, || {
         let now = look()?;
         ensure!(!now.silent().contains(&server), "server {server} no longer answers; start it");
         now.check_loss(&file, &shown, server, options.force)?;

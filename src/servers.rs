@@ -11,6 +11,7 @@ use onecopy_cluster::{
 use onecopy_inspect::{count, name_some};
 use onecopy_os::durable;
 use onecopy_wire::map::{ClusterMap, ServerInfo, ShardEntry, Standing};
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{ServerId, ShardId};
 use serde_json::json;
 
@@ -178,6 +179,7 @@ fn try_add(
     let is_in_map = (!is_listed || issuer.is_some())
         && replaces != Some(id.0)
         && info.is_some_and(|it| !it.is_draining && it.domain == entry.plain_domain());
+    replaces.map_or(Ok(()), |id| check_none_ahead(&control, &[ServerId(id)]))?;
     let added = (!is_in_map).then_some(&entry);
     let moving = match control.change_servers(added, replaces.map(ServerId).as_slice()) {
         Err(ControlError::Refused(Refusal::ServerExists(_))) if info.is_none() => return Ok(None),
@@ -205,6 +207,7 @@ fn try_add(
 pub fn drain(DrainOptions { servers, wait }: DrainOptions, global: &Global) -> Result<()> {
     let (file, (ids, names)) = (global.cluster_file()?, servers.named());
     let control = Control::new(&file);
+    check_none_ahead(&control, &ids)?;
     if let Some(needed) = servers_needed(&control.map()?, &ids) {
         bail!("the cluster's shards need at least {needed} servers; add a server first");
     }
@@ -224,6 +227,21 @@ pub fn drain(DrainOptions { servers, wait }: DrainOptions, global: &Global) -> R
          next: stop the process, erase its directory and revoke its credential"
     );
     global.print(&json!({ "moving": moving, "drained": true }), text)
+}
+
+/// The map does not show what such a server holds, and once drained it could not be declared lost.
+fn check_none_ahead(control: &Control, drained: &[ServerId]) -> Result<()> {
+    if control.map()?.version < ClusterVersion(6) {
+        return Ok(());
+    }
+    let ahead = control.servers_ahead()?.into_iter().filter(|id| drained.contains(id));
+    match name_some("server", Vec::from_iter(ahead)) {
+        Some(names) => bail!(
+            "{names} has seen a later map, and may hold writes that no other server has; see \
+             `onecopy status`, and drain it only after `onecopy declare-lost`"
+        ),
+        None => Ok(()),
+    }
 }
 
 /// Waits until no shard needs these servers, or says why some still do.

@@ -53,6 +53,20 @@ The first case went back to 5.3 to 5.5 s in three runs. A trace of the syncs sho
 
 That was a debug build on a busy host. The other three took 5.7 to 6.5 s. They were not traced, but an earlier one of 5.4 s had a split vote.
 
+## Two more tries, both undone
+
+Each cell has the range of the longest wait, on a debug build and a busy host. The first row has twelve runs, and the others three.
+
+| change | leader and server, 1 s syncs | steady writes, 1.6 s syncs |
+|---|--:|--:|
+| none | 6.6 to 8.6 s | 6.3 to 6.4 s |
+| The leader copies no floors, so no commit is under way | 6.6 to 8.0 s | 6.3 to 8.0 s |
+| A term opens once its mark is stored, before it is witnessed | 5.2 to 6.3 s | 3.4 to 3.5 s |
+| both | 5.1 to 5.2 s | 5.0 to 5.1 s |
+
+The first gains nothing. The second lets the mark and the first writes share a sync, but is unsafe as built: a read could show an inherited write that no coordinator has witnessed, which is 103.
+A safe form would order plain writes early, and hold back every answer, including those to retries and conflicts. That was not built, and would still miss 5 s in the first column.
+
 ## What is left
 
 A failover under writes takes up to five commits in series: the one under way, the floor of unwitnessed writes, the new members, the term's mark and the first write.

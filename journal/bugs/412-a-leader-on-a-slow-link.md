@@ -34,4 +34,9 @@ If the next leader crashes too before that, there is no majority, and both must 
 `crash_beside_a_slow_link.py` is expected to fail. An earlier script, in which the slow leader won the lead back, is gone, as it failed only if its server died during such a wait.
 `a_slow_leader_that_regains_the_lead_after_repeated_crashes_passes_it_on_again` covers its repeated crashes in the simulator, and fails if the pause of 30 s holds for a prompt heir. It kills no server.
 
+## Two more tries, both undone
+
+`crash_beside_a_slow_link.py` now takes 8.2 to 12.4 s in five runs. With both of [409's trial changes](409-slow-syncs-delay-a-failover.md#two-more-tries-both-undone), one of which is unsafe, it took 6.8 to 9.2 s in three.
+So dropping a commit and a note does not reach 5 s.
+
 Found by: a separate check of the core, and what is still open by a separate check of the fix.

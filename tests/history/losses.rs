@@ -134,6 +134,24 @@ fn only_the_shards_that_a_dropped_mirror_missed_a_write_of_need_a_loss_accepted(
     expect(&cluster, "v", 1);
 }
 
+/// A known issue: the heir's first mark has taken the floor past that disk.
+#[test]
+#[should_panic(expected = "no write is lost")]
+fn a_disk_that_handed_over_is_whole_until_its_heir_takes_a_write() {
+    let mut cluster = filled(TestCluster::start(2));
+    let control = Control::new(cluster.file());
+    cluster.terminate(server(1)).unwrap();
+    expect(&cluster, "v", 1);
+    eventually("it is alone", || {
+        control.map().unwrap().shards.iter().all(|it| it.mirror.is_none())
+    });
+    cluster.kill(server(0));
+    cluster.restart(server(1)).unwrap();
+    await_state(&cluster, 1, ServerState::Waiting);
+    let report = cluster.onecopy("declare-lost 0 --dry-run").json();
+    assert_eq!(report["at_risk"], json!([]), "no write is lost");
+}
+
 #[test]
 fn a_mirror_that_has_lost_the_last_write_is_not_called_whole() {
     let (mut cluster, all_clear) = (filled(TestCluster::start(2)), "no acknowledged write is at");

@@ -301,6 +301,7 @@ fn a_server_that_was_given_up_serves_nothing_under_a_backup_until_its_heir_is_lo
     COORDINATORS.into_iter().for_each(|role| cluster.restart(role).unwrap());
     expect_warning(&cluster, "server-awaited", "server 1");
     hasty.read(BLOCKS.start).unwrap_err();
+    cluster.onecopy("drain 1").fails("server 1 has seen a later map");
     Control::new(cluster.file()).declare_lost(ServerId(1), false).unwrap();
     expect(&cluster, "v", 2);
 }

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use onecopy_auth::Credential;
+use onecopy_map_rules::{Action, Order};
 use onecopy_net::Connection;
 use onecopy_os::sync::Mutex;
 
@@ -26,6 +27,8 @@ const HEAD_START: Duration = Duration::from_millis(20);
 /// How long a call on an open connection runs alone.
 const ALONE: Duration = Duration::from_millis(100);
 const ATTEMPT: Duration = Duration::from_secs(3);
+/// For the calls in which the leader dials a majority, up to three times.
+const LONG_ATTEMPT: Duration = Duration::from_secs(20);
 const PAUSE: Duration = Duration::from_millis(25);
 
 type Report = (usize, Result<(Answer, Connection), Failure>);
@@ -147,12 +150,23 @@ fn run(
     reports: &SyncSender<Report>,
 ) {
     while let Some(call) = call.upgrade().as_deref().cloned() {
-        let result = connection::call(credential, roster, to, &call, Instant::now() + ATTEMPT);
+        let result = connection::call(credential, roster, to, &call, after(attempt_at(&call)));
         let answered = result.is_ok();
         if reports.send((index, result)).is_err() || answered {
             return;
         }
         thread::sleep(PAUSE);
+    }
+}
+
+fn attempt_at(call: &Call) -> Duration {
+    match call {
+        Call::WitnessedMap
+        | Call::Execute(Order {
+            action: Action::DeclareLost { .. } | Action::AcceptLoss { .. },
+            ..
+        }) => LONG_ATTEMPT,
+        _ => ATTEMPT,
     }
 }
 

@@ -27,7 +27,7 @@ use crate::framed::{Ended, Framed};
 use crate::node::Node;
 use crate::notes::{self, Arrival};
 use crate::runs::ServerLock;
-use crate::{calls, echoes, leading, rights, set_back, space, tunnels};
+use crate::{calls, echoes, leading, rights, set_back, signs_of_life, space, tunnels};
 
 /// How many frames of one link's proposals may be uncommitted. Later ones are gathered into one, and
 /// only when that is full is the link no longer read. A server repeats its proposals during a slow
@@ -253,9 +253,11 @@ struct Link<'a> {
 impl Link<'_> {
     /// The server, if it runs under this leader's map and that still waits for it.
     fn awaited_server(&self) -> Option<ServerId> {
+        // The link of one that has frozen or vanished stays open, and must not lift its fence.
+        let is_heard = |&id: &ServerId| signs_of_life::is_lately(self.node.heartbeats.age(id));
         let server = self.running.filter(|_| self.watch.is_some())?;
         let is_awaited = self.node.machine.ledger.borrow().state.awaited().contains_key(&server);
-        (is_awaited && self.node.reign.borrow().is_some()).then_some(server)
+        (is_awaited && self.node.reign.borrow().is_some()).then_some(server).filter(is_heard)
     }
 
     async fn announce(&mut self) -> Result<(), Ended> {

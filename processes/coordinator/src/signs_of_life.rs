@@ -111,6 +111,6 @@ async fn is_heard(node: &Node, server: ServerId) -> Result<bool, String> {
     Ok(ages.into_iter().any(is_lately))
 }
 
-fn is_lately(age: Option<Duration>) -> bool {
+pub fn is_lately(age: Option<Duration>) -> bool {
     age.is_some_and(|age| age < LOST_AFTER)
 }

@@ -1,0 +1,13 @@
+# 1087: a server that took a backup's map stops the true cluster
+
+**Found by** a test of the operator's tools. It is a cost of 166's fix, so 0.4.0 lacks it.
+
+**How it showed.** Everything was started on a backup by mistake. One server had been down since it was made, and took its map. With the latest directories back, that server refused, and every shard stopped.
+`declare-lost` advised putting those directories back. In a second form, `drain` told the operator to erase such a server, after which it could not be declared lost.
+
+**Cause.** A server with a mark that the log lacks puts every shard in doubt. `drain` did not look at that.
+
+**Fix, of the second form.** `drain` and `add-server --replaces` refuse such a server. `a_server_that_was_given_up_serves_nothing_under_a_backup_until_its_heir_is_lost` checks the first. The message and the manual now give the way out.
+
+**Left open.** The shards stop until then, and stuck/server_that_took_a_backup_stops_all_shards.py is expected to fail. Each branch has an epoch that the other lacks, so the coordinators cannot tell which is the backup.
+Excusing a server that took no write on its branch was not built: the others may have taken some there, and it may be the only one to tell.
