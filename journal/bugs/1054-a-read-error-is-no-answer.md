@@ -25,8 +25,10 @@ A later test of the operator's tools found three holes, each of which lost ackno
 |---|---|
 | After an error on flash, the disk tier's older bytes were the answer. | The error is the answer. The tool asks for the older bytes apart, so `--save` still gets them. |
 | The source was excused from the check for a failing disk, though its flash may have the lost version. | It is not. |
-| That check went by `status`, which leaves a drained server out. | It asks every server that may keep a shard, before the question and after it. A suspect disk counts too while it has no shard or is being reread. |
+| That check went by `status`, which leaves a drained server out. | It asks every server that may keep a shard, before the question and after it. |
+| A test of those fixes found a fourth: a restart, or good reads of new blocks, end the verdict that a disk is failing. | A suspect disk counts too, until an operator clears it. |
 
-The tests are loss/recover_overwrites_a_copy_on_failing_flash.py and loss/recover_overwrites_a_drained_servers_copy.py. Refusing for every suspect disk was not built: eight rotten blocks make one, and those are what the command is for.
+The tests are loss/recover_overwrites_a_copy_on_failing_flash.py, loss/recover_overwrites_a_drained_servers_copy.py and loss/recover_overwrites_a_copy_on_a_suspect_disk.py.
+The cost is a `clear-suspect` before a restore of many rotten blocks, which three tests of tests/damage/undone.rs now run.
 
 On a disk that reads well otherwise, a block that fails its checksum at each of the command's reads counts as rotten. That is no silent loss: the block is reported as lost, and the operator orders it replaced.

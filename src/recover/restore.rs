@@ -72,7 +72,8 @@ fn check_disks_read(keepers: &Keepers) -> Result<()> {
     match name_some("server", keepers.misreading()) {
         Some(servers) => bail!(
             "nothing was changed, as reads fail on {servers}, which may have a better copy; \
-             mend that, or give it up by using --save and `onecopy write`"
+             mend that, or give it up by using --save and `onecopy write`; if a suspect disk is sound, \
+             and its copies are truly spoiled, run `onecopy clear-suspect` first"
         ),
         None => Ok(()),
     }

@@ -427,7 +427,10 @@ fn assert_lost_until_recovered(mut cluster: TestCluster) {
     });
     cluster.onecopy("read db 0").fails("onecopy recover");
     let recover = || cluster.onecopy(&format!("recover db --restore-from {HEIR} --yes")).output();
-    eventually("they are restored", || recover().status.success());
+    eventually("they are restored", || {
+        cluster.onecopy(&format!("clear-suspect {KEEPER}")).output();
+        recover().status.success()
+    });
     cluster.clear_and_settle();
     assert_whole(&cluster);
 }
@@ -491,6 +494,7 @@ fn recover_brings_back_the_versions_before_writes_that_a_lone_survivor_had_lost(
         under_load(&mut cluster, |_| {});
         let restore = format!("recover db --restore-from {HEIR} --yes");
         eventually("they are restored", || {
+            cluster.onecopy(&format!("clear-suspect {KEEPER}")).output();
             cluster.onecopy(&restore).output();
             cluster.client(0).volume("db").unwrap().read_many(written()).is_ok()
         });

@@ -71,10 +71,8 @@ impl Keepers {
         let present = file.servers.iter().filter(|it| census.servers[&it.id].is_ok());
         let reached = present.clone().map(|it| it.id).collect();
         let links = present.filter_map(|it| Some((it.id, dial(file, it, DEFAULT_TIMEOUT).ok()?)));
-        // One that has no shard, or has just started, has made no reads to judge it by.
-        let misreads = |it: &&ServerStatus| {
-            it.fails_reads || it.is_suspect && (it.shards.is_empty() || it.is_rereading)
-        };
+        // A restart or good reads of other blocks end the first verdict. Only an operator ends the second.
+        let misreads = |it: &&ServerStatus| it.fails_reads || it.is_suspect;
         let keeps_any = |&id: &ServerId| census.map.shards.iter().any(|it| it.may_be_on(id));
         let misreading = census.present().filter(misreads).map(|it| it.member.server);
         let misreading = misreading.filter(keeps_any).collect();
@@ -121,7 +119,7 @@ impl Keepers {
         keepers.filter(|&it| !self.links.contains_key(&it) && self.is_awaited(it)).collect()
     }
 
-    /// The servers whose disks gave wrong bytes for most reads, and may be whole behind a bad cable.
+    /// The servers whose disks gave wrong bytes for many reads, and may be whole behind a bad cable.
     pub fn misreading(&self) -> &BTreeSet<ServerId> {
         &self.misreading
     }
