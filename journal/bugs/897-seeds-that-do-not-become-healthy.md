@@ -19,4 +19,4 @@ Of 1,000 seeds with a failing disk, one did not become healthy. That was [1039](
 
 1072 needs slow disks, and 1074 lost blocks, so neither is known to explain the shard or the write.
 
-A later search found seed 1000007468, just before 6e9b5e67: a node lost its power while its links rested, and its grants were still listed 13 s later. No answer was wrong. It was not traced.
+A later search found seed 1000007468, just before 6e9b5e67: a node lost its power while its links rested, and its grants were still listed 13 s later. No answer was wrong. That was [930](930-a-dead-nodes-copies-in-the-simulator.md) again.

@@ -14,3 +14,6 @@ With `send_keepalives` added there before the last audit, and nothing else, all 
 
 **What a real cluster does.** It lists such copies until the keepalive ends the connection, after about 100 s. Their lease has run out, so none can answer a read,
 and the first recall ends them all. `a_resting_node_holds_up_no_write_and_misses_none` shows that.
+
+**A second form.** Seed 1000007468 failed in an earlier audit, which only runs with engines make, and which sent no keepalives. Every audit now sends them. Again the product did not change.
+`a_resting_node_that_loses_its_power_is_unlisted_by_a_recall_or_by_the_keepalive` fails without them, but only if nobody asks for the block.

@@ -96,6 +96,10 @@ impl Sim {
 
     /// Runs until nothing is outstanding or hidden, and directories and mirrors are exact.
     pub fn await_clean_audit(&mut self) -> Verdict {
+        // Nothing else ends the session of a node that lost its power while it rested.
+        if self.world.config.node.resting.above_links == 0 {
+            (0..self.servers.len()).for_each(|at| self.world.send_keepalives(Host::Server(at)));
+        }
         self.eventually(TIDY_WITHIN, |sim| {
             sim.check_idle()?;
             sim.check_directories()?;

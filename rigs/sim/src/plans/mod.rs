@@ -306,11 +306,6 @@ impl Sim {
         for (index, addr) in blocks.into_iter().enumerate() {
             self.call(index % self.nodes.len(), addr, Op::Read)?;
         }
-        // Nothing else ends the session of a node that lost its power while it rested.
-        if self.world.config.node.resting.above_links == 0 {
-            (0..self.servers.len())
-                .for_each(|at| self.world.send_keepalives(crate::Host::Server(at)));
-        }
         self.await_clean_audit()
     }
 

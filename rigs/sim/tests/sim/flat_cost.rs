@@ -1,6 +1,6 @@
 //! What idle nodes send and keep, and what many shards cost a failover.
 
-use onecopy_sim::Fault::{Crash, Freeze};
+use onecopy_sim::Fault::{Crash, Freeze, PowerCut};
 use onecopy_sim::{Config, Host, Op, Sim, Verdict, ms};
 use onecopy_wire::ServerId;
 use onecopy_wire::session::{Placement, Source};
@@ -51,6 +51,20 @@ fn a_resting_node_holds_up_no_write_and_misses_none() {
         sim.repair().unwrap();
         assert_eq!(sim.read(0, BLOCK).unwrap().0, written);
         sim.finish().unwrap();
+    }
+}
+
+#[test]
+fn a_resting_node_that_loses_its_power_is_unlisted_by_a_recall_or_by_the_keepalive() {
+    for is_wanted in [true, false] {
+        let mut sim = at_rest(config()).unwrap();
+        sim.inject(&[PowerCut(N0)]).unwrap();
+        if is_wanted {
+            let began = sim.now();
+            sim.read(1, BLOCK).unwrap();
+            assert!(sim.now() - began < ms(100));
+        }
+        sim.await_clean_audit().unwrap();
     }
 }
 
