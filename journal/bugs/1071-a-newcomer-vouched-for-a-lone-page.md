@@ -14,6 +14,26 @@ with no comparison. A wrong page with a private seed would have passed, though t
 **Tests.** `a_newcomer_that_had_yet_to_get_a_block_does_not_vouch_for_it` and `and_the_mirror_itself_after_a_move_that_was_called_off`.
 The simulator's checker had made the same mistake: in seed 2114 it demanded that such a page be served beside a rotten mirror. It now demands that only if one of the pair had missed the write.
 
-**Cost.** A write that the mirror had missed needs `recover`, if neither present server has the note and some holder is new. Stores that 0.3.0 or 0.4.0 converted have none.
+**Cost.** A write that the mirror had missed needs `recover`, if neither the copy's holder nor a present server has the note, and some holder is new. Stores that 0.3.0 or 0.4.0 converted have none.
 
 **Left.** A server without the note cannot ask a holder that an accepted loss or a `restore` has taken off the shard's list.
+
+## The fix brought a form of 812 back
+
+**Found by** a second reading of the fix, and staged in the simulator. It was not run on real processes.
+
+The mirror was down under 0.2.0, and both servers were drained before it returned. No disk had a fault, yet its missed writes [stayed barred](812-a-lone-copy-was-barred-for-good.md).
+Only the two new disks searched for them, and neither had a note.
+
+An offer of an unconfirmed copy now carries its sender's note, in a field of version 6. So whoever searches decides as the copy's holder would.
+`also_if_both_servers_of_that_time_have_left` fails without that. `also_if_that_server_is_to_lead` passed before too.
+
+## Four seeds in which the block must stay barred
+
+| seed | what became of the other copy |
+|---|---|
+| 4000000213, 4000000380 and 5000000492, at 0aa68209 | Just before the conversion, one of the pair got an old disk without the shard, lost its files, or got an empty disk. Only a third server had missed the write. To take its word is this very bug. |
+| 2000005048 | One of the pair had lost the block with its index before the conversion, and the other's copy rotted after it. A third server has the one that is left. |
+
+In each, a fault took the copy that could have refuted the last one, and [115's rule](115-upgrades-refuse.md) bars such a page until `recover`.
+The checker now demands a lone page if one of the old pair missed the write, and the other has the intact copy or missed it too.

@@ -246,7 +246,8 @@ impl Sim {
             let image = self.servers[at].disk.durable.shard_mut(entry.shard);
             image.was_converted |= image.state != ShardState::default();
             let me = ServerId(at as u32);
-            image.partner_in_format_1 = entry.home.contains(&me).then(|| entry.partner_of(me));
+            let was_of_pair = image.was_converted && entry.home.contains(&me);
+            image.partner_in_format_1 = was_of_pair.then(|| entry.partner_of(me));
         }
         self.note_lone_copies();
     }

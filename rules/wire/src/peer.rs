@@ -11,7 +11,7 @@ use crate::map::{ShardEntry, Volumes};
 use crate::notes::{Note, Promise};
 use crate::receipts::{Receipts, WriteId};
 use crate::version::Since;
-use crate::{BlockAddr, Bytes, Checksum, Content, NodeId, ShardId, Term, Time, Version};
+use crate::{BlockAddr, Bytes, Checksum, Content, NodeId, ServerId, ShardId, Term, Time, Version};
 
 /// A message between partners.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,8 +76,8 @@ pub struct MergeListing {
 pub enum Supply<'a> {
     /// Its bytes, or none if it was discarded.
     Confirmed(#[serde(borrow)] Option<Content<'a>>),
-    /// Bytes that only a CRC vouches for.
-    Unconfirmed(#[serde(borrow)] Content<'a>),
+    /// Bytes that only a CRC vouches for, after the sender's partner in format 1, if it has noted one.
+    Unconfirmed(Since<6, Option<ServerId>>, #[serde(borrow)] Content<'a>),
     /// Its own bytes differed from another holder's, and nothing showed which were right.
     Disputed,
     /// It has another version, or cannot read this one.

@@ -109,12 +109,17 @@ impl Sim {
     fn is_alone(&self, addr: BlockAddr, version: Version) -> bool {
         let cells = self.holders_cells(addr, version);
         let copies = cells.iter().map(|&(_, it)| it).filter(|it| it.version == version);
-        let mut intact = copies.clone().filter(|it| it.harm.is_none() && !it.is_missing());
+        let is_intact = |it: &Cell| it.version == version && it.harm.is_none() && !it.is_missing();
+        let mut intact = copies.clone().filter(is_intact);
         let (Some(only), None) = (intact.next(), intact.next()) else { return false };
-        let was_missed = cells.iter().any(|&(image, cell)| {
+        let has_missed = |(image, cell): (&ShardImage, Cell)| {
             let has_kept = image.replaced(addr, version).next().is_some();
-            let was_of_pair = image.was_converted && image.partner_in_format_1.is_some();
-            was_of_pair && !has_kept && (cell.version < version || cell.is_missing())
+            image.was_converted && !has_kept && (cell.version < version || cell.is_missing())
+        };
+        // If the other of the pair has lost its copy, the one that is left was a second.
+        let was_missed = cells.iter().filter(|&&it| has_missed(it)).any(|(image, _)| {
+            let other = image.partner_in_format_1.map(|id| self.held_by(id, addr, version));
+            other.is_some_and(|it| has_missed(it) || is_intact(&it.1))
         });
         let is_contradicted = copies.clone().any(|it| matches!(it.harm, Some(Harm::Replaced(_))));
         let is_told_by_crc = only.stamp.is_some_and(|it| !it.ends_in_crc());
@@ -131,13 +136,16 @@ impl Sim {
     fn holders_cells(&self, addr: BlockAddr, version: Version) -> Vec<(&ShardImage, Cell)> {
         let entry = self.map().locate(addr);
         let holders = entry.sources_of(entry.home[0], &self.map().servers).chain([entry.home[0]]);
-        Vec::from_iter(FxHashSet::from_iter(holders).into_iter().map(|id| {
-            let image = self.servers[id.0 as usize].disk.durable.shard(entry.shard);
-            let cell = image.cell(addr);
-            // An undone write leaves the block missing, and its bytes in the version that was kept.
-            let mut kept = image.replaced(addr, version);
-            (image, kept.find(|it| cell.is_missing() && it.is_good()).unwrap_or(cell))
-        }))
+        let holders = FxHashSet::from_iter(holders).into_iter();
+        holders.map(|id| self.held_by(id, addr, version)).collect()
+    }
+
+    fn held_by(&self, id: ServerId, addr: BlockAddr, version: Version) -> (&ShardImage, Cell) {
+        let image = self.servers[id.0 as usize].disk.durable.shard(self.map().locate(addr).shard);
+        let cell = image.cell(addr);
+        // An undone write leaves the block missing, and its bytes in the version that was kept.
+        let mut kept = image.replaced(addr, version);
+        (image, kept.find(|it| cell.is_missing() && it.is_good()).unwrap_or(cell))
     }
 
     /// Whether its holders have it only from format 1, and no two of them agree undisputed.

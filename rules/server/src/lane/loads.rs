@@ -10,7 +10,6 @@ use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
 use crate::lane::shards::Shards;
 use crate::repair::search::{Bytes, Ended, LoadFailure, Wanted};
-use crate::repair::supply::supply_of;
 use crate::shard::{Role, Shard};
 
 impl Shards {
@@ -42,7 +41,7 @@ impl Shards {
         if let Purpose::Supply { to, is_confirmed } | Purpose::SupplyReplaced { to, is_confirmed } =
             purpose
         {
-            let supply = supply_of(loaded, is_confirmed);
+            let supply = cx.supply_of(self.id_of(addr), loaded, is_confirmed);
             if to != cx.host.me.server {
                 cx.tell_partner(self.id_of(addr), to, &PeerMessage::Supply(addr, version, supply));
             } else if let Some(shard) = self.of(addr) {

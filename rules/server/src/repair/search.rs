@@ -176,7 +176,7 @@ impl Repairs {
             cx.dispute(entry.shard, addr);
         }
         let condition = cx.disk.condition(entry.shard, addr);
-        if let Supply::Unconfirmed(content) = supply
+        if let Supply::Unconfirmed(partner, content) = supply
             && self.is_uncompared(condition, wanted)
         {
             let search = self.searches.get_mut(&wanted)?;
@@ -188,7 +188,8 @@ impl Repairs {
             let has_no_other =
                 has_missed || sender == cx.host.me.server || cx.is_missing(entry, wanted);
             // Its own kept version can second an offer, but is not stored as a repair.
-            let is_seconded = content.is_intact() && search.offers.note(sender, content.checksum);
+            let is_seconded =
+                content.is_intact() && search.offers.note(sender, partner.0, content.checksum);
             let is_only_copy = has_no_other && search.offers.is_never_mirrored(cx, entry);
             let is_taken_alone = search.rounds == ROUNDS
                 && !search.offers.contradict(content.checksum)
@@ -200,7 +201,7 @@ impl Repairs {
         }
         let bytes = match supply {
             Supply::Confirmed(content) => Some(content),
-            Supply::Unconfirmed(_) if condition.is_disputed() => {
+            Supply::Unconfirmed(..) if condition.is_disputed() => {
                 if sender != cx.host.me.server {
                     cx.tell_partner(
                         entry.shard,
@@ -210,7 +211,7 @@ impl Repairs {
                 }
                 None
             }
-            Supply::Unconfirmed(content) => Some(Some(content)),
+            Supply::Unconfirmed(_, content) => Some(Some(content)),
             Supply::Disputed | Supply::Nothing | Supply::Missed => None,
         };
         if let Some(content) = bytes.filter(|it| it.is_none_or(|content| content.is_intact())) {
@@ -304,7 +305,7 @@ impl Repairs {
     ) -> bool {
         let own = self.searches.get(&wanted).and_then(|search| search.unconfirmed);
         let differs = match supply {
-            Supply::Confirmed(Some(theirs)) | Supply::Unconfirmed(theirs) => {
+            Supply::Confirmed(Some(theirs)) | Supply::Unconfirmed(_, theirs) => {
                 own.is_some_and(|own| own != theirs.checksum && theirs.is_intact())
             }
             Supply::Disputed => true,

@@ -3,7 +3,8 @@
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::{PeerMessage, Supply};
-use onecopy_wire::{ServerId, Version};
+use onecopy_wire::version::Since;
+use onecopy_wire::{ServerId, ShardId, Version};
 
 use crate::disk::{Cause, Condition, Loaded};
 use crate::lane::host::Cx;
@@ -40,6 +41,16 @@ impl Cx<'_> {
         }
     }
 
+    pub fn supply_of<'a>(&self, shard: ShardId, it: Loaded<'a>, is_confirmed: bool) -> Supply<'a> {
+        match it.content() {
+            Some(Some(content)) if !is_confirmed => {
+                Supply::Unconfirmed(Since(self.disk.partner_in_format_1(shard)), content)
+            }
+            Some(content) => Supply::Confirmed(content),
+            None => Supply::Nothing,
+        }
+    }
+
     /// The condition of a version that this disk has only from before a write replaced it.
     pub fn replaced(&self, entry: &ShardEntry, (addr, version): Wanted) -> Option<Condition> {
         let flaw = self.disk.condition(entry.shard, addr).flaw;
@@ -72,13 +83,5 @@ impl Cx<'_> {
     /// Coordinators that have forgotten a term give its versions to other bytes.
     fn is_ahead_of(&self, entry: &ShardEntry) -> bool {
         self.disk.state(entry.shard).is_ahead_of(entry)
-    }
-}
-
-pub(crate) fn supply_of(loaded: Loaded<'_>, is_confirmed: bool) -> Supply<'_> {
-    match loaded.content() {
-        Some(Some(content)) if !is_confirmed => Supply::Unconfirmed(content),
-        Some(content) => Supply::Confirmed(content),
-        None => Supply::Nothing,
     }
 }

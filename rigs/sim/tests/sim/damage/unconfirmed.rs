@@ -1,5 +1,7 @@
 //! Blocks that the store's format 1 left with only a CRC.
 
+use onecopy_sim::{Fault, Host};
+
 use super::*;
 
 fn migrate(sim: &mut Sim, servers: &[usize]) -> Verdict {
@@ -363,6 +365,33 @@ fn and_the_server_that_has_taken_its_place_if_it_starts_late() -> Verdict {
         }
     }
     Ok(())
+}
+
+/// A new disk has no note of the old pair, and has to go by that of the copy's holder.
+fn move_before_the_mirror_starts(config: Config, moves: &[Fault], to: [usize; 2]) -> Verdict {
+    let (mut sim, barred) = with_missed_writes(filled(config)?)?;
+    sim.inject(&[&[Start(S0)], moves].concat())?;
+    sim.run_to(|sim| to.iter().all(|&at| sim.in_sync().contains(&Host::Server(at))))?;
+    sim.run_for(ms(15_000))?;
+    sim.inject(&[Start(S1)])?;
+    sim.run_for(ms(30_000))?;
+    assert_eq!(sim.lost_blocks(), barred);
+    for addr in blocks().filter(|it| !barred.contains(it)) {
+        assert!(to.iter().all(|at| sim.good_holders(addr).contains(at)), "{addr:?}");
+        assert!(matches!(scan(&mut sim, addr)?, Done::Read(..)), "{addr:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn also_if_that_server_is_to_lead() -> Verdict {
+    let config = Config { homes: vec![[1, 0].map(ServerId)], ..config_with_spare() };
+    move_before_the_mirror_starts(config, &[Drain(2), Replace(1, 2)], [0, 2])
+}
+
+#[test]
+fn also_if_both_servers_of_that_time_have_left() -> Verdict {
+    move_before_the_mirror_starts(Config { servers: 4, ..config() }, &[Drain(1), Drain(0)], [2, 3])
 }
 
 #[test]

@@ -22,19 +22,31 @@ pub(super) fn is_told_by_crc(content: Content<'_>) -> bool {
         && Guard::LoneCrcIsBarred.holds())
 }
 
+struct Offer {
+    sender: ServerId,
+    /// Its partner in format 1, by its own note.
+    partner: Option<ServerId>,
+    checksum: Checksum,
+}
+
 #[derive(Default)]
 pub(super) struct Offers {
-    copies: SmallVec<[(ServerId, Checksum); 2]>,
+    copies: SmallVec<[Offer; 2]>,
     /// Those who have said that the write never reached them.
     missed_by: SmallVec<[ServerId; 2]>,
 }
 
 impl Offers {
     /// Says whether another server has offered the same bytes.
-    pub fn note(&mut self, sender: ServerId, checksum: Checksum) -> bool {
-        self.copies.retain(|(server, _)| *server != sender);
-        let is_seconded = self.copies.iter().any(|&(_, other)| other == checksum);
-        self.copies.push((sender, checksum));
+    pub fn note(
+        &mut self,
+        sender: ServerId,
+        partner: Option<ServerId>,
+        checksum: Checksum,
+    ) -> bool {
+        self.copies.retain(|it| it.sender != sender);
+        let is_seconded = self.copies.iter().any(|it| it.checksum == checksum);
+        self.copies.push(Offer { sender, partner, checksum });
         is_seconded
     }
 
@@ -46,13 +58,14 @@ impl Offers {
 
     /// No second copy was lost, as there never was one. Any kill or resync leaves such writes.
     ///
-    /// Only the two servers of that time can say so: a newcomer has missed writes that both had. A
-    /// disk that does not know them must hear every holder, which it cannot during a move.
-    /// An empty one never decides, as it may have replaced the second copy.
+    /// Only the two servers of that time can say so: a newcomer has missed writes that both had. This
+    /// disk's note names them, or that of the copy's holder. Without one it must hear every holder,
+    /// which it cannot during a move, nor if it is empty and may have replaced the second copy.
     pub fn is_never_mirrored(&self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
         let has_missed = |id| self.missed_by.contains(&id);
         let is_pair_heard = (cx.disk.partner_in_format_1(entry.shard))
-            .is_some_and(|id| has_missed(id) || self.has(id) && has_missed(cx.host.me.server));
+            .is_some_and(|id| has_missed(id) || self.has(id) && has_missed(cx.host.me.server))
+            || self.copies.iter().any(|it| it.partner.is_some_and(has_missed));
         let are_all_heard = cx.disk.was_converted(entry.shard)
             && entry.newcomer.is_none()
             && cx.host.sources(entry).all(|id| has_missed(id) || self.has(id));
@@ -65,16 +78,16 @@ impl Offers {
     }
 
     pub fn has(&self, sender: ServerId) -> bool {
-        self.copies.iter().any(|&(server, _)| server == sender)
+        self.copies.iter().any(|it| it.sender == sender)
     }
 
     pub fn contradict(&self, own: Checksum) -> bool {
-        self.copies.iter().any(|&(_, other)| other != own)
+        self.copies.iter().any(|it| it.checksum != own)
     }
 
     /// Whether this disk's unconfirmed bytes may be used, given that no offer contradicts them.
     pub fn clear_own(&self, cx: &Cx<'_>, entry: &ShardEntry, own: Content<'_>) -> bool {
-        self.copies.iter().any(|&(server, _)| server != cx.host.me.server)
+        self.copies.iter().any(|it| it.sender != cx.host.me.server)
             || self.is_never_mirrored(cx, entry) && is_told_by_crc(own)
             || !Guard::LoneCrcIsBarred.holds()
             || !Guard::UnconfirmedIsCompared.holds()
