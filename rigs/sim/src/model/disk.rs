@@ -405,10 +405,11 @@ impl Disk for SimDisk {
 
     fn write_and_read_back(&mut self, shard: ShardId, addr: BlockAddr, it: Content<'_>, tag: u64) {
         self.check_owner(shard);
-        let cell = Cell::of(Version::ZERO, Some(it));
+        // A trial may make its bytes up. Like any that no caller wrote, they must never be stored.
+        let cell = Cell { stamp: Stamp::of(it.bytes.0).or(Some(Stamp::DIRTY)), ..Cell::default() };
         let refusal = || format!("a spare copy of {addr:?} is damaged, or has no room");
         self.spare_reads.insert((self.lane, tag), (shard, it.checksum));
-        self.judge(ensure(cell.is_good() && self.has_room(), Promise::Contract, refusal));
+        self.judge(ensure(it.is_intact() && self.has_room(), Promise::Contract, refusal));
         self.start_read(addr, cell, tag);
     }
 

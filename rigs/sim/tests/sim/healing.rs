@@ -68,30 +68,19 @@ fn nor_does_it_bury_a_disk_that_slows_down() -> Verdict {
     })
 }
 
-fn with_all_blocks_lost() -> Verdict<Sim> {
+/// It may only be misreading them, and `recover` spares a suspect disk's copies.
+#[test]
+fn a_disk_whose_blocks_are_all_lost_leads_again_with_no_write_and_stays_suspect() -> Verdict {
     let mut sim = Sim::healthy(config())?;
     fill(&mut sim, 40)?;
     sim.excuse(&[Failure::Corrupt]);
     sim.inject(&[Wear(0, Worn::Rot(100)), Wear(0, Worn::Migrate), Wear(1, Worn::Migrate)])?;
     sim.repair()?;
     sim.run_to(|sim| sim.status(0).is_some_and(|it| it.fails_reads))?;
-    sim.run_for(ms(10_000)).map(|()| sim)
-}
-
-/// `recover` goes by that verdict, as the disk may only be misreading them.
-#[test]
-fn a_disk_whose_blocks_are_all_lost_counts_as_failing_until_it_gives_a_write_back() -> Verdict {
-    let mut sim = with_all_blocks_lost()?;
-    assert!(sim.status(0).is_some_and(|it| it.fails_reads));
-    sim.write(0, BLOCK, Placement::Uncached)?;
-    sim.await_health()
-}
-
-// A known issue, which follows from that.
-#[test]
-#[should_panic(expected = "does not become healthy")]
-fn it_leads_again_with_no_write() {
-    with_all_blocks_lost().unwrap().await_health().unwrap();
+    sim.run_for(ms(10_000))?;
+    sim.await_health()?;
+    assert!(sim.status(0).is_some_and(|it| it.is_suspect));
+    Ok(())
 }
 
 #[test]

@@ -186,7 +186,15 @@ impl Cx<'_> {
     fn try_damaged(&mut self, entries: &[&ShardEntry], choice: u64) -> bool {
         let is_wanted = self.disk.is_suspect() && Guard::ReadsClearOwnKind.holds();
         let damaged = is_wanted.then(|| self.some_block(entries, choice, Some(Cause::Unreadable)));
-        damaged.flatten().inspect(|&it| self.try_block(it, Purpose::TrialOfDamaged)).is_some()
+        let Some(it @ (entry, block)) = damaged.flatten() else { return false };
+        self.try_block(it, Purpose::TrialOfDamaged);
+        // Lost blocks never read and no repair brings a specimen, so nothing else could clear the disk.
+        let device = &self.host.health.device;
+        if device.reads().is_failing() && device.trials.specimen.is_none() {
+            let bytes = std::array::from_fn(|at| mix(choice ^ at as u64) as u8);
+            self.keep_specimen(entry.shard, block.addr, Content::of(&bytes));
+        }
+        true
     }
 
     fn try_block(&mut self, (entry, block): (&ShardEntry, Stored), purpose: Purpose) {

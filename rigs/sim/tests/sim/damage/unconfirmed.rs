@@ -47,8 +47,6 @@ fn two_unconfirmed_copies_that_differ_are_both_damaged_even_in_a_move() -> Verdi
         sim.run_to(|sim| sim.map().has_retired(ServerId(1)))?;
         assert_eq!(damage(&mut sim, 0).lost, BLOCKS);
         blocks().try_for_each(|addr| scan(&mut sim, addr).map(drop))?;
-        // A disk on which no block reads counts as failing, and does not lead again until one does.
-        sim.write(0, block(1), Placement::Uncached)?;
         sim.finish()
     };
     needs(Guard::UnconfirmedIsCompared, Promise::Saved, || drain_beside(0));
