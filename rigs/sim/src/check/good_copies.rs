@@ -72,7 +72,10 @@ impl Sim {
         for at in 0..self.servers.len() {
             if self.map().servers.standing(ServerId(at as u32)).is_given_up() {
                 // It may have been away since before the others were converted.
-                let cells = self.servers[at].disk.durable.cells().into_iter();
+                let image = &self.servers[at].disk.durable;
+                let cells = image.cells().into_iter().filter(|(shard, _, cell)| {
+                    cell.condition.is_unconfirmed || !image.shard(*shard).was_converted
+                });
                 let held = FxHashSet::from_iter(cells.map(|(_, addr, cell)| (addr, cell.version)));
                 let old = (0..self.servers.len()).flat_map(|it| self.unconfirmed_on(it));
                 let copies = Vec::from_iter(old.filter(|it| held.contains(it)));

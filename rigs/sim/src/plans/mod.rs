@@ -162,11 +162,21 @@ impl Add for Totals {
 
 /// Runs one seed. With `trace` it prints every step.
 pub fn run_seed(seed: u64, trace: bool) -> Verdict<Totals> {
+    run_in_lanes(seed, trace, |config| config)
+}
+
+/// The same in no upgrade, and with lanes that take one message in each round.
+pub fn run_seed_unbatched(seed: u64, trace: bool) -> Verdict<Totals> {
+    let version = ClusterVersion::NEWEST;
+    run_in_lanes(seed, trace, |config| Config { has_long_rounds: false, version, ..config })
+}
+
+fn run_in_lanes(seed: u64, trace: bool, adjust: impl FnOnce(Config) -> Config) -> Verdict<Totals> {
     run(
         seed,
         trace,
         |config| {
-            config
+            adjust(config)
                 .with_lanes(&mut Dice::new(!seed))
                 .with_compression(&mut Dice::new(seed ^ 1 << 59))
                 .with_limits(&mut Dice::new(seed ^ 1 << 57))
@@ -178,7 +188,7 @@ pub fn run_seed(seed: u64, trace: bool) -> Verdict<Totals> {
     )
 }
 
-/// The same, with one lane in every server, no shards added for more, no contenders and no
+/// As [`run_seed`], with one lane in every server, no shards added for more, no contenders and no
 /// read-ahead.
 pub fn run_seed_in_one_lane(seed: u64, trace: bool) -> Verdict<Totals> {
     run(seed, trace, |config| config, |load| load)
@@ -191,7 +201,10 @@ fn run(
     add_load: impl FnOnce(Load) -> Load,
 ) -> Verdict<Totals> {
     let dice = &mut Dice::new(seed);
-    let mut config = adjust(Config { trace, ..Config::draw(dice) });
+    // A fifth are in an upgrade, which some finalize on the way.
+    let version =
+        if (seed / 20) % 5 == 4 { ClusterVersion::OLDEST } else { ClusterVersion::NEWEST };
+    let mut config = adjust(Config { trace, version, ..Config::draw(dice) });
     config.seal_delay = config.sync_delay;
     if Plan::of(seed) == Plan::Attachments {
         config.engines = dice.pick(&[1, 2, 2, 3]);
@@ -203,11 +216,8 @@ fn run(
     if (seed / 20) % 4 == 3 {
         config.first_version = LAST_TERM_OF_FORMAT_1;
     }
-    // A fifth are in an upgrade, which some finalize on the way.
-    let upgrade = ((seed / 20) % 5 == 4).then(|| Dice::new(seed ^ 1 << 55).up_to(ms(30_000)));
-    if upgrade.is_some() {
-        config.version = ClusterVersion::OLDEST;
-    }
+    let upgrade = (config.version < ClusterVersion::NEWEST)
+        .then(|| Dice::new(seed ^ 1 << 55).up_to(ms(30_000)));
     let load = add_load(Load::draw(dice, &config));
     if trace {
         println!("{:?}\n{config:?}\n{load:?}", Plan::of(seed));

@@ -37,10 +37,13 @@ fn an_evicted_block_lands_in_ram_and_leaves_it_when_read_back() -> Verdict {
 /// enough to make even a running holder late.
 #[test]
 fn flash_is_asked_for_a_held_block_only_once_its_holder_is_late() -> Verdict {
+    let config = Config { network_delay: us(10), read_delay: us(1), ..config() };
+    let mut sim = Sim::healthy(Config { has_long_rounds: false, ..config.clone() })?;
+    let version = sim.write(0, BLOCK, Placement::Keep)?;
+    assert_eq!(sim.read(1, BLOCK)?, (version, Source::Peer));
     let mut from_peer = 0;
     for seed in 0..20 {
-        let config = Config { seed, network_delay: us(10), read_delay: us(1), ..config() };
-        let mut sim = Sim::healthy(config)?;
+        let mut sim = Sim::healthy(Config { seed, ..config.clone() })?;
         let version = sim.write(0, BLOCK, Placement::Keep)?;
         let asked = sim.now();
         let is_from_peer = sim.read(1, BLOCK)? == (version, Source::Peer);

@@ -23,6 +23,7 @@ mod flat_cost;
 mod guards;
 #[cfg(debug_assertions)]
 mod healing;
+#[cfg(debug_assertions)]
 mod hot_rows;
 #[cfg(debug_assertions)]
 mod lanes;

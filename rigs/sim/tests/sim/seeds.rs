@@ -2,7 +2,7 @@
 
 use onecopy_sim::{
     Config, Fault, Host, Load, Path, Plan, Sim, Totals, Verdict, ms, run_seed,
-    run_seed_in_one_lane, scale,
+    run_seed_in_one_lane, run_seed_unbatched, scale,
 };
 use onecopy_wire::ServerId;
 use rayon::prelude::*;
@@ -174,6 +174,7 @@ fn seeds_that_once_failed_pass() {
         if let Err(violation) = run_seed_in_one_lane(seed, false) {
             panic!("{violation}\nsee it with `cargo run -p onecopy-sim replay {seed} --one-lane`");
         }
+        run_seed_unbatched(seed, false).unwrap_or_else(|it| panic!("{seed}, unbatched: {it}"));
     });
 }
 
