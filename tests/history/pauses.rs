@@ -189,6 +189,7 @@ fn a_restarted_server_waits_for_the_partner_that_it_had_proposed() {
     cluster.restart(server(1)).unwrap();
     let volume = cluster.client(0).volume("v").unwrap().with_timeout(Duration::from_secs(5));
     assert!(volume.read_many(BLOCKS).is_err(), "it went on alone");
+    assert_eq!(status(cluster.file()).verdict, onecopy_inspect::Verdict::Unavailable);
     eventually("server 1 says why it waits", || {
         let log = fs::read_to_string(cluster.log_path(server(1))).unwrap();
         log.contains("`onecopy declare-lost 0`")
