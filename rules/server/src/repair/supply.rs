@@ -16,7 +16,9 @@ impl Cx<'_> {
         let condition = self.disk.condition(entry.shard, addr);
         let purpose = if let Some(replaced) = self.replaced(entry, (addr, version)) {
             Purpose::SupplyReplaced { to, is_confirmed: !replaced.is_unconfirmed }
-        } else if self.has_missed(entry, (addr, version)) {
+        } else if self.has_missed(entry, (addr, version))
+            || self.will_miss(entry, to, (addr, version))
+        {
             let missed = PeerMessage::Supply(addr, version, Supply::Missed);
             return self.tell_partner(entry.shard, to, &missed);
         } else if self.disk.version(entry.shard, addr) != version || self.is_ahead_of(entry) {
@@ -70,6 +72,15 @@ impl Cx<'_> {
             Version::ZERO => was_converted,
             own => own < version || self.disk.condition(entry.shard, addr).is_unconfirmed,
         }
+    }
+
+    /// Whether it has a later write than the primary that asks, which a resync will undo.
+    fn will_miss(&self, entry: &ShardEntry, asker: ServerId, (addr, version): Wanted) -> bool {
+        entry.primary.is_some_and(|it| it.server == asker)
+            && !entry.in_sync().any(|it| it == self.host.me)
+            && self.disk.was_converted(entry.shard)
+            && !self.is_ahead_of(entry)
+            && self.disk.version(entry.shard, addr) > version
     }
 
     /// Whether this disk was told of that version, and has no bytes of it.
