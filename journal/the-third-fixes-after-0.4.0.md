@@ -29,7 +29,7 @@ It did not try the others.
 
 ## Checked
 
-- 100,000 seeds passed at 69804445. Batching is on in all, and a fifth have a map of version 5.
+- 100,000 seeds passed at 69804445, and again with the rules of 6260c884. Batching is on in all, and a fifth have a map of version 5.
 - Real clusters of all four releases were upgraded to 2c5077b8 by the changelog's steps, but for PostgreSQL's, the backup of step 12, and steps 13 and 14. That of a2ec272c ran under load, and went back and forth.
   `promises_hold_through_an_upgrade` passed from a2ec272c to fd770efb.
 - PostgreSQL kept all 79,451 confirmed commits of 100 rounds of faults at 2c5077b8.
@@ -39,7 +39,7 @@ It did not try the others.
 
 ## Not checked
 
-- No new tester has tried 1071 to 1073, 1076, 1085, 1086, 1089, 1095, 805's last fix or 1074's second one.
+- No new tester has tried 1018, 1062 to 1065, 1071 to 1073, 1076, 1085, 1086, 1089, 1095, 805's last fix or 1074's second one.
 - The new cases of the coordinators and of `recover` ran two to eight times, not 20.
 - 1071 to 1073, 1085, 1089 and 453 were staged only in the simulator.
 
@@ -51,6 +51,7 @@ It did not try the others.
 
 ## Leads
 
+- PostgreSQL's agent completes WAL groups before it checks for an accepted loss, so a commit may be answered after one.
 - After `clear-suspect`, `recover` believes a disk that still misreads.
 - On a full btrfs, a running server once exited as it could not write `map.known`.
 - With journal pages spoiled on both disks, blocks stayed lost after an accepted loss. Whether a disk still had them was not checked.

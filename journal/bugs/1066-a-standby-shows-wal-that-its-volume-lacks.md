@@ -6,3 +6,6 @@
 - **Fix.** A snapshot on a standby, and `pg_last_wal_replay_lsn()`, wait until the volume has what was replayed. The wait can be cancelled. Having replay wait at each commit was rejected, as it would cost each a write's round trip.
 - **Test.** `tests/cases/run 1066`, which fails without the fix.
 - **Cost.** While a standby replays an archive, a new snapshot waits for one write. Streamed WAL is stored before it is replayed, so it causes no wait.
+
+**Left.** A test of this fix found a form in a new timeline's first segment, before the switch point: `wal/files.rs` drops the pieces that it holds back. A standby showed 100 rows, and had none once rebuilt.
+No fix was tried. `pg_standby_shows_a_new_timelines_first_segment.py` is expected to fail.
