@@ -53,10 +53,14 @@ Only leases and answers start that time, so an outage of the coordinators ends n
 
 Neither was built.
 
-**Tests.** `a_node_that_hears_only_a_revoked_server_refuses_it` was the expected failure. It now reads for 15 s, where it slept for 5.
+**Tests.** `a_node_that_hears_only_a_revoked_server_refuses_it` was the expected failure. It now reads for 13 s, where it slept for 5, and `an_idle_node_that_hears_only_a_revoked_server_refuses_it` sleeps for 13.
 `a_node_that_is_cut_from_the_coordinators_goes_on_with_one_true_server` fails without the tunnel.
 
 **Cost.** One query of version 6. A node that is cut from the coordinators makes two handshakes for each of them about every 3 s.
 It stops if most of the coordinators that it knows are replaced during the cut.
+
+**Left.** A second reader asked for the idle test, which showed that a node with no lease to renew is not served, so its time does not start. After 13 s of sleep it believed the key for 9 s more, in 4 of 4 runs.
+`an_idle_node_that_holds_no_block_refuses_such_a_server` is expected to fail. Probing the servers would not help, since a thief can refuse as a true server does in an outage.
+Counting from the last majority would close it. But a true server can serve before its node hears the coordinators again, so every long outage or pause would end connections and empty caches. That was not built.
 
 **`status`** names a revoked server again while the coordinators are down. A server's status has its signed revocations, which count only then. The test is `the_tools_name_a_revoked_server_while_the_coordinators_are_down`.

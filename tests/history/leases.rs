@@ -101,6 +101,9 @@ fn a_pair_that_is_cut_off_with_its_node_answers_nothing_once_both_are_declared_l
 
 /// Longer than a node believes servers for which no majority vouches.
 const UNVOUCHED: Duration = Duration::from_secs(15);
+/// The longest that the manual lets it believe them.
+#[cfg(debug_assertions)]
+const BELIEVED: Duration = Duration::from_secs(13);
 
 #[test]
 fn a_node_that_is_cut_from_the_coordinators_goes_on_with_one_true_server() {
@@ -122,7 +125,30 @@ fn a_node_that_is_cut_from_the_coordinators_goes_on_with_one_true_server() {
 #[cfg(debug_assertions)]
 #[test]
 fn a_node_that_hears_only_a_revoked_server_refuses_it() {
-    assert_revoked_server_is_refused_within(Duration::from_secs(13));
+    assert_revoked_server_is_refused_after(|inside| {
+        let (began, brief) = (Instant::now(), inside.clone().with_timeout(LEASE / 100));
+        while began.elapsed() < BELIEVED {
+            drop(brief.read(0));
+            thread::sleep(LEASE / 100);
+        }
+    });
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn an_idle_node_that_hears_only_a_revoked_server_refuses_it() {
+    assert_revoked_server_is_refused_after(|_| thread::sleep(BELIEVED));
+}
+
+/// A known issue: it needs no lease, so its time starts only with its next call.
+#[cfg(debug_assertions)]
+#[test]
+#[should_panic(expected = "it believes a revoked key")]
+fn an_idle_node_that_holds_no_block_refuses_such_a_server() {
+    assert_revoked_server_is_refused_after(|inside| {
+        inside.evict(0);
+        thread::sleep(BELIEVED);
+    });
 }
 
 /// A known issue: the node first allows for a dial and a tunnel.
@@ -130,11 +156,11 @@ fn a_node_that_hears_only_a_revoked_server_refuses_it() {
 #[test]
 #[should_panic(expected = "it believes a revoked key")]
 fn a_node_refuses_such_a_server_within_four_leases() {
-    assert_revoked_server_is_refused_within(LEASE * 4);
+    assert_revoked_server_is_refused_after(|_| thread::sleep(LEASE * 4));
 }
 
 #[cfg(debug_assertions)]
-fn assert_revoked_server_is_refused_within(limit: Duration) {
+fn assert_revoked_server_is_refused_after(wait: impl FnOnce(&Volume)) {
     let mut cluster = filled(TestCluster::start(2));
     let (route, mut rack) = (Route::new(), cluster.file().clone());
     rack.coordinators.iter_mut().for_each(|it| it.address = route.to(it.address.clone()));
@@ -145,16 +171,17 @@ fn assert_revoked_server_is_refused_within(limit: Duration) {
     cluster.settle();
     cluster.kill(server(0));
     write(&cluster, "v", 2);
-    let (_node, inside) = reader(&rack, 2);
+    let (node, inside) = reader(&rack, 2);
+    eventually("it holds a block", || inside.read(0).is_ok() && node.counters().local_hits > 0);
 
     route.cut();
     let serial = cluster.file().credential_of(server(1)).unwrap().serial();
     Control::new(cluster.file()).revoke(serial).unwrap();
-    let began = Instant::now();
-    while began.elapsed() < limit && inside.read(0).is_ok() {
-        thread::sleep(LEASE / 10);
-    }
-    let is_believed = [0, 1].into_iter().any(|it| inside.read(it).is_ok());
+    wait(&inside);
+    let is_believed = thread::scope(|scope| {
+        let other = scope.spawn(|| inside.read(1).is_ok());
+        inside.read(0).is_ok() || other.join().unwrap()
+    });
     drop(stop);
     thief.join().unwrap().unwrap();
     assert!(!is_believed, "it believes a revoked key");

@@ -159,8 +159,7 @@ fn or_is_declared_lost() {
 }
 
 /// What server 1 and the coordinators hold is the same as if server 0 had joined, led and been forgotten.
-#[test]
-fn a_restarted_server_waits_for_the_partner_that_it_had_proposed() {
+fn stopped_after_proposing_server_0() -> TestCluster {
     let mut cluster = filled(TestCluster::start(2));
     let mut file = cluster.file().clone();
     file.resync_rate = 256 << 10;
@@ -176,8 +175,24 @@ fn a_restarted_server_waits_for_the_partner_that_it_had_proposed() {
     eventually("it has ended", || status(cluster.file()).resyncs.is_empty());
     cluster.terminate(server(1)).unwrap();
     cluster.kill(server(0));
+    cluster
+}
 
-    // The coordinators' own wait ends, and server 1 does not hear of it.
+#[test]
+fn a_restarted_server_waits_for_the_partner_that_it_had_proposed() {
+    let mut cluster = stopped_after_proposing_server_0();
+    cluster.restart(server(1)).unwrap();
+    COORDINATORS.into_iter().for_each(|role| cluster.restart(role).unwrap());
+    let volume = cluster.client(0).volume("v").unwrap().with_timeout(Duration::from_secs(5));
+    assert!(volume.read_many(BLOCKS).is_err(), "it went on alone");
+    crate::expect_warning(&cluster, "server-awaited", "server 0");
+    cluster.onecopy("declare-lost 0 --yes").ok();
+    expect(&cluster, "v", 2);
+}
+
+#[test]
+fn it_waits_for_that_partner_though_the_coordinators_no_longer_do() {
+    let mut cluster = stopped_after_proposing_server_0();
     COORDINATORS.into_iter().for_each(|role| cluster.restart(role).unwrap());
     crate::expect_warning(&cluster, "server-awaited", "server 0");
     cluster.restart(server(0)).unwrap();
