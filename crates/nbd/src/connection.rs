@@ -138,6 +138,7 @@ impl Connection {
     /// Fails, unless the client said `DISC` and others can be made to wait for its writes.
     fn outlast_client(&mut self) -> io::Result<()> {
         self.has_hung_up = true;
+        self.jobs.abandon_reads();
         // One that has only stopped reading must count as gone for the others too.
         let _ = self.stream.shutdown(Shutdown::Both);
         let goes_on = self.place.is_some()
@@ -161,13 +162,18 @@ impl Connection {
             self.place.as_ref().filter(|_| self.inbound.has_bytes()).and_then(Place::ahead);
         while !self.is_ending
             && self.ahead.is_none()
-            && let Some((header, payload)) = self.inbound.next(|it| self.outbound.admit(it))?
+            && let Some((header, payload)) = self.inbound.next(|it| match self.has_hung_up {
+                // Reads that nobody awaits take no room, and those that have some keep no write out.
+                true => !it.command.writes() || self.outbound.admit(it, !self.jobs.has_writes()),
+                false => self.outbound.admit(it, false),
+            })?
         {
             self.has_written |= header.command.writes();
             match header.range(self.size) {
                 _ if header.command == Command::Disconnect => {
                     (self.is_ending, self.has_said_disc) = (true, true)
                 }
+                _ if self.has_hung_up && !header.command.writes() => {}
                 Ok(_) if self.is_read_only && header.command.writes() => {
                     self.outbound.push(&header, Err(Errno::Forbidden));
                 }

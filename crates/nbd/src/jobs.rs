@@ -26,7 +26,7 @@ use crate::outbound::Outbound;
 use crate::runs::Runs;
 use crate::thin::Thin;
 
-/// The most pieces of one connection that are under way.
+/// The most pieces of one connection that are under way, apart from as many of abandoned reads.
 const DEPTH: usize = 256;
 /// Why the queue is never full.
 const ONE_AT_A_TIME: &str = "a piece has one operation at a time";
@@ -52,12 +52,13 @@ pub struct Jobs {
     pieces: Slab<Piece>,
     patches: FxHashMap<u64, Patches>,
     settled: FxHashSet<ShardId>,
+    wants_reads: bool,
 }
 
 impl Jobs {
     /// Nothing more is written once `socket` has been hung up.
     pub fn new(gateway: &Gateway, socket: OwnedFd) -> Result<Self, Error> {
-        let mut queue = gateway.volume.client().queue(DEPTH)?;
+        let mut queue = gateway.volume.client().queue(2 * DEPTH)?;
         queue.tie_to(socket);
         Ok(Self {
             volume: gateway.volume.clone(),
@@ -70,6 +71,7 @@ impl Jobs {
             pieces: Slab::new(),
             patches: FxHashMap::default(),
             settled: FxHashSet::default(),
+            wants_reads: true,
         })
     }
 
@@ -97,6 +99,11 @@ impl Jobs {
         self.turns.push_back(self.jobs.insert(job));
     }
 
+    /// No more of them starts, and those that are stuck hold up no write.
+    pub fn abandon_reads(&mut self) {
+        self.wants_reads = false;
+    }
+
     pub fn has_writes(&self) -> bool {
         self.jobs.iter().any(|(_, job)| job.header.command.writes())
     }
@@ -113,10 +120,12 @@ impl Jobs {
     /// Does what can be done without waiting, and returns whether there was anything.
     pub fn advance(&mut self, replies: &mut Outbound) -> bool {
         let mut progressed = false;
-        while self.pieces.len() < DEPTH
+        while self.pieces.len() < if self.wants_reads { DEPTH } else { 2 * DEPTH }
             && let Some(job) = self.turns.pop_front()
         {
-            self.start_piece(job, replies);
+            if self.wants_reads || self.jobs[job].header.command.writes() {
+                self.start_piece(job, replies);
+            }
             progressed = true;
         }
         while self.queue.in_flight() > 0

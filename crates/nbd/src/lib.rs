@@ -99,6 +99,8 @@ pub enum Error {
     Thread(io::Error),
     #[error("cannot watch for signals: {0}")]
     Signals(io::Error),
+    #[error("cannot watch for clients that hang up: {0}")]
+    HangUps(io::Error),
     #[error("cannot write the trace: {0}; give --record a new file on a disk with room")]
     Record(io::Error),
     #[error(transparent)]
@@ -140,6 +142,7 @@ pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Re
     let mut file = file.clone();
     file.learn_servers(&map.servers);
     let listings = Listings::start(file.clone(), volume.clone()).map_err(Error::Thread)?;
+    let line = options.exclusive.then(Line::new).transpose().map_err(Error::HangUps)?;
     let attach = || Tenancy::begin((&file, &volume), &options.socket, patience);
     let tenancy = options.exclusive.then(attach).transpose()?;
     let gateway = Arc::new(Gateway {
@@ -149,20 +152,21 @@ pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Re
         timeout: options.timeout,
         spin: file.poll,
         register: tenancy.as_ref().map(|it| it.register.clone()),
-        line: options.exclusive.then(Arc::default),
+        line,
         is_stopping: AtomicBool::new(false),
     });
     let shared = Arc::clone(&gateway);
     thread::spawn(move || accept(&listener, &shared));
     on_ready();
     signals.forever().next();
-    drop(socket_file);
     if let Some(line) = &gateway.line {
         line.drain(patience);
     }
     gateway.is_stopping.store(true, SeqCst);
     client.close();
     let released = tenancy.map_or(Ok(()), Tenancy::end);
+    // Until now it kept the next gateway from the note.
+    drop(socket_file);
     recording.map_or(Ok(()), Recording::finish).map_err(Error::Record)?;
     released
 }
@@ -170,7 +174,7 @@ pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Re
 fn accept(listener: &UnixListener, gateway: &Arc<Gateway>) {
     // Each connection's thread holds one count.
     let places = Arc::new(());
-    for stream in listener.incoming() {
+    for stream in listener.incoming().filter(|_| !gateway.is_stopping.load(SeqCst)) {
         if Arc::strong_count(&places) > MAX_CONNECTIONS {
             tracing::warn!("refused a connection, as {MAX_CONNECTIONS} are open; close some");
             continue;

@@ -4,17 +4,31 @@
 //! that has gone, as long as the requests that came after the hang-up wait for them.
 
 use std::io;
+use std::mem::MaybeUninit;
 use std::net::Shutdown;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 
-/// The connections, oldest first.
+use crate::MAX_CONNECTIONS;
+
+pub struct Line {
+    /// An epoll set, which keeps their order however late it is asked.
+    hang_ups: OwnedFd,
+    members: Mutex<Members>,
+}
+
 #[derive(Default)]
-pub struct Line(Mutex<Vec<Arc<Member>>>);
+struct Members {
+    present: Vec<Arc<Member>>,
+    /// In the order in which their clients hung up.
+    gone: Vec<Arc<Member>>,
+}
 
 pub struct Member {
     client: UnixStream,
@@ -30,39 +44,55 @@ pub struct Place {
 }
 
 impl Line {
+    pub fn new() -> io::Result<Arc<Self>> {
+        let hang_ups = epoll::create(CreateFlags::CLOEXEC)?;
+        Ok(Arc::new(Self { hang_ups, members: Mutex::default() }))
+    }
+
     pub fn join(self: &Arc<Self>, client: &UnixStream) -> io::Result<Place> {
         let (life, other_end) = UnixStream::pair()?;
         let member = Arc::new(Member { client: client.try_clone()?, life: other_end });
-        self.members().push(member.clone());
+        let mut members = self.members();
+        // A hang-up is reported whatever the interest.
+        epoll::add(&self.hang_ups, &member.client, member.key(), EventFlags::ONESHOT)?;
+        members.present.push(member.clone());
         Ok(Place { line: self.clone(), member, life })
     }
 
     /// Waits for the connections whose clients have gone, but not past `patience`.
     pub fn drain(&self, patience: Duration) {
-        let (members, start) = (self.members().clone(), Instant::now());
-        for member in members.iter().filter(|it| it.has_gone()) {
-            hangs_up(&member.life, patience.saturating_sub(start.elapsed()));
+        let (gone, start) = (self.members().gone.clone(), Instant::now());
+        for member in gone {
+            let within = Timespec::try_from(patience.saturating_sub(start.elapsed())).ok();
+            let mut life = [PollFd::new(&member.life, PollFlags::empty())];
+            retry_on_intr(|| poll(&mut life, within.as_ref())).expect("the socket is open");
         }
     }
 
-    fn members(&self) -> MutexGuard<'_, Vec<Arc<Member>>> {
-        self.0.lock().expect("no holder panics")
+    /// With every hang-up so far.
+    fn members(&self) -> MutexGuard<'_, Members> {
+        let mut members = self.members.lock().expect("no holder panics");
+        let mut room = [MaybeUninit::uninit(); MAX_CONNECTIONS];
+        let (events, _) = epoll::wait(&self.hang_ups, &mut room, Some(&Timespec::default()))
+            .expect("it does not wait, so nothing interrupts it");
+        let Members { present, gone } = &mut *members;
+        for key in events.iter().map(|it| it.data) {
+            gone.extend(present.extract_if(.., |it| it.key() == key));
+        }
+        members
     }
 }
 
 impl Member {
-    fn has_gone(&self) -> bool {
-        hangs_up(&self.client, Duration::ZERO)
+    fn key(&self) -> EventData {
+        EventData::new_u64(self.client.as_raw_fd() as u64)
     }
 }
 
 impl Place {
     /// A connection that must end before this one starts the requests that it has received.
-    /// Of two whose clients have gone, the older goes first.
     pub fn ahead(&self) -> Option<Arc<Member>> {
-        let members = self.line.members();
-        let first = (members.len() > 1).then(|| first_gone(&members)).flatten()?;
-        (!Arc::ptr_eq(first, &self.member)).then(|| first.clone())
+        self.line.members().gone.first().filter(|it| !Arc::ptr_eq(it, &self.member)).cloned()
     }
 }
 
@@ -70,26 +100,10 @@ impl Drop for Place {
     fn drop(&mut self) {
         // Its writes must count as a dead node's before anybody passes it.
         let _ = self.life.shutdown(Shutdown::Both);
-        self.line.members().retain(|it| !Arc::ptr_eq(it, &self.member));
+        let Members { present, gone } = &mut *self.line.members();
+        epoll::delete(&self.line.hang_ups, &self.member.client).expect("it was added");
+        for list in [present, gone] {
+            list.retain(|it| !Arc::ptr_eq(it, &self.member));
+        }
     }
-}
-
-fn first_gone(members: &[Arc<Member>]) -> Option<&Arc<Member>> {
-    Some(&members[first_hung_up(members.iter().map(|it| &it.client), Duration::ZERO)?])
-}
-
-fn hangs_up(socket: &UnixStream, within: Duration) -> bool {
-    first_hung_up([socket], within).is_some()
-}
-
-fn first_hung_up<'a>(
-    sockets: impl IntoIterator<Item = &'a UnixStream>,
-    within: Duration,
-) -> Option<usize> {
-    // A hang-up is reported whatever the interest.
-    let watch = |socket| PollFd::new(socket, PollFlags::empty());
-    let mut sockets = Vec::from_iter(sockets.into_iter().map(watch));
-    let within = Timespec::try_from(within).ok();
-    retry_on_intr(|| poll(&mut sockets, within.as_ref())).expect("the sockets are open");
-    sockets.iter().position(|it| !it.revents().is_empty())
 }

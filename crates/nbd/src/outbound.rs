@@ -54,9 +54,9 @@ impl Outbound {
     }
 
     /// Sets room aside for a request, if there is any.
-    pub fn admit(&mut self, request: &Header) -> bool {
+    pub fn admit(&mut self, request: &Header, must_fit: bool) -> bool {
         let memory = self.memory + request.memory();
-        let fits = self.requests < MAX_REQUESTS && memory <= MAX_PAYLOAD as usize;
+        let fits = must_fit || self.requests < MAX_REQUESTS && memory <= MAX_PAYLOAD as usize;
         if fits {
             (self.requests, self.memory) = (self.requests + 1, memory);
         }

@@ -21,7 +21,14 @@ else:
 print("the server offers fast zeros:", client("a").can_fast_zero())
 sh("mkdir a; touch a.disk")
 blockdev = "nbd,node-name=d,server.type=unix,server.path=a.sock,reconnect-delay=60,discard=unmap"
-spawn("a", "qemu-storage-daemon", "--blockdev", blockdev, "--export", "fuse,id=d,node-name=d,mountpoint=a.disk,writable=on")
+spawn(
+    "a",
+    "qemu-storage-daemon",
+    "--blockdev",
+    blockdev,
+    "--export",
+    "fuse,id=d,node-name=d,mountpoint=a.disk,writable=on",
+)
 while not os.path.getsize("a.disk"):
     time.sleep(0.1)
 if sh("mkfs.ext4 -q -b 4096 a.disk && mount -o loop a.disk a"):
