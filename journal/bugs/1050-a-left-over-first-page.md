@@ -20,7 +20,7 @@ Failing the unlock there was not built: it would refuse every later statement of
 
 ## After a write to a temporary virtual table
 
-This is open, and `sqlite_old_schema_after_a_temporary_tables_write.py` is expected to fail. [1047's fix](1047-a-temporary-tables-write.md) guards the rows.
+This is open under a trace, and `sqlite_old_schema_after_a_temporary_tables_write.py traced` is expected to fail. [1047's fix](1047-a-temporary-tables-write.md) guards the rows.
 It misses a failure that rolls a `BEGIN` back, and in a snapshot a retry of the same statement and pages that SQLite has copied.
 
 The volume has no write lock, so SQLite makes no call to its VFS between that failure and the next read of the first page. No VFS alone can close it.
@@ -32,3 +32,17 @@ The volume has no write lock, so SQLite makes no call to its VFS between that fa
 | Refuse the volume to a connection with a temporary virtual table | It breaks sound programs, and misses a table that is made inside the transaction. Not built. |
 
 The cure is in SQLite: `sqlite3RollbackAll` should roll the virtual tables back before the databases.
+
+## One rule, unless the program traces
+
+**Fix.** SQLite calls its older profiler as each statement ends, before the program has the result. If a write has ended there with a read transaction open and no `BEGIN`, the extension runs a query that reads no page.
+SQLite itself then ends the transaction, unless a cursor needs it. So the rule needs no list of tables or cursors.
+
+**Tests.** `sqlite_failed_write_leaves_no_transaction.py` gave an old schema on 8 of 18 connections before, and on none after, with SQLite 3.40.1. It holds with 3.53.4 too.
+The cases of 1047, 1050 and 1090 run both plain and `traced`, so that they still reach the earlier fixes.
+
+**Cost.** Each statement reads the clock twice. One that ends beside a cursor walks the connection's statements, and a write there runs that query.
+
+**Left.** Any trace or profiler of the program's displaces ours, and an authorizer can deny the query. Setting ours again at each lock would end a program's `sqlite3_trace`, which nothing can detect or put back.
+
+**A promise that it narrows.** 0.4.0's manual said that the extension sets no hook. The test of that now takes the profiler away first, and still allows no other.

@@ -104,7 +104,7 @@ def use_default_shim():
 
 
 def use_nothing():
-    """The extension changes no other VFS, and takes no hook."""
+    """The extension changes no other VFS, and takes no hook but the profiler."""
     system.sqlite3_vfs_find.restype = POINTER(Vfs)
     unix = system.sqlite3_vfs_find(b"unix").contents
     methods = bytes(unix)[Vfs.name.offset :]
@@ -113,6 +113,7 @@ def use_nothing():
     assert bytes(unix)[Vfs.name.offset :] == methods
     with open("/proc/self/maps") as maps:
         spans = [line.split()[0].split("-") for line in maps if "libonecopy_sqlite" in line and " r-x" in line]
+    system.sqlite3_profile(volume, None, None)
     # SQLite does not tell which function a hook has, but each is a word of the connection.
     words = (ctypes.c_size_t * (system.sqlite3_msize(volume) // 8)).from_address(volume.value)
     assert spans and len(words) > 50

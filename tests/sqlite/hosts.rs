@@ -51,6 +51,6 @@ fn fork_handlers_from_before_the_load_can_use_volumes_and_wait_for_threads_that_
 
 #[test]
 #[ignore = "needs python3"]
-fn it_sets_no_hook_and_changes_no_other_vfs() {
+fn it_sets_no_hook_but_the_profiler_and_changes_no_other_vfs() {
     assert_works("plain");
 }

@@ -11,9 +11,19 @@ with Cluster(2, faulty=["server-0"], limit_s=150) as cluster:
     cluster.disks["server-0"].fail("read", os.environ.get("EFFECT", "flip"), file="/blocks", marked=True)
     cluster.start("server-1")
     assert wait_for(lambda: cluster.ask("status")["damage"]["lost_blocks"] == 64, 30), "set-up failed"
-    for words in [] if sys.argv[-1] == "control" else [["--save", cluster.dir / "saved"], ["--restore-from", 1, "--yes"]]:
+    for words in (
+        [] if sys.argv[-1] == "control" else [["--save", cluster.dir / "saved"], ["--restore-from", 1, "--yes"]]
+    ):
         done = cluster.run("recover", "v", *words, check=False)
-        print(words[0], "exits", done.returncode, done.stdout[:200], done.stderr[:300], len(files(cluster.dir / "saved")), "files")
+        print(
+            words[0],
+            "exits",
+            done.returncode,
+            done.stdout[:200],
+            done.stderr[:300],
+            len(files(cluster.dir / "saved")),
+            "files",
+        )
     cluster.disks["server-0"].heal()
     time.sleep(10)
     seen = client.check()

@@ -92,15 +92,19 @@ unsafe extern "C" fn on_open(
     if used != sqlite3_vfs_find(vfs::NAME.as_ptr()) {
         return SQLITE_OK;
     }
+    stranded::end_with_each_statement(db);
     // SQLite reads pages in place only if it believes that the file is mapped.
     sqlite3_exec(db, c"PRAGMA mmap_size = 65536".as_ptr(), None, ptr::null_mut(), ptr::null_mut())
 }
 
+unsafe fn statements(db: *mut sqlite3) -> impl Iterator<Item = *mut sqlite3_stmt> {
+    let next = move |after| Some(sqlite3_next_stmt(db, after)).filter(|it| !it.is_null());
+    iter::successors(next(ptr::null_mut()), move |&it| next(it))
+}
+
 /// Those that have begun, and have neither ended nor been reset.
 unsafe fn running_statements(db: *mut sqlite3) -> impl Iterator<Item = *mut sqlite3_stmt> {
-    let next = move |after| Some(sqlite3_next_stmt(db, after)).filter(|it| !it.is_null());
-    let all = iter::successors(next(ptr::null_mut()), move |&it| next(it));
-    all.filter(|&it| sqlite3_stmt_busy(it) != 0)
+    statements(db).filter(|&it| sqlite3_stmt_busy(it) != 0)
 }
 
 /// Has each statement prepared anew before it next runs. A change to any setting does that, so one

@@ -4,12 +4,41 @@
 //! one of those is about to close. The program's next statement would begin in that transaction,
 //! and could read the first page with no call here, however long ago the lock was lost.
 
+use std::ffi::{CStr, c_char, c_void};
+use std::ptr;
+
 use libsqlite3_sys::*;
 
 use super::fatal::runs_a_writer;
 use super::shared::SharedDatabase;
-use super::{code, expire_statements, has_word, running_statements, schemas, sole_writer, text_of};
+use super::{
+    code, expire_statements, has_word, routines, running_statements, schemas, sole_writer,
+    statements, text_of,
+};
 use crate::error::Error;
+
+/// It reads no page, but as it ends SQLite ends any transaction that no cursor needs.
+const IDLE_QUERY: &CStr = c"SELECT 'onecopy' FROM main.sqlite_master LIMIT 0";
+
+/// Has such a transaction ended before the statement that left it returns. A program's own trace
+/// displaces this, and only the rest of this module guards it then.
+pub unsafe fn end_with_each_statement(db: *mut sqlite3) {
+    if let Some(set_profiler) = routines().profile {
+        set_profiler(db, Some(after_statement), db.cast());
+    }
+}
+
+unsafe extern "C" fn after_statement(db: *mut c_void, text: *const c_char, _: sqlite3_uint64) {
+    let db = db.cast();
+    if sqlite3_get_autocommit(db) == 0 || sqlite3_txn_state(db, c"main".as_ptr()) != SQLITE_TXN_READ
+    {
+        return;
+    }
+    let statement = statements(db).find(|&it| sqlite3_sql(it) == text);
+    if statement.is_some_and(|it| sqlite3_stmt_readonly(it) == 0) && !runs_a_writer(db) {
+        sqlite3_exec(db, IDLE_QUERY.as_ptr(), None, ptr::null_mut(), ptr::null_mut());
+    }
+}
 
 /// The texts of the open cursors that are known to read no table, and so to end no transaction.
 /// Call it as the lock is taken.
@@ -88,7 +117,7 @@ impl TemporaryWriter {
 /// done anything, but a query may be one of SQLite's own.
 pub unsafe fn note_end(database: &SharedDatabase) {
     let db = database.connection();
-    if running_statements(db).next().is_some() && !runs_a_writer(db) {
+    if running_statements(db).any(|it| text_of(it) != IDLE_QUERY.to_bytes()) && !runs_a_writer(db) {
         end(database);
     }
 }
