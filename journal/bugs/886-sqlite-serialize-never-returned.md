@@ -11,7 +11,7 @@ SQLite gives a VFS nothing to tell that from a program's own count, which must n
 
 **Cost.** Inside a transaction the call now makes a private copy, as it did outside one. A reader gives up its lock for that, and a copy that fails ends the connection.
 
-**Left.** Before 3.39, SQLite does not give extensions that function's address, so it is known by its exported name. In a static one, and in a build that inlines it or has no unwind tables, the call waits as before.
+**Left.** Before 3.39, SQLite does not give extensions that function's address, so it is known by its exported name. In a static one, and in a build that inlines it or has no unwind tables, the call waits as before, and `tests/cases/run 886` is expected to fail.
 
 **Tests.** `a_spill_that_fails_spoils_no_image_and_keeps_no_writer_out`, and `a_transaction_is_serialized_though_the_ring_comes_round_or_its_blocks_are_lost`, which failed before.
 
