@@ -12,7 +12,7 @@ use std::sync::Arc;
 pub use loader::Loader;
 use onecopy_server_rules::disk::Loaded;
 use onecopy_wire::inspect::KeptBytes;
-use onecopy_wire::{BlockAddr, Bytes, Checksum, Content, ShardId, Time};
+use onecopy_wire::{BlockAddr, Bytes, Checksum, Content, ShardId, Time, checksum};
 pub use queue::Reads;
 pub use slow_tier::SlowTier;
 
@@ -57,6 +57,8 @@ pub struct FinishedRead {
     pub(crate) request: Request,
     buffer: Option<Arc<Buffer>>,
     failure: Option<Failure>,
+    /// Of the wrong bytes that its first try gave, if this is the second.
+    first_try: Option<Checksum>,
     /// The slot that it keeps from being reused, if it goes to the device.
     pinned: Option<Slot>,
     due: Time,
@@ -64,7 +66,8 @@ pub struct FinishedRead {
 
 impl FinishedRead {
     fn new(tag: u64, request: Request) -> Self {
-        Self { tag, request, buffer: None, failure: None, pinned: None, due: Time::NEVER }
+        let (buffer, failure, first_try, pinned) = Default::default();
+        Self { tag, request, buffer, failure, first_try, pinned, due: Time::NEVER }
     }
 
     /// What was read.
@@ -122,11 +125,26 @@ impl FinishedRead {
         self.buffer
     }
 
+    /// An operator overwrites what is rotten, and only that reads alike twice. So this gives the
+    /// buffer back if the slot is to be read again.
+    fn try_again(&mut self) -> Option<Arc<Buffer>> {
+        let is_due = matches!(self.failure, Some(Failure::Mismatch))
+            && self.is_for_operator()
+            && self.first_try.is_none();
+        let buffer = self.buffer.take_if(|_| is_due)?;
+        self.first_try = Some(checksum(&buffer.0));
+        Some(buffer)
+    }
+
     /// Checks what the device gave.
     fn filled(mut self, buffer: Arc<Buffer>, outcome: io::Result<()>) -> Self {
         let Location { slot, sum } = self.request.place.location().expect("it has bytes");
         self.failure = match outcome {
             Ok(()) if self.request.owner == Owner::Probe || sum.matches(&buffer.0) => None,
+            Ok(()) if self.first_try.is_some_and(|first| first != checksum(&buffer.0)) => {
+                tracing::warn!(slot, "a stored block reads differently each time");
+                Some(Failure::Error)
+            }
             Ok(()) => {
                 tracing::warn!(slot, "a stored block fails its checksum");
                 Some(Failure::Mismatch)

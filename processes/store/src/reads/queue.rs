@@ -47,8 +47,15 @@ impl Reads {
     /// Takes in what the device has read, and gives it waiting reads while there is room.
     pub fn advance(&mut self, now: Time, buffers: &mut Buffers, mut unpin: impl FnMut(Slot)) {
         loop {
-            while let Some(read) = self.loader.next_loaded() {
+            while let Some(mut read) = self.loader.next_loaded() {
                 self.slow_tier.throughput.note_answer();
+                if let Some(slot) = read.pinned
+                    && let Some(buffer) = read.try_again()
+                {
+                    self.loader.add(read, slot, buffer);
+                    self.loader.submit();
+                    continue;
+                }
                 read.pinned.into_iter().for_each(&mut unpin);
                 self.hold(read);
             }
