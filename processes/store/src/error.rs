@@ -35,6 +35,12 @@ pub enum StoreError {
     )]
     Unsteady { path: PathBuf },
     #[error(
+        "reads of {path} give other bytes than were written, so nothing in it was given up; check \
+         the disk and its connection, and start again. If this message returns, copy this server's \
+         directory to a sound disk and start it there, but keep the original until no block is lost"
+    )]
+    Misreads { path: PathBuf },
+    #[error(
         "{path} needs its journal written anew, and its file system has no room for that; \
          no block has changed, so free {mebibytes} MiB there and start again"
     )]
@@ -64,6 +70,8 @@ pub enum Unusable {
     Damaged(&'static str),
     /// So many reads fail that a failure says nothing of its slot.
     Unsteady,
+    /// Wrong bytes say nothing of their slot either, as the device gives them for right ones.
+    Misreads,
     /// Something that a start needs gives errors, and no other copy of it is good.
     Unreadable {
         has_wrong_copy: bool,
@@ -87,6 +95,7 @@ impl Unusable {
             Self::OtherFormat(found) => StoreError::OtherFormat { path, found },
             Self::Damaged(what) => StoreError::Damaged { path, what },
             Self::Unsteady | Self::Unreadable { .. } => StoreError::Unsteady { path },
+            Self::Misreads => StoreError::Misreads { path },
             Self::BadLastCommit => StoreError::BadLastCommit { path },
             Self::NoRoom { mebibytes } => StoreError::NoRoom { path, mebibytes },
         }

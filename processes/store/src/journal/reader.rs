@@ -19,6 +19,8 @@ pub struct Pages {
     pub found: VecDeque<PageRef>,
     /// How many others have no good copy.
     pub lost: u64,
+    /// Those of them whose places are known.
+    pub wrong: Vec<PageRef>,
     /// It is known that not every copy is good.
     pub has_bad_copy: bool,
 }
@@ -69,7 +71,7 @@ impl Reader<'_> {
             return Err(Unusable::BROKEN_CHAIN);
         }
         stream.finish(self.head)?;
-        Ok(Pages { found, lost: 0, has_bad_copy })
+        Ok(Pages { found, lost: 0, wrong: Vec::new(), has_bad_copy })
     }
 
     /// Visits what is left of the entries from the one at `offset` on. Every page that it uses is
@@ -77,18 +79,23 @@ impl Reader<'_> {
     pub fn read_surviving(&self, offset: u64, visit: Visit<'_>) -> Result<Pages, Unusable> {
         let first = offset / PAGE_BYTES as u64;
         let (mut stream, mut found) = (Stream::new(offset, visit), VecDeque::new());
-        for (number, reference) in self.locate(first)?.into_iter().rev() {
+        let mut wrong = Vec::new();
+        for (number, reference) in self.locate(first, &mut wrong)?.into_iter().rev() {
             let (page, bytes) = self.fetch(reference)?.ok_or(Unusable::Unsteady)?;
             stream.add(number, &page.lead, payload(&bytes))?;
             found.push_back(reference);
         }
         stream.finish(self.head)?;
         let lost = self.head.end.page() - first - found.len() as u64;
-        Ok(Pages { lost, found, has_bad_copy: lost > 0 })
+        Ok(Pages { lost, wrong, found, has_bad_copy: lost > 0 })
     }
 
-    /// The pages from `first` on that have a good copy, the last first.
-    fn locate(&self, first: u64) -> Result<Vec<(u64, PageRef)>, Unusable> {
+    /// The pages from `first` on that have a good copy, the last first. It adds the others to `wrong`.
+    fn locate(
+        &self,
+        first: u64,
+        wrong: &mut Vec<PageRef>,
+    ) -> Result<Vec<(u64, PageRef)>, Unusable> {
         let named_by = |number: u64, lead: Lead| {
             EARLIER.into_iter().zip(lead.earlier).filter_map(move |(distance, reference)| {
                 Some((number.checked_sub(distance).filter(|&it| it >= first)?, reference?))
@@ -100,6 +107,8 @@ impl Reader<'_> {
             if let Some((page, _)) = self.fetch(reference)? {
                 named.extend(named_by(number, page.lead));
                 good.push((number, reference));
+            } else {
+                wrong.push(reference);
             }
         }
         Ok(good)

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::io;
 
+use super::misreads::confirm_lost;
 use crate::device::{Buffer, Device, READ_ATTEMPTS, Slot, load, read_any};
 use crate::error::Unusable;
 use crate::format::{
@@ -56,6 +57,16 @@ impl Heads {
     pub fn next_commit(&self) -> u64 {
         let next = self.newest().commit + 1;
         next + u64::from(!self.is_gone(next) && (self.is_format_2 || self.is_gone(next + 1)))
+    }
+
+    /// Fails if a head after the newest may only have been misread.
+    pub fn confirm_newest(&self, device: &dyn Device) -> Result<(), Unusable> {
+        let Head { commit, store, .. } = *self.newest();
+        let mut gone = (commit + 1..).take_while(|&later| self.is_gone(later)).map(head_slots);
+        gone.try_for_each(|slots| {
+            let is_own = |head: Head| (head.store, head.slots()) == (store, slots);
+            confirm_lost(device, slots, |bytes| Head::decode(bytes).is_some_and(is_own))
+        })
     }
 
     /// Whether that commit's slots hold no head at all.

@@ -6,7 +6,7 @@ use super::LeftOut;
 use super::heads::{Found, Heads};
 use crate::device::{Device, Slot, read_any};
 use crate::error::Unusable;
-use crate::format::{Entry, Head, Location, decode};
+use crate::format::{Entry, Head, Location, PageRef, decode};
 use crate::journal::Reader;
 
 /// The blocks of commits that are not known to have finished.
@@ -54,6 +54,8 @@ pub struct Verdict {
     pub left_out: LeftOut,
     /// It is known to include all that was durable.
     pub is_sure: bool,
+    /// The pages for which later commits were taken for torn.
+    pub wrong_pages: Vec<PageRef>,
 }
 
 /// Format 2 acknowledged a commit before its seal, so what looks torn there may have rotted since.
@@ -82,7 +84,7 @@ pub fn last_whole_commit(device: &dyn Device, heads: &Heads) -> Result<Verdict, 
     let durable = heads.newest().durable;
     let candidates =
         heads.all.iter().filter(|it| (it.start.offset..=it.end.offset).contains(&durable));
-    let mut left_out = LeftOut::default();
+    let (mut left_out, mut wrong_pages) = (LeftOut::default(), Vec::new());
     for head in candidates {
         let mut blocks = InDoubt::default();
         let mut note = |bytes: &[u8]| {
@@ -94,7 +96,11 @@ pub fn last_whole_commit(device: &dyn Device, heads: &Heads) -> Result<Verdict, 
         let has_pages = match (Reader { device, head }).read_surviving(durable, &mut note) {
             // The wrong copy shows the tear, and the ring shows that no seal has followed.
             Err(Unusable::Unreadable { has_wrong_copy: true }) if !heads.lacks_next() => false,
-            read => read?.lost == 0,
+            read => {
+                let pages = read?;
+                wrong_pages.extend(pages.wrong);
+                pages.lost == 0
+            }
         };
         if has_pages && let Some(unreadable) = blocks.check(device, heads.is_newest_flushed) {
             return Ok(Verdict {
@@ -102,9 +108,11 @@ pub fn last_whole_commit(device: &dyn Device, heads: &Heads) -> Result<Verdict, 
                 unreadable,
                 left_out,
                 is_sure: !heads.may_lack_commits(),
+                wrong_pages,
             });
         }
         tracing::info!(head.commit, "leaving out a commit that a crash tore");
     }
-    Ok(Verdict { head: heads.newest().clone(), unreadable: Vec::new(), left_out, is_sure: false })
+    let (head, unreadable) = (heads.newest().clone(), Vec::new());
+    Ok(Verdict { head, unreadable, left_out, is_sure: false, wrong_pages })
 }

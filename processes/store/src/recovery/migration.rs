@@ -11,6 +11,7 @@ use std::{iter, mem};
 use onecopy_os::random;
 
 use super::Recovered;
+use super::misreads::{check_always, try_pattern};
 use super::rewrite::Rewrite;
 use crate::catalog::Catalog;
 use crate::device::{Buffer, Device, Slot, read_any};
@@ -90,10 +91,10 @@ pub fn migrate(device: &dyn Device, heads: Heads) -> Result<Recovered, Unusable>
         rewrite.put_aside(&old_head)?;
     }
     // The other head must not be the only one left, so it goes first.
-    device.write(&[(slot ^ 1, old_head.into())])?;
+    device.write(&[(slot ^ 1, Buffer(old_head.0).into())])?;
     device.sync()?;
 
-    make_way_for_heads(device, &mut catalog, &mut rewrite)?;
+    make_way_for_heads(device, &old_head, &mut catalog, &mut rewrite)?;
     let (mut head, pages) = rewrite.finish(&catalog, random::number(), 0)?;
     // The ring's other slots hold blocks and pages of format 1, until no old head is left.
     for slot in HEADS {
@@ -114,12 +115,14 @@ pub fn migrate(device: &dyn Device, heads: Heads) -> Result<Recovered, Unusable>
         has_lost: false,
         damaged_heads: 0,
         has_bad_page: false,
+        wrong_pages: Vec::new(),
     })
 }
 
 /// Copies the blocks that lie in the ring's slots elsewhere.
 fn make_way_for_heads(
     device: &dyn Device,
+    old_head: &Buffer,
     catalog: &mut Catalog,
     rewrite: &mut Rewrite<'_>,
 ) -> Result<(), Unusable> {
@@ -127,7 +130,15 @@ fn make_way_for_heads(
     let in_the_way = blocks.filter(|(_, _, place)| place.slot().is_some_and(is_head_slot));
     for (shard, addr, place) in Vec::from_iter(in_the_way) {
         let old = place.location().expect("it has a slot");
-        let moved = read_any(device, &[old.slot], Some)?.map(|bytes| {
+        let bytes = read_any(device, &[old.slot], Some)?;
+        if let Some(wrong) = bytes.as_ref().filter(|it| !old.sum.matches(&it.0)) {
+            // Its neighbours have just been written, so they show whether the device misreads.
+            check_always(device, &HEADS, |it| it.0 == old_head.0)?;
+            check_always(device, &[old.slot], |it| it.0 == wrong.0)?;
+            // A head would take the slot anyway, and a refusal saves the blocks after it.
+            try_pattern(device, old.slot)?;
+        }
+        let moved = bytes.map(|bytes| {
             let slot = rewrite.space.take();
             rewrite.group.add(slot, bytes.into());
             Place { body: Body::At(Location { slot, ..old }), ..place }

@@ -4,6 +4,7 @@ mod heads;
 mod in_doubt;
 mod left_out;
 mod migration;
+mod misreads;
 mod replay;
 mod rewrite;
 mod salvage;
@@ -23,7 +24,7 @@ use crate::StoreOptions;
 use crate::catalog::Catalog;
 use crate::device::{Device, Slot};
 use crate::error::Unusable;
-use crate::format::{Head, PageRef, RING, SMALLEST_FILE, decode, head_slots};
+use crate::format::{Head, Page, PageRef, RING, SMALLEST_FILE, decode, head_slots};
 use crate::journal::{Chain, Journal, Reader};
 use crate::slot_set::Used;
 use crate::space::{Space, is_no_space};
@@ -44,6 +45,8 @@ pub struct Recovered {
     has_lost: bool,
     damaged_heads: u64,
     has_bad_page: bool,
+    /// Those that it goes without, as both copies gave wrong bytes.
+    wrong_pages: Vec<PageRef>,
 }
 
 /// A store that is ready for its next commit.
@@ -73,7 +76,12 @@ pub fn open(device: &dyn Device, options: StoreOptions) -> Result<Opened, Unusab
         Found::Current(heads) => {
             check_last_commit(device, &heads)?;
             let is_newest_flushed = options.is_last_commit_flushed;
-            Recovered::read(device, &Heads { is_newest_flushed, ..heads })?
+            let heads = Heads { is_newest_flushed, ..heads };
+            let found = Recovered::read(device, &heads)?;
+            // The slots of an older head's pages may hold blocks by now.
+            heads.confirm_newest(device)?;
+            found.confirm_wrong_pages(device)?;
+            found
         }
         Found::Format1(heads) => migration::migrate(device, heads)?,
     };
@@ -125,7 +133,8 @@ fn back_next_writes(device: &dyn Device, head: &Head) -> io::Result<()> {
 impl Recovered {
     /// Only reads.
     pub fn read(device: &dyn Device, heads: &Heads) -> Result<Self, Unusable> {
-        let Verdict { head, unreadable, mut left_out, is_sure } = last_whole_commit(device, heads)?;
+        let Verdict { head, unreadable, mut left_out, is_sure, wrong_pages } =
+            last_whole_commit(device, heads)?;
         let reader = Reader { device, head: &head };
         let (catalog, pages) = match replay(decode, &unreadable, |visit| reader.read_all(visit)) {
             Err(Unusable::Damaged(_)) => replay(decode, &unreadable, |visit| {
@@ -139,10 +148,19 @@ impl Recovered {
             left_out,
             next_commit: heads.next_commit(),
             has_bad_page: pages.has_bad_copy,
+            wrong_pages: [wrong_pages, pages.wrong].concat(),
             pages: pages.found,
             catalog,
             has_lost: pages.lost > 0 || !is_sure,
             damaged_heads: if heads.may_be_unsettled() { 0 } else { heads.damaged },
+        })
+    }
+
+    fn confirm_wrong_pages(&self, device: &dyn Device) -> Result<(), Unusable> {
+        self.wrong_pages.iter().try_for_each(|page| {
+            misreads::confirm_lost(device, page.slots, |bytes| {
+                Page::decode(bytes).is_some_and(|(_, checksum)| checksum == page.checksum)
+            })
         })
     }
 

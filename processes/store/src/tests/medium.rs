@@ -114,6 +114,8 @@ pub struct State {
     /// The reads with these numbers fail.
     pub burst: Range<usize>,
     pub reads: usize,
+    /// The reads with these numbers, of these slots, have a bit flipped.
+    pub misread: (Range<usize>, Range<Slot>),
     /// After this many more slots were written, the next lands in another or nowhere.
     pub lie: Option<(usize, Option<Slot>)>,
     /// Writes that it chooses land nowhere.
@@ -213,7 +215,8 @@ impl Device for Medium {
     }
 
     fn read(&self, slot: Slot, into: &mut Buffer) -> io::Result<()> {
-        let State { image, unreadable, flaky, burst, reads, .. } = &mut *self.state.lock();
+        let State { image, unreadable, flaky, burst, reads, misread, .. } = &mut *self.state.lock();
+        let is_misread = misread.0.contains(reads) && misread.1.contains(&slot);
         let is_in_burst = burst.contains(reads);
         *reads += 1;
         let is_unlucky = flaky.as_mut().is_some_and(|(share, rng)| rng.random_bool(*share));
@@ -225,6 +228,7 @@ impl Device for Medium {
         }
         let cached = image.unsynced.iter().rfind(|write| write.0 == slot).map(|write| &write.1);
         into.0 = cached.or(image.durable.get(&slot)).map_or(Buffer::ZERO.0, |buffer| buffer.0);
+        into.0[100] ^= u8::from(is_misread);
         Ok(())
     }
 

@@ -1,0 +1,30 @@
+# 1098: wrong bytes in a start erased the store
+
+**Found by** a test of the store at 77e02035. 0.4.0 has it too.
+
+**How it showed.** A disk with the only current copies flipped a bit of each read, for half a second of a start. Nothing on it was spoiled, and 8,166 of 8,192 acknowledged writes were gone.
+
+**Cause.** [802's fix](802-read-errors-in-a-start.md) doubted only errors. A start still took wrong bytes for damage, salvaged the store, and overwrote the heads that named the intact journal.
+By the same mistake it dropped a commit whose seal it had misread, and a migration moved a misread block.
+
+**Fix.** No read can tell a misread from rot, but a write can, and a head or a page has a copy to spare. Before a start gives one up, it writes a pattern over the first copy.
+That must read back 16 times before the second copy is read again, and 16 times after. Otherwise, or if a copy turns out good, the start fails. The second copy is whole for the next.
+A block has no spare copy, so a migration that finds a wrong one tries the two heads beside it, which it has just written.
+
+| option | why it lost, on paper |
+|---|---|
+| Read again after a pause | A longer fault beats it. |
+| Refuse when more is wrong than rot explains | A rescue by `dd` leaves any amount of damage, and a short fault beats it. |
+| Try a pattern past the end of the file | A fault that keeps to a part of the disk beats it. |
+| Keep the old head and all its slots until every shard is complete | It can double the file, and the two journals would have to be merged once any shard has gone on. |
+
+**Tests.** loss/misreads_in_a_start_erase_the_store.py. `no_burst_of_wrong_bytes_costs_a_sealed_commit_though_it_keeps_to_some_slots` and the test after it have bursts of six lengths from every read of a start.
+
+**Cost.** A sync and 80 reads for each head or page that a start gives up. A disk that does not give the pattern back no longer salvages itself, and must be copied.
+If one copy is misread and the other truly spoiled, the pattern may take the good one, as the salvage would have.
+
+## Left open
+
+The same test had a migration misread only the eight slots that the heads' second copies take, always alike, which lost their eight blocks.
+It now writes the pattern over the first of them and stops, which saves the others. That one is lost, and `nor_does_a_migration_lose_that_misread_block` is expected to fail.
+Until that write, the store cannot be told from one with rotten blocks there, which must still convert, and the format fixes the heads' places.

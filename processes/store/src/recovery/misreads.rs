@@ -1,0 +1,57 @@
+//! Tells damage from a device that misreads, before a start gives anything up.
+//!
+//! Both give wrong bytes, so no read can tell them apart. But a head or a page has two copies, and
+//! needs only one. So known bytes are written over the first, and must come back.
+
+use onecopy_wire::block::mix;
+
+use crate::device::{Buffer, Device, READ_ATTEMPTS, Slot, read_any};
+use crate::error::Unusable;
+
+/// Fails unless both `copies` truly hold nothing that `is_good`. The second is never changed.
+pub fn confirm_lost(
+    device: &dyn Device,
+    copies: [Slot; 2],
+    is_good: impl Fn(&Buffer) -> bool,
+) -> Result<(), Unusable> {
+    let check_wrong = |slots: &[Slot]| check_always(device, slots, |bytes| !is_good(bytes));
+    check_wrong(&copies)?;
+    let ([first, second], size) = (copies, device.slots()?);
+    // A file that was cut short has no copy to spare.
+    if first.max(second) >= size {
+        return Ok(());
+    }
+    try_pattern(device, first)?;
+    // A fault may have ended before the pattern was read, or begin after it.
+    check_wrong(&[second])?;
+    check_pattern(device, first)
+}
+
+/// Overwrites `slot`, and fails unless that reads back.
+pub fn try_pattern(device: &dyn Device, slot: Slot) -> Result<(), Unusable> {
+    device.set_aside_urgently(slot..slot + 1)?;
+    device.write(&[(slot, pattern().into())])?;
+    device.sync()?;
+    check_pattern(device, slot)
+}
+
+fn check_pattern(device: &dyn Device, slot: Slot) -> Result<(), Unusable> {
+    let Buffer(pattern) = pattern();
+    check_always(device, &[slot], |bytes| bytes.0 == pattern)
+}
+
+fn pattern() -> Buffer {
+    Buffer(std::array::from_fn(|at| mix(at as u64) as u8))
+}
+
+/// Fails if any of many reads of `slots` gives bytes that are not as expected.
+pub fn check_always(
+    device: &dyn Device,
+    slots: &[Slot],
+    is_expected: impl Fn(&Buffer) -> bool,
+) -> Result<(), Unusable> {
+    (0..READ_ATTEMPTS).try_for_each(|_| {
+        let surprise = |bytes: Box<Buffer>| (!is_expected(&bytes)).then_some(Unusable::Misreads);
+        read_any(device, slots, surprise)?.map_or(Ok(()), Err)
+    })
+}
