@@ -77,7 +77,7 @@ impl KnownFile {
                 record = encode(&(self.number, &part));
             }
         }
-        self.overwrite(&record, durably).map_err(|cause| failed(dir, cause))
+        dir.with_reserve(|| self.overwrite(&record, durably)).map_err(|cause| failed(dir, cause))
     }
 
     fn overwrite(&mut self, record: &[u8], durably: bool) -> io::Result<()> {

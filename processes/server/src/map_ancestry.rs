@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, OnceLock};
-use std::{io, thread};
+use std::thread;
 
 use onecopy_cluster::{DataDir, DataDirError};
 use onecopy_map_rules::ancestry::{Found, Objection, Past, needs_sync};
@@ -168,8 +168,9 @@ impl MapAncestry {
         let is_news = known.note(update);
         let Some(file) = file else { return };
         let is_new_epoch = mark.is_some_and(|mark| known.enter(mark));
+        let write = || file.write(&self.directories.data, known, durably || is_new_epoch);
         if (is_news || is_new_epoch)
-            && let Err(error) = self.timed(|| file.write(&self.directories.data, known, durably || is_new_epoch))
+            && let Err(error) = self.once_there_is_room(write)
             // The server must go on to hand over what its open files hold.
             && self.directories.check().is_ok()
         {
@@ -209,24 +210,32 @@ impl MapAncestry {
         result
     }
 
+    /// With copy-on-write even a write in place needs space. A full disk is then like one that is slow.
+    fn once_there_is_room(
+        &self,
+        mut write: impl FnMut() -> Result<(), DataDirError>,
+    ) -> Result<(), DataDirError> {
+        self.timed(|| {
+            loop {
+                match write() {
+                    Err(error) if error.is_full() => thread::sleep(DataDir::CHECK_GAP),
+                    outcome => break outcome,
+                }
+            }
+        })
+    }
+
     fn write(&self, mark: MapMark, durably: bool) {
         let mut slot = self.bookmark.lock();
         let Some(bookmark) = slot.as_mut().filter(|_| self.failure.get().is_none()) else { return };
         let is_new_epoch = mark > bookmark.mark && mark.epoch != bookmark.mark.epoch;
         let durably = is_new_epoch || durably && !self.is_durable(mark);
-        let path = || self.directories.data.path().join(bookmark::NAME);
-        // With copy-on-write even this needs space. A full disk is then like one that is slow.
-        let written = self.timed(|| {
-            loop {
-                match self.directories.data.with_reserve(|| bookmark.advance(mark, durably)) {
-                    Err(cause) if cause.kind() == io::ErrorKind::StorageFull => {
-                        thread::sleep(DataDir::CHECK_GAP);
-                    }
-                    outcome => break outcome,
-                }
-            }
+        let data = &self.directories.data;
+        let written = self.once_there_is_room(|| {
+            let failed =
+                |cause| DataDirError::File { path: data.path().join(bookmark::NAME), cause };
+            data.with_reserve(|| bookmark.advance(mark, durably)).map_err(failed)
         });
-        let written = written.map_err(|cause| DataDirError::File { path: path(), cause });
         let bind = || if is_new_epoch { self.directories.bind(mark) } else { Ok(()) };
         match written.and_then(|()| self.timed(bind)) {
             // The server must go on to hand over what its open files hold.
