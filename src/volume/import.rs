@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use onecopy_client::Placement;
 use onecopy_cluster::{ClusterFile, Control, parse_size};
 use onecopy_wire::map::Volume;
-use onecopy_wire::{BLOCK_SIZE, ZERO_BLOCK};
+use onecopy_wire::{BLOCK_SIZE, Version, ZERO_BLOCK};
 
 use super::backup::Header;
 use super::show::{Copied, ensure_none_lost};
@@ -57,9 +57,18 @@ pub fn run(options: &Options, file: &ClusterFile, global: &Global) -> Result<()>
     let not_imported = || format!("{name} was not imported");
     let image = Image::open(options).with_context(not_imported)?;
     let header = image.header().cloned();
+    let losses = accepted_losses(&control)?;
     let volume = control.begin_import(name, image.blocks())?;
     let volume = options.compression.apply(&control, volume)?;
+    let check_none_accepted = |contents| {
+        ensure!(
+            accepted_losses(&control)? == losses,
+            "a loss was accepted meanwhile, which may have taken some of its blocks; import it again"
+        );
+        Ok(contents)
+    };
     let contents = fill(file, &volume, image)
+        .and_then(check_none_accepted)
         .inspect_err(|_| drop(control.clone().with_timeout(CLEAN_UP).delete_volume(&volume)))
         .with_context(not_imported)?;
     let volume = control.finish_import(&volume, contents.blocks);
@@ -70,6 +79,11 @@ pub fn run(options: &Options, file: &ClusterFile, global: &Global) -> Result<()>
     let copied = Copied::of(volume, header, contents.data_blocks, contents.lost_blocks);
     copied.print("imported", global)?;
     ensure_none_lost(name, &copied.lost_blocks)
+}
+
+/// For each shard, a number that rises whenever an operator gives some of its writes up.
+fn accepted_losses(control: &Control) -> Result<Vec<Version>> {
+    Ok(control.map()?.shards.iter().map(|it| it.loss_accepted_below).collect())
 }
 
 /// Succeeds only if the whole image has passed its checks.
