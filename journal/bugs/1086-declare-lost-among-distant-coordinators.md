@@ -12,4 +12,7 @@
 
 **Cost.** If the coordinators go during the order, the command fails after 30 s, and not 10.
 
-**Left.** At 600 and 800 ms the case still fails, as 0.4.0 does at 600. Its tool is then 300 ms or more from every coordinator, and gives each only a second to say whom it hears. Nothing is changed by such a failure.
+## From 600 ms on
+
+The case still failed at 600 and 800 ms, as 0.4.0 does at 600. Its tool gave each coordinator only a second to say whom it hears. If no majority has answered by then, it now asks again and waits 4 s.
+The case holds at both, and the tests run it at 600 too. The cost is that the command takes some seconds longer to fail if the coordinators go just then.

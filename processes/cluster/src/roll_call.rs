@@ -17,6 +17,8 @@ use crate::messages::{Answer, Call};
 use crate::{Address, Control, CoordinatorEntry};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A dial and a call take four round trips, and no link of over a second makes a majority.
+const DISTANT_TIMEOUT: Duration = Duration::from_secs(4);
 /// The most times that one roll call asks everybody.
 const ROUNDS: usize = 4;
 
@@ -109,7 +111,18 @@ impl Control {
     /// How long ago each coordinator last heard from `server`, for those that answer and ever have.
     /// `None` unless a majority answers. Members that it learns of are asked from the next call on.
     pub fn last_heard(&self, server: ServerId) -> Option<Vec<(u32, Duration)>> {
-        let (roster, deadline) = (&self.racers.roster, Instant::now() + STATUS_TIMEOUT);
+        // A frozen minority costs only the short wait, and a distant majority gets the long one.
+        [STATUS_TIMEOUT, DISTANT_TIMEOUT]
+            .into_iter()
+            .find_map(|it| self.last_heard_within(server, it))
+    }
+
+    fn last_heard_within(
+        &self,
+        server: ServerId,
+        timeout: Duration,
+    ) -> Option<Vec<(u32, Duration)>> {
+        let (roster, deadline) = (&self.racers.roster, Instant::now() + timeout);
         let ask = |entry: &CoordinatorEntry| {
             let (credential, call) = (self.racers.credential().ok()?, Call::LastHeard(server));
             match connection::call(&credential, roster, entry, &call, deadline) {
