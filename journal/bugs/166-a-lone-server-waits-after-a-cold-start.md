@@ -47,6 +47,8 @@ Letting it run without ending the wait was not built: its next start would pass 
 **Cost.** After a restart of all the coordinators, an awaited server whose disk was replaced needs `declare-lost`, as a dead one does, and its shards wait until then.
 That includes a planned stop of the whole cluster in which that server stopped before its partner and the coordinators.
 
+**Its log.** That server's reminders said that no majority of the coordinators answers, since only the leader turns it away. They now give the leader's reason, which the same test checks.
+
 ## Left
 
 All of these need coordinators that were started directly on a backup, without their hosts' notes.

@@ -322,6 +322,11 @@ fn an_heir_on_an_empty_directory_does_not_end_the_wait_for_its_disk() {
         let log = fs::read_to_string(cluster.log_path(server(1))).unwrap();
         log.contains("`onecopy declare-lost 1`")
     });
+    eventually("its reminder blames no lack of a majority", || {
+        let log = fs::read_to_string(cluster.log_path(server(1))).unwrap();
+        let mut reminders = log.lines().filter(|it| it.contains("still waiting for the map"));
+        reminders.any(|it| it.contains("declare-lost 1") && !it.contains("no majority"))
+    });
     eventually("it is given up as it waits", || {
         cluster.onecopy("declare-lost 1 --yes").output().status.success()
     });

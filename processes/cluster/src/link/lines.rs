@@ -56,7 +56,9 @@ impl Shared {
             // A call may have heard of this one's successor.
             self.dial_members();
             let mut state = self.state.lock();
-            state.lines.remove(&to.id);
+            if let Some((_, Some(_))) = state.lines.remove(&to.id) {
+                state.last_leader = Some(to.id);
+            }
             if !is_member {
                 state.failures.remove(&to.id);
                 drop(state);

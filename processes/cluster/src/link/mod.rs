@@ -89,6 +89,8 @@ struct State {
     lines: BTreeMap<u32, (Arc<Connection>, Option<Reign>)>,
     /// For each coordinator that has a thread, why the first map has not come from it.
     failures: BTreeMap<u32, (CoordinatorEntry, Failure)>,
+    /// The last coordinator whose connection ended while it led.
+    last_leader: Option<u32>,
     proposals: Proposals,
     space: SpaceReporter,
     hearing: LastAnswers,
@@ -149,6 +151,7 @@ impl MapLink {
                 refusal: None,
                 lines: BTreeMap::new(),
                 failures: BTreeMap::new(),
+                last_leader: None,
                 proposals: Proposals::default(),
                 space: SpaceReporter::default(),
                 hearing: LastAnswers::new(clock::now()),
@@ -222,7 +225,8 @@ impl MapLink {
             let error =
                 ControlError::from_failures(state.failures.values().map(|(to, it)| (to, it)));
             if matches!(error, ControlError::Rejected(_)) || Instant::now() >= deadline {
-                return Err(error);
+                let by_leader = state.leaders_rejection().filter(|_| self.0.own_run.is_some());
+                return Err(by_leader.unwrap_or(error));
             }
             let left = deadline.saturating_duration_since(Instant::now());
             (state, _) = self.0.changed.wait_timeout(state, left);
@@ -265,6 +269,12 @@ impl State {
     /// Such a server can do nothing, and its heartbeats would keep an operator from giving it up.
     fn is_turned_away(&self) -> bool {
         self.first_map.is_none() && self.failures.values().any(|(_, it)| it.needs_operator())
+    }
+
+    /// Its followers do not repeat it, so it would pass for the lack of a majority.
+    fn leaders_rejection(&self) -> Option<ControlError> {
+        let (to, failure) = self.failures.get(&self.last_leader?)?;
+        failure.needs_operator().then(|| ControlError::from_failures([(to, failure)].into_iter()))
     }
 
     fn review_stranding(&mut self, now: Time) {
