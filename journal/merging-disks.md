@@ -36,3 +36,13 @@ heads stayed, and the message now gives the steps that lose nothing.
 The manual gives the outline, and leaves these to the code.
 
 - Rule 53: With no whole disk the loss is accepted, and the floor is cleared. The heir undoes its torn writes, and **merges** before it leads: each block that its partner, a newcomer or a former holder has at a later version becomes missing at that version, and is repaired. A source offers no version whose bytes never landed on it. A merge waits for every holder that was not given up too, and one that is left takes the place of a partner that was. No move begins before the heir leads. A holder that a merge goes without is absent until it returns. No entry records what an earlier loss went without, so a later merge takes such a version like any other.
+
+## Two salvaged disks
+
+A test left blocks lost after an accepted loss, with journal pages spoiled on both disks. To see whether a merge passes over a copy, 16 runs zeroed a quarter of the heads and pages of each of two servers, half of them with tiers.
+Each then looked for the acknowledged bytes of every block that did not read right, and for their checksum in the pages that a head still led to, away from the pages' edges.
+
+The bytes were still in a file, but no such page of that file named them. A block does not carry its address, so nothing can claim it. Such a block is old or zeros, or it is lost if the slot of its older version has been reused.
+The one exception was 10 blocks of one run, which a page of flash named. Flash had likely dropped them since, which was not traced.
+
+In two more runs, a whole disk was declared lost, and returned only after the loss was forced. It is not merged, as the manual says. `recover` offered the acknowledged bytes of all 231 lost blocks from it.

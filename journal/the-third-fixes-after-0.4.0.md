@@ -52,9 +52,9 @@ It did not try the others.
 ## Leads
 
 - PostgreSQL's agent completes WAL groups before it checks for an accepted loss, so a commit may be answered after one.
-- After `clear-suspect`, `recover` believes a disk that still misreads.
-- On a full btrfs, a running server once exited as it could not write `map.known`.
-- With journal pages spoiled on both disks, blocks stayed lost after an accepted loss. Whether a disk still had them was not checked.
+- After `clear-suspect`, `recover` believed a disk that still misread. That became [1096](bugs/1096-recover-believes-a-cleared-disk.md).
+- On a full btrfs, a running server exited as it could not write `map.known`. That became [1097](bugs/1097-no-space-for-the-known-map.md).
+- With journal pages spoiled on both disks, blocks stayed lost after an accepted loss. [A later check](merging-disks.md#two-salvaged-disks) found no bug in that.
 - A container that gets a new host name and an empty socket directory has neither copy of its gateway's note.
 - SQLite after 3.40 may show a running statement as having a row. Only 3.40.1 ran the new cases.
 - A `connect_timeout` under 3 s may fail an open after an engine's crash.

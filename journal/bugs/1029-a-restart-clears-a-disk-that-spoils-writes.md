@@ -30,4 +30,7 @@ Three tests of older guards now switch this one off too, as it saves their write
 **Cost.** Such a write takes two syncs, a read and two round trips. A node's queued writes of one block no longer share a commit. In a later test, one run each on a busy host, they fell from 11,100 to 112 a second,
 and the last of 512 waited 5.2 s. Contended conditional writes ran at 50 to 60%, and scattered writes were no slower.
 
-**Left.** A disk that is not yet suspect is trusted. So are the writes that were already ordered when the mirror failed.
+## Left open
+
+A disk that is not yet suspect is trusted. So are the writes that were already ordered when the mirror failed.
+loss/lone_disk_begins_to_spoil_writes.py stages both, and is expected to fail: one of 32 acknowledged blocks cannot be read. No read is wrong.

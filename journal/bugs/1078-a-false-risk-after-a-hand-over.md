@@ -1,6 +1,6 @@
 # 1078: `declare-lost` calls a shard at risk after an orderly hand-over (open)
 
-**Found** during [the work on that command](../declaring-a-server-lost.md).
+**Found by** the work on that command after 0.4.0. [Its entry](../declaring-a-server-lost.md#a-false-risk-after-a-hand-over) has had it since 3899fcad, before it had a number or a test.
 
 **How it showed.** A server hands its shards over and stops. Its heir dies with no write made, and `declare-lost` wants `--accept-data-loss`.
 

@@ -11,3 +11,6 @@
 
 **Left open.** The shards stop until then, and stuck/server_that_took_a_backup_stops_all_shards.py is expected to fail. Each branch has an epoch that the other lacks, so the coordinators cannot tell which is the backup.
 Excusing a server that took no write on its branch was not built: the others may have taken some there, and it may be the only one to tell.
+
+Nor may a shard go on because both its servers have taken this map. On the other branch they may have been given up, with the refusing server as their heir, and they would then serve old blocks.
+Only the refusing server's own map could show that no shard has moved, and only up to its last run. That needs a new message, and would still leave a wrong answer, where today there is a wait with a way out.
