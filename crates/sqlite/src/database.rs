@@ -205,29 +205,32 @@ impl Database {
         }
         self.last_read = None;
         let (ring, group) = self.prepare_group()?;
-        let saves = (ring.head..).zip(&group).map(|(position, it)| (ring.block(position), it));
-        let ring = ring.appended(group.len());
+        let saves = (ring.head..)
+            .zip(group.iter().flatten())
+            .map(|(position, it)| (ring.block(position), it));
+        // A reader that has begun since the first gap lacks the journal's new pages.
+        let ring = group.as_ref().map_or(ring.with_gap(), |it| ring.appended(it.len()));
         self.send(File::Journal, saves.collect(), ring)?;
         self.send(File::Database, Vec::new(), ring)
     }
 
-    /// Gives what to append to the ring, and the ring, which is clear of the unsent journal.
-    fn prepare_group(&mut self) -> Result<(Ring, Vec<Block>)> {
+    /// Gives the ring, which is clear of the unsent journal, and what to append, unless it has left a gap.
+    fn prepare_group(&mut self) -> Result<(Ring, Option<Vec<Block>>)> {
         self.lock.confirm()?;
         let files = self.lock.lock_entry().files();
         // It only puts back what readers have from the ring or the journal already.
         if self.lock.lock_entry().is_recovering() {
-            return Ok((files.ring, Vec::new()));
+            return Ok((files.ring, Some(Vec::new())));
         }
         let unsent = self.unsent(File::Database).into_iter().flat_map(|it| it.blocks.keys());
         let indexes = Vec::from_iter(unsent.copied().filter(|it| it * BLOCK < files.longest));
         let ring = self.ring();
         let has_room = ring.has_room(indexes.len(), self.length(File::Journal));
         let (ring, group) = match has_room.then(|| self.read_group(&indexes)) {
-            Some(Ok(group)) => (ring, group),
+            Some(Ok(group)) => (ring, Some(group)),
             Some(Err(error)) if error.failure() != Some(Failure::Corrupt) => return Err(error),
             // Readers without a lock stop no write, not even one that replaces a damaged block.
-            _ => (ring.with_gap(), Vec::new()),
+            _ => (ring.with_gap(), None),
         };
         self.lock.lock_entry().publish(|files| files.ring = ring)?;
         Ok((ring, group))

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use libsqlite3_sys::*;
 
 use super::shared::{SharedDatabase, pause};
-use super::{routines, stack};
+use super::{routines, running_statements, stack, text_of};
 use crate::control::Level;
 use crate::error::{Error, Result, say};
 use crate::lock::Lock;
@@ -39,6 +39,11 @@ pub unsafe fn is_shells_own_statement() -> bool {
     IS_SHELL.load(Relaxed) && exec.is_some_and(|it| stack::callers().contains(&it))
 }
 
+/// `.clone` goes on though its target cannot be locked.
+pub unsafe fn begins_to_fill_clone(db: *mut sqlite3) -> bool {
+    is_shells_own_statement() && running_statements(db).any(|it| text_of(it) == b"BEGIN EXCLUSIVE;")
+}
+
 /// Has the shell exit with status 1 in the end, as it does after a statement's error.
 pub fn note_failure() {
     HAS_FAILED.store(true, Relaxed);
@@ -46,7 +51,7 @@ pub fn note_failure() {
 
 extern "C" fn set_exit_status() {
     if HAS_FAILED.load(Relaxed) {
-        say("a connection has failed, so any dump or clone of it is incomplete; \
+        say("a connection has failed, so any dump or clone that used it is incomplete; \
              mend the error above, and run it again");
         // SAFETY: these are the last steps of `exit`, which may not be called again.
         unsafe {

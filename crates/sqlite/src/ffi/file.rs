@@ -211,6 +211,14 @@ unsafe extern "C" fn size(file: *mut sqlite3_file, length: *mut i64) -> c_int {
 }
 
 unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
+    let code = raise_lock(file, level);
+    if code != SQLITE_OK && dump::begins_to_fill_clone(handle(file).database.connection()) {
+        dump::note_failure();
+    }
+    code
+}
+
+unsafe fn raise_lock(file: *mut sqlite3_file, level: c_int) -> c_int {
     let level = match level {
         SQLITE_LOCK_SHARED => {
             let begun = handle(file).begin_transaction();
