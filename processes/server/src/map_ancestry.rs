@@ -1,6 +1,7 @@
 //! Reads and writes the files on which [`onecopy_map_rules::ancestry`] decides.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, OnceLock};
@@ -218,7 +219,12 @@ impl MapAncestry {
         self.timed(|| {
             loop {
                 match write() {
-                    Err(error) if error.is_full() => thread::sleep(DataDir::CHECK_GAP),
+                    // No freed space lifts a limit on a file's size.
+                    Err(DataDirError::File { cause, .. })
+                        if matches!(cause.kind(), StorageFull | QuotaExceeded) =>
+                    {
+                        thread::sleep(DataDir::CHECK_GAP)
+                    }
                     outcome => break outcome,
                 }
             }
