@@ -9,6 +9,7 @@ Afterwards it said that it had missed the version, and the copy was served.
 
 **Fix.** It gives the primary that second answer at once.
 
-**Test.** That guard, made to fail for any block that is logged as lost: 8 of 24 runs before, and 0 of 24 after. It needs a build of 0.2.0, so CI has no test of this yet.
+**Test.** That guard, made to fail for any block that is logged as lost: 8 of 24 runs before, and 0 of 24 after. It needs a build of 0.2.0.
+CI has the simulator's `no_block_is_lost_until_a_resync_has_undone_the_later_ones_of_its_mirror`, in which a read ends as `Corrupt` without the fix.
 
 **Cost.** None.

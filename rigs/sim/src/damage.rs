@@ -49,6 +49,8 @@ pub enum Wear {
     Barriers(u64),
     /// The writes that it has just torn have no seal, as an earlier release acknowledged without one.
     LackSeal,
+    /// A stopped disk has kept nothing that a write replaced, as in release 0.2.0.
+    LackReplaced,
     /// An operator clears the disk, if it is suspect.
     Cleared,
 }
@@ -124,6 +126,13 @@ impl Sim {
                 // The second had a commit of its own, which sealed the writes.
                 if count > 1 {
                     disk.unnoted.append(&mut disk.torn);
+                }
+                disk.crash(0);
+            }
+            Wear::LackReplaced => {
+                let disk = &mut self.servers[at].disk;
+                for entry in &self.world.coordinators.map().shards {
+                    disk.durable.shard_mut(entry.shard).replaced.clear();
                 }
                 disk.crash(0);
             }

@@ -301,6 +301,33 @@ fn so_they_do_if_the_resync_could_not_read_them() -> Verdict {
     Ok(())
 }
 
+/// Server 0 was dropped with later versions of every block, which never reached server 1. They are
+/// discards, as bytes with only a CRC would show by themselves that they are from that time.
+#[test]
+fn no_block_is_lost_until_a_resync_has_undone_the_later_ones_of_its_mirror() -> Verdict {
+    for_each_timing(5, |mut config| {
+        (config.server.resync_blocks_per_s, config.inspections) = (10, 0.01);
+        let mut sim = Sim::healthy(config)?;
+        let barred = write_both_kinds(&mut sim, &Vec::from_iter(blocks()))?;
+        let lone = Vec::from_iter(blocks().filter(|it| !barred.contains(it)));
+        sim.inject(&[Cut(S0, S1)])?;
+        lone.iter().try_for_each(|&addr| sim.call(0, addr, Op::Discard).map(drop))?;
+        sim.run_for(ms(100))?;
+        sim.inject(&[Crash(Host::Node(0)), PowerCut(S0)])?;
+        sim.run_to(|sim| sim.in_sync() == [S1] && sim.duty(1) == Duty::Serving)?;
+        sim.inject(&[Wear(0, LackReplaced), Wear(0, Migrate), Wear(1, Migrate)])?;
+        assert!(lone.iter().all(|&it| sim.good_holders(it) == [1]), "a discard is not stored");
+        sim.repair()?;
+        let reads = lone.iter().map(|&addr| sim.call(1, addr, Op::Scan));
+        for read in reads.collect::<Verdict<Vec<_>>>()? {
+            assert!(matches!(sim.wait(read)?, Done::Read(..)));
+        }
+        sim.run_for(ms(60_000))?;
+        assert_all_good_on(&sim, [0, 1]);
+        sim.finish()
+    })
+}
+
 /// Server 1 was down while every block was written, and then both were converted.
 fn with_missed_writes(mut sim: Sim) -> Verdict<(Sim, Vec<BlockAddr>)> {
     sim.inject(&[Crash(S1)])?;
