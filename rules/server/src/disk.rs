@@ -308,6 +308,11 @@ pub trait Disk {
     /// and is not written again. Otherwise the place is freed.
     fn write_and_read_back(&mut self, shard: ShardId, addr: BlockAddr, it: Content<'_>, tag: u64);
 
+    /// The same, only to try the disk. Nothing takes that place, so the bytes may be made up.
+    fn write_on_trial(&mut self, shard: ShardId, addr: BlockAddr, it: Content<'_>, tag: u64) {
+        self.write_and_read_back(shard, addr, it, tag);
+    }
+
     /// Keeps the place of the good result that is being handled. The next write of that block with
     /// those bytes takes it.
     fn keep_spare(&mut self);

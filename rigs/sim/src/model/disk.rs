@@ -81,6 +81,8 @@ pub struct SimDisk {
     pub kept_spares: Vec<(BlockAddr, Checksum)>,
     /// The reads that are of spare bytes.
     spare_reads: BTreeMap<(LaneId, u64), (ShardId, Checksum)>,
+    /// The damaged blocks that it has read while suspect. Only their trials may make bytes up.
+    tried_as_suspect: BTreeSet<BlockAddr>,
     /// It has no room while this many records are not durable.
     pub reserve: Option<usize>,
     /// If it has a flash cache, the blocks that have earned a place there by a read.
@@ -285,6 +287,21 @@ impl SimDisk {
         self.new_reads.push((self.lane, tag));
     }
 
+    fn write_spare(
+        &mut self,
+        (shard, addr): (ShardId, BlockAddr),
+        cell: Cell,
+        it: Content<'_>,
+        tag: u64,
+    ) {
+        self.check_owner(shard);
+        let is_fine = cell.is_good() && it.is_intact() && self.has_room();
+        let refusal = || format!("a spare copy of {addr:?} is damaged, or has no room");
+        self.spare_reads.insert((self.lane, tag), (shard, it.checksum));
+        self.judge(ensure(is_fine, Promise::Contract, refusal));
+        self.start_read(addr, cell, tag);
+    }
+
     fn check_owner(&mut self, shard: ShardId) {
         let (lane, owner) = (self.lane, self.table.lane_of(shard));
         self.judge(ensure(lane == owner, Promise::Contract, || {
@@ -388,7 +405,11 @@ impl Disk for SimDisk {
     fn read(&mut self, shard: ShardId, addr: BlockAddr, tag: u64) {
         self.check_owner(shard);
         self.favoured.iter_mut().for_each(|all| all.push((self.lane, addr)));
-        self.start_read(addr, self.visible.shard(shard).cell(addr), tag);
+        let cell = self.visible.shard(shard).cell(addr);
+        if self.is_suspect() && cell.condition.flaw.is_some() {
+            self.tried_as_suspect.insert(addr);
+        }
+        self.start_read(addr, cell, tag);
     }
 
     fn note_committed(&mut self, shard: ShardId, versions: RangeInclusive<Version>) {
@@ -404,13 +425,15 @@ impl Disk for SimDisk {
     }
 
     fn write_and_read_back(&mut self, shard: ShardId, addr: BlockAddr, it: Content<'_>, tag: u64) {
-        self.check_owner(shard);
-        // A trial may make its bytes up. Like any that no caller wrote, they must never be stored.
-        let cell = Cell { stamp: Stamp::of(it.bytes.0).or(Some(Stamp::DIRTY)), ..Cell::default() };
-        let refusal = || format!("a spare copy of {addr:?} is damaged, or has no room");
-        self.spare_reads.insert((self.lane, tag), (shard, it.checksum));
-        self.judge(ensure(it.is_intact() && self.has_room(), Promise::Contract, refusal));
-        self.start_read(addr, cell, tag);
+        self.write_spare((shard, addr), Cell::of(Version::ZERO, Some(it)), it, tag);
+    }
+
+    fn write_on_trial(&mut self, shard: ShardId, addr: BlockAddr, it: Content<'_>, tag: u64) {
+        if Stamp::of(it.bytes.0).is_some() || !self.tried_as_suspect.contains(&addr) {
+            return self.write_and_read_back(shard, addr, it, tag);
+        }
+        let made_up = Cell { stamp: Some(Stamp::DIRTY), ..Cell::default() };
+        self.write_spare((shard, addr), made_up, it, tag);
     }
 
     fn keep_spare(&mut self) {

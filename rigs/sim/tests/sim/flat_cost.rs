@@ -2,8 +2,9 @@
 
 use onecopy_sim::Fault::{Crash, Freeze, PowerCut};
 use onecopy_sim::{Config, Host, Op, Sim, Verdict, ms};
-use onecopy_wire::ServerId;
+use onecopy_wire::inspect::{Answer, Query, Scope};
 use onecopy_wire::session::{Placement, Source};
+use onecopy_wire::{NodeId, ServerId};
 
 use crate::script::*;
 
@@ -54,17 +55,29 @@ fn a_resting_node_holds_up_no_write_and_misses_none() {
     }
 }
 
+/// The nodes that hold a block, by the primary's directory.
+fn listed_nodes(sim: &mut Sim) -> Vec<NodeId> {
+    match sim.ask(0, &Query::Directory(Scope::Blocks(vec![BLOCK]))) {
+        Some(Answer::Directory { rows, .. }) => rows.iter().filter_map(|it| it.holder).collect(),
+        other => panic!("{other:?}"),
+    }
+}
+
 #[test]
 fn a_resting_node_that_loses_its_power_is_unlisted_by_a_recall_or_by_the_keepalive() {
     for is_wanted in [true, false] {
         let mut sim = at_rest(config()).unwrap();
+        let dead = listed_nodes(&mut sim)[0];
         sim.inject(&[PowerCut(N0)]).unwrap();
         if is_wanted {
             let began = sim.now();
             sim.read(1, BLOCK).unwrap();
             assert!(sim.now() - began < ms(100));
         }
+        sim.run_for(ms(10_000)).unwrap();
+        assert_eq!(listed_nodes(&mut sim).contains(&dead), !is_wanted, "before any keepalive");
         sim.await_clean_audit().unwrap();
+        assert!(!listed_nodes(&mut sim).contains(&dead));
     }
 }
 

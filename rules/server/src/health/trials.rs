@@ -224,7 +224,7 @@ impl Cx<'_> {
             trials.last_written = self.now;
             let (version, term) = (Version::ZERO, self.disk.state(shard).term);
             let tag = self.note_load(Load { addr, version, term, purpose: Purpose::TrialOfWrite });
-            self.disk.write_and_read_back(shard, addr, Content::of(&bytes), tag);
+            self.disk.write_on_trial(shard, addr, Content::of(&bytes), tag);
         }
         true
     }
