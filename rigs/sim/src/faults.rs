@@ -111,6 +111,8 @@ pub enum Fault {
     StallBookmark(usize),
     /// A server's disk still works, but takes most of a second for each record.
     SlowDisk(usize),
+    /// From now on each sync of a server's disk, and each seal, takes this many milliseconds longer.
+    SlowSyncs(usize, u64),
     /// A disk does one read at a time, in this many milliseconds. If all fail, they do so at once.
     SerialReads(usize, u64),
     /// Ends stalls and slowness.
@@ -314,6 +316,7 @@ impl Sim {
             Fault::StallReads(at) => self.servers[at].reads_stall = true,
             Fault::StallSyncs(at) => self.servers[at].syncs_stall = true,
             Fault::SlowDisk(at) => self.servers[at].is_slow = true,
+            Fault::SlowSyncs(at, millis) => self.servers[at].sync_lag = ms(millis),
             Fault::SerialReads(at, each) => self.servers[at].serial_reads = Some(crate::ms(each)),
             Fault::StallBookmark(at) => {
                 let machine = world.machine_mut(Host::Server(at));

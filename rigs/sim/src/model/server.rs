@@ -41,6 +41,8 @@ pub struct ServerHost {
     pub syncs_stall: bool,
     /// It syncs one record at a time, slowly.
     pub is_slow: bool,
+    /// What each sync and seal takes beyond its usual time.
+    pub sync_lag: Duration,
     /// It does one read at a time, each in this time.
     pub serial_reads: Option<Duration>,
     /// How many records the last sync to begin has, and how long it takes.
@@ -69,6 +71,7 @@ impl ServerHost {
             reads_stall: false,
             syncs_stall: false,
             is_slow: false,
+            sync_lag: Duration::ZERO,
             serial_reads: None,
             last_sync: Default::default(),
             stalled: Vec::new(),
@@ -211,7 +214,8 @@ impl ServerHost {
         self.disk.commits.add(self.last_sync.0, self.last_sync.1);
         world.trace(self.host, format_args!("synced {ticket:?}"));
         let changed = self.disk.flush(ticket);
-        self.seals_unasked_at = world.timeline.now() + LAZY_SEAL + world.config.seal_delay;
+        self.seals_unasked_at =
+            world.timeline.now() + LAZY_SEAL + world.config.seal_delay + self.sync_lag;
         if self.disk.awaited_seal > self.disk.synced().durable && world.config.seal_delay.is_zero()
         {
             self.disk.finish_seal();
@@ -229,7 +233,7 @@ impl ServerHost {
             world.wake(self.host, Duration::ZERO, Input::Sealed(durable));
         } else if self.disk.awaited_seal > self.sealing && !self.syncing {
             self.sealing = flushed;
-            world.wake(self.host, world.config.seal_delay, Input::Sealed(flushed));
+            world.wake(self.host, world.config.seal_delay + self.sync_lag, Input::Sealed(flushed));
         }
     }
 
@@ -263,6 +267,7 @@ impl ServerHost {
             self.syncing = true;
             let records = 1 + world.dice.most_of(self.disk.unsynced() - 1);
             let delay = world.dice.around(world.config.sync_delay)
+                + self.sync_lag
                 + world.config.record_delay * records as u32;
             let (records, delay) = if self.is_slow { (1, SLOW) } else { (records, delay) };
             self.last_sync = (records as u32, delay);

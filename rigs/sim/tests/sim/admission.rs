@@ -229,3 +229,34 @@ fn credit_does_not_stay_at_its_least_once_every_write_has_become_slow() -> Verdi
     }
     Ok(())
 }
+
+/// The longest wait of callers who each write a block and pause for 500 ms, again and again, as all
+/// syncs come to take 600 ms.
+fn longest_wait_as_syncs_turn_slow(callers: u64) -> Verdict<Duration> {
+    let mut sim = Sim::healthy(Config { seal_delay: ms(1), inspections: 0.0, ..config() })?;
+    sim.excuse(&OUTAGE);
+    (0..2).for_each(|at| sim.inject_after(ms(2000), SlowSyncs(at, 600)));
+    let (end, mut longest) = (sim.now() + ms(27_000), Duration::ZERO);
+    let mut calls = Vec::from_iter((0..callers).map(|it| (None, sim.now() + ms(5 * it))));
+    while sim.now() < end {
+        for (addr, (call, since)) in (0..).map(|it| block(17 * it)).zip(&mut calls) {
+            match *call {
+                Some(it) if sim.result(it).is_none() => longest = longest.max(sim.now() - *since),
+                Some(_) => (*call, *since) = (None, sim.now() + ms(500)),
+                None if sim.now() >= *since => *call = Some(sim.call(0, addr, WRITE)?),
+                None => {}
+            }
+        }
+        sim.run_for(ms(5))?;
+    }
+    Ok(longest)
+}
+
+// A known issue: credit must fall before the lane can see that the wait is no queue.
+#[test]
+#[should_panic(expected = "a write waited for credit")]
+fn many_writers_are_not_held_back_as_all_syncs_turn_slow() {
+    let [few, many] = [12, 100].map(|it| longest_wait_as_syncs_turn_slow(it).unwrap());
+    assert!(few < ms(5000), "the syncs alone take {few:?}");
+    assert!(many < ms(5000), "a write waited for credit, and took {many:?}");
+}
