@@ -20,6 +20,8 @@ const FIRST_THRESHOLD: u32 = 3;
 const GRACE_MILLIS: [u64; 3] = [2, 8, 32];
 /// Losers who never try again are waited for once in so many conflicts.
 const MAX_THRESHOLD: u32 = 1024;
+/// A call that has taken this long, as through a failover, has no time to spare for fairness.
+const LATE: Duration = LONGEST_TURN.saturating_mul(2);
 /// Past this many blocks, further ones are raced for freely.
 const MAX_RACES: usize = 4096;
 
@@ -136,17 +138,19 @@ impl<F: Frames + ?Sized> Node<F> {
             return io.net.complete(waiter.op, outcome);
         };
         race.last_result = io.now;
+        let is_held = race.unchecked == 0 && io.now - waiter.called < LATE;
         match outcome {
-            Outcome::Conflict(at) if race.unchecked == 0 => {
+            Outcome::Conflict(at) if is_held => {
                 self.join_line((waiter.op, waiter.deadline), addr, Wish::Retry(at));
             }
-            Outcome::Written(at) if race.unchecked == 0 => {
+            Outcome::Written(at) if is_held => {
                 race.winners.push((waiter.op, at));
                 race.due = race.due.min(waiter.deadline).min(io.now + LONGEST_TURN);
                 self.deadlines.note_row(race.due);
             }
             _ => {
-                race.unchecked -= u32::from(matches!(outcome, Outcome::Conflict(_)));
+                let conflicts = u32::from(matches!(outcome, Outcome::Conflict(_)));
+                race.unchecked = race.unchecked.saturating_sub(conflicts);
                 io.net.complete(waiter.op, outcome);
             }
         }

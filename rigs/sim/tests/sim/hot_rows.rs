@@ -6,7 +6,7 @@ use onecopy_node_rules::OpId;
 use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::{self, *};
-use onecopy_sim::{Config, Done, Ending, Function, Host, Op, Sim, Verdict, ms, run_seed};
+use onecopy_sim::{Config, Done, Ending, Function, Host, Load, Op, Sim, Verdict, ms, run_seed};
 use onecopy_wire::Version;
 use onecopy_wire::sequence::{LONGEST_TURN, TURN};
 use onecopy_wire::session::Placement::{self, Keep};
@@ -673,4 +673,18 @@ fn they_win_though_a_caller_on_their_own_node_writes_again_at_once() {
 #[test]
 fn no_caller_waits_long_behind_its_nodes_settles_and_writes_of_a_hot_block() {
     mixed_callers(&[Op::Settle, Op::Write(Keep)].repeat(8)).unwrap();
+}
+
+/// Five nodes race for one block through a failover that takes most of the time which a call has.
+#[test]
+fn the_result_of_a_write_that_has_waited_through_a_failover_is_not_held_back() -> Verdict {
+    for_each_timing(100, |config| {
+        let mut sim = calm(Config { nodes: 5, network_delay: ms(4), inspections: 0.0, ..config })?;
+        let load = Load { blocks: 1, callers: 4, burst: 2, ..Load::default() };
+        sim.set_load(Some(Load { mix: [5, 1, 11, 10, 1, 3], retries: 0.8, ..load }));
+        sim.run_for(ms(3000))?;
+        sim.inject(&[LoseLeader, Crash(S0)])?;
+        sim.inject_after(ms(4300), Start(Host::Coordinators));
+        sim.run_for(ms(8000))
+    })
 }
