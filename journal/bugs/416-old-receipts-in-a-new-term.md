@@ -47,3 +47,24 @@ A trace shows why. Receipts go only from a writer's oldest open write on, and it
 A larger allowance would be used up by more killed writers. The last two tries were undone.
 
 Dropping the receipts when a connection ends would cost a node that only dials again its "applies once".
+
+## Refused writes kept their numbers
+
+**Cause.** A node confirms nothing from its oldest open write on, and a write that had been refused still counted as open. So its eight receipts were of writes that had long ended.
+
+**Fix.** Once every attempt at a block's writes has been turned away, they give up their numbers, and get new ones when they are next sent. No primary has ordered them, and they were already sent again as first attempts.
+
+**Test.** `nodes_that_were_just_killed_do_not_slow_a_deep_writer` now passes. It was staged only in the simulator. These are the times of 4,096 writes there, with syncs of 1.5 ms:
+
+| killed before | before | with the fix | with a quarter of the free room for each writer, and not eight | with both |
+|---|--:|--:|--:|--:|
+| 20 nodes with 1,000 writes each | 9.2 s | 2.5 s | 0.2 s | 0.2 s |
+| 200 with 128 | 9.1 s | 2.3 s | 9.1 s | 2.2 s |
+| 36 with 1,000, one after the other | 9.1 s | 2.4 s | 9.2 s | 2.2 s |
+
+The larger share was undone, as it only moves the limit.
+
+**Cost.** A refused write's checksum is worked out again.
+
+**Left open.** Eight at a time are too few on slower disks, so `killed_nodes_do_not_slow_a_deep_writer_whose_syncs_take_ten_milliseconds` is expected to fail.
+A bounded table that keeps every recent receipt must hold some writer back, as in [402](402-receipts-and-an-idle-node.md).

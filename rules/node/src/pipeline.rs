@@ -164,6 +164,17 @@ impl<F: Frames + ?Sized> Node<F> {
         self.send_request(io, server, addr, Action::Write(write), 0)
     }
 
+    /// Lets a block's writes start afresh, if all have been turned away. Their numbers would make the
+    /// primary keep the receipt of each later write, until it had room only for the oldest.
+    pub(super) fn withdraw_writes(&mut self, addr: BlockAddr, queue: &mut Queue<F::Page>) {
+        if queue.in_flight.is_none() && !queue.waiters.iter().any(Waiter::may_be_ordered) {
+            let shard = self.shard(self.shard_of(addr));
+            for write in queue.waiters.iter_mut().filter_map(|it| it.write.take()) {
+                shard.withdraw(write.number);
+            }
+        }
+    }
+
     fn number_write(
         &mut self,
         io: &Io<'_, F>,

@@ -91,6 +91,9 @@ impl<F: Frames + ?Sized> Node<F> {
         }
         queue.is_turned_away |= !settled;
         queue.is_stalled |= !settled;
+        if queue.is_turned_away {
+            self.withdraw_writes(addr, &mut queue);
+        }
         let may_go_on = queue.in_flight.is_none() && !queue.is_turned_away;
         if may_go_on && !queue.awaits_checks() || request.is_reclaim {
             self.advance(io, addr, queue);

@@ -98,6 +98,14 @@ impl Shard {
         while self.receipted.pop_front_if(|it| *it < oldest).is_some() {}
     }
 
+    /// That write has no receipt, and is never sent again under this number.
+    pub fn withdraw(&mut self, number: u64) {
+        if let Ok(index) = self.receipted.binary_search(&number) {
+            self.receipted.remove(index);
+        }
+        self.confirm(number);
+    }
+
     /// Whether another write leaves the primary every receipt that a retry may need.
     pub fn has_receipt_left(&self) -> bool {
         !self.awaits_receipts && self.receipted.len() < Receipts::MAX_UNCONFIRMED

@@ -363,11 +363,23 @@ fn nodes_that_have_just_closed_do_not_hold_a_deep_writer() {
     deep_writer_ends_in_time_after(Close);
 }
 
-// A known issue: it has room for few receipts until theirs are old.
 #[test]
-#[should_panic(expected = "their receipts held it")]
 fn nodes_that_were_just_killed_do_not_slow_a_deep_writer() {
     deep_writer_ends_in_time_after(|node| Crash(Host::Node(node)));
+}
+
+// A known issue: it has room for eight receipts until theirs are old.
+#[test]
+#[should_panic(expected = "their receipts held it")]
+fn killed_nodes_do_not_slow_a_deep_writer_whose_syncs_take_ten_milliseconds() {
+    let ends: [fn(usize) -> Fault; 2] = [Close, |node| Crash(Host::Node(node))];
+    let [closed, killed] = ends.map(|end| {
+        let (mut sim, calls) = deep_writer_after(end);
+        sim.inject(&[SlowSyncs(0, 10), SlowSyncs(1, 10)]).unwrap();
+        tenths_until_done(&mut sim, &calls).unwrap()
+    });
+    assert!(closed < 50, "the syncs alone take {closed} tenths of a second");
+    assert!(killed < 50, "their receipts held it for {killed} tenths of a second");
 }
 
 #[test]
