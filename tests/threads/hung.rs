@@ -56,6 +56,10 @@ impl Stopped {
         )
     }
 
+    fn main_thread(cluster: &TestCluster) -> Self {
+        Self::idle(cluster, "onecopy", &[libc::SYS_epoll_pwait, libc::SYS_epoll_pwait2])
+    }
+
     /// Where it `waits` for work, and so holds no lock that would stop other threads too.
     fn idle(cluster: &TestCluster, name: &str, waits: &[libc::c_long]) -> Self {
         let mut stopped = None;
@@ -223,6 +227,31 @@ fn a_last_copy_stays_in_service_while_its_record_of_the_map_hangs() {
     fill(&cluster.client(0).volume("db").unwrap(), 0..1024, 0, Placement::Uncached);
     let _stopped = Stopped::recording(&cluster);
     keep_writing(&cluster, 0, 2 * DISK_PATIENCE);
+}
+
+#[test]
+fn a_server_whose_main_thread_stops_leaves_service_and_comes_back() {
+    let mut cluster = cluster_of(2);
+    // Those that it still serves outvote a new node.
+    let volumes = [(); 3].map(|()| cluster.client(0).volume("db").unwrap());
+    volumes.iter().for_each(|it| fill(it, 0..1024, 0, Placement::Uncached));
+    let stopped = Stopped::main_thread(&cluster);
+    fill(&cluster.client(0).volume("db").unwrap(), 0..1024, 1, Placement::Uncached);
+    assert_holds(&volumes[0], 0..1024, 1);
+    drop(stopped);
+    cluster.settle();
+    assert_holds(&volumes[1], 0..1024, 1);
+}
+
+#[test]
+fn a_last_copy_stays_in_service_while_its_main_thread_is_stopped() {
+    let mut cluster = cluster_of(2);
+    cluster.kill(server(1));
+    let volume = cluster.client(0).volume("db").unwrap();
+    fill(&volume, 0..1024, 0, Placement::Uncached);
+    let _stopped = Stopped::main_thread(&cluster);
+    std::thread::sleep(2 * DISK_PATIENCE);
+    fill(&volume, 0..1024, 1, Placement::Uncached);
 }
 
 #[test]

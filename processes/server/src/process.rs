@@ -13,6 +13,7 @@ use onecopy_wire::{LaneId, Member};
 use parking_lot::Mutex;
 
 use crate::connection_limits::Places;
+use crate::front::Pulse;
 use crate::health_files::HealthFiles;
 use crate::mail::{Letter, Mailbox};
 use crate::map_ancestry::MapAncestry;
@@ -38,6 +39,7 @@ pub struct Process {
     /// One for each lane.
     pub mailboxes: Vec<Mailbox>,
     pub flags: Flags,
+    pub front_pulse: Pulse,
 }
 
 /// What the front has decided. Each is raised once.

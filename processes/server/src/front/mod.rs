@@ -5,6 +5,7 @@ mod gate;
 mod hellos;
 mod inquiries;
 mod lanes;
+mod pulse;
 mod relay;
 
 use std::io;
@@ -24,6 +25,7 @@ use self::gate::Gate;
 use self::inquiries::Inquiries;
 use self::lanes::Lanes;
 pub use self::lanes::add_update;
+pub use self::pulse::Pulse;
 pub use self::relay::Relay;
 use crate::lane::Lane;
 use crate::mail::News;
@@ -149,6 +151,7 @@ impl Front {
     fn tick(&mut self) -> Result<(), ServerError> {
         let now = clock::now();
         self.next_tick = now + TICK;
+        self.process.front_pulse.beat(now);
         running_copy::check_not_displaced(&self.process.own_run)?;
         self.process.map_ancestry.check_written()?;
         if let Some(gone) =

@@ -184,7 +184,10 @@ impl Lane {
         self.report_space(now);
         let reports = self.process.mailboxes.iter().filter_map(|it| it.report.load_full());
         reports.for_each(|report| self.machine.server.on_report(report));
-        let recording_since = self.process.map_ancestry.writing_since();
+        // Each new map is recorded, and then passes the front.
+        let Process { map_ancestry, front_pulse, .. } = &*self.process;
+        let hold_ups = [map_ancestry.writing_since(), front_pulse.overdue_since(now)];
+        let recording_since = hold_ups.into_iter().flatten().min();
         self.machine.server.note_disk(self.machine.store.queueing(), recording_since);
         self.machine.apply(Server::tick);
         self.process.map_link.release_notes(&self.machine.net.note_reader);

@@ -143,6 +143,7 @@ pub fn start(
         ram_pool: ram_pool.into(),
         mailboxes,
         flags: Flags::default(),
+        front_pulse: Default::default(),
     });
     let (links, (sender, news)) = (Links::new(&poller, credential), mpsc::channel());
     let to_front = (sender, poller.waker());
