@@ -49,6 +49,9 @@ It did not try the others.
   The new test of that does not check that a recall unlists them.
 - Its spare writes may hold bytes that no caller wrote. Seed 26771 passes only as the dice have moved. tests/promises/upkeep.rs still excuses stranded shards.
 
+Since then, that test checks the recall, and only a suspect disk's trial of a damaged block may make bytes up. Seed 26771 led to [1105](bugs/1105-a-result-was-held-after-a-failover.md).
+The excuse is gone too: in 32 changes of the leader with a kill, no call took over 2.4 s. None of the restored checks failed.
+
 ## Leads
 
 - PostgreSQL's agent completes WAL groups before it checks for an accepted loss, so a commit may be answered after one.

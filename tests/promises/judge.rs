@@ -103,8 +103,6 @@ pub enum Excused {
     Node(Process),
     /// They may fail, but not wait.
     Writers,
-    /// Calls to these blocks may wait, and so the batches that have one. They may not fail.
-    Blocks(HashSet<u64>),
     Everyone,
 }
 
@@ -118,9 +116,6 @@ impl Outage {
             Excused::Nobody => false,
             Excused::Node(node) => node == call.node,
             Excused::Writers => call.outcome.is_failed_write() && call.end - call.start <= FAILOVER,
-            Excused::Blocks(ref blocks) => {
-                blocks.contains(&(call.register.offset / BLOCK as u64)) && !call.outcome.is_error()
-            }
             Excused::Everyone => true,
         };
         is_excused
@@ -160,21 +155,11 @@ pub fn judge(record: &Record, outages: &[Outage], shards: &[u64]) -> Vec<String>
     let mut broken = Vec::new();
     let mut histories = BTreeMap::<_, Vec<_>>::new();
     let (mut longest, mut failed) = (Duration::ZERO, 0);
-    // A batch's calls share their start, and end with the slowest.
-    let mut slow_batches = HashMap::<_, Vec<_>>::new();
-    for call in record.calls.iter().filter(|it| it.end - it.start > FAILOVER) {
-        slow_batches.entry((call.node, call.start)).or_default().push(call.register);
-    }
-    let is_excused = |call: &Call| {
-        let batch = slow_batches.get(&(call.node, call.start)).into_iter().flatten();
-        let mut calls = batch.map(|&register| Call { register, ..*call }).chain([*call]);
-        calls.any(|it| outages.iter().any(|outage| outage.excuses(&it)))
-    };
     for call in &record.calls {
         histories.entry(call.register).or_default().push(call);
         let fails = call.outcome.is_error();
         failed += usize::from(fails);
-        if call.node != Process::Doomed && !is_excused(call) {
+        if call.node != Process::Doomed && !outages.iter().any(|outage| outage.excuses(call)) {
             longest = longest.max(call.end - call.start);
             broken.extend(fails.then(|| format!("error: {call:?}")));
             broken.extend((call.end - call.start > FAILOVER).then(|| format!("slow: {call:?}")));

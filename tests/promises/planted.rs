@@ -146,33 +146,6 @@ fn second_copies_errors_and_waits_are_caught() {
     assert_eq!(verdict(&[(2, 5, Wrote(1))], 1, Some(Excused::Nobody)), "");
 }
 
-#[test]
-fn only_excused_blocks_and_their_batches_may_wait() {
-    let blocks = |number| Excused::Blocks([number].into());
-    assert_eq!(verdict(&[(2, 10, Read(0))], 1, Some(blocks(0))), "");
-    assert_eq!(verdict(&[(2, 10, Read(0))], 1, Some(blocks(1))), "slow");
-    assert_eq!(verdict(&[(2, 15, Read(0))], 1, Some(blocks(0))), "slow");
-    assert_eq!(verdict(&[(2, 3, ReadFailed)], 1, Some(blocks(0))), "error");
-
-    let (time, node, outcome) = (Duration::from_secs, Gateway(0), Read(0));
-    let read = |number, start| Call {
-        node,
-        register: block(number),
-        start: time(start),
-        end: time(10),
-        outcome,
-    };
-    let outage = [Outage { name: "".into(), start: time(1), end: time(9), excused: blocks(0) }];
-    for (start, complaints) in [(2, 0), (3, 1)] {
-        let record = Record {
-            calls: vec![read(0, 2), read(1, start)],
-            copies: vec![1],
-            ..Record::default()
-        };
-        assert_eq!(judge(&record, &outage, &[0]).len(), complaints);
-    }
-}
-
 /// With every disk set back, coordinators' included, nothing in the cluster knows of the loss.
 #[test]
 fn writes_that_a_real_cluster_lost_are_caught() {

@@ -1,16 +1,11 @@
 //! An operator's routine work under load, alone and with a failure in the middle of it.
 
-use std::collections::HashSet;
 use std::thread::{self, sleep};
 use std::time::Duration;
-
-use onecopy_cluster::{ClusterFile, Control};
-use onecopy_wire::{BlockAddr, ServerId};
 
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::callers::{VOLUME, WHOLE};
 use crate::faults::{HOLD, between, harm};
 use crate::judge::{Excused, Outage, now};
 use crate::rig::Process::{Coordinator, Server};
@@ -100,7 +95,6 @@ impl Upkeep {
                 host.iter().for_each(|&process| rig.spawn(process));
             }
             NewLeader => {
-                let excused = Excused::Blocks(blocks_of(rig, id));
                 let old @ Coordinator(old_id) = rig.leader() else { unreachable!() };
                 let (new, cli) = (rig.plan_successor(old), rig.cli.clone());
                 let line = format!("add-coordinator {} --replaces {old_id}", rig.address(new));
@@ -117,23 +111,12 @@ impl Upkeep {
                 rig.stop(old);
                 sleep(HOLD.saturating_sub(now() - killed));
                 rig.spawn(server);
-                // The shards of a server that dies just then wait for it.
-                let name = format!("{self:?} {server:?}");
-                return Outage { name, start, end: now(), excused };
             }
             BadCable => harm(rig, Harm::Garble, Duration::from_secs(2), between(server, |_| true)),
         }
         let name = format!("{self:?} {server:?}");
         Outage { name, start, end: now(), excused: Excused::Nobody }
     }
-}
-
-/// The blocks of which server `id` has a copy.
-fn blocks_of(rig: &Rig, id: usize) -> HashSet<u64> {
-    let control = Control::new(&ClusterFile::load(&rig.cli.file).unwrap());
-    let (shards, volume) = (control.map().unwrap().shards, control.volume(VOLUME).unwrap().id);
-    let shard = |number| BlockAddr::new(volume, number).shard(shards.len()).0 as usize;
-    (0..WHOLE.end).filter(|&it| shards[shard(it)].involves(ServerId(id as u32))).collect()
 }
 
 fn stop(rig: &mut Rig, id: usize) {
