@@ -200,6 +200,10 @@ impl From<&Volume> for VolumeRef {
 
 /// The attachment to replace. It fails if that one's node runs, unless `access` takes over.
 fn look(volume: &Volume, access: Access, patience: Duration) -> Result<Option<Attachment>> {
+    // No server would answer it.
+    if volume.client().is_read_only() {
+        return Err(Error::Refused(Failure::ReadOnly.to_string()));
+    }
     let (hub, id) = (volume.hub(), volume.id());
     let replacing = hub.common.catalog.lock().volumes().attachment(id);
     let has_ended = replacing.is_some_and(|it| access == Access::After(it.node));

@@ -135,6 +135,14 @@ impl Primary {
         let content = cx.host.ram.content(slot, it);
         let reply = Reply::Block { version: it.version, source: Source::Ram, content };
         cx.net.to_node(caller.sender.conn, &caller.reply(cx.host.nodes.time(), grant, reply));
+        // An engine keeps the block though its allowance is used up.
+        if grant.is_none()
+            && wanted_for == Use::Cache
+            && !self.is_within_allowance(cx, caller.sender, it.addr, it.version)
+            && cx.host.volumes.attachment(it.addr.volume()).is_some()
+        {
+            cx.host.ram.remove(cx.net, slot);
+        }
     }
 
     pub(in crate::primary) fn reclaim(

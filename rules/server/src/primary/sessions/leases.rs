@@ -198,7 +198,7 @@ impl Primary {
     }
 
     /// Each grant takes memory, and a thin volume has blocks without end.
-    fn is_within_allowance(
+    pub(in crate::primary) fn is_within_allowance(
         &self,
         cx: &Cx<'_>,
         sender: Sender,
@@ -209,12 +209,10 @@ impl Primary {
         // Each shard has a fixed share, as its table keeps the size that it once had.
         let shares = cx.host.stored_shards.max(1) * cx.host.lanes.count();
         let allowance = LEAST_ALLOWANCE.max(2 * cx.host.ram.server_capacity()) / shares;
-        // An engine keeps a block even without a grant, so it must get any that has another copy.
+        // An engine keeps a block even without a grant, so it gets any that is written.
         // The disk's room bounds those.
-        let is_engines = || {
-            cx.host.volumes.attachment(addr.volume()).is_some()
-                && (version != Version::ZERO || cx.host.ram.find(addr).is_some())
-        };
+        let is_engines =
+            || cx.host.volumes.attachment(addr.volume()).is_some() && version != Version::ZERO;
         self.holdings.charged_to(account) < allowance || is_engines()
     }
 
