@@ -18,9 +18,11 @@ A block has no spare copy, so a migration that finds a wrong one tries the two h
 | Try a pattern past the end of the file | A fault that keeps to a part of the disk beats it. |
 | Keep the old head and all its slots until every shard is complete | It can double the file, and the two journals would have to be merged once any shard has gone on. |
 
+**What failed.** At first there was one pattern. A test of the fix had a bit stuck at the value that it has there, and 3,864 of 8,192 writes were lost. Its complement now follows, which `nor_does_a_bit_that_is_stuck_at_either_value` checks.
+
 **Tests.** loss/misreads_in_a_start_erase_the_store.py. `no_burst_of_wrong_bytes_costs_a_sealed_commit_though_it_keeps_to_some_slots` and the test after it have bursts of six lengths from every read of a start.
 
-**Cost.** A sync and 80 reads for each head or page that a start gives up. A disk that does not give the pattern back no longer salvages itself, and must be copied.
+**Cost.** Two syncs and 128 reads for each head or page that a start gives up. A disk that does not give the pattern back no longer salvages itself, and must be copied.
 If one copy is misread and the other truly spoiled, the pattern may take the good one, as the salvage would have.
 
 ## Left open

@@ -11,7 +11,7 @@ use std::{iter, mem};
 use onecopy_os::random;
 
 use super::Recovered;
-use super::misreads::{check_always, try_pattern};
+use super::misreads::{check_always, try_patterns};
 use super::rewrite::Rewrite;
 use crate::catalog::Catalog;
 use crate::device::{Buffer, Device, Slot, read_any};
@@ -136,7 +136,7 @@ fn make_way_for_heads(
             check_always(device, &HEADS, |it| it.0 == old_head.0)?;
             check_always(device, &[old.slot], |it| it.0 == wrong.0)?;
             // A head would take the slot anyway, and a refusal saves the blocks after it.
-            try_pattern(device, old.slot)?;
+            try_patterns(device, old.slot, || Ok(()))?;
         }
         let moved = bytes.map(|bytes| {
             let slot = rewrite.space.take();

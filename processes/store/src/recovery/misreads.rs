@@ -21,27 +21,24 @@ pub fn confirm_lost(
     if first.max(second) >= size {
         return Ok(());
     }
-    try_pattern(device, first)?;
-    // A fault may have ended before the pattern was read, or begin after it.
-    check_wrong(&[second])?;
-    check_pattern(device, first)
+    try_patterns(device, first, || check_wrong(&[second]))
 }
 
-/// Overwrites `slot`, and fails unless that reads back.
-pub fn try_pattern(device: &dyn Device, slot: Slot) -> Result<(), Unusable> {
+/// Overwrites `slot`, and fails unless that reads back before and after `meanwhile`, as a fault may
+/// come and go. A stuck bit agrees with one pattern, so its complement follows.
+pub fn try_patterns(
+    device: &dyn Device,
+    slot: Slot,
+    meanwhile: impl Fn() -> Result<(), Unusable>,
+) -> Result<(), Unusable> {
     device.set_aside_urgently(slot..slot + 1)?;
-    device.write(&[(slot, pattern().into())])?;
-    device.sync()?;
-    check_pattern(device, slot)
-}
-
-fn check_pattern(device: &dyn Device, slot: Slot) -> Result<(), Unusable> {
-    let Buffer(pattern) = pattern();
-    check_always(device, &[slot], |bytes| bytes.0 == pattern)
-}
-
-fn pattern() -> Buffer {
-    Buffer(std::array::from_fn(|at| mix(at as u64) as u8))
+    [0, u8::MAX].into_iter().try_for_each(|inversion| {
+        let pattern = std::array::from_fn(|at| mix(at as u64) as u8 ^ inversion);
+        device.write(&[(slot, Buffer(pattern).into())])?;
+        device.sync()?;
+        let check = || check_always(device, &[slot], |bytes| bytes.0 == pattern);
+        check().and_then(|()| meanwhile()).and_then(|()| check())
+    })
 }
 
 /// Fails if any of many reads of `slots` gives bytes that are not as expected.

@@ -114,6 +114,17 @@ fn nor_do_wrong_bytes_cost_a_block_of_a_store_that_is_being_migrated() {
     assert_no_misread_costs_anything(&image, &model, 0..Slot::MAX);
 }
 
+#[test]
+fn nor_does_a_bit_that_is_stuck_at_either_value() {
+    let (image, model) = killed();
+    for stuck_bit in (1000..1016).flat_map(|at| [(at, false), (at, true)]) {
+        let medium = Medium::of(image.clone());
+        medium.state.lock().stuck_bit = Some(stuck_bit);
+        drop(medium.open());
+        Driver::new(Medium::of(medium.image()).open().unwrap(), model.clone()).assert_contents();
+    }
+}
+
 /// How many blocks a migration loses while only the slots of the heads' second copies misread.
 fn lost_under_misread_heads() -> usize {
     let (medium, [_, first]) = (Medium::of(sample::killed()), head_slots(0));

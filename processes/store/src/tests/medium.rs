@@ -11,7 +11,7 @@ use rand::rngs::SmallRng;
 
 use crate::damage::slots_of;
 use crate::device::{Bounds, Buffer, Device, Slot, Write, byte_offset};
-use crate::format::{Head, SMALLEST_FILE};
+use crate::format::{Head, SMALLEST_FILE, is_head_slot};
 use crate::recovery::{Found, Recovered, read_heads};
 use crate::store::empty_file;
 use crate::{Store, StoreError, StoreOptions, Target, Tiers};
@@ -116,6 +116,8 @@ pub struct State {
     pub reads: usize,
     /// The reads with these numbers, of these slots, have a bit flipped.
     pub misread: (Range<usize>, Range<Slot>),
+    /// Each read past the heads has the lowest bit of this byte stuck at this value.
+    pub stuck_bit: Option<(usize, bool)>,
     /// After this many more slots were written, the next lands in another or nowhere.
     pub lie: Option<(usize, Option<Slot>)>,
     /// Writes that it chooses land nowhere.
@@ -215,7 +217,8 @@ impl Device for Medium {
     }
 
     fn read(&self, slot: Slot, into: &mut Buffer) -> io::Result<()> {
-        let State { image, unreadable, flaky, burst, reads, misread, .. } = &mut *self.state.lock();
+        let State { image, unreadable, flaky, burst, reads, misread, stuck_bit, .. } =
+            &mut *self.state.lock();
         let is_misread = misread.0.contains(reads) && misread.1.contains(&slot);
         let is_in_burst = burst.contains(reads);
         *reads += 1;
@@ -229,6 +232,9 @@ impl Device for Medium {
         let cached = image.unsynced.iter().rfind(|write| write.0 == slot).map(|write| &write.1);
         into.0 = cached.or(image.durable.get(&slot)).map_or(Buffer::ZERO.0, |buffer| buffer.0);
         into.0[100] ^= u8::from(is_misread);
+        if let Some((at, value)) = stuck_bit.filter(|_| !is_head_slot(slot)) {
+            into.0[at] = into.0[at] & !1 | u8::from(value);
+        }
         Ok(())
     }
 
