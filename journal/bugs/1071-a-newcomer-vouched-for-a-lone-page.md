@@ -37,3 +37,15 @@ An offer of an unconfirmed copy now carries its sender's note, in a field of ver
 
 In each, a fault took the copy that could have refuted the last one, and [115's rule](115-upgrades-refuse.md) bars such a page until `recover`.
 The checker now demands a lone page if one of the old pair missed the write, and the other has the intact copy or missed it too.
+
+## A salvaged mirror vouched too
+
+**Found by** a test of the store at 77e02035. A converted mirror lost a journal page before the comparison, and 33 of the primary's 128 wrong pages were served.
+
+**Cause.** A salvage forgets blocks or sets them back, and the mirror then said that it had missed them.
+
+**Fix.** A salvage, or tiers that do not match, leave the empty file `blocks.salvaged` before the store forgets it. Such a disk never says so again.
+
+**Test.** `nor_is_one_read_on_the_word_of_a_mirror_that_a_salvage_has_made_forget_it`.
+
+**Cost.** A new file, which earlier releases ignore and never wrote. Writes that such a mirror had truly missed need `recover`, as beside a replaced disk.

@@ -32,4 +32,13 @@ A test of the operator's tools found by reading that the start believed any coor
 **Fix.** It asks only coordinators whose history passes through its bookmark. That costs such a start one more map. The test is `nor_if_the_servers_first_meet_coordinators_of_another_history`.
 
 **Left.** A backup that every bookmark passes is [103](103-a-witness-for-every-commit.md)'s case. The other forms are not silent.
-A server that is out of sync drops the commit, which its partner has. With the coordinators lost too, `restore` has nobody to ask. It drops the commit and [names the shard](806-restore-dropped-an-unsealed-write.md). A commit whose head or journal page is spoiled in both copies cannot be kept.
+With the coordinators lost too, `restore` has nobody to ask. It drops the commit and [names the shard](806-restore-dropped-an-unsealed-write.md). A commit whose head or journal page is spoiled in both copies cannot be kept.
+
+## A server that was out of sync dropped it
+
+**Found by** a test of the store at 77e02035. Each disk had spoiled another block of the commit. One server was declared lost before its first start, then dropped the commit, and so the only good copy of one block.
+
+**Fix.** It also keeps a commit that a floor has passed, if it is in sync in no pair of that commit's shards. A true tear is then harmless: a resync replaces it, or a lone server undoes it.
+In such a pair, only a write that was witnessed there keeps the commit, since a tear on both disks would cost its block.
+
+**Test.** `nor_if_one_server_returns_only_after_it_was_declared_lost`. **Cost.** Such a server shows a true tear as damage until its resync.

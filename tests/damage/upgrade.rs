@@ -5,11 +5,12 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 
-use onecopy_client::{Client, Options};
+use onecopy_client::{Client, Error, Failure, Options};
 use onecopy_cluster::Control;
 use onecopy_launch::LocalCluster;
-use onecopy_store::Store;
-use onecopy_wire::{BLOCK_SIZE, BlockAddr, crc32c};
+use onecopy_server_rules::disk::Disk;
+use onecopy_store::{Store, Target, Tiers, damage};
+use onecopy_wire::{BLOCK_SIZE, BlockAddr, ShardId, crc32c};
 use tempfile::TempDir;
 
 use crate::common::{
@@ -79,6 +80,23 @@ fn a_spoiled_block_on_each_disk_costs_no_write_that_was_acknowledged_unsealed() 
 }
 
 #[test]
+fn nor_if_one_server_returns_only_after_it_was_declared_lost() {
+    let dir = spoiled_and_unsealed();
+    let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
+    for role in cluster.processes().into_iter().filter(|&role| role != server(1)) {
+        cluster.restart(role).unwrap();
+    }
+    let path = cluster.file_path().to_owned();
+    let succeeds = |line| Onecopy::new(line).cluster(&path).output().status.success();
+    eventually("it is declared lost", || succeeds("declare-lost 1 --yes"));
+    eventually("its partner serves alone", || succeeds("read db 14"));
+    cluster.restart(server(1)).unwrap();
+    eventually("it supplies the block that its partner has spoiled", || succeeds("read db 15"));
+    let volume = Client::connect(cluster.file(), Options::default()).unwrap().volume("db").unwrap();
+    assert_holds(&volume, 0..16, 1);
+}
+
+#[test]
 fn nor_if_the_servers_first_meet_coordinators_of_another_history() {
     let dir = spoiled_and_unsealed();
     let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
@@ -123,6 +141,42 @@ fn a_wrong_page_that_passes_its_crc_is_never_read_and_the_rest_are_confirmed() {
         let mut servers = status["servers"].as_array().unwrap().iter();
         servers.all(|it| it["unconfirmed_blocks"] == 0 && it["damaged_copies"] == 2)
     });
+}
+
+/// Adds entries until those that a small store has fill a page, and spoils both copies of that.
+fn lose_journal(dir: &Path) {
+    let mut store = Tiers::open(dir, Default::default()).unwrap();
+    let state = store.state(ShardId(0)).clone();
+    for _ in 0..1000 {
+        store.stage(ShardId(0), &state.mark_with(state.receipts.clone()));
+    }
+    store.close().unwrap();
+    assert_eq!(damage(dir, Target::Page(0), 2).unwrap(), 2);
+}
+
+#[test]
+fn nor_is_one_read_on_the_word_of_a_mirror_that_a_salvage_has_made_forget_it() {
+    let (dir, forged) = (old_directory(), || (100..400).step_by(30));
+    forged().for_each(|block| forge(&dir.path().join("server-0"), block));
+    let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
+    for role in cluster.processes().into_iter().filter(|&role| role != server(0)) {
+        cluster.restart(role).unwrap();
+    }
+    let mirror = cluster.data_dir(server(1)).to_owned();
+    eventually("the mirror is converted", || mirror.join("blocks.partners").exists());
+    cluster.terminate(server(1)).unwrap();
+    let tiers = files(&mirror).into_iter().filter(|path| path.ends_with("blocks"));
+    tiers.for_each(|file| lose_journal(file.parent().unwrap()));
+    [0, 1].into_iter().for_each(|id| cluster.restart(server(id)).unwrap());
+
+    let volume = Client::connect(cluster.file(), Options::default()).unwrap().volume("db").unwrap();
+    for block in forged() {
+        let read = volume.read(block).map(drop);
+        assert!(
+            matches!(read, Err(Error::Failed { cause: Failure::Corrupt, .. })),
+            "{block}: {read:?}"
+        );
+    }
 }
 
 /// Starts the cluster, in which only server 0 has the `lone` blocks, and releases them.

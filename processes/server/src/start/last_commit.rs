@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use onecopy_cluster::{ControlError, MapLink};
 use onecopy_store::Store;
+use onecopy_wire::map::ClusterMap;
 use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{ServerId, ShardId, Version};
 
@@ -43,11 +44,7 @@ pub fn is_flushed(
         let witnesses = link.control().with_timeout(ASK_TIMEOUT);
         match link.first_map(ASK_TIMEOUT).and_then(|_| witnesses.witnessed_map()) {
             Ok(map) => {
-                let is_witnessed = |&(shard, version): &(ShardId, Version)| {
-                    let entry = map.shards.get(shard.0 as usize);
-                    entry.is_some_and(|it| it.has_in_sync(id) && it.floor >= version)
-                };
-                return Ok(Some(writes.iter().any(is_witnessed)));
+                return Ok(Some(must_keep(id, &writes, &map)));
             }
             Err(ControlError::SetBack) => return Err(ServerError::MapLost),
             Err(ControlError::OtherHistory) => return Err(ServerError::OtherHistory),
@@ -60,4 +57,13 @@ pub fn is_flushed(
         thread::sleep(10 * STOP_CHECK);
     }
     Ok(None)
+}
+
+/// The floor of a shard that has gone on without this disk proves no flush here. But the disk may have
+/// a block's only good copy, and a tear that it keeps is harmless unless a pair goes on from it.
+fn must_keep(id: ServerId, writes: &[(ShardId, Version)], map: &ClusterMap) -> bool {
+    let known =
+        || writes.iter().filter_map(|&(shard, at)| Some((map.shards.get(shard.0 as usize)?, at)));
+    let is_in_a_pair = known().any(|(it, _)| it.has_in_sync(id) && it.mirror.is_some());
+    known().any(|(it, version)| it.floor >= version && (it.has_in_sync(id) || !is_in_a_pair))
 }

@@ -18,10 +18,16 @@ pub struct Health {
     reread_places: Mutex<BTreeMap<ShardId, RereadPlace>>,
     current_pass: AtomicU32,
     converted: OnceLock<BTreeMap<ShardId, Option<ServerId>>>,
+    /// What the disk lacks, it may once have had.
+    was_salvaged: bool,
     saver: OnceLock<Thread>,
 }
 
 impl Health {
+    pub(super) fn new(was_salvaged: bool) -> Self {
+        Self { was_salvaged, ..Self::default() }
+    }
+
     /// Has `saver` unparked whenever the count of failed reads changes.
     pub fn wake_on_change(&self, saver: Thread) {
         self.saver.set(saver).expect("one thread saves it");
@@ -75,7 +81,7 @@ impl Health {
     }
 
     pub(super) fn was_converted(&self, shard: ShardId) -> bool {
-        self.converted.get().is_some_and(|shards| shards.contains_key(&shard))
+        !self.was_salvaged && self.converted.get().is_some_and(|shards| shards.contains_key(&shard))
     }
 
     pub(super) fn partner_in_format_1(&self, shard: ShardId) -> Option<ServerId> {

@@ -37,6 +37,9 @@ use crate::{FinishedRead, Store, StoreError, StoreOptions, Watch};
 /// The directory of the disk tier, inside a server's data directory.
 pub const DISK_DIR: &str = "disk";
 
+/// An empty file, which shows that the tiers have at some time forgotten blocks.
+const SALVAGED: &str = "blocks.salvaged";
+
 /// How a server's tiers behave.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TierOptions {
@@ -55,6 +58,18 @@ pub struct Tiers {
     health: Arc<Health>,
 }
 
+/// Call it while the stores still show that they have lost entries, which they do only once.
+fn note_salvage(dir: &Path, has_lost: bool) -> Result<Arc<Health>, StoreError> {
+    let path = dir.join(SALVAGED);
+    let note = || {
+        if has_lost {
+            durable::replace(&path, &[], 0o600)?;
+        }
+        path.try_exists()
+    };
+    note().map(|it| Health::new(it).into()).map_err(|cause| StoreError::Open { path, cause })
+}
+
 impl Tiers {
     /// Opens or creates the tiers in the existing directory `dir`. Blocks.
     pub fn open(dir: &Path, options: TierOptions) -> Result<Self, StoreError> {
@@ -66,13 +81,16 @@ impl Tiers {
         let may_have_forgotten =
             flash.is_salvaged() && path.join(FILE_NAME).try_exists().unwrap_or(true);
         if options.flash_blocks.is_none() && !pairing::has_disk(&flash) && !may_have_forgotten {
+            let health = note_salvage(dir, flash.is_salvaged())?;
             flash.clear_salvaged();
-            return Ok(Self::of(flash));
+            return Ok(Self { health, ..Self::of(flash) });
         }
         durable::create_dirs(&path, 0o700)
             .map_err(|cause| StoreError::Open { path: path.clone(), cause })?;
         let disk = Store::open(&path, options.disk)?;
-        Self::pair(flash, disk, options).ok_or(StoreError::DiskBehindFlash { path })
+        let health = note_salvage(dir, pairing::has_lost(&flash, &disk))?;
+        let tiers = Self::pair(flash, disk, options).ok_or(StoreError::DiskBehindFlash { path })?;
+        Ok(Self { health, ..tiers })
     }
 
     /// `None` if the disk is blank, and flash has dropped blocks for it.

@@ -53,6 +53,14 @@ fn is_match(found: Stamp, [reached, round]: [Stamp; 2]) -> bool {
     found == reached || [round, round.ended()].contains(&found) && round > reached
 }
 
+/// Whether they would go on without blocks that they once had. A blank disk is refused instead.
+pub fn has_lost(flash: &Store, disk: &Store) -> bool {
+    let (found, stamps) = (disk.stamp(Reached), [flash.stamp(Reached), flash.stamp(Round)]);
+    flash.is_salvaged()
+        || disk.is_salvaged()
+        || !is_match(found, stamps) && found != Stamp::default()
+}
+
 /// Returns false if the disk is blank, as when it is not mounted, and flash has dropped blocks for it.
 /// If either has lost something else, every shard is marked incomplete, so that none is served
 /// before a resync, or before the disk that it was complete with is back.

@@ -62,16 +62,16 @@ impl Cx<'_> {
         may_supply.then(|| self.disk.replaced(entry.shard, addr, version))?
     }
 
-    /// Whether this disk never got a version of format 1, as opposed to having lost it. An empty
-    /// disk that has replaced another gets no version before the one that is wanted.
+    /// Whether this disk never got a version of format 1, as opposed to having lost it. One that
+    /// has replaced another, or has been salvaged, cannot tell.
     pub fn has_missed(&self, entry: &ShardEntry, (addr, version): Wanted) -> bool {
-        let was_converted = self.disk.was_converted(entry.shard);
-        match self.disk.version(entry.shard, addr) {
-            // A resync leaves it missing after any failed read or late answer.
-            own if own == version => was_converted && self.is_missing(entry, (addr, version)),
-            Version::ZERO => was_converted,
-            own => own < version || self.disk.condition(entry.shard, addr).is_unconfirmed,
-        }
+        self.disk.was_converted(entry.shard)
+            && match self.disk.version(entry.shard, addr) {
+                // A resync leaves it missing after any failed read or late answer.
+                own if own == version => self.is_missing(entry, (addr, version)),
+                Version::ZERO => true,
+                own => own < version || self.disk.condition(entry.shard, addr).is_unconfirmed,
+            }
     }
 
     /// Whether it has a later write than the primary that asks, which a resync will undo.
