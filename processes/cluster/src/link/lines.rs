@@ -117,6 +117,9 @@ impl Shared {
                 self.start_note_line(to, &line)?;
                 has_note_line = true;
             }
+            if matches!(message, ToLink::Update(..) | ToLink::Judgement(_)) {
+                self.state.lock().stranded.note_service();
+            }
             match message {
                 ToLink::Epoch(epoch) => {
                     self.roster.amend(&self.credential, to.id, |it| it.epoch = epoch);

@@ -289,7 +289,8 @@ impl State {
 
     /// Sends the held proposals to the leader, which has just been heard.
     fn release_proposals(&mut self, leader: &Connection, epoch: Option<Epoch>) {
-        (self.leader_heard, self.stranded) = (clock::now(), Stranded::default());
+        self.leader_heard = clock::now();
+        self.stranded.note_leader(self.leader_heard);
         for batch in self.proposals.release(epoch, self.leader_heard).chunks(MAX_PROPOSALS) {
             leader.send_or_hang_up(&FromLink::Propose(batch.to_vec()));
         }

@@ -10,6 +10,10 @@ use super::proposals::PROPOSAL_LIFE;
 
 /// How long proposals wait for the leader's voice, and how soon the next coordinator is asked.
 const ASK_NEXT_AFTER: Duration = Duration::from_millis(750);
+/// Once this many new leaders have brought nothing, the server's own link is at fault.
+const FUTILE_MOVES: u32 = 3;
+/// It then asks this seldom, as each new leader forgets every verdict.
+const AFTER_FUTILE_MOVES: Duration = Duration::from_secs(60);
 
 /// An unbroken run of proposals during which no leader was heard.
 #[derive(Default)]
@@ -17,6 +21,9 @@ pub struct Stranded {
     last_proposal: Option<Time>,
     next_plea: Time,
     pleas: usize,
+    /// How often a leader has spoken after a plea, since one last gave the map or a judgement.
+    moves: u32,
+    quiet_until: Time,
 }
 
 impl Stranded {
@@ -29,9 +36,25 @@ impl Stranded {
         }
     }
 
+    /// A leader has spoken, which ends the run.
+    pub fn note_leader(&mut self, now: Time) {
+        self.last_proposal = None;
+        if std::mem::take(&mut self.pleas) > 0 {
+            self.moves += 1;
+            if self.moves >= FUTILE_MOVES {
+                self.quiet_until = now + AFTER_FUTILE_MOVES;
+            }
+        }
+    }
+
+    /// The map or a judgement has come. Where only small packets pass, a leader's first words are its last.
+    pub fn note_service(&mut self) {
+        *self = Self::default();
+    }
+
     /// Which follower to ask now, counted round. They are asked in turn, as one may be unfit to lead.
     pub fn take_plea(&mut self, now: Time) -> Option<usize> {
-        (now >= self.next_plea).then(|| {
+        (now >= self.next_plea.max(self.quiet_until)).then(|| {
             (self.next_plea, self.pleas) = (now + ASK_NEXT_AFTER, self.pleas + 1);
             self.pleas - 1
         })
