@@ -7,5 +7,12 @@
 - **Test.** `tests/cases/run 1066`, which fails without the fix.
 - **Cost.** While a standby replays an archive, a new snapshot waits for one write. Streamed WAL is stored before it is replayed, so it causes no wait.
 
-**Left.** A test of this fix found a form in a new timeline's first segment, before the switch point: `wal/files.rs` drops the pieces that it holds back. A standby showed 100 rows, and had none once rebuilt.
-No fix was tried. `pg_standby_shows_a_new_timelines_first_segment.py` is expected to fail.
+## In a new timeline's first segment
+
+- **Found by.** A test of that fix. A standby had paused before the switch point and showed 100 rows. It had none once rebuilt.
+- **Cause.** The archive had that WAL only in the new timeline's file, so the log has it under that timeline. Since [831](831-promoted-without-commits.md), a start dropped such a copy if it stops short of the switch.
+- **Fix.** A start writes it to the file of the timeline that the history gives for that point, or to the archive's file if that is still there. Recovery stores it again as it replays it.
+  It is still dropped if the log has as much of that timeline, has other WAL in its place, or has gone on to a later one.
+- **What lost,** on paper. Making the new timeline's file from it brings [865](865-lost-at-a-new-timeline.md) back. Storing it as the parent's from the first would name a file that the skeleton lacks.
+- **Test.** `pg_standby_shows_a_new_timelines_first_segment.py`, which fails without the fix. Eleven further orders of rebuilds, promotions and streaming held once each, some with two switches in one segment.
+- **Cost.** None. A standby that has replayed a switch must still be promoted: without `standby.signal`, PostgreSQL's crash recovery stays on the timeline in `pg_control`.

@@ -1,11 +1,13 @@
-# 1093: after an accepted loss, PostgreSQL does not start on its own whole WAL
+# 1093: After an accepted loss, PostgreSQL did not start on its own whole WAL
 
-**Found by** a test of [1024's fix](1024-set-back-within-a-run.md). **Open.**
-
-**How it shows.** The loss takes WAL from after the last checkpoint. The operator rebuilds and copies `pg_wal` in, as the refusal says. The start then says that a block of its WAL is missing, in 8 of 8 runs.
-
-**Cause.** `wal/gaps.rs` refuses a gap after the redo point, and does not look at the local segments. Since 1024's fix the running instance stops at once, so it can make no checkpoint past the gap.
-
-No fix was tried. A start could fill the gap from the segments that were brought.
-
-**Test.** `tests/cases/run 1093` is expected to fail.
+- **Found by.** A test of [1024's fix](1024-set-back-within-a-run.md).
+- **How it showed.** The loss took WAL from after the last checkpoint. The operator rebuilt and copied `pg_wal` in, as the refusal says. The start then said that a block of its WAL is missing, in 8 of 8 runs.
+- **Cause.** `wal/gaps.rs` refused a gap after the redo point, and nothing looked at the local segments.
+- **Fix.** A start writes the lost blocks again from them. The files must have the pieces on both sides of the gap, and every record that reaches into it must pass recovery's checks:
+  its checksum, its link to the one before, and its pages' headers. A gap that begins a segment needs only the piece after it. Any other gap is treated as before.
+- **What lost,** on paper. Ending the log at the gap and letting recovery store the rest is shorter. But a host that is lost meanwhile would leave a volume that starts without those commits.
+- **What failed.** The first try let a piece run over a segment's end. Of 15 random losses, each followed by a second rebuild, 5 then did not start.
+  The second was refused in 3 of 60. The table of extents had gone back too, so a new fork lay over later pieces. The start counted one as a witness, and then wrote over it.
+  Searching the spare forks for them did not help. It now remembers each chunk's furthest piece.
+- **Test.** `tests/cases/run 1093`, which fails without the fix, and the unit tests of `wal/local.rs` and `wal/mend.rs`.
+- **Cost.** Only a start that finds a gap does more. It holds the gap's WAL in memory, and writes its blocks twice.

@@ -3,7 +3,7 @@
 use std::os::unix::process::parent_id;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use onecopy_client::{
     Access, BLOCK_SIZE, ClusterFile, EngineOptions, EngineVolume, Error, Options,
 };
@@ -17,6 +17,12 @@ pub const STORAGE_TIMEOUT: Duration = Duration::from_hours(365 * 24);
 #[derive(Debug, thiserror::Error)]
 #[error("another instance is running on it; stop that one first")]
 pub struct Occupied;
+
+/// Call it between storage's answer and telling PostgreSQL. The restart is refused, and says what to do.
+pub fn check_no_loss(volume: &EngineVolume) -> Result<()> {
+    ensure!(!volume.has_heard_of_loss(), "a loss was accepted, so pages may be old");
+    Ok(())
+}
 
 pub fn open(
     file: &ClusterFile,

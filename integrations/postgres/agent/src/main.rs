@@ -30,7 +30,7 @@ use onecopy_cluster::{ControlError, FileError};
 use onecopy_inspect::ListError;
 use onecopy_postgres_channel::{Channel, REFUSED, Reply, Request, SLOTS};
 use rustix::process::{Signal, getppid, kill_process, set_parent_process_death_signal};
-use signal_hook::consts::SIGUSR1;
+use signal_hook::consts::SIGQUIT;
 
 use crate::attachment::Occupied;
 use crate::instance::{Instance, Start};
@@ -92,7 +92,7 @@ fn serve(path: &str, name: &str, postmaster: u32) -> Result<()> {
         .with_writer(io::stderr)
         .init();
     set_parent_process_death_signal(Some(Signal::KILL))?;
-    onecopy_os::thread::unblock_signal(SIGUSR1);
+    onecopy_os::thread::unblock_signal(SIGQUIT);
     // An orphan would hold the volume for ever.
     ensure!(parent_id() == postmaster, "the postmaster has ended");
     let ends =
@@ -182,8 +182,9 @@ fn spawn<T: Send + 'static>(
 }
 
 /// Without a goodbye, the next start would wait until the servers have missed this agent.
+/// The signal ends PostgreSQL too, so it means the same if someone sends it to every process.
 fn leave_on_signal(volume: EngineVolume) -> io::Result<()> {
-    let mut signals = signal_hook::iterator::Signals::new([SIGUSR1])?;
+    let mut signals = signal_hook::iterator::Signals::new([SIGQUIT])?;
     let leave = move || {
         signals.forever().next();
         IS_LEAVING.store(true, SeqCst);

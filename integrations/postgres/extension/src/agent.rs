@@ -47,7 +47,7 @@ impl Agent {
         let [memory, doorbell] = channel.descriptors()?;
         let mut command = Command::new(program);
         // SAFETY: it only calls `signal`, which is safe after a fork.
-        let child = unsafe { command.pre_exec(ignore_requests_to_stop) }
+        let child = unsafe { command.pre_exec(ignore_postgres_signals) }
             .args([OsStr::new("serve"), cluster, volume])
             .arg(std::process::id().to_string())
             .stdin(memory)
@@ -186,7 +186,7 @@ impl Drop for Agent {
     /// followed by recovery. The volume stays attached, which keeps other programs out of it.
     fn drop(&mut self) {
         // These fail if the postmaster has already reaped it.
-        let _ = pidfd_send_signal(&self.process, Signal::USR1);
+        let _ = pidfd_send_signal(&self.process, Signal::QUIT);
         let mut process = [PollFd::new(&self.process, PollFlags::IN)];
         let _ = rustix::io::retry_on_intr(|| poll(&mut process, Some(&GOODBYE_TIME)));
         let _ = pidfd_send_signal(&self.process, Signal::KILL);
@@ -194,9 +194,10 @@ impl Drop for Agent {
     }
 }
 
-/// An init system sends these to every process of an instance, whose shutdown still needs the agent.
-fn ignore_requests_to_stop() -> io::Result<()> {
-    for signal in [libc::SIGHUP, libc::SIGINT, libc::SIGTERM] {
+/// An init system may send these to every process of an instance. Even a shutdown needs the agent.
+fn ignore_postgres_signals() -> io::Result<()> {
+    use libc::{SIGALRM, SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
+    for signal in [SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM] {
         // SAFETY: it installs no handler.
         unsafe { libc::signal(signal, libc::SIG_IGN) };
     }

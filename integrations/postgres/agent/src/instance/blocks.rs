@@ -33,6 +33,7 @@ impl Area {
 }
 
 /// What was read of some blocks.
+#[derive(Default)]
 pub struct Salvage {
     pub bytes: Vec<u8>,
     /// The indexes of those that have no good copy. Their bytes are zeros.

@@ -14,6 +14,7 @@ use super::register::Register;
 use super::run::{Progress, Run};
 use super::skeleton::{Occasion, Skeleton};
 use super::wal::Chunks;
+use crate::attachment::check_no_loss;
 
 pub struct Saver {
     pub(super) channel: &'static Channel,
@@ -88,7 +89,10 @@ impl Saver {
     /// Writes the head, once the volume has all WAL that it may rest on.
     fn switch(&mut self) -> Result<()> {
         self.await_wal();
-        self.head.write(&self.blocks)
+        // A later checkpoint would give up WAL that can mend pages which have gone back.
+        check_no_loss(&self.blocks.volume)?;
+        self.head.write(&self.blocks)?;
+        check_no_loss(&self.blocks.volume)
     }
 
     fn await_wal(&self) {

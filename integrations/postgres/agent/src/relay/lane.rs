@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::{iter, mem};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use onecopy_client::{Block, EngineCompletion, EngineRequest, Placement, SharedQueue, Source};
 use onecopy_os::clock;
 use onecopy_postgres_channel::{Counter, Reply, Slot};
@@ -11,6 +11,7 @@ use onecopy_postgres_channel::{Counter, Reply, Slot};
 use super::Relay;
 use super::ledger::{READ_PATIENCE, Task};
 use super::notices::Notices;
+use crate::attachment::check_no_loss;
 use crate::instance::Groups;
 
 /// An idle lane stays on duty for so many backends that wait.
@@ -57,11 +58,11 @@ impl Lane {
                 self.completions.push(completion);
             } else {
                 completion.result.context("cannot store the WAL")?;
+                check_no_loss(&relay.volume)?;
                 relay.groups.complete(completion.tag, stored);
             }
         }
-        // The restart is then refused, and says what to do.
-        ensure!(!relay.volume.has_heard_of_loss(), "a loss was accepted, so pages may be old");
+        check_no_loss(&relay.volume)?;
         let earlier_wal = mem::replace(&mut self.stored_wal, stored.get());
         let has_news = relay.channel.has_letters() || earlier_wal != self.stored_wal;
         if self.completions.is_empty() && !has_news {

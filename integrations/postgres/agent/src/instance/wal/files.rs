@@ -13,7 +13,7 @@ use super::piece::Piece;
 use super::segment::ready_status;
 use super::stretch::Stretch;
 use super::torn::replaced_from;
-use super::{Seals, Segments};
+use super::{Seals, Segments, history};
 use crate::instance::layout::{Kind, WAL, children, kind, unless_missing};
 use crate::instance::skeleton::Skeleton;
 
@@ -24,7 +24,7 @@ struct Written {
 }
 
 /// Its first file starts with a copy of its parent's WAL. Recovery prefers that file to the parent's,
-/// so it is made only once the copy is whole.
+/// so it is made only once the copy is whole. Until then, see [`Files::write_half_copy`].
 struct Timeline {
     copy_end: u64,
     held: Vec<Piece>,
@@ -39,12 +39,14 @@ pub struct Files<'a> {
     open: Option<(String, File)>,
     written: BTreeMap<String, Written>,
     found: (u32, Range<u64>),
+    /// The block with the end of that.
+    found_block: u64,
 }
 
 impl<'a> Files<'a> {
     pub fn new(segments: Segments, skeleton: &'a Skeleton, seals: &'a Seals) -> Self {
-        let (stretch, timelines, open, written, found) = Default::default();
-        Self { segments, skeleton, seals, stretch, timelines, open, written, found }
+        let (stretch, timelines, open, written, found, found_block) = Default::default();
+        Self { segments, skeleton, seals, stretch, timelines, open, written, found, found_block }
     }
 
     /// Takes the log's next piece.
@@ -63,6 +65,10 @@ impl<'a> Files<'a> {
         Ok(())
     }
 
+    pub fn last(&self) -> Option<&Piece> {
+        self.stretch.as_ref().map(Stretch::last)
+    }
+
     /// Call it now and then, so that few pieces are held.
     pub fn write_settled(&mut self) -> Result<()> {
         let settled = self.stretch.as_mut().map(Stretch::take_settled);
@@ -73,6 +79,9 @@ impl<'a> Files<'a> {
     /// the ends of the `moved` segments.
     pub fn finish(mut self, moved: &[&str], keeps_older: bool) -> Result<(u32, Range<u64>)> {
         self.end_stretch(false)?;
+        for timeline in mem::take(&mut self.timelines).into_values() {
+            self.write_half_copy(&timeline.held)?;
+        }
         if !keeps_older {
             self.remove_outdated()?;
         }
@@ -124,11 +133,47 @@ impl<'a> Files<'a> {
         Ok(())
     }
 
+    /// An archive may have a timeline's last WAL only in the next one's first file. So a copy that
+    /// stops short of the switch may have commits that were replayed, and are nowhere else. They go
+    /// to the parent's file, and do not count as found: recovery stores them again, as the parent's.
+    fn write_half_copy(&mut self, copy: &[Piece]) -> Result<()> {
+        let Some(last) = copy.iter().max_by_key(|it| it.end()) else { return Ok(()) };
+        let switches = history::switches(last.timeline)?.unwrap_or_default();
+        let Some(&(parent, _)) = switches.iter().find(|it| it.1 > last.end()) else {
+            return Ok(());
+        };
+        let own = self.segments.path(last.timeline, last.start);
+        // Recovery prefers the file from the archive, if that is still here.
+        let timeline = if fs::exists(&own)? { last.timeline } else { parent };
+        let path = self.segments.path(timeline, last.start);
+        let parents_end = if self.found.0 == parent { self.found.1.end } else { 0 };
+        let is_abandoned = self.found.0 > parent && self.found_block > last.number;
+        let is_removed = self.is_removed(last, &own) && self.is_removed(last, &path);
+        if is_abandoned || is_removed || parents_end >= last.end() {
+            return Ok(());
+        }
+
+        let start = last.start - self.segments.offset(last.start);
+        let mut bytes = vec![0; (last.end() - start) as usize];
+        if let Some(file) = unless_missing(File::open(&path)).with_context(|| path.clone())? {
+            file.read_at(&mut bytes, 0).with_context(|| format!("cannot read {path}"))?;
+        }
+        for piece in copy.iter().filter(|it| it.start >= start) {
+            let local = &mut bytes[(piece.start - start) as usize..][..piece.bytes.len()];
+            let shared = (parents_end.clamp(piece.start, piece.end()) - piece.start) as usize;
+            // The instance has gone on as the parent's primary.
+            if timeline == parent && local[..shared] != piece.bytes[..shared] {
+                return Ok(());
+            }
+            local.copy_from_slice(&piece.bytes);
+        }
+        self.write_to(path, &Piece { timeline, start, bytes, ..*last }).map(drop)
+    }
+
     /// Where the timeline of this piece, which is its first, branches off.
     fn copy_end(&self, first: &Piece) -> Result<u64> {
-        let path = format!("{WAL}/{:08X}.history", first.timeline);
-        Ok(match unless_missing(fs::read(&path)).context(path)? {
-            Some(history) => last_switch(&String::from_utf8_lossy(&history)).unwrap_or(0),
+        Ok(match history::switches(first.timeline)? {
+            Some(switches) => switches.last().map_or(0, |it| it.1),
             None if self.timelines.is_empty() || first.timeline < self.found.0 => 0,
             // A promotion stores the copy first, and has not come as far as the history.
             None => (first.start + 1).next_multiple_of(self.segments.0),
@@ -138,10 +183,15 @@ impl<'a> Files<'a> {
     /// Gives what the file then has, from the start of the piece's first page to the piece's end.
     fn write(&mut self, piece: &Piece) -> Result<Option<Vec<u8>>> {
         let path = self.segments.path(piece.timeline, piece.start);
-        // PostgreSQL has removed it, and would archive it again.
-        if piece.number < self.skeleton.log_block() && !self.skeleton.has(&path) {
-            return Ok(None);
-        }
+        if self.is_removed(piece, &path) { Ok(None) } else { self.write_to(path, piece) }
+    }
+
+    /// Whether PostgreSQL has removed the file since this piece. It would archive it again.
+    fn is_removed(&self, piece: &Piece, path: &str) -> bool {
+        piece.number < self.skeleton.log_block() && !self.skeleton.has(path)
+    }
+
+    fn write_to(&mut self, path: String, piece: &Piece) -> Result<Option<Vec<u8>>> {
         let (offset, before) = (self.segments.offset(piece.start), (piece.start % PAGE) as usize);
         let file = match self.open.take() {
             Some((open, file)) if open == path => file,
@@ -188,14 +238,4 @@ impl<'a> Files<'a> {
         }
         Ok(())
     }
-}
-
-/// Each line of a history has a parent, the LSN at which that was left, and a reason.
-fn last_switch(history: &str) -> Option<u64> {
-    history.lines().rev().find_map(|line| {
-        let mut words = line.split_whitespace();
-        words.next()?.parse::<u32>().ok()?;
-        let (high, low) = words.next()?.split_once('/')?;
-        Some(u64::from_str_radix(high, 16).ok()? << 32 | u64::from_str_radix(low, 16).ok()?)
-    })
 }

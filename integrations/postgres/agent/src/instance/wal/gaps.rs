@@ -1,5 +1,7 @@
 //! Decides whether a start can do without blocks that the log has lost.
 
+use std::fs;
+
 use anyhow::{Result, anyhow};
 use onecopy_client::Error;
 
@@ -51,7 +53,9 @@ impl<'a> Gaps<'a> {
         let earliest = piece.start.saturating_sub((piece.number - block) * PAGE);
         let (timeline, start) = last.unwrap_or((piece.timeline, earliest));
         let redo = self.needs.redo - self.needs.redo % PAGE;
-        if timeline != piece.timeline || !(start..=redo).contains(&piece.start) {
+        let has_header = !(start..piece.start).contains(&(redo - self.segments.offset(redo)))
+            || fs::exists(self.segments.path(timeline, redo))?;
+        if !has_header || timeline != piece.timeline || !(start..=redo).contains(&piece.start) {
             return self.finish();
         }
         let is_due = |at| {

@@ -7,7 +7,7 @@
 //!   gap is never taken for more of the log, and needs no erasing.
 //! - A block with room to spare says how many blocks were stored before it was sent. So one that is
 //!   lost later does not pass for the log's end. After a pause, one more says so of the last.
-//!   Nor does one that someone has [rewritten].
+//!   Nor does one that someone has [rewritten]. A start can [mend] a gap from the local files.
 //! - Writing the pieces to their files, in order, gives the WAL back, whatever its timelines.
 //!   A piece may go back, and replace the torn record that ended the last [stretch].
 
@@ -15,9 +15,13 @@ mod chunks;
 mod files;
 mod gaps;
 mod groups;
+mod history;
+mod local;
+mod mend;
 mod page;
 mod piece;
 mod reader;
+mod record;
 mod restore;
 mod rewritten;
 mod seals;

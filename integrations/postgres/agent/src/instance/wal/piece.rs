@@ -64,6 +64,14 @@ impl Piece {
         Some(Self { run, number, timeline: last as u32, start, bytes: bytes.into() })
     }
 
+    /// The same, but it also gives an empty one, which says where the WAL before it ends.
+    pub fn of_tail(block: &[u8]) -> Option<Self> {
+        let [run, number, start, last] =
+            std::array::from_fn(|at| u64::from_le_bytes(block.as_chunks().0[at]));
+        let bytes = block[HEADER..][..Self::length(block)?].into();
+        Some(Self { run, number, timeline: last as u32, start, bytes })
+    }
+
     /// Whether it is the log's block of this number, and not a leftover in that place.
     pub fn is_block(&self, number: u64, anchor: &super::Anchor) -> bool {
         self.number == number && (number < anchor.run_start || self.run == anchor.run)

@@ -9,7 +9,7 @@ use super::chunks::CHUNK;
 use super::files::Files;
 use super::gaps::Gaps;
 use super::piece::Piece;
-use super::{Anchor, Chunks, Needs, Seals, Segments, TAILS, rewritten};
+use super::{Anchor, Chunks, Needs, Seals, Segments, TAILS, mend, rewritten};
 use crate::instance::blocks::{Blocks, Salvage};
 use crate::instance::head::Head;
 use crate::instance::marks::Outside;
@@ -51,7 +51,7 @@ pub fn restore(
     let tails = blocks.read(TAILS)?;
     let stored = anchor.run_start.max(skeleton.log_block()).max(Piece::stored(&tails, anchor.run));
     let gaps = Gaps::new(anchor.segments, skeleton, &seals, needs);
-    read_chunks(blocks, anchor, &chunks, stored, gaps, &mut files)?;
+    read_chunks(blocks, anchor, (&chunks, &tails), stored, gaps, &mut files)?;
     check_end(blocks, outside, head, &chunks, &tails)?;
 
     let tails = tails.chunks(BLOCK_SIZE).filter_map(Piece::decode);
@@ -92,36 +92,71 @@ fn check_end(
 fn read_chunks(
     blocks: &mut Blocks,
     anchor: &Anchor,
-    chunks: &Chunks,
+    (chunks, tails): (&Chunks, &[u8]),
     mut stored: u64,
     mut gaps: Gaps<'_>,
     files: &mut Files<'_>,
 ) -> Result<()> {
-    'log: while let Some(fork) = chunks.fork(chunks.last()) {
-        let Salvage { bytes: chunk, mut lost } = blocks.salvage_fork(fork, 0..CHUNK as u32)?;
+    let tails = tails.chunks(BLOCK_SIZE).filter_map(Piece::of_tail);
+    let mut witnesses = Vec::from_iter(tails.filter(|it| it.run == anchor.run));
+    loop {
+        let (fork, first) = (chunks.fork(chunks.last()), chunks.last() / CHUNK * CHUNK);
+        let salvage = fork.map(|it| blocks.salvage_fork(it, 0..CHUNK as u32)).transpose()?;
+        let Salvage { bytes: chunk, mut lost } = salvage.unwrap_or_default();
         stored = stored.max(Piece::stored(&chunk, anchor.run));
-        for (index, block) in chunk.chunks(BLOCK_SIZE).enumerate() {
-            let piece = Piece::decode(block).filter(|it| it.is_block(chunks.last(), anchor));
-            let Some(piece) = piece else {
-                // One that cannot be read may have the latest commits, so it never passes for the end.
-                let cause = lost.remove(&index);
-                if cause.is_none() && !was_stored(blocks, anchor, chunks, &mut stored)? {
-                    break 'log;
-                }
-                gaps.miss(chunks.last(), cause);
-                chunks.append(blocks, &Piece { number: chunks.last(), ..Piece::default() })?;
+        // If the table of extents has gone back, a new fork may have pieces of a later chunk.
+        let pieces = chunk.chunks(BLOCK_SIZE).filter_map(Piece::decode);
+        witnesses.extend(pieces.filter(|it| it.run == anchor.run).max_by_key(|it| it.number));
+        while chunks.last() < first + CHUNK {
+            let index = (chunks.last() - first) as usize;
+            let piece = chunk.chunks(BLOCK_SIZE).nth(index).and_then(Piece::decode);
+            if let Some(piece) = piece.filter(|it| it.is_block(chunks.last(), anchor)) {
+                gaps.pass(&piece)?;
+                chunks.append(blocks, &piece)?;
+                files.add(piece)?;
                 continue;
-            };
-            gaps.pass(&piece)?;
-            chunks.append(blocks, &piece)?;
-            files.add(piece)?;
+            }
+            // One that cannot be read may have the latest commits, so it never passes for the end.
+            let cause = lost.remove(&index);
+            if cause.is_none() && !was_stored(blocks, anchor, chunks, &mut stored)? {
+                return gaps.finish();
+            }
+            let rest = chunk.get(index * BLOCK_SIZE..).unwrap_or_default();
+            if let Some(before) = files.last().filter(|it| it.number + 1 == chunks.last())
+                && let Some(after) = piece_after_gap(blocks, anchor, chunks, rest, &witnesses)?
+                && let Some(pieces) = mend::pieces(anchor.segments, before, &after)
+            {
+                mend::store(blocks, chunks, &pieces)?;
+                pieces.into_iter().try_for_each(|it| files.add(it))?;
+                continue;
+            }
+            gaps.miss(chunks.last(), cause);
+            if fork.is_none() {
+                return gaps.finish();
+            }
+            chunks.append(blocks, &Piece { number: chunks.last(), ..Piece::default() })?;
         }
         files.write_settled()?;
     }
-    if chunks.fork(chunks.last()).is_none() && was_stored(blocks, anchor, chunks, &mut stored)? {
-        gaps.miss(chunks.last(), None);
+}
+
+/// The first piece past the next block: in the `rest` of its chunk, a later one, or the `witnesses`.
+fn piece_after_gap(
+    blocks: &mut Blocks,
+    anchor: &Anchor,
+    chunks: &Chunks,
+    rest: &[u8],
+    witnesses: &[Piece],
+) -> Result<Option<Piece>> {
+    let counts = |it: &Piece| it.number > chunks.last() && it.is_block(it.number, anchor);
+    let first_of = |bytes: &[u8]| bytes.chunks(BLOCK_SIZE).filter_map(Piece::decode).find(counts);
+    let mut full = first_of(rest);
+    for fork in chunks.later_forks() {
+        if full.is_none() {
+            full = first_of(&blocks.salvage_fork(fork, 0..2)?.bytes);
+        }
     }
-    gaps.finish()
+    Ok(full.or(witnesses.iter().filter(|it| counts(it)).min_by_key(|it| it.number).cloned()))
 }
 
 /// Tells a next block that is lost from one that never arrived.

@@ -11,12 +11,8 @@ use onecopy_client::BLOCK_SIZE;
 use super::Segments;
 use super::page::{self, PAGE};
 use super::piece::Piece;
+use super::record::{self, HEADER, PREVIOUS};
 use crate::instance::layout::unless_missing;
-
-/// Where a record's header has the LSN of the record before it, and its checksum, which is last.
-const PREVIOUS: std::ops::Range<usize> = 8..16;
-const CHECKSUM: usize = 20;
-const HEADER: usize = 24;
 
 /// The LSN from which these pieces, of one torn record, must not be written.
 pub fn replaced_from(segments: Segments, torn: &[Piece]) -> Result<u64> {
@@ -52,13 +48,11 @@ fn has_record(
             return Ok(true);
         }
         record.extend(&page[(at % PAGE).max(page::header_length(&page)) as usize..]);
-        let word = |at: usize| u32::from_ne_bytes(*record[at..].first_chunk().expect("aligned"));
-        let length = word(0) as usize;
+        let length = record::length(&record);
         if length < HEADER || !record[PREVIOUS.start..].starts_with(previous) {
             break;
         } else if length <= record.len() {
-            let covered = [&record[HEADER..length], &record[..CHECKSUM]].concat();
-            return Ok(onecopy_wire::crc32c(&covered) == word(CHECKSUM));
+            return Ok(record::is_whole(&record[..length]));
         }
         at = (at + 1).next_multiple_of(PAGE);
     }
@@ -78,6 +72,7 @@ fn read_page(path: &str, offset: u64, start: u64) -> Result<Option<Vec<u8>>> {
 
 #[cfg(test)]
 mod tests {
+    use super::record::CHECKSUM;
     use super::*;
 
     const START: u64 = 2 * PAGE - 64;

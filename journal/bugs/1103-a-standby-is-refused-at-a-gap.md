@@ -1,0 +1,11 @@
+# 1103: A standby that reconnects is refused at a gap
+
+- **Found by.** A test of [1023's fix](1023-a-hole-in-the-archive.md). **One form is open.**
+- **How it shows.** The standby logs `the volume has lost a part of it` at each try.
+- **Cause.** It asks for its whole current segment. The primary's start had passed over a lost block of that, and marked its pages so that nobody is sent zeros.
+- **Fix.** The start takes the block from `pg_wal`, as in [1093](1093-a-gap-that-local-wal-could-fill.md). In a rebuilt directory, the standby's own segment serves if it is copied in.
+- **Beside it.** If the block had the header of the checkpoint's segment, a rebuilt instance ended with `could not locate a valid checkpoint record`. It is now refused, and told which block is missing.
+- **Test.** `tests/cases/run 1103`. The case with `brought` fails without the fix, and that with `lost` is expected to fail.
+- **Cost.** None.
+- **Open.** After a lost host the primary has those bytes nowhere. Nor can it check a gap that begins the log, spans timelines, or has a record that began in a removed segment.
+  Sending zeros was rejected: a standby writes what it gets over its own copy, which its next recovery may need.
