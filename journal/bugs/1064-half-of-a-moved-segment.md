@@ -6,3 +6,12 @@
 - **Fix.** It also removes it from moved segments whose end recovery has yet to pass. Replay marks them again.
 - **Test.** `tests/cases/run 1064`, which fails without the fix.
 - **Cost.** None.
+
+## On a timeline that was left
+
+- **Found by.** A test of that fix, with `archive_mode = always`, a recovery to the middle of a segment, and a lost host.
+- **How it showed.** The old timeline's segment was archived under its full name, cut off at the target.
+- **Cause.** The start took the half file's `.ready` away, and a checkpoint marks every old segment that has no status.
+- **Fix.** If `pg_control` is past that timeline, the start marks such a file as done. One that still has its rest stays due.
+- **Test.** `pg_half_of_a_left_timeline_is_archived.py`, which fails without the fix.
+- **Cost.** That archive lacks the segment. The new timeline's first file has all of it that was replayed.

@@ -13,7 +13,8 @@
 
 StaticAssertDecl(offsetof(ControlFileData, xlog_seg_size) == 228, "a conversion reads it from there");
 StaticAssertDecl(offsetof(ControlFileData, state) == 16 && offsetof(ControlFileData, checkPointCopy.redo) == 40 &&
-				 offsetof(ControlFileData, checkPointCopy.ThisTimeLineID) == 48,
+				 offsetof(ControlFileData, checkPointCopy.ThisTimeLineID) == 48 &&
+				 offsetof(ControlFileData, minRecoveryPointTLI) == 144,
 				 "the agent reads them from there");
 
 /* Of the postmaster, and in no header. */

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pg_replicas import new_volume, small_cluster, within
 from pg_sessions import *
 
-SEIZE, INTERRUPT, DETACH = 0x4206, 0x4207, 17
+SEIZE, INTERRUPT = 0x4206, 0x4207
 COMMIT = "select pg_logical_emit_message(true, '', repeat('x', 4000000))"
 
 
@@ -30,9 +30,10 @@ answer = ThreadPoolExecutor().submit(session, COMMIT)
 SERVERS[0] = start("server", 0)
 time.sleep(1)
 assert not answer.done(), "set-up failed: the commit did not wait"
-trace(SEIZE, lanes)
-trace(INTERRUPT, lanes)
-assert within(30, lambda: oc("declare-lost", 1, "--accept-data-loss", "--yes").returncode == 0), "set-up failed"
-time.sleep(3)
-trace(DETACH, lanes)
+# The tracing thread's end lets them go, even if the agent has ended meanwhile.
+with ThreadPoolExecutor(1) as tracer:
+    for request in SEIZE, INTERRUPT:
+        tracer.submit(trace, request, lanes).result()
+    assert within(30, lambda: oc("declare-lost", 1, "--accept-data-loss", "--yes").returncode == 0), "set-up failed"
+    time.sleep(3)
 verdict(isinstance(answer.exception(), Lost), answer.exception() or "the commit was answered")

@@ -10,6 +10,8 @@ use onecopy_wire::{BLOCK_SIZE, ZERO_BLOCK};
 use crate::agent::Agent;
 
 const PAGE: u64 = BLOCK_SIZE as u64;
+/// The length of a record that ends its segment, and its kind and resource manager.
+const SWITCH: (usize, [u8; 2]) = (24, [0x40, 0]);
 
 /// A file of the WAL.
 pub struct Segment<'a> {
@@ -37,10 +39,24 @@ impl Agent {
             }
             page[part].copy_from_slice(&bytes[(from - offset) as usize..(to - offset) as usize]);
             if !seal.fits(&page) {
-                return Ok(false);
+                return self.is_padding(segment, first);
             }
         }
         Ok(true)
+    }
+
+    /// Whether the volume's WAL leaves the segment before this page. Nothing reads the rest, in which
+    /// sound copies differ: a recycled file keeps its old bytes if the zeros were cut off.
+    fn is_padding(&self, segment: &Segment<'_>, offset: u64) -> io::Result<bool> {
+        let (Ok(file), mut page) = (File::open(segment.path), ZERO_BLOCK) else { return Ok(false) };
+        let seals = self.seals(segment.timeline, segment.start, (offset / PAGE) as usize);
+        for (first, seal) in (0..).step_by(BLOCK_SIZE).zip(seals) {
+            file.read_at(&mut page, first)?;
+            if has_switch(&page) && seal.length() == BLOCK_SIZE && seal.fits(&page) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn seals(&self, timeline: u32, lsn: u64, count: usize) -> Vec<Seal> {
@@ -54,4 +70,20 @@ impl Agent {
         }
         seals
     }
+}
+
+/// Whether a page that was written to its end has its segment's last record, or follows that.
+fn has_switch(page: &[u8]) -> bool {
+    let length = |at: usize| u32::from_ne_bytes(page.as_chunks().0[at / 4]) as usize;
+    let has_long_header = u16::from_ne_bytes([page[2], page[3]]) & 2 != 0;
+    let mut at = if has_long_header { 40 } else { 24 } + length(16).next_multiple_of(8);
+    while at < BLOCK_SIZE {
+        let is_switch = length(at) == SWITCH.0 && page.get(at + 16..at + 18) == Some(&SWITCH.1);
+        // Only a switch leaves zeros, and its record may have begun on the page before.
+        if is_switch || length(at) == 0 {
+            return true;
+        }
+        at += length(at).next_multiple_of(8);
+    }
+    false
 }

@@ -6,11 +6,12 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use onecopy_os::durable;
 
 use super::head::Head;
 use super::layout::{Kind, WAL, children, kind};
 use super::skeleton::Skeleton;
-use super::wal::Segments;
+use super::wal::{Segments, history};
 
 /// The extension drops those of its paths that the catalogs do not name, and removes it.
 /// Base backups leave its directory empty.
@@ -42,8 +43,9 @@ impl Deleted {
     }
 
     /// A promotion that is cut short leaves the history of a timeline that never began, and perhaps
-    /// its first file. No standby starts with it. Call this once the WAL has been restored.
-    pub fn remove_unused_histories(&self, head: &Head) -> Result<()> {
+    /// its first file. No standby starts with it, so it may be deleted or replaced. Call this once the
+    /// WAL has been restored.
+    pub fn redo_edits_of_histories(&self, head: &Head, brought: &[(String, String)]) -> Result<()> {
         let segments = children(WAL)?.into_iter().filter(|it| kind(it) == Kind::Segment);
         let to_replay = segments.filter(|_| !head.is_stopped_primary());
         let latest = to_replay.map(|it| Segments::timeline(&it)).fold(head.timeline(), u32::max);
@@ -52,6 +54,18 @@ impl Deleted {
         for path in self.0.iter().filter(|it| is_history(it) && **it > last_used) {
             fs::remove_file(path).with_context(|| format!("cannot remove {path}"))?;
         }
+        for (path, text) in brought.iter().filter(|it| is_history(&it.0) && it.0 > last_used) {
+            if fs::read(path).is_ok_and(|it| it != text.as_bytes()) {
+                durable::replace(path.as_ref(), text.as_bytes(), 0o666).context(path.clone())?;
+            }
+        }
         Ok(())
     }
+}
+
+/// The directory's histories that look whole, with their paths.
+pub fn read_histories() -> Result<Vec<(String, String)>> {
+    let paths = children(WAL)?.into_iter().filter(|it| it.ends_with(".history"));
+    let texts = paths.filter_map(|path| fs::read_to_string(&path).ok().map(|text| (path, text)));
+    Ok(texts.filter(|it| history::is_well_formed(&it.1)).collect())
 }

@@ -17,6 +17,8 @@ const HEAD: &[u8] = b"3\n";
 const STATE: usize = 16;
 const REDO: usize = 40;
 const TIMELINE: usize = 48;
+/// Where it has the timeline of the point that recovery must reach.
+const RECOVERY_TIMELINE: usize = 144;
 /// The states after a clean stop of a primary and of a standby.
 const SHUT_DOWN: [u32; 2] = [1, 2];
 
@@ -57,6 +59,11 @@ impl Head {
     /// That of the last checkpoint.
     pub fn timeline(&self) -> u32 {
         u32::from_ne_bytes(self.control_field(TIMELINE))
+    }
+
+    /// The instance has left all timelines before this one.
+    pub fn latest_timeline(&self) -> u32 {
+        self.timeline().max(u32::from_ne_bytes(self.control_field(RECOVERY_TIMELINE)))
     }
 
     /// All of `pg_control`.

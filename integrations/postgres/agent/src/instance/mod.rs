@@ -93,15 +93,21 @@ impl Instance {
         space.require_writes(skeleton.list_writes(lists))?;
         let ran_last = run.ids.contains(&head.wal.run);
         let deleted = if ran_last { Deleted::find(&skeleton) } else { Deleted::default() };
+        let histories = deleted::read_histories()?;
         let kept = make_directory(&mut blocks, &head, &skeleton, &mut run)?;
         deleted.list_relations(&skeleton);
         convert::Stamp::retire(&volume)?;
         space.reset(&skeleton.lengths())?;
-        let needs = wal::Needs { redo: head.redo(), archives, keeps_older: kept.saw_stop };
+        let needs = wal::Needs {
+            redo: head.redo(),
+            timeline: head.latest_timeline(),
+            archives,
+            keeps_older: kept.saw_stop,
+        };
         let log =
             wal::restore(&mut blocks, &claim.outside, &head, &skeleton, needs, random::number())?;
         skeleton.forget_unused_segments();
-        deleted.remove_unused_histories(&head)?;
+        deleted.redo_edits_of_histories(&head, if kept.saw_stop { &histories } else { &[] })?;
         let seals = Arc::new(log.seals);
         let register = Arc::new(Register::take_stock(channel, Arc::clone(&seals))?);
         channel.wal().set_found(log.found.0, log.found.1);

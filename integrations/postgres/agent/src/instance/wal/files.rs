@@ -2,31 +2,33 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::mem;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::{io, mem};
 
 use anyhow::{Context, Result};
 
 use super::page::PAGE;
 use super::piece::Piece;
-use super::segment::ready_status;
+use super::segment::{done_status, ready_status};
 use super::stretch::Stretch;
 use super::torn::replaced_from;
-use super::{Seals, Segments, history};
+use super::{Needs, Seals, Segments, history};
 use crate::instance::layout::{Kind, WAL, children, kind, unless_missing};
 use crate::instance::skeleton::Skeleton;
 
 struct Written {
     /// Whether it has only what the log has.
     is_new: bool,
-    is_full: bool,
+    /// The LSN up to which the log has it.
+    end: u64,
 }
 
 /// Its first file starts with a copy of its parent's WAL. Recovery prefers that file to the parent's,
-/// so it is made only once the copy is whole. Until then, see [`Files::write_half_copy`].
+/// so it is made only once the timeline has WAL of its own. Until then, see [`Files::write_half_copy`].
 struct Timeline {
-    copy_end: u64,
+    /// Pieces that end before this LSN are held.
+    own_wal: u64,
     held: Vec<Piece>,
 }
 
@@ -77,21 +79,32 @@ impl<'a> Files<'a> {
 
     /// Gives the timeline and the range with which the whole records end. Recovery has yet to pass
     /// the ends of the `moved` segments.
-    pub fn finish(mut self, moved: &[&str], keeps_older: bool) -> Result<(u32, Range<u64>)> {
+    pub fn finish(mut self, moved: &[&str], needs: Needs) -> Result<(u32, Range<u64>)> {
         self.end_stretch(false)?;
         for timeline in mem::take(&mut self.timelines).into_values() {
             self.write_half_copy(&timeline.held)?;
         }
-        if !keeps_older {
+        if !needs.keeps_older {
             self.remove_outdated()?;
         }
-        // A segment from an archive is stored only as far as it was replayed. Replay marks it again.
-        let paths = self.written.keys().map(String::as_str).chain(moved.iter().copied());
-        for path in paths.filter(|&path| !self.written.get(path).is_some_and(|it| it.is_full)) {
-            let status = ready_status(path);
-            unless_missing(fs::remove_file(&status)).context(status)?;
+        for path in self.written.keys().map(String::as_str).chain(moved.iter().copied()) {
+            unless_missing(self.withdraw_half(path, needs.timeline)).context(ready_status(path))?;
         }
         Ok(self.found)
+    }
+
+    /// A segment from an archive is due at once, but is stored only as far as it was replayed. Replay
+    /// marks it again, unless that has left it for this `timeline`.
+    fn withdraw_half(&self, path: &str, timeline: u32) -> io::Result<()> {
+        match self.written.get(path).map(|it| self.segments.offset(it.end) as usize) {
+            Some(0) => Ok(()),
+            Some(end) if Segments::timeline(path) < timeline && fs::exists(ready_status(path))? => {
+                let has_rest = fs::read(path)?[end..].iter().any(|&it| it != 0);
+                // A checkpoint would mark one that has no status.
+                if has_rest { Ok(()) } else { fs::rename(ready_status(path), done_status(path)) }
+            }
+            _ => fs::remove_file(ready_status(path)),
+        }
     }
 
     fn end_stretch(&mut self, is_replaced: bool) -> Result<()> {
@@ -112,20 +125,20 @@ impl<'a> Files<'a> {
 
     fn write_whole(&mut self, piece: Piece) -> Result<()> {
         if !self.timelines.contains_key(&piece.timeline) {
-            let timeline = Timeline { copy_end: self.copy_end(&piece)?, held: Vec::new() };
+            let timeline = Timeline { own_wal: self.own_wal(&piece)?, held: Vec::new() };
             self.timelines.insert(piece.timeline, timeline);
         }
         let timeline = self.timelines.get_mut(&piece.timeline).expect("it was added");
-        let is_copying = piece.end() < timeline.copy_end;
+        let is_copying = piece.end() < timeline.own_wal;
         timeline.held.push(piece);
         if is_copying {
             return Ok(());
         }
-        timeline.copy_end = 0;
+        timeline.own_wal = 0;
         for piece in mem::take(&mut timeline.held) {
             let goes_on = piece.timeline == self.found.0;
             let since = if goes_on { self.found.1.start } else { piece.start };
-            self.found = (piece.timeline, since..piece.end());
+            (self.found, self.found_block) = ((piece.timeline, since..piece.end()), piece.number);
             if let Some(pages) = self.write(&piece)? {
                 self.seals.note(piece.timeline, piece.start - piece.start % PAGE, &pages);
             }
@@ -134,12 +147,12 @@ impl<'a> Files<'a> {
     }
 
     /// An archive may have a timeline's last WAL only in the next one's first file. So a copy that
-    /// stops short of the switch may have commits that were replayed, and are nowhere else. They go
+    /// does not pass the switch may have commits that were replayed, and are nowhere else. They go
     /// to the parent's file, and do not count as found: recovery stores them again, as the parent's.
     fn write_half_copy(&mut self, copy: &[Piece]) -> Result<()> {
         let Some(last) = copy.iter().max_by_key(|it| it.end()) else { return Ok(()) };
         let switches = history::switches(last.timeline)?.unwrap_or_default();
-        let Some(&(parent, _)) = switches.iter().find(|it| it.1 > last.end()) else {
+        let Some(&(parent, _)) = switches.iter().find(|it| it.1 >= last.end()) else {
             return Ok(());
         };
         let own = self.segments.path(last.timeline, last.start);
@@ -170,10 +183,10 @@ impl<'a> Files<'a> {
         self.write_to(path, &Piece { timeline, start, bytes, ..*last }).map(drop)
     }
 
-    /// Where the timeline of this piece, which is its first, branches off.
-    fn copy_end(&self, first: &Piece) -> Result<u64> {
+    /// How far the timeline of this piece, which is its first, must go to be more than a copy.
+    fn own_wal(&self, first: &Piece) -> Result<u64> {
         Ok(match history::switches(first.timeline)? {
-            Some(switches) => switches.last().map_or(0, |it| it.1),
+            Some(switches) => switches.last().map_or(0, |it| it.1 + 1),
             None if self.timelines.is_empty() || first.timeline < self.found.0 => 0,
             // A promotion stores the copy first, and has not come as far as the history.
             None => (first.start + 1).next_multiple_of(self.segments.0),
@@ -208,7 +221,7 @@ impl<'a> Files<'a> {
                 .with_context(|| format!("cannot write {path}"))?;
         }
         let written = self.written.get_mut(&path).expect("it was opened");
-        written.is_full |= self.segments.offset(piece.end()) == 0;
+        written.end = written.end.max(piece.end());
         self.open = Some((path, file));
         Ok(is_read.then_some(local))
     }
@@ -218,7 +231,7 @@ impl<'a> Files<'a> {
     }
 
     fn create(&mut self, path: &str) -> Result<File> {
-        let written = Written { is_new: self.is_new(path)?, is_full: false };
+        let written = Written { is_new: self.is_new(path)?, end: 0 };
         self.written.entry(path.into()).or_insert(written);
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;

@@ -16,6 +16,8 @@ use crate::instance::skeleton::Skeleton;
 pub struct Needs {
     /// Recovery reads nothing before this LSN's page but its segment's header, and fails without that.
     pub redo: u64,
+    /// Recovery ends on this timeline or a later one.
+    pub timeline: u32,
     /// Whether each segment goes to an archive.
     pub archives: bool,
     /// Whether segments that PostgreSQL has removed were brought back on purpose.

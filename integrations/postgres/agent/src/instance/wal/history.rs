@@ -13,6 +13,11 @@ pub fn switches(timeline: u32) -> Result<Option<Vec<(u32, u64)>>> {
     Ok(history.map(|it| String::from_utf8_lossy(&it).lines().filter_map(switch).collect()))
 }
 
+pub fn is_well_formed(text: &str) -> bool {
+    let mut lines = text.lines().filter(|it| !it.is_empty()).peekable();
+    text.ends_with('\n') && lines.peek().is_some() && lines.all(|it| switch(it).is_some())
+}
+
 fn switch(line: &str) -> Option<(u32, u64)> {
     let (mut words, hex) = (line.split_whitespace(), |it| u64::from_str_radix(it, 16).ok());
     let parent = words.next()?.parse().ok()?;

@@ -15,7 +15,7 @@ mod chunks;
 mod files;
 mod gaps;
 mod groups;
-mod history;
+pub mod history;
 mod local;
 mod mend;
 mod page;

@@ -62,7 +62,7 @@ pub fn restore(
         blocks.write(chunks.append(blocks, &sealed)?, &sealed.encode())?;
         blocks.sync()?;
     }
-    let found = files.finish(&later, needs.keeps_older)?;
+    let found = files.finish(&later, needs)?;
     let anchor = Anchor { run: new_run, run_start: chunks.last(), ..*anchor };
     Ok(Restored { chunks, seals, anchor, found })
 }
