@@ -8,6 +8,8 @@
 
 **Fix.** After a hang-up no read starts, and those under way keep no write out.
 
+**What failed.** The first fix let writes past such reads only one at a time. A test of it showed a stop dropping 1,097 of 1,500 unanswered writes after its 10 s.
+
 **Test.** `tests/cases/run 1101`.
 
 **Cost.** None.

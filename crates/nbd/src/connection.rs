@@ -18,7 +18,7 @@ use crate::inbound::Inbound;
 use crate::jobs::Jobs;
 use crate::line::{Member, Place};
 use crate::message::{Command, Errno};
-use crate::outbound::Outbound;
+use crate::outbound::{MAX_REQUESTS, Outbound};
 use crate::tenancy::{Parting, Register};
 
 /// How long a client may be silent in its handshake.
@@ -130,7 +130,7 @@ impl Connection {
     fn is_done(&self) -> bool {
         self.is_ending
             && match self.has_hung_up {
-                true => !self.jobs.has_writes(),
+                true => self.jobs.writes() == 0,
                 false => self.jobs.is_empty() && self.outbound.is_empty(),
             }
     }
@@ -164,7 +164,10 @@ impl Connection {
             && self.ahead.is_none()
             && let Some((header, payload)) = self.inbound.next(|it| match self.has_hung_up {
                 // Reads that nobody awaits take no room, and those that have some keep no write out.
-                true => !it.command.writes() || self.outbound.admit(it, !self.jobs.has_writes()),
+                true => {
+                    !it.command.writes()
+                        || self.outbound.admit(it, self.jobs.writes() < MAX_REQUESTS)
+                }
                 false => self.outbound.admit(it, false),
             })?
         {

@@ -104,8 +104,8 @@ impl Jobs {
         self.wants_reads = false;
     }
 
-    pub fn has_writes(&self) -> bool {
-        self.jobs.iter().any(|(_, job)| job.header.command.writes())
+    pub fn writes(&self) -> usize {
+        self.jobs.iter().filter(|(_, job)| job.header.command.writes()).count()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -9,7 +9,7 @@ use onecopy_client::Page;
 use crate::message::{Errno, Extensions, Header, MAX_PAYLOAD, ReplyHead};
 
 /// The most requests between their arrival and the end of their reply.
-const MAX_REQUESTS: usize = 1024;
+pub const MAX_REQUESTS: usize = 1024;
 /// The most parts in one system call.
 const BATCH: usize = 256;
 

@@ -34,9 +34,20 @@ unsafe extern "C" fn after_statement(db: *mut c_void, text: *const c_char, _: sq
     {
         return;
     }
+    if CStr::from_ptr(text) == IDLE_QUERY {
+        return;
+    }
     let statement = statements(db).find(|&it| sqlite3_sql(it) == text);
-    if statement.is_some_and(|it| sqlite3_stmt_readonly(it) == 0) && !runs_a_writer(db) {
-        sqlite3_exec(db, IDLE_QUERY.as_ptr(), None, ptr::null_mut(), ptr::null_mut());
+    let is_query = |it| sqlite3_stmt_readonly(it) != 0 && sqlite3_column_count(it) > 0;
+    if statement.is_none_or(is_query) && running_statements(db).next().is_some()
+        || runs_a_writer(db)
+    {
+        return;
+    }
+    let idle = || sqlite3_exec(db, IDLE_QUERY.as_ptr(), None, ptr::null_mut(), ptr::null_mut());
+    // If the statement ran out of memory, the first call only reports that.
+    if idle() == SQLITE_NOMEM {
+        idle();
     }
 }
 
