@@ -115,7 +115,7 @@ impl Extents {
             ensure!(
                 self.lists.get(&group).is_some_and(|now| now.writes >= then),
                 "it has lost block {}, which says where some of its pages are, and has an older \
-                 one; restore a backup",
+                 one; restore a backup, or if a start of 0.4.0 was cut short, let that finish first",
                 first_block(group * GROUP)
             );
         }

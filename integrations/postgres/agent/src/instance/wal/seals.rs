@@ -7,8 +7,8 @@ use onecopy_client::BLOCK_SIZE;
 use onecopy_postgres_channel::{Seal, Wal};
 use parking_lot::{Mutex, MutexGuard};
 
-use super::Segments;
 use super::page::PAGE;
+use super::{Segments, history};
 
 #[derive(Default)]
 struct State {
@@ -46,7 +46,9 @@ impl Seals {
     pub fn get(&self, wal: &Wal, timeline: u32, lsn: u64) -> Seal {
         let (file, index) = self.place(timeline, lsn);
         let state = self.catch_up(wal);
-        if state.lost.iter().any(|it| it.0 == timeline && it.1.contains(&(lsn - lsn % PAGE))) {
+        let page = lsn - lsn % PAGE;
+        let mut gaps = state.lost.iter().filter(|it| it.1.contains(&page));
+        if gaps.any(|it| it.0 == timeline || has_copied(timeline, it.0, page)) {
             return Seal::LOST;
         }
         state.files.get(&file).and_then(|it| it.get(index).copied()).unwrap_or(Seal::NONE)
@@ -81,4 +83,10 @@ impl Seals {
         let offset = self.segments.offset(lsn);
         ((timeline, lsn - offset), (offset / PAGE) as usize)
     }
+}
+
+/// Whether a timeline has another's WAL at this LSN. A promotion copies a file with its gaps.
+fn has_copied(timeline: u32, other: u32, lsn: u64) -> bool {
+    let Ok(switches) = history::switches(timeline) else { return true };
+    switches.into_iter().flatten().any(|(parent, switch)| parent == other && switch > lsn)
 }

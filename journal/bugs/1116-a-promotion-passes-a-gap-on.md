@@ -1,0 +1,8 @@
+# 1116: A promotion passed a gap in the WAL on as zeros
+
+- **Found by.** A reading of the code, in a test of 0.5.0's PostgreSQL.
+- **How it showed.** A rebuilt standby had passed over a lost block in its current segment. After its promotion, `pg_receivewal` got that segment with a hole, and no error.
+- **Cause.** The gap was marked on its own timeline alone, and a promotion copies the file.
+- **Fix.** The mark also counts on each timeline whose history leaves that one later.
+- **Test.** `tests/cases/run 1116`, which fails without the fix.
+- **Cost.** Other standbys are then refused too, as in [1103](1103-a-standby-is-refused-at-a-gap.md).
