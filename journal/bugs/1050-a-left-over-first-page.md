@@ -38,6 +38,7 @@ The cure is in SQLite: `sqlite3RollbackAll` should roll the virtual tables back 
 **Fix.** SQLite calls its older profiler as each statement ends, before the program has the result. If a statement has ended there with a read transaction open and no `BEGIN`, the extension runs a query that reads no page.
 SQLite itself then ends the transaction, unless a cursor needs it. So the rule needs no list of tables or cursors.
 At first only a write counted. A test of that found failed commits and lack of memory, which `sqlite_other_failures_leave_no_transaction.py` now stages.
+That wider rule then undid `PRAGMA defer_foreign_keys` beside a cursor, so such a pragma is passed over (`sqlite_deferred_keys_beside_a_cursor.py`).
 
 **Tests.** `sqlite_failed_write_leaves_no_transaction.py` gave an old schema on 8 of 18 connections before, and on none after, with SQLite 3.40.1. It holds with 3.53.4 too.
 The cases of 1047, 1050 and 1090 run both plain and `traced`, so that they still reach the earlier fixes.
@@ -47,4 +48,5 @@ The cases of 1047, 1050 and 1090 run both plain and `traced`, so that they still
 **Left.** `sqlite3_reset` calls the profiler before it ends a statement, so that script with `reset` is expected to fail. A query that fails beside a cursor is passed over.
 Any trace or profiler of the program's displaces ours, and an authorizer can deny the query. Setting ours again at each lock would end a program's `sqlite3_trace`, which nothing can detect or put back.
 
-**A promise that it narrows.** 0.4.0's manual said that the extension sets no hook. The test of that now takes the profiler away first, and still allows no other.
+**A promise that it narrows.** 0.4.0's manual said that the extension sets no hook. The test of that now takes the profiler away first, and still allows no other. A second reader found it less strict by just that.
+A `sqlite3_trace` or profiler that an earlier automatic extension sets is switched off. If an authorizer denies the query, its message stays after a write that succeeded.

@@ -11,3 +11,5 @@
 **Test.** `tests/cases/run 1108`.
 
 **Cost.** None.
+
+**Left.** A test of the fix showed that the status is still 0 if the target has the table already, or its URI has `mode=ro`, `immutable` or `nolock`. No lock fails there. The shell prints the error, and exits 0 for a file that exists too.

@@ -38,7 +38,10 @@ unsafe extern "C" fn after_statement(db: *mut c_void, text: *const c_char, _: sq
         return;
     }
     let statement = statements(db).find(|&it| sqlite3_sql(it) == text);
-    let is_query = |it| sqlite3_stmt_readonly(it) != 0 && sqlite3_column_count(it) > 0;
+    // The idle query would undo `PRAGMA defer_foreign_keys`.
+    let is_query = |it| {
+        sqlite3_stmt_readonly(it) != 0 && (sqlite3_column_count(it) > 0 || has_word(it, "pragma"))
+    };
     if statement.is_none_or(is_query) && running_statements(db).next().is_some()
         || runs_a_writer(db)
     {
