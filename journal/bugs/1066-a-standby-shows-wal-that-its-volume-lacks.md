@@ -16,3 +16,5 @@
 - **What lost,** on paper. Making the new timeline's file from it brings [865](865-lost-at-a-new-timeline.md) back. Storing it as the parent's from the first would name a file that the skeleton lacks.
 - **Test.** `pg_standby_shows_a_new_timelines_first_segment.py`, which fails without the fix. Eleven further orders of rebuilds, promotions and streaming held once each, some with two switches in one segment.
 - **Cost.** None. A standby that has replayed a switch must still be promoted: without `standby.signal`, PostgreSQL's crash recovery stays on the timeline in `pg_control`.
+- **What it broke.** A test of it found the parent's half file archived under its full name, once replay had gone on in the archive's file. A checkpoint marks every old segment that has no status.
+  On a volume it now spares one whose timeline was left inside it. `pg_half_of_a_parents_segment_is_archived.py` fails without that.

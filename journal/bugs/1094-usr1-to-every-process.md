@@ -7,3 +7,4 @@
   Checking the sender was rejected, as two signals that come together count as one.
 - **Test.** `tests/cases/run 1094`, which fails without the fix.
 - **Cost.** None.
+- **What it broke.** A test of it found that a stop during a start made the agent dump core. It now has a handler from the first. `pg_stop_in_a_start_dumps_core.py` fails without that.

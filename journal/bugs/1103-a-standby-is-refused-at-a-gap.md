@@ -5,6 +5,7 @@
 - **Cause.** It asks for its whole current segment. The primary's start had passed over a lost block of that, and marked its pages so that nobody is sent zeros.
 - **Fix.** The start takes the block from `pg_wal`, as in [1093](1093-a-gap-that-local-wal-could-fill.md). In a rebuilt directory, the standby's own segment serves if it is copied in.
 - **Beside it.** If the block had the header of the checkpoint's segment, a rebuilt instance ended with `could not locate a valid checkpoint record`. It is now refused, and told which block is missing.
+  A test of that found a standby refused that could have fetched the segment, so it applies only with no signal file.
 - **Test.** `tests/cases/run 1103`. The case with `brought` fails without the fix, and that with `lost` is expected to fail.
 - **Cost.** None.
 - **Open.** After a lost host the primary has those bytes nowhere. Nor can it check a gap that begins the log, spans timelines, or has a record that began in a removed segment.

@@ -16,9 +16,9 @@ use std::io::Write;
 use std::os::fd::AsFd;
 use std::os::unix::process::parent_id;
 use std::path::{self, PathBuf};
-use std::sync::Once;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 use std::{io, process, thread};
 
@@ -92,6 +92,9 @@ fn serve(path: &str, name: &str, postmaster: u32) -> Result<()> {
         .with_writer(io::stderr)
         .init();
     set_parent_process_death_signal(Some(Signal::KILL))?;
+    // Its default action would dump core.
+    let is_starting = Arc::new(AtomicBool::new(true));
+    signal_hook::flag::register_conditional_shutdown(SIGQUIT, CRASH, Arc::clone(&is_starting))?;
     onecopy_os::thread::unblock_signal(SIGQUIT);
     // An orphan would hold the volume for ever.
     ensure!(parent_id() == postmaster, "the postmaster has ended");
@@ -112,6 +115,7 @@ fn serve(path: &str, name: &str, postmaster: u32) -> Result<()> {
     };
     match start_up(channel, path, name, Start { is_restart, archives }) {
         Ok((volume, relay)) => {
+            is_starting.store(false, SeqCst);
             start.reply(anyhow::Ok(Reply::Done));
             let Err(error) = relay.run();
             stop(&volume, channel, &error)

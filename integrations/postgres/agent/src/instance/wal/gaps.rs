@@ -1,6 +1,6 @@
 //! Decides whether a start can do without blocks that the log has lost.
 
-use std::fs;
+use std::path::Path;
 
 use anyhow::{Result, anyhow};
 use onecopy_client::Error;
@@ -55,8 +55,10 @@ impl<'a> Gaps<'a> {
         let earliest = piece.start.saturating_sub((piece.number - block) * PAGE);
         let (timeline, start) = last.unwrap_or((piece.timeline, earliest));
         let redo = self.needs.redo - self.needs.redo % PAGE;
+        // With a signal file, recovery can get the segment from an archive or a primary.
+        let sources = [&self.segments.path(timeline, redo), "standby.signal", "recovery.signal"];
         let has_header = !(start..piece.start).contains(&(redo - self.segments.offset(redo)))
-            || fs::exists(self.segments.path(timeline, redo))?;
+            || sources.iter().any(|it| Path::new(it).exists());
         if !has_header || timeline != piece.timeline || !(start..=redo).contains(&piece.start) {
             return self.finish();
         }
