@@ -45,6 +45,7 @@ The checker now demands a lone page if one of the old pair missed the write, and
 **Cause.** A salvage forgets blocks or sets them back, and the mirror then said that it had missed them.
 
 **Fix.** A salvage, or tiers that do not match, leave the empty file `blocks.salvaged` before the store forgets it. Such a disk never says so again.
+At first that file kept a start from succeeding on a full XFS. It now draws on the directory's reserve, which stuck/salvage_on_a_full_disk.py checks.
 
 **Test.** `nor_is_one_read_on_the_word_of_a_mirror_that_a_salvage_has_made_forget_it`.
 

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use onecopy_os::file_system::is_no_space;
+use onecopy_os::reserve;
 use onecopy_os::sync::Mutex;
 use onecopy_os::{durable, random};
 use onecopy_wire::history::HistoryId;
@@ -17,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::held::{Gone, HeldFiles};
 use crate::identity::Identity;
-use crate::{reserve, spares};
+use crate::spares;
 
 const IDENTITY: &str = "identity.toml";
 const PRIVATE: u32 = 0o700;

@@ -19,7 +19,6 @@ mod link;
 pub mod messages;
 mod race;
 mod relocation;
-mod reserve;
 mod roll_call;
 mod roster;
 mod shards;

@@ -7,8 +7,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use onecopy_os::durable;
-
-use crate::reserve::{fill_to, length};
+use onecopy_os::reserve::{fill_to, length};
 
 fn of(path: &Path) -> [PathBuf; 2] {
     ["spare0", "spare1"].map(|extension| path.with_extension(extension))

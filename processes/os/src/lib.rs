@@ -13,6 +13,7 @@ pub mod heap;
 mod lease_clock;
 mod peer;
 pub mod random;
+pub mod reserve;
 pub mod slots;
 pub mod spin;
 pub mod sync;

@@ -21,7 +21,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
 use std::sync::Arc;
 
-use onecopy_os::{durable, file_system};
+use onecopy_os::{durable, file_system, reserve};
 use onecopy_server_rules::disk::{Disk, Queueing, Service, Synced, Ticket};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{BlockAddr, ShardId, Time, Version};
@@ -63,7 +63,7 @@ fn note_salvage(dir: &Path, has_lost: bool) -> Result<Arc<Health>, StoreError> {
     let path = dir.join(SALVAGED);
     let note = || {
         if has_lost {
-            durable::replace(&path, &[], 0o600)?;
+            reserve::draw_on(dir, || durable::replace(&path, &[], 0o600))?;
         }
         path.try_exists()
     };

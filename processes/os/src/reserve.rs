@@ -5,8 +5,9 @@ use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use onecopy_os::file_system::is_no_space;
 use rustix::fs::{FallocateFlags, fallocate};
+
+use crate::file_system::is_no_space;
 
 const NAME: &str = "reserve";
 const BYTES: u64 = 1 << 20;
@@ -60,6 +61,7 @@ fn is_full<T>(outcome: &io::Result<T>) -> bool {
     outcome.as_ref().is_err_and(is_no_space)
 }
 
+/// Zero if the file is missing.
 pub fn length(path: &Path) -> u64 {
     path.metadata().map_or(0, |it| it.len())
 }
