@@ -38,7 +38,12 @@ With the coordinators lost too, `restore` has nobody to ask. It drops the commit
 
 **Found by** a test of the store at 77e02035. Each disk had spoiled another block of the commit. One server was declared lost before its first start, then dropped the commit, and so the only good copy of one block.
 
-**Fix.** It also keeps a commit that a floor has passed, if it is in sync in no pair of that commit's shards. A true tear is then harmless: a resync replaces it, or a lone server undoes it.
+**Fix.** It also keeps a commit of 0.4.0's that a floor has passed, if it is in sync in no pair of that commit's shards. A true tear then loses nothing: a resync replaces it, or a lone server undoes it.
 In such a pair, only a write that was witnessed there keeps the commit, since a tear on both disks would cost its block.
 
-**Test.** `nor_if_one_server_returns_only_after_it_was_declared_lost`. **Cost.** Such a server shows a true tear as damage until its resync.
+**Test.** `nor_if_one_server_returns_only_after_it_was_declared_lost`.
+
+**What failed.** At first it kept any release's commit. A test of the fix showed that one power cut before the finalize then made a sound disk suspect.
+A start's label now shows that this release made it, which `a_server_that_is_out_of_sync_keeps_only_an_earlier_releases_commit` checks. One of 0.4.0's labels in 65,536 looks the same, and its commit is dropped as before.
+
+**Cost.** If the power fails under 0.4.0, and the next start is this release's, a true tear counts as damage. The disk may then need `clear-suspect`.

@@ -12,6 +12,17 @@ use crate::{ServerError, bookmark};
 
 /// A store that is restored without the rest of its directory may be this many starts old.
 const STARTS_KEPT: usize = 32;
+/// The top 16 bits of a start's number, which earlier releases chose at random too.
+const SEALS_FIRST: u64 = 0x5ea1;
+
+/// Whether the store was last opened by a release that acknowledges no write before its seal.
+pub fn seals_first(label: Label) -> bool {
+    label.start >> 48 == SEALS_FIRST
+}
+
+fn new_start() -> u64 {
+    SEALS_FIRST << 48 | random::number() >> 16
+}
 
 /// Refuses a store that was not last opened in `dir`, and returns the label to open it with.
 pub fn renew(dir: &DataDir, cluster: ClusterId, id: ServerId) -> Result<Label, ServerError> {
@@ -29,7 +40,7 @@ pub fn renew(dir: &DataDir, cluster: ClusterId, id: ServerId) -> Result<Label, S
     dir.amend(|identity| {
         let starts = &mut identity.starts;
         starts.retain(|&start| Some(start) != found);
-        starts.extend(found.into_iter().chain([random::number().cast_signed()]));
+        starts.extend(found.into_iter().chain([new_start().cast_signed()]));
         starts.drain(..starts.len().saturating_sub(STARTS_KEPT));
     })?;
     let start = dir.identity().starts.pop().or(found).unwrap_or_default();

@@ -8,14 +8,14 @@ use std::thread;
 use std::time::Duration;
 
 use onecopy_cluster::{ControlError, MapLink};
-use onecopy_store::Store;
+use onecopy_store::{Label, Store};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{ServerId, ShardId, Version};
 
 use super::{STOP_CHECK, is_readable};
-use crate::ServerError;
 use crate::directories::Directories;
+use crate::{ServerError, labels};
 
 /// No release that acknowledges before the seal runs in a directory of this version.
 const SEALS_FIRST: ClusterVersion = ClusterVersion(6);
@@ -38,13 +38,14 @@ pub fn is_flushed(
     if writes.is_empty() {
         return Ok(Some(false));
     }
+    let label = Store::label_in(directories.data.path())?.unwrap_or_default();
     while !is_readable(stop)? {
         // Other coordinators may answer each try.
         let link = link();
         let witnesses = link.control().with_timeout(ASK_TIMEOUT);
         match link.first_map(ASK_TIMEOUT).and_then(|_| witnesses.witnessed_map()) {
             Ok(map) => {
-                return Ok(Some(must_keep(id, &writes, &map)));
+                return Ok(Some(must_keep(id, label, &writes, &map)));
             }
             Err(ControlError::SetBack) => return Err(ServerError::MapLost),
             Err(ControlError::OtherHistory) => return Err(ServerError::OtherHistory),
@@ -59,11 +60,33 @@ pub fn is_flushed(
     Ok(None)
 }
 
-/// The floor of a shard that has gone on without this disk proves no flush here. But the disk may have
-/// a block's only good copy, and a tear that it keeps is harmless unless a pair goes on from it.
-fn must_keep(id: ServerId, writes: &[(ShardId, Version)], map: &ClusterMap) -> bool {
+/// The floor of a shard that has gone on without this disk proves no flush here. But if 0.4.0 wrote the
+/// commit, it may have a block's only good copy. A tear that is kept loses nothing, unless a pair goes on from it.
+fn must_keep(id: ServerId, label: Label, writes: &[(ShardId, Version)], map: &ClusterMap) -> bool {
     let known =
         || writes.iter().filter_map(|&(shard, at)| Some((map.shards.get(shard.0 as usize)?, at)));
     let is_in_a_pair = known().any(|(it, _)| it.has_in_sync(id) && it.mirror.is_some());
-    known().any(|(it, version)| it.floor >= version && (it.has_in_sync(id) || !is_in_a_pair))
+    let needs_proof = is_in_a_pair || labels::seals_first(label);
+    known().any(|(it, version)| it.floor >= version && (it.has_in_sync(id) || !needs_proof))
+}
+
+#[cfg(test)]
+mod tests {
+    use onecopy_cluster::{DataDir, Role};
+    use onecopy_wire::ClusterId;
+    use onecopy_wire::map::ShardEntry;
+
+    use super::*;
+
+    #[test]
+    fn a_server_that_is_out_of_sync_keeps_only_an_earlier_releases_commit() {
+        let (id, shard, temporary) = (ServerId(1), ShardId(0), tempfile::tempdir().unwrap());
+        let entry =
+            ShardEntry { floor: Version(9), ..ShardEntry::unformed(shard, [ServerId(0), id]) };
+        let map = ClusterMap { shards: vec![entry], ..ClusterMap::default() };
+        let dir = DataDir::open(&temporary, ClusterId(1), Role::Server(id)).unwrap();
+        let own = labels::renew(&dir, ClusterId(1), id).unwrap();
+        let keeps = |label| must_keep(id, label, &[(shard, Version(5))], &map);
+        assert!(keeps(Label { start: 7, ..own }) && !keeps(own));
+    }
 }
