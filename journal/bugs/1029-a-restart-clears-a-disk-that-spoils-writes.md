@@ -30,6 +30,12 @@ Three tests of older guards now switch this one off too, as it saves their write
 **Cost.** Such a write takes two syncs, a read and two round trips. A node's queued writes of one block no longer share a commit. In a later test, one run each on a busy host, they fell from 11,100 to 112 a second,
 and the last of 512 waited 5.2 s. Contended conditional writes ran at 50 to 60%, and scattered writes were no slower.
 
+## Conflicts used the places up
+
+A record of calls at 77e02035 found that a write which then met a conflict kept its place for 5 s. Eight contending nodes filled a lane's 1,024, and another's plain writes took up to 4.0 s.
+Once half are taken, a place is now kept for only half a second, and the longest took 0.1 s. The test is `places_are_freed_early_only_when_they_run_short`.
+The cost is that a node which is further away than that must then try again.
+
 ## Left open
 
 A disk that is not yet suspect is trusted. So are the writes that were already ordered when the mirror failed.

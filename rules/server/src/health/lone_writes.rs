@@ -4,7 +4,7 @@
 //! while its bytes go to a spare place and are read from there. Its next attempt takes that place.
 
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::health::FIRST_BACK_OFF;
+use onecopy_protocol::health::{FIRST_BACK_OFF, LATE};
 use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Time, Version};
 use rustc_hash::FxHashMap;
 
@@ -57,10 +57,28 @@ impl Cx<'_> {
 
     /// Frees the places of the writes that have not come again. Call it at each tick.
     pub fn expire_lone_writes(&mut self) {
-        let is_old = |kept: Time| self.now - kept > FIRST_BACK_OFF;
-        let places = &mut self.host.health.lone_writes;
-        for ((addr, checksum), _) in places.extract_if(|_, kept| kept.is_some_and(is_old)) {
+        for (addr, checksum) in take_expired(&mut self.host.health.lone_writes, self.now) {
             self.disk.free_spare(addr, checksum);
+        }
+    }
+}
+
+/// A write that has met a conflict or run out of time never comes again, and must not crowd others out.
+fn take_expired(places: &mut LoneWrites, now: Time) -> impl Iterator<Item = (BlockAddr, Checksum)> {
+    let life = if places.len() > MOST / 2 { LATE } else { FIRST_BACK_OFF };
+    places.extract_if(move |_, kept| kept.is_some_and(|it| now - it > life)).map(|(key, _)| key)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn places_are_freed_early_only_when_they_run_short() {
+        for (count, age, freed) in [(8, 2 * LATE, 0), (MOST, LATE / 2, 0), (MOST, 2 * LATE, MOST)] {
+            let place = |block| ((BlockAddr(block as u64), Checksum(0)), Some(Time::ZERO));
+            let mut places = (0..count).map(place).collect();
+            assert_eq!(take_expired(&mut places, Time::ZERO + age).count(), freed);
         }
     }
 }
