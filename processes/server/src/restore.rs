@@ -162,7 +162,10 @@ fn read(file: &ClusterFile, id: ServerId, dirs: &Directories) -> Result<Survey, 
     if known.epochs.last().is_none_or(|it| Some(it.epoch.id) != epoch) {
         known = known.lasting();
     }
-    let mut store = Tiers::open(dirs.data.path(), tier_options(file, id, dirs)?)?;
+    let mut options = tier_options(file, id, dirs)?;
+    // Moving blocks between the tiers finds damage, and the next survey would then differ.
+    options.flash_blocks = options.flash_blocks.and(Some(usize::MAX));
+    let mut store = Tiers::open(dirs.data.path(), options)?;
     let mut held = store.shards_with_blocks();
     held.extend(store.shards());
     let mut shards = BTreeMap::from_iter(held.into_iter().map(|it| (it, copy_of(&store, it))));
