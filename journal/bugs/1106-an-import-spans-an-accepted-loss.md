@@ -7,7 +7,8 @@
 **Cause.** It took each acknowledged write for kept.
 
 **Fix.** Before it lifts its mark, it asks the coordinators whether any shard has had a loss accepted since it began. If so it fails, and deletes its volume.
+A test of that had the loss accepted while the import's last read waited. So it asks again at the very end, and then fails but leaves the volume, which may be open by then.
 
 **Test.** loss/import_spans_an_accepted_loss.py.
 
-**Cost.** Two more calls to the coordinators. It also fails after a loss that took none of its blocks.
+**Cost.** Three more calls to the coordinators. It also fails after a loss that took none of its blocks.

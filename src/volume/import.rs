@@ -76,6 +76,14 @@ pub fn run(options: &Options, file: &ClusterFile, global: &Global) -> Result<()>
     // A restore goes by the servers, and this is answered only by one that knows.
     let read = crate::block::open_again(file, &volume).and_then(|it| Ok(it.scan(0)?));
     read.with_context(|| format!("{name} is imported, but no server has confirmed that"))?;
+    // Those two steps may have waited. A database may have opened the volume by now, so it stays.
+    let latest = accepted_losses(&control);
+    ensure!(
+        latest.with_context(|| format!(
+            "{name} is imported, but no coordinator has confirmed that"
+        ))? == losses,
+        "a loss was accepted as the import ended, which may have taken some of its blocks; delete {name}, and import it again"
+    );
     let copied = Copied::of(volume, header, contents.data_blocks, contents.lost_blocks);
     copied.print("imported", global)?;
     ensure_none_lost(name, &copied.lost_blocks)
