@@ -6,3 +6,5 @@
 - **Fix.** The mark also counts on each timeline whose history leaves that one later.
 - **Test.** `tests/cases/run 1116`, which fails without the fix.
 - **Cost.** Other standbys are then refused too, as in [1103](1103-a-standby-is-refused-at-a-gap.md).
+- **Since.** A test of this fix found two more forms, and each has a case. Once the parent's gap was mended, the mark was gone and the copy kept its zeros. So a start now fills them in from the parent's file.
+  And a copy that had come whole from a primary was refused. So the mark now counts only where the copy's records are not whole.

@@ -13,7 +13,7 @@ use super::piece::Piece;
 use super::segment::{done_status, ready_status};
 use super::stretch::Stretch;
 use super::torn::replaced_from;
-use super::{Needs, Seals, Segments, history};
+use super::{Needs, Seals, Segments, history, mend};
 use crate::instance::layout::{Kind, WAL, children, kind, unless_missing};
 use crate::instance::skeleton::Skeleton;
 
@@ -135,7 +135,11 @@ impl<'a> Files<'a> {
             return Ok(());
         }
         timeline.own_wal = 0;
-        for piece in mem::take(&mut timeline.held) {
+        let mut pieces = mem::take(&mut timeline.held);
+        if pieces[0].timeline != self.found.0 {
+            mend::copy(self.segments, (self.found.0, self.found.1.end), &mut pieces)?;
+        }
+        for piece in pieces {
             let goes_on = piece.timeline == self.found.0;
             let since = if goes_on { self.found.1.start } else { piece.start };
             (self.found, self.found_block) = ((piece.timeline, since..piece.end()), piece.number);

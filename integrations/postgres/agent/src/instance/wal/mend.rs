@@ -3,7 +3,7 @@
 use anyhow::Result;
 
 use super::piece::{CAPACITY, Piece};
-use super::{Chunks, Segments, local};
+use super::{Chunks, Segments, history, local};
 use crate::instance::blocks::Blocks;
 
 /// The least that a piece has, as WAL is aligned.
@@ -47,6 +47,23 @@ pub fn store(blocks: &mut Blocks, chunks: &Chunks, pieces: &[Piece]) -> Result<(
     crate::log(format_args!(
         "blocks {first} to {last} of the WAL were lost, and are taken from pg_wal"
     ));
+    Ok(())
+}
+
+/// A promotion copies a gap as zeros. This fills them in, if the parent's file has been mended since.
+pub fn copy(segments: Segments, (parent, end): (u32, u64), pieces: &mut [Piece]) -> Result<()> {
+    let switches = history::switches(pieces[0].timeline)?.unwrap_or_default();
+    let end = switches.iter().find(|it| it.0 == parent).map_or(0, |it| it.1.min(end));
+    for piece in pieces.iter_mut().filter(|it| it.start < end) {
+        let range = piece.start..piece.end().min(end);
+        let copy = &mut piece.bytes[..(range.end - range.start) as usize];
+        if !local::has(segments, parent, range.start, copy)
+            && let Some(whole) = local::read(segments, parent, range)
+            && copy.iter().zip(&whole).all(|(&ours, &theirs)| ours == theirs || ours == 0)
+        {
+            copy.copy_from_slice(&whole);
+        }
+    }
     Ok(())
 }
 

@@ -8,7 +8,7 @@ use onecopy_postgres_channel::{Seal, Wal};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::page::PAGE;
-use super::{Segments, history};
+use super::{Segments, history, local};
 
 #[derive(Default)]
 struct State {
@@ -48,7 +48,12 @@ impl Seals {
         let state = self.catch_up(wal);
         let page = lsn - lsn % PAGE;
         let mut gaps = state.lost.iter().filter(|it| it.1.contains(&page));
-        if gaps.any(|it| it.0 == timeline || has_copied(timeline, it.0, page)) {
+        // A copy that another host has made may be whole.
+        let is_inherited = |(other, gap): &(u32, Range<u64>)| {
+            has_copied(timeline, *other, page)
+                && local::read(self.segments, timeline, page..gap.end.min(page + PAGE)).is_none()
+        };
+        if gaps.any(|it| it.0 == timeline || is_inherited(it)) {
             return Seal::LOST;
         }
         state.files.get(&file).and_then(|it| it.get(index).copied()).unwrap_or(Seal::NONE)
