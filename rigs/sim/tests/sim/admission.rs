@@ -260,3 +260,40 @@ fn many_writers_are_not_held_back_as_all_syncs_turn_slow() {
     assert!(few < ms(5000), "the syncs alone take {few:?}");
     assert!(many < ms(5000), "a write waited for credit, and took {many:?}");
 }
+
+/// The longest wait of 40 callers on all nodes, and of bursts of 85 writes of a block, once the
+/// mirrors have come to be 240 ms apart.
+fn longest_wait_after_a_delay(config: Config) -> Verdict<Duration> {
+    let nodes = config.nodes;
+    let mut sim = Sim::healthy(Config { seal_delay: ms(1), inspections: 0.0, ..config })?;
+    sim.excuse(&OUTAGE);
+    [S0, S1].into_iter().for_each(|it| sim.inject_after(ms(2000), Delay(it, 60)));
+    let (mut calls, mut longest) = ([None; 41], Duration::ZERO);
+    for step in 0..6000 {
+        for (k, call) in calls.iter_mut().enumerate() {
+            if let Some((_, began)) = call.filter(|&(it, _)| sim.result(it).is_none()) {
+                longest = longest.max(sim.now() - began);
+            } else if step % 40 == k {
+                let addr = block(17 * k as u64 + 1);
+                *call = Some((sim.call(k % nodes, addr, WRITE)?, sim.now()));
+            } else if k == 40 && step % 800 == 600 {
+                for _ in 0..85 {
+                    *call = Some((sim.call(0, BLOCK, WRITE)?, sim.now()));
+                }
+            }
+        }
+        sim.run_for(ms(5))?;
+    }
+    Ok(longest)
+}
+
+#[test]
+fn nor_does_credit_stay_at_one_write_for_each_of_many_nodes() -> Verdict {
+    for (nodes, most_lanes) in [(4, 1), (8, 1), (20, 1), (8, 4)] {
+        let homes = vec![[ServerId(0), ServerId(1)]; most_lanes];
+        let config = Config { seed: 2, nodes, most_lanes, homes, ..config() };
+        let longest = longest_wait_after_a_delay(config)?;
+        assert!(longest < ms(5000), "{longest:?} with {nodes} nodes and {most_lanes} lanes");
+    }
+    Ok(())
+}

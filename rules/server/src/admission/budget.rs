@@ -30,6 +30,8 @@ pub(crate) struct LaneLoad {
     /// At the busiest of them.
     open: f64,
     has_light_volume: bool,
+    /// The longest that any has measured.
+    unloaded_wait: Duration,
     /// What those that ration give out, and what their nodes want.
     credit: f64,
     demand: f64,
@@ -39,7 +41,8 @@ impl LaneLoad {
     pub(super) fn and(self, other: Self) -> Self {
         let (credit, demand) = (self.credit + other.credit, self.demand + other.demand);
         let has_light_volume = self.has_light_volume || other.has_light_volume;
-        Self { open: self.open.max(other.open), has_light_volume, credit, demand }
+        let unloaded_wait = self.unloaded_wait.max(other.unloaded_wait);
+        Self { open: self.open.max(other.open), has_light_volume, unloaded_wait, credit, demand }
     }
 }
 
@@ -78,10 +81,13 @@ pub(super) struct Budget {
     /// When it last had a queue.
     loaded: Time,
     unloaded_wait: Option<Duration>,
+    /// Since when every wait has been over the longest target.
+    late_since: Option<Time>,
     /// Since when the demand has been over the limit.
     short_since: Option<Time>,
     ration: Option<Ration>,
     is_draining: bool,
+    drain_began: Time,
     may_time_out: bool,
     has_light_volume: bool,
 }
@@ -93,7 +99,9 @@ impl Budget {
 
     pub fn load(&self) -> LaneLoad {
         let Ration { credit, demand, .. } = self.ration.unwrap_or_default();
-        LaneLoad { open: self.open, has_light_volume: self.has_light_volume, credit, demand }
+        let Self { open, has_light_volume, .. } = *self;
+        let unloaded_wait = self.unloaded_wait.unwrap_or_default();
+        LaneLoad { open, has_light_volume, unloaded_wait, credit, demand }
     }
 
     pub fn is_rationed(&self) -> bool {
@@ -129,7 +137,18 @@ impl Budget {
         if ended > 0 {
             self.learn(wait, then - self.loaded > wait);
             self.wait = (wait, now);
+            // A lane that has measured first keeps the disk too busy for the others to.
+            if self.doubts_unloaded_wait() {
+                let shown = pressure.siblings.unloaded_wait.min(wait);
+                self.unloaded_wait = self.unloaded_wait.max(Some(shown).filter(|it| !it.is_zero()));
+            }
+            self.late_since = (wait > self.target(false)).then(|| self.late_since.unwrap_or(now));
         }
+    }
+
+    /// Credit would have shortened a queue by now, so only a drain can tell what else it is.
+    fn doubts_unloaded_wait(&self) -> bool {
+        self.is_rationed() && self.late_since.is_some_and(|since| self.wait.1 - since > LEASE)
     }
 
     /// Light callers are not held back, so their requests stay when the queue is drained.
@@ -138,7 +157,10 @@ impl Budget {
         let has_slowed = self.ration.is_some_and(|it| it.credit <= LEAST)
             && self.unloaded_wait.is_some_and(|it| self.wait.0 > it.mul_f64(LEAST + LIGHT));
         let few = if self.is_draining || has_slowed { LEAST + LIGHT } else { LEAST };
-        self.open.max(pressure.siblings.open).round() > few
+        // What a drain has left for a whole wait is not held back by credit.
+        let has_drained = self.is_draining && self.observed.0 - self.drain_began > self.wait.0;
+        let unheld = if has_drained && self.doubts_unloaded_wait() { self.open } else { 0.0 };
+        self.open.max(pressure.siblings.open).round() > few + unheld
     }
 
     /// A pause makes one wait long, so only two in turn show that the device has become slower.
@@ -165,7 +187,11 @@ impl Budget {
             }
             return;
         };
-        self.is_draining = credit < self.most && self.is_time_to_drain(now, target.min(LEASE));
+        if !self.is_draining {
+            self.drain_began = now;
+        }
+        self.is_draining = credit < self.most && self.is_time_to_drain(now, target.min(LEASE))
+            || credit < demand && self.doubts_unloaded_wait();
         if self.is_draining {
             self.ration = Some(Ration { credit, demand, followed: now });
             return;
