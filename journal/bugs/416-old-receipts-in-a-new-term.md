@@ -64,6 +64,10 @@ Dropping the receipts when a connection ends would cost a node that only dials a
 
 The larger share was undone, as it only moves the limit.
 
+**That fix let a caller starve,** as a test on real processes found: of ten threads that discarded in a loop, one waited 8.1 s, against 0.9 s before. A write with no number never became the oldest.
+So one that is turned away a second time now keeps its number. In four rounds of that test the longest call took 0.5 s, and the deep writer's test takes no longer.
+`no_caller_starves_behind_its_nodes_discards_in_a_crowded_shard` fails without this. The table is from before it.
+
 **Cost.** A refused write's checksum is worked out again.
 
 **Left open.** Eight at a time are too few on slower disks, so `killed_nodes_do_not_slow_a_deep_writer_whose_syncs_take_ten_milliseconds` is expected to fail.

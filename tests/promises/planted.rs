@@ -133,6 +133,8 @@ fn second_copies_errors_and_waits_are_caught() {
     assert_eq!(verdict(&[(1, 7, Read(0))], 1, None), "slow");
     assert_eq!(verdict(&[(2, 3, Wrote(1)), (3, 4, ReadFailed)], 1, node(Gateway(1))), "error");
     assert_eq!(verdict(&[(20, 21, ReadFailed)], 1, Some(Excused::Everyone)), "error");
+    assert_eq!(verdict(&[(2, 10, Read(0))], 1, Some(Excused::Everyone)), "");
+    assert_eq!(verdict(&[(2, 15, Read(0))], 1, Some(Excused::Everyone)), "slow");
     assert_eq!(verdict(&[(2, 3, WriteFailed(1))], 1, Some(Excused::Writers)), "");
     assert_eq!(verdict(&[(2, 3, ReadFailed)], 1, Some(Excused::Writers)), "error");
     assert_eq!(verdict(&[(2, 8, WriteFailed(1))], 1, Some(Excused::Writers)), "error slow");

@@ -166,8 +166,14 @@ impl<F: Frames + ?Sized> Node<F> {
 
     /// Lets a block's writes start afresh, if all have been turned away. Their numbers would make the
     /// primary keep the receipt of each later write, until it had room only for the oldest.
+    ///
+    /// One that is turned away again keeps its number, so that it becomes the oldest and cannot starve.
     pub(super) fn withdraw_writes(&mut self, addr: BlockAddr, queue: &mut Queue<F::Page>) {
-        if queue.in_flight.is_none() && !queue.waiters.iter().any(Waiter::may_be_ordered) {
+        if queue.in_flight.is_none()
+            && !queue.waiters.iter().any(Waiter::may_be_ordered)
+            && let Some(first) = queue.waiters.iter_mut().find(|it| it.write.is_some())
+            && !std::mem::replace(&mut first.was_withdrawn, true)
+        {
             let shard = self.shard(self.shard_of(addr));
             for write in queue.waiters.iter_mut().filter_map(|it| it.write.take()) {
                 shard.withdraw(write.number);

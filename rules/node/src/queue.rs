@@ -21,6 +21,8 @@ pub(super) struct Waiter<P> {
     pub called: Time,
     /// Set when a write is first sent.
     pub write: Option<SentWrite>,
+    /// It has given a number up while it was first in its queue.
+    pub was_withdrawn: bool,
     /// Set while a reader's check is in flight.
     pub check: Option<Box<Check<P>>>,
     /// The request that is in flight for a write or a confirmation.
@@ -61,6 +63,7 @@ impl<P> Waiter<P> {
             attempt,
             update,
             awaits_turn,
+            was_withdrawn: false,
             rides_on: None,
             is_given_up: false,
         }

@@ -393,6 +393,24 @@ fn nodes_that_were_just_killed_never_stop_a_deep_writer() -> Verdict {
     Ok(())
 }
 
+#[test]
+fn no_caller_starves_behind_its_nodes_discards_in_a_crowded_shard() -> Verdict {
+    let (mut sim, first) = deep_writer_after(|node| Crash(Host::Node(node)));
+    tenths_until_done(&mut sim, &first)?;
+    sim.inject(&[SlowSyncs(0, 30), SlowSyncs(1, 30)])?;
+    let mut calls = [(first[0], sim.now()); 10];
+    for _ in 0..40_000 {
+        for (addr, (call, began)) in (1..).map(block).zip(&mut calls) {
+            if sim.result(*call).is_some() {
+                (*call, *began) = (sim.call(0, addr, Op::Discard)?, sim.now());
+            }
+            assert!(sim.now() - *began < ms(1000), "the caller of {addr:?} starves");
+        }
+        sim.run_for(ms(1) / 10)?;
+    }
+    Ok(())
+}
+
 fn deep_writer_after(end: fn(usize) -> Fault) -> (Sim, Vec<OpId>) {
     let mut sim = Sim::healthy(Config { nodes: GONE + 2, inspections: 0.0, ..config() }).unwrap();
     sim.excuse(&OUTAGE);
