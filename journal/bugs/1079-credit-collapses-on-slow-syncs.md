@@ -30,3 +30,5 @@ Three changes were built and undone. These are the longest waits of 100 writers 
 
 None keeps to 5 s. With several lanes, 300 writers and syncs of 300 ms, the second raised the worst wait from 10.7 to 23.6 s.
 The likely cause is that a lane learns only while all lanes are nearly idle, and the first that has learnt fills the disk again. A drain of all lanes for one's sake was not built, as one slow mirror would then stop them all.
+
+[1089's second fix](1089-credit-stayed-at-its-least.md#with-many-nodes) came after these figures, and has a drain like the second try's. It cut the test's longest wait from 13.3 to 9.1 s.

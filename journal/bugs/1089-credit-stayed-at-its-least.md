@@ -16,3 +16,21 @@ Without the bound of ten times, a quiet volume's mean wait beside a bulk load on
 **Test.** `credit_does_not_stay_at_its_least_once_every_write_has_become_slow`.
 
 **Cost.** That wait is now 50 ms, in one simulated run. With three other loads it did not change.
+
+## With many nodes
+
+**Found by** a test of that fix on real processes. With 40 callers on eight nodes, a burst took 10.4 to 19.7 s in four runs.
+
+**Cause.** Each flow keeps one write open, and credit follows the rate, so it never came to its least.
+
+**Fix.** A lane that rations drains once every wait has been over its target for 1.25 s, and until one is not. What the drain leaves for a whole wait counts as no queue.
+Such a lane also takes a longer unloaded wait from its siblings, as the first to learn it fills the disk again.
+
+**What failed.** At first that time counted only while the lane rationed. The simulator passed, but real lanes begin and end rationing again and again, and three of five runs without a failover still took over 11 s.
+
+**Test.** `nor_does_credit_stay_at_one_write_for_each_of_many_nodes` had waits of over 11 s before. On real processes the first burst now took 3.8, 3.9, 4.0, 4.5 and 6.7 s, and later ones 1.5 s at most.
+
+**Cost.** A true queue that stays over its target is drained more often than every 20 s. If callers that credit does not hold back make the queue, a lane may let in 1.25 s of work or more, and not 200 ms.
+
+**Left.** The first seconds are [1079](1079-credit-collapses-on-slow-syncs.md#left). In a sixth run the mirrors were dropped, and the burst took 10 s.
+A trace of an earlier such run showed the link's own queue growing to 2.6 s from writes that were already open. Three runs shared four cores.

@@ -20,3 +20,10 @@ Of 1,000 seeds with a failing disk, one did not become healthy. That was [1039](
 1072 needs slow disks, and 1074 lost blocks, so neither is known to explain the shard or the write.
 
 A later search found seed 1000007468, just before 6e9b5e67: a node lost its power while its links rested, and its grants were still listed 13 s later. No answer was wrong. That was [930](930-a-dead-nodes-copies-in-the-simulator.md) again.
+
+## The shard and the write, again
+
+The only record of the shard is seed 407002 of the promise check. That has [a fix and a test](v4-a-shard-that-never-went-back.md), and the seed [passed afterwards](../promise-check-10.md).
+
+`promises_hold_through_damage` then ran with three seeds, and its form for the other kind of disk with two, on four cores that mostly had other work too. Of 5.5 million calls, the longest that was not excused took 2.1 s.
+No log of the write of 7.5 s was found, so its cause stays unknown.
