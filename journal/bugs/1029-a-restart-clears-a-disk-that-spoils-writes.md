@@ -39,11 +39,11 @@ The cost is that a node which is further away than that must then try again.
 ## Left open
 
 A disk that is not yet suspect is trusted. So are the writes that were already ordered when the mirror failed.
-loss/lone_disk_begins_to_spoil_writes.py stages both, and is expected to fail: one of 32 acknowledged blocks cannot be read. No read is wrong.
+loss/lone_disk_begins_to_spoil_writes.py stages both, and is expected to fail: an acknowledged block cannot be read. No read is wrong.
 
 | option | result |
 |---|---|
-| Every disk reads a lone write back | Built, and undone. The first form held. But with any server down, 512 queued writes of one block fell from 11,647 to 87 a second, and took up to 6.6 s in place of 0.13 s. That is one run each, with syncs of 30 ms. So one plain failure would break P6, to mend a case of two failures. |
+| Every disk reads a lone write back | Built, and undone. It is meant for the first form. But with any server down, 512 queued writes of one block fell from 11,647 to 87 a second, and took up to 6.6 s in place of 0.13 s. That is one run each, with syncs of 30 ms. So one plain failure would break P6, to mend a case of two failures. |
 | A suspect primary reads back even while it has a mirror | Not built, as it has that cost too, and does not close the second form. A suspect mirror stores what it is sent, and inherits the writes that were under way. |
 | Read a write back between its order and its commit | Not built. It has replaced the block's older version by then, and a term has no way to undo a write, or to store it again once later ones are staged. |
 

@@ -50,3 +50,5 @@ At first that file kept a start from succeeding on a full XFS. It now draws on t
 **Test.** `nor_is_one_read_on_the_word_of_a_mirror_that_a_salvage_has_made_forget_it`.
 
 **Cost.** A new file, which earlier releases ignore and never wrote. Writes that such a mirror had truly missed need `recover`, as beside a replaced disk.
+
+**Left,** by reading, and not staged. A salvage by 0.3.0 or 0.4.0 left no trace, so such a mirror still vouches. The README lists that under 115.

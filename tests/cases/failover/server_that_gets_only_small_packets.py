@@ -14,4 +14,4 @@ status = rig.ask("status")
 assert status["shards"]["unprotected"], "set-up failed: the server is not out"
 warnings = [it["code"] for it in status["warnings"]]
 moves = sum(open(f"{rig.tmp}/coordinator-{k}.log").read().count("a server cannot reach") for k in range(3))
-verdict("link-sick" in warnings if "named" in sys.argv else moves <= 5, f"the lead moved {moves} times; {warnings}")
+verdict("link-sick" in warnings if "named" in sys.argv else 1 <= moves <= 5, f"the lead moved {moves} times; {warnings}")

@@ -17,9 +17,10 @@ with Cluster(2, faulty=["server-1"], limit_s=120) as cluster:
         cluster.processes["server-0"].send_signal(signal.SIGSTOP)
     else:
         cluster.stop("server-0", how=signal.SIGTERM)
-    cluster.disks["server-1"].fail("write", "flip", file="/blocks", marked=True, times=1)
-    blocks = range(0, 256, 8)
-    client.each(client.write, blocks)
+    blocks, times = range(0, 256, 8), 1 if "under-way" in sys.argv else 4
+    cluster.disks["server-1"].fail("write", "flip", file="/blocks", marked=True, times=times)
+    for batch in [blocks] if "under-way" in sys.argv else [[block] for block in blocks]:
+        client.each(client.write, batch)
     assert cluster.disks["server-1"].heal(), "set-up failed"
     seen = client.check(block for block in blocks if client.acknowledged[block] == client.tried[block])
     verdict(not failures(seen), f"the acknowledged writes: {dict(seen)}")
