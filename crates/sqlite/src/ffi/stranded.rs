@@ -131,7 +131,7 @@ impl TemporaryWriter {
 /// done anything, but a query may be one of SQLite's own.
 pub unsafe fn note_end(database: &SharedDatabase) {
     let db = database.connection();
-    if running_statements(db).any(|it| text_of(it) != IDLE_QUERY.to_bytes()) && !runs_a_writer(db) {
+    if running_statements(db).next().is_some() && !runs_a_writer(db) {
         end(database);
     }
 }
