@@ -122,7 +122,7 @@ fn a_repeated_write_first_rolls_back_what_a_dead_writer_has_left() {
 
 #[test]
 #[ignore = "needs sqlite3 and python3"]
-fn a_reader_that_would_roll_a_journal_back_waits_while_the_others_leave() {
+fn a_reader_that_would_roll_a_journal_back_is_joined_by_no_other() {
     run_as_reader(include_str!("recovery.py"), &[""]);
 }
 

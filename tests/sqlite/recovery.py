@@ -1,6 +1,6 @@
-"""Many readers find a dead writer's journal at once, and leave as slowly as durable writes of the lock let them.
+"""Many readers find a dead writer's journal at once.
 
-The first to ask for the exclusive lock must wait for them all. Otherwise, on a busy database, they come back in for ever.
+The first to get a lock must roll it back at its first try, however slow it is. So the others get none until then.
 """
 
 import subprocess
@@ -11,22 +11,23 @@ from concurrent.futures import ThreadPoolExecutor
 from calls import here
 from volumes import LIBRARY, WRITABLE, answer, connect
 
-READERS, GAP = 20, 0.15
-all_have_locks, turns = threading.Barrier(READERS + 1, timeout=60), [threading.Event() for _ in range(READERS)]
+READERS = 20
+locked, first_may_go_on = [], threading.Event()
 
 
-def read(turn):
+def read(number):
     def wait_with_the_lock(name, call):
-        if name == "access" and not turn.is_set():
-            all_have_locks.wait()
-            turn.wait()
+        if name == "access" and number not in locked:
+            locked.append(number)
+            first_may_go_on.wait()
         return call()
 
     db = connect()
-    # No second try may hide a refusal.
+    # No second try may hide a refusal that comes after the lock.
     db.execute("PRAGMA busy_timeout = 0")
     here.watcher = wait_with_the_lock
-    said = answer(db, "PRAGMA user_version")
+    while (said := answer(db, "PRAGMA user_version")) != [(0,)] and number not in locked:
+        time.sleep(0.05)
     db.close()
     return said
 
@@ -35,14 +36,13 @@ spill = "PRAGMA cache_size = 8; BEGIN; UPDATE accounts SET balance = 0 WHERE id 
 dying = ["sqlite3", ":memory:", f".load {LIBRARY}", f".open {WRITABLE}", spill, ".shell kill -KILL $PPID"]
 assert subprocess.run(dying, check=False).returncode == -9
 with ThreadPoolExecutor(READERS) as pool:
-    answers = pool.map(read, turns)
-    all_have_locks.wait()
-    for turn in turns:
-        turn.set()
-        time.sleep(GAP)
+    answers = pool.map(read, range(READERS))
+    while not locked:
+        time.sleep(0.05)
+    time.sleep(1.5)
+    first_may_go_on.set()
     answers = list(answers)
-# The last few would get through in any case, as nobody is left.
-assert [(0,)] in answers[:-5], answers
+assert answers == [[(0,)]] * READERS, answers
 db = connect()
 assert answer(db, "SELECT sum(balance) FROM accounts") == [(500_000,)]
 db.close()

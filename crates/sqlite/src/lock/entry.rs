@@ -221,9 +221,15 @@ impl LockEntry {
         }
     }
 
+    pub(super) fn has_hot_journal(&self) -> bool {
+        self.control.has_hot_journal()
+    }
+
     fn blockers(&mut self, level: Level) -> Vec<Holder> {
         // Then all are in the way, and those that have died are found out by watching them.
-        let is_full = self.mine().is_none() && self.others().count() >= MAX_HOLDERS;
+        // A rollback has room for one, as it would have to wait for each other holder to leave.
+        let room = if self.has_hot_journal() { 1 } else { MAX_HOLDERS };
+        let is_full = self.mine().is_none() && self.others().count() >= room;
         let mut blockers = Vec::from_iter(self.others().filter(|it| is_full || it.blocks(level)));
         if let Some(claim) = self.control.claim.filter(|it| it.id != self.id)
             && level == Level::Reserved

@@ -190,23 +190,17 @@ impl Lock {
             return Err(Error::Busy);
         }
         let (mut blockers, mut pause, mut looked) = (first.clone(), FIRST_PAUSE, began);
-        let mut fewest = (blockers.len(), clock::now());
         while !blockers.is_empty() {
-            fewest = fewest.min((blockers.len(), clock::now()));
             let has_beaten = |blocker| !first.contains(blocker);
             let is_alive = match blockers.iter().all(|it| it.blocks(level)) {
                 true => blockers.iter().any(has_beaten),
-                // The control block is full, and one dead holder would make room.
+                // There is no room, and one dead holder would make some.
                 false => blockers.iter().all(has_beaten),
             };
             let gives_up = match level {
                 // The writer needs this connection's shared lock to go.
                 Level::Reserved | Level::Pending if !is_first => {
                     is_alive || blockers.iter().any(|it| it.level >= Level::Pending)
-                }
-                // SQLite would let them all in again. They cannot read, and leave one write at a time.
-                Level::Exclusive if !self.lock_entry().owns_journal() => {
-                    is_alive && clock::now() - fewest.1 > SIGN_OF_LIFE
                 }
                 _ => is_alive && clock::now() - began > HOLDER_WAIT,
             };
@@ -245,7 +239,7 @@ impl State {
     fn may_linger(&self, has_written: bool) -> bool {
         let (entry, is_reader) = (&self.lock_entry, |it: Holder| it.level == Level::Shared);
         if !has_written {
-            return entry.others().all(is_reader);
+            return entry.others().all(is_reader) && !entry.has_hot_journal();
         }
         entry.mine().is_some_and(is_reader) && entry.last_sound.is_some() && entry.is_alone()
     }
