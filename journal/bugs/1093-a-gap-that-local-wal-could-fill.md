@@ -11,5 +11,6 @@
   Searching the spare forks for them did not help. It now remembers each chunk's furthest piece.
 - **Test.** `tests/cases/run 1093`, which fails without the fix, and the unit tests of `wal/local.rs` and `wal/mend.rs`.
 - **Cost.** Only a start that finds a gap does more. It holds the gap's WAL in memory, and writes its blocks twice.
+- **What it broke.** A test of it copied a wrong segment in, and commits were lost: the gap began that segment and ended at an empty piece, so nothing was compared. That is now refused: `pg_gap_is_mended_from_a_wrong_file.py`.
 - **Still open.** A test of this fix found that a gap inside a torn record is refused as before: `pg_gap_in_a_torn_record.py` is expected to fail. No checksum vouches for those bytes.
   They could pass if the log never ends that record, but the start does not know that yet when it meets the gap. No fix was tried.

@@ -13,8 +13,8 @@ const LEAST: usize = 8;
 pub fn pieces(segments: Segments, before: &Piece, after: &Piece) -> Option<Vec<Piece>> {
     let is_local = |it: &Piece| local::has(segments, it.timeline, it.start, &it.bytes);
     let goes_on = before.timeline == after.timeline && before.end() < after.start;
-    // An earlier segment may have been removed.
-    let begins_file = segments.offset(before.end()) == 0;
+    // An earlier segment may have been removed. Then only the piece after shows whose file this is.
+    let begins_file = segments.offset(before.end()) == 0 && !after.bytes.is_empty();
     if !goes_on || !(begins_file || is_local(before)) || !is_local(after) {
         return None;
     }
