@@ -173,7 +173,9 @@ fn full_disks_fail_a_checkpoint_and_nothing_is_lost() {
     site.sql(TABLE);
     let switches = [0, 1, 2].map(|id| site.cluster.data_dir(server(id)).join("fault"));
     switches.iter().for_each(|switch| fs::write(switch, "full").unwrap());
-    eventually("a checkpoint fails", || run(&mut site.psql(FIRST, "db", "CHECKPOINT")).is_err());
+    // A write of WAL in the background may fail first. A login then waits for the restart, and so for room.
+    let checkpoint = || run(site.psql(FIRST, "db", "CHECKPOINT").env("PGCONNECT_TIMEOUT", "10"));
+    eventually("a checkpoint fails", || checkpoint().is_err());
     eventually("PostgreSQL restarts", || postgres.log().contains("reinitializing"));
 
     switches.iter().for_each(|switch| fs::remove_file(switch).unwrap());
