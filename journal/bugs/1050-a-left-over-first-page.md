@@ -39,6 +39,7 @@ The cure is in SQLite: `sqlite3RollbackAll` should roll the virtual tables back 
 SQLite itself then ends the transaction, unless a cursor needs it. So the rule needs no list of tables or cursors.
 At first only a write counted. A test of that found failed commits and lack of memory, which `sqlite_other_failures_leave_no_transaction.py` now stages.
 That wider rule then undid `PRAGMA defer_foreign_keys` beside a cursor, so such a pragma is passed over (`sqlite_deferred_keys_beside_a_cursor.py`).
+It also changed what follows a rollback whose pages are refused already, which failed one of 169's tests. Those are left to 169's fix.
 
 **Tests.** `sqlite_failed_write_leaves_no_transaction.py` gave an old schema on 8 of 18 connections before, and on none after, with SQLite 3.40.1. It holds with 3.53.4 too.
 The cases of 1047, 1050 and 1090 run both plain and `traced`, so that they still reach the earlier fixes.

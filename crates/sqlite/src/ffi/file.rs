@@ -300,6 +300,7 @@ unsafe extern "C" fn control(
             }
             pragmas::hear(database, is_dumping, &mut *argument.cast())
         }
+        stranded::IS_REFUSING if handle(file).has_failed_unlock => SQLITE_OK,
         _ => SQLITE_NOTFOUND,
     }
 }

@@ -4,7 +4,7 @@
 //! one of those is about to close. The program's next statement would begin in that transaction,
 //! and could read the first page with no call here, however long ago the lock was lost.
 
-use std::ffi::{CStr, c_char, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr;
 
 use libsqlite3_sys::*;
@@ -19,6 +19,9 @@ use crate::error::Error;
 
 /// It reads no page, but as it ends SQLite ends any transaction that no cursor needs.
 const IDLE_QUERY: &CStr = c"SELECT 'onecopy' FROM main.sqlite_master LIMIT 0";
+
+/// A file control of the extension's own. It succeeds once [`note_rollback`] has failed an unlock.
+pub const IS_REFUSING: c_int = c_int::from_be_bytes(*b"1cpy");
 
 /// Has such a transaction ended before the statement that left it returns. A program's own trace
 /// displaces this, and only the rest of this module guards it then.
@@ -45,6 +48,9 @@ unsafe extern "C" fn after_statement(db: *mut c_void, text: *const c_char, _: sq
     if statement.is_none_or(is_query) && running_statements(db).next().is_some()
         || runs_a_writer(db)
     {
+        return;
+    }
+    if sqlite3_file_control(db, c"main".as_ptr(), IS_REFUSING, ptr::null_mut()) == SQLITE_OK {
         return;
     }
     let idle = || sqlite3_exec(db, IDLE_QUERY.as_ptr(), None, ptr::null_mut(), ptr::null_mut());
