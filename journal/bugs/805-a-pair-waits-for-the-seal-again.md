@@ -47,3 +47,12 @@ In such a pair, only a write that was witnessed there keeps the commit, since a 
 A start's label now shows that this release made it, which `a_server_that_is_out_of_sync_keeps_only_an_earlier_releases_commit` checks. One of 0.4.0's labels in 65,536 looks the same, and its commit is dropped as before.
 
 **Cost.** If the power fails under 0.4.0, and the next start is this release's, a true tear counts as damage. The disk may then need `clear-suspect`.
+
+## A survey drops it
+
+**Found by** a test of that fix. With a survey before the first start, 1 of 16 blocks was lost, and `status` said so.
+
+**Cause.** A survey is made for lost coordinators, so it asks none, and the disk alone cannot tell rot from a tear.
+
+This is open, and `nor_if_that_server_is_surveyed_before_its_first_start` is expected to fail. Keeping each such commit would make an ordinary tear on both disks cost its block.
+A survey that only reads would close it where no plan follows. Neither was built.

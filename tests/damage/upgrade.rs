@@ -81,6 +81,29 @@ fn a_spoiled_block_on_each_disk_costs_no_write_that_was_acknowledged_unsealed() 
 
 #[test]
 fn nor_if_one_server_returns_only_after_it_was_declared_lost() {
+    return_after_being_declared_lost(|_| (), |_| ());
+}
+
+/// A known issue: a survey asks no coordinator whether the commit was acknowledged.
+#[test]
+#[should_panic(expected = "the survey has dropped the commit")]
+fn nor_if_that_server_is_surveyed_before_its_first_start() {
+    let survey = |data: &Path| {
+        let command = Onecopy::new("restore survey --server 1 --data").arg(data).arg("--out");
+        command
+            .arg(data.with_extension("survey"))
+            .cluster(&data.with_file_name("cluster.toml"))
+            .ok();
+    };
+    return_after_being_declared_lost(survey, |path| {
+        let succeeds = |line| Onecopy::new(line).cluster(path).output().status.success();
+        succeeds("status --wait 10s");
+        assert!(succeeds("read db 15"), "the survey has dropped the commit");
+    });
+}
+
+/// The first function gets the server's directory before its start, and the second the cluster file after it.
+fn return_after_being_declared_lost(before: impl FnOnce(&Path), after: impl FnOnce(&Path)) {
     let dir = spoiled_and_unsealed();
     let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
     for role in cluster.processes().into_iter().filter(|&role| role != server(1)) {
@@ -90,7 +113,9 @@ fn nor_if_one_server_returns_only_after_it_was_declared_lost() {
     let succeeds = |line| Onecopy::new(line).cluster(&path).output().status.success();
     eventually("it is declared lost", || succeeds("declare-lost 1 --yes"));
     eventually("its partner serves alone", || succeeds("read db 14"));
+    before(&cluster.data_dir(server(1)));
     cluster.restart(server(1)).unwrap();
+    after(&path);
     eventually("it supplies the block that its partner has spoiled", || succeeds("read db 15"));
     let volume = Client::connect(cluster.file(), Options::default()).unwrap().volume("db").unwrap();
     assert_holds(&volume, 0..16, 1);

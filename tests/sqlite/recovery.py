@@ -12,7 +12,12 @@ from calls import here
 from volumes import LIBRARY, WRITABLE, answer, connect
 
 READERS = 20
-locked, first_may_go_on = [], threading.Event()
+locked, first_may_go_on, deadline = [], threading.Event(), time.monotonic() + 60
+
+
+def pause():
+    assert time.monotonic() < deadline, "a reader gets no lock"
+    time.sleep(0.05)
 
 
 def read(number):
@@ -27,7 +32,7 @@ def read(number):
     db.execute("PRAGMA busy_timeout = 0")
     here.watcher = wait_with_the_lock
     while (said := answer(db, "PRAGMA user_version")) != [(0,)] and number not in locked:
-        time.sleep(0.05)
+        pause()
     db.close()
     return said
 
@@ -38,7 +43,7 @@ assert subprocess.run(dying, check=False).returncode == -9
 with ThreadPoolExecutor(READERS) as pool:
     answers = pool.map(read, range(READERS))
     while not locked:
-        time.sleep(0.05)
+        pause()
     time.sleep(1.5)
     first_may_go_on.set()
     answers = list(answers)
