@@ -18,5 +18,7 @@
 - **Cost.** None. A standby that has replayed a switch must still be promoted: without `standby.signal`, PostgreSQL's crash recovery stays on the timeline in `pg_control`.
 - **What it broke.** A test of it found the parent's half file archived under its full name, once replay had gone on in the archive's file. A checkpoint marks every old segment that has no status.
   On a volume it now spares one whose timeline was left inside it. `pg_half_of_a_parents_segment_is_archived.py` fails without that.
-  A base backup also got zeros from that half, as a sender reads the parent's file. Recovery now fills that from the archive's, up to the switch: `pg_backup_reads_past_half_a_segment.py`.
-  That lists `pg_wal` once for each restored segment.
+  A base backup also got zeros from that half, as a sender reads the parent's file. Recovery now fills that from the new timeline's: `pg_backup_reads_past_half_a_segment.py`.
+  At first it did so when it restored a segment, and a further test got the zeros with a file that was copied in by hand: the same case with `copied`.
+  It now copies each record as it replays it, which opens both files for each record between that segment's start and the switch.
+  Copying when recovery opens the file lost on paper, as the file may still be arriving.

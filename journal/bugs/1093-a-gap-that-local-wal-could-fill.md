@@ -12,5 +12,12 @@
 - **Test.** `tests/cases/run 1093`, which fails without the fix, and the unit tests of `wal/local.rs` and `wal/mend.rs`.
 - **Cost.** Only a start that finds a gap does more. It holds the gap's WAL in memory, and writes its blocks twice.
 - **What it broke.** A test of it copied a wrong segment in, and commits were lost: the gap began that segment and ended at an empty piece, so nothing was compared. That is now refused: `pg_gap_is_mended_from_a_wrong_file.py`.
+  A reading of that fix found that the wrong file still passed if it agreed with the piece before, as padding does, and the piece after was empty or zeros.
+  Now the gap's records must be linked to a whole record that the log and the files both have. It may be in any later piece of that timeline.
+  It may also be in the piece before, if that is of the same run and later than the last checkpoint's redo point: two hosts' WAL parts only where a run begins, and a run that follows a crash makes a checkpoint there.
+  The same case with `switch both refusable` fails without this. Zeros after the gap are covered by a unit test alone.
+  Accepting only later pieces lost on paper: in 3 of 3 runs of the first case, the last gap reached the log's end.
+- **What that costs.** A gap with no such record is refused even with the right files. That case with `switch` alone is now expected to fail.
+  A record that ends just where the gap does would let it start, but another host's file can have one by chance. The search for a later piece may read whole chunks.
 - **Still open.** A test of this fix found that a gap inside a torn record is refused as before: `pg_gap_in_a_torn_record.py` is expected to fail. No checksum vouches for those bytes.
   They could pass if the log never ends that record, but the start does not know that yet when it meets the gap. No fix was tried.

@@ -8,5 +8,5 @@
 - **Cost.** Other standbys are then refused too, as in [1103](1103-a-standby-is-refused-at-a-gap.md).
 - **Since.** A test of this fix found two more forms, and each has a case. Once the parent's gap was mended, the mark was gone and the copy kept its zeros. So a start now fills them in from the parent's file.
   And a copy that had come whole from a primary was refused. So the mark now counts only where the copy's records are not whole.
-- **Still open.** The zeros are filled in only in memory, at each start, and that needs the beginning of their record. Once its segment is removed they return, unmarked.
-  `pg_zeros_return_to_a_promotions_copy.py` is expected to fail. No fix was tried. A start could store the filled pieces.
+- **At the next restart.** A further test found that the zeros returned, unmarked. They were filled in only in memory, at each start, and that needs the beginning of their record, whose segment had been removed.
+  The start now stores the filled pieces in their old blocks, at the cost of one write and sync for each. `pg_zeros_return_to_a_promotions_copy.py` fails without that.

@@ -1,7 +1,7 @@
 """A backup on a volume, with archive_mode = always, is recovered from an archive to a point in the middle of a segment, and promoted.
 Its own archive is away meanwhile, and its host is then lost.
 Must hold: that archive gets the old timeline's segment whole, or not under its full name.
-Usage: SCRIPT BINARY PG_PREFIX [control]. The control only crashes."""
+Usage: SCRIPT BINARY PG_PREFIX [recycled] [control]. With `recycled` the next host has an old file under that name. The control only crashes."""
 
 import filecmp
 
@@ -19,6 +19,8 @@ segment = primary.do("select pg_walfile_name(pg_switch_wal())")
 await_true(primary, f"select last_archived_wal >= '{segment}' from pg_stat_archiver")
 await_true(restored.start(), "select not pg_is_in_recovery()")
 crash(restored) if CONTROL else lose_host(restored)
+if "recycled" in sys.argv:
+    must("cp", f"first/{min(os.listdir('first'))}", f"restored/pg_wal/{segment}")
 
 must("mkdir", "second")
 restored.start()

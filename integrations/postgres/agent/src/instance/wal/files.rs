@@ -13,7 +13,7 @@ use super::piece::Piece;
 use super::segment::{done_status, ready_status};
 use super::stretch::Stretch;
 use super::torn::replaced_from;
-use super::{Needs, Seals, Segments, history, mend};
+use super::{Needs, Seals, Segments, history, local, mend};
 use crate::instance::layout::{Kind, WAL, children, kind, unless_missing};
 use crate::instance::skeleton::Skeleton;
 
@@ -43,12 +43,26 @@ pub struct Files<'a> {
     found: (u32, Range<u64>),
     /// The block with the end of that.
     found_block: u64,
+    /// What [`mend::copy`] has changed.
+    filled: Vec<Piece>,
 }
 
 impl<'a> Files<'a> {
     pub fn new(segments: Segments, skeleton: &'a Skeleton, seals: &'a Seals) -> Self {
         let (stretch, timelines, open, written, found, found_block) = Default::default();
-        Self { segments, skeleton, seals, stretch, timelines, open, written, found, found_block }
+        let filled = Vec::new();
+        Self {
+            segments,
+            skeleton,
+            seals,
+            stretch,
+            timelines,
+            open,
+            written,
+            found,
+            found_block,
+            filled,
+        }
     }
 
     /// Takes the log's next piece.
@@ -77,10 +91,16 @@ impl<'a> Files<'a> {
         settled.into_iter().flatten().try_for_each(|piece| self.write_whole(piece))
     }
 
+    /// Call it after the last piece. Gives those whose zeros it has filled in.
+    pub fn end_log(&mut self) -> Result<Vec<Piece>> {
+        self.end_stretch(false)?;
+        Ok(mem::take(&mut self.filled))
+    }
+
     /// Gives the timeline and the range with which the whole records end. Recovery has yet to pass
     /// the ends of the `moved` segments.
     pub fn finish(mut self, moved: &[&str], needs: Needs) -> Result<(u32, Range<u64>)> {
-        self.end_stretch(false)?;
+        assert!(self.stretch.is_none(), "the log has been ended");
         for timeline in mem::take(&mut self.timelines).into_values() {
             self.write_half_copy(&timeline.held)?;
         }
@@ -96,10 +116,11 @@ impl<'a> Files<'a> {
     /// A segment from an archive is due at once, but is stored only as far as it was replayed. Replay
     /// marks it again, unless that has left it for this `timeline`.
     fn withdraw_half(&self, path: &str, timeline: u32) -> io::Result<()> {
-        match self.written.get(path).map(|it| self.segments.offset(it.end) as usize) {
+        match self.written.get(path).map(|it| self.segments.offset(it.end)) {
             Some(0) => Ok(()),
             Some(end) if Segments::timeline(path) < timeline && fs::exists(ready_status(path))? => {
-                let has_rest = fs::read(path)?[end..].iter().any(|&it| it != 0);
+                let end = self.segments.start(path) + end;
+                let has_rest = local::has_rest(self.segments, Segments::timeline(path), end);
                 // A checkpoint would mark one that has no status.
                 if has_rest { Ok(()) } else { fs::rename(ready_status(path), done_status(path)) }
             }
@@ -137,7 +158,8 @@ impl<'a> Files<'a> {
         timeline.own_wal = 0;
         let mut pieces = mem::take(&mut timeline.held);
         if pieces[0].timeline != self.found.0 {
-            mend::copy(self.segments, (self.found.0, self.found.1.end), &mut pieces)?;
+            let parent = (self.found.0, self.found.1.end);
+            self.filled.extend(mend::copy(self.segments, parent, &mut pieces)?);
         }
         for piece in pieces {
             let goes_on = piece.timeline == self.found.0;

@@ -22,6 +22,13 @@ pub fn has(segments: Segments, timeline: u32, start: u64, bytes: &[u8]) -> bool 
     local.skip((start % PAGE) as usize).take(bytes.len()).eq(bytes.iter().copied())
 }
 
+/// Whether WAL goes on from this LSN to its segment's last page, or to a switch.
+pub fn has_rest(segments: Segments, timeline: u32, start: u64) -> bool {
+    let end = start.next_multiple_of(segments.0);
+    read_page(segments, timeline, end - PAGE).is_some_and(|it| page::address(&it) == end - PAGE)
+        || read(segments, timeline, start..end).is_some()
+}
+
 fn read_page(segments: Segments, timeline: u32, start: u64) -> Option<Vec<u8>> {
     let (file, mut page) = (File::open(segments.path(timeline, start)).ok()?, vec![0; BLOCK_SIZE]);
     file.read_exact_at(&mut page, segments.offset(start)).ok().map(|()| page)

@@ -1,24 +1,54 @@
 //! Makes blocks that the log has lost again, from the local files.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
+use super::chunks::CHUNK;
 use super::piece::{CAPACITY, Piece};
-use super::{Chunks, Segments, history, local};
+use super::{Chunks, Segments, history, local, record};
 use crate::instance::blocks::Blocks;
 
 /// The least that a piece has, as WAL is aligned.
 const LEAST: usize = 8;
 
-/// The pieces between two, if the files have those two as well, and whole records in between.
-pub fn pieces(segments: Segments, before: &Piece, after: &Piece) -> Option<Vec<Piece>> {
+/// The pieces between two, if the files have those two as well, and whole records in between that are
+/// linked to one of the log's in `tie`. Another host's file may agree with zeros, or with nothing.
+pub fn pieces(
+    segments: Segments,
+    before: &Piece,
+    after: &Piece,
+    tie: &Piece,
+) -> Option<Vec<Piece>> {
     let is_local = |it: &Piece| local::has(segments, it.timeline, it.start, &it.bytes);
     let goes_on = before.timeline == after.timeline && before.end() < after.start;
-    // An earlier segment may have been removed. Then only the piece after shows whose file this is.
-    let begins_file = segments.offset(before.end()) == 0 && !after.bytes.is_empty();
-    if !goes_on || !(begins_file || is_local(before)) || !is_local(after) {
+    // An earlier segment may have been removed.
+    let begins_file = segments.offset(before.end()) == 0;
+    if !goes_on || !(begins_file || is_local(before)) || !is_local(after) || !is_local(tie) {
         return None;
     }
-    cut(segments, &local::read(segments, after.timeline, before.end()..after.start)?, before, after)
+    let record = whole_record(tie)?;
+    let start = record.min(before.end());
+    let bytes = local::read(segments, after.timeline, start..after.start.max(record + 1))?;
+    let gap = (before.end() - start) as usize..(after.start - start) as usize;
+    cut(segments, &bytes[gap], before, after)
+}
+
+/// Whether a later piece shows whose WAL is in the gap that ends at `after`.
+pub fn ties_from_after(piece: &Piece, after: &Piece) -> bool {
+    piece.timeline == after.timeline && piece.start >= after.start && whole_record(piece).is_some()
+}
+
+/// Whether the piece before it does. Two hosts' WAL parts only where a run's own begins, and a run
+/// that follows a crash makes a checkpoint there before it commits.
+pub fn ties_from_before(before: &Piece, after: &Piece, redo: u64) -> bool {
+    before.run == after.run && before.start > redo && whole_record(before).is_some()
+}
+
+/// The LSN of the first record that lies wholly in this piece, and in one page.
+fn whole_record(piece: &Piece) -> Option<u64> {
+    (0..=piece.bytes.len().checked_sub(record::HEADER)?).step_by(LEAST).find_map(|at| {
+        let end = at + record::length(&piece.bytes[at..]);
+        record::is_whole(piece.bytes.get(at..end)?).then(|| piece.start + at as u64)
+    })
 }
 
 /// The lost pieces may have been cut elsewhere, but there must be as many.
@@ -51,9 +81,15 @@ pub fn store(blocks: &mut Blocks, chunks: &Chunks, pieces: &[Piece]) -> Result<(
 }
 
 /// A promotion copies a gap as zeros. This fills them in, if the parent's file has been mended since.
-pub fn copy(segments: Segments, (parent, end): (u32, u64), pieces: &mut [Piece]) -> Result<()> {
+/// Gives the pieces that it has changed.
+pub fn copy(
+    segments: Segments,
+    (parent, end): (u32, u64),
+    pieces: &mut [Piece],
+) -> Result<Vec<Piece>> {
     let switches = history::switches(pieces[0].timeline)?.unwrap_or_default();
     let end = switches.iter().find(|it| it.0 == parent).map_or(0, |it| it.1.min(end));
+    let mut filled = Vec::new();
     for piece in pieces.iter_mut().filter(|it| it.start < end) {
         let range = piece.start..piece.end().min(end);
         let copy = &mut piece.bytes[..(range.end - range.start) as usize];
@@ -62,7 +98,27 @@ pub fn copy(segments: Segments, (parent, end): (u32, u64), pieces: &mut [Piece])
             && copy.iter().zip(&whole).all(|(&ours, &theirs)| ours == theirs || ours == 0)
         {
             copy.copy_from_slice(&whole);
+            filled.push(piece.clone());
         }
+    }
+    Ok(filled)
+}
+
+/// Writes those over their blocks' first bytes. A later start may lack the files that vouch for them.
+pub fn store_copy(blocks: &mut Blocks, chunks: &Chunks, filled: &[Piece]) -> Result<()> {
+    for piece in filled {
+        let fork = chunks.fork(piece.number).expect("it is in the log");
+        let place = blocks.locate(fork, (piece.number % CHUNK) as u32)?;
+        let mut block = blocks.read(place..place + 1)?;
+        let old =
+            Piece::decode(&block).filter(|it| (it.number, it.start) == (piece.number, piece.start));
+        let mut whole =
+            old.with_context(|| format!("block {} of its WAL is missing", piece.number))?;
+        whole.bytes[..piece.bytes.len()].copy_from_slice(&piece.bytes);
+        let bytes = whole.encode();
+        block[..bytes.len()].copy_from_slice(&bytes);
+        blocks.write(place, &block)?;
+        blocks.sync()?;
     }
     Ok(())
 }
@@ -70,6 +126,25 @@ pub fn copy(segments: Segments, (parent, end): (u32, u64), pieces: &mut [Piece])
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_whole_record_that_no_other_host_has_ties_a_file_to_the_log() {
+        let mut record = [24, 8, 0].map(u64::to_ne_bytes).concat();
+        let checksum = onecopy_wire::crc32c(&record[..record::CHECKSUM]);
+        record[record::CHECKSUM..].copy_from_slice(&checksum.to_ne_bytes());
+        let after = Piece { start: 80, ..Piece::default() };
+        let piece = |start, bytes: &[u8]| Piece { start, bytes: bytes.into(), ..after };
+        assert!(ties_from_after(&piece(80, &[&[9; 16], &record[..]].concat()), &after));
+        assert!(!ties_from_after(&piece(72, &record), &after));
+        assert!(!ties_from_after(&Piece { timeline: 1, ..piece(80, &record) }, &after));
+        assert!(ties_from_before(&piece(16, &record), &after, 8));
+        assert!(!ties_from_before(&piece(16, &record), &after, 16));
+        assert!(!ties_from_before(&Piece { run: 1, ..piece(16, &record) }, &after, 8));
+        for bytes in [&[], &[0; 48][..], &[9; 48], &record[..16]] {
+            assert!(!ties_from_after(&piece(80, bytes), &after));
+            assert!(!ties_from_before(&piece(16, bytes), &after, 8));
+        }
+    }
 
     #[test]
     fn a_gap_gets_as_many_pieces_as_it_had_and_each_is_in_one_segment() {

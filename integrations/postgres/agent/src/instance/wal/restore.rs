@@ -36,6 +36,7 @@ pub fn restore(
 ) -> Result<Restored> {
     let anchor = &head.wal;
     let chunks = Chunks::load(blocks, anchor)?;
+    let redo = needs.redo;
     if skeleton.has("backup_label") {
         needs.redo = 0;
     }
@@ -51,7 +52,7 @@ pub fn restore(
     let tails = blocks.read(TAILS)?;
     let stored = anchor.run_start.max(skeleton.log_block()).max(Piece::stored(&tails, anchor.run));
     let gaps = Gaps::new(anchor.segments, skeleton, &seals, needs);
-    read_chunks(blocks, anchor, (&chunks, &tails), stored, gaps, &mut files)?;
+    read_chunks(blocks, anchor, (&chunks, &tails), stored, redo, gaps, &mut files)?;
     check_end(blocks, outside, head, &chunks, &tails)?;
 
     let tails = tails.chunks(BLOCK_SIZE).filter_map(Piece::decode);
@@ -62,6 +63,7 @@ pub fn restore(
         blocks.write(chunks.append(blocks, &sealed)?, &sealed.encode())?;
         blocks.sync()?;
     }
+    mend::store_copy(blocks, &chunks, &files.end_log()?)?;
     let found = files.finish(&later, needs)?;
     let anchor = Anchor { run: new_run, run_start: chunks.last(), ..*anchor };
     Ok(Restored { chunks, seals, anchor, found })
@@ -94,6 +96,7 @@ fn read_chunks(
     anchor: &Anchor,
     (chunks, tails): (&Chunks, &[u8]),
     mut stored: u64,
+    redo: u64,
     mut gaps: Gaps<'_>,
     files: &mut Files<'_>,
 ) -> Result<()> {
@@ -123,8 +126,8 @@ fn read_chunks(
             }
             let rest = chunk.get(index * BLOCK_SIZE..).unwrap_or_default();
             if let Some(before) = files.last().filter(|it| it.number + 1 == chunks.last())
-                && let Some(after) = piece_after_gap(blocks, anchor, chunks, rest, &witnesses)?
-                && let Some(pieces) = mend::pieces(anchor.segments, before, &after)
+                && let Some(pieces) =
+                    mended(blocks, anchor, chunks, (rest, &witnesses), before, redo)?
             {
                 mend::store(blocks, chunks, &pieces)?;
                 pieces.into_iter().try_for_each(|it| files.add(it))?;
@@ -140,20 +143,43 @@ fn read_chunks(
     }
 }
 
-/// The first piece past the next block: in the `rest` of its chunk, a later one, or the `witnesses`.
+/// The pieces of the gap that follows `before`, if the local files can be trusted with them.
+fn mended(
+    blocks: &mut Blocks,
+    anchor: &Anchor,
+    chunks: &Chunks,
+    (rest, witnesses): (&[u8], &[Piece]),
+    before: &Piece,
+    redo: u64,
+) -> Result<Option<Vec<Piece>>> {
+    let Some(after) = piece_after_gap(blocks, anchor, chunks, rest, witnesses, |_| true)? else {
+        return Ok(None);
+    };
+    let tie = if mend::ties_from_before(before, &after, redo) {
+        Some(before.clone())
+    } else {
+        let ties = |it: &Piece| mend::ties_from_after(it, &after);
+        piece_after_gap(blocks, anchor, chunks, rest, witnesses, ties)?
+    };
+    Ok(tie.and_then(|it| mend::pieces(anchor.segments, before, &after, &it)))
+}
+
+/// The first such piece past the next block: in the `rest` of its chunk, a later one, or `witnesses`.
 fn piece_after_gap(
     blocks: &mut Blocks,
     anchor: &Anchor,
     chunks: &Chunks,
     rest: &[u8],
     witnesses: &[Piece],
+    is_wanted: impl Fn(&Piece) -> bool,
 ) -> Result<Option<Piece>> {
-    let counts = |it: &Piece| it.number > chunks.last() && it.is_block(it.number, anchor);
+    let counts =
+        |it: &Piece| it.number > chunks.last() && it.is_block(it.number, anchor) && is_wanted(it);
     let first_of = |bytes: &[u8]| bytes.chunks(BLOCK_SIZE).filter_map(Piece::decode).find(counts);
     let mut full = first_of(rest);
     for fork in chunks.later_forks() {
         if full.is_none() {
-            full = first_of(&blocks.salvage_fork(fork, 0..2)?.bytes);
+            full = first_of(&blocks.salvage_fork(fork, 0..CHUNK as u32)?.bytes);
         }
     }
     Ok(full.or(witnesses.iter().filter(|it| counts(it)).min_by_key(|it| it.number).cloned()))
