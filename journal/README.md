@@ -42,6 +42,7 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [The first fixes after 0.4.0](first-fixes-after-0.4.0.md)
 - [More fixes after 0.4.0](more-fixes-after-0.4.0.md)
 - [The third fixes after 0.4.0](the-third-fixes-after-0.4.0.md)
+- [The last fixes of 0.5.0](the-last-fixes-of-0.5.0.md)
 - [What closing the ways to lose data cost](cost-of-safety.md)
 
 ## The coordinators
