@@ -15,10 +15,12 @@
   It is still dropped if the log has as much of that timeline, has other WAL in its place, or has gone on to a later one.
 - **What lost,** on paper. Making the new timeline's file from it brings [865](865-lost-at-a-new-timeline.md) back. Storing it as the parent's from the first would name a file that the skeleton lacks.
 - **Test.** `pg_standby_shows_a_new_timelines_first_segment.py`, which fails without the fix. Eleven further orders of rebuilds, promotions and streaming held once each, some with two switches in one segment.
-- **Cost.** None. A standby that has replayed a switch must still be promoted: without `standby.signal`, PostgreSQL's crash recovery stays on the timeline in `pg_control`.
+- **Cost.** Replay before a switch, in its own segment, took 6 s for 230,000 rows where it took 2.4 s, in two runs each on a busy host. A standby that has replayed a switch must still be promoted: without `standby.signal`, PostgreSQL's crash recovery stays on the timeline in `pg_control`.
 - **What it broke.** A test of it found the parent's half file archived under its full name, once replay had gone on in the archive's file. A checkpoint marks every old segment that has no status.
   On a volume it now spares one whose timeline was left inside it. `pg_half_of_a_parents_segment_is_archived.py` fails without that.
   A base backup also got zeros from that half, as a sender reads the parent's file. Recovery now fills that from the new timeline's: `pg_backup_reads_past_half_a_segment.py`.
   At first it did so when it restored a segment, and a further test got the zeros with a file that was copied in by hand: the same case with `copied`.
   It now copies each record as it replays it, which opens both files for each record between that segment's start and the switch.
   Copying when recovery opens the file lost on paper, as the file may still be arriving.
+  That still passed over a parent that had come from the archive, and failed on a read-only one. It now fills any parent, but only where the bytes differ:
+  `pg_restored_half_segment_is_not_filled.py` and `pg_read_only_parent_ends_recovery.py`.
