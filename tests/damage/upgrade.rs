@@ -113,7 +113,7 @@ fn return_after_being_declared_lost(before: impl FnOnce(&Path), after: impl FnOn
     let succeeds = |line| Onecopy::new(line).cluster(&path).output().status.success();
     eventually("it is declared lost", || succeeds("declare-lost 1 --yes"));
     eventually("its partner serves alone", || succeeds("read db 14"));
-    before(&cluster.data_dir(server(1)));
+    before(cluster.data_dir(server(1)));
     cluster.restart(server(1)).unwrap();
     after(&path);
     eventually("it supplies the block that its partner has spoiled", || succeeds("read db 15"));
