@@ -5,11 +5,12 @@
 //! old term can no longer be read, it marks the start of its own on every in-sync disk, which commits
 //! all that it inherited, and opens for writes. It caches nothing until the old leases have run out.
 
-mod cache;
+mod attached;
+mod directory;
+mod hand_over;
+mod log;
 mod repair;
-mod replication;
-mod sessions;
-mod term_record;
+mod requests;
 mod writes;
 
 use onecopy_wire::inspect::Duty;
@@ -19,20 +20,20 @@ use onecopy_wire::session::Reply;
 use onecopy_wire::{BlockAddr, NodeId, ServerId, ShardId, Term, Time, Version};
 use rustc_hash::FxHashMap;
 
-use self::cache::claims::Claims;
-pub(crate) use self::cache::hedges::Hedges;
-pub(super) use self::cache::holdings::Holdings;
-pub use self::cache::sharing::{Contention, Readership};
-use self::cache::transits::Transits;
-use self::cache::warming::Warming;
+use self::directory::claims::Claims;
+pub(crate) use self::directory::hedges::Hedges;
+pub(super) use self::directory::holdings::Holdings;
+use self::directory::sessions::Session;
+pub use self::directory::sharing::{Contention, Readership};
+use self::directory::transits::Transits;
+use self::directory::warming::Warming;
+use self::hand_over::HandOver;
+use self::log::absence::Absences;
+use self::log::follower::{Follower, SyncState};
+use self::log::pending::Log;
+use self::log::term_record::TermRecord;
+use self::log::witness::Witnessing;
 use self::repair::check::Check;
-use self::replication::absence::Absences;
-use self::replication::follower::{Follower, SyncState};
-use self::replication::hand_over::HandOver;
-use self::replication::log::Log;
-use self::replication::witness::Witnessing;
-use self::sessions::leases::Session;
-use self::term_record::TermRecord;
 use self::writes::arrivals::Arrivals;
 use self::writes::challenges::HeldWrites;
 use self::writes::retries::Ages;

@@ -9,7 +9,7 @@ use onecopy_wire::{BlockAddr, LogicalTime, Version};
 
 use crate::disk::Ticket;
 use crate::lane::host::Cx;
-use crate::primary::replication::log::Pending;
+use crate::primary::log::pending::Pending;
 use crate::primary::{Phase, Primary};
 use crate::sessions::Caller;
 

@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use crate::ConnId;
 use crate::lane::disk_work::ZEROS;
 use crate::lane::host::Cx;
-use crate::primary::cache::transits::Use;
+use crate::primary::directory::transits::Use;
 use crate::primary::{Phase, Primary};
 use crate::sessions::Caller;
 

@@ -7,9 +7,9 @@ use onecopy_wire::LogicalTime;
 use onecopy_wire::session::{Action, Failure, Reply, Request};
 
 use crate::lane::host::Cx;
-use crate::primary::cache::holdings::Holding;
-use crate::primary::cache::reads;
-use crate::primary::cache::transits::Use;
+use crate::primary::directory::holdings::Holding;
+use crate::primary::directory::reads;
+use crate::primary::directory::transits::Use;
 use crate::primary::{Phase, Primary};
 use crate::sessions::Caller;
 

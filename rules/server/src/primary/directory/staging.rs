@@ -12,8 +12,8 @@ use crate::cache::Staged;
 use crate::lane::host::Cx;
 use crate::lane::purpose::Purpose;
 use crate::primary::Primary;
-use crate::primary::cache::reads::Found;
-use crate::primary::cache::transits::Use;
+use crate::primary::directory::reads::Found;
+use crate::primary::directory::transits::Use;
 use crate::sessions::Caller;
 
 impl Primary {

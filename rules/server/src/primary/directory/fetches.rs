@@ -6,8 +6,8 @@ use onecopy_wire::{BlockAddr, NodeId, Token};
 use crate::lane::host::Cx;
 use crate::lane::purpose::Purpose;
 use crate::primary::Primary;
-use crate::primary::cache::reads::Found;
-use crate::primary::cache::transits::{Reader, Use};
+use crate::primary::directory::reads::Found;
+use crate::primary::directory::transits::{Reader, Use};
 use crate::sessions::Caller;
 
 impl Primary {

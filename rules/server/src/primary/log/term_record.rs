@@ -11,7 +11,7 @@ use crate::primary::Primary;
 
 /// The term's first record on the primary's own disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum TermRecord {
+pub(in crate::primary) enum TermRecord {
     Due,
     Staged(Ticket),
     Durable,
@@ -28,7 +28,7 @@ impl TermRecord {
 impl Primary {
     /// For a primary whose mark must wait for the fence. The position stays, so that a disk which
     /// turns out to lack a write does not pass the floor.
-    pub(super) fn store_term(&mut self, cx: &mut Cx<'_>) {
+    pub(in crate::primary) fn store_term(&mut self, cx: &mut Cx<'_>) {
         if self.term_record == TermRecord::Due {
             let mut state = ShardState { term: self.term, ..cx.disk.state(self.shard).clone() };
             // The mark would add this only as the first record of its term.
@@ -38,7 +38,7 @@ impl Primary {
         }
     }
 
-    pub(super) fn has_stored_term(&self) -> bool {
+    pub(in crate::primary) fn has_stored_term(&self) -> bool {
         self.term_record == TermRecord::Durable || !Guard::TermStoredFirst.holds()
     }
 

@@ -10,9 +10,9 @@ use onecopy_wire::{BlockAddr, Checksum, Member, NodeId, NodeLane, SessionId, Tim
 
 use crate::ConnId;
 use crate::lane::host::Cx;
-use crate::primary::cache::holdings::Holding;
-use crate::primary::cache::sharing::Contention;
-use crate::primary::cache::transits::Recall;
+use crate::primary::directory::holdings::Holding;
+use crate::primary::directory::sharing::Contention;
+use crate::primary::directory::transits::Recall;
 use crate::primary::{Phase, Primary};
 use crate::sessions::{Caller, Sender};
 

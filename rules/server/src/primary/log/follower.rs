@@ -12,7 +12,7 @@ use onecopy_wire::{Member, ServerId, ShardId, Time, Version};
 
 use crate::health::Part;
 use crate::lane::host::Cx;
-use crate::primary::replication::resync::Resync;
+use crate::primary::log::resync::Resync;
 use crate::primary::{Phase, Primary};
 use crate::replication::partner::ReportedRoles;
 

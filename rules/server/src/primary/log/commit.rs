@@ -6,9 +6,9 @@ use onecopy_wire::{BlockAddr, Version};
 
 use crate::disk::Ticket;
 use crate::lane::host::Cx;
-use crate::primary::cache::reads::Found;
-use crate::primary::replication::follower::Follower;
-use crate::primary::replication::log::Pending;
+use crate::primary::directory::reads::Found;
+use crate::primary::log::follower::Follower;
+use crate::primary::log::pending::Pending;
 use crate::primary::{Phase, Primary};
 
 impl Primary {

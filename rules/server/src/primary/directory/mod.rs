@@ -6,6 +6,7 @@ pub(super) mod hedges;
 pub(super) mod holdings;
 pub(super) mod notices;
 pub(super) mod reads;
+pub(super) mod sessions;
 pub(super) mod sharing;
 pub(super) mod staging;
 pub(super) mod transits;

@@ -20,8 +20,8 @@ use self::comparison::{Comparison, Step};
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
 use crate::pacer::Capped;
-use crate::primary::replication::follower::{Follower, SyncState};
-use crate::primary::replication::log::Pending;
+use crate::primary::log::follower::{Follower, SyncState};
+use crate::primary::log::pending::Pending;
 use crate::primary::{Phase, Primary};
 use crate::repair::search::Bytes;
 

@@ -8,8 +8,8 @@ use onecopy_wire::{BlockAddr, Bytes, Content, NodeId, Token};
 use crate::lane::host::Cx;
 use crate::lane::purpose::Purpose;
 use crate::primary::Primary;
-use crate::primary::cache::holdings::Holding;
-use crate::primary::cache::reads::{Found, Landing};
+use crate::primary::directory::holdings::Holding;
+use crate::primary::directory::reads::{Found, Landing};
 
 impl Holding {
     /// The holder's bytes, if they are still those that it was granted.

@@ -7,7 +7,7 @@ use onecopy_wire::{BlockAddr, Checksum, NodeId, Token, Version};
 use crate::cache::Index;
 use crate::cache::Sweep;
 use crate::primary::Primary;
-use crate::primary::cache::sharing::Contention;
+use crate::primary::directory::sharing::Contention;
 use crate::sessions::Account;
 
 /// A grant that is out.

@@ -11,8 +11,8 @@ use crate::lane::disk_work::ZEROS;
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
 use crate::primary::Primary;
-use crate::primary::cache::sharing::Readership;
-use crate::primary::cache::transits::{Reader, Use};
+use crate::primary::directory::sharing::Readership;
+use crate::primary::directory::transits::{Reader, Use};
 use crate::repair::search::{Bytes, LoadFailure};
 use crate::sessions::Caller;
 

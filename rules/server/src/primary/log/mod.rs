@@ -3,7 +3,7 @@
 pub(super) mod absence;
 pub(super) mod commit;
 pub(super) mod follower;
-pub(super) mod hand_over;
-pub(super) mod log;
+pub(super) mod pending;
 pub(super) mod resync;
+pub(super) mod term_record;
 pub(super) mod witness;
