@@ -7,7 +7,7 @@ Must hold: the copy fails, or is the volume's (R5: no call on a deleted volume s
 
 from ops import *
 
-Cluster()
+cluster_on_hosts()
 data = image(512, 1)
 oc("volume", "import", "db", "-", data=data, check=True)
 gateway = spawn("nbd", BIN, "nbd", "db", "--socket", "nbd.sock", "--cache", "8MiB")

@@ -9,10 +9,12 @@ from ops import *
 import threading
 
 IS_CONTROL, FORM = sys.argv[-1] == "control", next((it for it in sys.argv[2:] if it != "control"), "link")
-cluster = Cluster(3)
-cluster.stop_all()
-cluster.coordinators = {k: start("coordinator", k, group=1000 + k) for k in range(3)}
-cluster.up(servers=range(3))
+cluster = cluster_on_hosts(3)
+cluster.stop(*cluster.coordinators, how=signal.SIGTERM)
+cluster.stop(*cluster.servers, how=signal.SIGTERM)
+for k, name in enumerate(cluster.coordinators):
+    cluster.start(name, group=1000 + k)
+cluster.start(*cluster.servers)
 wait_settled()
 oc("volume", "create", "v", "--size", "32MiB", check=True)
 node, last, longest = Node("v", 60), time.monotonic(), 0

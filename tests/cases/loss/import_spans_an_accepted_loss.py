@@ -3,18 +3,18 @@ Must hold: the import fails, or its volume equals the backup. With `control` the
 
 from ops import *
 
-cluster, data = Cluster(servers=2), image(2048, 1)
+cluster, data = cluster_on_hosts(servers=2), image(2048, 1)
 oc("volume", "import", "old", "-", data=data, check=True)
 backup = oc("volume", "export", "old", "-", check=True).stdout
-cluster.stop_server(1)
+cluster.stop("server-1", how=signal.SIGTERM)
 importer = spawn("import", BIN, "volume", "import", "new", "-", stdin=subprocess.PIPE)
 importer.stdin.write(backup[: len(backup) // 2])
 importer.stdin.flush()
 time.sleep(1)
-cluster.stop_server(0, signal.SIGKILL)
+cluster.stop("server-0")
 if sys.argv[-1] != "control":
     shutil.rmtree("server-0")
-cluster.up(servers=[0, 1])
+cluster.start("server-0", "server-1")
 if sys.argv[-1] != "control" and not until(lambda: not oc("accept-loss", 0, "--yes").returncode, 20):
     sys.exit("set-up failed: no loss was accepted")
 wait_settled()

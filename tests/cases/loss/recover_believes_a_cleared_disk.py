@@ -5,25 +5,25 @@ Must hold: `recover v --restore-from 1 --yes` is refused, or every block has its
 
 from disks import *
 
-with Cluster(2, faulty=["server-0"], limit_s=150) as cluster:
-    client = Client(cluster, 64, timeout_s=5)
-    cluster.stop("server-1", how=signal.SIGTERM)
-    assert client.each(client.write)["written"] == 64, "set-up failed"
-    cluster.disks["server-0"].fail("read", "flip" if "flip" in sys.argv else "noise", file="/blocks", marked=True)
-    cluster.start("server-1")
-    assert wait_for(lambda: cluster.ask("status")["damage"]["lost_blocks"] == 64, 30), "set-up failed"
-    # A restart forgets that the disk is failing.
-    cluster.stop("server-0", how=signal.SIGTERM)
-    cluster.start("server-0")
+cluster = cluster_on_disks(2, faulty=["server-0"], limit_s=150)
+client = Client(cluster, 64, timeout_s=5)
+cluster.stop("server-1", how=signal.SIGTERM)
+assert client.each(client.write)["written"] == 64, "set-up failed"
+cluster.disks["server-0"].fail("read", "flip" if "flip" in sys.argv else "noise", file="/blocks", marked=True)
+cluster.start("server-1")
+assert wait_for(lambda: cluster.ask("status")["damage"]["lost_blocks"] == 64, 30), "set-up failed"
+# A restart forgets that the disk is failing.
+cluster.stop("server-0", how=signal.SIGTERM)
+cluster.start("server-0")
 
-    def is_cleared() -> bool:
-        has_answered = cluster.ask("clear-suspect", 0)
-        return bool(has_answered) and not {"disk-failing", "disk-suspect", "not-serving"} & set(cluster.warnings())
+def is_cleared() -> bool:
+    has_answered = cluster.ask("clear-suspect", 0)
+    return bool(has_answered) and not {"disk-failing", "disk-suspect", "not-serving"} & set(cluster.warnings())
 
-    assert wait_for(is_cleared, 30), "set-up failed"
-    done = cluster.run("recover", "v", "--restore-from", 1, "--yes", check=False)
-    print("it exits", done.returncode, done.stdout[:200], done.stderr[:300])
-    cluster.disks["server-0"].heal()
-    wait_for(lambda: not client.check()["read failed"], 30)
-    seen = client.check()
-    verdict(not failures(seen), f"once the disk reads again: {dict(seen)}")
+assert wait_for(is_cleared, 30), "set-up failed"
+done = cluster.run("recover", "v", "--restore-from", 1, "--yes", check=False)
+print("it exits", done.returncode, done.stdout[:200], done.stderr[:300])
+cluster.disks["server-0"].heal()
+wait_for(lambda: not client.check()["read failed"], 30)
+seen = client.check()
+verdict(not failures(seen), f"once the disk reads again: {dict(seen)}")

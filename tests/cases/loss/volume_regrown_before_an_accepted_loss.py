@@ -9,17 +9,17 @@ def resize(blocks):
     return show("volume", "resize", "v", "--size", f"{blocks * BLOCK}B", "--yes").returncode == 0
 
 
-cluster = Cluster(servers=2, shards=16)
+cluster = cluster_on_hosts(servers=2, shards=16)
 oc("volume", "import", "v", "-", data=image(BLOCKS, 1), check=True)
 if sys.argv[-1] == "control":
     resize(KEPT)
-cluster.stop_server(1)
+cluster.stop("server-1", how=signal.SIGTERM)
 resize(KEPT)
 resize(BLOCKS)
 oc("write", "v", 0, data=stamp(2), check=True)
-cluster.stop_server(0, signal.SIGKILL)
+cluster.stop("server-0")
 shutil.rmtree("server-0")
-cluster.up(servers=[0, 1])
+cluster.start("server-0", "server-1")
 until(lambda: "disk-behind" in health(), 20)
 time.sleep(2)
 show("accept-loss", 0, "--yes")

@@ -11,7 +11,7 @@ from limited import *
 
 import threading
 
-Cluster()
+cluster_on_hosts()
 oc("volume", "create", "ledger", "--size", "8MiB", check=True)
 fill("ledger", 16, 1)
 reader, writer = issue("reports", "ledger", "--read-only"), issue("loader", "ledger")

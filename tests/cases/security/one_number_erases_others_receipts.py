@@ -10,7 +10,7 @@ from limited import *
 
 import threading
 
-Cluster()
+cluster_on_hosts()
 for name in ("ledger", "scratch"):
     oc("volume", "create", name, "--size", "1GiB", check=True)
 tls = issue("tenant", "scratch")

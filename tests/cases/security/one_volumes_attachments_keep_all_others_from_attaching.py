@@ -8,7 +8,7 @@ Must hold: all three succeed, each within 5 s. With `control` it has one order i
 from limited import *
 
 DEPTH = 1 if CONTROL else 4
-Cluster()
+cluster_on_hosts()
 for name in ("mine", "other"):
     oc("volume", "create", name, "--size", "8MiB", check=True)
 tls = issue("app", "mine")

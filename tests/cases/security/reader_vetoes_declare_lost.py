@@ -9,11 +9,11 @@ from limited import *
 
 import threading
 
-cluster = Cluster()
+cluster = cluster_on_hosts()
 oc("volume", "create", "mine", "--size", "8MiB", check=True)
 tls = issue("reports", "mine", "--read-only")
-stop(*cluster.servers.values(), how=signal.SIGKILL)
-cluster.up(servers=[0, 1])
+cluster.stop(*cluster.servers)
+cluster.start("server-0", "server-1")
 time.sleep(5)
 
 

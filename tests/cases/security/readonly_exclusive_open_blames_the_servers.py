@@ -5,7 +5,7 @@ With `control` the credential may write, and the open must succeed.
 
 from limited import *
 
-Cluster()
+cluster_on_hosts()
 oc("volume", "create", "v", "--size", "8MiB", check=True)
 issue("reports", "v", *([] if CONTROL else ["--read-only"]))
 before = health()

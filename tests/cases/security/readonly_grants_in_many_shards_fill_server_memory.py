@@ -8,18 +8,14 @@ With `control` the cluster has 16 shards, as `init` used to give.
 
 from limited import *
 
-import ops
-
-if CONTROL:
-    ops.oc = lambda *words, **options: oc(*words, *(["--shards", 16] if words[0] == "init" else []), **options)
-cluster = Cluster(servers=2)
+cluster = cluster_on_hosts(servers=2, **{"shards": 16} if CONTROL else {})
 oc("volume", "create", "v", "--size", "1TiB", check=True)
 tls = issue("reports", "v", "--read-only")
 seen, link = cluster_map(tls), wire.node(tls, 0, 7)
 
 
 def resident():
-    return int(open(f"/proc/{cluster.servers[0].pid}/statm").read().split()[1]) * 4 >> 10
+    return int(open(f"/proc/{cluster.processes['server-0'].pid}/statm").read().split()[1]) * 4 >> 10
 
 
 def stripes():

@@ -11,7 +11,7 @@ from limited import *
 import threading
 
 LENGTH = 1_000_000
-Cluster()
+cluster_on_hosts()
 for name in ("mine", "other"):
     oc("volume", "create", name, "--size", "64MiB", check=True)
 tls = issue("reports", "mine", "--read-only")

@@ -10,7 +10,7 @@ from limited import *
 
 import threading
 
-Cluster()
+cluster_on_hosts()
 for name in ("mine", "other"):
     oc("volume", "create", name, "--size", "64MiB", check=True)
 tls = issue("reports", "mine", "--read-only")

@@ -8,7 +8,7 @@ Must hold: 5 s later the tunnel carries nothing. With `control` the inner creden
 from limited import *
 
 
-Cluster()
+cluster_on_hosts()
 oc("volume", "create", "mine", "--size", "8MiB", check=True)
 old, new = issue("old", "mine", "--read-only"), issue("new", "mine", "--read-only")
 seen = cluster_map(new)

@@ -11,7 +11,7 @@ from limited import *
 import hashlib
 
 SHARDS = 1
-cluster = Cluster(servers=2)
+cluster = cluster_on_hosts(servers=2)
 oc("volume", "create", "v", "--size", "1TiB", check=True)
 tls = issue("app", "v")
 seen, link = cluster_map(tls), wire.node(tls, 0, 7)
@@ -27,7 +27,7 @@ time.sleep(2)
 
 
 def resident():
-    return int(open(f"/proc/{cluster.servers[0].pid}/statm").read().split()[1]) * 4 >> 10
+    return int(open(f"/proc/{cluster.processes['server-0'].pid}/statm").read().split()[1]) * 4 >> 10
 
 
 def stripes():
