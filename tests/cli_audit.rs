@@ -66,7 +66,7 @@ fn a_frozen_database_node_is_named_and_a_dead_one_is_forgotten() {
 #[test]
 fn two_disks_with_other_bytes_for_one_version_are_caught() {
     use onecopy_client::Placement;
-    use onecopy_server_rules::disk::Disk;
+    use onecopy_server_rules::disk::DiskBlocks;
     use onecopy_store::{TierOptions, Tiers};
     use onecopy_wire::peer::Record;
     use onecopy_wire::{BlockAddr, Content};

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use onecopy_client::{Client, Options, Placement};
 use onecopy_cluster::Control;
 use onecopy_launch::{Role, Spec};
-use onecopy_server_rules::disk::{Disk, ShardState};
+use onecopy_server_rules::disk::{DiskBlocks, ShardState};
 use onecopy_store::{TierOptions, Tiers};
 use onecopy_wire::peer::Record;
 use onecopy_wire::{BLOCK_SIZE, BlockAddr, Version};

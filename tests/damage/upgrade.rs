@@ -8,7 +8,7 @@ use std::process::Command;
 use onecopy_client::{Client, Error, Failure, Options};
 use onecopy_cluster::Control;
 use onecopy_launch::LocalCluster;
-use onecopy_server_rules::disk::Disk;
+use onecopy_server_rules::disk::DiskBlocks;
 use onecopy_store::{Store, Target, Tiers, damage};
 use onecopy_wire::{BLOCK_SIZE, BlockAddr, ShardId, crc32c};
 use tempfile::TempDir;

@@ -14,7 +14,7 @@ use onecopy_client::{Client, Error, Failure, Options, Placement};
 use onecopy_cluster::CoordinatorState;
 use onecopy_cluster::{Control, HostNotes, ServerEntry};
 use onecopy_launch::{LocalCluster, Process, Role, Spec, spawn_tied};
-use onecopy_server_rules::disk::Disk;
+use onecopy_server_rules::disk::DiskBlocks;
 use onecopy_store::{DISK_DIR, Target, TierOptions, Tiers, damage, offsets_of};
 use onecopy_wire::history::{HistoryId, MapMark};
 use onecopy_wire::map::ClusterMap;

@@ -3,7 +3,7 @@
 use onecopy_client::Volume;
 use onecopy_cluster::Control;
 use onecopy_protocol::settings::Fence;
-use onecopy_server_rules::disk::{Disk, ShardState};
+use onecopy_server_rules::disk::{DiskBlocks, ShardState};
 use onecopy_store::{TierOptions, Tiers};
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::WriteId;

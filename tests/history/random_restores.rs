@@ -8,7 +8,7 @@ use std::{env, fs, thread};
 
 use onecopy_client::Placement;
 use onecopy_cluster::Control;
-use onecopy_server_rules::disk::Disk;
+use onecopy_server_rules::disk::DiskBlocks;
 use onecopy_store::{Target, TierOptions, Tiers, damage, find_damage};
 use onecopy_wire::{BlockAddr, Serial, ServerId, Version, VolumeId};
 use rand::prelude::*;

@@ -10,7 +10,7 @@ use std::{fs, io};
 
 use onecopy_cluster::{DataDir, replace_file};
 use onecopy_os::durable;
-use onecopy_server_rules::disk::{Disk, ShardState};
+use onecopy_server_rules::disk::{DiskBlocks, DiskRepair, ShardState};
 use onecopy_store::{Store, Tiers};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{ServerId, ShardId};

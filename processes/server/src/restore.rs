@@ -13,7 +13,7 @@ use onecopy_cluster::ClusterFile;
 use onecopy_map_rules::ancestry::Found;
 use onecopy_map_rules::restore::{ShardCopy, Survey, Undone};
 use onecopy_os::clock;
-use onecopy_server_rules::disk::{Disk, ShardState, Torn};
+use onecopy_server_rules::disk::{Disk, DiskBlocks, DiskRepair, ShardState, Torn};
 use onecopy_store::Tiers;
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::history::{Epoch, HistoryId, MapMark};

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use onecopy_server_rules::disk::{Disk, Loaded};
+use onecopy_server_rules::disk::{DiskBlocks, Loaded};
 use onecopy_store::{Store, StoreOptions, TierOptions, Tiers};
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::{Fingerprint, WriteId};

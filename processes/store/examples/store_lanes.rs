@@ -11,7 +11,7 @@ use std::thread;
 use std::time::Duration;
 
 use onecopy_os::clock::now;
-use onecopy_server_rules::disk::{Disk, Loaded};
+use onecopy_server_rules::disk::{DiskBlocks, Loaded};
 use onecopy_store::{TierOptions, Tiers};
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::{Fingerprint, WriteId};

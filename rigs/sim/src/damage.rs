@@ -1,6 +1,6 @@
 //! The ways in which a disk spoils what it holds.
 
-use onecopy_server_rules::disk::Disk;
+use onecopy_server_rules::disk::DiskHealth;
 use onecopy_server_rules::disk::ShardState;
 use onecopy_wire::block::mix;
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Version};

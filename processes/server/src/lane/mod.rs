@@ -20,7 +20,7 @@ use onecopy_map_rules::link::KEEPALIVE;
 use onecopy_net::{LinkId, Poller, Ready};
 use onecopy_os::{LeaseClock, clock};
 use onecopy_protocol::timing::TICK;
-use onecopy_server_rules::disk::{Disk, Synced};
+use onecopy_server_rules::disk::{DiskBlocks, Synced};
 use onecopy_server_rules::{Server, ServerIo};
 use onecopy_store::Tiers;
 use onecopy_wire::frame::Caller;

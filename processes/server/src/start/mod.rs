@@ -19,7 +19,7 @@ use onecopy_net::{Links, Poller, socket};
 use onecopy_os::random;
 use onecopy_protocol::guard::Guard;
 use onecopy_server_rules::Arena;
-use onecopy_server_rules::disk::Disk;
+use onecopy_server_rules::disk::DiskRepair;
 use onecopy_store::{StoreOptions, TierOptions, Tiers};
 use onecopy_wire::lanes::LaneTable;
 use onecopy_wire::map::ClusterMap;

@@ -52,7 +52,7 @@ enum Failure {
 
 /// A finished read. It owns its bytes, so the store can be used while they are.
 pub struct FinishedRead {
-    /// The tag given to [`onecopy_server_rules::disk::Disk::read`].
+    /// The tag given to [`onecopy_server_rules::disk::DiskBlocks::read`].
     pub tag: u64,
     pub(crate) request: Request,
     buffer: Option<Arc<Buffer>>,

@@ -2,7 +2,7 @@
 
 use std::ptr;
 
-use onecopy_server_rules::disk::{Disk, Intact, Loaded};
+use onecopy_server_rules::disk::{DiskBlocks, Intact, Loaded};
 use onecopy_wire::peer::Record;
 use onecopy_wire::{Block, Checksum, Content, ShardId, Time, Version};
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use onecopy_server_rules::disk::Disk;
+use onecopy_server_rules::disk::DiskRepair;
 use onecopy_wire::Version;
 
 use super::driver::Driver;

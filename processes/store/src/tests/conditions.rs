@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use onecopy_server_rules::disk::{Cause, Disk, Flaw, Loaded};
+use onecopy_server_rules::disk::{Cause, DiskBlocks, DiskRepair, Flaw, Loaded};
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::{BlockAddr, Time, Version, VolumeId};
 use rand::rngs::SmallRng;

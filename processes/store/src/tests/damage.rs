@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use onecopy_server_rules::disk::{Disk, Torn};
+use onecopy_server_rules::disk::{DiskBlocks, DiskRepair, Torn};
 use onecopy_wire::peer::Record;
 use onecopy_wire::{Content, Version};
 use rand::rngs::SmallRng;

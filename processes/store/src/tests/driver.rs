@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use onecopy_server_rules::disk::{Disk, Loaded, Ticket};
+use onecopy_server_rules::disk::{DiskBlocks, Loaded, Ticket};
 use onecopy_wire::{BlockAddr, Time, Version, VolumeId};
 use rand::Rng;
 

@@ -59,7 +59,7 @@ fn a_hung_device_does_not_block_the_caller_and_its_backlog_shares_one_commit() {
 #[test]
 #[cfg(debug_assertions)]
 fn the_fault_file_injects_each_fault_while_it_exists() {
-    use onecopy_server_rules::disk::Disk;
+    use onecopy_server_rules::disk::DiskBlocks;
 
     for dir in super::directories() {
         let mut driver = Driver::in_dir(dir.path(), Default::default());

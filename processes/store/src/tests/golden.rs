@@ -1,7 +1,7 @@
 //! The format does not change by accident, for instance with a type of another crate. The samples of
 //! format 1 are in `sample.rs`.
 
-use onecopy_server_rules::disk::{Cause, Disk, Flaw, ShardState};
+use onecopy_server_rules::disk::{Cause, DiskRepair, Flaw, ShardState};
 use onecopy_wire::nominees::Nominees;
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::WriteId;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use onecopy_server_rules::disk::{Disk, Loaded, Ticket};
+use onecopy_server_rules::disk::{Disk, DiskBlocks, Loaded, Ticket};
 use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 use rand::Rng;
 use rand::rngs::SmallRng;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 use std::{iter, thread};
 
-use onecopy_server_rules::disk::{Disk, Ticket};
+use onecopy_server_rules::disk::{DiskBlocks, DiskRepair, Ticket};
 use onecopy_wire::{ShardId, Time, Version, VolumeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

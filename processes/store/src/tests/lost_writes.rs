@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onecopy_server_rules::disk::Disk;
+use onecopy_server_rules::disk::DiskBlocks;
 use onecopy_wire::{BlockAddr, Version};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use onecopy_server_rules::disk::Disk;
+use onecopy_server_rules::disk::{Disk, DiskRepair};
 use onecopy_wire::{BlockAddr, checksum, crc32c};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use onecopy_server_rules::disk::Disk;
+use onecopy_server_rules::disk::DiskBlocks;
 use onecopy_wire::{BlockAddr, Version, VolumeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onecopy_server_rules::disk::{Disk, Loaded};
+use onecopy_server_rules::disk::{DiskBlocks, DiskHealth, DiskRepair, Loaded};
 use onecopy_wire::peer::Record;
 use onecopy_wire::{Content, Time, Version};
 use rand::SeedableRng;

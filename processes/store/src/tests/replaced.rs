@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use onecopy_server_rules::disk::{Disk, Loaded, Torn};
+use onecopy_server_rules::disk::{Disk, DiskBlocks, DiskRepair, Loaded, Torn};
 use onecopy_wire::{BlockAddr, ShardId, Time, Version, VolumeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

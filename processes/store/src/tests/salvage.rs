@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use onecopy_server_rules::disk::{Disk, Loaded};
+use onecopy_server_rules::disk::{DiskBlocks, DiskRepair, Loaded};
 use onecopy_wire::{BlockAddr, Time, Version};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onecopy_server_rules::disk::{Disk, Ticket};
+use onecopy_server_rules::disk::{DiskBlocks, DiskRepair, Ticket};
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::{Receipts, WriteId};
 use onecopy_wire::{BlockAddr, NodeId, ShardId, Term, Version, VolumeId};

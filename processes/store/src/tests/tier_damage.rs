@@ -4,7 +4,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
 
-use onecopy_server_rules::disk::{Cause, Disk};
+use onecopy_server_rules::disk::{Cause, DiskBlocks, DiskHealth, DiskRepair};
 use onecopy_wire::{Time, Version};
 
 use super::directories;

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use onecopy_server_rules::disk::{Disk, OwnFailures};
+use onecopy_server_rules::disk::{DiskBlocks, DiskHealth, DiskRepair, OwnFailures};
 use onecopy_wire::Version;
 
 use super::directories;

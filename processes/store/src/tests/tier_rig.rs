@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use onecopy_server_rules::disk::{Disk, Loaded, Ticket};
+use onecopy_server_rules::disk::{DiskBlocks, Loaded, Ticket};
 use onecopy_wire::{BlockAddr, Time, Version};
 use rand::Rng;
 use rand::rngs::SmallRng;

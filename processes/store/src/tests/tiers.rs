@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use onecopy_server_rules::disk::Disk;
+use onecopy_server_rules::disk::{DiskBlocks, DiskRepair};
 use onecopy_wire::{BlockAddr, Version, VolumeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

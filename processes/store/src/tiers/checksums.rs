@@ -1,6 +1,6 @@
 //! Lists the checksums in the index, so that an audit can compare two disks without reading them.
 
-use onecopy_server_rules::disk::Disk;
+use onecopy_server_rules::disk::DiskBlocks;
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::inspect::{ChecksumPage, PAGE};
 use onecopy_wire::{BlockAddr, ShardId};

@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use onecopy_server_rules::disk::{
-    Condition, Disk, Flaw, Intact, OwnFailures, RereadPlace, SUSPECT_AFTER, ScrubPlace, ShardState,
-    Stored, Ticket, Torn,
+    Condition, DiskBlocks, DiskHealth, DiskRepair, Flaw, Intact, OwnFailures, RereadPlace,
+    SUSPECT_AFTER, ScrubPlace, ShardState, Stored, Ticket, Torn,
 };
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::peer::Record;
@@ -33,7 +33,7 @@ impl Tiers {
     }
 }
 
-impl Disk for Tiers {
+impl DiskBlocks for Tiers {
     fn take_in(&mut self, content: Content<'_>) -> Option<Intact> {
         self.flash.take_in(content)
     }
@@ -59,56 +59,8 @@ impl Disk for Tiers {
         }
     }
 
-    fn read_to_check(&mut self, shard: ShardId, addr: BlockAddr, tag: u64) {
-        match &mut self.backing {
-            Some(backing) => backing.read_to_check(&mut self.flash, shard, addr, tag),
-            None => self.flash.read(shard, addr, tag),
-        }
-    }
-
     fn note_committed(&mut self, shard: ShardId, versions: RangeInclusive<Version>) {
         self.flash.note_committed(shard, versions);
-    }
-
-    fn replaced(&self, shard: ShardId, addr: BlockAddr, version: Version) -> Option<Condition> {
-        let below = || {
-            let place = self.backing.as_ref()?.disk.place(shard, addr);
-            let is_shadowed = !self.flash.place(shard, addr).is_unwritten();
-            let is_kept =
-                version != Version::ZERO && place.version == version && !place.is_barred();
-            (is_shadowed && is_kept).then(|| place.condition())
-        };
-        self.flash.replaced(shard, addr, version).or_else(below)
-    }
-
-    fn read_replaced(&mut self, shard: ShardId, addr: BlockAddr, version: Version, tag: u64) {
-        match &mut self.backing {
-            Some(backing) if self.flash.replaced(shard, addr, version).is_none() => {
-                backing.read_shadowed(shard, addr, tag);
-            }
-            _ => self.flash.read_replaced(shard, addr, version, tag),
-        }
-    }
-
-    fn write_and_read_back(&mut self, shard: ShardId, addr: BlockAddr, it: Content<'_>, tag: u64) {
-        self.flash.write_and_read_back(shard, addr, it, tag);
-    }
-
-    fn keep_spare(&mut self) {
-        self.flash.keep_spare();
-    }
-
-    fn has_spare(&self, addr: BlockAddr, checksum: Checksum) -> bool {
-        self.flash.has_spare(addr, checksum)
-    }
-
-    fn free_spare(&mut self, addr: BlockAddr, checksum: Checksum) {
-        self.flash.free_kept_spare(addr, checksum);
-    }
-
-    fn probe(&mut self, tag: u64) {
-        // The disk behind flash holds most blocks, so it is the one to doubt.
-        self.backing.as_mut().map_or(&mut self.flash, |backing| &mut backing.disk).probe(tag);
     }
 
     fn state(&self, shard: ShardId) -> &ShardState {
@@ -153,21 +105,6 @@ impl Disk for Tiers {
         }
     }
 
-    fn stage_missing(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
-        if let Some(backing) = &mut self.backing {
-            backing.note_change(&mut self.flash, shard, None);
-        }
-        let ticket = self.flash.stage_missing(shard, addr, version);
-        if let Some(backing) = &mut self.backing {
-            backing.note_staged(ticket, Some((shard, addr, false)));
-        }
-        ticket
-    }
-
-    fn condition(&self, shard: ShardId, addr: BlockAddr) -> Condition {
-        self.place(shard, addr).condition()
-    }
-
     fn checksum(&self, shard: ShardId, addr: BlockAddr) -> Option<Checksum> {
         let place = self.place(shard, addr);
         match place.location().filter(|_| place.flaw.is_none())?.sum {
@@ -176,110 +113,12 @@ impl Disk for Tiers {
         }
     }
 
-    fn set_flaw(&mut self, shard: ShardId, addr: BlockAddr, flaw: Option<Flaw>) {
-        self.amend(shard, addr, Amendment::Flaw(flaw));
-    }
-
-    fn confirm(&mut self, shard: ShardId, addr: BlockAddr, checksum: Checksum) {
-        self.amend(shard, addr, Amendment::Confirm(checksum));
-    }
-
-    fn damaged(&self, shard: ShardId, after: Option<BlockAddr>, limit: usize) -> Vec<BlockAddr> {
-        match &self.backing {
-            Some(backing) => backing.view(&self.flash).damaged(shard, after, limit),
-            None => self.flash.index().damaged(shard, after).take(limit).collect(),
-        }
-    }
-
-    fn damage(&self, shard: ShardId) -> Damage {
-        self.tally(shard).into()
-    }
-
     fn blocks(&self, shard: ShardId) -> u64 {
         self.tally(shard).blocks as u64
     }
 
     fn blocks_by_volume(&self, shard: ShardId) -> Vec<(VolumeId, u64)> {
         self.count_by_volume(shard)
-    }
-
-    fn torn(&self, shard: ShardId) -> Vec<Torn> {
-        match &self.backing {
-            Some(backing) => backing.torn.get(&shard).cloned().unwrap_or_default(),
-            None => self.flash.torn().iter().filter(|it| it.0 == shard).map(|it| it.1).collect(),
-        }
-    }
-
-    fn left_out(&self, shard: ShardId) -> Option<Version> {
-        self.flash.left_out(shard, self.state(shard).position)
-    }
-
-    fn note_undoing(&mut self, shard: ShardId, writes: &[Torn]) {
-        self.flash.note_undoing(shard, writes);
-    }
-
-    fn uncommitted(&self, shard: ShardId) -> Vec<Torn> {
-        let kept = self.flash.uncommitted(shard).map(|(addr, place, version)| {
-            let below = self.backing.as_ref().filter(|_| place.is_unwritten());
-            let replaced = below.map_or(place, |it| it.disk.place(shard, addr)).version;
-            Torn { addr, version, replaced }
-        });
-        kept.collect()
-    }
-
-    fn has_barriers(&self) -> bool {
-        self.flash.has_barriers()
-    }
-
-    fn partner_in_format_1(&self, shard: ShardId) -> Option<ServerId> {
-        self.health.partner_in_format_1(shard)
-    }
-
-    fn was_converted(&self, shard: ShardId) -> bool {
-        self.health.was_converted(shard)
-    }
-
-    fn note_failed_read(&mut self) -> bool {
-        self.health.note_failed_read()
-    }
-
-    fn take_own_failures(&mut self) -> OwnFailures {
-        OwnFailures {
-            blocks: self.backing.as_mut().map_or(0, |it| std::mem::take(&mut it.failed_reads)),
-            bookkeeping: self.stores().map(Store::take_failed_checks).sum(),
-        }
-    }
-
-    fn is_suspect(&self) -> bool {
-        self.health.failed_reads() >= SUSPECT_AFTER
-    }
-
-    fn scrub_place(&self, shard: ShardId) -> ScrubPlace {
-        self.health.scrub_places().get(&shard).copied().unwrap_or_default()
-    }
-
-    fn set_scrub_place(&mut self, shard: ShardId, place: ScrubPlace) {
-        self.health.scrub_places().insert(shard, place);
-    }
-
-    fn reread_place(&self, shard: ShardId) -> RereadPlace {
-        self.health.reread_places().get(&shard).copied().unwrap_or_default()
-    }
-
-    fn set_reread_place(&mut self, shard: ShardId, place: RereadPlace) {
-        self.health.reread_places().insert(shard, place);
-    }
-
-    fn outdate_passes_before(&mut self, pass: u32) {
-        self.health.outdate_passes_before(pass);
-    }
-
-    fn needs_rereading(&self) -> bool {
-        self.flash.needs_rereading()
-    }
-
-    fn set_needs_rereading(&mut self, is_needed: bool) {
-        self.flash.set_needs_rereading(is_needed);
     }
 
     fn drop_volumes(&mut self, is_deleted: &dyn Fn(VolumeId) -> bool) {
@@ -318,5 +157,170 @@ impl Disk for Tiers {
         if let Some(backing) = &mut self.backing {
             backing.favour(shard, addr);
         }
+    }
+}
+
+impl DiskRepair for Tiers {
+    fn read_to_check(&mut self, shard: ShardId, addr: BlockAddr, tag: u64) {
+        match &mut self.backing {
+            Some(backing) => backing.read_to_check(&mut self.flash, shard, addr, tag),
+            None => self.flash.read(shard, addr, tag),
+        }
+    }
+
+    fn replaced(&self, shard: ShardId, addr: BlockAddr, version: Version) -> Option<Condition> {
+        let below = || {
+            let place = self.backing.as_ref()?.disk.place(shard, addr);
+            let is_shadowed = !self.flash.place(shard, addr).is_unwritten();
+            let is_kept =
+                version != Version::ZERO && place.version == version && !place.is_barred();
+            (is_shadowed && is_kept).then(|| place.condition())
+        };
+        self.flash.replaced(shard, addr, version).or_else(below)
+    }
+
+    fn read_replaced(&mut self, shard: ShardId, addr: BlockAddr, version: Version, tag: u64) {
+        match &mut self.backing {
+            Some(backing) if self.flash.replaced(shard, addr, version).is_none() => {
+                backing.read_shadowed(shard, addr, tag);
+            }
+            _ => self.flash.read_replaced(shard, addr, version, tag),
+        }
+    }
+
+    fn write_and_read_back(&mut self, shard: ShardId, addr: BlockAddr, it: Content<'_>, tag: u64) {
+        self.flash.write_and_read_back(shard, addr, it, tag);
+    }
+
+    fn stage_missing(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
+        if let Some(backing) = &mut self.backing {
+            backing.note_change(&mut self.flash, shard, None);
+        }
+        let ticket = self.flash.stage_missing(shard, addr, version);
+        if let Some(backing) = &mut self.backing {
+            backing.note_staged(ticket, Some((shard, addr, false)));
+        }
+        ticket
+    }
+
+    fn condition(&self, shard: ShardId, addr: BlockAddr) -> Condition {
+        self.place(shard, addr).condition()
+    }
+
+    fn set_flaw(&mut self, shard: ShardId, addr: BlockAddr, flaw: Option<Flaw>) {
+        self.amend(shard, addr, Amendment::Flaw(flaw));
+    }
+
+    fn confirm(&mut self, shard: ShardId, addr: BlockAddr, checksum: Checksum) {
+        self.amend(shard, addr, Amendment::Confirm(checksum));
+    }
+
+    fn damaged(&self, shard: ShardId, after: Option<BlockAddr>, limit: usize) -> Vec<BlockAddr> {
+        match &self.backing {
+            Some(backing) => backing.view(&self.flash).damaged(shard, after, limit),
+            None => self.flash.index().damaged(shard, after).take(limit).collect(),
+        }
+    }
+
+    fn damage(&self, shard: ShardId) -> Damage {
+        self.tally(shard).into()
+    }
+
+    fn torn(&self, shard: ShardId) -> Vec<Torn> {
+        match &self.backing {
+            Some(backing) => backing.torn.get(&shard).cloned().unwrap_or_default(),
+            None => self.flash.torn().iter().filter(|it| it.0 == shard).map(|it| it.1).collect(),
+        }
+    }
+
+    fn left_out(&self, shard: ShardId) -> Option<Version> {
+        self.flash.left_out(shard, self.state(shard).position)
+    }
+
+    fn note_undoing(&mut self, shard: ShardId, writes: &[Torn]) {
+        self.flash.note_undoing(shard, writes);
+    }
+
+    fn uncommitted(&self, shard: ShardId) -> Vec<Torn> {
+        let kept = self.flash.uncommitted(shard).map(|(addr, place, version)| {
+            let below = self.backing.as_ref().filter(|_| place.is_unwritten());
+            let replaced = below.map_or(place, |it| it.disk.place(shard, addr)).version;
+            Torn { addr, version, replaced }
+        });
+        kept.collect()
+    }
+
+    fn has_barriers(&self) -> bool {
+        self.flash.has_barriers()
+    }
+
+    fn partner_in_format_1(&self, shard: ShardId) -> Option<ServerId> {
+        self.health.partner_in_format_1(shard)
+    }
+
+    fn was_converted(&self, shard: ShardId) -> bool {
+        self.health.was_converted(shard)
+    }
+
+    fn scrub_place(&self, shard: ShardId) -> ScrubPlace {
+        self.health.scrub_places().get(&shard).copied().unwrap_or_default()
+    }
+
+    fn set_scrub_place(&mut self, shard: ShardId, place: ScrubPlace) {
+        self.health.scrub_places().insert(shard, place);
+    }
+
+    fn reread_place(&self, shard: ShardId) -> RereadPlace {
+        self.health.reread_places().get(&shard).copied().unwrap_or_default()
+    }
+
+    fn set_reread_place(&mut self, shard: ShardId, place: RereadPlace) {
+        self.health.reread_places().insert(shard, place);
+    }
+
+    fn outdate_passes_before(&mut self, pass: u32) {
+        self.health.outdate_passes_before(pass);
+    }
+
+    fn needs_rereading(&self) -> bool {
+        self.flash.needs_rereading()
+    }
+
+    fn set_needs_rereading(&mut self, is_needed: bool) {
+        self.flash.set_needs_rereading(is_needed);
+    }
+}
+
+impl DiskHealth for Tiers {
+    fn keep_spare(&mut self) {
+        self.flash.keep_spare();
+    }
+
+    fn has_spare(&self, addr: BlockAddr, checksum: Checksum) -> bool {
+        self.flash.has_spare(addr, checksum)
+    }
+
+    fn free_spare(&mut self, addr: BlockAddr, checksum: Checksum) {
+        self.flash.free_kept_spare(addr, checksum);
+    }
+
+    fn probe(&mut self, tag: u64) {
+        // The disk behind flash holds most blocks, so it is the one to doubt.
+        self.backing.as_mut().map_or(&mut self.flash, |backing| &mut backing.disk).probe(tag);
+    }
+
+    fn note_failed_read(&mut self) -> bool {
+        self.health.note_failed_read()
+    }
+
+    fn take_own_failures(&mut self) -> OwnFailures {
+        OwnFailures {
+            blocks: self.backing.as_mut().map_or(0, |it| std::mem::take(&mut it.failed_reads)),
+            bookkeeping: self.stores().map(Store::take_failed_checks).sum(),
+        }
+    }
+
+    fn is_suspect(&self) -> bool {
+        self.health.failed_reads() >= SUSPECT_AFTER
     }
 }

@@ -22,7 +22,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use onecopy_os::{durable, file_system, reserve};
-use onecopy_server_rules::disk::{Disk, Queueing, Service, Synced, Ticket};
+use onecopy_server_rules::disk::{DiskBlocks, DiskRepair, Queueing, Service, Synced, Ticket};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 

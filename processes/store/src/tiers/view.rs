@@ -47,20 +47,20 @@ impl View<'_> {
         if above.is_unwritten() { self.disk.place(shard, addr) } else { above }
     }
 
-    /// As [`onecopy_server_rules::disk::Disk::list`].
+    /// As [`onecopy_server_rules::disk::DiskBlocks::list`].
     pub fn list(self, shard: ShardId, region: usize, from: BlockAddr, limit: usize) -> Vec<Stored> {
         let [above, below] = [self.flash, self.disk].map(|tier| tier.region(shard, region, from));
         merge(above, below, |&(addr, _)| addr).filter_map(listed).take(limit).collect()
     }
 
-    /// As [`onecopy_server_rules::disk::Disk::list_after`].
+    /// As [`onecopy_server_rules::disk::DiskBlocks::list_after`].
     pub fn list_after(self, from: Cursor, after: Version, limit: usize) -> Vec<Stored> {
         let [above, below] = [self.flash, self.disk].map(|it| it.index().region_after(from, after));
         let below = below.filter(|&(addr, _)| self.flash.place(from.shard, addr).is_unwritten());
         merge(above, below, |&(addr, _)| addr).filter_map(listed).take(limit).collect()
     }
 
-    /// As [`onecopy_server_rules::disk::Disk::damaged`].
+    /// As [`onecopy_server_rules::disk::DiskRepair::damaged`].
     pub fn damaged(self, shard: ShardId, after: Option<BlockAddr>, limit: usize) -> Vec<BlockAddr> {
         let [above, below] = [self.flash, self.disk].map(|tier| tier.index().damaged(shard, after));
         let shows = |&addr: &BlockAddr| self.place(shard, addr).flaw.is_some();

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use onecopy_server_rules::disk::Disk;
+use onecopy_server_rules::disk::DiskHealth;
 use onecopy_wire::inspect::{Answer, DirectoryRow, Duty, FramePage, FrameRow, Query, Scope};
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{BlockAddr, NodeId, ServerId, Token};
