@@ -30,7 +30,7 @@ pub use self::writer::QUEUE;
 pub use self::writer::{Change, Done, as_io_error, start_writer, until_there_is_room};
 use crate::Error;
 use crate::image::{Edit, Image};
-use crate::legacy::{self, Format};
+use crate::migrate::{self, Format};
 
 pub const NAME: &str = "map.log";
 const MAGIC: &[u8; 8] = b"onecopyC";
@@ -82,7 +82,7 @@ pub fn parse(bytes: &[u8], path: &Path) -> Result<Found, Error> {
     let (image, torn) = if let Some(records) = Records::split(rest) {
         (decode(start, &records), records.torn)
     } else if let Some(records) = Records::split(&bytes[OLD_HEADER..]) {
-        (legacy::read(&records, Format::One).map(Some), records.torn)
+        (migrate::read(&records, Format::One).map(Some), records.torn)
     } else {
         return Ok(Found::Damaged);
     };
@@ -104,10 +104,10 @@ fn decode(start: &[u8; HEADER], records: &Records<'_>) -> Result<Option<Image>, 
     let formats = || [Format::Two, Format::Three].into_iter();
     let by_checksum = formats().find(|&it| start[OLD_HEADER..] == header(it as u32)[OLD_HEADER..]);
     if let Some(format) = by_checksum.or(formats().find(|&it| it as u32 == format_in(start))) {
-        return legacy::read(records, format).map(Some);
+        return migrate::read(records, format).map(Some);
     }
-    let as_two = legacy::read(records, Format::Two).ok().map(|it| encode(&it));
-    let as_three = legacy::read(records, Format::Three).ok();
+    let as_two = migrate::read(records, Format::Two).ok().map(|it| encode(&it));
+    let as_three = migrate::read(records, Format::Three).ok();
     Ok(as_three.filter(|image| as_two.is_none_or(|it| it == encode(image))))
 }
 

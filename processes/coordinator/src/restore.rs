@@ -301,7 +301,7 @@ mod tests {
 
     #[test]
     fn volume_orders_that_a_deposed_leader_took_in_format_1_are_dropped() {
-        let sample = include_bytes!("legacy/format1/samples/log-from-350");
+        let sample = include_bytes!("migrate/format1/samples/log-from-350");
         let Ok(Found::Image(image)) = log_file::parse(sample, Path::new("")) else { panic!() };
         let author = stamped(&image.entries[&700]).unwrap().author;
         let volumes = |ledger: &Ledger| ledger.state.map().volumes.clone();
@@ -313,7 +313,7 @@ mod tests {
 
     #[test]
     fn a_delete_or_a_shrink_in_format_1_counts_only_once_a_server_has_seen_it() {
-        let sample = include_bytes!("legacy/format1/samples/log-from-0");
+        let sample = include_bytes!("migrate/format1/samples/log-from-0");
         let Ok(Found::Image(image)) = log_file::parse(sample, Path::new("")) else { panic!() };
         let sizes = |ledger: &Ledger| {
             let volumes = ledger.state.map().volumes.by_id.values();

@@ -9,7 +9,6 @@
 mod arena;
 mod bookmark;
 mod connection_limits;
-mod converted;
 mod directories;
 mod error;
 mod front;
@@ -19,6 +18,7 @@ mod labels;
 mod lane;
 mod mail;
 mod map_ancestry;
+mod migrate;
 mod network;
 mod orderly_stop;
 mod origins;

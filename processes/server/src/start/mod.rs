@@ -34,11 +34,12 @@ use crate::front::{Front, Relay};
 use crate::health_files::HealthFiles;
 use crate::mail::Mailbox;
 use crate::map_ancestry::MapAncestry;
+use crate::migrate::converted;
 use crate::process::{Flags, Process};
 use crate::ram_lists::RamLists;
 use crate::running_copy::{self, Search};
 use crate::throttled_log::Complaints;
-use crate::{ServerError, arena, converted, known_map, labels, orderly_stop, positions, restore};
+use crate::{ServerError, arena, known_map, labels, orderly_stop, positions, restore};
 
 /// How often a server that has no map yet looks whether it should stop.
 const STOP_CHECK: Duration = Duration::from_millis(100);

@@ -9,8 +9,8 @@ use crate::error::Unusable;
 use crate::format::{
     FORMAT_VERSION, HEAD_MAGIC, Head, PageRef, RING, claimed_format, head_slots, verified_checksum,
 };
-use crate::format1;
 use crate::journal::Group;
+use crate::migrate::format1;
 
 /// What a file begins with.
 pub enum Found {

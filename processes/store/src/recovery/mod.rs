@@ -3,10 +3,9 @@
 mod heads;
 mod in_doubt;
 mod left_out;
-mod migration;
-mod misreads;
+pub mod misreads;
 mod replay;
-mod rewrite;
+pub mod rewrite;
 mod salvage;
 
 use std::collections::VecDeque;
@@ -26,6 +25,7 @@ use crate::device::{Device, Slot};
 use crate::error::Unusable;
 use crate::format::{Head, Page, PageRef, RING, SMALLEST_FILE, decode, head_slots};
 use crate::journal::{Chain, Journal, Reader};
+use crate::migrate;
 use crate::slot_set::Used;
 use crate::space::{Space, is_no_space};
 
@@ -66,7 +66,7 @@ pub struct Opened {
 pub fn check_convertible(device: &dyn Device, heads: Found) -> Result<(), Unusable> {
     match heads {
         Found::Current(heads) => check_last_commit(device, &heads),
-        Found::Format1(heads) => migration::check(device, heads),
+        Found::Format1(heads) => migrate::check(device, heads),
     }
 }
 
@@ -83,7 +83,7 @@ pub fn open(device: &dyn Device, options: StoreOptions) -> Result<Opened, Unusab
             found.confirm_wrong_pages(device)?;
             found
         }
-        Found::Format1(heads) => migration::migrate(device, heads)?,
+        Found::Format1(heads) => migrate::migrate(device, heads)?,
     };
     let label = options.label.unwrap_or(found.head.label);
     // A killed process may have left what was read in the device's cache.
@@ -131,6 +131,21 @@ fn back_next_writes(device: &dyn Device, head: &Head) -> io::Result<()> {
 }
 
 impl Recovered {
+    /// A store whose whole journal has just been written.
+    pub fn rewritten(head: Head, pages: VecDeque<PageRef>, catalog: Catalog) -> Self {
+        Self {
+            next_commit: head.commit + 1,
+            head,
+            pages,
+            catalog,
+            left_out: LeftOut::default(),
+            has_lost: false,
+            damaged_heads: 0,
+            has_bad_page: false,
+            wrong_pages: Vec::new(),
+        }
+    }
+
     /// Only reads.
     pub fn read(device: &dyn Device, heads: &Heads) -> Result<Self, Unusable> {
         let Verdict { head, unreadable, mut left_out, is_sure, wrong_pages } =

@@ -7,8 +7,8 @@ use onecopy_wire::ServerId;
 
 use super::shard::{add_former, involves, is_former, may_have_left_out};
 use super::{NOBODY, moves};
-use crate::legacy::Format;
-use crate::legacy::types::{MapState, NewServer};
+use crate::migrate::Format;
+use crate::migrate::types::{MapState, NewServer};
 
 impl MapState {
     pub(super) fn change_servers(

@@ -7,7 +7,7 @@ use onecopy_map_rules::stored::{ClusterMap, Servers, ShardEntry, Standing};
 use onecopy_wire::ServerId;
 
 use super::shard::{add_former, has_in_sync, involves, partner_of, remove_former};
-use crate::legacy::Format;
+use crate::migrate::Format;
 
 /// Starts the moves that were due and calls off those that were not.
 pub fn plan(map: &mut ClusterMap, format: Format) {

@@ -9,7 +9,7 @@ use onecopy_wire::history::HistoryId;
 use onecopy_wire::{Incarnation, NodeId, Serial, ServerId, ShardId, Term, Version, VolumeId};
 
 use super::types as old;
-use crate::legacy::types::{Changes, Epoch, Ledger, MapState};
+use crate::migrate::types::{Changes, Epoch, Ledger, MapState};
 
 pub fn ledger(old: &old::Ledger) -> Ledger {
     let (map, lost) = (map(&old.state.map), lost(&old.state));

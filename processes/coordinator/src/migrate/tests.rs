@@ -15,7 +15,7 @@ use crate::image::{Image, stamped};
 use crate::ledger::{Applied, Ledger};
 use crate::log_file::{Found, HEADER, NAME, Unreadable, encode, header, parse};
 
-const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/legacy/samples");
+const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/migrate/samples");
 
 fn sample(format: u32, name: &str) -> Vec<u8> {
     fs::read(format!("{SAMPLES}/{format}/{name}")).unwrap()

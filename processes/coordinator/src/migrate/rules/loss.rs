@@ -7,7 +7,7 @@ use super::shard::{
     add_former, former_holders, has_in_sync, in_sync, may_have_left_out, partner_of, remove_former,
     set_members, start_over,
 };
-use crate::legacy::types::MapState;
+use crate::migrate::types::MapState;
 
 impl MapState {
     pub(super) fn declare_lost(&mut self, server: ServerId, accept: bool, now: u64) -> Option<()> {

@@ -6,18 +6,20 @@
 //! A power cut may tear an old head as it is replaced, and that must not look like the rot of a
 //! later commit's. So a copy of the newest goes to a free slot first, and vouches for it.
 
+pub mod format1;
+
 use std::{iter, mem};
 
 use onecopy_os::random;
 
-use super::Recovered;
-use super::misreads::{check_always, try_patterns};
-use super::rewrite::Rewrite;
+use self::format1::{Contents, HEADS, Heads};
 use crate::catalog::Catalog;
 use crate::device::{Buffer, Device, Slot, read_any};
 use crate::error::Unusable;
 use crate::format::{Body, Location, Place, RING, is_head_slot};
-use crate::format1::{Contents, HEADS, Heads};
+use crate::recovery::Recovered;
+use crate::recovery::misreads::{check_always, try_patterns};
+use crate::recovery::rewrite::Rewrite;
 use crate::slot_set::Used;
 
 /// A store of format 1 that has its last commit.
@@ -104,19 +106,7 @@ pub fn migrate(device: &dyn Device, heads: Heads) -> Result<Recovered, Unusable>
         device.write(&[(slot, bytes.into())])?;
         device.sync()?;
     }
-    let next_commit = head.commit + 1;
-    let left_out = Default::default();
-    Ok(Recovered {
-        next_commit,
-        head,
-        pages,
-        catalog,
-        left_out,
-        has_lost: false,
-        damaged_heads: 0,
-        has_bad_page: false,
-        wrong_pages: Vec::new(),
-    })
+    Ok(Recovered::rewritten(head, pages, catalog))
 }
 
 /// Copies the blocks that lie in the ring's slots elsewhere.

@@ -7,8 +7,8 @@ use super::shard::{
     forget_given_up, has_former, has_in_sync, involves, is_former, partner_of, set_members,
 };
 use super::{NOBODY, moves};
-use crate::legacy::Format;
-use crate::legacy::types::{Change, MapState, Proposal};
+use crate::migrate::Format;
+use crate::migrate::types::{Change, MapState, Proposal};
 
 impl MapState {
     pub fn propose(&mut self, proposals: &[Proposal], now: u64, format: Format) {

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::Deserialize;
 
-use crate::legacy::types::{Entry, Outcome, Vote};
 use crate::log_file::stored::{LogId, VoterSet};
+use crate::migrate::types::{Entry, Outcome, Vote};
 
 pub type ServerId = u32;
 

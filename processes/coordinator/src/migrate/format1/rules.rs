@@ -7,9 +7,9 @@ use super::types::{
     Action, Attachment, Change, MapState, Member, NewServer, Order, Proposal, ServerId, ServerInfo,
     ShardEntry, Volume, VolumeEdit, Volumes,
 };
-use crate::legacy::Format;
-use crate::legacy::rules::volumes::{LAST_VOLUME, MAX_VOLUMES, is_name, is_size};
-use crate::legacy::rules::{add_receipt, moves};
+use crate::migrate::Format;
+use crate::migrate::rules::volumes::{LAST_VOLUME, MAX_VOLUMES, is_name, is_size};
+use crate::migrate::rules::{add_receipt, moves};
 
 const LAST_TERM: u32 = (1 << 20) - 1;
 

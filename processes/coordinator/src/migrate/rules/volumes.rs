@@ -3,7 +3,7 @@
 use onecopy_map_rules::stored::{Attachment, Volume, Volumes};
 use onecopy_wire::VolumeId;
 
-use crate::legacy::types::{NewVolume, VolumeEdit};
+use crate::migrate::types::{NewVolume, VolumeEdit};
 
 pub const MAX_VOLUMES: usize = 4096;
 pub const LAST_VOLUME: u32 = (1 << 24) - 1;

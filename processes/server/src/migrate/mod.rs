@@ -1,0 +1,3 @@
+//! What a start does only for the data of earlier releases.
+
+pub mod converted;
