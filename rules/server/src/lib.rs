@@ -127,7 +127,7 @@ impl Server {
             self.handle(io, |shards, cx| {
                 cx.host.clock_jumped = cx.now;
                 shards.by_id.wake_all();
-                shards.primaries().for_each(|primary| primary.end_lease(cx));
+                shards.primaries().for_each(|primary| primary.log.end_lease(cx));
             });
         }
     }
@@ -207,7 +207,7 @@ impl Server {
         let result = event(shards, cx);
         while let Some(addr) = cx.host.work.next_reload() {
             if let Some(primary) = shards.primary_of(addr) {
-                primary.reload(cx, addr, Purpose::Reload);
+                primary.directory.reload(cx, &primary.log, addr, Purpose::Reload);
             }
         }
         let may_wait = !std::mem::take(&mut cx.host.has_new_entry) && is_in_run;

@@ -114,7 +114,7 @@ impl Shard {
     /// The primary, if `follower` takes its writes in `term`.
     pub fn led(&mut self, follower: Member, term: Term) -> Option<&mut Primary> {
         let is_current = self.entry.term == term;
-        self.primary_mut().filter(|primary| is_current && primary.is_followed_by(follower))
+        self.primary_mut().filter(|primary| is_current && primary.log.is_followed_by(follower))
     }
 
     pub fn reported_role(&self, cx: &Cx<'_>) -> ReportedRole {
@@ -141,7 +141,7 @@ impl Shard {
             return Some(false);
         };
         let acknowledged = match &self.role {
-            Role::Primary(primary) => primary.mirrored(),
+            Role::Primary(primary) => primary.log.mirrored(),
             Role::Mirror(mirror) => mirror.last_mark,
             Role::Outside(_) => None,
         };
@@ -313,7 +313,7 @@ impl Shard {
         }
         // The node's next request may come before a review.
         if let Role::Primary(primary) = &mut self.role {
-            primary.check_for_loss(cx, &self.entry, &self.node_reports);
+            primary.log.check_for_loss(cx, &self.entry, &self.node_reports);
         }
         cx.host.reviews_due.push(self.entry.shard);
     }

@@ -156,7 +156,7 @@ impl Shards {
         let (mut reads, mut writes, mut parked) = (Vec::new(), Vec::new(), Vec::new());
         let mut others = 0;
         for primary in self.by_id.active().filter_map(|shard| shard.primary()) {
-            reads.extend(primary.open_reads().map(key));
+            reads.extend(primary.directory.readers().map(key));
             for (caller, stage) in primary.open_writes(cx) {
                 match stage {
                     WriteStage::Storing => writes.push(key(caller)),

@@ -27,7 +27,7 @@ impl Shards {
         }
         let Some(showing) = &mut cx.host.ram.hottest.showing else { return };
         let primary = self.by_id.get(&self.id_of(showing.block.addr)).and_then(|it| it.primary());
-        match primary.and_then(|it| it.lends_until(cx.now)) {
+        match primary.and_then(|it| it.log.lends_until(cx.now)) {
             Some(until) if Guard::HotBlockNeedsLease.holds() => showing.tick(until),
             Some(_) => showing.tick(Time::NEVER),
             None => cx.host.ram.hottest.withdraw(),

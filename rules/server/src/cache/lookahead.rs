@@ -11,7 +11,7 @@ impl Server {
     /// Messages about these blocks are about to be handled.
     pub fn look_ahead(&self, blocks: &[BlockAddr]) {
         let ram = &self.host.ram;
-        let holdings = |addr| Some(self.primary_of(addr)?.holdings());
+        let holdings = |addr| Some(self.primary_of(addr)?.directory.holdings());
         for &addr in blocks {
             ram.prefetch_bucket(addr);
             holdings(addr).inspect(|it| it.prefetch_bucket(addr));

@@ -36,7 +36,7 @@ impl Server {
         let end = self.host.volumes.by_id.get(&volume).map_or(u64::MAX, |it| it.blocks);
         let is_past = |addr: BlockAddr| addr.volume() == volume && addr.block() >= end;
         self.primary(shard)
-            .filter(|it| it.duty(io.now) == Duty::Serving && !it.is_writing(is_past))?;
+            .filter(|it| it.duty(io.now) == Duty::Serving && !it.log.is_writing_any(is_past))?;
         Some(page_of(walk(io.disk, shard, volume, end..u64::MAX, after)))
     }
 }

@@ -204,17 +204,17 @@ impl Server {
             duty,
             position: io.disk.state(shard.entry.shard).complete_position(),
             is_blank: io.disk.state(shard.entry.shard).position == Version::ZERO,
-            resync: shard.primary().and_then(Primary::resync_progress),
+            resync: shard.primary().and_then(|it| it.log.resync_progress()),
             damage: io.disk.damage(shard.entry.shard),
         }
     }
 
     fn version(&self, io: &ServerIo<'_>, addr: BlockAddr) -> Option<Version> {
         let primary = self.primary_of(addr)?;
-        let version = io.disk.version(primary.shard(), addr);
+        let version = io.disk.version(primary.shard, addr);
         // The disk forgets a deleted volume before every node has heard of it.
         let exists = !self.host.volumes.is_deleted(addr.volume());
-        (exists && primary.may_show(io.now, version)).then_some(version)
+        (exists && primary.log.may_show(io.now, version)).then_some(version)
     }
 
     fn ram_page(&self, io: &ServerIo<'_>, scope: &Scope) -> FramePage {
@@ -226,7 +226,7 @@ impl Server {
                 token: it.token,
                 version: it.version,
                 readable: !ram.is_void(&it)
-                    && self.primary_of(it.addr).is_some_and(|p| p.may_show(io.now, it.version)),
+                    && self.primary_of(it.addr).is_some_and(|p| p.log.may_show(io.now, it.version)),
                 intact: ram.is_intact(slot, it),
             })
         };
@@ -240,7 +240,7 @@ impl Server {
             addr: it.addr,
             token: it.token,
             version: it.version,
-            readable: self.primary_of(it.addr).is_some_and(|p| p.may_show(io.now, it.version)),
+            readable: self.primary_of(it.addr).is_some_and(|p| p.log.may_show(io.now, it.version)),
             intact: it.content().is_intact(),
         }));
         FramePage {
@@ -267,7 +267,8 @@ impl Server {
             |addr| Some(DirectoryRow { addr, token: ram.find(addr)?.1.token, holder: None });
         match *scope {
             Scope::Blocks(ref addrs) => {
-                let held = |addr| Some(self.primary_of(addr)?.holdings().get(addr)?.row());
+                let held =
+                    |addr| Some(self.primary_of(addr)?.directory.holdings().get(addr)?.row());
                 let rows = addrs.iter().flat_map(|&addr| [in_ram(addr), held(addr)]);
                 (rows.flatten().collect(), None)
             }
@@ -290,7 +291,7 @@ impl Server {
                 return (rows, Some(cursor));
             }
             if let Some(primary) = shard.primary() {
-                rows.extend(primary.holdings().part(part).map(|holding| holding.row()));
+                rows.extend(primary.directory.holdings().part(part).map(|holding| holding.row()));
             }
         }
         (rows, None)

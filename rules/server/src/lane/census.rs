@@ -74,9 +74,10 @@ impl Shards {
         (census.began, census.populations, census.next_slot) = (cx.now, populations, 0);
         for shard in self.by_id.values() {
             if let Some(primary) = shard.primary() {
-                census
-                    .lap
-                    .insert(shard.entry.shard, (shard.entry.term, primary.yet_to_warm().clone()));
+                census.lap.insert(
+                    shard.entry.shard,
+                    (shard.entry.term, primary.directory.yet_to_warm().clone()),
+                );
             }
         }
     }

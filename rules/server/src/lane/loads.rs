@@ -50,7 +50,7 @@ impl Shards {
         }
         let Some(shard) = self.of(addr) else { return };
         if let (Purpose::Unmirrored { .. }, Role::Primary(primary)) = (purpose, &mut shard.role) {
-            primary.note_unmirrored_read((addr, version), loaded.content().is_some());
+            primary.log.note_unmirrored_read((addr, version), loaded.content().is_some());
             cx.host.review_due = true;
         }
         if purpose.is_of_replaced() {
@@ -215,8 +215,10 @@ impl Shard {
         let is_of_term = load.term == self.entry.term;
         let Some(primary) = self.primary_mut().filter(|_| is_of_term) else { return };
         match load.purpose {
-            Purpose::Read | Purpose::Reload | Purpose::Warm => primary.on_loaded(cx, load, bytes),
-            Purpose::Resync(attempt) => primary.on_copy_loaded(cx, attempt, load, bytes),
+            Purpose::Read | Purpose::Reload | Purpose::Warm => {
+                primary.directory.on_loaded(cx, &primary.log, load, bytes)
+            }
+            Purpose::Resync(attempt) => primary.log.on_copy_loaded(cx, attempt, load, bytes),
             Purpose::Scrub(batch) => primary.on_scrubbed(cx, batch, load, bytes),
             Purpose::Compare(_)
             | Purpose::MirrorScrub
@@ -246,7 +248,7 @@ impl Shard {
     /// Whether the block is at that version, with no write under way.
     fn is_current(&self, cx: &Cx<'_>, (addr, version): Wanted) -> bool {
         match self.primary() {
-            Some(primary) => primary.is_current(cx, addr, version),
+            Some(primary) => primary.log.is_current(cx, addr, version),
             None => cx.disk.version(self.entry.shard, addr) == version,
         }
     }

@@ -56,7 +56,8 @@ impl Shards {
         let host = &*cx.host;
         let entries = self.by_id.values().map(|shard| &shard.entry).chain(&self.entries);
         // Moves can push a nominee out of the entry.
-        let has_proposed = move |it: &&Shard| it.primary().is_some_and(|it| it.has_proposed(other));
+        let has_proposed =
+            move |it: &&Shard| it.primary().is_some_and(|it| it.log.has_proposed(other));
         entries
             .filter(move |entry| host.linked_for(entry).any(|id| id == other))
             .chain(self.by_id.values().filter(has_proposed).map(|shard| &shard.entry))

@@ -96,7 +96,7 @@ impl Shards {
         pacer.senders.clear();
         for shard in self.by_id.active() {
             let id = shard.entry.shard;
-            for (to, open) in shard.primary().into_iter().flat_map(|it| it.transfers()) {
+            for (to, open) in shard.primary().into_iter().flat_map(|it| it.log.transfers()) {
                 let peer = lanes.locate(to, id);
                 let known = || unused.remove(&peer).unwrap_or_default();
                 let link = pacer.links.entry(peer).or_insert_with(known);
@@ -136,9 +136,9 @@ impl Shard {
         match (task, &mut self.role) {
             (Task::Reread, _) => cx.regions_to_reread(self.entry.shard),
             (Task::Scrub, _) => self.scrub.regions_due(cx, &self.entry),
-            (Task::Resync, Role::Primary(primary)) => primary.regions_to_resync(),
+            (Task::Resync, Role::Primary(primary)) => primary.log.regions_to_resync(),
             (Task::Check, Role::Primary(primary)) => primary.regions_to_check(cx),
-            (Task::Warm, Role::Primary(primary)) => primary.blocks_to_warm(cx),
+            (Task::Warm, Role::Primary(primary)) => primary.directory.blocks_to_warm(cx),
             _ => 0,
         }
     }
@@ -148,9 +148,11 @@ impl Shard {
         match (task, &mut self.role) {
             (Task::Reread, _) => cx.reread(&self.entry, room),
             (Task::Scrub, _) => self.scrub.read(cx, &self.entry, room),
-            (Task::Resync, Role::Primary(primary)) => primary.copy(cx, room),
+            (Task::Resync, Role::Primary(primary)) => primary.log.copy(cx, room),
             (Task::Check, Role::Primary(primary)) => primary.check(cx, room),
-            (Task::Warm, Role::Primary(primary)) => primary.warm_up(cx, room),
+            (Task::Warm, Role::Primary(primary)) => {
+                primary.directory.warm_up(cx, &primary.log, room)
+            }
             _ => false,
         }
     }

@@ -13,7 +13,7 @@ use crate::sessions::Caller;
 
 impl Primary {
     /// What to answer instead, if the request's volume is attached and that stands in its way.
-    pub(in crate::primary) fn admit_attached(
+    pub(super) fn admit_attached(
         &self,
         cx: &mut Cx<'_>,
         Caller { sender, addr, .. }: Caller,
@@ -40,8 +40,8 @@ impl Primary {
         }
         // The fast fence is not enough, as the old primary's RAM may still hold the block.
         let is_ready = match request.action {
-            Action::Read => self.may_grant_now(cx, sender.node, addr),
-            Action::Write(_) => self.may_cache(cx.now),
+            Action::Read => self.directory.may_grant_now(cx, &self.log, sender.node, addr),
+            Action::Write(_) => self.log.may_cache(cx.now),
             Action::Scan
             | Action::Borrow { .. }
             | Action::Glance
@@ -58,19 +58,14 @@ impl Primary {
     /// nothing of theirs is left.
     pub fn clear_for(&mut self, cx: &mut Cx<'_>, holder: NodeId, volume: VolumeId) -> Option<Term> {
         if !Guard::AttachmentClearsShards.holds() {
-            return Some(self.term);
+            return Some(self.log.term());
         }
         let concerns = |addr: BlockAddr| addr.volume() == volume;
-        if !self.may_cache(cx.now)
-            || self.is_writing(concerns)
-            || self.transits.readers().chain(self.turns.callers()).any(|it| concerns(it.addr))
-        {
-            return None;
-        }
-        let held = self.holdings.all().filter(|it| concerns(it.addr) && it.node != holder);
-        let others: rustc_hash::FxHashSet<_> = held.map(|it| it.node).collect();
-        self.dismiss_sessions(cx, |node| others.contains(&node));
-        others.is_empty().then_some(self.term)
+        let is_clear = self.log.may_cache(cx.now)
+            && !self.log.is_writing_any(concerns)
+            && !self.directory.readers().chain(self.writes.in_line()).any(|it| concerns(it.addr))
+            && self.directory.clear_for(cx, holder, volume);
+        is_clear.then_some(self.log.term())
     }
 }
 

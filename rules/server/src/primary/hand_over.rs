@@ -30,16 +30,14 @@ enum Step {
     Releasing,
     /// Ordering nothing, until every write has committed.
     Draining,
-    Yielded(Time),
+    Yielded,
 }
 
 #[derive(Default)]
-pub(in crate::primary) struct HandOver {
+pub(super) struct HandOver {
     step: Step,
     failures: u32,
     not_before: Time,
-    /// Leases that were asked for earlier than this were given up.
-    resumed: Time,
 }
 
 impl HandOver {
@@ -47,26 +45,14 @@ impl HandOver {
         self.step == Step::Idle
     }
 
-    pub fn allows_grants(&self) -> bool {
-        matches!(self.step, Step::Idle | Step::Listing(_))
-    }
-
     pub fn allows_writes(&self) -> bool {
-        !matches!(self.step, Step::Draining | Step::Yielded(_))
-    }
-
-    pub fn has_yielded(&self) -> bool {
-        matches!(self.step, Step::Yielded(_))
-    }
-
-    pub fn accepts_lease(&self, asked: Time) -> bool {
-        !self.has_yielded() && asked >= self.resumed
+        !matches!(self.step, Step::Draining | Step::Yielded)
     }
 }
 
 impl Primary {
-    pub(in crate::primary) fn review_hand_over(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
-        let partner = cx.host.partners.of(self.shard, self.partner);
+    pub(super) fn review_hand_over(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
+        let partner = cx.host.partners.of(self.shard, self.log.partner());
         let is_found = partner.is_found(|| cx.host.nodes_heard());
         // A busy link is in dispute again and again, so only a verdict calls off what has begun.
         let is_early = self.hand_over.is_idle()
@@ -75,23 +61,27 @@ impl Primary {
         let is_fit =
             partner.fit_to_lead && partner.health.may_lead(cx.now) && is_found && !is_early;
         let is_wanted = (is_fit && self.should_partner_lead(cx, entry)
-            || cx.leaves_to(self.shard, self.partner))
-            && self.has_mirror(cx)
-            && self.may_cache(cx.now);
+            || cx.leaves_to(self.shard, self.log.partner()))
+            && self.log.has_mirror(cx)
+            && self.log.may_cache(cx.now);
         self.hand_over.step = match self.hand_over.step {
             Step::Idle if is_wanted && cx.now >= self.hand_over.not_before => Step::Listing(0),
             Step::Idle => return,
-            Step::Yielded(at) if cx.now - at < YIELD_PATIENCE => return,
-            Step::Yielded(_) => return self.call_off_hand_over(cx),
-            _ if !is_wanted => return self.call_off_hand_over(cx),
-            Step::Releasing if self.sessions.is_empty() || !Guard::HandOverEndsSessions.holds() => {
+            Step::Yielded if self.log.yielded().is_some_and(|at| cx.now - at < YIELD_PATIENCE) => {
+                return;
+            }
+            Step::Yielded => return self.call_off_hand_over(cx, entry),
+            _ if !is_wanted => return self.call_off_hand_over(cx, entry),
+            Step::Releasing
+                if !self.directory.has_sessions() || !Guard::HandOverEndsSessions.holds() =>
+            {
                 Step::Draining
             }
             Step::Draining if self.log.is_empty() => {
-                assert!(self.sessions.is_empty() || !Guard::all_hold(), "no session is left");
-                self.end_lease(cx);
-                cx.host.beat_now(self.shard, self.partner);
-                Step::Yielded(cx.now)
+                assert!(!self.directory.has_sessions() || !Guard::all_hold(), "no session is left");
+                self.log.yield_lease(cx);
+                cx.host.beat_now(self.shard, self.log.partner());
+                Step::Yielded
             }
             Step::Listing(_) | Step::Releasing | Step::Draining => return,
         };
@@ -100,9 +90,9 @@ impl Primary {
 
     /// The server that can read should lead, or else the first, which makes any move.
     fn should_partner_lead(&self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
-        let partner = cx.host.partners.of(self.shard, self.partner);
+        let partner = cx.host.partners.of(self.shard, self.log.partner());
         let fails_reads = cx.host.health.disk().reads().is_failing();
-        let is_first = entry.home[0] == self.partner;
+        let is_first = entry.home[0] == self.log.partner();
         if fails_reads != partner.fails_reads && entry.newcomer.is_none() {
             fails_reads
         } else {
@@ -110,32 +100,32 @@ impl Primary {
         }
     }
 
-    pub(in crate::primary) fn send_warm_list(&mut self, cx: &mut Cx<'_>) {
+    pub(super) fn send_warm_list(&mut self, cx: &mut Cx<'_>) {
         let Step::Listing(from) = self.hand_over.step else { return };
         let ram = &cx.host.ram;
         let to = from + RamWalk::STEP;
         let addrs = cx.host.ram_walk.take(ram, self.shard, cx.host.shard_count).into_iter();
         let mut blocks = Vec::from_iter(addrs.map(|addr| (addr, ram.bequest(addr))));
-        blocks.extend(self.warming.list.take(RamWalk::STEP - blocks.len(), |_| true));
+        blocks.extend(self.directory.bequeath(RamWalk::STEP - blocks.len()));
         let is_last = to >= ram.high_water();
-        self.tell(cx, self.partner, ToMirror::Warm(blocks));
+        self.log.tell(cx, self.log.partner(), ToMirror::Warm(blocks));
         self.hand_over.step = if is_last { Step::Releasing } else { Step::Listing(to) };
-        if is_last && Guard::HandOverEndsSessions.holds() {
-            self.dismiss_sessions(cx, |_| true);
+        if is_last {
+            self.directory.release_all(cx);
         }
     }
 
-    pub(in crate::primary) fn call_off_hand_over(&mut self, cx: &mut Cx<'_>) {
+    pub(super) fn call_off_hand_over(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
         let hand_over = &mut self.hand_over;
-        match std::mem::take(&mut hand_over.step) {
-            Step::Idle => return,
-            Step::Yielded(at) => hand_over.resumed = cx.now.max(at + Duration::from_nanos(1)),
-            Step::Listing(_) | Step::Releasing | Step::Draining => {}
+        if std::mem::take(&mut hand_over.step) == Step::Idle {
+            return;
         }
+        self.log.resume_lease(cx.now);
+        self.directory.resume_grants();
         hand_over.not_before =
             cx.now + FIRST_BACK_OFF * (1 << hand_over.failures.min(MAX_DOUBLINGS));
         hand_over.failures += 1;
-        cx.host.beat_now(self.shard, self.partner);
+        cx.host.beat_now(self.shard, entry.partner_of(cx.host.me.server));
         cx.resume(self.shard);
     }
 }

@@ -2,51 +2,36 @@
 
 use std::time::Duration;
 
+use onecopy_protocol::ahead::Hint;
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::LogicalTime;
 use onecopy_wire::session::{Action, Failure, Reply, Request};
 
 use crate::lane::host::Cx;
-use crate::primary::directory::holdings::Holding;
-use crate::primary::directory::reads;
-use crate::primary::directory::transits::Use;
-use crate::primary::{Phase, Primary};
+use crate::primary::Primary;
+use crate::primary::directory::{self, Use};
 use crate::sessions::Caller;
 
 impl Primary {
     pub fn on_request(&mut self, cx: &mut Cx<'_>, caller: Caller, request: Request<'_>) {
-        self.warming.note_request(caller.addr);
-        // A node never asks for a block whose grant it still uses. But a check may cross a grant.
-        let is_holder = |it: &Holding| it.node == caller.sender.node;
-        let is_check = matches!(request.action, Action::Check | Action::Glance)
-            && Guard::CheckFreesNoGrant.holds();
-        let keeps_frame =
-            matches!(request.action, Action::Settle | Action::Turn { .. } | Action::Confirm(_));
-        let is_hint =
-            matches!(request.action, Action::Fetch { .. } | Action::Stage { .. } | Action::Warm)
-                && Guard::HintFreesNoGrant.holds();
-        if !is_check
-            && !is_hint
-            && !keeps_frame
-            && self.holdings.get(caller.addr).is_some_and(is_holder)
-        {
-            self.release(cx, caller.addr);
+        if self.directory.note_request(cx, caller, request.action) {
+            self.commit_block(cx, caller.addr);
         }
         self.admit(cx, caller, request, None);
     }
 
     /// `held` is the arrival of a write that was held, and whose turn has come.
-    pub(in crate::primary) fn admit(
+    pub(super) fn admit(
         &mut self,
         cx: &mut Cx<'_>,
         caller: Caller,
         request: Request<'_>,
         held: Option<LogicalTime>,
     ) {
-        if let Phase::Behind(_) = self.phase {
+        if self.log.is_behind() {
             return cx.reply(caller, None, Reply::Failed(Failure::DiskBehind));
         }
-        if !self.may_answer(cx.now, caller.sender) || !self.has_stored_term() {
+        if !self.log.may_answer(cx.now, caller.sender.listed) || !self.log.has_stored_term() {
             return cx.turn_away(caller, Reply::Busy);
         }
         let refusal = refusal(cx, &request).or_else(|| self.admit_attached(cx, caller, &request));
@@ -67,16 +52,26 @@ impl Primary {
             {
                 cx.turn_away(caller, Reply::Busy);
             }
-            (Action::Fetch { is_scan }, None) => self.fetch(cx, caller, is_scan),
-            (Action::Stage { blocks }, None) => self.stage(cx, caller.addr, blocks),
-            (Action::Warm, None) => self.on_cleared(cx, caller.addr),
-            (Action::Read, None) => self.read(cx, caller, Use::Cache),
-            (Action::Scan | Action::Glance, None) => self.read(cx, caller, Use::Scan),
+            (Action::Fetch { .. }, None) if self.writes.holds(caller.addr) => {
+                cx.reply(caller, None, Reply::Skipped)
+            }
+            (Action::Fetch { is_scan }, None) => {
+                self.directory.fetch(cx, &self.log, caller, is_scan)
+            }
+            (Action::Stage { blocks }, None) => {
+                let addrs = Hint { first: caller.addr, blocks, is_scan: false }.addrs();
+                self.directory.stage(cx, &self.log, addrs.filter(|&it| !self.writes.holds(it)));
+            }
+            (Action::Warm, None) => self.directory.on_cleared(cx, caller.addr),
+            (Action::Read, None) => self.directory.read(cx, &self.log, caller, Use::Cache),
+            (Action::Scan | Action::Glance, None) => {
+                self.directory.read(cx, &self.log, caller, Use::Scan)
+            }
             (Action::Borrow { .. }, None) => unreachable!("the lane answers it"),
-            (Action::Check, None) => reads::check(cx, caller),
-            (Action::Claim, None) => self.claim(cx, caller),
+            (Action::Check, None) => directory::check(cx, caller),
+            (Action::Claim, None) => self.directory.claim(cx, &self.log, caller),
             (Action::Reclaim { version, checksum }, None) => {
-                self.reclaim(cx, caller, version, checksum)
+                self.directory.reclaim(cx, &self.log, caller, version, checksum)
             }
         }
     }

@@ -130,12 +130,12 @@ impl Shard {
 
     /// Whether its writes wait for the coordinators, who have witnessed none for so long.
     pub(crate) fn lacks_witness_for(&self, time: Duration, stalls: &Stalls) -> bool {
-        self.primary().is_some_and(|it| it.unwitnessed().is_some())
+        self.primary().is_some_and(|it| it.log.unwitnessed().is_some())
             && self.notes.owed_since.is_some_and(|since| stalls.waited(since) >= time)
     }
 
     fn take_due_note(&mut self, cx: &mut Cx<'_>) -> Option<ShardNote> {
-        let position = self.primary()?.unwitnessed().filter(|_| cx.may_give_positions())?;
+        let position = self.primary()?.log.unwitnessed().filter(|_| cx.may_give_positions())?;
         let notes = &mut self.notes;
         if notes.sent.is_some_and(|(sent, at)| sent == position && cx.now - at < TICK) {
             return None;
@@ -154,7 +154,7 @@ impl Shard {
 
     /// Apart from the shard's other proposals, which it must not hold up.
     fn propose_floor(&mut self, cx: &mut Cx<'_>) {
-        let floor = self.primary().and_then(|it| it.floor_for_map());
+        let floor = self.primary().and_then(|it| it.log.floor_for_map());
         if let Some(floor) = floor.filter(|&it| it > self.entry.floor)
             && self.notes.floor_proposed.is_none_or(|at| cx.now - at >= PROPOSAL_GAP)
         {
@@ -170,12 +170,12 @@ impl Shard {
         self.notes.highest_heard = self.notes.highest_heard.max(part.highest);
         self.notes.highest < Some(self.notes.highest_heard)
             || part.taken.position.is_some()
-                && self.primary().is_some_and(|it| it.unwitnessed().is_some())
+                && self.primary().is_some_and(|it| it.log.unwitnessed().is_some())
     }
 
     fn count_answer(&mut self, cx: &mut Cx<'_>, promise: &Promise, part: &ShardPromise) {
         let reached = floor_of(&self.entry, part.highest);
-        self.primary_mut().into_iter().for_each(|it| it.check_not_set_back(reached));
+        self.primary_mut().into_iter().for_each(|it| it.log.check_not_set_back(reached));
         let witnessed = self.notes.tally.count(cx.now, promise, part);
         let Some(Witnessed { position, highest }) = witnessed else { return };
         cx.host.review_due |= self.notes.highest.is_none();

@@ -44,18 +44,19 @@ impl Shards {
             let (uncleared, takes_offers) = (as_set(uncleared), takes_offers.0.map(as_set));
             for primary in self.primaries() {
                 // A newer attachment waits for this shard, or for the fence that outlasts its lease.
-                answer.is_renewed |= primary.is_leased(cx.now) || !Guard::RenewerIsLeased.holds();
+                answer.is_renewed |=
+                    primary.log.is_leased(cx.now) || !Guard::RenewerIsLeased.holds();
                 let is_taker = match &takes_offers {
-                    Some(shards) => shards.contains(&primary.shard()),
-                    None => primary.has_session(sender.node),
+                    Some(shards) => shards.contains(&primary.shard),
+                    None => primary.directory.has_session(sender.node),
                 };
                 if is_taker {
-                    primary.note_taker(volume, sender);
+                    primary.directory.note_taker(volume, sender);
                 }
-                if uncleared.contains(&primary.shard())
+                if uncleared.contains(&primary.shard)
                     && let Some(term) = primary.clear_for(cx, sender.node, volume)
                 {
-                    answer.cleared.push((primary.shard(), term));
+                    answer.cleared.push((primary.shard, term));
                 }
             }
         }

@@ -73,7 +73,8 @@ impl Server {
 impl Shards {
     pub(crate) fn forget_departed_nodes(&mut self, cx: &mut Cx<'_>) {
         cx.host.nodes.forget_departed(|node| {
-            Guard::RosterKeepsSessions.holds() && self.primaries().any(|it| it.has_session(node))
+            Guard::RosterKeepsSessions.holds()
+                && self.primaries().any(|it| it.directory.has_session(node))
         });
     }
 
@@ -103,7 +104,7 @@ impl Shards {
             },
             ToServer::Lend { addr, token, hits, bytes } => {
                 if let Some(primary) = self.primary_of(addr) {
-                    primary.on_lend(cx, addr, token, hits, bytes);
+                    primary.directory.on_lend(cx, &primary.log, addr, token, hits, bytes);
                 }
             }
             ToServer::Answer { id, addr, is_wanted } => {
@@ -113,7 +114,7 @@ impl Shards {
             }
             ToServer::Used { addr, token, is_kept } => {
                 if let Some(primary) = self.primary_of(addr) {
-                    primary.on_used(cx, (sender.node, addr, token), is_kept);
+                    primary.directory.on_used(cx, (sender.node, addr, token), is_kept);
                 }
             }
             ToServer::Pass(addr) => {
@@ -198,7 +199,9 @@ impl Shards {
     }
 
     fn on_renew(&mut self, cx: &mut Cx<'_>, sender: Sender, asked: Time) {
-        let leases = self.primaries().filter_map(|it| Some((it.shard(), it.renew(cx, sender)?)));
+        let leases = self
+            .primaries()
+            .filter_map(|it| Some((it.shard, it.directory.renew(cx, &it.log, sender)?)));
         let leases = leases.collect();
         let (time, is_crowded) = (cx.host.nodes.time(), Since(cx.host.nodes.is_crowded()));
         cx.net.to_node(sender.conn, &ToNode::Renewed { asked, time, leases, is_crowded });

@@ -5,9 +5,10 @@ use onecopy_wire::session::{Demand, Reply};
 use onecopy_wire::{BlockAddr, Time, Token, UNREAD};
 use rustc_hash::FxHashMap;
 
+use super::Directory;
 use crate::ConnId;
 use crate::lane::host::Cx;
-use crate::primary::Primary;
+use crate::primary::log::Log;
 use crate::sessions::Caller;
 
 /// Past this many, a shared claim waits for no holder.
@@ -15,7 +16,7 @@ const MAX_WAITING: usize = 4096;
 
 /// The grant that each shared claim was turned away for, and when it last asked.
 #[derive(Default)]
-pub(in crate::primary) struct Claims(FxHashMap<(ConnId, BlockAddr), (Token, Time)>);
+pub(super) struct Claims(FxHashMap<(ConnId, BlockAddr), (Token, Time)>);
 
 impl Claims {
     pub fn forget_given_up(&mut self, now: Time) {
@@ -23,31 +24,31 @@ impl Claims {
     }
 }
 
-impl Primary {
+impl Directory {
     /// Grants the block once its other copy is gone. A shared claim waits for one holder only, and
     /// for no write, as others could keep it waiting for good. Like a read, it then gets no grant.
-    pub(in crate::primary) fn claim(&mut self, cx: &mut Cx<'_>, caller: Caller) {
+    pub fn claim(&mut self, cx: &mut Cx<'_>, log: &Log, caller: Caller) {
         let addr = caller.addr;
         let version = cx.disk.version(self.shard, addr);
         let is_shared = cx.host.volumes.attachment(addr.volume()).is_none();
-        if is_shared && self.may_show(cx.now, version) && self.is_outrun(cx.now, caller) {
+        if is_shared && log.may_show(cx.now, version) && self.is_outrun(cx.now, log, caller) {
             return cx.reply(caller, None, Reply::Claimed(version));
         }
         self.recall(cx, addr, Demand::Drop);
-        if self.holdings.get(addr).is_some() || !self.may_grant_now(cx, caller.sender.node, addr) {
+        if self.holdings.get(addr).is_some()
+            || !self.may_grant_now(cx, log, caller.sender.node, addr)
+        {
             return cx.turn_away(caller, Reply::Busy);
         }
-        if let Some((slot, _)) = cx.host.ram.find(addr) {
-            cx.host.ram.remove(cx.net, slot);
-        }
-        let grant = self.grant(cx, caller, (version, UNREAD));
+        cx.drop_from_ram(addr);
+        let grant = self.grant(cx, log, caller, (version, UNREAD));
         cx.reply(caller, grant, Reply::Claimed(version));
     }
 
     /// Whether a write or a second holder is in the claim's way. Remembers the first holder.
-    fn is_outrun(&mut self, now: Time, Caller { sender, addr, .. }: Caller) -> bool {
+    fn is_outrun(&mut self, now: Time, log: &Log, Caller { sender, addr, .. }: Caller) -> bool {
         let awaited = self.claims.0.remove(&(sender.conn, addr));
-        if !self.transits.writes(addr).is_empty() {
+        if log.is_writing(addr) {
             return true;
         }
         let Some(token) = self.holdings.get(addr).map(|it| it.token) else { return false };

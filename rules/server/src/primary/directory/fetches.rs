@@ -3,23 +3,24 @@
 use onecopy_wire::session::{Reply, Source};
 use onecopy_wire::{BlockAddr, NodeId, Token};
 
+use super::Directory;
+use super::reads::Found;
+use super::transits::{Reader, Use};
 use crate::lane::host::Cx;
 use crate::lane::purpose::Purpose;
-use crate::primary::Primary;
-use crate::primary::directory::reads::Found;
-use crate::primary::directory::transits::{Reader, Use};
+use crate::primary::log::Log;
 use crate::sessions::Caller;
 
-impl Primary {
+impl Directory {
     /// Grants a block that is nowhere, or that is in RAM for nobody else and would leave it anyway.
-    pub(in crate::primary) fn fetch(&mut self, cx: &mut Cx<'_>, caller: Caller, is_scan: bool) {
+    pub fn fetch(&mut self, cx: &mut Cx<'_>, log: &Log, caller: Caller, is_scan: bool) {
         let addr = caller.addr;
-        if !self.is_quiet(addr) || !self.may_grant_now(cx, caller.sender.node, addr) {
+        if !self.is_quiet(log, addr) || !self.may_grant_now(cx, log, caller.sender.node, addr) {
             return cx.reply(caller, None, Reply::Skipped);
         }
         match cx.open_in_ram(addr) {
             Some((slot, it)) if !is_scan && it.readership.is_none() => {
-                self.read_ram(cx, caller, Use::Fetch, slot, it);
+                self.read_ram(cx, log, caller, Use::Fetch, slot, it);
             }
             None if cx.host.ram.staged(addr).is_none() && cx.may_read_ahead() => {
                 let since = cx.disk.version(self.shard, addr);
@@ -33,16 +34,17 @@ impl Primary {
     }
 
     /// Answers a fetch with a grant, or else without the bytes. Says which.
-    pub(in crate::primary) fn answer_fetch(
+    pub(super) fn answer_fetch(
         &mut self,
         cx: &mut Cx<'_>,
+        log: &Log,
         caller: Caller,
         (found, source): (Found<'_>, Source),
         may_have: bool,
     ) -> bool {
         let Found { version, content, .. } = found;
         let grant = may_have
-            .then(|| self.grant_ahead(cx, caller, (version, content.checksum), Some(source)))
+            .then(|| self.grant_ahead(cx, log, caller, (version, content.checksum), Some(source)))
             .flatten();
         cx.host.counters.flash_reads += 1;
         cx.host.by_volume.count(caller.addr, |it| it.misses += 1);
@@ -64,15 +66,15 @@ impl Primary {
         }
     }
 
-    /// Whether no node holds, reads or writes the block.
-    pub(in crate::primary) fn is_quiet(&self, addr: BlockAddr) -> bool {
-        self.holdings.get(addr).is_none() && !self.transits.has(addr) && !self.held.has(addr)
+    /// Whether nobody holds, reads or writes the block.
+    pub(super) fn is_quiet(&self, log: &Log, addr: BlockAddr) -> bool {
+        self.holdings.get(addr).is_none() && !self.transits.has(addr) && !log.is_writing(addr)
     }
 }
 
 impl Cx<'_> {
     /// Whether the disk has time for a read ahead. If not, that counts as dropped.
-    pub(in crate::primary) fn may_read_ahead(&mut self) -> bool {
+    pub(super) fn may_read_ahead(&mut self) -> bool {
         let has_time = self.host.work.has_time_ahead(self.host.health.disk());
         self.host.counters.reads_ahead_dropped += u64::from(!has_time);
         has_time

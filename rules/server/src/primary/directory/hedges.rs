@@ -6,9 +6,10 @@ use std::time::Duration;
 use onecopy_wire::session::Demand;
 use onecopy_wire::{BlockAddr, Time, Version};
 
+use super::Directory;
 use crate::lane::host::Cx;
 use crate::lane::shards::Shards;
-use crate::primary::Primary;
+use crate::primary::log::Log;
 use crate::repair::search::LoadFailure;
 
 /// A node with time to spare answers a recall in half of this. A frozen one delays a read no more.
@@ -29,13 +30,13 @@ impl Shards {
         let now = cx.now;
         while let Some((_, addr, version)) = cx.host.hedges.0.pop_front_if(|it| it.0 <= now) {
             if let Some(primary) = self.primary_of(addr) {
-                primary.hedge(cx, addr, version);
+                primary.directory.hedge(cx, &primary.log, addr, version);
             }
         }
     }
 }
 
-impl Primary {
+impl Directory {
     /// Loads `version` for a reader that has just come: now, or later if its bytes are on their way.
     pub(super) fn load_or_hedge(&mut self, cx: &mut Cx<'_>, addr: BlockAddr, version: Version) {
         match self.transits.begin(addr).recall {
@@ -46,14 +47,14 @@ impl Primary {
         }
     }
 
-    fn hedge(&mut self, cx: &mut Cx<'_>, addr: BlockAddr, version: Version) {
+    fn hedge(&mut self, cx: &mut Cx<'_>, log: &Log, addr: BlockAddr, version: Version) {
         if !self.transits.has_readers(addr, version) {
             return;
         }
         // The readers were admitted to that version. A deleted volume's blocks read as zeros.
         match cx.disk.version(self.shard, addr) == version {
             true => self.load_for_readers(cx, addr, version),
-            false => self.fail_readers(cx, addr, version, LoadFailure::NoAnswer),
+            false => self.fail_readers(cx, log, addr, version, LoadFailure::NoAnswer),
         }
     }
 }

@@ -4,10 +4,9 @@ use onecopy_wire::inspect::DirectoryRow;
 use onecopy_wire::session::Source;
 use onecopy_wire::{BlockAddr, Checksum, NodeId, Token, Version};
 
+use super::sharing::Contention;
 use crate::cache::Index;
 use crate::cache::Sweep;
-use crate::primary::Primary;
-use crate::primary::directory::sharing::Contention;
 use crate::sessions::Account;
 
 /// A grant that is out.
@@ -19,9 +18,9 @@ pub(crate) struct Holding {
     /// The committed version, since no write commits while a grant is out.
     pub version: Version,
     pub checksum: Checksum,
-    pub(in crate::primary) contention: Contention,
+    pub(super) contention: Contention,
     /// Set while the block was read ahead, and has had no reader.
-    pub(in crate::primary) fetched_from: Option<Source>,
+    pub(super) fetched_from: Option<Source>,
 }
 
 const _: () = assert!(size_of::<Option<Holding>>() == 48);
@@ -86,12 +85,12 @@ impl Holdings {
         self.index.prefetch_first_candidate(addr, &self.slots);
     }
 
-    pub(in crate::primary) fn get_mut(&mut self, addr: BlockAddr) -> Option<&mut Holding> {
+    pub(super) fn get_mut(&mut self, addr: BlockAddr) -> Option<&mut Holding> {
         self.find(addr).and_then(|slot| self.slots[slot].as_mut())
     }
 
     /// The block must have no grant that stands.
-    pub(in crate::primary) fn insert(&mut self, holding: Holding, account: Option<Account>) {
+    pub(super) fn insert(&mut self, holding: Holding, account: Option<Account>) {
         let slot = self.vacant.pop().unwrap_or_else(|| {
             self.index.grow(|slot| self.slots[slot as usize].expect("it is listed").addr);
             self.slots.push(None);
@@ -111,21 +110,21 @@ impl Holdings {
     }
 
     /// Void grants count until they are swept, as they take memory until then.
-    pub(in crate::primary) fn charged_to(&self, account: Account) -> usize {
+    pub(super) fn charged_to(&self, account: Account) -> usize {
         self.charged.get(account as usize).copied().unwrap_or(0)
     }
 
-    pub(in crate::primary) fn remove(&mut self, addr: BlockAddr) -> Option<Holding> {
+    pub(super) fn remove(&mut self, addr: BlockAddr) -> Option<Holding> {
         self.find(addr).map(|slot| self.free(slot))
     }
 
     /// Voids a node's grants whose tokens are older than `token`.
-    pub(in crate::primary) fn void_node(&mut self, node: NodeId, token: Token) {
+    pub(super) fn void_node(&mut self, node: NodeId, token: Token) {
         self.sweep.void(node, token);
     }
 
     /// Forgets some of the void grants. A large table that this empties gives its memory back.
-    pub(in crate::primary) fn sweep(&mut self) {
+    pub(super) fn sweep(&mut self) {
         for _ in 0..Self::SWEPT_PER_TICK {
             let Some(part) = self.sweep.next_place() else { return };
             for slot in self.slots_of(part) {
@@ -145,7 +144,7 @@ impl Holdings {
         candidates.find(|&slot| self.slots[slot].as_ref().is_some_and(is_grant))
     }
 
-    pub(in crate::primary) fn is_swept(&self) -> bool {
+    pub(super) fn is_swept(&self) -> bool {
         self.sweep.is_done()
     }
 
@@ -165,11 +164,5 @@ impl Holdings {
 
     fn slots_of(&self, part: usize) -> impl Iterator<Item = usize> + use<> {
         (part..self.slots.len()).step_by(Self::PARTS)
-    }
-}
-
-impl Primary {
-    pub fn holdings(&self) -> &Holdings {
-        &self.holdings
     }
 }

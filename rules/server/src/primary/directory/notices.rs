@@ -2,14 +2,23 @@
 
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::settings::Population;
-use onecopy_wire::session::{Demand, Notice, Reason, Source};
+use onecopy_wire::session::{Action, Demand, Notice, Reason, Source};
 use onecopy_wire::{BlockAddr, Bytes, Content, NodeId, Token};
 
+use super::Directory;
+use super::holdings::Holding;
+use super::reads::{Found, Landing};
 use crate::lane::host::Cx;
 use crate::lane::purpose::Purpose;
-use crate::primary::Primary;
-use crate::primary::directory::holdings::Holding;
-use crate::primary::directory::reads::{Found, Landing};
+use crate::primary::log::Log;
+use crate::sessions::Caller;
+
+/// A grant that has come back, and whose block has yet to land.
+pub(crate) struct Returned {
+    holding: Holding,
+    populates: bool,
+    is_overtaken: bool,
+}
 
 impl Holding {
     /// The holder's bytes, if they are still those that it was granted.
@@ -20,26 +29,38 @@ impl Holding {
     }
 }
 
-impl Primary {
-    pub fn on_notice(&mut self, cx: &mut Cx<'_>, node: NodeId, notice: Notice<'_>) {
-        let Notice { addr, token, reason, hits, bytes } = notice;
+impl Directory {
+    /// Frees the grant that a notice names. Its block's writes may then commit.
+    pub fn take_back(
+        &mut self,
+        cx: &mut Cx<'_>,
+        log: &Log,
+        node: NodeId,
+        notice: Notice<'_>,
+    ) -> Option<Returned> {
+        let Notice { addr, token, reason, hits, .. } = notice;
         let names_grant = |it: &&Holding| {
             (it.node, it.token) == (node, token) || !Guard::NoticeNamesGrant.holds()
         };
         let Some(&holding) = self.holdings.get(addr).filter(names_grant) else {
             cx.host.counters.late_notices += 1;
-            return;
+            return None;
         };
-        let is_overtaken = !self.transits.writes(addr).is_empty();
         let has_room = cx.host.ram.has_room();
         let populates = (reason == Reason::Evicted || reason == Reason::Scanned && has_room)
             && cx.host.caches(addr);
-        let bytes = bytes.filter(|_| populates || reason != Reason::Scanned);
         if matches!(reason, Reason::Evicted | Reason::Scanned) {
             cx.host.counters.evictions += 1;
             cx.host.ram.note_eviction(addr, hits);
         }
         self.release(cx, addr);
+        Some(Returned { holding, populates, is_overtaken: log.is_writing(addr) })
+    }
+
+    /// Gives what a holder has sent back to the block's readers, or to RAM.
+    pub fn land(&mut self, cx: &mut Cx<'_>, log: &Log, returned: Returned, notice: Notice<'_>) {
+        let (Returned { holding, populates, is_overtaken }, addr) = (returned, notice.addr);
+        let bytes = notice.bytes.filter(|_| populates || notice.reason != Reason::Scanned);
         match bytes.map(|bytes| holding.verify(addr, bytes)) {
             Some(Some(found)) => {
                 let landing = match holding.contention.is_shared(cx.host.settings.sharing) {
@@ -47,7 +68,7 @@ impl Primary {
                     false => Landing::ReaderOrRam,
                 };
                 let landed =
-                    self.deliver(cx, found, Source::Peer, (!is_overtaken).then_some(landing));
+                    self.deliver(cx, log, found, Source::Peer, (!is_overtaken).then_some(landing));
                 cx.host.counters.dropped_overtaken += u64::from(populates && !landed);
             }
             Some(None) => cx.host.counters.dropped_checksum += u64::from(populates),
@@ -65,6 +86,7 @@ impl Primary {
     pub fn on_lend(
         &mut self,
         cx: &mut Cx<'_>,
+        log: &Log,
         addr: BlockAddr,
         token: Token,
         hits: u8,
@@ -78,29 +100,46 @@ impl Primary {
         self.transits
             .update(addr, |transit| transit.recall.take_if(|it| it.demand == Demand::Lend));
         if let Some(found) = found {
-            self.deliver(cx, found, Source::Peer, None);
+            self.deliver(cx, log, found, Source::Peer, None);
         }
     }
 
-    /// Forgets a grant whose frame is gone, and commits the writes that waited for that.
-    pub(in crate::primary) fn release(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
+    /// Forgets a grant whose frame is gone.
+    pub(super) fn release(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
         let is_unread = self.holdings.remove(addr).is_some_and(|it| it.fetched_from.is_some());
         cx.host.counters.reads_ahead_wasted += u64::from(is_unread);
-        if self.transits.update(addr, |transit| transit.recall = None).is_some() {
-            self.commit_block(cx, addr);
-        }
+        self.transits.update(addr, |transit| transit.recall = None);
     }
 
     /// Reads a block from flash to put it in RAM, unless that is already pointless.
-    pub fn reload(&mut self, cx: &mut Cx<'_>, addr: BlockAddr, purpose: Purpose) {
+    pub fn reload(&mut self, cx: &mut Cx<'_>, log: &Log, addr: BlockAddr, purpose: Purpose) {
         let version = cx.disk.version(self.shard, addr);
-        if self.may_cache(cx.now) && self.is_current(cx, addr, version) && self.is_absent(cx, addr)
-        {
+        if log.may_cache(cx.now) && log.is_current(cx, addr, version) && self.is_absent(cx, addr) {
             cx.host.counters.reloads += 1;
             self.load(cx, addr, version, purpose);
         } else {
             self.warming.end_clearance(addr);
             cx.host.counters.dropped_overtaken += 1;
         }
+    }
+
+    /// Call it first for each request. Says whether that has freed the block's grant.
+    #[inline]
+    pub fn note_request(&mut self, cx: &mut Cx<'_>, caller: Caller, action: Action<'_>) -> bool {
+        self.warming.note_request(caller.addr);
+        // A node never asks for a block whose grant it still uses. But a check may cross a grant.
+        let is_holder = |it: &Holding| it.node == caller.sender.node;
+        let is_check =
+            matches!(action, Action::Check | Action::Glance) && Guard::CheckFreesNoGrant.holds();
+        let keeps_frame =
+            matches!(action, Action::Settle | Action::Turn { .. } | Action::Confirm(_));
+        let is_hint = matches!(action, Action::Fetch { .. } | Action::Stage { .. } | Action::Warm)
+            && Guard::HintFreesNoGrant.holds();
+        let frees = !(is_check || is_hint || keeps_frame)
+            && self.holdings.get(caller.addr).is_some_and(is_holder);
+        if frees {
+            self.release(cx, caller.addr);
+        }
+        frees
     }
 }

@@ -1,24 +1,24 @@
 //! Reads and reclaims: finding a block's bytes, and deciding who gets its one copy.
 
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::known_map::is_deleted;
 use onecopy_wire::activity::Activity;
 use onecopy_wire::session::{Failure, Reply, Source};
 use onecopy_wire::{BlockAddr, Checksum, Content, Version};
 
+use super::Directory;
+use super::sharing::Readership;
+use super::transits::{Reader, Use};
 use crate::cache::Resident;
 use crate::lane::disk_work::ZEROS;
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
-use crate::primary::Primary;
-use crate::primary::directory::sharing::Readership;
-use crate::primary::directory::transits::{Reader, Use};
+use crate::primary::log::Log;
 use crate::repair::search::{Bytes, LoadFailure};
 use crate::sessions::Caller;
 
 /// The bytes of a committed version.
 #[derive(Clone, Copy)]
-pub(in crate::primary) struct Found<'a> {
+pub(crate) struct Found<'a> {
     pub addr: BlockAddr,
     pub version: Version,
     pub content: Content<'a>,
@@ -26,7 +26,7 @@ pub(in crate::primary) struct Found<'a> {
 
 /// Where found bytes go, if the block has no copy.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(in crate::primary) enum Landing {
+pub(super) enum Landing {
     /// To a waiting reader, or nowhere.
     Reader,
     /// To a waiting reader, or into RAM.
@@ -36,7 +36,7 @@ pub(in crate::primary) enum Landing {
 }
 
 /// Answers a check. It counts as the loan that it saves.
-pub(in crate::primary) fn check(cx: &mut Cx<'_>, caller: Caller) {
+pub(crate) fn check(cx: &mut Cx<'_>, caller: Caller) {
     let version = cx.host.ram.find(caller.addr).map(|(_, it)| it.version);
     cx.host.counters.ram_hits += u64::from(version.is_some());
     cx.host.by_volume.count(caller.addr, |it| it.hits += u64::from(version.is_some()));
@@ -45,21 +45,21 @@ pub(in crate::primary) fn check(cx: &mut Cx<'_>, caller: Caller) {
     cx.reply(caller, None, Reply::Checked(version));
 }
 
-impl Primary {
-    pub(in crate::primary) fn read(&mut self, cx: &mut Cx<'_>, caller: Caller, wanted_for: Use) {
+impl Directory {
+    pub fn read(&mut self, cx: &mut Cx<'_>, log: &Log, caller: Caller, wanted_for: Use) {
         let (addr, wants_grant) = (caller.addr, wanted_for == Use::Cache);
         let found = cx.open_in_ram(addr);
         if wants_grant {
             cx.host.ram.note_read(addr, found.is_some());
         }
         if let Some((slot, resident)) = found {
-            return self.read_ram(cx, caller, wanted_for, slot, resident);
+            return self.read_ram(cx, log, caller, wanted_for, slot, resident);
         }
-        if self.read_staged(cx, caller, wanted_for) {
+        if self.read_staged(cx, log, caller, wanted_for) {
             return;
         }
         let version = cx.disk.version(self.shard, addr);
-        if !self.may_show(cx.now, version) {
+        if !log.may_show(cx.now, version) {
             return cx.turn_away(caller, Reply::Busy);
         }
         if cx.host.work.is_swamped() {
@@ -96,9 +96,10 @@ impl Primary {
         }
     }
 
-    pub(in crate::primary) fn read_ram(
+    pub(super) fn read_ram(
         &mut self,
         cx: &mut Cx<'_>,
+        log: &Log,
         caller: Caller,
         wanted_for: Use,
         slot: u32,
@@ -106,7 +107,7 @@ impl Primary {
     ) {
         let mut grant = None;
         if wanted_for == Use::Fetch {
-            grant = self.grant_ahead(cx, caller, (it.version, it.checksum), Some(Source::Ram));
+            grant = self.grant_ahead(cx, log, caller, (it.version, it.checksum), Some(Source::Ram));
             if grant.is_none() {
                 return cx.reply(caller, None, Reply::Skipped);
             }
@@ -117,8 +118,8 @@ impl Primary {
             let readership =
                 it.readership.and_then(|votes| votes.vote(sharing, caller.sender.node));
             let may_have = readership.is_none() && wanted_for == Use::Cache;
-            if may_have && self.transits.writes(it.addr).is_empty() {
-                grant = self.grant(cx, caller, (it.version, it.checksum));
+            if may_have && !log.is_writing(it.addr) {
+                grant = self.grant(cx, log, caller, (it.version, it.checksum));
             }
             match grant {
                 Some(_) if Guard::BreakBeforeMake.holds() => cx.host.ram.remove(cx.net, slot),
@@ -145,25 +146,26 @@ impl Primary {
         }
     }
 
-    pub(in crate::primary) fn reclaim(
+    pub fn reclaim(
         &mut self,
         cx: &mut Cx<'_>,
+        log: &Log,
         caller: Caller,
         version: Version,
         checksum: Checksum,
     ) {
-        if !self.may_cache(cx.now) || !self.hand_over.allows_grants() {
+        if !log.may_cache(cx.now) || self.is_releasing {
             return cx.turn_away(caller, Reply::Busy);
         }
         let is_current =
-            self.is_current(cx, caller.addr, version) || !Guard::ReclaimNeedsVersion.holds();
+            log.is_current(cx, caller.addr, version) || !Guard::ReclaimNeedsVersion.holds();
         let may_have = is_current && self.is_absent(cx, caller.addr);
-        let grant = may_have.then(|| self.grant(cx, caller, (version, checksum))).flatten();
+        let grant = may_have.then(|| self.grant(cx, log, caller, (version, checksum))).flatten();
         cx.host.counters.reclaims += u64::from(grant.is_some());
         cx.reply(caller, grant, Reply::Reclaimed);
     }
 
-    pub(in crate::primary) fn load(
+    pub(super) fn load(
         &mut self,
         cx: &mut Cx<'_>,
         addr: BlockAddr,
@@ -174,7 +176,7 @@ impl Primary {
         cx.load(self.shard, Load { addr, version, term: self.term, purpose });
     }
 
-    pub fn on_loaded(&mut self, cx: &mut Cx<'_>, load: Load, bytes: Bytes<'_>) {
+    pub fn on_loaded(&mut self, cx: &mut Cx<'_>, log: &Log, load: Load, bytes: Bytes<'_>) {
         let Load { addr, version, purpose, .. } = load;
         self.transits.update(addr, |transit| transit.loading.take_if(|it| *it == version));
         let content = match bytes {
@@ -182,30 +184,31 @@ impl Primary {
             Err(failure) => {
                 cx.unstage(addr);
                 self.warming.end_clearance(addr);
-                return self.fail_readers(cx, addr, version, failure);
+                return self.fail_readers(cx, log, addr, version, failure);
             }
         };
         // Any later copy in RAM or in a node stems from here, a reclaim, a claim or a write.
         let found = Found { addr, version, content: content.unwrap_or(*ZEROS) };
-        let is_current = self.is_current(cx, addr, version) || !Guard::LoadStillCurrent.holds();
+        let is_current = log.is_current(cx, addr, version) || !Guard::LoadStillCurrent.holds();
         let is_absent = self.is_absent(cx, addr) || !Guard::LoadStillAbsent.holds();
         let is_reload = matches!(purpose, Purpose::Reload | Purpose::Warm);
         let landing = if is_reload { Landing::ReaderOrRam } else { Landing::Reader };
         let landing = (is_current && is_absent).then_some(landing);
-        let landed = self.deliver(cx, found, Source::Flash, landing);
+        let landed = self.deliver(cx, log, found, Source::Flash, landing);
         self.warming.end_clearance(addr);
         cx.host.counters.dropped_overtaken += u64::from(is_reload && !landed);
-        self.finish_staging(cx, found, landing.is_some() && !landed);
+        self.finish_staging(cx, log, found, landing.is_some() && !landed);
     }
 
     pub(super) fn fail_readers(
         &mut self,
         cx: &mut Cx<'_>,
+        log: &Log,
         addr: BlockAddr,
         version: Version,
         why: LoadFailure,
     ) {
-        let is_final = why == LoadFailure::NoCopy && self.is_current(cx, addr, version);
+        let is_final = why == LoadFailure::NoCopy && log.is_current(cx, addr, version);
         for reader in self.transits.take_readers(addr, version) {
             match is_final {
                 true => cx.reply(reader.caller, None, Reply::Failed(Failure::Corrupt)),
@@ -216,9 +219,10 @@ impl Primary {
 
     /// Answers the waiting readers. With a landing, the block is current and has no copy, and may
     /// get one. Says whether it did.
-    pub(in crate::primary) fn deliver(
+    pub(super) fn deliver(
         &mut self,
         cx: &mut Cx<'_>,
+        log: &Log,
         found: Found<'_>,
         source: Source,
         landing: Option<Landing>,
@@ -227,7 +231,7 @@ impl Primary {
         let readers = self.transits.take_readers(addr, version);
         let keepers = readers.iter().filter(|it| it.wanted_for == Use::Cache).count();
         let is_contended = keepers > 1;
-        let mut landing = landing.filter(|_| self.may_cache(cx.now)).map(|landing| match landing {
+        let mut landing = landing.filter(|_| log.may_cache(cx.now)).map(|landing| match landing {
             _ if !cx.host.caches(addr) => Landing::Reader,
             _ if source == Source::Flash
                 && !cx.host.reloads(addr)
@@ -242,7 +246,7 @@ impl Primary {
         for Reader { caller, wanted_for, .. } in readers {
             if wanted_for == Use::Fetch {
                 let may_have = keepers == 0 && source == Source::Flash && landing.is_some();
-                if self.answer_fetch(cx, caller, (found, source), may_have) {
+                if self.answer_fetch(cx, log, caller, (found, source), may_have) {
                     (landing, landed) = (None, true);
                 }
                 continue;
@@ -252,8 +256,9 @@ impl Primary {
             if may_have && Guard::all_hold() {
                 assert!(self.holdings.get(addr).is_none(), "{addr:?} is granted twice");
             }
-            let grant =
-                may_have.then(|| self.grant(cx, caller, (version, content.checksum))).flatten();
+            let grant = may_have
+                .then(|| self.grant(cx, log, caller, (version, content.checksum)))
+                .flatten();
             if grant.is_some() {
                 (landing, landed) = (None, true);
             }
@@ -271,42 +276,35 @@ impl Primary {
             cx.reply(caller, grant, Reply::Block { version, source, content });
         }
         if let Some(landing @ (Landing::ReaderOrRam | Landing::Shared)) = landing {
-            self.populate(cx, found, (landing == Landing::Shared).then(Readership::default));
+            self.populate(cx, log, found, (landing == Landing::Shared).then(Readership::default));
             landed = true;
         }
         landed
     }
 
     /// Puts the block's one copy in RAM, unless the policy declines it.
-    pub(in crate::primary) fn populate(
+    pub(super) fn populate(
         &self,
         cx: &mut Cx<'_>,
+        log: &Log,
         found: Found<'_>,
         readership: Option<Readership>,
     ) {
         let Found { addr, version, content: Content { checksum, bytes } } = found;
         if Guard::all_hold() {
             assert!(self.is_absent(cx, addr), "{addr:?} gets a second copy");
-            assert!(self.transits.writes(addr).is_empty(), "{addr:?} is cached under a write");
+            assert!(!log.is_writing(addr), "{addr:?} is cached under a write");
         }
         cx.make_way(addr);
         let resident =
             Resident { addr, version, token: cx.host.next_token(), checksum, readership };
-        match cx.host.ram.insert(cx.net, self.lease_key(), resident, bytes.0) {
+        match cx.host.ram.insert(cx.net, log.lease_key(), resident, bytes.0) {
             true => cx.host.counters.populations += 1,
             false => cx.host.counters.declined += 1,
         }
     }
 
-    /// Whether the block is at `version`, with no write on its way.
-    pub fn is_current(&self, cx: &Cx<'_>, addr: BlockAddr, version: Version) -> bool {
-        // The blocks of a deleted volume look unwritten again.
-        self.transits.writes(addr).is_empty()
-            && cx.disk.version(self.shard, addr) == version
-            && (version != Version::ZERO || !is_deleted(&cx.host.volumes, addr))
-    }
-
-    pub(in crate::primary) fn is_absent(&self, cx: &Cx<'_>, addr: BlockAddr) -> bool {
+    pub(super) fn is_absent(&self, cx: &Cx<'_>, addr: BlockAddr) -> bool {
         self.holdings.get(addr).is_none() && cx.host.ram.find(addr).is_none()
     }
 }

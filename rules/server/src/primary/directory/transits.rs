@@ -1,4 +1,4 @@
-//! What is under way for a block.
+//! The reads, the load and the recall that are under way for a block.
 
 use onecopy_wire::session::Demand;
 use onecopy_wire::{BlockAddr, Time, Version};
@@ -9,7 +9,7 @@ use crate::sessions::Caller;
 
 /// A read that waits for bytes.
 #[derive(Clone, Copy)]
-pub(in crate::primary) struct Reader {
+pub(super) struct Reader {
     pub caller: Caller,
     /// The committed version when it arrived. Nothing older answers it.
     pub since: Version,
@@ -18,7 +18,7 @@ pub(in crate::primary) struct Reader {
 
 /// What a reader wants the bytes for. Only the first and the last get a grant.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(in crate::primary) enum Use {
+pub(crate) enum Use {
     Cache,
     Scan,
     Update,
@@ -26,34 +26,29 @@ pub(in crate::primary) enum Use {
 }
 
 #[derive(Clone, Copy)]
-pub(in crate::primary) struct Recall {
+pub(super) struct Recall {
     pub demand: Demand,
     pub sent: Time,
 }
 
 /// What is under way for one block.
 #[derive(Default)]
-pub(in crate::primary) struct Transit {
+pub(super) struct Transit {
     pub readers: SmallVec<[Reader; 1]>,
     /// The newest version that is being loaded.
     pub loading: Option<Version>,
     /// The holder's unanswered recall.
     pub recall: Option<Recall>,
-    /// The uncommitted writes, in order.
-    pub writes: SmallVec<[Version; 2]>,
 }
 
 impl Transit {
     fn is_over(&self) -> bool {
-        self.readers.is_empty()
-            && self.loading.is_none()
-            && self.recall.is_none()
-            && self.writes.is_empty()
+        self.readers.is_empty() && self.loading.is_none() && self.recall.is_none()
     }
 }
 
 #[derive(Default)]
-pub(in crate::primary) struct Transits(FxHashMap<BlockAddr, Transit>);
+pub(super) struct Transits(FxHashMap<BlockAddr, Transit>);
 
 impl Transits {
     pub fn is_empty(&self) -> bool {
@@ -95,10 +90,6 @@ impl Transits {
 
     pub fn has(&self, addr: BlockAddr) -> bool {
         self.0.contains_key(&addr)
-    }
-
-    pub fn writes(&self, addr: BlockAddr) -> &[Version] {
-        self.0.get(&addr).map_or(&[], |transit| &transit.writes)
     }
 
     pub fn readers(&self) -> impl Iterator<Item = Caller> {

@@ -9,12 +9,13 @@ use onecopy_wire::session::ToNode;
 use onecopy_wire::{BlockAddr, VolumeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::Directory;
 use crate::ConnId;
 use crate::cache::WarmList;
 use crate::lane::host::Cx;
 use crate::lane::purpose::Purpose;
 use crate::lane::shards::Shards;
-use crate::primary::Primary;
+use crate::primary::log::Log;
 use crate::sessions::Sender;
 
 /// The most blocks that a lane has on offer. A node answers only for those that it clears, so the
@@ -22,8 +23,8 @@ use crate::sessions::Sender;
 const MOST_OFFERED: usize = 512;
 
 #[derive(Default)]
-pub(in crate::primary) struct Warming {
-    pub list: WarmList,
+pub(super) struct Warming {
+    list: WarmList,
     /// The attached node has cleared these, and has not asked for them since.
     cleared: FxHashSet<BlockAddr>,
     /// It has cleared these, and they wait for a turn.
@@ -65,11 +66,11 @@ impl Shards {
     /// Call it at each tick.
     pub(crate) fn count_cleared(&mut self, cx: &mut Cx<'_>) {
         let primaries = self.by_id.active().filter_map(|it| it.primary());
-        cx.host.offered = primaries.map(|it| it.warming.unloaded.len()).sum();
+        cx.host.offered = primaries.map(|it| it.directory.warming.unloaded.len()).sum();
     }
 }
 
-impl Primary {
+impl Directory {
     pub fn note_taker(&mut self, volume: VolumeId, taker: Sender) {
         self.warming.takers.insert(volume, taker);
     }
@@ -78,28 +79,33 @@ impl Primary {
         &self.warming.list
     }
 
+    /// Takes up to `most` of those, for the next primary to load instead.
+    pub fn bequeath(&mut self, most: usize) -> Vec<(BlockAddr, u8)> {
+        self.warming.list.take(most, |_| true)
+    }
+
     pub fn blocks_to_warm(&self, cx: &Cx<'_>) -> usize {
         self.warming.list.len().min(cx.host.ram.vacant_frames()) + self.warming.unloaded.len()
     }
 
     /// A turn of up to `room` loads. Says whether it wants another at once.
-    pub fn warm_up(&mut self, cx: &mut Cx<'_>, room: usize) -> bool {
+    pub fn warm_up(&mut self, cx: &mut Cx<'_>, log: &Log, room: usize) -> bool {
         let unloaded = &mut self.warming.unloaded;
         if !unloaded.is_empty() {
             let addrs = Vec::from_iter(unloaded.drain(..room.min(unloaded.len())));
             cx.host.offered = cx.host.offered.saturating_sub(addrs.len());
-            addrs.into_iter().for_each(|addr| self.reload(cx, addr, Purpose::Warm));
+            addrs.into_iter().for_each(|addr| self.reload(cx, log, addr, Purpose::Warm));
             return true;
         }
         let host = &*cx.host;
         let coming = host.offered + host.work.reloads_queued() + host.pacer.open_reads();
         let vacant = host.ram.vacant_frames().saturating_sub(coming);
         let most = room.min(vacant).min(MOST_OFFERED.saturating_sub(host.offered));
-        most > 0 && self.may_cache(cx.now) && self.load_or_offer(cx, most)
+        most > 0 && log.may_cache(cx.now) && self.load_or_offer(cx, log, most)
     }
 
     /// Says whether the list has become shorter.
-    fn load_or_offer(&mut self, cx: &mut Cx<'_>, most: usize) -> bool {
+    fn load_or_offer(&mut self, cx: &mut Cx<'_>, log: &Log, most: usize) -> bool {
         let listed = self.warming.list.len();
         let holder = |cx: &Cx<'_>, id: VolumeId| cx.host.volumes.attachment(id).map(|it| it.node);
         let is_ready =
@@ -117,7 +123,9 @@ impl Primary {
             match holder(cx, run[0].0.volume())
                 .map(|_| taker(&self.warming.takers, cx, run[0].0.volume()))
             {
-                None => addrs.into_iter().for_each(|addr| self.reload(cx, addr, Purpose::Warm)),
+                None => {
+                    addrs.into_iter().for_each(|addr| self.reload(cx, log, addr, Purpose::Warm))
+                }
                 Some(Some(conn)) => {
                     cx.host.offered += addrs.len();
                     cx.net.to_node(conn, &ToNode::Offer(addrs));
@@ -129,7 +137,7 @@ impl Primary {
     }
 
     /// The attached node does not hold a block that it was offered. It gets no reply.
-    pub(in crate::primary) fn on_cleared(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
+    pub fn on_cleared(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
         if cx.host.caches(addr) && self.warming.unloaded.len() < 4 * MOST_OFFERED {
             self.warming.cleared.insert(addr);
             self.warming.unloaded.push(addr);

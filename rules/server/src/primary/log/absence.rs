@@ -6,21 +6,17 @@ use std::time::Duration;
 use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::{ServerId, Time};
 
+use super::Log;
 use crate::lane::host::Cx;
-use crate::primary::Primary;
 
 /// The most time between two reports of one server.
 const REPEAT: Duration = Duration::from_secs(10);
 
 /// When to report each server that should be following and is not.
-pub(in crate::primary) type Absences = BTreeMap<ServerId, Time>;
+pub(super) type Absences = BTreeMap<ServerId, Time>;
 
-impl Primary {
-    pub(in crate::primary) fn report_absence(
-        &mut self,
-        cx: &Cx<'_>,
-        entry: &ShardEntry,
-    ) -> Option<Change> {
+impl Log {
+    pub fn report_absence(&mut self, cx: &Cx<'_>, entry: &ShardEntry) -> Option<Change> {
         let follows =
             |id| self.followers.iter().any(|it| it.member.server == id && it.takes_writes());
         let missing = Vec::from_iter(entry.peers_of(cx.host.me.server).filter(|&id| !follows(id)));

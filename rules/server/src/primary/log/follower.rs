@@ -5,23 +5,20 @@
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::timing::HEARTBEAT;
 use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{PeerMessage, Record, ReportedRole, ToMirror, ToPrimary};
 use onecopy_wire::{Member, ServerId, ShardId, Time, Version};
 
+use super::resync::Resync;
+use super::{Log, Phase};
 use crate::health::Part;
 use crate::lane::host::Cx;
-use crate::primary::log::resync::Resync;
-use crate::primary::{Phase, Primary};
 use crate::replication::partner::ReportedRoles;
 
 /// How long after a failed resync the next may begin.
 const RESYNC_BACK_OFF: Duration = Duration::from_millis(500);
-/// While its link has a long queue, a newcomer may lack so many writes before writers are pushed back.
-const QUEUED_TRAIL: usize = 8;
 
-pub(in crate::primary) enum SyncState {
+pub(super) enum SyncState {
     Copying(Resync),
     /// It may be in the map, or never get there. Only a new membership tells.
     Proposed,
@@ -29,7 +26,7 @@ pub(in crate::primary) enum SyncState {
 }
 
 /// It is sent every write, unless it is only being relieved.
-pub(in crate::primary) struct Follower {
+pub(super) struct Follower {
     pub member: Member,
     pub sync_state: SyncState,
     /// It holds every write up to here.
@@ -85,7 +82,7 @@ impl Follower {
     }
 }
 
-impl Primary {
+impl Log {
     pub fn is_followed_by(&self, member: Member) -> bool {
         self.followers.iter().any(|follower| follower.member == member)
     }
@@ -96,12 +93,21 @@ impl Primary {
         proposed.any(|it| it.member.server == server)
     }
 
-    pub(in crate::primary) fn follower(&mut self, server: ServerId) -> Option<&mut Follower> {
+    pub fn is_alone(&self) -> bool {
+        self.followers.is_empty()
+    }
+
+    /// Whether a follower is on its way into the in-sync set.
+    pub fn has_newcomer(&self) -> bool {
+        self.followers.iter().any(|it| !it.is_in_sync())
+    }
+
+    pub(super) fn follower(&mut self, server: ServerId) -> Option<&mut Follower> {
         self.followers.iter_mut().find(|follower| follower.member.server == server)
     }
 
     /// Whether there is an in-sync mirror that seems well.
-    pub(in crate::primary) fn has_mirror(&self, cx: &Cx<'_>) -> bool {
+    pub fn has_mirror(&self, cx: &Cx<'_>) -> bool {
         self.followers.iter().any(|it| {
             it.is_in_sync()
                 && !it.has_diverged
@@ -110,12 +116,12 @@ impl Primary {
     }
 
     /// Whether a write would be only on a disk that does not give blocks back.
-    pub(in crate::primary) fn lacks_a_working_disk(&self, cx: &Cx<'_>) -> bool {
+    pub fn lacks_a_working_disk(&self, cx: &Cx<'_>) -> bool {
         cx.may_lose_writes() && !self.keeps_mirror(cx) && Guard::FailingDiskNeedsMirror.holds()
     }
 
     /// One that is being dropped may already be out of the map, and never store the next write.
-    pub(in crate::primary) fn keeps_mirror(&self, cx: &Cx<'_>) -> bool {
+    pub fn keeps_mirror(&self, cx: &Cx<'_>) -> bool {
         self.has_mirror(cx)
             && !self.followers.iter().any(|it| it.is_in_sync() && it.has_failed(cx, self.shard))
     }
@@ -130,9 +136,6 @@ impl Primary {
     pub fn on_entry(&mut self, cx: &mut Cx<'_>, old: &ShardEntry, entry: &ShardEntry) {
         self.may_relieve = true;
         self.partner = entry.partner_of(cx.host.me.server);
-        self.call_off_hand_over(cx);
-        self.check.on_entry(entry);
-        self.check_after = Version(self.log.next_version().0 - 1);
         self.followers.retain_mut(|follower| {
             let is_proposed = matches!(follower.sync_state, SyncState::Proposed);
             if is_proposed && entry.membership() == old.membership() {
@@ -144,41 +147,38 @@ impl Primary {
             entry.mirror == Some(follower.member)
         });
         self.extend_lease(cx);
-        self.on_floor(cx, entry);
-        self.commit_durable(cx);
+        self.on_floor(entry);
     }
 
-    pub fn on_link_changed(&mut self, cx: &mut Cx<'_>, peer: ServerId) {
-        self.check.repeat_batch();
-        match self.follower(peer) {
-            Some(follower) if follower.may_be_in_map() => follower.needs_resend = true,
-            Some(_) => self.give_up(cx, peer),
-            None => {}
+    /// Says whether it has dropped that follower.
+    pub fn on_link_changed(&mut self, cx: &mut Cx<'_>, peer: ServerId) -> bool {
+        let Some(follower) = self.follower(peer) else { return false };
+        follower.needs_resend = true;
+        let is_dropped = !follower.may_be_in_map();
+        if is_dropped {
+            self.give_up(cx, peer);
         }
+        is_dropped
     }
 
-    pub fn on_mirror_message(&mut self, cx: &mut Cx<'_>, sender: Member, message: ToPrimary) {
-        let Some(follower) = self.follower(sender.server) else { return };
+    /// Says whether the follower has stored more.
+    pub fn on_message(&mut self, cx: &mut Cx<'_>, from: ServerId, message: ToPrimary) -> bool {
+        let follower = self.follower(from).expect("only followers are heard");
         match message {
             ToPrimary::Durable(position) => {
                 follower.durable = follower.durable.max(position);
-                let is_copying = !follower.may_be_in_map();
-                self.commit_durable(cx);
-                if is_copying {
-                    self.advance_resyncs(cx);
-                }
+                return true;
             }
             ToPrimary::Diverged => (follower.has_diverged, cx.host.review_due) = (true, true),
             ToPrimary::Resend => (follower.needs_resend, cx.host.review_due) = (true, true),
-            ToPrimary::Compared(addr, version, sample, comparison) => {
-                self.on_compared(cx, (addr, version), sample, comparison);
-            }
             ToPrimary::Sync(attempt, reply) => self.on_sync_reply(cx, attempt, reply),
+            ToPrimary::Compared(..) => unreachable!("the scrub takes it"),
         }
+        false
     }
 
     /// Starts to resync each peer that is ready for it.
-    pub(in crate::primary) fn invite_followers(
+    pub fn invite_followers(
         &mut self,
         cx: &mut Cx<'_>,
         entry: &ShardEntry,
@@ -203,14 +203,17 @@ impl Primary {
         }
     }
 
-    /// Drops the followers that have failed, and says how the in-sync set should change.
-    pub(in crate::primary) fn review_followers(&mut self, cx: &mut Cx<'_>) -> Option<Change> {
-        while let Some(hopeless) = self.followers.iter().find(|it| {
+    /// Drops a failed follower that the map does not know of. Says whether there was one.
+    pub fn drop_failed_follower(&mut self, cx: &mut Cx<'_>) -> bool {
+        let failed = self.followers.iter().find(|it| {
             it.has_failed(cx, self.shard)
                 && (!it.may_be_in_map() || !Guard::DropMirrorInMap.holds())
-        }) {
-            self.give_up(cx, hopeless.member.server);
-        }
+        });
+        failed.map(|it| it.member.server).map(|server| self.give_up(cx, server)).is_some()
+    }
+
+    /// How the in-sync set should change.
+    pub fn propose_members(&self, cx: &Cx<'_>) -> Option<Change> {
         let in_map = || self.followers.iter().filter(|it| it.may_be_in_map());
         if in_map().all(|it| it.is_in_sync() && !it.has_failed(cx, self.shard)) {
             return None;
@@ -221,78 +224,51 @@ impl Primary {
         Some(Change::Members { primary: cx.host.me, mirror: best.map(|it| it.member), position })
     }
 
-    pub(in crate::primary) fn tell(
-        &self,
-        cx: &mut Cx<'_>,
-        follower: ServerId,
-        message: ToMirror<'_>,
-    ) {
-        cx.tell_partner(
-            self.shard,
-            follower,
-            &PeerMessage::ToMirror(self.shard, self.term, message),
-        );
+    pub fn tell(&self, cx: &mut Cx<'_>, follower: ServerId, message: ToMirror<'_>) {
+        let message = PeerMessage::ToMirror(self.shard, self.term, message);
+        cx.tell_partner(self.shard, follower, &message);
     }
 
-    pub(in crate::primary) fn append(&self, cx: &mut Cx<'_>, after: Version, record: Record<'_>) {
+    /// Tells each follower that takes writes.
+    pub fn tell_all(&self, cx: &mut Cx<'_>, message: &ToMirror<'_>) {
         for follower in self.followers.iter().filter(|it| it.takes_writes()) {
-            self.append_to(cx, follower, after, record.clone());
+            self.tell(cx, follower.member.server, message.clone());
         }
-    }
-
-    /// Whether some follower's link has more than it can soon carry, or its disk trails far behind.
-    /// A newcomer counts too, or steady writes could keep it out for ever.
-    pub(in crate::primary) fn is_backed_up(&self, cx: &Cx<'_>) -> bool {
-        let link = |it: &Follower| cx.host.partners.lanes.locate(it.member.server, self.shard);
-        let mut takers = self.followers.iter().filter(|it| it.takes_writes());
-        takers.any(|it| self.trails_far(cx, it) || cx.net.is_backed_up(link(it)))
-    }
-
-    /// No commit waits for a newcomer, so credit does not bound what is on its way there.
-    fn trails_far(&self, cx: &Cx<'_>, follower: &Follower) -> bool {
-        if follower.is_awaited() {
-            return false;
-        }
-        let (partners, to) = (&cx.host.partners, follower.member.server);
-        let limit = match partners.of(self.shard, to).health.queue() > HEARTBEAT {
-            true => QUEUED_TRAIL,
-            false => cx.host.pacer.trail(partners.lanes.locate(to, self.shard)),
-        };
-        self.log.count_after(follower.durable) >= limit
     }
 
     /// Repeats the unacknowledged records for each follower that may have missed some.
-    pub(in crate::primary) fn resend(&mut self, cx: &mut Cx<'_>) {
+    pub(super) fn resend(&mut self, cx: &mut Cx<'_>) {
         // The log forgets the writes that have committed without a newcomer.
         for it in self.followers.iter_mut().filter(|it| it.needs_resend && !it.may_be_in_map()) {
-            it.has_diverged |= !self.log.has_all_after(it.durable);
+            it.has_diverged |= !self.pending.has_all_after(it.durable);
         }
         for follower in self.followers.iter().filter(|it| it.needs_resend) {
             if matches!(self.phase, Phase::Marking(_)) {
-                self.append_to(cx, follower, self.inherited, self.mark());
+                self.tell(cx, follower.member.server, self.appending(self.inherited, self.mark()));
             }
-            for write in self.log.pending().filter(|it| it.version > follower.durable) {
-                self.append_to(cx, follower, write.after(), write.record());
+            for write in self.pending.iter().filter(|it| it.version > follower.durable) {
+                self.tell(
+                    cx,
+                    follower.member.server,
+                    self.appending(write.after(), write.record()),
+                );
             }
         }
         self.followers.iter_mut().for_each(|follower| follower.needs_resend = false);
     }
 
-    fn append_to(&self, cx: &mut Cx<'_>, follower: &Follower, after: Version, record: Record<'_>) {
-        let committed = self.committed().unwrap_or(Version::ZERO);
-        self.tell(cx, follower.member.server, ToMirror::Append { after, committed, record });
+    pub(super) fn appending<'a>(&self, after: Version, record: Record<'a>) -> ToMirror<'a> {
+        ToMirror::Append { after, committed: self.surely_committed().unwrap_or_default(), record }
     }
 
-    /// Drops a follower that the map does not know of, which takes no proposal.
     fn give_up(&mut self, cx: &mut Cx<'_>, server: ServerId) {
         self.may_relieve = true;
         self.dismiss_follower(cx, server);
     }
 
-    pub(in crate::primary) fn dismiss_follower(&mut self, cx: &mut Cx<'_>, server: ServerId) {
+    pub(super) fn dismiss_follower(&mut self, cx: &mut Cx<'_>, server: ServerId) {
         self.followers.retain(|follower| follower.member.server != server);
         self.next_resync = cx.now + RESYNC_BACK_OFF;
         self.extend_lease(cx);
-        self.commit_durable(cx);
     }
 }

@@ -8,31 +8,23 @@ use std::collections::VecDeque;
 use onecopy_protocol::versions;
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::WriteId;
-use onecopy_wire::session::Placement;
-use onecopy_wire::{Content, LogicalTime, Time, Version};
+use onecopy_wire::{BlockAddr, Content, Version};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::disk::{Intact, Ticket};
-use crate::sessions::Caller;
 
 /// Past this many, writers are pushed back.
 const MAX_PENDING: usize = 512;
 const _: () = assert!((MAX_PENDING as u64) < versions::LEAST_STEP);
 
-pub(in crate::primary) struct Pending {
+pub(crate) struct Pending {
+    pub addr: BlockAddr,
     pub version: Version,
-    pub id: WriteId,
-    /// Of the attempt that was ordered.
-    pub arrival: LogicalTime,
-    pub ticket: Ticket,
-    /// When all its disks were first found to have it.
-    pub stored: Option<Time>,
+    pub(super) id: WriteId,
+    pub(super) ticket: Ticket,
     /// Kept to be sent again or put in RAM.
-    pub block: Option<Intact>,
-    pub placement: Placement,
-    /// The latest attempt's request.
-    pub caller: Caller,
-    /// Conditional writes that lost to this one, and may be told so once it commits.
-    pub conflicts: Vec<Caller>,
+    pub(super) block: Option<Intact>,
 }
 
 impl Pending {
@@ -41,8 +33,8 @@ impl Pending {
     }
 
     pub fn record(&self) -> Record<'_> {
-        let Self { version, id, caller, .. } = *self;
-        Record::Write { addr: caller.addr, version, id, content: self.content() }
+        let Self { addr, version, id, .. } = *self;
+        Record::Write { addr, version, id, content: self.content() }
     }
 
     /// The position that it follows.
@@ -51,19 +43,22 @@ impl Pending {
     }
 }
 
-pub(in crate::primary) struct Log {
+#[derive(Default)]
+pub(super) struct Uncommitted {
     /// Every write up to here has committed.
     committed: Version,
     /// One for each later version, or `None` where that has committed too.
     entries: VecDeque<Option<Pending>>,
     pending: usize,
+    /// Their versions, in order.
+    by_block: FxHashMap<BlockAddr, SmallVec<[Version; 2]>>,
     /// Writes up to here were found durable, and have committed unless something else held them up.
     examined: Version,
 }
 
-impl Log {
+impl Uncommitted {
     pub fn after(committed: Version) -> Self {
-        Self { committed, entries: VecDeque::new(), pending: 0, examined: committed }
+        Self { committed, examined: committed, ..Self::default() }
     }
 
     pub fn committed(&self) -> Version {
@@ -84,7 +79,7 @@ impl Log {
 
     /// Whether no write after this one has committed.
     pub fn has_all_after(&self, version: Version) -> bool {
-        self.pending().filter(|it| it.version > version).count() == self.count_after(version)
+        self.iter().filter(|it| it.version > version).count() == self.count_after(version)
     }
 
     /// How many writes have been ordered after this one.
@@ -95,6 +90,7 @@ impl Log {
     pub fn push(&mut self, write: Pending) {
         assert_eq!(write.version, self.next_version(), "versions rise by one");
         assert!(!self.is_full(), "a full log takes no write");
+        self.by_block.entry(write.addr).or_default().push(write.version);
         self.entries.push_back(Some(write));
         self.pending += 1;
     }
@@ -103,19 +99,26 @@ impl Log {
         self.entries.get(self.index(version)?)?.as_ref()
     }
 
-    pub fn get_mut(&mut self, version: Version) -> Option<&mut Pending> {
-        self.entries.get_mut(self.index(version)?)?.as_mut()
+    /// The versions of a block's writes, in order.
+    pub fn of(&self, addr: BlockAddr) -> &[Version] {
+        self.by_block.get(&addr).map_or(&[], |versions| versions)
     }
 
-    /// Removes a write that commits.
-    pub fn take(&mut self, version: Version) -> Option<Pending> {
-        let write = self.entries.get_mut(self.index(version)?)?.take()?;
+    /// Removes the block's first write, which commits.
+    pub fn take_first(&mut self, addr: BlockAddr) -> Pending {
+        let versions = self.by_block.get_mut(&addr).expect("the block has a write");
+        let version = versions.remove(0);
+        if versions.is_empty() {
+            self.by_block.remove(&addr);
+        }
+        let write = self.index(version).and_then(|at| self.entries[at].take());
+        let write = write.filter(|it| it.addr == addr).expect("a write is listed under its block");
         self.pending -= 1;
         while self.entries.pop_front_if(|entry| entry.is_none()).is_some() {
             self.committed = self.committed.next();
         }
         assert_eq!(self.is_empty(), self.entries.is_empty(), "the count matches the log");
-        Some(write)
+        write
     }
 
     /// The first write that has not been examined.
@@ -131,16 +134,8 @@ impl Log {
         self.examined = self.committed;
     }
 
-    pub fn pending(&self) -> impl Iterator<Item = &Pending> {
+    pub fn iter(&self) -> impl Iterator<Item = &Pending> {
         self.entries.iter().flatten()
-    }
-
-    pub fn pending_mut(&mut self) -> impl Iterator<Item = &mut Pending> {
-        self.entries.iter_mut().flatten()
-    }
-
-    pub fn into_pending(self) -> impl Iterator<Item = Pending> {
-        self.entries.into_iter().flatten()
     }
 
     fn index(&self, version: Version) -> Option<usize> {

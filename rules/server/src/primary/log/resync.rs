@@ -17,12 +17,12 @@ use onecopy_wire::peer::{Record, SyncReply, ToMirror};
 use onecopy_wire::{BlockAddr, Content, Member, ServerId, Version};
 
 use self::comparison::{Comparison, Step};
+use super::follower::{Follower, SyncState};
+use super::pending::Pending;
+use super::{Log, Phase};
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
 use crate::pacer::Capped;
-use crate::primary::log::follower::{Follower, SyncState};
-use crate::primary::log::pending::Pending;
-use crate::primary::{Phase, Primary};
 use crate::repair::search::Bytes;
 
 /// An answer that a resync waits for.
@@ -34,7 +34,7 @@ enum Awaited {
 }
 
 #[derive(Default)]
-pub(in crate::primary) struct Resync {
+pub(super) struct Resync {
     attempt: u64,
     pub is_relief: bool,
     /// The last write that the newcomer may have stored over another version than the primary did.
@@ -49,7 +49,7 @@ pub(in crate::primary) struct Resync {
     progress: ResyncProgress,
 }
 
-impl Primary {
+impl Log {
     pub fn resync_progress(&self) -> Option<ResyncProgress> {
         let resync = self.resyncs().next()?;
         let (regions_done, regions) = resync.comparison.progress();
@@ -82,12 +82,7 @@ impl Primary {
         })
     }
 
-    pub(in crate::primary) fn begin_resync(
-        &mut self,
-        cx: &mut Cx<'_>,
-        entry: &ShardEntry,
-        newcomer: Member,
-    ) {
+    pub(super) fn begin_resync(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, newcomer: Member) {
         assert!(self.phase == Phase::Open, "only an open term resyncs");
         assert!(self.follower(newcomer.server).is_none(), "a server follows once");
         let state = cx.disk.state(self.shard);
@@ -111,16 +106,11 @@ impl Primary {
         self.followers.push(Follower::new(newcomer, position, SyncState::Copying(resync)));
         self.tell(cx, to, ToMirror::SyncBegin { entry: *entry, attempt, position, receipts });
         for write in self.last_pending().take(in_flight as usize) {
-            self.send_copy(cx, to, write.caller.addr, write.version, write.content());
+            self.send_copy(cx, to, write.addr, write.version, write.content());
         }
     }
 
-    pub(in crate::primary) fn on_sync_reply(
-        &mut self,
-        cx: &mut Cx<'_>,
-        attempt: u64,
-        reply: SyncReply,
-    ) {
+    pub(super) fn on_sync_reply(&mut self, cx: &mut Cx<'_>, attempt: u64, reply: SyncReply) {
         let shard = self.shard;
         let Some(resync) = self.resync(attempt).filter(|it| it.expects(&reply)) else { return };
         let to = resync.progress.server;
@@ -143,7 +133,7 @@ impl Primary {
                 let is_compared = resync.comparison.next_step() == Step::End;
                 assert!(is_compared && !resync.is_relief, "a mirror lacks no block");
                 if !self.needs_lease() {
-                    self.vouched = cx.host.nodes.revision();
+                    self.lease.vouched = cx.host.nodes.revision();
                 }
                 // From now its lease is extended only with the newcomer's consent.
                 self.follower(to).expect("it is copying").sync_state = SyncState::Proposed;
@@ -157,7 +147,7 @@ impl Primary {
         self.resyncs().map(|resync| resync.attempt).collect()
     }
 
-    pub(in crate::primary) fn advance_resyncs(&mut self, cx: &mut Cx<'_>) {
+    pub fn advance_resyncs(&mut self, cx: &mut Cx<'_>) {
         self.attempts().into_iter().for_each(|attempt| self.advance_resync(cx, attempt));
     }
 
@@ -215,7 +205,7 @@ impl Primary {
     /// The newcomer has published every write before this message, so this side counts them too.
     fn ask_for_digests(&mut self, cx: &mut Cx<'_>, attempt: u64) {
         let (shard, mut digests) = (self.shard, cx.disk.digests(self.shard));
-        for (addr, version) in self.last_pending().map(|it| (it.caller.addr, it.version)) {
+        for (addr, version) in self.last_pending().map(|it| (it.addr, it.version)) {
             digests[addr.region()] ^=
                 addr.digest(cx.disk.version(shard, addr)) ^ addr.digest(version);
         }
@@ -232,9 +222,8 @@ impl Primary {
 
     /// Each block's last write that is yet to be published.
     fn last_pending(&self) -> impl Iterator<Item = &Pending> {
-        let is_last =
-            |it: &&Pending| self.transits.writes(it.caller.addr).last() == Some(&it.version);
-        self.log.pending().filter(is_last)
+        let is_last = |it: &&Pending| self.pending.of(it.addr).last() == Some(&it.version);
+        self.pending.iter().filter(is_last)
     }
 
     /// Makes commits wait for a newcomer that has every copy, and tells it once it lacks no write.
@@ -242,7 +231,7 @@ impl Primary {
         if cx.host.partners.of(self.shard, to).health.is_on_trial(cx.now) {
             return;
         }
-        let (committed, position) = (self.log.committed(), cx.disk.state(self.shard).position);
+        let (committed, position) = (self.pending.committed(), cx.disk.state(self.shard).position);
         let Some(Follower { sync_state: SyncState::Copying(resync), durable, .. }) =
             self.follower(to)
         else {

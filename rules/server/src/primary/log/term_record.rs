@@ -5,13 +5,13 @@
 
 use onecopy_protocol::guard::Guard;
 
+use super::Log;
 use crate::disk::{ShardState, Ticket};
 use crate::lane::host::Cx;
-use crate::primary::Primary;
 
 /// The term's first record on the primary's own disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(in crate::primary) enum TermRecord {
+pub(super) enum TermRecord {
     Due,
     Staged(Ticket),
     Durable,
@@ -25,10 +25,10 @@ impl TermRecord {
     }
 }
 
-impl Primary {
+impl Log {
     /// For a primary whose mark must wait for the fence. The position stays, so that a disk which
     /// turns out to lack a write does not pass the floor.
-    pub(in crate::primary) fn store_term(&mut self, cx: &mut Cx<'_>) {
+    pub(super) fn store_term(&mut self, cx: &mut Cx<'_>) {
         if self.term_record == TermRecord::Due {
             let mut state = ShardState { term: self.term, ..cx.disk.state(self.shard).clone() };
             // The mark would add this only as the first record of its term.
@@ -38,7 +38,7 @@ impl Primary {
         }
     }
 
-    pub(in crate::primary) fn has_stored_term(&self) -> bool {
+    pub fn has_stored_term(&self) -> bool {
         self.term_record == TermRecord::Durable || !Guard::TermStoredFirst.holds()
     }
 
@@ -48,6 +48,5 @@ impl Primary {
             self.term_record = TermRecord::Durable;
             cx.resume(self.shard);
         }
-        self.commit_durable(cx);
     }
 }

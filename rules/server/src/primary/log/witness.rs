@@ -10,13 +10,13 @@ use onecopy_wire::Version;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::ToMirror;
 
+use super::{Log, Phase};
 use crate::lane::host::Cx;
-use crate::primary::{Phase, Primary};
 use crate::repair::search::Wanted;
 use crate::repair::torn::Unmirrored;
 use crate::replication::fence::NodeReports;
 
-pub(in crate::primary) struct Witnessing {
+pub(super) struct Witnessing {
     /// Every disk that takes the shard's writes holds this. A position past it could lock one out.
     stored: Version,
     /// The highest position in a note that a majority has answered.
@@ -37,13 +37,13 @@ impl Witnessing {
     }
 }
 
-impl Primary {
-    pub(in crate::primary) fn is_witnessed(&self, version: Version) -> bool {
+impl Log {
+    pub(super) fn is_witnessed(&self, version: Version) -> bool {
         version <= self.witnessing.witnessed && !self.witnessing.awaits_merge
             || !Guard::CommitIsWitnessed.holds()
     }
 
-    pub(in crate::primary) fn note_stored(&mut self, cx: &mut Cx<'_>, position: Version) {
+    pub(super) fn note_stored(&mut self, cx: &mut Cx<'_>, position: Version) {
         assert!(self.witnessing.floor.is_some(), "a term stores nothing before it has its floor");
         if position > self.witnessing.stored && Guard::CommitIsWitnessed.holds() {
             self.witnessing.stored = position;
@@ -72,24 +72,20 @@ impl Primary {
             self.check_inheritance(floor);
         } else if self.witnessing.witnessed < position && position <= self.witnessing.stored {
             self.witnessing.witnessed = position;
-            self.commit_durable(cx);
         } else {
             return false;
         }
         true
     }
 
-    /// The map's floor may have risen.
-    pub fn on_floor(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
+    /// The map's floor may have risen. Says whether that has ended a merge.
+    pub fn on_floor(&mut self, entry: &ShardEntry) -> bool {
         self.check_not_set_back(entry.floor);
-        if self.witnessing.awaits_merge && !entry.awaits_merge {
-            self.witnessing.awaits_merge = false;
-            self.commit_durable(cx);
-        }
+        !entry.awaits_merge && std::mem::take(&mut self.witnessing.awaits_merge)
     }
 
     /// Says whether the term has its floor, and has undone the torn writes past that.
-    pub(in crate::primary) fn settle_inheritance(
+    pub(super) fn settle_inheritance(
         &mut self,
         cx: &mut Cx<'_>,
         entry: &ShardEntry,
@@ -109,7 +105,7 @@ impl Primary {
 
     /// A mirror may come to lead with no word on its position. Only one whose machine was set back
     /// together with its memory can be behind the `floor` that the earlier terms left.
-    pub(in crate::primary) fn check_inheritance(&mut self, floor: Version) {
+    pub(super) fn check_inheritance(&mut self, floor: Version) {
         if self.inherited < floor && Guard::BehindDiskRefuses.holds() {
             self.phase = Phase::Behind(floor);
         }
@@ -142,7 +138,7 @@ impl Primary {
         self.phase = Phase::Behind(match self.phase {
             Phase::Fenced if seen > self.inherited => seen,
             Phase::Fenced | Phase::Marking(_) | Phase::Open => {
-                Version(self.log.next_version().0.saturating_add(versions::LEAST_STEP))
+                Version(self.pending.next_version().0.saturating_add(versions::LEAST_STEP))
             }
             Phase::Behind(floor) => floor.max(seen),
         });
@@ -157,6 +153,6 @@ impl Primary {
     }
 
     fn unordered(&self) -> Range<Version> {
-        self.log.next_version()..versions::past_loss(self.log.committed())
+        self.pending.next_version()..versions::past_loss(self.pending.committed())
     }
 }

@@ -6,11 +6,11 @@
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
-use onecopy_wire::Time;
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::former::Former;
 use onecopy_wire::inspect::{Damage, Task};
 use onecopy_wire::map::{Change, ShardEntry};
+use onecopy_wire::{Time, Version};
 
 use crate::lane::host::Cx;
 use crate::pacer::Capped;
@@ -47,6 +47,9 @@ struct Batch {
 pub(in crate::primary) struct Check {
     /// Whom it is for.
     former: Former,
+    /// The last write from before this revision. A former holder may have its only good copy, and a
+    /// check reads only what has committed.
+    after: Version,
     pass: Option<Pass>,
     batches: u32,
     /// When the pass for the former holders ended.
@@ -61,17 +64,15 @@ pub(in crate::primary) struct Check {
 }
 
 impl Check {
-    pub fn new(entry: &ShardEntry) -> Self {
-        let mut check = Self::default();
-        check.on_entry(entry);
-        check
+    pub fn new(entry: &ShardEntry, last_write: Version) -> Self {
+        Self { former: entry.former, after: last_write, ..Self::default() }
     }
 
-    pub fn on_entry(&mut self, entry: &ShardEntry) {
+    pub fn on_entry(&mut self, entry: &ShardEntry, last_write: Version) {
         if std::mem::replace(&mut self.former, entry.former).servers != entry.former.servers {
             (self.pass, self.finished) = (None, None);
         }
-        (self.mirrored, self.next_pass) = (None, Time::ZERO);
+        (self.after, self.mirrored, self.next_pass) = (last_write, None, Time::ZERO);
         self.repeat_batch();
     }
 
@@ -106,7 +107,7 @@ impl Primary {
 
     /// Call it at each tick. It begins a pass if one is due.
     pub fn regions_to_check(&mut self, cx: &Cx<'_>) -> usize {
-        let has_mirror = self.has_mirror(cx);
+        let has_mirror = self.log.has_mirror(cx);
         if self.may_check(cx, has_mirror) {
             self.begin_pass(cx, has_mirror);
         }
@@ -115,14 +116,14 @@ impl Primary {
 
     /// A resync comes first, and a mirror that seems unwell is about to answer or be dropped.
     fn may_check(&self, cx: &Cx<'_>, has_mirror: bool) -> bool {
-        self.followers.iter().all(|it| it.is_in_sync() && has_mirror)
-            && self.may_cache(cx.now)
-            && self.log.committed() >= self.check_after
+        (self.log.is_alone() || has_mirror && !self.log.has_newcomer())
+            && self.log.may_cache(cx.now)
+            && self.log.committed() >= self.check.after
     }
 
     /// A turn, with one batch. Says whether it wants another at once.
     pub fn check(&mut self, cx: &mut Cx<'_>, room: usize) -> bool {
-        let has_mirror = self.has_mirror(cx);
+        let has_mirror = self.log.has_mirror(cx);
         let may_check = self.may_check(cx, has_mirror);
         let Some(pass) = self.check.pass.as_mut().filter(|_| may_check) else { return false };
         if pass.batch.as_ref().is_some_and(|batch| cx.now - batch.began <= BATCH_TIMEOUT) {
@@ -148,7 +149,7 @@ impl Primary {
         batch.unanswered -= 1;
         if batch.unanswered == 0 {
             let end = batch.end;
-            self.check.finish_batch(cx.now, end, self.has_mirror(cx));
+            self.check.finish_batch(cx.now, end, self.log.has_mirror(cx));
             cx.host.pacer.enlist(Task::Check, self.shard);
         }
     }
@@ -157,15 +158,15 @@ impl Primary {
     pub(in crate::primary) fn report_check(&mut self, cx: &Cx<'_>) -> Option<Change> {
         let Check { former, finished, mirrored, next_report, .. } = self.check;
         // A new revision would end a resync or a hand-over.
-        let is_calm = self.followers.iter().all(|it| it.is_in_sync()) && self.hand_over.is_idle();
+        let is_calm = !self.log.has_newcomer() && self.hand_over.is_idle();
         if former.is_empty() || self.check.is_awaited() || !is_calm || cx.now < next_report {
             return None;
         }
         let own = cx.disk.damage(self.shard);
-        let mirrored = if self.followers.is_empty() { own } else { mirrored? };
+        let mirrored = if self.log.is_alone() { own } else { mirrored? };
         let may_hide_damage = cx.may_need_other_copies()
-            || !self.followers.is_empty()
-                && cx.host.partners.of(self.shard, self.partner).may_hide_damage;
+            || !self.log.is_alone()
+                && cx.host.partners.of(self.shard, self.log.partner()).may_hide_damage;
         // A former holder's copy may be the only one that can second an unconfirmed block.
         let is_confirmed = own.unconfirmed + mirrored.unconfirmed == 0;
         let is_whole = own.damaged + mirrored.damaged == 0

@@ -2,7 +2,6 @@
 
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::peer::{Comparison, Sample, ToMirror};
-use onecopy_wire::session::Demand;
 use onecopy_wire::{BlockAddr, Version};
 
 use crate::disk::{Flaw, Stored};
@@ -15,21 +14,22 @@ impl Primary {
     pub(in crate::primary) fn scrub_blocks(&self, cx: &mut Cx<'_>, blocks: &[Stored], batch: u32) {
         for &Stored { addr, version, .. } in blocks {
             let purpose = Purpose::Scrub(Some(batch));
-            cx.load(self.shard, Load { addr, version, term: self.term, purpose });
+            cx.load(self.shard, Load { addr, version, term: self.log.term(), purpose });
         }
     }
 
     pub fn on_scrubbed(&mut self, cx: &mut Cx<'_>, batch: Option<u32>, load: Load, it: Bytes<'_>) {
         let Load { addr, version, .. } = load;
         cx.host.counters.scrubbed += 1;
-        let may_compare =
-            self.may_cache(cx.now) && self.has_mirror(cx) && self.is_current(cx, addr, version);
+        let may_compare = self.log.may_cache(cx.now)
+            && self.log.has_mirror(cx)
+            && self.log.is_current(cx, addr, version);
         let Some(content) = it.ok().flatten().filter(|_| may_compare) else {
             return self.note_checked(cx, batch);
         };
         let is_confirmed = !cx.disk.condition(self.shard, addr).is_unconfirmed;
         let sample = Sample { checksum: content.checksum, is_confirmed, batch };
-        self.tell(cx, self.partner, ToMirror::Scrub(addr, version, sample));
+        self.log.tell(cx, self.log.partner(), ToMirror::Scrub(addr, version, sample));
     }
 
     pub(in crate::primary) fn on_compared(
@@ -43,17 +43,13 @@ impl Primary {
         // With a flaw, the bytes that were compared may have been the mirror's own.
         if condition.is_unconfirmed
             && condition.flaw.is_none()
-            && self.is_current(cx, addr, version)
+            && self.log.is_current(cx, addr, version)
         {
             match comparison {
                 Comparison::Same => cx.disk.confirm(self.shard, addr, sample.checksum),
                 Comparison::Differs => {
                     cx.dispute(self.shard, addr);
-                    // A cached copy came from those bytes.
-                    if let Some((slot, _)) = cx.host.ram.find(addr) {
-                        cx.host.ram.remove(cx.net, slot);
-                    }
-                    self.recall(cx, addr, Demand::Drop);
+                    self.directory.distrust(cx, addr);
                 }
                 // Another holder may vouch for it, and the search for damaged blocks asks them all.
                 Comparison::Unknown if Guard::LoneCrcIsAskedAgain.holds() => {

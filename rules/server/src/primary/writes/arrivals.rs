@@ -32,7 +32,7 @@ impl Latest {
 }
 
 #[derive(Default)]
-pub(in crate::primary) struct Arrivals {
+pub(super) struct Arrivals {
     /// When the term opened. Until then, the primary before may have taken writes and settles.
     opened: LogicalTime,
     settles: Latest,

@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::places;
 use onecopy_wire::sequence::LONGEST_TURN;
-use onecopy_wire::session::{Action, Demand, Reply, Request, ToNode, Write};
+use onecopy_wire::session::{Action, Reply, Request, ToNode, Write};
 use onecopy_wire::{Block, BlockAddr, Bytes, Checksum, Content, LogicalTime, Time};
 
 use crate::ConnId;
@@ -69,7 +69,7 @@ impl HeldWrite {
 
 /// The writes that have no version yet, in the order of their arrival.
 #[derive(Default)]
-pub(in crate::primary) struct HeldWrites(VecDeque<HeldWrite>);
+pub(super) struct HeldWrites(VecDeque<HeldWrite>);
 
 impl HeldWrites {
     /// Whether the block has one that is not in line.
@@ -112,7 +112,7 @@ impl HeldWrites {
 impl Primary {
     /// Takes in a write that has not been ordered before. Gives its arrival if it may be ordered at
     /// once, and otherwise sees to its reply.
-    pub(in crate::primary) fn screen_write(
+    pub(super) fn screen_write(
         &mut self,
         cx: &mut Cx<'_>,
         caller: Caller,
@@ -120,20 +120,20 @@ impl Primary {
         write: Write<'_>,
     ) -> Option<LogicalTime> {
         let Caller { sender, addr, .. } = caller;
-        let is_behind = self.held.has(addr) && Guard::HeldWriteKeepsPlace.holds();
+        let is_behind = self.writes.held.has(addr) && Guard::HeldWriteKeepsPlace.holds();
         let arrival = cx.host.nodes.advance_time();
         // A conflict changes nothing, so it is not late and overtakes nobody.
         if !is_behind && self.fails_condition(cx, addr, write.if_version) {
             return Some(arrival);
         }
-        let mut rival = self.arrivals.last_rival(sender.conn, addr);
+        let mut rival = self.writes.arrivals.last_rival(sender.conn, addr);
         if Guard::ChallengeAfterConnect.holds() {
             rival = rival.max(cx.host.nodes.last_hello_besides(sender.node));
         }
         // It was sent after the welcome, whatever else its node had heard.
         let is_suspect = rival > write.heard.max(sender.connected);
         if write.content.is_some() || Guard::DiscardIsRival.holds() {
-            self.arrivals.note_write(arrival, sender.conn, addr);
+            self.writes.arrivals.note_write(arrival, sender.conn, addr);
         }
         if !is_suspect && !is_behind {
             return Some(arrival);
@@ -144,14 +144,14 @@ impl Primary {
                 held.challenge(cx);
             }
             if write.if_version.is_none() {
-                primary.recall(cx, addr, Demand::Drop);
+                primary.directory.expect_write(cx, addr);
             }
         });
         None
     }
 
     /// Takes in a write of a block whose turn is another node's.
-    pub(in crate::primary) fn put_in_line(
+    pub(super) fn put_in_line(
         &mut self,
         cx: &mut Cx<'_>,
         caller: Caller,
@@ -172,8 +172,9 @@ impl Primary {
         begin: impl FnOnce(&mut Self, &mut Cx<'_>, &mut HeldWrite),
     ) {
         let conn = caller.sender.conn;
-        let (credential, is_full) = (cx.net.credential_of(conn), self.held.0.len() >= MAX_HELD);
-        let displaced = is_full.then(|| self.held.gives_way(credential, conn)).flatten();
+        let (credential, is_full) =
+            (cx.net.credential_of(conn), self.writes.held.0.len() >= MAX_HELD);
+        let displaced = is_full.then(|| self.writes.held.gives_way(credential, conn)).flatten();
         if is_full && displaced.is_none() {
             return cx.turn_away(caller, Reply::Busy);
         }
@@ -188,7 +189,7 @@ impl Primary {
             standing: Standing::InLine,
         };
         begin(self, cx, &mut held);
-        self.held.0.push_back(held);
+        self.writes.held.0.push_back(held);
         // Only now, as this write may be the next of its block.
         if let Some(displaced) = displaced {
             self.drop_held(cx, |held| held.arrival == displaced);
@@ -196,10 +197,10 @@ impl Primary {
     }
 
     /// Challenges all the writes in a block's line at once, so that they cost it one round trip.
-    pub(in crate::primary) fn call_writes_in_line(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
-        for held in self.held.0.iter_mut().filter(|held| held.is_in_line(addr)) {
+    pub(super) fn call_writes_in_line(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
+        for held in self.writes.held.0.iter_mut().filter(|held| held.is_in_line(addr)) {
             (held.arrival, held.standing) = (cx.host.nodes.advance_time(), Standing::Wanted);
-            self.arrivals.note_write(held.arrival, held.caller.sender.conn, addr);
+            self.writes.arrivals.note_write(held.arrival, held.caller.sender.conn, addr);
             if Guard::ChallengeAfterLine.holds() {
                 held.challenge(cx);
             }
@@ -208,17 +209,17 @@ impl Primary {
     }
 
     /// A write whose condition has failed has nothing more to wait for, nor have those that follow it.
-    pub(in crate::primary) fn answer_losers_in_line(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
-        while let Some(at) = self.held.0.iter().position(|held| {
+    pub(super) fn answer_losers_in_line(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
+        while let Some(at) = self.writes.held.0.iter().position(|held| {
             held.is_in_line(addr) && self.fails_condition(cx, addr, held.write().if_version)
         }) {
-            let conn = self.held.0[at].caller.sender.conn;
+            let conn = self.writes.held.0[at].caller.sender.conn;
             self.admit_held(cx, at);
             let follows = |held: &HeldWrite| held.is_in_line(addr) && held.is_of(conn, addr);
-            for held in self.held.0.iter().filter(|held| follows(held)) {
+            for held in self.writes.held.0.iter().filter(|held| follows(held)) {
                 cx.reply(held.caller, None, Reply::Again);
             }
-            self.held.0.retain(|held| !follows(held));
+            self.writes.held.0.retain(|held| !follows(held));
         }
     }
 
@@ -239,7 +240,8 @@ impl Primary {
         if !is_wanted {
             return self.drop_held(cx, is_named);
         }
-        self.held
+        self.writes
+            .held
             .0
             .iter_mut()
             .filter(|it| is_named(it))
@@ -255,7 +257,7 @@ impl Primary {
     }
 
     /// So a node that is frozen or cut off delays others no longer than with a turn.
-    pub(in crate::primary) fn expire_challenges(&mut self, cx: &mut Cx<'_>) {
+    pub(super) fn expire_challenges(&mut self, cx: &mut Cx<'_>) {
         let now = cx.now;
         self.drop_held(
             cx,
@@ -264,9 +266,9 @@ impl Primary {
     }
 
     fn drop_held(&mut self, cx: &mut Cx<'_>, chosen: impl Fn(&HeldWrite) -> bool) {
-        let dropped = self.held.0.iter().filter(|held| chosen(held));
+        let dropped = self.writes.held.0.iter().filter(|held| chosen(held));
         let dropped: Vec<_> = dropped.map(|held| held.caller).collect();
-        self.held.0.retain(|held| !chosen(held));
+        self.writes.held.0.retain(|held| !chosen(held));
         for caller in dropped {
             cx.host.counters.dropped_writes += 1;
             cx.turn_away(caller, Reply::Busy);
@@ -276,8 +278,8 @@ impl Primary {
 
     /// Orders the block's held writes, as far as they are wanted.
     fn release_held(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
-        while let Some(at) = self.held.first_of(addr)
-            && self.held.0[at].standing == Standing::Wanted
+        while let Some(at) = self.writes.held.first_of(addr)
+            && self.writes.held.0[at].standing == Standing::Wanted
         {
             self.admit_held(cx, at);
         }
@@ -285,7 +287,7 @@ impl Primary {
     }
 
     fn admit_held(&mut self, cx: &mut Cx<'_>, at: usize) {
-        let held = self.held.0.remove(at).expect("it was just found");
+        let held = self.writes.held.0.remove(at).expect("it was just found");
         let content = held.block.as_ref().map(|it| Content { checksum: it.0, bytes: Bytes(&it.1) });
         let action = Action::Write(held.write().with_content(content));
         // The lease, the volume or its attachment may have changed meanwhile.

@@ -1,10 +1,86 @@
-//! Which write is ordered next, and which must wait or be dropped.
+//! Nodes' writes: which is ordered next, which must wait or be dropped, and who is told of a commit.
+//!
+//! - A write is ordered once, however often it is sent.
+//! - One that may be late is ordered only after its sender has said that it still wants it.
+//! - A node's writes of a block are ordered as it sent them.
+//!
+//! Its state is [`Writes`]. It uses the log and the directory only through their interfaces.
 
-pub(super) mod arrivals;
-pub(super) mod challenges;
-pub(super) mod ordering;
-pub(super) mod predecessors;
-pub(super) mod retries;
+mod arrivals;
+mod challenges;
+mod ordering;
+mod predecessors;
+mod retries;
 mod room;
-pub(super) mod settles;
-pub(super) mod turns;
+mod settles;
+mod turns;
+mod writers;
+
+use onecopy_wire::{BlockAddr, LogicalTime, Time, Version};
+
+use self::arrivals::Arrivals;
+use self::challenges::HeldWrites;
+use self::retries::Ages;
+use self::settles::Settles;
+use self::turns::Turns;
+use self::writers::Writers;
+use crate::lane::host::Cx;
+use crate::primary::Primary;
+use crate::sessions::Caller;
+
+#[derive(Default)]
+pub(super) struct Writes {
+    arrivals: Arrivals,
+    held: HeldWrites,
+    turns: Turns,
+    settles: Settles,
+    ages: Ages,
+    writers: Writers,
+}
+
+impl Writes {
+    pub fn new(old_receipts: Version, inherited: Version, now: Time) -> Self {
+        Self { ages: Ages::new(old_receipts, inherited, now), ..Self::default() }
+    }
+
+    pub fn old_receipts(&self) -> Version {
+        self.ages.old
+    }
+
+    pub fn note_opening(&mut self, time: LogicalTime) {
+        self.arrivals.note_opening(time);
+    }
+
+    /// Whether a write of the block has arrived, and has no version yet.
+    pub fn holds(&self, addr: BlockAddr) -> bool {
+        self.held.has(addr)
+    }
+
+    /// Those that wait for a block's turn.
+    pub fn in_line(&self) -> impl Iterator<Item = Caller> {
+        self.turns.callers()
+    }
+
+    /// All that wait for an answer.
+    pub fn callers(&self) -> impl Iterator<Item = Caller> {
+        let ordered =
+            self.writers.iter().flat_map(|it| [&it.caller].into_iter().chain(&it.conflicts));
+        self.in_line()
+            .chain(self.held.callers())
+            .chain(self.settles.callers())
+            .chain(ordered.copied())
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.turns.is_empty() && self.callers().next().is_none()
+    }
+}
+
+impl Primary {
+    pub(super) fn tick_writes(&mut self, cx: &mut Cx<'_>) {
+        self.expire_challenges(cx);
+        self.expire_turns(cx);
+        self.note_ended_writes(cx);
+        self.age_receipts(cx);
+    }
+}

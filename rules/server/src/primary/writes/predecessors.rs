@@ -6,12 +6,12 @@ use onecopy_wire::sequence::{MAX_PIPELINED, Predecessor, WriteKind};
 use onecopy_wire::session::{Reply, Write};
 
 use crate::lane::host::Cx;
-use crate::primary::{Phase, Primary};
+use crate::primary::Primary;
 use crate::sessions::Caller;
 
 impl Primary {
     /// The write with its condition spelled out, unless its predecessor has not been ordered.
-    pub(in crate::primary) fn after_predecessor<'a>(
+    pub(super) fn after_predecessor<'a>(
         &self,
         cx: &Cx<'_>,
         caller: Caller,
@@ -39,8 +39,8 @@ impl Primary {
         caller: Caller,
         follows: Option<Predecessor>,
     ) {
-        self.turns.note_use(cx.now, caller);
-        if self.phase != Phase::Open || self.awaits_old_write(caller) {
+        self.writes.turns.note_use(cx.now, caller);
+        if !self.log.is_open() || self.awaits_old_write(caller) {
             cx.turn_away(caller, Reply::Busy);
         } else if follows.is_some_and(|it| self.version_of(cx, caller, it).is_none()) {
             cx.reply(caller, None, Reply::Again);
@@ -50,9 +50,9 @@ impl Primary {
     }
 
     /// Answers with the block's last ordered version, once that has committed.
-    pub(in crate::primary) fn tell_last_version(&mut self, cx: &mut Cx<'_>, caller: Caller) {
-        let last = self.last_version(cx, caller.addr);
-        let Some(winner) = self.log.get_mut(last) else {
+    pub(super) fn tell_last_version(&mut self, cx: &mut Cx<'_>, caller: Caller) {
+        let last = self.log.last_version(cx, caller.addr);
+        let Some(winner) = self.writes.writers.get_mut(last) else {
             return cx.reply(caller, None, Reply::Conflict(last));
         };
         winner.conflicts.retain(|other| cx.host.nodes.is_open(other.sender.conn));

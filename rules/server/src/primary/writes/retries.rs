@@ -11,7 +11,7 @@ use onecopy_wire::{NodeId, ShardId, Time, Version};
 
 use crate::ConnId;
 use crate::lane::host::Cx;
-use crate::primary::{Phase, Primary};
+use crate::primary::Primary;
 
 /// A writer's receipts are kept for at least this long after its last write has committed.
 const KEPT_FOR: Duration = Duration::from_secs(5);
@@ -20,7 +20,8 @@ const MANY_WRITERS: usize = 4096;
 const FEW_WRITERS: usize = 16;
 
 /// Tells old writes from recent ones.
-pub(in crate::primary) struct Ages {
+#[derive(Default)]
+pub(super) struct Ages {
     /// No write up to this one is recent. The mirror is told, and goes on from it if it comes to lead.
     pub old: Version,
     /// What becomes old next, and when it was the last.
@@ -35,8 +36,7 @@ pub(in crate::primary) struct Ages {
 
 impl Ages {
     pub fn new(old: Version, position: Version, now: Time) -> Self {
-        let (newcomers, departed) = Default::default();
-        Self { old, next: (position, now), retries_due: now + LEASE, newcomers, departed }
+        Self { old, next: (position, now), retries_due: now + LEASE, ..Self::default() }
     }
 
     fn advance(&mut self, committed: Version, now: Time) {
@@ -73,47 +73,40 @@ impl Ages {
 }
 
 impl Primary {
-    pub(in crate::primary) fn age_receipts(&mut self, cx: &mut Cx<'_>) {
-        if self.phase == Phase::Open {
-            self.ages.advance(self.log.committed(), cx.now);
+    pub(super) fn age_receipts(&mut self, cx: &mut Cx<'_>) {
+        if self.log.is_open() {
+            self.writes.ages.advance(self.log.committed(), cx.now);
             self.drop_departed(cx);
         }
     }
 
     pub fn on_goodbye(&mut self, cx: &Cx<'_>, node: NodeId) {
         let (writers, _) = cx.disk.state(self.shard).receipts.parts();
-        if self.ages.departed.len() >= 2 * Receipts::MAX_WRITERS {
-            self.ages.departed.retain(|it| writers.contains_key(it));
+        if self.writes.ages.departed.len() >= 2 * Receipts::MAX_WRITERS {
+            self.writes.ages.departed.retain(|it| writers.contains_key(it));
         }
-        self.ages.departed.extend(writers.contains_key(&node).then_some(node));
+        self.writes.ages.departed.extend(writers.contains_key(&node).then_some(node));
     }
 
     /// Ask last, as a new writer is counted.
-    pub(in crate::primary) fn takes_receipt(
-        &mut self,
-        cx: &Cx<'_>,
-        id: WriteId,
-        conn: ConnId,
-    ) -> bool {
+    pub(super) fn takes_receipt(&mut self, cx: &Cx<'_>, id: WriteId, conn: ConnId) -> bool {
         let receipts = &cx.disk.state(self.shard).receipts;
-        receipts.has_room_for(id, self.ages.old_at(cx.now))
+        receipts.has_room_for(id, self.writes.ages.old_at(cx.now))
             && (receipts.parts().0.contains_key(&id.node)
-                || self.ages.admit_newcomer(receipts, cx.net.credential_of(conn), cx.now))
+                || self.writes.ages.admit_newcomer(receipts, cx.net.credential_of(conn), cx.now))
             || !Guard::WritesFitReceipts.holds()
     }
 
     /// That stores the whole table again, so it waits until it frees much.
     fn drop_departed(&mut self, cx: &mut Cx<'_>) {
         let receipts = &cx.disk.state(self.shard).receipts;
-        let left = self.ages.departed.iter().filter_map(|it| receipts.parts().0.get(it));
+        let left = self.writes.ages.departed.iter().filter_map(|it| receipts.parts().0.get(it));
         if receipts.count() >= Receipts::CROWDED / 2
             && left.map(|it| it.unconfirmed.len()).sum::<usize>() >= Receipts::CROWDED / 8
         {
-            let nodes = Vec::from_iter(std::mem::take(&mut self.ages.departed));
+            let nodes = Vec::from_iter(std::mem::take(&mut self.writes.ages.departed));
             cx.drop_receipts(self.shard, &nodes);
-            for follower in self.followers.iter().filter(|it| it.takes_writes()) {
-                self.tell(cx, follower.member.server, ToMirror::Departed(nodes.clone()));
-            }
+            self.log.tell_all(cx, &ToMirror::Departed(nodes));
         }
     }
 }

@@ -10,14 +10,14 @@ use onecopy_wire::session::{Failure, Reply};
 use onecopy_wire::{BlockAddr, LogicalTime};
 
 use crate::lane::host::Cx;
-use crate::primary::{Phase, Primary};
+use crate::primary::Primary;
 use crate::sessions::Caller;
 
 /// Past this many, settles are pushed back.
 const MAX_WAITING: usize = 4096;
 
 #[derive(Default)]
-pub(in crate::primary) struct Settles {
+pub(super) struct Settles {
     /// Each with its arrival, in that order.
     waiting: Vec<(Caller, LogicalTime)>,
     /// The blocks for which new connections were turned away. Each has a write under way.
@@ -34,14 +34,14 @@ impl Settles {
 
 impl Primary {
     pub(in crate::primary) fn settle(&mut self, cx: &mut Cx<'_>, caller: Caller) {
-        if self.phase != Phase::Open || self.settles.waiting.len() >= MAX_WAITING {
+        if !self.log.is_open() || self.writes.settles.waiting.len() >= MAX_WAITING {
             return cx.turn_away(caller, Reply::Busy);
         }
         let arrival = cx.host.nodes.advance_time();
-        self.arrivals.note_settle(arrival, caller.sender.conn);
-        let last = self.settles.waiting.last().map(|&(_, arrival)| arrival);
+        self.writes.arrivals.note_settle(arrival, caller.sender.conn);
+        let last = self.writes.settles.waiting.last().map(|&(_, arrival)| arrival);
         assert!(last < Some(arrival), "settles wait in order");
-        self.settles.waiting.push((caller, arrival));
+        self.writes.settles.waiting.push((caller, arrival));
         self.answer_settles(cx);
     }
 
@@ -51,19 +51,19 @@ impl Primary {
         &mut self,
         Caller { sender, addr, .. }: Caller,
     ) -> bool {
-        let awaits = sender.connected > self.settles.ended_until
+        let awaits = sender.connected > self.writes.settles.ended_until
             && Guard::NewConnectionAwaitsWrites.holds()
             && self.writes_under_way().any(|(of, at)| of == addr && at < sender.connected);
-        if awaits && !self.settles.awaited.contains(&addr) {
-            self.settles.awaited.push(addr);
+        if awaits && !self.writes.settles.awaited.contains(&addr) {
+            self.writes.settles.awaited.push(addr);
         }
         awaits
     }
 
     /// A write of the block has committed or been dropped, or may have.
     pub(in crate::primary) fn note_write_ended(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
-        if let Some(at) = self.settles.awaited.iter().position(|&awaited| awaited == addr) {
-            self.settles.awaited.swap_remove(at);
+        if let Some(at) = self.writes.settles.awaited.iter().position(|&awaited| awaited == addr) {
+            self.writes.settles.awaited.swap_remove(at);
             cx.resume(self.shard);
         }
         self.answer_settles(cx);
@@ -71,18 +71,18 @@ impl Primary {
     }
 
     /// Spares the reads of all but the newest connections a look at the writes under way.
-    pub(in crate::primary) fn note_ended_writes(&mut self, cx: &Cx<'_>) {
-        self.settles.ended_until = self.oldest_write().unwrap_or(cx.host.nodes.time());
+    pub(super) fn note_ended_writes(&mut self, cx: &Cx<'_>) {
+        self.writes.settles.ended_until = self.oldest_write().unwrap_or(cx.host.nodes.time());
     }
 
     fn answer_settles(&mut self, cx: &mut Cx<'_>) {
-        if self.settles.waiting.is_empty() {
+        if self.writes.settles.waiting.is_empty() {
             return;
         }
         let oldest = self.oldest_write().filter(|_| Guard::SettleAwaitsWrites.holds());
         let is_due = |&(_, arrival): &(_, _)| oldest.is_none_or(|oldest| arrival < oldest);
-        let due = self.settles.waiting.partition_point(is_due);
-        for (caller, _) in self.settles.waiting.drain(..due) {
+        let due = self.writes.settles.waiting.partition_point(is_due);
+        for (caller, _) in self.writes.settles.waiting.drain(..due) {
             let reply = match is_deleted(&cx.host.volumes, caller.addr) {
                 true => Reply::Failed(Failure::UnknownVolume),
                 false => Reply::Settled(cx.disk.version(self.shard, caller.addr)),
@@ -96,10 +96,8 @@ impl Primary {
     }
 
     /// The block and arrival of each write that is held, or ordered and not committed.
-    pub(in crate::primary) fn writes_under_way(
-        &self,
-    ) -> impl Iterator<Item = (BlockAddr, LogicalTime)> {
-        let ordered = self.log.pending().map(|write| (write.caller.addr, write.arrival));
-        ordered.chain(self.held.under_way())
+    pub(super) fn writes_under_way(&self) -> impl Iterator<Item = (BlockAddr, LogicalTime)> {
+        let ordered = self.writes.writers.iter().map(|write| (write.caller.addr, write.arrival));
+        ordered.chain(self.writes.held.under_way())
     }
 }

@@ -17,8 +17,8 @@ use rustc_hash::FxHashMap;
 use crate::ConnId;
 use crate::lane::disk_work::ZEROS;
 use crate::lane::host::Cx;
-use crate::primary::directory::transits::Use;
-use crate::primary::{Phase, Primary};
+use crate::primary::Primary;
+use crate::primary::directory::Use;
 use crate::sessions::Caller;
 
 /// Past this many blocks with a line, those who would start another are pushed back.
@@ -47,7 +47,7 @@ struct Line {
 
 /// The blocks whose turn a node has or waits for.
 #[derive(Default)]
-pub(in crate::primary) struct Turns(FxHashMap<BlockAddr, Line>);
+pub(super) struct Turns(FxHashMap<BlockAddr, Line>);
 
 impl Turns {
     pub fn is_empty(&self) -> bool {
@@ -82,21 +82,21 @@ impl Primary {
     ) {
         let (conn, addr) = (caller.sender.conn, caller.addr);
         self.end_turn(cx, conn, addr);
-        let has_room = match self.turns.0.get(&addr) {
+        let has_room = match self.writes.turns.0.get(&addr) {
             Some(line) => line.waiting.iter().all(|it| it.caller.sender.conn != conn),
-            None => self.turns.0.len() < MAX_LINES,
+            None => self.writes.turns.0.len() < MAX_LINES,
         };
-        if self.phase != Phase::Open || !has_room {
+        if !self.log.is_open() || !has_room {
             return cx.turn_away(caller, Reply::Busy);
         }
         let waiter = Waiter { caller, arrival: cx.host.nodes.time(), purpose, patience };
-        self.turns.0.entry(addr).or_default().waiting.push_back(waiter);
+        self.writes.turns.0.entry(addr).or_default().waiting.push_back(waiter);
         self.serve_line(cx, addr);
     }
 
     /// Lets the line go on, if this connection has the turn.
     pub fn end_turn(&mut self, cx: &mut Cx<'_>, conn: ConnId, addr: BlockAddr) {
-        let line = self.turns.0.get_mut(&addr);
+        let line = self.writes.turns.0.get_mut(&addr);
         if line.and_then(|line| line.turn.take_if(|it| it.conn == conn)).is_some() {
             self.answer_losers_in_line(cx, addr);
             self.serve_line(cx, addr);
@@ -104,12 +104,12 @@ impl Primary {
     }
 
     /// A node that is frozen or cut off costs each line one turn.
-    pub(in crate::primary) fn expire_turns(&mut self, cx: &mut Cx<'_>) {
+    pub(super) fn expire_turns(&mut self, cx: &mut Cx<'_>) {
         let mut expired = Vec::new();
-        for (&addr, line) in &mut self.turns.0 {
+        for (&addr, line) in &mut self.writes.turns.0 {
             let Some(turn) = &mut line.turn else { continue };
             // Its holder may be waiting for that commit.
-            if !self.transits.writes(addr).is_empty() {
+            if self.log.is_writing(addr) {
                 turn.used = cx.now;
             }
             // The next tick would be too late.
@@ -123,38 +123,38 @@ impl Primary {
     }
 
     pub fn drop_turns_of(&mut self, cx: &mut Cx<'_>, conn: ConnId) {
-        for line in self.turns.0.values_mut() {
+        for line in self.writes.turns.0.values_mut() {
             line.waiting.retain(|waiter| waiter.caller.sender.conn != conn);
         }
-        for addr in Vec::from_iter(self.turns.0.keys().copied()) {
+        for addr in Vec::from_iter(self.writes.turns.0.keys().copied()) {
             self.end_turn(cx, conn, addr);
         }
     }
 
     /// Goes on until someone has the turn, or writes wait for the answers to their challenges.
-    pub(in crate::primary) fn serve_line(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
-        while let Some(line) = self.turns.0.get_mut(&addr)
+    pub(super) fn serve_line(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
+        while let Some(line) = self.writes.turns.0.get_mut(&addr)
             && line.turn.is_none()
-            && !self.held.has(addr)
+            && !self.writes.held.has(addr)
         {
-            let write = self.held.first_in_line(addr);
+            let write = self.writes.held.first_in_line(addr);
             match line.waiting.pop_front_if(|it| write.is_none_or(|write| it.arrival < write)) {
                 Some(waiter) => self.give_turn(cx, waiter),
                 None if write.is_some() => self.call_writes_in_line(cx, addr),
-                None => drop(self.turns.0.remove(&addr)),
+                None => drop(self.writes.turns.0.remove(&addr)),
             }
         }
     }
 
     fn give_turn(&mut self, cx: &mut Cx<'_>, Waiter { caller, purpose, patience, .. }: Waiter) {
         let Caller { sender, addr, .. } = caller;
-        if self.phase != Phase::Open
-            || !self.may_answer(cx.now, sender)
+        if !self.log.is_open()
+            || !self.log.may_answer(cx.now, sender.listed)
             || is_deleted(&cx.host.volumes, addr)
         {
             return cx.turn_away(caller, Reply::Busy);
         }
-        let line = self.turns.0.get_mut(&addr).expect("it has waited there");
+        let line = self.writes.turns.0.get_mut(&addr).expect("it has waited there");
         line.turn = Some(Turn { conn: sender.conn, given: cx.now, used: cx.now, patience });
         match purpose {
             Purpose::Update => self.lend_last_version(cx, caller),
@@ -164,9 +164,9 @@ impl Primary {
 
     /// It need not have committed, since an update counts only once what it read has.
     fn lend_last_version(&mut self, cx: &mut Cx<'_>, caller: Caller) {
-        let version = self.last_version(cx, caller.addr);
-        let Some(pending) = self.log.get(version) else {
-            return self.read(cx, caller, Use::Update);
+        let version = self.log.last_version(cx, caller.addr);
+        let Some(pending) = self.log.uncommitted(version) else {
+            return self.directory.read(cx, &self.log, caller, Use::Update);
         };
         let content = pending.content().unwrap_or(*ZEROS);
         // It gets no proof, as a crash may yet undo this write.
