@@ -82,6 +82,9 @@ archives! {
         killed_0_4_0: "0.4.0-killed", assert_whole_after_events;
         stopped_0_5_0: "0.5.0", assert_whole_after_events;
         killed_0_5_0: "0.5.0-killed", assert_whole_after_events;
+        stopped_5f34b55b: "5f34b55b", assert_whole_after_events;
+        killed_5f34b55b: "5f34b55b-killed", assert_whole_after_events;
+        degraded_5f34b55b: "5f34b55b-degraded", assert_whole_after_lone_writes;
     }
     exports {
         exports_of_5184592_import: "5184592-exports";
@@ -89,6 +92,7 @@ archives! {
         exports_of_7c9d4db_import: "7c9d4db-exports";
         exports_of_0_4_0_import: "0.4.0-exports";
         exports_of_0_5_0_import: "0.5.0-exports";
+        exports_of_5f34b55b_import: "5f34b55b-exports";
     }
 }
 
@@ -209,6 +213,18 @@ fn assert_whole_as(cluster: &LocalCluster, name: &str) {
     assert_holds(&volume, FAR, 0);
     assert_zeros(&volume, DISCARDED);
     assert!(client.volume("deleted").is_err());
+}
+
+/// Server 0 alone had the second round, whose later pages end in their own CRC.
+fn assert_whole_after_lone_writes(cluster: &LocalCluster) {
+    let volume = open(cluster, "db");
+    assert_holds(&volume, 0..4, 1);
+    for block in 4..8 {
+        let page = volume.read(block).unwrap();
+        let (body, sum) = page.split_last_chunk().unwrap();
+        assert!(body.starts_with(format!("<block {block} round 1>").as_bytes()));
+        assert_eq!(crc32c(body), u32::from_le_bytes(*sum));
+    }
 }
 
 fn assert_whole_after_outage(cluster: &LocalCluster) {

@@ -74,6 +74,20 @@ macro_rules! ends {
                 site.rebuild(FIRST, END);
                 assert_starts_whole(&site, END);
             }
+
+            #[test]
+            #[ignore = "needs PostgreSQL"]
+            fn an_instance_of_0_5_0_starts_whole() {
+                assert_starts_whole(&unpack("5f34b55b", END), END);
+            }
+
+            #[test]
+            #[ignore = "needs PostgreSQL"]
+            fn a_volume_of_0_5_0_is_rebuilt_whole() {
+                let site = unpack("5f34b55b", END);
+                site.rebuild(FIRST, END);
+                assert_starts_whole(&site, END);
+            }
         }
     )*};
 }

@@ -84,3 +84,9 @@ fn those_of_0_3_0_do() {
 fn those_of_0_4_0_do() {
     check("0.4.0", 2);
 }
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn those_of_0_5_0_do() {
+    check("5f34b55b", 2);
+}
