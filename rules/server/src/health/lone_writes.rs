@@ -38,7 +38,7 @@ impl Cx<'_> {
             places.insert(key, None);
             let (term, purpose) =
                 (self.disk.state(shard).term, Purpose::LoneWrite(content.checksum));
-            let tag = self.note_load(Load { addr, version: Version::ZERO, term, purpose });
+            let tag = self.note_load(Load { shard, addr, version: Version::ZERO, term, purpose });
             self.disk.write_and_read_back(shard, addr, content, tag);
         }
         false

@@ -199,7 +199,7 @@ impl Cx<'_> {
 
     fn try_block(&mut self, (entry, block): (&ShardEntry, Stored), purpose: Purpose) {
         let Stored { addr, version, .. } = block;
-        self.load(entry.shard, Load { addr, version, term: entry.term, purpose });
+        self.load(Load::of(entry, addr, version, purpose));
     }
 
     /// Says whether there is one, and room for it.
@@ -223,7 +223,8 @@ impl Cx<'_> {
         if is_wanted && !is_early && !work.is_loading(is_open) {
             trials.last_written = self.now;
             let (version, term) = (Version::ZERO, self.disk.state(shard).term);
-            let tag = self.note_load(Load { addr, version, term, purpose: Purpose::TrialOfWrite });
+            let tag =
+                self.note_load(Load { shard, addr, version, term, purpose: Purpose::TrialOfWrite });
             self.disk.write_on_trial(shard, addr, Content::of(&bytes), tag);
         }
         true

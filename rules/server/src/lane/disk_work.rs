@@ -231,8 +231,8 @@ impl Cx<'_> {
         ticket <= if Guard::RecordsAwaitSeal.holds() { durable } else { flushed }
     }
 
-    pub fn load(&mut self, shard: ShardId, load: Load) {
-        let tag = self.note_load(load);
+    pub fn load(&mut self, load: Load) {
+        let (shard, tag) = (load.shard, self.note_load(load));
         match load.purpose.is_of_replaced() {
             true => self.disk.read_replaced(shard, load.addr, load.version, tag),
             false if load.purpose.only_checks() => self.disk.read_to_check(shard, load.addr, tag),
@@ -241,8 +241,8 @@ impl Cx<'_> {
     }
 
     pub fn probe(&mut self) {
-        let (addr, version, term) = Default::default();
-        let tag = self.note_load(Load { addr, version, term, purpose: Purpose::Probe });
+        let (shard, addr, version, term) = Default::default();
+        let tag = self.note_load(Load { shard, addr, version, term, purpose: Purpose::Probe });
         self.disk.probe(tag);
     }
 

@@ -15,8 +15,9 @@ use crate::shard::{Role, Shard};
 impl Shards {
     pub(crate) fn on_loaded(&mut self, cx: &mut Cx<'_>, tag: u64, loaded: Loaded<'_>) {
         let (load, is_overtaken) = cx.finish_load(tag);
+        let Load { shard: id, addr, version, purpose, .. } = load;
         if let Purpose::ReadBack { is_confirmed } = load.purpose {
-            if let Some(shard) = self.of(load.addr) {
+            if let Some(shard) = self.by_id.get_mut(&id) {
                 shard.on_read_back(cx, (load.addr, load.version), loaded, is_confirmed);
             }
             return;
@@ -28,27 +29,23 @@ impl Shards {
             return cx.on_lone_write_read((load.addr, checksum), loaded.content().is_some());
         }
         // The bytes that failed are no longer the block's.
-        if is_overtaken && loaded.content().is_none() {
-            let shard = self.id_of(load.addr);
-            if cx.disk.version(shard, load.addr) == load.version {
-                return cx.load(shard, load);
-            }
+        if is_overtaken && loaded.content().is_none() && cx.disk.version(id, addr) == version {
+            return cx.load(load);
         }
         if load.purpose == Purpose::Probe {
             return cx.count_read(ReadKind::Bookkeeping, matches!(loaded, Loaded::Unreadable));
         }
-        let Load { addr, version, purpose, .. } = load;
         if let Purpose::Supply { to, is_confirmed } | Purpose::SupplyReplaced { to, is_confirmed } =
             purpose
         {
-            let supply = cx.supply_of(self.id_of(addr), loaded, is_confirmed);
+            let supply = cx.supply_of(id, loaded, is_confirmed);
             if to != cx.host.me.server {
-                cx.tell_partner(self.id_of(addr), to, &PeerMessage::Supply(addr, version, supply));
-            } else if let Some(shard) = self.of(addr) {
+                cx.tell_partner(id, to, &PeerMessage::Supply(addr, version, supply));
+            } else if let Some(shard) = self.by_id.get_mut(&id) {
                 shard.on_supply(cx, to, (addr, version), supply);
             }
         }
-        let Some(shard) = self.of(addr) else { return };
+        let Some(shard) = self.by_id.get_mut(&id) else { return };
         if let (Purpose::Unmirrored { .. }, Role::Primary(primary)) = (purpose, &mut shard.role) {
             primary.log.note_unmirrored_read((addr, version), loaded.content().is_some());
             cx.host.review_due = true;
@@ -57,7 +54,6 @@ impl Shards {
             return;
         }
         // A dispute also bars the reads that were under way.
-        let id = shard.entry.shard;
         let is_barred = cx.disk.damage(id).damaged > 0
             && cx.disk.condition(id, addr).is_disputed()
             && cx.disk.version(id, addr) == version;

@@ -1,7 +1,8 @@
 //! A read of the disk, and what it is for.
 
+use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::Sample;
-use onecopy_wire::{BlockAddr, Checksum, ServerId, Term, Version};
+use onecopy_wire::{BlockAddr, Checksum, ServerId, ShardId, Term, Version};
 
 /// Why a block is being read.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -74,9 +75,16 @@ impl Purpose {
 /// A read of the disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Load {
+    pub shard: ShardId,
     pub addr: BlockAddr,
     /// The version that was published when it began, unless it is of a replaced one.
     pub version: Version,
     pub term: Term,
     pub purpose: Purpose,
+}
+
+impl Load {
+    pub fn of(entry: &ShardEntry, addr: BlockAddr, version: Version, purpose: Purpose) -> Self {
+        Self { shard: entry.shard, addr, version, term: entry.term, purpose }
+    }
 }

@@ -46,7 +46,7 @@ impl Inherited {
         for &((addr, version), _) in &self.writes {
             if cx.disk.version(entry.shard, addr) == version {
                 let purpose = Purpose::Unmirrored { is_replaced: false };
-                cx.load(entry.shard, Load { addr, version, term: entry.term, purpose });
+                cx.load(Load::of(entry, addr, version, purpose));
             }
         }
     }

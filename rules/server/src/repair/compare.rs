@@ -25,7 +25,7 @@ impl Mirror {
             // Nobody waits for this, and the disk's own scrub holds the bytes to that checksum.
         } else if !cx.host.work.is_swamped() {
             let purpose = Purpose::Compare(sample);
-            cx.load(self.shard, Load { addr, version, term: self.term, purpose });
+            cx.load(Load { shard: self.shard, addr, version, term: self.term, purpose });
         }
     }
 

@@ -211,7 +211,7 @@ impl Cx<'_> {
             page.retain(|block| !block.discarded);
             self.host.pacer.spend(Capped::Rereading, page.len() as f64);
             for Stored { addr, version, .. } in page {
-                self.load(shard, Load { addr, version, term, purpose: Purpose::Reread });
+                self.load(Load { shard, addr, version, term, purpose: Purpose::Reread });
             }
         }
         self.host.rereading.walks.insert(shard, walk);

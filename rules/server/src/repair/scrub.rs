@@ -77,7 +77,7 @@ impl Scrub {
             (place.region, place.from) = (cursor.region % REGIONS, cursor.from);
             room -= page.len();
             for &Stored { addr, version, .. } in page.iter().filter(|block| !block.discarded) {
-                cx.load(entry.shard, Load { addr, version, term: entry.term, purpose });
+                cx.load(Load::of(entry, addr, version, purpose));
             }
         }
         room == 0

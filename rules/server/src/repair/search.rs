@@ -352,7 +352,7 @@ impl Search {
 
     fn read_again(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, (addr, version): Wanted) {
         self.deadline = None;
-        cx.load(entry.shard, Load { addr, version, term: entry.term, purpose: Purpose::Retry });
+        cx.load(Load::of(entry, addr, version, Purpose::Retry));
     }
 
     /// `is_alone`: this disk can read it, but nothing vouches for those bytes.

@@ -37,9 +37,9 @@ impl Cx<'_> {
             Purpose::Supply { to, is_confirmed: !condition.is_unconfirmed }
         };
         // A search asks again each second, however slow this disk is. One answer serves all its rounds.
-        let (load, work) = (Load { addr, version, term: entry.term, purpose }, &self.host.work);
+        let (load, work) = (Load::of(entry, addr, version, purpose), &self.host.work);
         if !work.is_swamped() && !work.is_loading(|it| *it == load) {
-            self.load(entry.shard, load);
+            self.load(load);
         }
     }
 

@@ -112,7 +112,7 @@ fn try_to_read(cx: &mut Cx<'_>, entry: &ShardEntry, (addr, version): Wanted) -> 
         return Some(false);
     }
     let purpose = Purpose::Unmirrored { is_replaced };
-    cx.load(entry.shard, Load { addr, version, term: entry.term, purpose });
+    cx.load(Load::of(entry, addr, version, purpose));
     None
 }
 

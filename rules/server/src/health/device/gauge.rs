@@ -101,7 +101,7 @@ impl Cx<'_> {
             for Stored { addr, version, .. } in
                 self.host.health.device.gauge.pick(shard, &mut left, list)
             {
-                self.load(shard, Load { addr, version, term, purpose: Purpose::Trial });
+                self.load(Load { shard, addr, version, term, purpose: Purpose::Trial });
             }
             if left == 0 {
                 return;

@@ -173,7 +173,7 @@ impl Directory {
         purpose: Purpose,
     ) {
         self.transits.begin(addr).loading = Some(version);
-        cx.load(self.shard, Load { addr, version, term: self.term, purpose });
+        cx.load(Load { shard: self.shard, addr, version, term: self.term, purpose });
     }
 
     pub fn on_loaded(&mut self, cx: &mut Cx<'_>, log: &Log, load: Load, bytes: Bytes<'_>) {

@@ -193,7 +193,7 @@ impl Log {
                     resync.in_flight += 1;
                     cx.host.pacer.spend(Capped::Copying, 1.0);
                     let version = cx.disk.version(shard, addr);
-                    cx.load(shard, Load { addr, version, term, purpose });
+                    cx.load(Load { shard, addr, version, term, purpose });
                     continue;
                 }
             }

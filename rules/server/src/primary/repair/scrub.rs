@@ -14,7 +14,7 @@ impl Primary {
     pub(in crate::primary) fn scrub_blocks(&self, cx: &mut Cx<'_>, blocks: &[Stored], batch: u32) {
         for &Stored { addr, version, .. } in blocks {
             let purpose = Purpose::Scrub(Some(batch));
-            cx.load(self.shard, Load { addr, version, term: self.log.term(), purpose });
+            cx.load(Load { shard: self.shard, addr, version, term: self.log.term(), purpose });
         }
     }
 
