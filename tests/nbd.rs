@@ -425,8 +425,43 @@ fn a_gateway_whose_client_may_remain_goes_on_only_if_no_other_host_came_between(
         let text = fs::read_to_string(&note).unwrap();
         fs::write(&note, format!("an earlier boot{text}")).unwrap();
         gateway.restart(&cluster);
-        assert_eq!(gateway.connect().read(0, 3), b"new");
+        expect_a_wait_for_the_operator(&cluster, &gateway);
     }
+}
+
+/// This process is older than the gateway, as a client that was cut off would be.
+fn expect_a_wait_for_the_operator(cluster: &TestCluster, gateway: &Gateway) {
+    assert!(NbdClient(UnixStream::connect(&gateway.socket).unwrap()).is_closed());
+    cluster.onecopy("volume forget-clients disk").fails("--yes");
+    cluster.onecopy("volume forget-clients disk --yes").ok();
+    assert_eq!(gateway.connect().read(0, 3), b"new");
+}
+
+#[test]
+fn a_gateway_with_no_note_serves_no_old_client_once_another_host_came_between() {
+    for signal in [Signal::KILL, Signal::TERM] {
+        let (mut cluster, _) = ended_under_a_client(signal);
+        visit_from_another_host(&cluster);
+        let coordinators = cluster.file().coordinators.iter().map(|it| Role::Coordinator(it.id));
+        let all = Vec::from_iter(coordinators.chain([0, 1].map(server)));
+        all.iter().for_each(|&it| cluster.kill(it));
+        all.iter().for_each(|&it| cluster.restart(it).unwrap());
+        cluster.settle();
+        expect_a_wait_for_the_operator(&cluster, &Gateway::start(&cluster, "disk --exclusive"));
+    }
+}
+
+#[test]
+fn it_serves_any_client_if_nobody_came_between_and_so_do_its_successors() {
+    let (cluster, _) = ended_under_a_client(Signal::KILL);
+    let mut gateway = Gateway::start(&cluster, "disk --exclusive");
+    for signal in [Signal::KILL, Signal::TERM] {
+        let mut client = gateway.connect();
+        client.write(3, b"er");
+        gateway.end(signal);
+        gateway.restart(&cluster);
+    }
+    assert_eq!(gateway.connect().read(0, 5), b"older");
 }
 
 #[test]
@@ -440,7 +475,7 @@ fn so_it_is_though_the_sockets_directory_has_been_emptied() {
     let (_, notes) = refusal.trim().rsplit_once(" remove ").unwrap();
     notes.split(" and ").for_each(|note| fs::remove_file(note).unwrap());
     gateway.restart(&cluster);
-    assert_eq!(gateway.connect().read(0, 3), b"new");
+    expect_a_wait_for_the_operator(&cluster, &gateway);
 }
 
 #[test]

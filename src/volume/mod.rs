@@ -113,6 +113,18 @@ pub enum Command {
         #[arg(long)]
         take_over: bool,
     },
+    /// Let exclusive NBD gateways serve any client again. First end every client that lost its
+    /// gateway before another host had the volume
+    ForgetClients {
+        /// The volume
+        name: String,
+        /// Go ahead without asking. With no terminal, it needs this
+        // Lets a script go on; no gain was measured. Off, as a client that is left destroys the
+        // volume. Give it once such hosts have been rebooted. See
+        // journal/bugs/1201-a-new-container-had-no-note.md.
+        #[arg(long, short)]
+        yes: bool,
+    },
     /// Copy a volume to a backup of one moment. It fails if something writes meanwhile
     Export(export::Options),
     /// Make a new volume from a backup or a raw image. Nothing can open it until it is whole
@@ -203,6 +215,13 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
         }
         Command::Detach { name, take_over } => {
             ("detached", detach(&file, control.volume(&name)?, take_over)?)
+        }
+        Command::ForgetClients { name, yes } => {
+            let volume = control.volume(&name)?;
+            if !yes {
+                confirm(&format!("Let clients use {name} whatever they have cached of it?"))?;
+            }
+            ("changed", control.forget_clients(volume)?)
         }
         Command::Delete { name, yes } => {
             let volume = control.volume(&name)?;

@@ -19,7 +19,7 @@ use crate::jobs::Jobs;
 use crate::line::{Member, Place};
 use crate::message::{Command, Errno};
 use crate::outbound::{MAX_REQUESTS, Outbound};
-use crate::tenancy::{Parting, Register};
+use crate::tenancy::{Parting, Tenancy};
 
 /// How long a client may be silent in its handshake.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
@@ -48,11 +48,11 @@ struct Connection {
 /// Once the gateway `is_stopping` it answers nothing, so a client that reconnects asks again.
 pub fn serve(stream: UnixStream, gateway: &Gateway) {
     let served =
-        Connection::open(stream, gateway).and_then(|opened| match (opened, &gateway.register) {
+        Connection::open(stream, gateway).and_then(|opened| match (opened, &gateway.tenancy) {
             (None, _) => Ok(()),
             (Some(mut it), None) => it.run(gateway).map(drop),
             // It closes only once the parting is noted, as its client may stop the gateway next.
-            (Some(mut it), Some(register)) => it.run_as_guest(gateway, register),
+            (Some(mut it), Some(tenancy)) => it.run_as_guest(gateway, tenancy),
         });
     match served {
         Err(error) if error.kind() == ErrorKind::WouldBlock => {
@@ -66,6 +66,9 @@ pub fn serve(stream: UnixStream, gateway: &Gateway) {
 impl Connection {
     /// `None` if the client wants no export.
     fn open(stream: UnixStream, gateway: &Gateway) -> io::Result<Option<Self>> {
+        if let Some(tenancy) = &gateway.tenancy {
+            tenancy.vet(onecopy_os::peer_pid(&stream)?).map_err(io::Error::other)?;
+        }
         let volume = &gateway.volume;
         let size = volume.confirmed_blocks().map_err(io::Error::other)? * BLOCK_SIZE as u64;
         stream.set_read_timeout(Some(HANDSHAKE_PATIENCE))?;
@@ -94,17 +97,17 @@ impl Connection {
         }))
     }
 
-    fn run_as_guest(&mut self, gateway: &Gateway, register: &Register) -> io::Result<()> {
+    fn run_as_guest(&mut self, gateway: &Gateway, tenancy: &Tenancy) -> io::Result<()> {
         let pid = onecopy_os::peer_pid(&self.stream)?;
-        if let Err(error) = register.arrive(pid) {
-            register.part(pid, Parting::Left { has_written: false });
+        if let Err(error) = tenancy.arrive(pid) {
+            tenancy.part(pid, Parting::Left { has_written: false });
             return Err(io::Error::other(error));
         }
         let ending = self.run(gateway);
         // A client that a stop has cut off may close its other connections, and come back.
         let has_written = self.has_written && !gateway.is_stopping.load(SeqCst);
         let has_left = ending.as_ref().map_or_else(is_hang_up, |&it| it);
-        register.part(pid, if has_left { Parting::Left { has_written } } else { Parting::Cut });
+        tenancy.part(pid, if has_left { Parting::Left { has_written } } else { Parting::Cut });
         ending.map(drop)
     }
 

@@ -14,6 +14,7 @@ mod line;
 mod listener;
 mod listings;
 mod message;
+mod note;
 mod outbound;
 mod runs;
 mod tenancy;
@@ -43,7 +44,7 @@ use signal_hook::iterator::Signals;
 
 use self::line::Line;
 use self::listings::Listings;
-use self::tenancy::{Register, Tenancy};
+use self::tenancy::Tenancy;
 
 /// The most connections at once. Further ones are closed at once.
 const MAX_CONNECTIONS: usize = 64;
@@ -77,7 +78,7 @@ pub struct Options {
     pub record: Option<PathBuf>,
 }
 
-/// Why a gateway cannot start.
+/// Why a gateway cannot start, or serve a client.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants")]
 pub enum Error {
@@ -93,6 +94,12 @@ pub enum Error {
          letting them write and remove {notes}"
     )]
     Outdated { volume: String, notes: String },
+    #[error(
+        "{client} may have caches from before another host had volume {volume:?}, and would \
+         destroy it; end that client without letting it write, or once no such client is left, \
+         run `onecopy volume forget-clients {volume}`"
+    )]
+    OutdatedClient { client: String, volume: String },
     #[error("cannot use {path}, which keeps an outdated host off the volume: {cause}")]
     Note { path: PathBuf, cause: io::Error },
     #[error("cannot start a thread: {0}")]
@@ -118,7 +125,7 @@ struct Gateway {
     /// How long a connection polls after any work.
     spin: Duration,
     /// It has these two only if it is exclusive.
-    register: Option<Arc<Register>>,
+    tenancy: Option<Tenancy>,
     line: Option<Arc<Line>>,
     is_stopping: AtomicBool,
 }
@@ -151,7 +158,7 @@ pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Re
         cache_bytes: options.cache,
         timeout: options.timeout,
         spin: file.poll,
-        register: tenancy.as_ref().map(|it| it.register.clone()),
+        tenancy,
         line,
         is_stopping: AtomicBool::new(false),
     });
@@ -164,7 +171,7 @@ pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Re
     }
     gateway.is_stopping.store(true, SeqCst);
     client.close();
-    let released = tenancy.map_or(Ok(()), Tenancy::end);
+    let released = gateway.tenancy.as_ref().map_or(Ok(()), Tenancy::end);
     // Until now it kept the next gateway from the note.
     drop(socket_file);
     recording.map_or(Ok(()), Recording::finish).map_err(Error::Record)?;

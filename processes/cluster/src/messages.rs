@@ -19,7 +19,7 @@ use onecopy_wire::proof::Attestation;
 use onecopy_wire::space::SpaceReport;
 use onecopy_wire::version::Since;
 use onecopy_wire::version::{Build, Builds};
-use onecopy_wire::{Serial, ServerId};
+use onecopy_wire::{Serial, ServerId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{CoordinatorState, Interest, VoterSet};
@@ -108,6 +108,8 @@ pub enum Call {
     Tunnel(u32),
     /// Since version 6.
     Ahead,
+    /// Since version 7.
+    OutdatedClients(VolumeId),
 }
 
 /// The answer to a [`Call`].
@@ -161,6 +163,8 @@ pub enum Answer {
     Tunnel,
     /// The servers that have seen a later map. Since version 6.
     Ahead(Vec<ServerId>),
+    /// Whether a client may have caches from before another host had the volume. Since version 7.
+    OutdatedClients(bool),
 }
 
 /// Names a coordinator's time as leader. A later one is greater.

@@ -114,6 +114,9 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
             read(node, |ledger| Answer::Basis(ledger.state.basis(&action))).await
         }
         Call::Ahead => read(node, |ledger| Answer::Ahead(ledger.state.ahead().collect())).await,
+        Call::OutdatedClients(id) => {
+            read(node, |it| Answer::OutdatedClients(it.state.has_outdated_clients(id))).await
+        }
         Call::HighestId => read(node, |ledger| Answer::HighestId(ledger.highest_id)).await,
         Call::Tunnel(_) => Err(OWN_CONNECTION.into()),
         Call::ChangeVoters(next) => succession::change(node, next).await,

@@ -73,6 +73,7 @@ impl Changes {
             MapEdit::Lost(_)
             | MapEdit::Detacher(..)
             | MapEdit::Awaited(..)
+            | MapEdit::Stranded(..)
             | MapEdit::Receipt(..)
             | MapEdit::ExpiredReceipts(_) => {}
         }

@@ -151,7 +151,7 @@ impl Plan {
         let MapMark { position, author, history, epoch } = self.mark;
         let applied = LogId { index: position, ..Ledger::origin() };
         let authors = VecDeque::from([(position, author)]);
-        let mut ledger = Ledger::at(applied, MapState::new(self.map.clone()), authors);
+        let mut ledger = Ledger::at(applied, MapState::restored(self.map.clone()), authors);
         (ledger.history, ledger.epoch) = (Some(history), epoch);
         (ledger.voters, ledger.highest_id) = (self.voters.clone(), self.highest_id);
         Image::of(Vote::new(0, 0), ledger)

@@ -19,11 +19,14 @@ pub fn check_purpose(holder: &Holder, purpose: Purpose) -> Result<(), AuthError>
 
 /// Administrators give the orders, except that an engine attaches the volumes that it may write.
 pub fn check_action(holder: &Holder, action: &Action) -> Result<(), AuthError> {
-    use VolumeEdit::{Attach, Detach, Reattach};
+    use VolumeEdit::{Attach, Detach, Reattach, Strand};
     match (holder, action) {
         (
             Holder::Node(_, access),
-            Action::Volume { volume, edit: Attach { .. } | Reattach { .. } | Detach(_) },
+            Action::Volume {
+                volume,
+                edit: Attach { .. } | Reattach { .. } | Detach(_) | Strand(_),
+            },
         ) => {
             let name = &volume.name;
             // A refusal may wait in memory, so it repeats no long name.

@@ -22,4 +22,4 @@ pub mod work;
 
 pub use bell::Bell;
 pub use lease_clock::{Jump, LeaseClock};
-pub use peer::peer_pid;
+pub use peer::{peer_pid, process_start};

@@ -9,7 +9,7 @@ use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{Member, NodeId, Serial, ServerId, ShardId, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
-use super::{Doubt, MapState, Order, Outcome, RECEIPTS, Refusal, moves, raise_floor};
+use super::{Doubt, MapState, Order, Outcome, RECEIPTS, Refusal, Stranded, moves, raise_floor};
 use crate::space::Survey;
 
 /// A new value for one part of a [`MapState`].
@@ -65,6 +65,8 @@ pub enum MapEdit {
     Detacher(VolumeId, Option<NodeId>),
     /// Says whether and why a server is [awaited](MapState::awaited). Since version 6.
     Awaited(ServerId, Option<Doubt>),
+    /// Keeps or forgets a volume's stranded clients. Since version 7.
+    Stranded(VolumeId, Option<Stranded>),
 }
 
 impl MapState {
@@ -129,9 +131,10 @@ impl MapState {
     }
 
     fn bookkeeping_edits(&self, after: &Self) -> Vec<MapEdit> {
-        let Self { map, lost, receipts, detachers, awaited, reports: _ } = after;
+        let Self { map, lost, receipts, detachers, awaited, stranded, reports: _ } = after;
         let detachers = changed_or_gone(&self.detachers.0, &detachers.0);
         let awaited = changed_or_gone(&self.awaited.0, &awaited.0);
+        let stranded = changed_or_gone(&self.stranded.0, &stranded.0);
         let lost = (self.lost != *lost).then(|| MapEdit::Lost(lost.clone()));
         let last = self.receipts.back().map(|(id, _)| id);
         let kept = receipts.iter().rposition(|(id, _)| Some(id) == last);
@@ -145,6 +148,7 @@ impl MapState {
             .chain(detachers.map(|(id, node)| MapEdit::Detacher(id, node)))
             .chain((map.version != self.map.version).then_some(MapEdit::Version(map.version)))
             .chain(awaited.map(|(id, why)| MapEdit::Awaited(id, why)))
+            .chain(stranded.map(|(id, it)| MapEdit::Stranded(id, it)))
             .collect()
     }
 
@@ -182,6 +186,8 @@ impl MapState {
             MapEdit::Lost(lost) => self.lost = lost,
             MapEdit::Detacher(id, Some(node)) => _ = self.detachers.0.insert(id, node),
             MapEdit::Detacher(id, None) => _ = self.detachers.0.remove(&id),
+            MapEdit::Stranded(id, Some(it)) => _ = self.stranded.0.insert(id, it),
+            MapEdit::Stranded(id, None) => _ = self.stranded.0.remove(&id),
             MapEdit::Receipt(id, outcome) => self.receipts.push_back((id, *outcome)),
             MapEdit::ExpiredReceipts(count) => drop(self.receipts.drain(..count)),
         }

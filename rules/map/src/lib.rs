@@ -21,6 +21,7 @@ pub mod runs;
 mod servers;
 pub mod space;
 pub mod stored;
+mod stranded;
 mod succession;
 pub mod upgrade;
 mod volumes;
@@ -44,6 +45,7 @@ pub use self::placement::{PlacementError, SHARDS_LED, check_servers, initial_map
 pub use self::refusal::Refusal;
 pub use self::servers::NewServer;
 use self::space::Reports;
+pub use self::stranded::Stranded;
 pub use self::succession::{Holding, Source, Succession};
 pub use self::volumes::{VolumeEdit, VolumeRef, check_volume_name};
 
@@ -61,6 +63,8 @@ pub struct MapState {
     detachers: Since<6, BTreeMap<VolumeId, NodeId>>,
     /// See [`Self::awaited`].
     awaited: Since<6, BTreeMap<ServerId, Doubt>>,
+    /// For each volume whose attachments may have left clients behind.
+    stranded: Since<7, BTreeMap<VolumeId, Stranded>>,
     /// What moves are planned by. Only a draft has it, so it is in no log.
     #[serde(skip)]
     reports: Option<Arc<Reports>>,
@@ -143,9 +147,11 @@ impl MapState {
     }
 
     fn edit_volume(&mut self, volume: &VolumeRef, edit: VolumeEdit) -> Result<Volume, Refusal> {
+        let attached = self.map.volumes.attachment(volume.id).map(|it| it.node);
+        let last = attached.or(self.detachers.0.get(&volume.id).copied());
+        let volume = volumes::apply(&mut self.map, volume, edit, last)?;
+        self.note_stranded(volume.id, edit, attached.is_some());
         let Since(detachers) = &mut self.detachers;
-        let detacher = detachers.get(&volume.id).copied();
-        let volume = volumes::apply(&mut self.map, volume, edit, detacher)?;
         match edit {
             VolumeEdit::Attach { .. } | VolumeEdit::Reattach { .. } => {
                 detachers.remove(&volume.id);
@@ -153,7 +159,9 @@ impl MapState {
                 let generation = self.map.volumes.revision;
                 self.map.shards.iter_mut().for_each(|entry| entry.generation = generation);
             }
-            VolumeEdit::Detach(it) if self.map.version >= ClusterVersion(6) => {
+            VolumeEdit::Detach(it) | VolumeEdit::Strand(it)
+                if self.map.version >= ClusterVersion(6) =>
+            {
                 detachers.insert(volume.id, it.node);
             }
             VolumeEdit::Delete => _ = detachers.remove(&volume.id),

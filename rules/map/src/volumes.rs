@@ -53,13 +53,18 @@ pub enum VolumeEdit {
     },
     /// Ends this attachment. It must have started, so that no older one is left, and have stopped.
     Detach(Attachment),
-    /// Attaches it, unless it has had an attachment since one node detached. Since version 6.
+    /// Attaches it in succession to one node, unless it has had another attachment since.
+    /// Since version 6, in which that node must have detached.
     Reattach {
         /// To this node.
         node: NodeId,
-        /// The node that detached.
+        /// The node whose clients it takes on.
         after: NodeId,
     },
+    /// As [`Self::Detach`], but clients keep caches of it, and may come back. Since version 7.
+    Strand(Attachment),
+    /// An operator says that no client with outdated caches is left. Since version 7.
+    ForgetClients,
 }
 
 /// Accepts names that are safe in a shell, a URL and an NBD export list.
@@ -77,7 +82,7 @@ pub(super) fn apply(
     ClusterMap { volumes, shards, .. }: &mut ClusterMap,
     VolumeRef { id, name }: &VolumeRef,
     edit: VolumeEdit,
-    detacher: Option<NodeId>,
+    last_attached: Option<NodeId>,
 ) -> Result<Volume, Refusal> {
     let old = volumes.by_id.get(id).filter(|it| it.name == *name).cloned();
     let old = old.ok_or_else(|| Refusal::VolumeDeleted(name.clone()))?;
@@ -99,9 +104,14 @@ pub(super) fn apply(
         VolumeEdit::RamLimit(ram_limit) => Volume { ram_limit, ..old },
         VolumeEdit::Delete => attached_to(old, None)?,
         VolumeEdit::Attach { node, replacing } => attach(old, node, replacing)?,
-        VolumeEdit::Reattach { node, after } if detacher == Some(after) => attach(old, node, None)?,
+        VolumeEdit::Reattach { node, after } if last_attached == Some(after) => {
+            attach(old.clone(), node, old.attachment)?
+        }
         VolumeEdit::Reattach { .. } => return Err(Refusal::Attached(old.name)),
-        VolumeEdit::Detach(it) => Volume { attachment: None, ..attached_to(old, Some(it))? },
+        VolumeEdit::Detach(it) | VolumeEdit::Strand(it) => {
+            Volume { attachment: None, ..attached_to(old, Some(it))? }
+        }
+        VolumeEdit::ForgetClients => old,
     };
     if edit == VolumeEdit::Delete {
         volumes.by_id.remove(id);

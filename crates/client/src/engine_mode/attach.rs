@@ -138,11 +138,10 @@ impl Attached {
             return Ok(None);
         }
         look(volume, Access::Exclusive, patience)?;
-        let answer = match (current, earlier.first()) {
-            (Some(_), _) => control.attach(volume, node, current),
-            (None, Some(&after)) => control.reattach(volume, node, after),
-            _ => return Ok(None),
+        let Some(after) = current.map(|it| it.node).or(earlier.first().copied()) else {
+            return Ok(None);
         };
+        let answer = control.reattach(volume, node, after, current);
         granted(answer)?.map(|it| Self::clear(file, volume, it, patience)?.start()).transpose()
     }
 
@@ -175,11 +174,26 @@ impl Attached {
 
     /// Opens the volume to other nodes. Close the node first.
     pub fn release(&self) -> Result<()> {
+        self.end(false)
+    }
+
+    /// The same, but the cluster remembers that the node's own clients may still cache the volume.
+    pub fn release_under_clients(&self) -> Result<()> {
+        self.end(true)
+    }
+
+    /// Whether a client of an earlier attachment may have caches from before another host's writes.
+    /// While this attachment lasts, that can only cease to be so.
+    pub fn has_outdated_clients(&self) -> Result<bool> {
+        Ok(self.volume.client().0.control.has_outdated_clients(self.volume.id())?)
+    }
+
+    fn end(&self, has_clients: bool) -> Result<()> {
         // Held to the end, so that a clone's call also returns only once the volume is open.
         let mut held = self.attachment.lock();
         let Some(attachment) = *held else { return Ok(()) };
         let control = &self.volume.client().0.control;
-        match control.detach_as(self.order, &self.volume, attachment) {
+        match control.detach_as(self.order, &self.volume, attachment, has_clients) {
             Err(ControlError::Refused(Refusal::Attached(_))) => return Err(Error::Superseded),
             result => result?,
         };

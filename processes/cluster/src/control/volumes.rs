@@ -4,10 +4,10 @@ use onecopy_map_rules::{
     Action, Order, Outcome, Refusal, VolumeEdit, VolumeRef, check_volume_name,
 };
 use onecopy_os::random;
-use onecopy_wire::NodeId;
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::map::{Share, Volume, Volumes};
 use onecopy_wire::version::ClusterVersion;
+use onecopy_wire::{NodeId, VolumeId};
 
 use super::{Control, ControlError, wrong_answer};
 use crate::messages::{Answer, Call};
@@ -132,17 +132,44 @@ impl Control {
         self.edit(volume, VolumeEdit::Attach { node, replacing })
     }
 
-    /// See [`VolumeEdit::Reattach`]. Before version 6 nothing shows who detached, so it is refused.
+    /// See [`VolumeEdit::Reattach`]. `current` is the attachment of `after`, unless it has detached.
     pub fn reattach(
         &self,
         volume: impl Into<VolumeRef>,
         node: NodeId,
         after: NodeId,
+        current: Option<Attachment>,
     ) -> Result<Volume, ControlError> {
-        match self.map()?.version >= ClusterVersion(6) {
-            true => self.edit(volume, VolumeEdit::Reattach { node, after }),
-            false => Err(Refusal::Attached(volume.into().name).into()),
+        match (self.map()?.version.0, current) {
+            (..7, Some(_)) => self.attach(volume, node, current),
+            // Nothing shows who detached.
+            (..6, None) => Err(Refusal::Attached(volume.into().name).into()),
+            _ => self.edit(volume, VolumeEdit::Reattach { node, after }),
         }
+    }
+
+    /// Whether a client may have caches from before another host had the volume, as far as the
+    /// cluster's version lets it remember.
+    pub fn has_outdated_clients(&self, volume: VolumeId) -> Result<bool, ControlError> {
+        if !self.remembers_clients()? {
+            return Ok(false);
+        }
+        match self.racers.call(Call::OutdatedClients(volume), self.deadline())? {
+            Answer::OutdatedClients(has_some) => Ok(has_some),
+            _ => Err(wrong_answer()),
+        }
+    }
+
+    /// See [`VolumeEdit::ForgetClients`].
+    pub fn forget_clients(&self, volume: Volume) -> Result<Volume, ControlError> {
+        match self.remembers_clients()? {
+            true => self.edit(&volume, VolumeEdit::ForgetClients),
+            false => Ok(volume),
+        }
+    }
+
+    fn remembers_clients(&self) -> Result<bool, ControlError> {
+        Ok(self.map()?.version >= ClusterVersion(7))
     }
 
     /// See [`VolumeEdit::Detach`].
@@ -151,17 +178,23 @@ impl Control {
         volume: impl Into<VolumeRef>,
         attachment: Attachment,
     ) -> Result<Volume, ControlError> {
-        self.detach_as(random::number(), volume, attachment)
+        self.detach_as(random::number(), volume, attachment, false)
     }
 
     /// The same as a given `order`, so that a further call succeeds if an earlier one applied unseen.
+    /// With `has_clients` it is [`VolumeEdit::Strand`].
     pub fn detach_as(
         &self,
         order: u64,
         volume: impl Into<VolumeRef>,
         attachment: Attachment,
+        has_clients: bool,
     ) -> Result<Volume, ControlError> {
-        let action = Action::Volume { volume: volume.into(), edit: VolumeEdit::Detach(attachment) };
+        let edit = match has_clients && self.remembers_clients()? {
+            true => VolumeEdit::Strand(attachment),
+            false => VolumeEdit::Detach(attachment),
+        };
+        let action = Action::Volume { volume: volume.into(), edit };
         as_volume(self.order_with::<ControlError>(order, &action, || Ok(action.clone()))?)
     }
 

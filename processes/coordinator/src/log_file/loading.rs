@@ -111,6 +111,7 @@ impl From<stored::MapEdit> for MapEdit {
             Version(version) => Self::Version(version),
             Detacher(volume, node) => Self::Detacher(volume, node),
             Awaited(server, why) => Self::Awaited(server, why),
+            Stranded(volume, clients) => Self::Stranded(volume, clients),
         }
     }
 }

@@ -119,6 +119,7 @@ impl From<&MapEdit> for stored::MapEdit {
             MapEdit::Version(version) => Self::Version(version),
             MapEdit::Detacher(volume, node) => Self::Detacher(volume, node),
             MapEdit::Awaited(server, why) => Self::Awaited(server, why),
+            MapEdit::Stranded(volume, clients) => Self::Stranded(volume, clients),
         }
     }
 }

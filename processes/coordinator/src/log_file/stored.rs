@@ -8,8 +8,8 @@
 use std::collections::BTreeSet;
 
 use onecopy_cluster::Address;
-use onecopy_map_rules::Doubt;
 use onecopy_map_rules::stored::{ClusterMap, Member, ServerInfo, ShardEntry, Volume};
+use onecopy_map_rules::{Doubt, Stranded};
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{NodeId, Serial, ServerId, ShardId, Version, VolumeId};
@@ -119,6 +119,8 @@ pub enum MapEdit {
     Detacher(VolumeId, Option<NodeId>),
     /// Since version 6.
     Awaited(ServerId, Option<Doubt>),
+    /// Since version 7.
+    Stranded(VolumeId, Option<Stranded>),
 }
 
 #[derive(Serialize, Deserialize)]

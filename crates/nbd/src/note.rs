@@ -1,0 +1,86 @@
+//! The file by which a gateway shows that it follows the last one on its socket.
+//!
+//! It lies beside the socket. A copy is among the host's notes, as a runtime directory goes with its
+//! service or its login.
+
+use std::io::{self, ErrorKind};
+use std::path::{self, Path, PathBuf};
+use std::{fs, iter};
+
+use onecopy_cluster::{ClusterFile, HostNotes, replace_file};
+use onecopy_wire::{NodeId, crc32c};
+
+use crate::Error;
+use crate::tenancy::Pid;
+
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+const HOST_NAME: &str = "/proc/sys/kernel/hostname";
+const KIND: &str = "attached";
+
+/// A line with the host's boot id, one for each node that may have had the last attachment, and one
+/// for each guest.
+pub struct Note {
+    path: PathBuf,
+    copies: HostNotes,
+    boot: String,
+}
+
+impl Note {
+    pub fn beside(file: &ClusterFile, socket: &Path) -> Result<Self, Error> {
+        let failed = |path: &Path, cause| Error::Note { path: path.into(), cause };
+        let read = |path: &str| fs::read_to_string(path).map_err(|it| failed(path.as_ref(), it));
+        let (boot, host) = (read(BOOT_ID)?, read(HOST_NAME)?);
+        let whole = path::absolute(socket).map_err(|it| failed(socket, it))?;
+        // Hosts and containers may share their credentials' directory.
+        let key = [host.as_bytes(), whole.as_os_str().as_encoded_bytes()].concat();
+        let name = format!("gateway {:08x}", crc32c(&key));
+        let (path, copies) = (socket.with_added_extension(KIND), HostNotes::new(file, name));
+        Ok(Self { path, copies, boot: boot.trim().into() })
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = PathBuf> {
+        iter::once(self.path.clone()).chain(self.copies.paths(KIND)).filter(|it| it.exists())
+    }
+
+    /// `None` if there is none since the host booted.
+    pub fn read(&self) -> Result<Option<(Vec<NodeId>, Vec<Pid>)>, Error> {
+        let text = match fs::read_to_string(self.files().next().as_ref().unwrap_or(&self.path)) {
+            Ok(text) => text,
+            Err(cause) => return self.unless_missing(cause).map(|()| None),
+        };
+        let mut lines = text.lines();
+        let is_current = lines.next() == Some(&self.boot);
+        let pids = lines.clone().filter_map(|line| line.strip_prefix("pid ")?.parse().ok());
+        let nodes = lines.filter_map(|line| u64::from_str_radix(line, 16).ok().map(NodeId));
+        Ok(is_current.then(|| (nodes.collect(), pids.collect())))
+    }
+
+    pub fn write<'a>(
+        &self,
+        nodes: impl IntoIterator<Item = NodeId>,
+        guests: impl Iterator<Item = &'a Pid>,
+    ) -> Result<(), Error> {
+        let lines = iter::once(self.boot.clone()).chain(nodes.into_iter().map(|it| it.to_string()));
+        let lines = lines.chain(guests.map(|pid| format!("pid {pid}")));
+        let text = String::from_iter(lines.map(|line| line + "\n"));
+        if let Err(cause) = self.copies.write(KIND, text.as_bytes()) {
+            tracing::warn!(
+                "cannot keep a copy of {:?}: {cause}; set ONECOPY_STATE to a directory that lasts",
+                self.path
+            );
+        }
+        replace_file(&self.path, text.as_bytes()).map_err(|cause| self.failed(cause))
+    }
+
+    pub fn remove(&self) -> Result<(), Error> {
+        self.files().try_for_each(fs::remove_file).or_else(|it| self.unless_missing(it))
+    }
+
+    fn unless_missing(&self, cause: io::Error) -> Result<(), Error> {
+        if cause.kind() == ErrorKind::NotFound { Ok(()) } else { Err(self.failed(cause)) }
+    }
+
+    fn failed(&self, cause: io::Error) -> Error {
+        Error::Note { path: self.path.clone(), cause }
+    }
+}
