@@ -190,6 +190,11 @@ fn a_block_that_is_damaged_on_both_disks_can_be_cleared() {
     }
     let mut client = gateway.connect();
     assert_eq!(client.call(READ, 0, 1, &[]), EIO);
+    // A trim goes on past it, and leaves it lost.
+    volume.write(1, &common::pattern(1, 0)).unwrap();
+    assert_eq!(client.call(TRIM, 0, 2 * BLOCK_SIZE, &[]), 0);
+    assert_eq!(client.read(BLOCK_SIZE as u64, BLOCK_SIZE), [0; BLOCK_SIZE]);
+    assert_eq!(client.call(READ, 0, 1, &[]), EIO);
     assert_eq!(client.call(WRITE_ZEROES, 0, BLOCK_SIZE, &[]), 0);
     assert_eq!(client.read(0, BLOCK_SIZE), [0; BLOCK_SIZE]);
 }

@@ -17,7 +17,7 @@ use onecopy_wire::{BLOCK_SIZE, Block, BlockAddr, ZERO_BLOCK};
 use super::backup::{self, Header};
 use super::destination::Destination;
 use super::show::{Copied, ensure_none_lost};
-use super::{BATCH, PRIMARY_TIMEOUT, progress};
+use super::{BATCH, PRIMARY_TIMEOUT, lost_mark, progress};
 use crate::global::Global;
 use crate::output::remark;
 
@@ -40,8 +40,8 @@ pub struct Options {
     // moment. Use it with a database's own backup mode. See journal/export-and-import.md.
     #[arg(long)]
     fuzzy: bool,
-    /// Put zeros in place of lost blocks, and list those. If there are any, it still exits 1
-    // Saves the rest of a damaged volume; no gain was measured. Off, as zeros could pass for data.
+    /// Mark lost blocks as such in the image, and list them. If there are any, it still exits 1
+    // Saves the rest of a damaged volume; no gain was measured. Off, as the image is not whole.
     // Use it once `recover` has nothing. See journal/export-and-import.md and
     // journal/reporting-damage.md.
     #[arg(long)]
@@ -123,6 +123,7 @@ impl Export<'_> {
                 let page = match page {
                     Err(Error::Failed { cause: Failure::Corrupt, .. }) => {
                         self.note_lost(block)?;
+                        image.put_lost(block).context(CANNOT_WRITE)?;
                         continue;
                     }
                     page => page?.into_page().expect("a scan gives a page"),
@@ -166,6 +167,14 @@ impl Image {
                 out.skip_to(block * BLOCK_SIZE as u64)?;
                 out.write_all(bytes)
             }
+        }
+    }
+
+    /// A backup lists them at its end.
+    fn put_lost(&mut self, block: u64) -> io::Result<()> {
+        match self {
+            Self::Backup(_) => Ok(()),
+            Self::Raw(_) => self.put(block, &lost_mark::of(block)),
         }
     }
 

@@ -7,15 +7,16 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use onecopy_client::Placement;
+use onecopy_client::{Error, Failure, Placement, Request};
 use onecopy_cluster::{ClusterFile, Control, parse_size};
 use onecopy_wire::map::Volume;
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{BLOCK_SIZE, Version, ZERO_BLOCK};
 
 use super::backup::Header;
 use super::show::{Copied, ensure_none_lost};
 use super::source::{Backup, Source};
-use super::{Batch, progress, raw};
+use super::{BATCH, Batch, lost_mark, progress, raw};
 use crate::global::Global;
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
@@ -74,7 +75,10 @@ pub fn run(options: &Options, file: &ClusterFile, global: &Global) -> Result<()>
     let volume = control.finish_import(&volume, contents.blocks);
     let volume = volume.with_context(|| format!("the import of {name} has not finished"))?;
     // A restore goes by the servers, and this is answered only by one that knows.
-    let read = crate::block::open_again(file, &volume).and_then(|it| Ok(it.scan(0)?));
+    let read = crate::block::open_again(file, &volume).and_then(|it| match it.scan(0) {
+        Ok(_) | Err(Error::Failed { cause: Failure::Corrupt, .. }) => Ok(()),
+        Err(error) => Err(error.into()),
+    });
     read.with_context(|| format!("{name} is imported, but no server has confirmed that"))?;
     // Those two steps may have waited. A database may have opened the volume by now, so it stays.
     let latest = accepted_losses(&control);
@@ -98,20 +102,39 @@ fn accepted_losses(control: &Control) -> Result<Vec<Version>> {
 fn fill(file: &ClusterFile, record: &Volume, mut image: Image) -> Result<Contents> {
     let volume = crate::block::open_again(file, record)?;
     let (progress, mut data_blocks) = (progress(Some(image.blocks()))?, 0);
+    let mut marked = Vec::new();
     while let Some(batch) = image.next_batch()? {
         ensure!(
             batch.end() <= record.blocks,
             "the image is longer than --size says, or has grown; check what feeds it"
         );
-        let data = batch.iter().filter(|(_, bytes)| *bytes != ZERO_BLOCK);
+        let is_mark =
+            |block, bytes| matches!(image, Image::Raw(_)) && lost_mark::is_at(block, bytes);
+        marked.extend(batch.iter().filter(|it| is_mark(it.0, it.1)).map(|(block, _)| block));
+        let data = batch.iter().filter(|it| *it.1 != ZERO_BLOCK && !is_mark(it.0, it.1));
         data_blocks += volume.write_many(data, Placement::Uncached)?.len() as u64;
         progress.set_position(batch.end() * BLOCK);
     }
     let (blocks, lost_blocks) = match image {
         Image::Backup(backup) => (backup.header().blocks, backup.into_lost_blocks()),
-        Image::Raw(raw) => (raw.finish()?, Vec::new()),
+        Image::Raw(raw) => (raw.finish()?, marked),
     };
+    lose(file, &volume, &lost_blocks)?;
     Ok(Contents { blocks, data_blocks, lost_blocks })
+}
+
+/// Makes reads of these blocks fail, as they did in the volume that was exported.
+fn lose(file: &ClusterFile, volume: &onecopy_client::Volume, blocks: &[u64]) -> Result<()> {
+    ensure!(
+        blocks.is_empty() || Control::new(file).map()?.version >= ClusterVersion(7),
+        "the image has lost blocks, which would read as zeros in a cluster of this version; \
+         run `onecopy upgrade finalize` first"
+    );
+    for blocks in blocks.chunks(BATCH) {
+        let requests = blocks.iter().map(|&block| Request::DiscardIf(block, Version::AS_LOST));
+        volume.batch(requests).into_iter().try_for_each(|result| result.map(drop))?;
+    }
+    Ok(())
 }
 
 impl Image {

@@ -5,6 +5,7 @@ mod delete;
 mod destination;
 mod export;
 mod import;
+mod lost_mark;
 mod raw;
 mod show;
 mod shrink;

@@ -113,7 +113,7 @@ pub fn contents(blocks: u64, data_blocks: u64, lost_blocks: &[u64]) -> String {
 /// No command that passes on zeros in place of data exits 0.
 pub fn ensure_none_lost(what: &str, lost_blocks: &[u64]) -> Result<()> {
     match name_some("block", lost_blocks) {
-        Some(lost) => bail!("{what} is not whole: it has zeros in place of lost {lost}"),
+        Some(lost) => bail!("{what} is not whole: it has lost {lost}"),
         None => Ok(()),
     }
 }

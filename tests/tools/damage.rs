@@ -3,10 +3,10 @@
 use std::fs;
 use std::process::Command;
 
-use onecopy_client::{Error, Failure};
+use onecopy_client::{EngineOptions, EngineVolume, Error, Failure, Request};
 use onecopy_cluster::Control;
 use onecopy_store::damage_block;
-use onecopy_wire::{BLOCK_SIZE, BlockAddr};
+use onecopy_wire::{BLOCK_SIZE, BlockAddr, Version};
 use serde_json::{Value, json};
 
 use crate::common::{BINARY, TestCluster, assert_holds, eventually, pattern, server};
@@ -71,7 +71,11 @@ fn blocks_that_are_lost_on_both_disks_are_listed_and_the_rest_is_saved() {
     );
     let mut expected = image(WRITTEN, 0);
     expected.resize(32 << 20, 0);
-    LOST.iter().for_each(|&it| expected[it as usize * BLOCK_SIZE..][..BLOCK_SIZE].fill(0));
+    for block in LOST {
+        let mark = format!("onecopy: lost block {block}\n").repeat(BLOCK_SIZE);
+        expected[block as usize * BLOCK_SIZE..][..BLOCK_SIZE]
+            .copy_from_slice(&mark.as_bytes()[..BLOCK_SIZE]);
+    }
     assert!(fs::read(&path).unwrap() == expected);
 
     // A backup carries the list to whoever imports it.
@@ -80,8 +84,20 @@ fn blocks_that_are_lost_on_both_disks_are_listed_and_the_rest_is_saved() {
         let said = cluster.onecopy(line).stdin(&backup).fails("not whole");
         assert_eq!(serde_json::from_str::<Value>(&said).unwrap()["lost_blocks"], json!(LOST));
     }
-    assert!(cluster.onecopy("volume export rest - --raw").bytes() == expected);
-    cluster.onecopy("volume delete rest --yes").ok();
+    cluster.onecopy("volume import raw - --size 32MiB").stdin(&expected).fails("not whole");
+    cluster.kill(server(0));
+    cluster.restart(server(0)).unwrap();
+    for name in ["rest", "raw"] {
+        let listed = format!("{name} has lost 4 blocks: 0, 700-701, 2047\n");
+        eventually("they are still lost", || {
+            String::from_utf8_lossy(&cluster.onecopy("lost-blocks").output().stdout)
+                .contains(&listed)
+        });
+        cluster.onecopy(&format!("read {name} 700")).fails("onecopy recover");
+        let again = cluster.onecopy(&format!("volume export {name} - --raw --salvage")).output();
+        assert!(again.stdout == expected);
+        cluster.onecopy(&format!("volume delete {name} --yes")).ok();
+    }
 
     for is_restarted in [false, true] {
         if is_restarted {
@@ -103,12 +119,36 @@ fn blocks_that_are_lost_on_both_disks_are_listed_and_the_rest_is_saved() {
 
     // The runbook's ways out.
     cluster.onecopy("write db 0").stdin(&pattern(0, 0)).ok();
+    assert!(matches!(volume.discard(700), Err(Error::Failed { cause: Failure::Corrupt, .. })));
+    volume.write(700, &[0; BLOCK_SIZE]).unwrap();
     volume.discard(700).unwrap();
     let listed = json!([{ "name": "db", "id": volume.id(), "lost_blocks": [701, 2047] }]);
     eventually("two are left", || cluster.onecopy("lost-blocks").json()["volumes"] == listed);
     cluster.onecopy("volume delete db --yes").ok();
     cluster.settle();
     cluster.onecopy("audit").ok();
+}
+
+#[test]
+fn only_an_engine_or_a_shrink_discards_a_lost_block() {
+    let cluster = TestCluster::start(2);
+    let mark = |block| format!("onecopy: lost block {block}\n").repeat(BLOCK_SIZE).into_bytes();
+    // The first is another block's mark, and so is data.
+    let image = [1, 1, 2, 3].map(|block| mark(block)[..BLOCK_SIZE].to_vec()).concat();
+    cluster.onecopy("volume import db - --size 32KiB").stdin(&image).fails("lost blocks: 1-3");
+    let volume = cluster.client(0).volume("db").unwrap();
+    let refused = volume.discard_range(0..2);
+    assert!(matches!(refused, Err(Error::Failed { block: 1, cause: Failure::Corrupt })));
+    assert_eq!(*volume.scan(0).unwrap(), [0; BLOCK_SIZE]);
+    // Only an import makes a block lost.
+    let refused = volume.batch([Request::DiscardIf(0, Version::AS_LOST)]).remove(0);
+    assert!(matches!(refused, Err(Error::Conflict { .. })));
+
+    cluster.onecopy("volume resize db --size 24KiB --yes").ok();
+    let engine = EngineVolume::open(cluster.file(), "db", EngineOptions::default()).unwrap();
+    engine.discard_range(2..3).unwrap();
+    let listed = || cluster.onecopy("lost-blocks").output().stdout;
+    eventually("one is left", || listed() == b"db has lost 1 block: 1\n");
 }
 
 #[test]

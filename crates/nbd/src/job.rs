@@ -36,6 +36,8 @@ pub struct Piece {
     pub in_block: Range<usize>,
     pub in_data: Range<usize>,
     pub settles: Option<ShardId>,
+    /// A trim has found its block lost.
+    pub is_lost: bool,
 }
 
 impl Job {
@@ -43,7 +45,14 @@ impl Job {
     pub fn cut_piece(&mut self, job: usize) -> (Piece, bool) {
         self.running += 1;
         if let Some((shard, block)) = self.unsettled.pop_first() {
-            let piece = Piece { job, block, in_block: 0..0, in_data: 0..0, settles: Some(shard) };
+            let piece = Piece {
+                job,
+                block,
+                in_block: 0..0,
+                in_data: 0..0,
+                settles: Some(shard),
+                is_lost: false,
+            };
             return (piece, !self.unsettled.is_empty());
         }
         if let Some(visits) = &mut self.visits {
@@ -55,6 +64,9 @@ impl Job {
         let done = (start - self.header.offset) as usize;
         self.unstarted.start += length as u64;
         let (in_block, in_data) = (skipped..skipped + length, done..done + length);
-        (Piece { job, block, in_block, in_data, settles: None }, !self.unstarted.is_empty())
+        (
+            Piece { job, block, in_block, in_data, settles: None, is_lost: false },
+            !self.unstarted.is_empty(),
+        )
     }
 }

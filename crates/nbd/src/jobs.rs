@@ -13,7 +13,7 @@ use std::os::fd::{BorrowedFd, OwnedFd};
 use std::time::{Duration, Instant};
 
 use onecopy_client::{
-    Completion, Error, Failure, Page, Queue, Request, Response, Volume, WriteOptions,
+    Completion, Error, Failure, Page, Placement, Queue, Request, Response, Volume, WriteOptions,
 };
 use onecopy_wire::{BLOCK_SIZE, ShardId, ZERO_BLOCK};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -197,10 +197,25 @@ impl Jobs {
                 submit(&mut self.queue, &self.volume, tag, Request::Discard(piece.block));
             }
             Err(Error::Failed { cause: Failure::Corrupt, .. }) if !is_read => {
-                submit(&mut self.queue, &self.volume, tag, Request::Discard(piece.block));
+                self.clear_lost(tag, replies)
             }
             _ => self.finish(tag, result.as_ref().err(), replies),
         }
+    }
+
+    /// Only an exclusive gateway may discard a lost block. Zeros are written, and a trim is a hint.
+    fn clear_lost(&mut self, tag: usize, replies: &mut Outbound) {
+        let piece = &mut self.pieces[tag];
+        let request = match self.jobs[piece.job].header.command {
+            Command::WriteZeroes => {
+                Request::Write(piece.block, &ZERO_BLOCK, Placement::Uncached.into())
+            }
+            _ if std::mem::replace(&mut piece.is_lost, true) => {
+                return self.finish(tag, None, replies);
+            }
+            _ => Request::Discard(piece.block),
+        };
+        submit(&mut self.queue, &self.volume, tag, request);
     }
 
     /// After a job's last settle, lets it start on its blocks.

@@ -79,6 +79,11 @@ impl ServerClient {
         self.connection.peer()
     }
 
+    /// The version that the connection speaks.
+    pub fn version(&self) -> onecopy_wire::version::ClusterVersion {
+        self.connection.version()
+    }
+
     /// Sends a query and waits for its answer.
     pub fn ask(&mut self, query: &Query) -> Result<Answer, NetError> {
         self.send(query)?;

@@ -5,9 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use onecopy_server_rules::disk::{ShardState, Ticket, Torn};
 use onecopy_wire::block::STRIPE_BLOCKS;
-use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
+use onecopy_wire::inspect::Restore;
+use onecopy_wire::{BlockAddr, Checksum, ShardId, Version, VolumeId};
 use rustc_hash::FxHashMap;
 
+use crate::aside::{Aside, Spared};
 use crate::device::Slot;
 use crate::format::{Entry, Place, STRIPE, Stamp, StampKind};
 use crate::index::{Cursor, Index, addresses};
@@ -67,6 +69,7 @@ pub struct Catalog {
     pub index: Index,
     /// As of the last staged record, like the journal.
     pub replaced: Replaced,
+    pub aside: Aside,
     pub states: BTreeMap<ShardId, ShardState>,
     /// Until the store has opened. From then on its lanes share them.
     pub facts: Facts,
@@ -118,6 +121,7 @@ impl Catalog {
             Entry::Dropped { volume } => {
                 self.index.drop_volume(VolumeId(volume));
                 self.replaced.drop_volume(VolumeId(volume), drop);
+                self.aside.remove_volume(VolumeId(volume));
                 while self.index.reap().is_some() {}
             }
             Entry::Stamp(kind, stamp) => drop(self.facts.stamps.insert(kind, stamp)),
@@ -133,6 +137,12 @@ impl Catalog {
             Entry::Replaced { shard, addr, place, until } => {
                 self.replaced.keep(shard.id(), BlockAddr(addr), place, until.map(Version));
             }
+            Entry::SetAside { shard, addr, place, lost, restored } => {
+                let restore = Restore { lost: Version(lost), checksum: Checksum(restored) };
+                let copy = Spared { shard: shard.id(), place, restore, commit: 0 };
+                self.aside.0.extend(place.slot().map(|slot| ((BlockAddr(addr), slot), copy)));
+            }
+            Entry::AsideFreed { addr, .. } => drop(self.aside.remove_block(BlockAddr(addr))),
             Entry::Torn { shard, addr, version, replaced } => {
                 let (version, replaced) = (Version(version), Version(replaced));
                 self.torn.push((shard.id(), Torn { addr: BlockAddr(addr), version, replaced }));
@@ -159,7 +169,23 @@ impl Catalog {
 
     /// Those that it has anything of, some more than once.
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
-        self.states.keys().copied().chain(self.index.shards()).chain(self.replaced.shards())
+        let kept = self.replaced.shards().chain(self.aside.0.values().map(|it| it.shard));
+        self.states.keys().copied().chain(self.index.shards()).chain(kept)
+    }
+
+    /// The block's published place, and those that are kept of it until a commit.
+    pub fn places(&self, shard: ShardId, addr: BlockAddr) -> impl Iterator<Item = Place> {
+        self.replaced.places(shard, addr).chain([self.index.get(shard, addr)])
+    }
+
+    /// The slots that are set aside, and have no other use.
+    pub fn only_aside(&self) -> impl Iterator<Item = (BlockAddr, Slot)> {
+        let is_in_use = |shard, addr, slot| {
+            let mut places = self.places(shard, addr).chain(self.staged_place(shard, addr));
+            places.any(|it| it.slot() == Some(slot))
+        };
+        let copies = self.aside.0.iter();
+        copies.filter(move |(key, it)| !is_in_use(it.shard, key.0, key.1)).map(|(&key, _)| key)
     }
 
     /// Takes the chosen shards out.
@@ -168,6 +194,7 @@ impl Catalog {
         Self {
             index: self.index.extract(&is_chosen),
             replaced: self.replaced.extract(&is_chosen),
+            aside: self.aside.extract(&is_chosen),
             states: self.states.extract_if(.., |&shard, _| is_chosen(shard)).collect(),
             torn: self.torn.extract_if(.., |(shard, _)| is_chosen(*shard)).collect(),
             inherited: self.inherited.extract_if(.., |&shard, _| is_chosen(shard)).collect(),
@@ -196,7 +223,9 @@ impl Catalog {
     }
 
     pub fn volumes(&self) -> BTreeSet<VolumeId> {
-        self.index.volumes().chain(self.staged.values().map(|block| block.addr.volume())).collect()
+        let others =
+            self.staged.values().map(|it| it.addr).chain(self.aside.0.keys().map(|it| it.0));
+        self.index.volumes().chain(others.map(BlockAddr::volume)).collect()
     }
 
     /// Returns the slots of the volume that the index does not have.
@@ -221,7 +250,8 @@ impl Catalog {
             let place = |at| self.index.get(shard, BlockAddr(first.0 + at as u64));
             self.repeat(shard, first, std::array::from_fn(place))
         });
-        self.facts.entries().chain(states).chain(staged).chain(self.replaced.entries())
+        let kept = self.replaced.entries().chain(self.aside.entries());
+        self.facts.entries().chain(states).chain(staged).chain(kept)
     }
 
     /// The entries that repeat the index's stripes, from the one at `from` on.

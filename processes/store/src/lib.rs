@@ -18,6 +18,7 @@
 //!
 //! [`Tiers`] puts one store in front of another, as a flash cache for a disk.
 
+mod aside;
 mod buffers;
 mod catalog;
 mod damage;

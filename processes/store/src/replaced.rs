@@ -106,8 +106,12 @@ impl Replaced {
 
     /// Where that version can be read.
     pub fn find(&self, shard: ShardId, addr: BlockAddr, version: Version) -> Option<Place> {
-        let mut places = self.0.range(keys(shard, addr..=addr)).map(|(_, it)| it.place);
+        let mut places = self.places(shard, addr);
         places.find(|it| it.version == version && version != Version::ZERO && !it.is_barred())
+    }
+
+    pub fn places(&self, shard: ShardId, addr: BlockAddr) -> impl Iterator<Item = Place> {
+        self.0.range(keys(shard, addr..=addr)).map(|(_, it)| it.place)
     }
 
     pub fn versions(&self, shard: ShardId, addr: BlockAddr) -> impl Iterator<Item = Version> {

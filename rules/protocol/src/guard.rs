@@ -391,6 +391,8 @@ pub enum Guard {
     HeirMergesPartner,
     /// 53: a whole disk that reaches the floor leads with no merge.
     WholeDiskLeads,
+    /// 44: only an attached engine, or a discard that names its version, discards a lost block.
+    DiscardLeavesLost,
     /// 54: a version that an uncommitted write has replaced still repairs other copies.
     ReplacedIsSupplied,
     /// 54: a newcomer keeps what its writes of earlier terms replaced until its resync has ended.

@@ -339,7 +339,9 @@ impl Mirror {
 
     fn append(&mut self, cx: &mut Cx<'_>, after: Version, record: &Record<'_>) {
         let version = match *record {
-            Record::Write { version, .. } | Record::Mark { position: version, .. } => version,
+            Record::Write { version, .. }
+            | Record::Lost { version, .. }
+            | Record::Mark { position: version, .. } => version,
             Record::Copy { .. } => return self.tell(cx, ToPrimary::Diverged),
         };
         let position = cx.disk.state(self.shard).position;
@@ -357,7 +359,7 @@ impl Mirror {
             self.gap = Some(Gap::AwaitsRoom);
             return;
         }
-        if let Record::Write { addr, content: None, .. } = *record
+        if let Record::Write { addr, content: None, .. } | Record::Lost { addr, .. } = *record
             && !cx.disk.has_room_to_discard(self.shard, addr)
         {
             self.gap = Some(Gap::AwaitsRoom);

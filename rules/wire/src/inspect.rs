@@ -2,6 +2,7 @@
 //!
 //! Each [`Query`] gets one [`Answer`]. Scans come in bounded pages, so they never stall a process.
 
+mod aside;
 mod background;
 pub mod lanes;
 mod merge;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::aside::{AsideCopy, AsideQuery, Restore};
 pub use self::background::{Progress, Task};
 pub use self::status::{
     Calls, Counters, Duty, LaneStatus, NodeStatus, ResyncProgress, ServerStatus, ShardStatus,
@@ -87,6 +89,11 @@ pub enum Query {
     /// Carry bytes to this coordinator, for a node that is cut from it. It is answered by a greeting,
     /// as [`crate::frame::Caller::Relay`] is. Since version 6.
     Tunnel(u32),
+    /// For the copies that a restore has replaced. Only an administrator may ask. Since version 7.
+    Aside(AsideQuery),
+    /// The replaced versions of a block that [`Self::Kept`] can read, the newest first. Answered by
+    /// [`Answer::Versions`]. Since version 7.
+    Replaced(ShardId, BlockAddr),
 }
 
 /// The most rows in a page.
@@ -149,6 +156,8 @@ pub enum Answer {
         /// If not, nothing has changed.
         was_suspect: bool,
     },
+    /// See [`Query::Aside`]. Since version 7.
+    Aside(Vec<AsideCopy>),
 }
 
 impl Answer {

@@ -67,6 +67,8 @@ pub struct MergeListing {
     pub from: BlockAddr,
     /// Each with its version, and whether it is discarded.
     pub blocks: Vec<(BlockAddr, Version, bool)>,
+    /// The page's other blocks, whose versions are lost or may have been dropped by a later term.
+    pub in_doubt: Since<7, Vec<(BlockAddr, Version)>>,
     /// Where the region goes on, if it does.
     pub next: Option<BlockAddr>,
 }
@@ -224,6 +226,15 @@ pub enum Record<'a> {
         complete: bool,
         /// Replaces the receipts, if given.
         receipts: Option<Receipts>,
+    },
+    /// A write whose bytes were lost before it was made, so that reads of it fail. Since version 7.
+    Lost {
+        /// The block.
+        addr: BlockAddr,
+        /// Its new version.
+        version: Version,
+        /// For the receipt.
+        id: WriteId,
     },
 }
 

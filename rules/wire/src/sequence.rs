@@ -18,6 +18,10 @@ impl Version {
     /// No block ever has it.
     pub const UNKNOWN: Self = Self(u64::MAX);
 
+    /// As a discard's condition, in a volume that is being imported: the block becomes lost. Anywhere
+    /// else it never holds. Since version 7.
+    pub const AS_LOST: Self = Self::UNKNOWN;
+
     /// As a write's condition: the block has this version, and is lost. A repair keeps the version,
     /// so that alone would let an older copy replace the repaired bytes.
     /// For zero this is [`Self::UNKNOWN`], and still never holds: an unwritten block cannot be lost.

@@ -1,7 +1,8 @@
 """An instance's host is lost just after a commit, so that no later block of WAL vouches for it. Both copies of one of its blocks rot,
 and the block is written again as docs/operations.md says under Damage. `small` chooses a commit that fills no block.
 Must hold: the rebuilt instance has the commit, or is refused with `of its WAL is missing`.
-Usage: SCRIPT BINARY PG_PREFIX [small|salvage|control]. With `salvage` the rest goes to a new volume. With `control` only one copy rots."""
+Usage: SCRIPT BINARY PG_PREFIX [small|salvage|control]. With `salvage` the rest goes to a new volume, and with `raw` too through a raw image.
+With `control` only one copy rots."""
 
 from pg_rotting import *
 from pg_sessions import Session
@@ -19,8 +20,9 @@ rot(lambda block: b"last word " in block)
 shutil.rmtree("data")
 if "salvage" in sys.argv:
     oc("volume", "detach", "pg", check=True)
-    oc("volume", "export", "pg", "image", "--salvage")
-    oc("volume", "import", "salvaged", "image")
+    is_raw = "raw" in sys.argv
+    oc("volume", "export", "pg", "image", "--salvage", *["--raw"] * is_raw)
+    oc("volume", "import", "salvaged", "image", *["--size", os.path.getsize("image")] * is_raw)
     agent("rebuild", "salvaged", "data")
 else:
     agent("rebuild", "pg", "data")

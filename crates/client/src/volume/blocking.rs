@@ -49,6 +49,7 @@ impl Volume {
     }
 
     /// Makes a block read as zeros, and frees its space. It may lie past the volume's end.
+    /// A lost block stays lost, and fails it with [`crate::Failure::Corrupt`].
     pub fn discard(&self, block: u64) -> Result<Version> {
         self.hub().block_on(self.store(Request::Discard(block)))
     }

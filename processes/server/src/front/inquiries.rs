@@ -10,7 +10,9 @@ use std::time::Duration;
 use onecopy_net::LinkId;
 use onecopy_os::{clock, work};
 use onecopy_wire::Time;
-use onecopy_wire::inspect::{Answer, FRAME_PAGE, PAGE, Query, Scope, ServerStatus, lanes};
+use onecopy_wire::inspect::{
+    Answer, AsideQuery, FRAME_PAGE, PAGE, Query, Scope, ServerStatus, lanes,
+};
 use onecopy_wire::proof::Attestation;
 
 use super::Front;
@@ -69,7 +71,13 @@ impl Front {
             | Query::Stored { shard, .. }
             | Query::Damaged { shard, .. }
             | Query::Checksums(shard, _)
-            | Query::Kept(shard, ..) => {
+            | Query::Kept(shard, ..)
+            | Query::Replaced(shard, _)
+            | Query::Aside(
+                AsideQuery::Keep(shard, ..)
+                | AsideQuery::Read(shard, ..)
+                | AsideQuery::Free(shard, _),
+            ) => {
                 let lane = self.process.table.lane_of(shard).0.into();
                 lane..lane + 1
             }
@@ -148,7 +156,7 @@ impl Front {
             }
             Query::Versions(blocks) if blocks.len() > PAGE => too_many(PAGE),
             // A server's credential may ask for a status, but opens no other server's blocks.
-            Query::Kept(..) if !may_inspect() => {
+            Query::Kept(..) | Query::Replaced(..) | Query::Aside(_) if !may_inspect() => {
                 Err("only an administrator may read kept bytes".into())
             }
             Query::Checksums(..) if !may_inspect() => {

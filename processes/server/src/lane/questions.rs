@@ -27,6 +27,14 @@ impl Lane {
             Query::Kept(shard, addr, wanted) => {
                 return machine.store.read_kept(shard, addr, wanted, number);
             }
+            Query::Replaced(shard, addr) => {
+                let versions = machine.store.replaced_versions(shard, addr).into_iter().map(Some);
+                return self.to_front.answer(number, Answer::Versions(versions.collect()));
+            }
+            Query::Aside(query) => {
+                let answer = machine.store.answer_aside(query, number);
+                return answer.into_iter().for_each(|it| self.to_front.answer(number, it));
+            }
             Query::Checksums(shard, from) => {
                 let page = machine.store.checksums(shard, from);
                 return self.to_front.answer(number, Answer::Checksums(page));

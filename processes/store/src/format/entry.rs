@@ -131,6 +131,20 @@ pub enum Entry {
         from: u64,
         to: u64,
     },
+    /// A copy is kept from a restore over the version `lost`, of bytes with the checksum `restored`.
+    /// Since version 7.
+    SetAside {
+        shard: ShardKey,
+        addr: u64,
+        place: Place,
+        lost: u64,
+        restored: u64,
+    },
+    /// The block's copies are set aside no more. Since version 7.
+    AsideFreed {
+        shard: ShardKey,
+        addr: u64,
+    },
 }
 
 impl Entry {
@@ -179,6 +193,8 @@ impl Entry {
             | Self::Stripe { shard, .. }
             | Self::Committed { shard, .. }
             | Self::Replaced { shard, .. }
+            | Self::SetAside { shard, .. }
+            | Self::AsideFreed { shard, .. }
             | Self::Torn { shard, .. } => Some(shard),
             Self::Dropped { .. }
             | Self::Stamp(..)

@@ -183,6 +183,7 @@ impl Recovered {
     fn used_slots(&self, device: &dyn Device) -> io::Result<Option<Used>> {
         let (size, mut used) = (device.slots()?, Used::heads());
         let blocks = self.catalog.index.slots().chain(self.catalog.replaced.slots());
+        let blocks = blocks.chain(self.catalog.only_aside().map(|(_, slot)| slot));
         let mut written = blocks.chain(self.pages.iter().flat_map(|it| it.slots));
         let is_near = |slot: Slot| slot.saturating_sub(size) < PAST_THE_END;
         let is_sound = size >= SMALLEST_FILE

@@ -116,6 +116,7 @@ impl Replay<'_, '_> {
             self.whole.states.append(&mut part.states);
             self.whole.torn.append(&mut part.torn);
             self.whole.replaced.absorb(part.replaced);
+            self.whole.aside.0.append(&mut part.aside.0);
             self.whole.index.absorb(part.index);
         }
         Ok(self.whole)

@@ -42,6 +42,11 @@ pub fn salvage(device: &dyn Device, found: &mut Recovered) -> Result<(), Unusabl
         !place.condition().is_unconfirmed
             && place.slot().is_none_or(|slot| slot < size && used.insert(slot))
     });
+    for key @ (_, slot) in Vec::from_iter(found.catalog.only_aside()) {
+        if slot >= size || !used.insert(slot) {
+            found.catalog.aside.0.remove(&key);
+        }
+    }
     found.catalog.replaced.end_missing(&found.catalog.index);
     if found.has_lost {
         mark_incomplete(found);

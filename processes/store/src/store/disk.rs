@@ -37,6 +37,10 @@ impl Store {
         let (addr, version, id, content) = match *record {
             Record::Write { addr, version, id, content } => (addr, version, Some(id), content),
             Record::Copy { addr, version, content } => (addr, version, None, content),
+            Record::Lost { addr, version, id } => {
+                let lost = Filling::Missing { is_lost: true };
+                return self.stage_block(shard, (addr, version), lost, Some(id), false);
+            }
             Record::Mark { .. } => {
                 let entry = Entry::mark(shard, state, earlier.as_ref());
                 return self.stage_entry(&entry);
@@ -161,6 +165,9 @@ impl Store {
             self.dropped_in = self.add_entry(&Entry::Dropped { volume: volume.0 });
             for slot in self.catalog.drop_volume(volume) {
                 self.slots.retire(slot, self.dropped_in);
+            }
+            for slot in self.catalog.aside.remove_volume(volume) {
+                self.slots.unpin_in(slot, self.dropped_in);
             }
         }
     }

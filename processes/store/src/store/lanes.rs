@@ -34,8 +34,8 @@ impl Store {
         Ok(Self {
             lane,
             wakeup,
+            slots: Slots::of(&catalog),
             catalog,
-            slots: Slots::default(),
             buffers: Buffers::default(),
             taken_in: None,
             spares: Default::default(),
@@ -48,6 +48,7 @@ impl Store {
             staged: Ticket(0),
             flushed: Ticket(0),
             durable: Ticket(0),
+            sealed: 0,
             awaited_seal: 0,
             awaited: VecDeque::new(),
             has_added: false,
@@ -73,6 +74,7 @@ impl Store {
         let mut lanes = Vec::with_capacity(count);
         for lane in 1..count {
             let catalog = self.catalog.extract(|shard| lane_of(shard) == lane);
+            catalog.aside.slots().for_each(|slot| self.slots.hand_over(slot));
             let left = bytes_to_repeat(&self.catalog);
             self.shared.with(|state| state.compaction.note_catalog(0, left, &mut state.space));
             let shared = (self.shared.clone(), self.workers.clone());

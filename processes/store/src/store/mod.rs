@@ -1,5 +1,6 @@
 //! The store as a lane of its server sees it: opened, asked for results, and closed.
 
+mod aside;
 mod barriers;
 mod blocks;
 mod disk;
@@ -93,6 +94,8 @@ pub struct Store {
     staged: Ticket,
     flushed: Ticket,
     durable: Ticket,
+    /// The last commit that it knows to be sealed.
+    sealed: u64,
     /// The last commit that it wants sealed without delay.
     pub(crate) awaited_seal: u64,
     /// The commits that have its tickets, each with the last.

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 
 use crate::buffers::Buffers;
+use crate::catalog::Catalog;
 use crate::device::{Buffer, Slot};
 
 #[derive(Default)]
@@ -29,6 +30,26 @@ pub struct Slots {
 }
 
 impl Slots {
+    /// A copy that is set aside pins its slot, like a read that lasts.
+    pub fn of(catalog: &Catalog) -> Self {
+        let mut slots = Self::default();
+        catalog.aside.slots().for_each(|slot| slots.pin(slot));
+        catalog.only_aside().for_each(|(_, slot)| slots.retire(slot, 0));
+        slots
+    }
+
+    /// Such a slot is another lane's now.
+    pub fn hand_over(&mut self, slot: Slot) {
+        self.pins.remove(&slot);
+    }
+
+    /// Such a pin ends with this commit.
+    pub fn unpin_in(&mut self, slot: Slot, commit: u64) {
+        let retired_in = self.pins.get_mut(&slot).and_then(|pin| pin.retired_in.as_mut());
+        retired_in.into_iter().for_each(|it| *it = commit.max(*it));
+        self.unpin(slot);
+    }
+
     pub fn pin(&mut self, slot: Slot) {
         self.pins.entry(slot).or_default().reads += 1;
     }

@@ -115,6 +115,7 @@ impl Store {
 
     /// A ticket waits for its seal, since a start drops an unsealed commit that has any damage.
     fn note_sealed(&mut self, commit: u64) {
+        self.sealed = commit;
         while let Some((_, ticket)) = self.awaited.pop_front_if(|(it, _)| *it <= commit) {
             assert!((self.durable..=self.staged).contains(&ticket), "durable tickets rise");
             self.durable = ticket;

@@ -168,6 +168,7 @@ impl Backing {
             Record::Write { addr, content, .. } | Record::Copy { addr, content, .. } => {
                 Some((shard, addr, content.is_some()))
             }
+            Record::Lost { addr, .. } => Some((shard, addr, false)),
             Record::Mark { .. } => None,
         };
         self.note_staged(ticket, block);

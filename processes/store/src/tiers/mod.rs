@@ -3,6 +3,7 @@
 //! Each tier is a [`Store`]. Flash holds the shards' states and takes every record, so it alone
 //! decides what is durable. A block on flash shadows the disk's, and leaves only once the disk has it.
 
+mod aside;
 mod backing;
 mod checksums;
 mod demotion;
@@ -17,12 +18,14 @@ mod share;
 mod space;
 mod view;
 
+use std::collections::BTreeSet;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
 use std::sync::Arc;
 
 use onecopy_os::{durable, file_system, reserve};
 use onecopy_server_rules::disk::{DiskBlocks, DiskRepair, Queueing, Service, Synced, Ticket};
+use onecopy_wire::inspect::PAGE;
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 
@@ -181,15 +184,19 @@ impl Tiers {
         }
     }
 
+    /// Those that are kept of a block, the newest first.
+    pub fn replaced_versions(&self, shard: ShardId, addr: BlockAddr) -> Vec<Version> {
+        let below = self.backing.as_ref().map(|it| it.disk.place(shard, addr).version);
+        let kept = self.flash.replaced_versions(shard, addr).chain(below);
+        let kept = kept.filter(|&version| self.replaced(shard, addr, version).is_some());
+        BTreeSet::from_iter(kept).into_iter().rev().take(PAGE).collect()
+    }
+
     /// Starts to read whatever bytes a block has, even under a missing version or in dispute: those on flash,
     /// or else the disk's. If `wanted` is kept only as a replaced version, it reads that instead, and
     /// the highest version stands for the newest such. It changes nothing. See [`FinishedRead::kept`].
     pub fn read_kept(&mut self, shard: ShardId, addr: BlockAddr, wanted: Version, tag: u64) {
-        let newest = || {
-            let below = self.backing.as_ref().map(|it| it.disk.place(shard, addr).version);
-            let kept = self.flash.replaced_versions(shard, addr).chain(below);
-            kept.filter(|&version| self.replaced(shard, addr, version).is_some()).max()
-        };
+        let newest = || self.replaced_versions(shard, addr).first().copied();
         let wanted = (wanted == Version(u64::MAX)).then(newest).flatten().unwrap_or(wanted);
         let place = self.flash.place(shard, addr);
         let is_gone = place.version != wanted || place.is_missing();

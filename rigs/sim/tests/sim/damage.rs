@@ -279,6 +279,23 @@ fn nor_is_such_a_copy_freed_while_its_write_has_yet_to_commit() -> Verdict {
 }
 
 #[test]
+fn a_discard_leaves_a_lost_block_lost_until_it_is_written() {
+    needs(Guard::DiscardLeavesLost, Promise::Saved, || {
+        let mut sim = Sim::healthy(config())?;
+        sim.excuse(&[Failure::Corrupt]);
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.inject(&[Wear(0, Rot(100)), Wear(1, Rot(100))])?;
+        let lost = Done::Failed(Failure::Corrupt);
+        let ends = [scan(&mut sim, BLOCK)?, sim.perform(0, BLOCK, Op::Discard)?];
+        ensure(ends == [lost; 2], Promise::Saved, || format!("they end with {ends:?}"))?;
+        assert_eq!(scan(&mut sim, BLOCK)?, lost);
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        assert!(matches!(sim.perform(0, BLOCK, Op::Discard)?, Done::Written(_)));
+        sim.finish()
+    });
+}
+
+#[test]
 fn a_block_that_is_lost_everywhere_is_listed_and_holds_up_no_drain() -> Verdict {
     for wear in [Rot(100), BadSectors(100)] {
         let mut sim = Sim::healthy(config_with_spare())?;

@@ -47,7 +47,9 @@ impl ShardState {
     /// The effect of any record.
     pub fn note(&mut self, record: &Record<'_>) {
         match record {
-            Record::Write { id, version, .. } => self.note_write(*id, *version),
+            Record::Write { id, version, .. } | Record::Lost { id, version, .. } => {
+                self.note_write(*id, *version);
+            }
             Record::Copy { .. } => {}
             Record::Mark { position, term, complete, receipts } => {
                 if *term > self.term && receipts.is_none() {

@@ -45,7 +45,7 @@ impl Server {
                 let heard = self.host.partners.with(server).map(|(_, it)| it.heard).max();
                 Answer::LastHeard(heard.filter(|&at| at > Time::ZERO).map(|at| io.now - at))
             }
-            Query::Kept(..) | Query::Checksums(..) => {
+            Query::Kept(..) | Query::Checksums(..) | Query::Aside(_) | Query::Replaced(..) => {
                 Answer::Unavailable("only the store has a block's bytes".into())
             }
             Query::Directory(ref scope) => {

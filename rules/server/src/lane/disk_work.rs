@@ -196,7 +196,9 @@ impl Cx<'_> {
             self.host.work.note_repair(addr);
         }
         let ticket = self.stage(shard, record);
-        if let Record::Write { addr, .. } | Record::Copy { addr, .. } = *record {
+        if let Record::Write { addr, .. } | Record::Copy { addr, .. } | Record::Lost { addr, .. } =
+            *record
+        {
             self.publish(ticket, addr);
         }
         ticket

@@ -19,8 +19,9 @@ impl Primary {
         addr: BlockAddr,
         id: WriteId,
         block: Option<Intact>,
+        is_lost: bool,
     ) -> Version {
-        self.log.append(cx, addr, id, block);
+        self.log.append(cx, addr, id, block, is_lost);
         self.directory.expect_write(cx, addr);
         self.log.end()
     }

@@ -142,6 +142,7 @@ pub(crate) fn list(cx: &mut Cx<'_>, entry: &ShardEntry, heir: ServerId, at: Curs
         region: at.region as u16,
         from: at.from,
         blocks: landed.collect(),
+        in_doubt: Default::default(),
         next: (has_news && after.region == at.region).then_some(after.from),
     };
     cx.tell_partner(

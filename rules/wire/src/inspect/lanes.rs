@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::inspect::{Answer, Query, Scope};
+use crate::inspect::{Answer, AsideCopy, Query, Scope};
 
 /// A cursor's bits from this one on are its lane.
 const LANE_SHIFT: u32 = 56;
@@ -55,6 +55,10 @@ fn add(mut sum: Answer, more: Answer) -> Answer {
         }
         (Answer::Versions(sum), Answer::Versions(more)) => {
             sum.iter_mut().zip(more).for_each(|(sum, more)| *sum = sum.or(more));
+        }
+        (Answer::Aside(sum), Answer::Aside(more)) => {
+            sum.extend(more);
+            AsideCopy::cut_to_page(sum);
         }
         (Answer::LastHeard(sum), Answer::LastHeard(more)) => {
             *sum = sum.iter().copied().chain(more).min()

@@ -62,6 +62,10 @@ impl DiskBlocks for SimDisk {
                 let cell = Cell::of(version, content);
                 (Record::Copy { addr, version, content: None }, Some((addr, cell)))
             }
+            Record::Lost { addr, version, id } => {
+                let cell = self.visible.shard(shard).cell(addr).missing_over(version);
+                (Record::Lost { addr, version, id }, Some((addr, cell)))
+            }
             Record::Mark { position, term, complete, receipts } => {
                 self.applied.retain(|&(of, _), _| complete || of != shard);
                 (Record::Mark { position, term, complete, receipts }, None)

@@ -198,11 +198,19 @@ impl Log {
         uncommitted.unwrap_or_else(|| cx.disk.version(self.shard, addr))
     }
 
-    /// Gives a write the next version, and sends it to every disk. With no bytes it is a discard.
-    pub fn append(&mut self, cx: &mut Cx<'_>, addr: BlockAddr, id: WriteId, block: Option<Intact>) {
+    /// Gives a write the next version, and sends it to every disk. With no bytes it is a discard,
+    /// unless they are lost.
+    pub fn append(
+        &mut self,
+        cx: &mut Cx<'_>,
+        addr: BlockAddr,
+        id: WriteId,
+        block: Option<Intact>,
+        is_lost: bool,
+    ) {
         assert!(self.is_open() && self.yielded().is_none(), "only a serving term orders writes");
         let version = self.pending.next_version();
-        let mut write = Pending { addr, version, id, ticket: Ticket::default(), block };
+        let mut write = Pending { addr, version, id, ticket: Ticket::default(), block, is_lost };
         self.tell_all(cx, &self.appending(write.after(), write.record()));
         write.ticket = cx.stage(self.shard, &write.record());
         self.pending.push(write);

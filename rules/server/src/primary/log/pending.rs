@@ -25,6 +25,8 @@ pub(crate) struct Pending {
     pub(super) ticket: Ticket,
     /// Kept to be sent again or put in RAM.
     pub(super) block: Option<Intact>,
+    /// It has no bytes, and is no discard.
+    pub(super) is_lost: bool,
 }
 
 impl Pending {
@@ -34,7 +36,10 @@ impl Pending {
 
     pub fn record(&self) -> Record<'_> {
         let Self { addr, version, id, .. } = *self;
-        Record::Write { addr, version, id, content: self.content() }
+        match self.is_lost {
+            true => Record::Lost { addr, version, id },
+            false => Record::Write { addr, version, id, content: self.content() },
+        }
     }
 
     /// The position that it follows.

@@ -23,6 +23,13 @@ fn id_of(caller: Caller, write: &Write<'_>) -> WriteId {
     WriteId { node: caller.sender.node, number, confirmed_below, fingerprint }
 }
 
+/// See [`Version::AS_LOST`].
+fn imports_lost(cx: &Cx<'_>, addr: BlockAddr, write: &Write<'_>) -> bool {
+    write.if_version == Some(Version::AS_LOST)
+        && write.content.is_none()
+        && cx.host.volumes.by_id.get(&addr.volume()).is_some_and(|it| it.importing)
+}
+
 impl Primary {
     /// `refusal` is the answer if the block is in no volume.
     pub(in crate::primary) fn write(
@@ -117,9 +124,19 @@ impl Primary {
         }
         let arrival = held.or_else(|| self.screen_write(cx, caller, request, write))?;
         let last = self.log.last_version(cx, addr);
-        if self.fails_condition(cx, addr, write.if_version) {
+        if self.fails_condition(cx, addr, write.if_version) && !imports_lost(cx, addr, &write) {
             self.tell_last_version(cx, caller);
             return None;
+        }
+        // Zeros would pass for a block that was never written. Only its engine knows that it is free.
+        if write.content.is_none()
+            && write.if_version.is_none()
+            && request.generation.is_none()
+            && self.is_lost(cx, addr)
+            && cx.host.volumes.by_id.get(&addr.volume()).is_some_and(|it| addr.block() < it.blocks)
+            && Guard::DiscardLeavesLost.holds()
+        {
+            return Some(Reply::Failed(Failure::Corrupt));
         }
         self.order(cx, caller, (id, arrival), (write, last))
     }
@@ -133,9 +150,9 @@ impl Primary {
         (write, last): (Write<'_>, Version),
     ) -> Option<Reply<'static>> {
         let addr = caller.addr;
-        let has_bytes = write.content.is_some();
+        let (has_bytes, is_lost) = (write.content.is_some(), imports_lost(cx, addr, &write));
         // Trimming a thin volume must not fill it with tombstones.
-        if !has_bytes && last == Version::ZERO {
+        if !has_bytes && !is_lost && last == Version::ZERO {
             return Some(Reply::Written(last));
         } else if let Some(failure) = self.log.refusal(cx, addr, has_bytes) {
             return Some(Reply::Failed(failure));
@@ -153,7 +170,7 @@ impl Primary {
             cx.turn_away(caller, Reply::Busy);
             return None;
         }
-        let version = self.append(cx, addr, id, block);
+        let version = self.append(cx, addr, id, block, is_lost);
         self.writes.writers.push(version, caller, arrival, write.placement);
         cx.host.admission.note_ordered();
         None
@@ -166,13 +183,14 @@ impl Primary {
         addr: BlockAddr,
         if_version: Option<Version>,
     ) -> bool {
-        let is_lost = || {
-            !self.log.is_writing(addr)
-                && cx.disk.condition(self.shard, addr).flaw.is_some_and(|it| it.is_lost)
-        };
         if_version.is_some_and(|expected| {
             let last = self.log.last_version(cx, addr);
-            expected != last && !(expected == last.while_lost() && is_lost())
+            expected != last && !(expected == last.while_lost() && self.is_lost(cx, addr))
         })
+    }
+
+    fn is_lost(&self, cx: &Cx<'_>, addr: BlockAddr) -> bool {
+        !self.log.is_writing(addr)
+            && cx.disk.condition(self.shard, addr).flaw.is_some_and(|it| it.is_lost)
     }
 }

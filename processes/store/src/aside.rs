@@ -1,0 +1,61 @@
+//! The copies that restores have replaced, and that stay until an operator frees them.
+//!
+//! A copy is set aside before its block is written, so for a while its slot has another use too.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use onecopy_wire::inspect::Restore;
+use onecopy_wire::{BlockAddr, ShardId, VolumeId};
+
+use crate::device::Slot;
+use crate::format::{Entry, Place};
+
+#[derive(Clone, Copy)]
+pub struct Spared {
+    pub shard: ShardId,
+    pub place: Place,
+    pub restore: Restore,
+    /// That of its entry, or zero if a start found it.
+    pub commit: u64,
+}
+
+#[derive(Default)]
+pub struct Aside(pub BTreeMap<(BlockAddr, Slot), Spared>);
+
+pub fn of_blocks(first: BlockAddr, last: BlockAddr) -> RangeInclusive<(BlockAddr, Slot)> {
+    (first, 0)..=(last, Slot::MAX)
+}
+
+impl Aside {
+    /// Returns the slots.
+    pub fn remove_block(&mut self, addr: BlockAddr) -> Vec<Slot> {
+        self.0.extract_if(of_blocks(addr, addr), |_, _| true).map(|(key, _)| key.1).collect()
+    }
+
+    /// Returns the slots.
+    pub fn remove_volume(&mut self, volume: VolumeId) -> Vec<Slot> {
+        self.0.extract_if(.., |key, _| key.0.volume() == volume).map(|(key, _)| key.1).collect()
+    }
+
+    pub fn extract(&mut self, is_chosen: impl Fn(ShardId) -> bool) -> Self {
+        Self(self.0.extract_if(.., |_, it| is_chosen(it.shard)).collect())
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.0.keys().map(|key| key.1)
+    }
+
+    /// The entries that repeat the list.
+    pub fn entries(&self) -> impl Iterator<Item = Entry> {
+        self.0.iter().map(|(&(addr, _), it)| it.entry(addr))
+    }
+}
+
+impl Spared {
+    pub fn entry(&self, addr: BlockAddr) -> Entry {
+        let Self { shard, place, restore: Restore { lost, checksum }, .. } = *self;
+        let (shard, addr) = (shard.into(), addr.0);
+        Entry::SetAside { shard, addr, place, lost: lost.0, restored: checksum.0 }
+    }
+}
