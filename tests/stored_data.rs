@@ -11,7 +11,9 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::Command;
 
-use common::{BINARY, Onecopy, TestCluster, assert_holds, files, scratch, server};
+use common::{
+    BINARY, Onecopy, TestCluster, assert_holds, files, restore_coordinators, scratch, server,
+};
 use onecopy_client::{Client, Options, Volume};
 use onecopy_cluster::Control;
 use onecopy_launch::{LocalCluster, Role, Spec};
@@ -263,26 +265,6 @@ fn put_back_host_notes(dir: &Path) {
     fs::rename(dir.join(NOTES), prepared.file().credentials.join("state")).unwrap();
 }
 
-/// Plans from coordinator 0's directory, and gives every coordinator an empty one.
 fn restore(dir: &Path) {
-    let cluster = LocalCluster::prepare(Path::new(BINARY), dir, &common::in_lanes()).unwrap();
-    let onecopy = |line: &str| Onecopy::new(line).cluster(cluster.file_path());
-    let (path, backup) = (dir.join("plan"), cluster.data_dir(Role::Coordinator(0)));
-    let mut plan = onecopy("restore plan --accept-data-loss --coordinator 0 --backup");
-    plan = plan.arg(backup).arg("--out").arg(&path);
-    for id in 0..cluster.file().servers.len() as u32 {
-        let out = dir.join(format!("{id}.survey"));
-        let survey = onecopy(&format!("restore survey --server {id} --data"));
-        survey.arg(cluster.data_dir(server(id))).arg("--out").arg(&out).ok();
-        plan = plan.arg(out);
-    }
-    let findings = plan.json();
-    assert!(findings["behind"].as_array().unwrap().is_empty(), "{findings}");
-    for role in cluster.processes() {
-        let data = cluster.data_dir(role);
-        if matches!(role, Role::Coordinator(_)) {
-            fs::remove_dir_all(data).unwrap();
-        }
-        onecopy(&format!("restore apply --{role} --data")).arg(data).arg(&path).ok();
-    }
+    assert_eq!(restore_coordinators(dir), 0, "shards are behind");
 }

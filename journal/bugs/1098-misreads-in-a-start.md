@@ -9,7 +9,7 @@ By the same mistake it dropped a commit whose seal it had misread, and a migrati
 
 **Fix.** No read can tell a misread from rot, but a write can, and a head or a page has a copy to spare. Before a start gives one up, it writes a pattern over the first copy.
 That must read back 16 times before the second copy is read again, and 16 times after. Otherwise, or if a copy turns out good, the start fails. The second copy is whole for the next.
-A block has no spare copy, so a migration that finds a wrong one tries the two heads beside it, which it has just written.
+A block has no spare copy, so [a migration refuses](#the-blocks-in-the-heads-way).
 
 | option | why it lost, on paper |
 |---|---|
@@ -25,8 +25,25 @@ A block has no spare copy, so a migration that finds a wrong one tries the two h
 **Cost.** Two syncs and 128 reads for each head or page that a start gives up. A disk that does not give the pattern back no longer salvages itself, and must be copied.
 If one copy is misread and the other truly spoiled, the pattern may take the good one, as the salvage would have.
 
-## Left open
+## The blocks in the heads' way
 
-The same test had a migration misread only the eight slots that the heads' second copies take, always alike, which lost their eight blocks.
-It now writes the pattern over the first of them and stops, which saves the others. That one is lost, and `nor_does_a_migration_lose_that_misread_block` is expected to fail.
-Until that write, the store cannot be told from one with rotten blocks there, which must still convert, and the format fixes the heads' places.
+**Found by** the same test, with a migration that misreads only the eight slots that the heads' second copies take, always alike. That lost their eight blocks.
+A pattern written over the first of them saved seven, and cost that one.
+
+**Cause.** Until a slot is overwritten, a steady misread cannot be told from rot, and the format fixes the heads' places.
+
+**Fix.** A migration reads those blocks before it writes anything, and moves the very bytes that it checked. If one fails its CRC, it refuses, with neither tier changed.
+An operator who has checked the disk makes the file `blocks.accept-damage`, which the message names, and the blocks move as damaged ones. The pattern is gone from the migration.
+
+| option | why it lost |
+|---|---|
+| Refuse, and have the block rewritten under 0.2.0 (a trial of +13 -9 lines) | It refused after the old head had been copied, and needed the old release. A test with rotten blocks had not ended after 75 s. |
+| Save the wrong reading and go on | The right bytes are on the disk alone, so a saved reading does not have them. |
+| Move the slots without reading them | Only some file systems can clone or shift extents. |
+| Leave the slot to the block, and that head with one copy | A new format, and a special case in every commit. |
+| A flag of `onecopy server` | It would need an edit of the service's unit, and could stay there. The file is used up. |
+
+**Tests.** `a_migration_overwrites_no_block_that_is_always_misread`, `rot_in_the_way_of_either_tiers_heads_changes_neither_until_the_operator_accepts_it`, and on real servers
+`rot_where_the_heads_go_stops_the_start_until_it_is_accepted_and_then_costs_no_block`, in which `recover` then releases all 400 blocks from the other disk.
+
+**Cost.** True rot in those 14 blocks stops a start until the operator acts. The disk tier's old journal is read twice.

@@ -87,7 +87,7 @@ On real servers, a read of such a block gave another block's page. Since 48281aa
 Each is a pair of histories that leave the same bytes, of which one has no fault and must open whole.
 
 - **A write that one disk of 0.2.0 had alone and lost, where the slot's last page has the same CRC for another reason**, such as a private seed. A client that wrote that last page again leaves the same disks,
-  and every page ends in its own CRC for some seed. `nor_is_any_other_wrong_page_served_that_the_mirror_missed` is expected to fail.
+  and every page ends in its own CRC for some seed. [The old journal shows most such seeds](115-crcs-that-repeat.md).
 - **A disk that never wrote the last head of a killed 0.2.0 or 317d1f6, while its partner's is lost or set back.** Its slots keep an older, intact head, as after a kill just before that write.
   Those releases needed no witness to acknowledge, so nothing need show the write. `so_does_a_last_commit_whose_head_the_disk_never_wrote` is expected to fail.
 

@@ -54,5 +54,14 @@ A start's label now shows that this release made it, which `a_server_that_is_out
 
 **Cause.** A survey is made for lost coordinators, so it asks none, and the disk alone cannot tell rot from a tear.
 
-This is open, and `nor_if_that_server_is_surveyed_before_its_first_start` is expected to fail. Keeping each such commit would make an ordinary tear on both disks cost its block.
-A survey that only reads would close it where no plan follows. Neither was built.
+**Fix.** A survey of such a store opens it over an overlay that keeps every write in memory, with the commit kept. So it decides nothing, and a start still asks the coordinators if they come back.
+`restore apply` is what keeps the commit on the disk, and the plan undoes the writes that no disk can read.
+
+| option | result |
+|---|---|
+| The survey keeps the commit on the disk (a trial of +5 -2 lines) | It ended the expected failure. But with one block torn on both disks, both surveyed and no plan, the pair committed the torn write, and `recover` offered nothing: the version before was freed. The trial had guessed that `recover` would do. |
+| A leader undoes a torn write above the floor that its partner has too | A change to the protocol, for one earlier release. |
+| Every survey runs over the overlay | A survey of format 1 would hold a whole new journal in memory, and `apply` would convert again. |
+| Only a store in doubt does | Chosen. |
+
+**Tests.** `nor_if_that_server_is_surveyed_before_its_first_start`, `nor_if_the_coordinators_are_restored_before_it`, `a_survey_leaves_such_a_commit_for_the_next_start_to_judge` and `a_plan_undoes_a_write_of_it_that_is_torn_on_both_disks`.

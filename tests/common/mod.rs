@@ -263,3 +263,28 @@ pub fn logs(dir: &Path) -> String {
     }
     all
 }
+
+/// Plans from coordinator 0's directory, and gives every coordinator an empty one. Returns how many
+/// shards the plan calls behind.
+pub fn restore_coordinators(dir: &Path) -> usize {
+    let cluster = LocalCluster::prepare(Path::new(BINARY), dir, &in_lanes()).unwrap();
+    let onecopy = |line: &str| Onecopy::new(line).cluster(cluster.file_path());
+    let (path, backup) = (dir.join("plan"), cluster.data_dir(Role::Coordinator(0)));
+    let mut plan = onecopy("restore plan --accept-data-loss --coordinator 0 --backup");
+    plan = plan.arg(backup).arg("--out").arg(&path);
+    for id in 0..cluster.file().servers.len() as u32 {
+        let out = dir.join(format!("{id}.survey"));
+        let survey = onecopy(&format!("restore survey --server {id} --data"));
+        survey.arg(cluster.data_dir(server(id))).arg("--out").arg(&out).ok();
+        plan = plan.arg(out);
+    }
+    let findings = plan.json();
+    for role in cluster.processes() {
+        let data = cluster.data_dir(role);
+        if matches!(role, Role::Coordinator(_)) {
+            fs::remove_dir_all(data).unwrap();
+        }
+        onecopy(&format!("restore apply --{role} --data")).arg(data).arg(&path).ok();
+    }
+    findings["behind"].as_array().unwrap().len()
+}

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 
-use onecopy_client::{Client, Error, Failure, Options};
+use onecopy_client::{Client, Error, Failure, Options, Volume};
 use onecopy_cluster::Control;
 use onecopy_launch::LocalCluster;
 use onecopy_server_rules::disk::DiskBlocks;
@@ -14,7 +14,8 @@ use onecopy_wire::{BLOCK_SIZE, BlockAddr, ShardId, crc32c};
 use tempfile::TempDir;
 
 use crate::common::{
-    BINARY, Onecopy, PATIENCE, assert_holds, eventually, files, in_lanes, pattern, scratch, server,
+    BINARY, Onecopy, PATIENCE, assert_holds, eventually, files, in_lanes, pattern,
+    restore_coordinators, scratch, server,
 };
 
 const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
@@ -81,29 +82,67 @@ fn a_spoiled_block_on_each_disk_costs_no_write_that_was_acknowledged_unsealed() 
 
 #[test]
 fn nor_if_one_server_returns_only_after_it_was_declared_lost() {
-    return_after_being_declared_lost(|_| (), |_| ());
+    return_after_being_declared_lost(|_| ());
 }
 
-/// A known issue: a survey asks no coordinator whether the commit was acknowledged.
+fn survey(data: &Path, id: u32) {
+    let command = Onecopy::new(&format!("restore survey --server {id} --data")).arg(data);
+    let command = command.arg("--out").arg(data.with_extension("survey"));
+    command.cluster(&data.with_file_name("cluster.toml")).ok();
+}
+
 #[test]
-#[should_panic(expected = "the survey has dropped the commit")]
 fn nor_if_that_server_is_surveyed_before_its_first_start() {
-    let survey = |data: &Path| {
-        let command = Onecopy::new("restore survey --server 1 --data").arg(data).arg("--out");
-        command
-            .arg(data.with_extension("survey"))
-            .cluster(&data.with_file_name("cluster.toml"))
-            .ok();
-    };
-    return_after_being_declared_lost(survey, |path| {
-        let succeeds = |line| Onecopy::new(line).cluster(path).output().status.success();
-        succeeds("status --wait 10s");
-        assert!(succeeds("read db 15"), "the survey has dropped the commit");
-    });
+    return_after_being_declared_lost(|data| survey(data, 1));
 }
 
-/// The first function gets the server's directory before its start, and the second the cluster file after it.
-fn return_after_being_declared_lost(before: impl FnOnce(&Path), after: impl FnOnce(&Path)) {
+#[test]
+fn nor_if_the_coordinators_are_restored_before_it() {
+    let dir = spoiled_and_unsealed();
+    restore_coordinators(dir.path());
+    let cluster = LocalCluster::start(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
+    assert_holds(&open_db(&cluster), 0..16, 1);
+}
+
+/// As a power cut may leave it.
+fn torn_on_both_disks() -> TempDir {
+    let dir = unpack("0.4.0-unsealed");
+    for server in ["server-0", "server-1"] {
+        replace(&dir.path().join(server), &pattern(15, 1), &pattern(15, 2));
+    }
+    dir
+}
+
+/// If it kept the commit, a tear on both disks would cost the block's version before.
+#[test]
+fn a_survey_leaves_such_a_commit_for_the_next_start_to_judge() {
+    let dir = torn_on_both_disks();
+    let cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
+    let data = cluster.data_dir(server(0));
+    let before = fs::read(data.join("blocks")).unwrap();
+    survey(data, 0);
+    assert!(fs::read(data.join("blocks")).unwrap() == before);
+}
+
+#[test]
+fn a_plan_undoes_a_write_of_it_that_is_torn_on_both_disks() {
+    let dir = torn_on_both_disks();
+    assert_ne!(restore_coordinators(dir.path()), 0, "the plan names no risk");
+    let cluster = LocalCluster::start(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
+    assert_holds(&open_db(&cluster), 0..15, 1);
+    assert_holds(&open_db(&cluster), 15..16, 0);
+}
+
+fn open_db(cluster: &LocalCluster) -> Volume {
+    Client::connect(cluster.file(), Options::default()).unwrap().volume("db").unwrap()
+}
+
+fn lost(cluster: &LocalCluster) -> Vec<u64> {
+    onecopy_inspect::lost_blocks(cluster.file()).by_volume.into_values().flatten().collect()
+}
+
+/// `before` gets the server's directory before its start.
+fn return_after_being_declared_lost(before: impl FnOnce(&Path)) {
     let dir = spoiled_and_unsealed();
     let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
     for role in cluster.processes().into_iter().filter(|&role| role != server(1)) {
@@ -115,7 +154,6 @@ fn return_after_being_declared_lost(before: impl FnOnce(&Path), after: impl FnOn
     eventually("its partner serves alone", || succeeds("read db 14"));
     before(cluster.data_dir(server(1)));
     cluster.restart(server(1)).unwrap();
-    after(&path);
     eventually("it supplies the block that its partner has spoiled", || succeeds("read db 15"));
     let volume = Client::connect(cluster.file(), Options::default()).unwrap().volume("db").unwrap();
     assert_holds(&volume, 0..16, 1);
@@ -188,7 +226,9 @@ fn nor_is_one_read_on_the_word_of_a_mirror_that_a_salvage_has_made_forget_it() {
         cluster.restart(role).unwrap();
     }
     let mirror = cluster.data_dir(server(1)).to_owned();
-    eventually("the mirror is converted", || mirror.join("blocks.partners").exists());
+    eventually("the mirror is converted", || {
+        fs::read(mirror.join("blocks.pairs")).is_ok_and(|it| !it.is_empty())
+    });
     cluster.terminate(server(1)).unwrap();
     let tiers = files(&mirror).into_iter().filter(|path| path.ends_with("blocks"));
     tiers.for_each(|file| lose_journal(file.parent().unwrap()));
@@ -228,6 +268,7 @@ fn a_copy_beside_a_rotten_one_is_barred_until_recover_releases_it() {
     for block in 100..104 {
         replace(&dir.path().join("server-1"), &pattern(block, 0), b"rot");
     }
+    accept_damage(&dir.path().join("server-1"));
     assert_barred_until_recovered(dir.path(), 4);
 }
 
@@ -238,24 +279,75 @@ fn so_is_every_copy_beside_an_empty_disk() {
     assert_barred_until_recovered(dir.path(), 470);
 }
 
+/// What a start asks for if it finds rot where the new heads go.
+fn accept_damage(data: &Path) {
+    for store in files(data).into_iter().filter(|path| path.ends_with("blocks")) {
+        fs::write(store.with_extension("accept-damage"), []).unwrap();
+    }
+}
+
+fn release_from_server_0(cluster: &LocalCluster, volume: &str) {
+    let line = format!("recover {volume} --restore-from 0 --yes");
+    let recover = || Onecopy::new(&line).cluster(cluster.file_path());
+    eventually("they are released", || recover().output().status.success());
+}
+
+#[test]
+fn rot_where_the_heads_go_stops_the_start_until_it_is_accepted_and_then_costs_no_block() {
+    let dir = unpack("5184592-killed");
+    let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
+    let data = cluster.data_dir(server(1)).to_owned();
+    (0..400).for_each(|block| replace(&data, &pattern(block, 0), b"rot"));
+    let start = Onecopy::new("server --id 1 --data").arg(&data).cluster(cluster.file_path());
+    start.fails("blocks.accept-damage` and start again");
+    assert_eq!(Store::is_in_format_1(&data).unwrap(), Some(true));
+    accept_damage(&data);
+    cluster.start_in_order().unwrap();
+    eventually("they are listed", || lost(&cluster).into_iter().eq(0..400));
+    // So much rot makes a disk suspect, and `recover` then fears that it only misreads.
+    Onecopy::new("clear-suspect 1").cluster(cluster.file_path()).ok();
+    release_from_server_0(&cluster, "db");
+    assert_holds(&open_db(&cluster), 0..400, 0);
+    assert_holds(&open_db(&cluster), 400..450, 1);
+}
+
+#[test]
+fn recover_releases_every_block_of_a_killed_or_deposed_cluster_that_has_one_disk_left() {
+    for (archive, busy) in [("5184592-killed", 64), ("5184592-deposed", 0)] {
+        let dir = unpack(archive);
+        // The deposed leader's order to delete the volume must not commit.
+        restore_coordinators(dir.path());
+        let mut cluster =
+            LocalCluster::prepare(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
+        fs::remove_dir_all(cluster.data_dir(server(1))).unwrap();
+        cluster.start_in_order().unwrap();
+        eventually("they are listed", || lost(&cluster).len() == 470 + busy);
+        release_from_server_0(&cluster, "db");
+        if busy > 0 {
+            release_from_server_0(&cluster, "busy");
+        }
+        eventually("none is left", || lost(&cluster).is_empty());
+        for (blocks, round) in [(0..400, 0), (400..450, 1), (1 << 32..(1 << 32) + 20, 0)] {
+            assert_holds(&open_db(&cluster), blocks, round);
+        }
+    }
+}
+
 fn ending_in_crc(block: u64) -> Vec<u8> {
     let body = &pattern(block, 1)[..BLOCK_SIZE - 4];
     [body, &crc32c(body).to_le_bytes()].concat()
 }
 
 #[test]
-fn of_the_writes_that_the_mirror_missed_only_pages_that_end_in_their_crc_await_recover() {
+fn the_writes_that_the_mirror_missed_await_recover_if_their_stores_crcs_repeat() {
     let dir = unpack(DEGRADED);
     replace(&dir.path().join("server-0"), &ending_in_crc(4), &ending_in_crc(99));
     let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
     cluster.start_in_order().unwrap();
     let path = cluster.file_path().to_owned();
     let onecopy = |line: &str| Onecopy::new(line).cluster(&path);
-    eventually("they are listed", || {
-        onecopy_inspect::lost_blocks(cluster.file()).by_volume.into_values().flatten().eq(4..8)
-    });
+    eventually("they are listed", || lost(&cluster).into_iter().eq(0..8));
     let volume = Client::connect(cluster.file(), Options::default()).unwrap().volume("db").unwrap();
-    assert_holds(&volume, 0..4, 1);
     onecopy("read db 4").fails("onecopy recover");
     // The older copies would cost the only ones of the acknowledged version.
     for line in ["recover db --restore-from 1 --yes", "recover db 5 --restore-from 1 --yes"] {
@@ -266,6 +358,7 @@ fn of_the_writes_that_the_mirror_missed_only_pages_that_end_in_their_crc_await_r
     volume.write(4, &fs::read(saved.join("db.4.server-1")).unwrap()).unwrap();
     let recover = || onecopy("recover db --restore-from 0 --yes").output().status.success();
     eventually("they are released", recover);
+    assert_holds(&volume, 0..4, 1);
     assert_holds(&volume, 4..5, 0);
     assert!((5..8).all(|block| volume.read(block).unwrap()[..] == ending_in_crc(block)));
     cluster.wait_until_settled(PATIENCE).unwrap();
@@ -332,14 +425,23 @@ fn a_partner_that_has_not_run_since_the_upgrade_is_given_up_only_with_an_accepte
     assert_holds(&volume, 0..400, 0);
 }
 
+fn assert_forged_page_is_not_served(archive: &str, round: u32) {
+    let dir = unpack(archive);
+    forge_round(&dir.path().join("server-0"), 0, round);
+    let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
+    cluster.start_in_order().unwrap();
+    let read = open_db(&cluster).read(0);
+    assert!(!read.is_ok_and(|page| page[..] != pattern(0, round)), "a wrong page was served");
+}
+
+#[test]
+fn nor_is_any_other_wrong_page_served_that_the_mirror_missed() {
+    assert_forged_page_is_not_served(DEGRADED, 1);
+}
+
 // A known issue: a client that wrote those very bytes leaves the same disks.
 #[test]
 #[should_panic(expected = "a wrong page was served")]
-fn nor_is_any_other_wrong_page_served_that_the_mirror_missed() {
-    let dir = unpack(DEGRADED);
-    forge_round(&dir.path().join("server-0"), 0, 1);
-    let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
-    cluster.start_in_order().unwrap();
-    let volume = Client::connect(cluster.file(), Options::default()).unwrap().volume("db").unwrap();
-    assert!(!volume.read(0).is_ok_and(|page| page[..] != pattern(0, 1)), "a wrong page was served");
+fn nor_one_in_a_store_whose_crcs_never_repeat() {
+    assert_forged_page_is_not_served(OUTRUN, 0);
 }

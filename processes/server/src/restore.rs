@@ -23,7 +23,7 @@ use onecopy_wire::{BlockAddr, ServerId, ShardId, Version, VolumeId};
 use crate::bookmark;
 use crate::directories::Directories;
 use crate::map_ancestry::MapAncestry;
-use crate::start::tier_options;
+use crate::start::{last_commit, tier_options};
 use crate::{ServerError, known_map, positions, record};
 
 /// The file with the mark of the last plan that had writes of this disk to undo, and those writes.
@@ -76,6 +76,9 @@ pub fn apply(
         };
         if !surveys.iter().any(shows) {
             return Err(ServerError::NotSurveyed(data.into()));
+        }
+        if last_commit::is_in_doubt(&directories)? {
+            open_store(file, id, &directories, false)?.close()?;
         }
         let origin: Origin = (found.history, found.epoch, found.mark);
         directories.data.replace(&set_aside_for(mark.history), &record::encode(&(mark, origin)))?;
@@ -162,10 +165,8 @@ fn read(file: &ClusterFile, id: ServerId, dirs: &Directories) -> Result<Survey, 
     if known.epochs.last().is_none_or(|it| Some(it.epoch.id) != epoch) {
         known = known.lasting();
     }
-    let mut options = tier_options(file, id, dirs)?;
-    // Moving blocks between the tiers finds damage, and the next survey would then differ.
-    options.flash_blocks = options.flash_blocks.and(Some(usize::MAX));
-    let mut store = Tiers::open(dirs.data.path(), options)?;
+    // Until a plan is applied the coordinators may come back, and they can tell a tear from rot.
+    let mut store = open_store(file, id, dirs, last_commit::is_in_doubt(dirs)?)?;
     let mut held = store.shards_with_blocks();
     held.extend(store.shards());
     let mut shards = BTreeMap::from_iter(held.into_iter().map(|it| (it, copy_of(&store, it))));
@@ -195,6 +196,21 @@ fn read(file: &ClusterFile, id: ServerId, dirs: &Directories) -> Result<Survey, 
         noted: BTreeMap::new(),
         version: dirs.version(),
     })
+}
+
+/// It keeps a last commit that is in doubt, since a plan undoes what is torn in it.
+fn open_store(
+    file: &ClusterFile,
+    id: ServerId,
+    dirs: &Directories,
+    is_read_only: bool,
+) -> Result<Tiers, ServerError> {
+    let mut options = tier_options(file, id, dirs)?;
+    // Moving blocks between the tiers finds damage, and the next survey would then differ.
+    options.flash_blocks = options.flash_blocks.and(Some(usize::MAX));
+    options.flash.is_last_commit_flushed = last_commit::is_in_doubt(dirs)?;
+    (options.flash.is_read_only, options.disk.is_read_only) = (is_read_only, is_read_only);
+    Ok(Tiers::open(dirs.data.path(), options)?)
 }
 
 fn mark_of(dirs: &Directories) -> Result<Option<MapMark>, ServerError> {

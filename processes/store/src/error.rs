@@ -4,6 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use crate::format::FORMAT_VERSION;
+use crate::migrate::ACCEPT_DAMAGE;
 
 /// The way on from a store that is beyond use. It may still hold the only copy of some blocks.
 const SET_ASIDE: &str = "leave it as it is, since it may hold the last copy of some shards. \
@@ -57,6 +58,13 @@ pub enum StoreError {
          again. Otherwise, or if this message returns, the disk has failed: {SET_ASIDE}"
     )]
     BadLastCommit { path: PathBuf },
+    #[error(
+        "{path} was not converted or changed, as that would overwrite {blocks} blocks that fail \
+         their CRC. A disk that misreads may still have them, so check it and start again. If they \
+         are spoiled for good, run `touch {}` and start again, and they count as damaged",
+        path.with_file_name(ACCEPT_DAMAGE).display()
+    )]
+    DamageInTheWay { path: PathBuf, blocks: usize },
     #[error("cannot write or sync {path}: {cause}; check the disk before starting again")]
     Failed { path: PathBuf, cause: String },
 }
@@ -78,6 +86,8 @@ pub enum Unusable {
     },
     /// Of format 1 or 2, which keep nothing to show whether that commit was acknowledged.
     BadLastCommit,
+    /// This many blocks of format 1 lie where heads must go, and fail their CRC.
+    DamageInTheWay(usize),
     NoRoom {
         mebibytes: u64,
     },
@@ -85,6 +95,7 @@ pub enum Unusable {
 
 impl Unusable {
     pub const BROKEN_CHAIN: Self = Self::Damaged("a page of its journal is not what was written");
+    pub const CUT_SHORT: Self = Self::Damaged("the file is cut short");
     pub const MALFORMED: Self = Self::Damaged("its journal holds an entry that is not understood");
 
     pub fn at(self, path: &Path) -> StoreError {
@@ -97,6 +108,7 @@ impl Unusable {
             Self::Unsteady | Self::Unreadable { .. } => StoreError::Unsteady { path },
             Self::Misreads => StoreError::Misreads { path },
             Self::BadLastCommit => StoreError::BadLastCommit { path },
+            Self::DamageInTheWay(blocks) => StoreError::DamageInTheWay { path, blocks },
             Self::NoRoom { mebibytes } => StoreError::NoRoom { path, mebibytes },
         }
     }

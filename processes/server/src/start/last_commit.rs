@@ -31,10 +31,7 @@ pub fn is_flushed(
     link: impl Fn() -> MapLink,
     stop: BorrowedFd<'_>,
 ) -> Result<Option<bool>, ServerError> {
-    let writes = match directories.version() < SEALS_FIRST {
-        true => Store::first_writes_in_doubt(directories.data.path())?,
-        false => Vec::new(),
-    };
+    let writes = first_writes_in_doubt(directories)?;
     if writes.is_empty() {
         return Ok(Some(false));
     }
@@ -58,6 +55,21 @@ pub fn is_flushed(
         thread::sleep(10 * STOP_CHECK);
     }
     Ok(None)
+}
+
+/// Whether the store's last commit looks torn, and 0.4.0 may have acknowledged it.
+pub fn is_in_doubt(directories: &Directories) -> Result<bool, ServerError> {
+    let label = Store::label_in(directories.data.path())?.unwrap_or_default();
+    Ok(!labels::seals_first(label) && !first_writes_in_doubt(directories)?.is_empty())
+}
+
+fn first_writes_in_doubt(
+    directories: &Directories,
+) -> Result<Vec<(ShardId, Version)>, ServerError> {
+    Ok(match directories.version() < SEALS_FIRST {
+        true => Store::first_writes_in_doubt(directories.data.path())?,
+        false => Vec::new(),
+    })
 }
 
 /// The floor of a shard that has gone on without this disk proves no flush here. But if 0.4.0 wrote the

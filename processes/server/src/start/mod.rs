@@ -1,7 +1,7 @@
 //! Gathers what a server needs, with the checks that can fail quickly first.
 
 mod lanes;
-mod last_commit;
+pub mod last_commit;
 mod map_feed;
 
 use std::io;

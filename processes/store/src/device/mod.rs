@@ -3,6 +3,7 @@
 mod aio;
 mod extents;
 mod file;
+mod overlay;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ pub use file::{FILE_NAME, FileDevice};
 use onecopy_os::Bell;
 pub use onecopy_server_rules::disk::Buffer;
 use onecopy_wire::BLOCK_SIZE;
+pub use overlay::Overlay;
 
 use crate::error::Unusable;
 use crate::reads::FinishedRead;

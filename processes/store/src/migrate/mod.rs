@@ -7,18 +7,21 @@
 //! later commit's. So a copy of the newest goes to a free slot first, and vouches for it.
 
 pub mod format1;
+mod in_the_way;
+mod repeats;
 
 use std::{iter, mem};
 
 use onecopy_os::random;
 
 use self::format1::{Contents, HEADS, Heads};
-use crate::catalog::Catalog;
+pub use self::in_the_way::ACCEPT_DAMAGE;
+use self::in_the_way::InTheWay;
+pub use self::repeats::do_crcs_repeat;
 use crate::device::{Buffer, Device, Slot, read_any};
 use crate::error::Unusable;
-use crate::format::{Body, Location, Place, RING, is_head_slot};
+use crate::format::{RING, is_head_slot};
 use crate::recovery::Recovered;
-use crate::recovery::misreads::{check_always, try_patterns};
 use crate::recovery::rewrite::Rewrite;
 use crate::slot_set::Used;
 
@@ -28,17 +31,15 @@ struct Old {
     /// All that another attempt would read.
     used: Used,
     has_head_copy: bool,
+    in_the_way: InTheWay,
 }
 
-/// Fails if the last commit does not read back. Only reads.
-pub fn check(device: &dyn Device, heads: Heads) -> Result<(), Unusable> {
-    match heads.lacks_one() {
-        true => read_old(device, heads).map(drop),
-        false => heads.check_last_commit(device).map(drop),
-    }
+/// Fails if [`migrate`] would refuse the store. Only reads.
+pub fn check(device: &dyn Device, heads: Heads, accepts_damage: bool) -> Result<(), Unusable> {
+    read_old(device, heads, accepts_damage).map(drop)
 }
 
-fn read_old(device: &dyn Device, heads: Heads) -> Result<Old, Unusable> {
+fn read_old(device: &dyn Device, heads: Heads, accepts_damage: bool) -> Result<Old, Unusable> {
     let (needs_head_copy, written_last) = (heads.lacks_one(), heads.check_last_commit(device)?);
     let contents = heads.contents(device)?;
     let mut used = used_slots(device, &contents)?;
@@ -47,7 +48,8 @@ fn read_old(device: &dyn Device, heads: Heads) -> Result<Old, Unusable> {
         let copy = find_in_free_slots(device, &used, &contents.head.1)?;
         used.insert(copy.ok_or(Unusable::BadLastCommit)?);
     }
-    Ok(Old { contents, used, has_head_copy: needs_head_copy })
+    let in_the_way = InTheWay::read(device, &contents.catalog, accepts_damage)?;
+    Ok(Old { contents, used, has_head_copy: needs_head_copy, in_the_way })
 }
 
 fn find_in_free_slots(
@@ -74,7 +76,7 @@ fn used_slots(device: &dyn Device, contents: &Contents) -> Result<Used, Unusable
     let (size, mut used) = (device.slots()?, Used::heads());
     for slot in catalog.index.slots().chain(pages).filter(|&slot| !is_head_slot(slot)) {
         if slot >= size {
-            return Err(Unusable::Damaged("the file is cut short"));
+            return Err(Unusable::CUT_SHORT);
         }
         if !used.insert(slot) {
             return Err(Unusable::Damaged("its journal gives one slot two uses"));
@@ -83,8 +85,13 @@ fn used_slots(device: &dyn Device, contents: &Contents) -> Result<Used, Unusable
     Ok(used)
 }
 
-pub fn migrate(device: &dyn Device, heads: Heads) -> Result<Recovered, Unusable> {
-    let Old { contents, used, has_head_copy } = read_old(device, heads)?;
+pub fn migrate(
+    device: &dyn Device,
+    heads: Heads,
+    accepts_damage: bool,
+) -> Result<Recovered, Unusable> {
+    let Old { contents, used, has_head_copy, in_the_way } =
+        read_old(device, heads, accepts_damage)?;
     let Contents { head: (slot, old_head), mut catalog, .. } = contents;
     tracing::info!("migrating the store to format 2");
     device.sync()?;
@@ -96,7 +103,7 @@ pub fn migrate(device: &dyn Device, heads: Heads) -> Result<Recovered, Unusable>
     device.write(&[(slot ^ 1, Buffer(old_head.0).into())])?;
     device.sync()?;
 
-    make_way_for_heads(device, &old_head, &mut catalog, &mut rewrite)?;
+    in_the_way.move_away(&mut catalog, &mut rewrite);
     let (mut head, pages) = rewrite.finish(&catalog, random::number(), 0)?;
     // The ring's other slots hold blocks and pages of format 1, until no old head is left.
     for slot in HEADS {
@@ -107,33 +114,4 @@ pub fn migrate(device: &dyn Device, heads: Heads) -> Result<Recovered, Unusable>
         device.sync()?;
     }
     Ok(Recovered::rewritten(head, pages, catalog))
-}
-
-/// Copies the blocks that lie in the ring's slots elsewhere.
-fn make_way_for_heads(
-    device: &dyn Device,
-    old_head: &Buffer,
-    catalog: &mut Catalog,
-    rewrite: &mut Rewrite<'_>,
-) -> Result<(), Unusable> {
-    let blocks = catalog.index.blocks();
-    let in_the_way = blocks.filter(|(_, _, place)| place.slot().is_some_and(is_head_slot));
-    for (shard, addr, place) in Vec::from_iter(in_the_way) {
-        let old = place.location().expect("it has a slot");
-        let bytes = read_any(device, &[old.slot], Some)?;
-        if let Some(wrong) = bytes.as_ref().filter(|it| !old.sum.matches(&it.0)) {
-            // Its neighbours have just been written, so they show whether the device misreads.
-            check_always(device, &HEADS, |it| it.0 == old_head.0)?;
-            check_always(device, &[old.slot], |it| it.0 == wrong.0)?;
-            // A head would take the slot anyway, and a refusal saves the blocks after it.
-            try_patterns(device, old.slot, || Ok(()))?;
-        }
-        let moved = bytes.map(|bytes| {
-            let slot = rewrite.space.take();
-            rewrite.group.add(slot, bytes.into());
-            Place { body: Body::At(Location { slot, ..old }), ..place }
-        });
-        catalog.index.replace(shard, addr, moved.unwrap_or(Place::missing(place.version, None)));
-    }
-    Ok(())
 }

@@ -26,7 +26,7 @@ pub fn confirm_lost(
 
 /// Overwrites `slot`, and fails unless that reads back before and after `meanwhile`, as a fault may
 /// come and go. A stuck bit agrees with one pattern, so its complement follows.
-pub fn try_patterns(
+fn try_patterns(
     device: &dyn Device,
     slot: Slot,
     meanwhile: impl Fn() -> Result<(), Unusable>,
@@ -42,7 +42,7 @@ pub fn try_patterns(
 }
 
 /// Fails if any of many reads of `slots` gives bytes that are not as expected.
-pub fn check_always(
+fn check_always(
     device: &dyn Device,
     slots: &[Slot],
     is_expected: impl Fn(&Buffer) -> bool,

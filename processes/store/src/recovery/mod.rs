@@ -3,7 +3,7 @@
 mod heads;
 mod in_doubt;
 mod left_out;
-pub mod misreads;
+mod misreads;
 mod replay;
 pub mod rewrite;
 mod salvage;
@@ -62,11 +62,15 @@ pub struct Opened {
     pub has_found_damage: bool,
 }
 
-/// Fails if [`open`] would refuse an earlier release's last commit. Only reads.
-pub fn check_convertible(device: &dyn Device, heads: Found) -> Result<(), Unusable> {
+/// Fails if [`open`] would refuse to convert an earlier release's store. Only reads.
+pub fn check_convertible(
+    device: &dyn Device,
+    heads: Found,
+    accepts_damage: bool,
+) -> Result<(), Unusable> {
     match heads {
         Found::Current(heads) => check_last_commit(device, &heads),
-        Found::Format1(heads) => migrate::check(device, heads),
+        Found::Format1(heads) => migrate::check(device, heads, accepts_damage),
     }
 }
 
@@ -83,7 +87,7 @@ pub fn open(device: &dyn Device, options: StoreOptions) -> Result<Opened, Unusab
             found.confirm_wrong_pages(device)?;
             found
         }
-        Found::Format1(heads) => migrate::migrate(device, heads)?,
+        Found::Format1(heads) => migrate::migrate(device, heads, options.accepts_damage)?,
     };
     let label = options.label.unwrap_or(found.head.label);
     // A killed process may have left what was read in the device's cache.

@@ -30,11 +30,12 @@ use spares::Spares;
 
 use crate::buffers::Buffers;
 use crate::catalog::Catalog;
-use crate::device::{Buffer, Device, FILE_NAME, FileDevice, Slot};
+use crate::device::{Buffer, Device, FILE_NAME, FileDevice, Overlay, Slot};
 use crate::error::{StoreError, Unusable};
 use crate::fault::Fault;
 use crate::format::{Entry, Head, Label, Position, RING, SMALLEST_FILE};
 use crate::lanes::Wakeup;
+use crate::migrate;
 use crate::reads::{FinishedRead, Reads, SlowTier};
 use crate::recovery::{self, Found, Opened};
 use crate::scrub::Scrub;
@@ -56,6 +57,11 @@ pub struct StoreOptions {
     /// One of [`Store::first_writes_in_doubt`] is known to have been flushed, and so is all of its
     /// commit. A wrong block there is then damage, and no tear.
     pub is_last_commit_flushed: bool,
+    /// A migration may overwrite the slots of blocks that fail their CRC. [`Store::open`] takes this
+    /// from the operator's file.
+    pub accepts_damage: bool,
+    /// What the store writes stays in memory, so a close leaves its file as it was.
+    pub is_read_only: bool,
 }
 
 impl Default for StoreOptions {
@@ -67,6 +73,8 @@ impl Default for StoreOptions {
             scrub_period,
             label: None,
             is_last_commit_flushed: false,
+            accepts_damage: false,
+            is_read_only: false,
         }
     }
 }
@@ -125,7 +133,16 @@ impl Store {
             }
             let device = FileDevice::open(&path)?;
             device.lock()?;
-            Self::on(Arc::new(device), path.clone(), options)
+            if options.is_read_only {
+                return Self::on(Arc::new(Overlay::over(device)?), path.clone(), options);
+            }
+            let word = dir.join(migrate::ACCEPT_DAMAGE);
+            let options = StoreOptions { accepts_damage: word.try_exists()?, ..options };
+            let store = Self::on(Arc::new(device), path.clone(), options)?;
+            if options.accepts_damage {
+                std::fs::remove_file(word)?;
+            }
+            Ok(store)
         };
         open().map_err(|why| why.at(&path))
     }
@@ -156,7 +173,21 @@ impl Store {
 
     /// Fails if an earlier release's store in `dir` would be refused. It blocks, and changes nothing.
     pub(crate) fn check_convertible(dir: &Path) -> Result<(), StoreError> {
-        Self::inspect(dir, recovery::check_convertible).map(drop)
+        let check = |device: &dyn Device, heads| {
+            let accepts_damage = dir.join(migrate::ACCEPT_DAMAGE).try_exists()?;
+            recovery::check_convertible(device, heads, accepts_damage)
+        };
+        Self::inspect(dir, check).map(drop)
+    }
+
+    /// Whether the store in `dir` is in format 1, and gave different writes the same CRC. It blocks,
+    /// and changes nothing.
+    pub fn do_crcs_repeat(dir: &Path) -> Result<bool, StoreError> {
+        let look = |device: &dyn Device, heads| match heads {
+            Found::Format1(heads) => migrate::do_crcs_repeat(device, &heads),
+            Found::Current(_) => Ok(false),
+        };
+        Self::inspect(dir, look).map(Option::unwrap_or_default)
     }
 
     fn inspect<T>(

@@ -125,26 +125,16 @@ fn nor_does_a_bit_that_is_stuck_at_either_value() {
     }
 }
 
-/// How many blocks a migration loses while only the slots of the heads' second copies misread.
-fn lost_under_misread_heads() -> usize {
+#[test]
+fn a_migration_overwrites_no_block_that_is_always_misread() {
     let (medium, [_, first]) = (Medium::of(sample::killed()), head_slots(0));
     medium.state.lock().misread = (0..usize::MAX, first..first + RING as Slot);
-    drop(medium.open());
+    let refusal = medium.open().err();
     let healed = Medium::of(medium.image());
     drop(healed.open().unwrap());
-    findings(&*healed).unwrap().blocks.len()
-}
-
-#[test]
-fn a_migration_stops_at_the_first_block_that_only_a_write_shows_to_be_misread() {
-    assert!(lost_under_misread_heads() <= 1);
-}
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "a sound block is lost")]
-fn nor_does_a_migration_lose_that_misread_block() {
-    assert_eq!(lost_under_misread_heads(), 0, "a sound block is lost");
+    assert_eq!(findings(&*healed).unwrap().blocks.len(), 0, "a sound block is lost");
+    assert!(matches!(refusal, Some(StoreError::DamageInTheWay { .. })));
+    assert_eq!(medium.state.lock().calls, 0);
 }
 
 /// A power cut can leave the sector that was being written unreadable.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use onecopy_server_rules::disk::{Disk, DiskRepair};
-use onecopy_wire::{BlockAddr, checksum, crc32c};
+use onecopy_wire::{BLOCK_SIZE, BlockAddr, checksum, crc32c};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -19,7 +19,8 @@ use crate::device::{FILE_NAME, Slot};
 use crate::format::{
     FORMAT_VERSION, HEAD_MAGIC, Head, PAGE_MAGIC, RING, claimed_format, is_head_slot,
 };
-use crate::{DISK_DIR, StoreError, Target, TierOptions, Tiers};
+use crate::migrate::ACCEPT_DAMAGE;
+use crate::{DISK_DIR, StoreError, StoreOptions, Target, TierOptions, Tiers};
 
 fn unconfirmed(disk: &dyn Disk) -> u64 {
     shards().map(|shard| disk.damage(shard).unconfirmed).sum()
@@ -114,8 +115,10 @@ fn rot_stays_rot_even_in_a_block_that_has_to_move() {
     let mut zeroed = image.clone();
     stuck.iter().for_each(|&slot| zeroed.bytes(slot).0.fill(0));
     for (medium, damaged) in [(Medium::of(image), healed), (Medium::of(zeroed), rotten)] {
-        for _restart in 0..2 {
-            let mut driver = Driver::new(medium.open().unwrap(), model.clone());
+        assert!(matches!(medium.open(), Err(StoreError::DamageInTheWay { .. })));
+        for accepts_damage in [true, false] {
+            let options = StoreOptions { accepts_damage, ..StoreOptions::default() };
+            let mut driver = Driver::new(medium.open_with(options).unwrap(), model.clone());
             assert_eq!(driver.damaged_blocks(), damaged);
         }
     }
@@ -314,4 +317,28 @@ fn flash_is_not_converted_while_the_disk_behind_it_is_refused() {
     let refusal = Tiers::open(dir.path(), TierOptions::default()).err().unwrap();
     assert!(matches!(refusal, StoreError::BadLastCommit { .. }), "{refusal}");
     assert!(contents() == before);
+}
+
+#[test]
+fn rot_in_the_way_of_either_tiers_heads_changes_neither_until_the_operator_accepts_it() {
+    for tier in ["", DISK_DIR] {
+        let dir = sample::tiers();
+        let paths = ["", DISK_DIR].map(|it| dir.path().join(it).join(FILE_NAME));
+        let (path, word) =
+            (&paths[usize::from(!tier.is_empty())], dir.path().join(tier).join(ACCEPT_DAMAGE));
+        let mut bytes = fs::read(path).unwrap();
+        let slots = (0..).zip(bytes.chunks_mut(BLOCK_SIZE)).skip(2);
+        let in_the_way = slots.filter(|(slot, _)| is_head_slot(*slot));
+        // The old journal corrects one flipped bit in a page of its own.
+        in_the_way.for_each(|(_, bytes)| bytes[100] ^= 1);
+        fs::write(path, bytes).unwrap();
+        let contents = || paths.each_ref().map(|path| fs::read(path).unwrap());
+        let before = contents();
+        let refusal = Tiers::open(dir.path(), TierOptions::default()).err().unwrap().to_string();
+        assert!(refusal.contains(&format!("`touch {}`", word.display())), "{refusal}");
+        assert!(contents() == before);
+        fs::write(&word, []).unwrap();
+        Tiers::open(dir.path(), TierOptions::default()).unwrap();
+        assert!(!word.exists());
+    }
 }

@@ -120,10 +120,9 @@ impl Sim {
             image.was_converted && !has_kept && (cell.version < version || cell.is_missing())
         };
         // If the other of the pair has lost its copy, the one that is left was a second.
-        let was_missed = cells.iter().filter(|&&it| has_missed(it)).any(|(image, _)| {
-            let other = image.partner_in_format_1.map(|id| self.held_by(id, addr, version));
-            other.is_some_and(|it| has_missed(it) || is_intact(&it.1))
-        });
+        let holder = cells.iter().find(|(_, it)| is_intact(it)).map(|(image, _)| image);
+        let partner = holder.and_then(|it| it.partner_in_format_1);
+        let was_missed = partner.is_some_and(|id| has_missed(self.held_by(id, addr, version)));
         let is_contradicted = copies.clone().any(|it| matches!(it.harm, Some(Harm::Replaced(_))));
         let is_told_by_crc = only.stamp.is_some_and(|it| !it.ends_in_crc());
         only.condition.is_unconfirmed && (is_contradicted || !(was_missed && is_told_by_crc))

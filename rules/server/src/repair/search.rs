@@ -15,7 +15,7 @@ use onecopy_wire::peer::{PeerMessage, Supply};
 use onecopy_wire::{BlockAddr, Checksum, Content, ServerId, Time, Version};
 use smallvec::SmallVec;
 
-use self::offers::{Offers, is_told_by_crc};
+use self::offers::Offers;
 use crate::disk::{Condition, Flaw, Loaded};
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
@@ -188,12 +188,11 @@ impl Repairs {
             let has_no_other =
                 has_missed || sender == cx.host.me.server || cx.is_missing(entry, wanted);
             // Its own kept version can second an offer, but is not stored as a repair.
-            let is_seconded =
-                content.is_intact() && search.offers.note(sender, partner.0, content.checksum);
-            let is_only_copy = has_no_other && search.offers.is_never_mirrored(cx, entry);
+            let is_seconded = content.is_intact() && search.offers.note(sender, content.checksum);
             let is_taken_alone = search.rounds == ROUNDS
                 && !search.offers.contradict(content.checksum)
-                && (is_only_copy && is_told_by_crc(content) || !Guard::LoneCrcIsBarred.holds());
+                && (has_no_other || !Guard::LoneCrcIsBarred.holds())
+                && search.offers.accept_alone(partner.0, content);
             if !(is_seconded && sender != cx.host.me.server || is_taken_alone) {
                 search.note_answer(cx, entry, wanted, sender);
                 return None;

@@ -76,9 +76,14 @@ impl From<Entry> for format::Entry {
     }
 }
 
-/// What is kept of a shard's state. A version had its term in the upper 20 bits.
+/// A version had its term in the upper 20 bits.
+pub fn term_of(version: Version) -> Term {
+    Term(version.0 >> 44)
+}
+
+/// What is kept of a shard's state.
 pub fn state(position: Version, complete: bool) -> ShardState {
-    ShardState { position, term: Term(position.0 >> 44), complete, ..ShardState::default() }
+    ShardState { position, term: term_of(position), complete, ..ShardState::default() }
 }
 
 /// From a count of rounds (36 bits), 27 random bits, and 1 if the round has ended.

@@ -3,11 +3,13 @@
 mod entry;
 mod journal;
 
+pub use entry::term_of;
 use journal::Head;
 
 use crate::catalog::Catalog;
 use crate::device::{Buffer, Device, Slot};
 use crate::error::Unusable;
+use crate::format::Entry;
 use crate::journal::Visit;
 use crate::recovery::{InDoubt, replay};
 
@@ -66,6 +68,16 @@ impl Heads {
             Some(_) => Err(Unusable::Unreadable { has_wrong_copy: false }),
             None => Err(Unusable::BadLastCommit),
         }
+    }
+
+    /// Visits all that the newest head's journal has, in order.
+    pub fn visit_entries(
+        &self,
+        device: &dyn Device,
+        visit: &mut dyn FnMut(Entry),
+    ) -> Result<(), Unusable> {
+        let head = self.0.last().expect("there is a head");
+        head.read_journal(device, head.start, &mut |bytes| entry::decode(bytes, visit)).map(drop)
     }
 
     pub fn contents(mut self, device: &dyn Device) -> Result<Contents, Unusable> {

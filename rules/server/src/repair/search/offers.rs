@@ -15,17 +15,14 @@ const RESIDUES: [u32; 2] = [0x4867_4bc7, u32::MAX];
 const SECTOR: usize = 512;
 
 /// Whether the block's CRC depends on what it holds. That of pages which each end in their own does not.
-pub(super) fn is_told_by_crc(content: Content<'_>) -> bool {
+fn is_told_by_crc(content: Content<'_>) -> bool {
     let has_residue = |page| RESIDUES.contains(&crc32c(page));
     let mut page_sizes = (SECTOR.ilog2()..=BLOCK_SIZE.ilog2()).map(|bits| 1 << bits);
-    !(page_sizes.any(|size| content.bytes.0.chunks(size).all(has_residue))
-        && Guard::LoneCrcIsBarred.holds())
+    !page_sizes.any(|size| content.bytes.0.chunks(size).all(has_residue))
 }
 
 struct Offer {
     sender: ServerId,
-    /// Its partner in format 1, by its own note.
-    partner: Option<ServerId>,
     checksum: Checksum,
 }
 
@@ -38,15 +35,10 @@ pub(super) struct Offers {
 
 impl Offers {
     /// Says whether another server has offered the same bytes.
-    pub fn note(
-        &mut self,
-        sender: ServerId,
-        partner: Option<ServerId>,
-        checksum: Checksum,
-    ) -> bool {
+    pub fn note(&mut self, sender: ServerId, checksum: Checksum) -> bool {
         self.copies.retain(|it| it.sender != sender);
         let is_seconded = self.copies.iter().any(|it| it.checksum == checksum);
-        self.copies.push(Offer { sender, partner, checksum });
+        self.copies.push(Offer { sender, checksum });
         is_seconded
     }
 
@@ -56,21 +48,14 @@ impl Offers {
         }
     }
 
-    /// No second copy was lost, as there never was one. Any kill or resync leaves such writes.
+    /// Whether a lone copy counts, as no second one was lost: any kill or resync leaves such writes.
     ///
-    /// Only the two servers of that time can say so: a newcomer has missed writes that both had. This
-    /// disk's note names them, or that of the copy's holder. Without one it must hear every holder,
-    /// which it cannot during a move, nor if it is empty and may have replaced the second copy.
-    pub fn is_never_mirrored(&self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
-        let has_missed = |id| self.missed_by.contains(&id);
-        let is_pair_heard = (cx.disk.partner_in_format_1(entry.shard))
-            .is_some_and(|id| has_missed(id) || self.has(id) && has_missed(cx.host.me.server))
-            || self.copies.iter().any(|it| it.partner.is_some_and(has_missed));
-        let are_all_heard = cx.disk.was_converted(entry.shard)
-            && entry.newcomer.is_none()
-            && cx.host.sources(entry).all(|id| has_missed(id) || self.has(id));
-        !self.missed_by.is_empty()
-            && (is_pair_heard || are_all_heard || !Guard::OnlyPartnerVouches.holds())
+    /// Its holder must name its `partner` of that time, which it does only if its store's CRCs tell
+    /// pages apart. That server must have missed the write. A newcomer has missed writes that both had.
+    pub fn accept_alone(&self, partner: Option<ServerId>, content: Content<'_>) -> bool {
+        let is_partner = |&id| partner == Some(id) || !Guard::OnlyPartnerVouches.holds();
+        self.missed_by.iter().any(is_partner) && is_told_by_crc(content)
+            || !Guard::LoneCrcIsBarred.holds()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -88,8 +73,7 @@ impl Offers {
     /// Whether this disk's unconfirmed bytes may be used, given that no offer contradicts them.
     pub fn clear_own(&self, cx: &Cx<'_>, entry: &ShardEntry, own: Content<'_>) -> bool {
         self.copies.iter().any(|it| it.sender != cx.host.me.server)
-            || self.is_never_mirrored(cx, entry) && is_told_by_crc(own)
-            || !Guard::LoneCrcIsBarred.holds()
+            || self.accept_alone(cx.disk.partner_in_format_1(entry.shard), own)
             || !Guard::UnconfirmedIsCompared.holds()
     }
 }
