@@ -8,7 +8,6 @@ use onecopy_cluster::{ClusterFile, Control, LossReport, Succession};
 use onecopy_inspect::ServerState::{self, Behind, Down, Mismatch, Silent};
 use onecopy_inspect::{PartnerDisks, name_some, partner_disks, refusal_by, who_hears};
 use onecopy_wire::map::ClusterMap;
-use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{ServerId, ShardId};
 use serde_json::json;
 
@@ -65,8 +64,7 @@ impl Stakes {
         let map = control.witnessed_map()?;
         let report = LossReport::of(&map, server)?;
         let disks = partner_disks(file, &map, server);
-        let ahead =
-            if map.version >= ClusterVersion(6) { control.servers_ahead()? } else { Vec::new() };
+        let ahead = control.servers_ahead()?;
         let mut stakes = Self { report: report.given(&disks.successions), map, disks, ahead };
         let silent = stakes.silent();
         stakes.ahead.retain(|id| *id == server || silent.contains(id));

@@ -11,7 +11,6 @@ use onecopy_cluster::{
 use onecopy_inspect::{count, name_some};
 use onecopy_os::durable;
 use onecopy_wire::map::{ClusterMap, ServerInfo, ShardEntry, Standing};
-use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{ServerId, ShardId};
 use serde_json::json;
 
@@ -231,9 +230,6 @@ pub fn drain(DrainOptions { servers, wait }: DrainOptions, global: &Global) -> R
 
 /// The map does not show what such a server holds, and once drained it could not be declared lost.
 fn check_none_ahead(control: &Control, drained: &[ServerId]) -> Result<()> {
-    if control.map()?.version < ClusterVersion(6) {
-        return Ok(());
-    }
     let ahead = control.servers_ahead()?.into_iter().filter(|id| drained.contains(id));
     match name_some("server", Vec::from_iter(ahead)) {
         Some(names) => bail!(

@@ -69,6 +69,17 @@ fn the_lower_id_dials_again_after_an_end_a_bad_frame_or_silence() {
 }
 
 #[test]
+fn a_partner_of_two_releases_ago_is_refused_and_told_the_way_on() {
+    let (cluster, first) = (of_one_lane_each(), ClusterVersion::FIRST);
+    let build = Build { newest: first, oldest: first, oldest_client: first, release: [0, 4, 0] };
+    let (file, member) = (cluster.file(), Member { server: FIRST, incarnation: Incarnation(1) });
+    let mut old = Wire::dial(file, SECOND, &file.credential_of(server(0)).unwrap());
+    let caller = Caller::Server(PartnerHello::of(member));
+    old.send(&Hello { build, cluster: file.id, epoch: None, caller });
+    old.expect_refusal("upgrade the older of the two, one release at a time");
+}
+
+#[test]
 fn a_new_link_replaces_the_old_but_a_late_hello_does_not() {
     let mut cluster = of_one_lane_each();
     cluster.kill(server(0));

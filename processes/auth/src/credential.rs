@@ -24,6 +24,10 @@ use crate::revocations::{Attested, Revocations};
 use crate::tls::Settings;
 use crate::{AuthError, CredentialError, Holder, Pass};
 
+/// What a server or a coordinator must speak, whatever the cluster's version: the previous release's
+/// newest. Only databases and tools may be older.
+const OLDEST_MEMBER: ClusterVersion = ClusterVersion(6);
+
 /// How often a running process looks whether its credential's file was replaced.
 const RELOAD: Duration = Duration::from_secs(1);
 const MAX_FILE: u64 = 64 << 10;
@@ -187,7 +191,10 @@ impl Credential {
     /// Whether the `build` at a connection's other end is still new enough for the cluster.
     pub fn check_build(&self, peer: &Holder, build: Build) -> Result<(), Mismatch> {
         let needed = match peer {
-            Holder::Server(_) | Holder::Coordinator(_) => self.version(),
+            Holder::Server(_) | Holder::Coordinator(_) => {
+                Build { oldest: OLDEST_MEMBER, ..Build::THIS }.agree_with(build)?;
+                self.version()
+            }
             Holder::Admin(_) | Holder::Node(..) => self.version().oldest_client(),
         };
         if build.newest < needed { Err(Mismatch::TooOld(build, needed)) } else { Ok(()) }

@@ -9,7 +9,6 @@ use onecopy_net::admin::ServerClient;
 use onecopy_net::{Connection, NetError, handshake};
 use onecopy_wire::Serial;
 use onecopy_wire::frame::FrameError;
-use onecopy_wire::version::ClusterVersion;
 use serde::de::DeserializeOwned;
 
 use crate::messages::{Answer, Call, Caller, FOLLOWS, MAX_REPLY, Purpose, Reply, Welcome};
@@ -123,9 +122,6 @@ fn open_through(
     deadline: Instant,
 ) -> Result<(Connection, bool), Failure> {
     let (connection, _) = open(credential, roster, follower, Purpose::Call, deadline)?;
-    if connection.version() < ClusterVersion(6) {
-        return Err(Failure::Silent);
-    }
     ask(&connection, &Call::Tunnel(to.id), deadline)?;
     let connection = connection.enter_tunnel(Holder::Coordinator(to.id), deadline)?;
     connection.send(&handshake::plain_hello(credential, Caller { coordinator: to.id, purpose }))?;

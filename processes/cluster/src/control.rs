@@ -118,7 +118,7 @@ impl Control {
         }
     }
 
-    /// The servers that have seen a later map than the coordinators'. Ask only once that has version 6.
+    /// The servers that have seen a later map than the coordinators'. Version 5 keeps no such list.
     pub fn servers_ahead(&self) -> Result<Vec<ServerId>, ControlError> {
         match self.racers.call(Call::Ahead, self.deadline())? {
             Answer::Ahead(servers) => Ok(servers),

@@ -7,7 +7,6 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{BLOCK_SIZE, Time};
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -64,7 +63,7 @@ pub async fn ask_while_leading(node: &Node) -> Infallible {
             node.echoes.edit(id, |it| {
                 it.owed_since = is_due.then(|| it.owed_since.unwrap_or(node.uptime()));
             });
-            if is_due && echoes_block(node, &mut peer).await {
+            if is_due && peer.ask::<String>(Request::Echo(" ".repeat(BLOCK_SIZE))).await.is_ok() {
                 node.echoes.edit(id, |it| *it = Echo { answered: sent, owed_since: None });
             }
         }
@@ -72,11 +71,4 @@ pub async fn ask_while_leading(node: &Node) -> Infallible {
     let voters = node.machine.ledger.borrow().voters.clone();
     join_all(node.peers().into_iter().filter(|it| voters.contains(&it.entry.id)).map(&ask)).await;
     std::future::pending().await
-}
-
-/// Before version 6, the small request is all the proof that there is.
-async fn echoes_block(node: &Node, peer: &mut Peer) -> bool {
-    let version = node.machine.ledger.borrow().state.map().version;
-    version < ClusterVersion(6)
-        || peer.ask::<String>(Request::Echo(" ".repeat(BLOCK_SIZE))).await.is_ok()
 }

@@ -95,9 +95,9 @@ async fn is_any_heard(node: &Node, servers: &BTreeSet<ServerId>) -> Result<bool,
 
 /// A server acknowledges writes only while a majority hears it, so any majority has one that does.
 async fn is_heard(node: &Node, server: ServerId) -> Result<bool, String> {
-    let (voters, version, position) = {
+    let (voters, position) = {
         let ledger = node.machine.ledger.borrow();
-        (ledger.voters.clone(), ledger.state.map().version, ledger.revised)
+        (ledger.voters.clone(), ledger.revised)
     };
     let peers = node.peers().into_iter().filter(|peer| voters.contains(&peer.entry.id));
     let asked = peers.map(|mut it| async move {
@@ -105,7 +105,7 @@ async fn is_heard(node: &Node, server: ServerId) -> Result<bool, String> {
     });
     let mut answers = FuturesUnordered::from_iter(asked);
     let mut ages = vec![node.heartbeats.age(server)];
-    while ages.len() < node.majority && version >= ClusterVersion(6) {
+    while ages.len() < node.majority {
         ages.extend(answers.next().await.ok_or("no majority tells it whom it hears")?);
     }
     Ok(ages.into_iter().any(is_lately))

@@ -8,7 +8,6 @@ use onecopy_os::clock;
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::session::{Reply, ToNode};
-use onecopy_wire::version::ClusterVersion;
 
 use super::world::World;
 use super::{AnyFrames, Asker, Chore, Question, Runtime};
@@ -56,8 +55,7 @@ impl Runtime {
         }
         self.world.links.check_credentials(now);
         let World { common, file, served_by, believes_servers, .. } = &mut self.world;
-        // An older server has no tunnel to the coordinators.
-        let server = served_by.take().filter(|_| common.credential.version() >= ClusterVersion(6));
+        let server = served_by.take();
         *believes_servers = common
             .vouching
             .review(now, server.and_then(|(it, hop)| Some((it, file.server(hop).ok()?))));

@@ -59,7 +59,6 @@ impl Tier {
         [blocks, commits]: [Rate; 2],
         is_overdue: bool,
     ) -> Option<Shortfall> {
-        // Before version 6, a partner tells only of its blocks.
         let are_few = commits.saturated.is_none_or(|it| !self.commits.excuses(it));
         self.blocks.shortfall_of(Resource::Writes, blocks, is_overdue).filter(|_| are_few)
     }
