@@ -90,6 +90,13 @@ impl Register {
         self.paths.lock().keys().filter(|path| is_wanted(path)).cloned().collect()
     }
 
+    /// Whether the WAL is being stored from this segment. Its reader fails if that stays away, but
+    /// recovery may have it open, and put it back first.
+    pub fn is_followed(&self, path: &str) -> bool {
+        let wal = self.channel.wal();
+        path == self.seals.segments.path(wal.followed().0, wal.lsn(wal.written.get()))
+    }
+
     /// Fails unless the path is as PostgreSQL has left it. Gives the bytes that it has checked, or
     /// none if the path is rightly missing.
     pub fn confirm(&self, path: &str) -> Result<Option<Vec<u8>>> {

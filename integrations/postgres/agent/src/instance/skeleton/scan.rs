@@ -62,6 +62,9 @@ impl<'a> Scan<'a> {
         let Some(register) = self.register() else { return Ok(new) };
         // A listing can miss a file while another is renamed over it.
         for path in register.paths(|path| is_wanted(path) && !new.contains_key(path)) {
+            if register.is_followed(&path) {
+                new.insert(path.clone(), old.get(&path).cloned().unwrap_or(Entry::Segment));
+            }
             while !new.contains_key(&path) && register.confirm(&path)?.is_some() {
                 match kind(&path) {
                     Kind::Relation(_, 1..) => break,

@@ -20,7 +20,7 @@ struct State {
 }
 
 pub struct Seals {
-    segments: Segments,
+    pub segments: Segments,
     state: Mutex<State>,
 }
 
