@@ -20,7 +20,7 @@ Failing the unlock there was not built: it would refuse every later statement of
 
 ## After a write to a temporary virtual table
 
-This is open under a trace, and `sqlite_old_schema_after_a_temporary_tables_write.py traced` is expected to fail. [1047's fix](1047-a-temporary-tables-write.md) guards the rows.
+This was open under any trace. [1047's fix](1047-a-temporary-tables-write.md) guards the rows.
 It misses a failure that rolls a `BEGIN` back, and in a snapshot a retry of the same statement and pages that SQLite has copied.
 
 The volume has no write lock, so SQLite makes no call to its VFS between that failure and the next read of the first page. No VFS alone can close it.
@@ -51,3 +51,27 @@ Any trace or profiler of the program's displaces ours, and an authorizer can den
 
 **A promise that it narrows.** 0.4.0's manual said that the extension sets no hook. The test of that now takes the profiler away first, and still allows no other. A second reader found it less strict by just that.
 A `sqlite3_trace` or profiler that an earlier automatic extension sets is switched off. If an authorizer denies the query, its message stays after a write that succeeded.
+
+## Under a trace, and at a reset
+
+**Fix.** Each lock sets the profiler again. `sqlite3_trace_v2` goes on beside it, and the two older calls end. A `RETURNING` that is reset is stepped to its end first, so that its commit fails while the profiler can still act.
+A trial of those two alone passed both expected failures, and still gave the old schema if the trace was set just before the failing statement: SQLite profiles only a statement that it timed from its start.
+That timing is a call to the VFS's clock, so a lock can tell that it is missing. If the statement may write a temporary table, the lock then answers `SQLITE_SCHEMA` once, and `sqlite3_step` begins again under the profiler.
+
+Two more forms are now refused. If an authorizer denies the empty query, the connection ends. A `RETURNING` on the volume's own tables that fails in its reset trusts no cursor, so its pages are refused.
+
+**A trap in the trial.** It stepped any `RETURNING`. Newer SQLite still counts a row while the profiler runs after a step, and a commit that was busy leaves the statement running.
+By SQLite's source, the profiler could then commit a write whose caller is told "busy", and runs it again. So only a statement that merely reads the volume is stepped.
+
+**Tests.** `sqlite_displaced_profiler_leaves_no_transaction.py`, and the two former expected failures.
+
+**Cost.** A program's `sqlite3_trace` or `sqlite3_profile` ends at its next transaction. A statement from the oldest `sqlite3_prepare` gets `SQLITE_SCHEMA` once after a trace is set, on a connection with temporary tables.
+
+## What is left, and why no refusal works
+
+A trace that is set *inside* a transaction, in which a temporary virtual table's write then fails and rolls the `BEGIN` back. `sqlite_old_schema_after_a_trace_inside_begin.py` is expected to fail.
+The same holds for an SQLite that was built with no profiler, and for a query that runs out of memory beside a cursor that reads no table.
+
+From the last lock to the old answer, SQLite makes no call that differs from those of a sound transaction: setting a trace makes none, the temporary table's rollback makes none, and the first page is read with none.
+Every hook that would be called has one slot, which the program may take. So a refusal must come at the lock, before anything is wrong, and must turn away every transaction that *could* go that way.
+A table can be made inside the transaction, so that is every transaction of a connection that has FTS or R*Tree at all. Dropping those modules would break every sound program that searches text, to stop one that traces in mid-transaction and then freezes for 3 s.

@@ -12,7 +12,8 @@ use super::registry::Registration;
 use super::shared::SharedDatabase;
 use super::stranded::TemporaryWriter;
 use super::{
-    closing_code, code, dump, pragmas, running_statements, serialize, sole_writer, stranded,
+    closing_code, code, dump, pragmas, profiler, running_statements, serialize, sole_writer,
+    stranded,
 };
 use crate::control::{File, Level};
 use crate::database::Database;
@@ -31,6 +32,8 @@ pub struct Handle {
     has_guessed_page_size: bool,
     /// See [`stranded::note_rollback`].
     has_failed_unlock: bool,
+    /// The last lock was refused, so that its statement would begin again under the profiler.
+    has_restarted: bool,
     tableless_cursors: Vec<Box<[u8]>>,
     temporary_writer: Option<TemporaryWriter>,
     /// The statement that last asked to write. If it comes again, as in a busy timeout, it skips
@@ -50,6 +53,7 @@ impl Handle {
             is_dumping,
             has_guessed_page_size,
             has_failed_unlock: false,
+            has_restarted: false,
             tableless_cursors: Vec::new(),
             temporary_writer: None,
             last_writer: None,
@@ -221,6 +225,12 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
 unsafe fn raise_lock(file: *mut sqlite3_file, level: c_int) -> c_int {
     let level = match level {
         SQLITE_LOCK_SHARED => {
+            // `sqlite3_step` answers this by beginning again. Once is enough, whatever else runs between.
+            let is_unwatched = profiler::set_for_lock(handle(file).database.connection());
+            handle(file).has_restarted = is_unwatched && !handle(file).has_restarted;
+            if handle(file).has_restarted {
+                return SQLITE_SCHEMA;
+            }
             let begun = handle(file).begin_transaction();
             if begun.is_err() && handle(file).is_dumping {
                 dump::note_failure();
@@ -301,6 +311,10 @@ unsafe extern "C" fn control(
             pragmas::hear(database, is_dumping, &mut *argument.cast())
         }
         stranded::IS_REFUSING if handle(file).has_failed_unlock => SQLITE_OK,
+        stranded::END => {
+            stranded::end(&handle(file).database);
+            SQLITE_OK
+        }
         _ => SQLITE_NOTFOUND,
     }
 }

@@ -11,6 +11,7 @@ mod fatal;
 mod file;
 mod locking_mode;
 mod pragmas;
+mod profiler;
 mod registry;
 mod schemas;
 mod serialize;
@@ -92,7 +93,7 @@ unsafe extern "C" fn on_open(
     if used != sqlite3_vfs_find(vfs::NAME.as_ptr()) {
         return SQLITE_OK;
     }
-    stranded::end_with_each_statement(db);
+    profiler::set(db);
     // SQLite reads pages in place only if it believes that the file is mapped.
     sqlite3_exec(db, c"PRAGMA mmap_size = 65536".as_ptr(), None, ptr::null_mut(), ptr::null_mut())
 }

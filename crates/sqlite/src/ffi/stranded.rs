@@ -4,61 +4,19 @@
 //! one of those is about to close. The program's next statement would begin in that transaction,
 //! and could read the first page with no call here, however long ago the lock was lost.
 
-use std::ffi::{CStr, c_char, c_int, c_void};
-use std::ptr;
+use std::ffi::c_int;
 
 use libsqlite3_sys::*;
 
 use super::fatal::runs_a_writer;
 use super::shared::SharedDatabase;
-use super::{
-    code, expire_statements, has_word, routines, running_statements, schemas, sole_writer,
-    statements, text_of,
-};
+use super::{code, expire_statements, has_word, running_statements, schemas, sole_writer, text_of};
 use crate::error::Error;
-
-/// It reads no page, but as it ends SQLite ends any transaction that no cursor needs.
-const IDLE_QUERY: &CStr = c"SELECT 'onecopy' FROM main.sqlite_master LIMIT 0";
 
 /// A file control of the extension's own. It succeeds once [`note_rollback`] has failed an unlock.
 pub const IS_REFUSING: c_int = c_int::from_be_bytes(*b"1cpy");
-
-/// Has such a transaction ended before the statement that left it returns. A program's own trace
-/// displaces this, and only the rest of this module guards it then.
-pub unsafe fn end_with_each_statement(db: *mut sqlite3) {
-    if let Some(set_profiler) = routines().profile {
-        set_profiler(db, Some(after_statement), db.cast());
-    }
-}
-
-unsafe extern "C" fn after_statement(db: *mut c_void, text: *const c_char, _: sqlite3_uint64) {
-    let db = db.cast();
-    if sqlite3_get_autocommit(db) == 0 || sqlite3_txn_state(db, c"main".as_ptr()) != SQLITE_TXN_READ
-    {
-        return;
-    }
-    if CStr::from_ptr(text) == IDLE_QUERY {
-        return;
-    }
-    let statement = statements(db).find(|&it| sqlite3_sql(it) == text);
-    // The idle query would undo `PRAGMA defer_foreign_keys`.
-    let is_query = |it| {
-        sqlite3_stmt_readonly(it) != 0 && (sqlite3_column_count(it) > 0 || has_word(it, "pragma"))
-    };
-    if statement.is_none_or(is_query) && running_statements(db).next().is_some()
-        || runs_a_writer(db)
-    {
-        return;
-    }
-    if sqlite3_file_control(db, c"main".as_ptr(), IS_REFUSING, ptr::null_mut()) == SQLITE_OK {
-        return;
-    }
-    let idle = || sqlite3_exec(db, IDLE_QUERY.as_ptr(), None, ptr::null_mut(), ptr::null_mut());
-    // If the statement ran out of memory, the first call only reports that.
-    if idle() == SQLITE_NOMEM {
-        idle();
-    }
-}
+/// Another, which calls [`end`].
+pub const END: c_int = IS_REFUSING + 1;
 
 /// The texts of the open cursors that are known to read no table, and so to end no transaction.
 /// Call it as the lock is taken.
@@ -96,7 +54,9 @@ pub unsafe fn note_rollback(database: &SharedDatabase, tableless: &[Box<[u8]>]) 
         0 => sqlite3_stmt_readonly(it) != 0 && has_word(it, "rollback"),
         _ => sqlite3_data_count(it) > 0,
     };
-    let may_be_left_over = !statements.iter().any(ends_it);
+    // A write that has given a row may be failing in its reset, which no call of the profiler follows.
+    let is_reset = |&it: &_| sqlite3_stmt_readonly(it) == 0 && sqlite3_data_count(it) > 0;
+    let may_be_left_over = statements.iter().any(is_reset) || !statements.iter().any(ends_it);
     // Private pages and prepared pragmas would answer with no call here. Expiry would end a cursor.
     sqlite3_db_release_memory(db);
     if may_be_left_over || statements.len() <= 1 {

@@ -2,6 +2,7 @@
 
 use std::ffi::{CStr, c_char, c_int};
 use std::path::{self, PathBuf};
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{env, ptr};
@@ -11,7 +12,7 @@ use libsqlite3_sys::*;
 use super::file::{Handle, OpenFile};
 use super::registry::Registry;
 use super::shared::SharedDatabase;
-use super::{closing_code, code, locking_mode};
+use super::{closing_code, code, locking_mode, profiler};
 use crate::connect::Uri;
 use crate::control::File;
 use crate::error::{Error, Result};
@@ -22,11 +23,16 @@ pub const NAME: &CStr = c"onecopy";
 /// whenever it means the journal, which tells two connections to one volume apart.
 static BY_JOURNAL: Registry = Registry::new();
 
+/// SQLite's own.
+static CLOCK: OnceLock<unsafe extern "C" fn(*mut sqlite3_vfs, *mut sqlite3_int64) -> c_int> =
+    OnceLock::new();
+
 pub unsafe fn create() -> *mut sqlite3_vfs {
     let local = sqlite3_vfs_find(ptr::null());
     // The default may be a shim, whose methods would look for its state in this VFS. SQLite's own
     // clock, sleep, randomness and loader keep none.
     let system = sqlite3_vfs_find(c"unix-none".as_ptr()).as_ref().unwrap_or(&*local);
+    system.xCurrentTimeInt64.map(|it| CLOCK.set(it));
     Box::into_raw(Box::new(sqlite3_vfs {
         iVersion: 2,
         szOsFile: (*local).szOsFile.max(size_of::<OpenFile>() as c_int),
@@ -37,8 +43,14 @@ pub unsafe fn create() -> *mut sqlite3_vfs {
         xDelete: Some(delete),
         xAccess: Some(access),
         xFullPathname: Some(full_pathname),
+        xCurrentTimeInt64: Some(current_time),
         ..*system
     }))
+}
+
+unsafe extern "C" fn current_time(vfs: *mut sqlite3_vfs, now: *mut sqlite3_int64) -> c_int {
+    profiler::note_clock();
+    CLOCK.get().map_or(SQLITE_ERROR, |clock| clock(vfs, now))
 }
 
 fn database_of(journal: *const c_char) -> Option<SharedDatabase> {
