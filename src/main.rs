@@ -162,12 +162,14 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Server(Process { id, data }) => {
             let file = global.cluster_file()?;
             file.check_durable(&data)?;
+            onecopy_os::flush::slow_down(file.sync_latency);
             onecopy_monitor::start(&file, Role::Server(ServerId(id)));
             Ok(onecopy_server::run(&file, ServerId(id), &data)?)
         }
         Command::Coordinator(Process { id, data }) => {
             let file = global.cluster_file()?;
             file.check_durable(&data)?;
+            onecopy_os::flush::slow_down(file.sync_latency);
             onecopy_monitor::start(&file, Role::Coordinator(id));
             Ok(onecopy_coordinator::run(&file, id, &data)?)
         }

@@ -45,13 +45,16 @@ pub struct Settings {
     /// The least time that a read from that disk takes [default: 0]
     #[arg(long, value_name = "T", value_parser = parse_time)]
     disk_latency: Option<Duration>,
+    /// The least time that a flush takes, to give each process a disk of its own [default: 0]
+    #[arg(long, value_name = "T", value_parser = parse_time)]
+    sync_latency: Option<Duration>,
 }
 
 impl Settings {
     pub fn spec(&self) -> Spec {
-        let Self { ram, threads, flash_latency, flash_cache, disk_latency } = *self;
+        let Self { ram, threads, flash_latency, flash_cache, disk_latency, sync_latency } = *self;
         let threads = threads.map(Threads::Each);
-        Spec { servers: None, ram, threads, flash_latency, flash_cache, disk_latency }
+        Spec { servers: None, ram, threads, flash_latency, flash_cache, disk_latency, sync_latency }
     }
 }
 

@@ -76,6 +76,7 @@ fn larkspur_accounts_for_every_access_and_cleans_up() {
         CLASSES.map(|class| count(&report, class));
     assert!([local, queued, ram, flash, writes].iter().all(|&count| count > 0), "{report:#}");
     assert_eq!(misses, ram + peer + flash + ahead);
+    assert_eq!(count(&report, "all_reads"), misses + queued);
     assert_eq!(report["accesses"], local + queued + misses + writes);
     assert_eq!(total(&report, "/writes_per_s"), writes);
     assert!(number(&report, "/evictions_per_s") > 0.0);
@@ -91,6 +92,20 @@ fn larkspur_accounts_for_every_access_and_cleans_up() {
     assert_eq!(report["audit"]["database_nodes"], 3);
     assert!(number(&report, "/audit/copies") > number(&report, "/audit/ram_copies"));
     assert!(volume_names(&cluster).is_empty());
+}
+
+#[test]
+fn a_write_waits_for_slowed_flushes_on_the_disks_and_at_the_witness() {
+    let sync_latency = Some(Duration::from_millis(20));
+    let cluster = TestCluster::with(&Spec { ram: Some(1 << 20), sync_latency, ..Spec::default() });
+    let trace = cluster.dir().join("writes.csv");
+    fs::write(&trace, format!("node,op,block\n{}", "0,W,7\n".repeat(20))).unwrap();
+    let report = cluster.onecopy("bench --depth 1 --trace").arg(trace).json();
+    let [disks, witness, transit] = ["disks", "witness", "transit"]
+        .map(|stage| number(&report, &format!("/write_stages_us/{stage}")));
+    assert!(disks >= 20_000.0 && witness >= 20_000.0 && transit > 0.0, "{report:#}");
+    let whole = number(&report, "/latency_us/write/mean");
+    assert!((disks + witness + transit - whole).abs() < 1.0, "{report:#}");
 }
 
 #[test]

@@ -21,6 +21,7 @@ const SMALL: Spec = Spec {
     flash_latency: None,
     flash_cache: None,
     disk_latency: None,
+    sync_latency: None,
     threads: Some(onecopy_launch::Threads::Unequal),
 };
 

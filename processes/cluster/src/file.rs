@@ -68,6 +68,11 @@ pub struct ClusterFile {
     // benchmarks, whose figures use 5 ms. See journal/flash-over-disk.md.
     #[serde(default, with = "time_text")]
     pub disk_latency: Duration,
+    /// The least time that a flush of a server or a coordinator takes, in a trial.
+    // Gives each process a disk of its own, where several on one device rank designs wrongly. Off, as
+    // it only slows writes. Set it for benchmarks, whose figures use 500 µs. See journal/yardsticks.md.
+    #[serde(default, with = "time_text", skip_serializing_if = "Duration::is_zero")]
+    pub sync_latency: Duration,
     /// How long a process polls for more work before it sleeps.
     #[serde(default = "default_poll", with = "time_text")]
     pub poll: Duration,
@@ -157,6 +162,7 @@ impl ClusterFile {
             flash_latency: Duration::ZERO,
             flash_cache: 0,
             disk_latency: Duration::ZERO,
+            sync_latency: Duration::ZERO,
             poll: default_poll(),
             sharing: Sharing::default(),
             population: Population::default(),

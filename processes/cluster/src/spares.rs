@@ -6,8 +6,8 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
-use onecopy_os::durable;
 use onecopy_os::reserve::{fill_to, length};
+use onecopy_os::{durable, flush};
 
 fn of(path: &Path) -> [PathBuf; 2] {
     ["spare0", "spare1"].map(|extension| path.with_extension(extension))
@@ -28,7 +28,7 @@ pub fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {
     durable::sync_parent(path)?;
     let mut file = durable::open(&spare, File::options().write(true))?;
     file.write_all(&[contents, &zeros].concat())?;
-    file.sync_all()?;
+    flush::all(&file)?;
     if !path.try_exists()? {
         return durable::rename(&spare, path);
     }

@@ -46,6 +46,8 @@ pub enum FileError {
     Threads(u32),
     #[error("`remirror_after` must be 2s or more, and should outlast a reboot, like \"10m\"")]
     HastyRemirror,
+    #[error("`sync_latency` only slows writes down; remove it, or set `trial = true`")]
+    SlowSyncs,
     #[error("{0:?} is not UTF-8, so a cluster file cannot name it; choose another directory")]
     NotText(PathBuf),
     #[error("`shards` is {wanted}, and these servers can start with {most} at most; lower it")]
@@ -86,6 +88,9 @@ impl ClusterFile {
         }
         if self.remirror_after < LEAST_REMIRROR_AFTER {
             return Err(FileError::HastyRemirror);
+        }
+        if !self.sync_latency.is_zero() && !self.is_trial() {
+            return Err(FileError::SlowSyncs);
         }
         Ok(onecopy_map_rules::check_servers(&self.failure_domains()?)?)
     }

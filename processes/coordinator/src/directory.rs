@@ -162,7 +162,7 @@ impl Directory {
     /// Makes the notes of the last commit and of the positions durable, so that they hold after a reboot too.
     pub fn note_stopped(&self, committed: Option<MapMark>) {
         let Some((running, _)) = self.notes.read(RUNNING) else { return };
-        let sync = |(path, _)| File::open(path).and_then(|file| file.sync_data());
+        let sync = |(path, _)| File::open(path).and_then(|file| onecopy_os::flush::data(&file));
         if host_notes(&self.data)
             .filter_map(|kind| self.notes.read(&kind))
             .any(|it| sync(it).is_err())

@@ -11,6 +11,8 @@ use std::time::Duration;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 
+use crate::flush;
+
 /// How often, and how far apart, an open is tried while no descriptor is free.
 const OPEN_TRIES: usize = 1200;
 const OPEN_PAUSE: Duration = Duration::from_millis(50);
@@ -68,7 +70,7 @@ fn replace_with(
     let _ = fs::remove_file(&draft);
     let mut file = open(&draft, File::options().write(true).create_new(true).mode(mode))?;
     fill(&mut file)?;
-    file.sync_all()?;
+    flush::all(&file)?;
     rename(&draft, path)
 }
 
@@ -95,7 +97,7 @@ pub fn create_dirs(path: &Path, mode: u32) -> io::Result<()> {
 /// Makes it durable that `path` has been made, renamed or removed.
 pub fn sync_parent(path: &Path) -> io::Result<()> {
     let path = path::absolute(path)?;
-    open(path.parent().unwrap_or(&path), File::options().read(true))?.sync_all()
+    flush::all(&open(path.parent().unwrap_or(&path), File::options().read(true))?)
 }
 
 #[cfg(test)]

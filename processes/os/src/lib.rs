@@ -8,6 +8,7 @@ pub mod clock;
 pub mod code;
 pub mod durable;
 pub mod file_system;
+pub mod flush;
 pub mod fork;
 pub mod heap;
 mod lease_clock;

@@ -8,6 +8,7 @@ use std::path::Path;
 use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::file_system::is_no_space;
+use crate::flush;
 
 const NAME: &str = "reserve";
 const BYTES: u64 = 1 << 20;
@@ -24,7 +25,7 @@ pub fn fill_to(path: &Path, bytes: u64) -> bool {
     let lacking = bytes.saturating_sub(length(path));
     let append = || {
         let mut file = File::options().append(true).create(true).open(path)?;
-        file.write_all(&vec![0; lacking as usize]).and(file.sync_all())
+        file.write_all(&vec![0; lacking as usize]).and(flush::all(&file))
     };
     fill_holes(path).is_ok() && (lacking == 0 || append().is_ok())
 }
@@ -70,5 +71,5 @@ fn shrink(path: &Path, length: u64) -> io::Result<()> {
     let file = File::options().write(true).open(path)?;
     file.set_len(length)?;
     // Some file systems free space only once that is durable.
-    file.sync_all()
+    flush::all(&file)
 }

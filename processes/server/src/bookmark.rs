@@ -11,6 +11,7 @@ use std::path::Path;
 
 use onecopy_cluster::{DataDir, DataDirError};
 use onecopy_map_rules::ancestry::Found;
+use onecopy_os::flush;
 use onecopy_wire::history::{Epoch, HistoryId, MapMark};
 use onecopy_wire::{VolumeId, crc32c};
 
@@ -72,9 +73,9 @@ impl Bookmark {
         let [any, durable] = SLOTS.map(|offset| offset as u64);
         self.file.write_all_at(&encode(self.mark, self.start), any)?;
         if durably {
-            self.file.sync_data()?;
+            flush::data(&self.file)?;
             self.file.write_all_at(&encode(self.mark, self.start), durable)?;
-            self.file.sync_data()?;
+            flush::data(&self.file)?;
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use onecopy_cluster::{DataDir, replace_file};
-use onecopy_os::durable;
+use onecopy_os::{durable, flush};
 use onecopy_server_rules::disk::{SUSPECT_AFTER, ScrubPlace};
 use onecopy_store::{Health, Tiers};
 use onecopy_wire::block::REGIONS;
@@ -173,10 +173,10 @@ fn write_failures(dir: &DataDir, count: u32) -> io::Result<()> {
     let overwrite = || {
         let file = File::options().write(true).open(&path)?;
         file.write_all_at(&record, 0)?;
-        file.sync_data()
+        flush::data(&file)
     };
     // An empty file takes no space anywhere, and reads as suspect.
-    let empty = || File::create(&path)?.sync_all().and_then(|()| durable::sync_parent(&path));
+    let empty = || flush::all(&File::create(&path)?).and_then(|()| durable::sync_parent(&path));
     overwrite()
         .or_else(|_| dir.with_reserve(|| replace_file(&path, &record)))
         .or_else(|cause| if count >= SUSPECT_AFTER { empty() } else { Err(cause) })

@@ -10,6 +10,7 @@ use std::path::Path;
 
 use onecopy_cluster::{DataDir, DataDirError};
 use onecopy_map_rules::last_known::LastKnown;
+use onecopy_os::flush;
 
 use crate::record::{encode, parse};
 
@@ -86,7 +87,7 @@ impl KnownFile {
         };
         file.write_all_at(record, (self.unsynced * self.half) as u64)?;
         if durably {
-            file.sync_data()?;
+            flush::data(file)?;
             self.unsynced ^= 1;
             // Damage to one half must not bring an older record back.
             file.write_all_at(record, (self.unsynced * self.half) as u64)?;
@@ -106,7 +107,7 @@ impl KnownFile {
         let file = File::options().write(true).open(dir.path().join(NAME));
         dir.check()?;
         // A process that was killed may have left its last record unsynced.
-        let synced = file.and_then(|file| file.sync_data().map(|()| file));
+        let synced = file.and_then(|file| flush::data(&file).map(|()| file));
         self.file = Some(synced.map_err(|cause| failed(dir, cause))?);
         Ok(())
     }

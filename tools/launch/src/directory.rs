@@ -32,6 +32,8 @@ pub struct Spec {
     pub flash_cache: Option<u64>,
     /// The least time that a read from that disk takes.
     pub disk_latency: Option<Duration>,
+    /// The least time that a flush takes.
+    pub sync_latency: Option<Duration>,
 }
 
 /// How many lanes the servers run.
@@ -50,6 +52,7 @@ impl Spec {
         file.flash_latency = self.flash_latency.unwrap_or(file.flash_latency);
         file.flash_cache = self.flash_cache.unwrap_or(file.flash_cache);
         file.disk_latency = self.disk_latency.unwrap_or(file.disk_latency);
+        file.sync_latency = self.sync_latency.unwrap_or(file.sync_latency);
         match self.threads {
             Some(Threads::Each(threads)) => {
                 file.threads = Some(threads);

@@ -8,8 +8,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use onecopy_cluster::{DataDir, DataDirError};
-use onecopy_os::durable;
 use onecopy_os::file_system::is_no_space;
+use onecopy_os::{durable, flush};
 use tokio::sync::mpsc;
 
 use super::{NAME, encode};
@@ -123,7 +123,7 @@ impl Writer {
         until_there_is_room(NAME, || self.append(&added))?;
         if is_awaited {
             let began = Instant::now();
-            self.file().sync_data()?;
+            flush::data(self.file())?;
             self.times.note(began.elapsed());
             // A write to a file that no start would find is not durable.
             self.dir.check().map_err(io::Error::other)?;

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Instant;
 
 use onecopy_cluster::{DataDir, HostNotes};
-use onecopy_os::durable;
+use onecopy_os::{durable, flush};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, OFlags, Statx, StatxFlags, fcntl_setfl, statx};
 use tokio::runtime::Builder;
@@ -109,7 +109,7 @@ impl OwnFile {
                 // Only a file system that copies on write needs room for this.
                 let overwrite = || file.write_all_at(pages, write.offset as u64);
                 until_there_is_room(NAME, || self.dir.with_reserve(overwrite))?;
-                file.sync_data()?;
+                flush::data(file)?;
             }
             None => {
                 let replace = || self.dir.replace(NAME, &write.as_file()).map_err(as_io_error);
@@ -141,7 +141,7 @@ impl OwnFile {
         // The page cache writes a whole folio back for each page. That only costs time, if this fails.
         let _ = fcntl_setfl(&file, OFlags::DIRECT);
         // A killed process may have left its last turn unsynced, and the one before is about to go.
-        file.sync_data()?;
+        flush::data(&file)?;
         let opened = statx(&file, "", AtFlags::EMPTY_PATH, IDENTITY)?;
         self.dir.hold(NAME).map_err(as_io_error)?;
         self.dir.expect_length(NAME, opened.stx_size);

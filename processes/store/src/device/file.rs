@@ -7,7 +7,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use onecopy_os::{Bell, durable, file_system};
+use onecopy_os::{Bell, durable, file_system, flush};
 use onecopy_wire::BLOCK_SIZE;
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_getfl, fcntl_setfl, fstatvfs};
@@ -52,7 +52,7 @@ impl FileDevice {
         // Only the file's owner may ask.
         _ = fcntl_setfl(&file, fcntl_getfl(&file)? | OFlags::NOATIME);
         // Whoever made the file may have died before its name was durable.
-        File::open(path.with_file_name("."))?.sync_all()?;
+        flush::all(&File::open(path.with_file_name("."))?)?;
         let aio = (!is_memory).then(|| or_warn(Writer::new())).flatten().map(Mutex::new);
         Ok(Self { file: Arc::new(file), kind, aio, fault_file: fault::file_beside(path) })
     }
@@ -113,7 +113,8 @@ impl Device for FileDevice {
     }
 
     fn is_memory(&self) -> bool {
-        file_system::is_memory(self.kind)
+        // A flush that waits must stay off the lanes, as on a real disk.
+        file_system::is_memory(self.kind) && !flush::is_slowed()
     }
 
     fn slots(&self) -> io::Result<Slot> {
@@ -182,7 +183,7 @@ impl Device for FileDevice {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
+        flush::data(&self.file)
     }
 }
 

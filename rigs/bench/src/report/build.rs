@@ -3,7 +3,7 @@
 use onecopy_inspect::Audit;
 use onecopy_wire::inspect::Counters;
 
-use super::{HitShares, Latencies, MissShares, ReadsAhead, Report, Settings};
+use super::{HitShares, Latencies, Latency, MissShares, ReadsAhead, Report, Settings, WriteStages};
 use crate::meter::Meter;
 use crate::tally::{Faults, Tally, Waits};
 
@@ -50,6 +50,7 @@ impl Report {
             errors: faults.errors,
             examples: faults.examples.clone(),
             latency_us,
+            write_stages_us: write_stages(meter, write),
             lateness_us: settings.depth.is_none().then(|| tally.lateness.summary()),
             hit_shares: HitShares {
                 local: of_reads(local_hit.count),
@@ -93,7 +94,15 @@ impl Report {
     }
 }
 
+fn write_stages(meter: &Meter<'_>, whole: Latency) -> WriteStages {
+    let mean = |nanos: u64| share(nanos, meter.count(|it| it.writes)) / 1e3;
+    let disks = mean(meter.count(|it| it.write_nanos_on_disks.0));
+    let witness = mean(meter.count(|it| it.write_nanos_at_witness.0));
+    WriteStages { disks, witness, transit: (whole.mean - disks - witness).max(0.0) }
+}
+
 fn latencies(tally: &Tally) -> Latencies {
+    let misses = Waits::sum_of([&tally.ram_hit, &tally.peer, &tally.flash, &tally.read_ahead]);
     Latencies {
         local_hit: tally.local_hit.summary(),
         queued_hit: tally.queued_hit.summary(),
@@ -101,8 +110,8 @@ fn latencies(tally: &Tally) -> Latencies {
         peer: tally.peer.summary(),
         flash: tally.flash.summary(),
         read_ahead: tally.read_ahead.summary(),
-        all_misses: Waits::sum_of([&tally.ram_hit, &tally.peer, &tally.flash, &tally.read_ahead])
-            .summary(),
+        all_misses: misses.summary(),
+        all_reads: Waits::sum_of([&misses, &tally.queued_hit]).summary(),
         write: tally.write.summary(),
         hot_block: Some(tally.hot_block.summary()).filter(|waits| waits.count > 0),
         other_shards: Some(tally.other_shards.summary()).filter(|waits| waits.count > 0),

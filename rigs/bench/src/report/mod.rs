@@ -39,6 +39,8 @@ pub struct Report {
     pub examples: Vec<String>,
     /// Waits, by the tier that answered.
     pub latency_us: Latencies,
+    /// A write's mean wait, by stage.
+    pub write_stages_us: WriteStages,
     /// In an open loop, how long after it was due each access was made. This is part of its wait.
     pub lateness_us: Option<Latency>,
     /// What the reads that left the nodes were for.
@@ -86,6 +88,17 @@ pub struct Report {
     pub audit: Option<Audit>,
 }
 
+/// Where a write's mean wait goes, in microseconds. The servers' two count all volumes' writes.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct WriteStages {
+    /// From its arrival at the primary until both disks have flushed and sealed it.
+    pub disks: f64,
+    /// From then until it commits: the coordinators' flush, and any recall.
+    pub witness: f64,
+    /// The rest: the node's queue, and the way to the primary and back.
+    pub transit: f64,
+}
+
 /// Waits in microseconds, by class.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Latencies {
@@ -103,6 +116,8 @@ pub struct Latencies {
     pub read_ahead: Latency,
     /// Every read that the node's own cache did not answer.
     pub all_misses: Latency,
+    /// Those and the queued hits: every read that waited.
+    pub all_reads: Latency,
     /// Writes.
     pub write: Latency,
     /// Reads of the hot block, if the workload has one. They are in no other class.

@@ -35,6 +35,8 @@ pub struct Settings {
     pub victim_cache: bool,
     /// The least time that a read from flash took.
     pub flash_latency_us: f64,
+    /// The least time that a flush took.
+    pub sync_latency_us: f64,
     /// Storage reads a second, if the open loop was set by them.
     pub rate: Option<f64>,
     /// Page accesses a second, if the open loop was set by them.
@@ -56,6 +58,7 @@ impl Settings {
             ram_bytes: plan.cluster.ram_blocks * BLOCK_SIZE as u64,
             victim_cache: !options.no_victim_cache,
             flash_latency_us: cluster.flash_latency.div_duration_f64(Duration::from_micros(1)),
+            sync_latency_us: cluster.sync_latency.div_duration_f64(Duration::from_micros(1)),
             rate: options.rate,
             access_rate: options.access_rate,
             depth: if let Pace::Depth(depth) = plan.measured.pace { Some(depth) } else { None },

@@ -29,6 +29,7 @@ impl Report {
             ("flash", waits.flash, Some(shares.flash)),
             ("read ahead", waits.read_ahead, Some(shares.read_ahead)),
             ("all misses", waits.all_misses, Some(misses)),
+            ("all reads", waits.all_reads, Some(misses + shares.queued)),
             ("write", waits.write, None),
         ];
         rows.extend(waits.hot_block.map(|waits| ("hot block", waits, None)));
@@ -63,6 +64,7 @@ impl Report {
             (whole(self.version_checks_per_s), percent(self.version_check_share));
         let ahead = self.reads_ahead;
         let [used, wasted, skipped] = [ahead.used, ahead.wasted, ahead.dropped].map(HumanCount);
+        let super::WriteStages { disks, witness, transit } = self.write_stages_us;
         let mut totals = vec![
             ("accesses", format!("{accesses}/s for {seconds:.1} s; {wait} us of wait per 1,000")),
             ("at storage", format!("{reads} reads/s, {evictions} evictions/s, {writes} writes/s")),
@@ -70,6 +72,12 @@ impl Report {
             ("misses", format!("{in_ram} hit storage RAM; {index} index, {scans} scans")),
             ("reads ahead", format!("{used} used, {wasted} wasted, {skipped} dropped")),
             ("populations", format!("{populated} made, {declined} declined, {dropped}")),
+            (
+                "a write",
+                format!(
+                    "{disks:.0} us on disks, {witness:.0} at the witness, {transit:.0} in transit"
+                ),
+            ),
             ("CPU", format!("servers {servers:.1} s, nodes {nodes:.1} s; {cores} cores here")),
             ("CPU a read", self.work()),
             ("device", format!("{device}, with reads held to at least {flash} us")),

@@ -1,5 +1,7 @@
 //! Adds up the statuses of a server's lanes.
 
+use std::time::Duration;
+
 use super::{Counters, LaneStatus, ServerStatus};
 use crate::version::Since;
 
@@ -53,6 +55,17 @@ impl ServerStatus {
 }
 
 impl Counters {
+    /// Counts a write that has committed, and the time of each of its stages.
+    pub fn count_write(&mut self, on_disks: Duration, at_witness: Duration) {
+        self.writes += 1;
+        for (Since(sum), time) in [
+            (&mut self.write_nanos_on_disks, on_disks),
+            (&mut self.write_nanos_at_witness, at_witness),
+        ] {
+            *sum = sum.wrapping_add(time.as_nanos() as u64);
+        }
+    }
+
     fn add_lane(&mut self, lane: &Self) {
         /// Fails to compile if a counter is left out.
         macro_rules! add {
@@ -60,6 +73,10 @@ impl Counters {
                 *self = Self {
                     $($counter: self.$counter + lane.$counter,)*
                     timed_out: Since(self.timed_out.0.saturating_add(lane.timed_out.0)),
+                    write_nanos_on_disks:
+                        Since(self.write_nanos_on_disks.0.wrapping_add(lane.write_nanos_on_disks.0)),
+                    write_nanos_at_witness:
+                        Since(self.write_nanos_at_witness.0.wrapping_add(lane.write_nanos_at_witness.0)),
                     // Every lane reports those of the one store.
                     bookkeeping_repairs: self.bookkeeping_repairs.max(lane.bookkeeping_repairs),
                 }

@@ -238,6 +238,10 @@ pub struct Counters {
     pub loans: u64,
     /// Writes committed as primary.
     pub writes: u64,
+    /// Their time from arriving until every disk had them, in nanoseconds. It wraps.
+    pub write_nanos_on_disks: Since<7, u64>,
+    /// Their time from then until they committed, which is mostly the witness's.
+    pub write_nanos_at_witness: Since<7, u64>,
     /// Recalls sent.
     pub recalls: u64,
     /// Writes whose senders were asked whether they still wanted them.

@@ -93,7 +93,8 @@ impl Primary {
         }
         cx.publish(write.ticket, addr);
         self.may_relieve |= write.block.is_none();
-        cx.host.counters.writes += 1;
+        let stored = write.stored.unwrap_or(cx.now);
+        cx.host.counters.count_write(stored - caller.arrived, cx.now - stored);
         cx.host.by_volume.count(caller.addr, |it| it.writes += 1);
         cx.host.activity.write.add(cx.now - caller.arrived, 1);
         cx.host.review_due |= !self.hand_over.allows_writes();
