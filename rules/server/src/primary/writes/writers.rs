@@ -67,9 +67,10 @@ impl Primary {
     ) {
         let super::Writes { writers, held, turns, .. } = &mut self.writes;
         let writer = writers.place_of(version).and_then(|at| writers.0.remove(at));
-        let Some(Writer { caller, placement, conflicts, .. }) = writer else { return };
+        let Some(Writer { caller, placement, stored, conflicts, .. }) = writer else { return };
         assert_eq!(caller.addr, addr, "a writer waits for its own block");
-        cx.host.counters.writes += 1;
+        let stored = stored.unwrap_or(cx.now);
+        cx.host.counters.count_write(stored - caller.arrived, cx.now - stored);
         cx.host.by_volume.count(addr, |it| it.writes += 1);
         cx.host.activity.write.add(cx.now - caller.arrived, 1);
         let grant = write.content().filter(|_| !held.has(addr)).and_then(|content| {
