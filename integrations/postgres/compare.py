@@ -3,8 +3,9 @@
 
   local     tables on the local disk, with direct I/O
   buffered  the same through the operating system's cache
-  on, off   on a volume with flash slowed to 250 us, with the victim cache on or off
+  on, off   on a volume, with the victim cache on or off
 
+A read of any disk takes at least 250 us. With --sync-us all data is on tmpfs, and each flush takes that long.
 All have 32 MB of shared_buffers and data checksums. Of the cores that it may use, the first half runs two storage servers,
 and the second PostgreSQL and pgbench. As root it becomes `nobody`. It needs about 5 GB, and removes what it made.
 """
@@ -28,7 +29,8 @@ from pathlib import Path
 CORES = sorted(os.sched_getaffinity(0))
 HALF = len(CORES) // 2
 STORAGE, DATABASE = (",".join(map(str, cores or CORES)) for cores in (CORES[:HALF], CORES[HALF:]))
-MIB_A_SCALE = 15
+MIB_A_SCALE, READ_US = 15, 250
+SLOW_DISK = (Path(__file__).parent / "../../rigs/compare/slow_disk.c").read_text()
 READS = ("ram_hits", "flash_reads", "read_ahead_hits", "reads_from_writes")
 SCRIPTS = {"select": "-b select-only", "tpcb": "-b tpcb-like", "tpcb-local": "-b tpcb-like", "ranges": "-f ranges"}
 RANGES = """\\set page random(0, 1600 * {} - 256)
@@ -55,9 +57,10 @@ def run(*command: object, text: str | None = None) -> str:
 
 
 @contextlib.contextmanager
-def cluster(ram_mib: int) -> Iterator[None]:
+def cluster(ram_mib: int, sync_us: int) -> Iterator[None]:
     threads = min(4, max(1, len(CORES) // 8))
-    up = f"onecopy up --dir cluster --servers 2 --threads {threads} --ram {ram_mib // 2}MiB --flash-latency 250us"
+    up = f"onecopy up --dir cluster --servers 2 --threads {threads} --ram {ram_mib // 2}MiB"
+    up += f" --flash-latency {READ_US}us" + f" --sync-latency {sync_us}us" * (sync_us > 0)
     with open("up.log", "w") as log, subprocess.Popen(["taskset", "-c", STORAGE, *up.split()], stdout=log) as servers:
         try:
             while not re.search("^ready", Path("up.log").read_text(), re.M):
@@ -85,7 +88,9 @@ class Instance:
         elif name == "local":
             settings += " debug_io_direct=data"
         (self.directory / "postgresql.auto.conf").write_text("\n".join(settings.split()))
-        run("pg_ctl", "-D", name, "-l", f"{name}.log", "start")
+        # On a volume too, PostgreSQL has a local directory to flush.
+        times = [f"SLOW_READ_US={READ_US}", f"SLOW_FLUSH_US={options.sync_us}"]
+        run("env", f"LD_PRELOAD={Path('slow_disk.so').absolute()}", *times, "pg_ctl", "-D", name, "-l", f"{name}.log", "start")
         cleanup.callback(run, "pg_ctl", "-D", name, "-m", "immediate", "stop")
         self.sql("CREATE EXTENSION onecopy" * self.is_on_volume)
         run("pgbench", "-h", self.directory, "-iq", "-s", options.scale, "postgres")
@@ -161,6 +166,7 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--scale", type=int, default=20)
     parser.add_argument("--seconds", type=int, default=4)
+    parser.add_argument("--sync-us", type=int, default=0, help="the least time of a flush, as if each process had a disk")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -171,10 +177,11 @@ def main() -> None:
         os.setgid(nobody.pw_gid)
         os.setuid(nobody.pw_uid)
     with contextlib.ExitStack() as cleanup:
-        work = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="pg-compare-", dir="/var/tmp"))
+        work = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="pg-compare-", dir="/dev/shm" if options.sync_us else "/var/tmp"))
         os.chdir(work)
         os.environ.update(HOME=work, ONECOPY_STATE=f"{work}/state", ONECOPY_CLUSTER=f"{work}/cluster/cluster.toml")
-        cleanup.enter_context(cluster(options.scale * MIB_A_SCALE * options.ram // 100))
+        cleanup.enter_context(cluster(options.scale * MIB_A_SCALE * options.ram // 100, options.sync_us))
+        run("cc", "-O2", "-shared", "-fPIC", "-xc", "-o", "slow_disk.so", "-", text=SLOW_DISK)
         Path("ranges").write_text(RANGES.format(options.scale))
         with open("rows", "w") as rows:
             for n in range(600_000):

@@ -147,8 +147,9 @@ fn check_python(sh: &Shell) -> Result<()> {
     let venv = TARGET.join("ruff");
     cmd!(sh, "/usr/bin/python3 -m venv {venv}").run()?;
     cmd!(sh, "{venv}/bin/pip install --quiet ruff==0.17.8 mypy==2.5.0").run()?;
-    let (rig, timer) = ("rigs/promise-check", "integrations/postgres/compare.py");
-    cmd!(sh, "{venv}/bin/mypy --cache-dir {venv}/cache --disallow-untyped-defs {rig} {timer}")
+    let rig = "rigs/promise-check";
+    let timers = ["integrations/postgres/compare.py", "rigs/compare/sqlite.py"];
+    cmd!(sh, "{venv}/bin/mypy --cache-dir {venv}/cache --disallow-untyped-defs {rig} {timers...}")
         .run()?;
     cmd!(sh, "{venv}/bin/python -B {rig}/controls.py").run()?;
     Ok(cmd!(sh, "{venv}/bin/ruff check --no-cache . tests/cases/run").run()?)

@@ -15,7 +15,7 @@ use tempfile::TempDir;
 use crate::programs::{command, command_on, output};
 use crate::sampler::Sampler;
 
-const TMPFS: &str = "/dev/shm";
+pub const TMPFS: &str = "/dev/shm";
 
 #[derive(Clone)]
 pub struct Build {

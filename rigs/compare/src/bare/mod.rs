@@ -7,6 +7,7 @@
 pub mod hosts;
 mod link;
 mod process;
+pub mod write;
 
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};

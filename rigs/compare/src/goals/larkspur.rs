@@ -6,11 +6,13 @@ use onecopy_launch::cores::SERVERS_PER_NODE;
 
 use super::table::*;
 use super::{Contender, Contest, Setting, interrupts, network};
-use crate::onecopy::{Build, Layout};
-use crate::programs;
+use crate::onecopy::{Build, Layout, TMPFS};
+use crate::{bare, programs};
 
 const PEAK_NODES: usize = 12;
 const PEAK_READS: usize = 500_000;
+const PEAK_RAM: u64 = 52 << 20;
+const READS_PER_WRITE: f64 = 10.0;
 /// With the victim cache on, as many page accesses as make this many reads.
 const ACCESSES_PER_READ: f64 = 1.8;
 /// At each node.
@@ -25,7 +27,12 @@ const WAITS: &[Column] = &[
     HIT_P50,
     HIT_P99,
     MISS_MEAN,
+    READ_MEAN,
     WRITE_P50,
+    WRITE_P99,
+    ON_DISKS,
+    AT_WITNESS,
+    IN_TRANSIT,
     HIT_SHARE,
     CHECKS,
     DROPPED,
@@ -57,17 +64,21 @@ pub struct Site<'a> {
     nodes: usize,
     servers: usize,
     pub layout: Layout,
+    /// The flags of `bench` that choose the workload.
+    load: String,
 }
 
 impl<'a> Site<'a> {
     pub fn new(setting: &'a Setting, nodes: usize, servers: usize, ram: u64) -> Self {
         let flags = format!("--servers {servers} --ram {ram}B --flash-latency 250us");
-        Self { setting, nodes, servers, layout: Layout { flags, ..Layout::default() } }
+        let load =
+            format!("--workload {}", setting.options.workload.as_deref().unwrap_or("larkspur"));
+        Self { setting, nodes, servers, layout: Layout { flags, ..Layout::default() }, load }
     }
 
     fn in_proportion(setting: &'a Setting, usual_nodes: usize) -> Self {
         let nodes = setting.nodes_or(usual_nodes);
-        Self::new(setting, nodes, nodes * SERVERS_PER_NODE as usize, setting.options.ram)
+        Self::new(setting, nodes, nodes * SERVERS_PER_NODE as usize, setting.ram_or(PEAK_RAM))
     }
 
     pub fn of_peak(setting: &'a Setting) -> Self {
@@ -77,12 +88,42 @@ impl<'a> Site<'a> {
     /// What each of Larkspur's machines carries, with cores to spare. It moves this thread to a
     /// network of its own.
     pub fn of_twelfth(setting: &'a Setting) -> Result<Self> {
-        let disk = &setting.options.disk;
+        Self::of_twelfth_with(setting, setting.ram_or(80 << 20))
+    }
+
+    fn of_twelfth_with(setting: &'a Setting, ram: u64) -> Result<Self> {
         network::isolate()?;
-        interrupts::avoid(disk, &setting.cores)?;
-        let site = Self::new(setting, setting.nodes_or(4), 3, 80 << 20);
-        let (threads, disk) = (Some(2), Some(disk.clone()));
-        Ok(Self { layout: Layout { threads, disk, is_encrypted: true, ..site.layout }, ..site })
+        let mut site = Self::new(setting, setting.nodes_or(4), 3, ram);
+        (site.layout.threads, site.layout.is_encrypted) = (Some(2), true);
+        match setting.options.sync_latency {
+            Some(time) => site.layout.flags += &format!(" --sync-latency {}us", time.as_micros()),
+            None => {
+                interrupts::avoid(&setting.options.disk, &setting.cores)?;
+                site.layout.disk = Some(setting.options.disk.clone());
+            }
+        }
+        Ok(site)
+    }
+
+    /// What the twelfth's writes go to.
+    pub fn disks(&self) -> String {
+        let slowed = |time| format!("flushes of {time:?} on tmpfs");
+        self.setting.options.sync_latency.map_or("a real disk".into(), slowed)
+    }
+
+    /// On the same disks, at so many writes a second or else one at a time.
+    pub fn bare_write(&self, rate: Option<f64>) -> Contender<'a> {
+        let dir = self.layout.disk.clone().unwrap_or(TMPFS.into());
+        let duration = self.setting.options.duration;
+        ("bare write".into(), Box::new(move |_| bare::write::run(&dir, rate, duration)))
+    }
+
+    fn beside_bare_write(&self) -> Contest<'a> {
+        let rate = self.peak_rate();
+        let mut contest =
+            self.beside_bare(rate, &format!(", encrypted, MTU 1500, {}", self.disks()));
+        contest.contenders.push(self.bare_write(Some(f64::from(rate) / READS_PER_WRITE)));
+        contest
     }
 
     /// As much for each server as at the peak.
@@ -92,12 +133,12 @@ impl<'a> Site<'a> {
     }
 
     pub fn conditions(&self, load: &str) -> String {
-        format!("larkspur, {} nodes and {} servers, {load}", self.nodes, self.servers)
+        format!("{}, {} nodes and {} servers, {load}", self.load, self.nodes, self.servers)
     }
 
     pub fn bench_flags(&self, pace: &str, seed: u32) -> String {
         let (nodes, duration) = (self.nodes, self.setting.duration_flag());
-        format!("--workload larkspur --nodes {nodes} {duration} --seed {seed} {pace}")
+        format!("{} --nodes {nodes} {duration} --seed {seed} {pace}", self.load)
     }
 
     fn run(&self, build: &Build, pace: &str, seed: u32) -> Result<Report> {
@@ -176,8 +217,16 @@ pub fn third(setting: &Setting) -> Result<Contest<'_>> {
 }
 
 pub fn twelfth(setting: &Setting) -> Result<Contest<'_>> {
-    let site = Site::of_twelfth(setting)?;
-    Ok(site.beside_bare(site.peak_rate(), ", encrypted, MTU 1500, a real disk"))
+    Ok(Site::of_twelfth(setting)?.beside_bare_write())
+}
+
+/// Larkspur's data for so much RAM would take 200 GiB, so the data here fits in half of that RAM.
+pub fn full_twelfth(setting: &Setting) -> Result<Contest<'_>> {
+    let ram = setting.ram_or(8 << 30);
+    let mut site = Site::of_twelfth_with(setting, ram)?;
+    let workload = setting.options.workload.as_deref().unwrap_or("ram-hits");
+    site.load = format!("--workload {workload} --size {}B", ram * site.servers as u64 / 2);
+    Ok(site.beside_bare_write())
 }
 
 pub fn mirror_down(setting: &Setting) -> Result<Contest<'_>> {
@@ -235,7 +284,7 @@ pub fn victim_cache(setting: &Setting) -> Contest<'_> {
 }
 
 pub fn disk_load(setting: &Setting) -> Result<Contest<'_>> {
-    let on_tmpfs = Site::new(setting, 1, SERVERS_PER_NODE as usize, setting.options.ram);
+    let on_tmpfs = Site::new(setting, 1, SERVERS_PER_NODE as usize, setting.ram_or(PEAK_RAM));
     let mut on_disk = on_tmpfs.clone();
     on_disk.layout.disk = Some(setting.options.disk.clone());
     let pace = format!("--rate {}", on_disk.sixty_percent()?);

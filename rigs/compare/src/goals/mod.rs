@@ -17,6 +17,7 @@ use clap::ValueEnum;
 use onecopy_cluster::{parse_size, parse_time};
 use onecopy_compare::Report;
 use onecopy_launch::cores;
+use onecopy_os::flush;
 
 use self::faults::Fault;
 use self::table::Column;
@@ -35,9 +36,16 @@ pub struct Options {
     /// How long each run measures
     #[arg(long, default_value = "3s", value_parser = parse_time)]
     duration: Duration,
-    /// Each server's RAM in the Larkspur cluster. The data follows it, so less fills sooner
-    #[arg(long, default_value = "52MiB", value_parser = parse_size)]
-    ram: u64,
+    /// Each server's RAM. The data follows it, so less fills sooner [default: 52MiB, or 80MiB in the
+    /// twelfth, or 8GiB in the full one]
+    #[arg(long, value_parser = parse_size)]
+    ram: Option<u64>,
+    /// One of `bench`'s, in place of the goal's own
+    #[arg(long)]
+    workload: Option<String>,
+    /// Put the twelfth on tmpfs, with flushes of this length, as if each process had a disk
+    #[arg(long, value_parser = parse_time)]
+    sync_latency: Option<Duration>,
     /// Reads a second, in place of the open-loop rate that the goal sets
     #[arg(long)]
     rate: Option<u32>,
@@ -64,11 +72,13 @@ enum Goal {
     Third,
     /// A twelfth of it on 3 servers and 4 nodes, as `third` but on a real disk
     Twelfth,
+    /// The twelfth with 8 GiB of RAM in each server, under `ram-hits`. Its data takes 24 GiB
+    FullTwelfth,
     /// The twelfth with a server stopped
     MirrorDown,
     /// The twelfth with the leading coordinator killed, frozen or slowed
     Coordinator,
-    /// One write at a time on the twelfth's cluster, and its bytes on all disks
+    /// One write at a time on the twelfth's cluster, beside the bare write, and its bytes on all disks
     OneWrite,
     /// One caller's `read` and `write_if` of one block there
     WriteIf,
@@ -140,6 +150,10 @@ impl Setting {
         self.options.nodes.map_or(usual, usize::from)
     }
 
+    fn ram_or(&self, usual: u64) -> u64 {
+        self.options.ram.unwrap_or(usual)
+    }
+
     fn duration_flag(&self) -> String {
         format!("--duration {}ms", self.options.duration.as_millis())
     }
@@ -150,6 +164,7 @@ pub fn run(mut options: Options) -> Result<()> {
     if options.builds.is_empty() {
         options.builds.push(Build::at(env::current_exe()?.with_file_name("onecopy")));
     }
+    flush::slow_down(options.sync_latency.unwrap_or_default());
     clean_up_on_signal(options.disk.clone())?;
     let setting = Setting { options, cores: cores::left_by([])? };
     let Options { runs, ref only, .. } = setting.options;
@@ -188,6 +203,7 @@ fn contest(setting: &Setting) -> Result<Contest<'_>> {
         Goal::Peak => Ok(larkspur::peak(setting)),
         Goal::Third => larkspur::third(setting),
         Goal::Twelfth => larkspur::twelfth(setting),
+        Goal::FullTwelfth => larkspur::full_twelfth(setting),
         Goal::MirrorDown => larkspur::mirror_down(setting),
         Goal::Coordinator => faults::sick_coordinator(setting),
         Goal::OneWrite => writes::one_write(setting),

@@ -1,4 +1,4 @@
-//! The goals with one caller that writes, on a real disk.
+//! The goals with one caller that writes, on the twelfth's disks.
 
 use std::fs;
 
@@ -20,15 +20,27 @@ pub fn one_write(setting: &Setting) -> Result<Contest<'_>> {
     const AMPLIFICATION: Column = ("disk bytes/byte", |it| {
         Ok(it.figure("/written_bytes_per_s")? / it.figure("/writes_per_s")? / BLOCK_SIZE as f64)
     });
-    let layout = Site::of_twelfth(setting)?.layout;
-    let contenders = setting.each_build("", move |build, _| {
+    let site = Site::of_twelfth(setting)?;
+    let layout = site.layout.clone();
+    let mut contenders = setting.each_build("", move |build, _| {
         let trace = tempfile::NamedTempFile::new()?;
         let lines = (0..WRITES).map(|_| format!("0,W,{}\n", rand::random_range(0..BLOCKS)));
         fs::write(&trace, format!("node,op,block\n{}", String::from_iter(lines)))?;
         build.up(&layout)?.bench(&format!("--depth 1 --trace {}", trace.path().display()))
     });
-    let columns = &[WRITE_P50, WRITE_P99, AMPLIFICATION, SERVER_CORES, COORDINATOR_CORES];
-    Ok(Contest { conditions: "one write at a time, encrypted".into(), columns, contenders })
+    contenders.push(site.bare_write(None));
+    let columns = &[
+        WRITE_P50,
+        WRITE_P99,
+        ON_DISKS,
+        AT_WITNESS,
+        IN_TRANSIT,
+        AMPLIFICATION,
+        SERVER_CORES,
+        COORDINATOR_CORES,
+    ];
+    let conditions = format!("one write at a time, encrypted, {}", site.disks());
+    Ok(Contest { conditions, columns, contenders })
 }
 
 pub fn write_if(setting: &Setting) -> Result<Contest<'_>> {
