@@ -12,5 +12,24 @@
 
 **Cost.** One more read of each rotten copy, for this command alone.
 
-**Left open.** With `flip`, the case's disk gives the same wrong bytes at every read, and it is expected to fail. Every read then has the result that it has on a disk with rotten blocks, which is what the command is for.
+## A disk that misreads alike each time
+
+With `flip`, the case's disk gives the same wrong bytes at every read. Every read then has the result that it has on a disk with rotten blocks, which is what the command is for.
 Only a write to that very place could tell the two apart, as in [1098](1098-misreads-in-a-start.md), and here it would destroy the only copy. So no rule can refuse one and allow the other.
+
+**Fix.** The mistake can be undone. Before it writes a block, `recover` has every holder set its copies aside, and waits until that is durable. A copy that is set aside keeps its slot, with its checksum, outside the index.
+So writes, resyncs, moves and the tiers go on as before, and none of them frees it. In the store it is a pin, as a read has, and one entry in the journal. `--undo` writes a copy back only over the restore's own bytes.
+
+| option | why it lost |
+|---|---|
+| Demand `--accept-data-loss` for an older copy | The operator would give it, and the blocks would be as lost |
+| Save the failing copy to a file | What can be read just then is the wrong bytes |
+| Keep it as a replaced version that never commits, with no new entry | A resync's copy frees those, a start takes them for writes in doubt, and they hold their blocks on flash. 0.5.0 would misread it too |
+| Every write over a damaged block keeps the copy | A former holder gets no write, and frees its shard. Ordinary repairs would leak space |
+| Move it to a hidden volume | The two disks' digests would differ, and a resync would erase it |
+
+**Tests.** The case with `flip`, which now fills the disk with new writes, kills both servers and undoes the restore. `a_restore_is_undone_once_its_disk_reads_again_unless_that_is_freed_or_overwritten`, and the store's `tests/aside.rs`.
+
+**Cost.** 8 KiB for each copy, and one more commit for each restored block. 0.5.0 cannot read the entry, so a cluster that is not finalized refuses to restore an older version.
+
+**What is left.** A copy stays on its own disk, and goes with that. `onecopy write` and a database's own writes replace a lost block for good, as they would a sound one.

@@ -1,5 +1,6 @@
-//! `recover`: shows and saves what the disks keep of a volume's lost blocks, or restores it.
+//! `recover`: shows and saves what the disks keep of a volume's lost blocks, restores it, or undoes that.
 
+mod aside;
 mod restore;
 
 use std::collections::BTreeSet;
@@ -12,14 +13,16 @@ use anyhow::{Context, Result, bail, ensure};
 use onecopy_cluster::{ClusterFile, Control};
 use onecopy_inspect::{Keepers, Kept, KeptCopy, KeptKind, name_some};
 use onecopy_os::durable;
-use onecopy_wire::{BlockAddr, ServerId, Version, checksum, map};
+use onecopy_wire::{BlockAddr, Checksum, ServerId, Version, map};
 use serde::Serialize;
 use serde_json::json;
 
+use self::restore::Source;
 use crate::global::Global;
 use crate::output::{or_dash, table};
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("change").args(["restore_from", "zeros", "undo", "free"]))]
 pub struct Options {
     /// The volume's name
     volume: String,
@@ -28,13 +31,31 @@ pub struct Options {
     /// Save each copy in this directory, as VOLUME.BLOCK.server-K
     #[arg(long, value_name = "DIR")]
     save: Option<PathBuf>,
-    /// Write this server's copy of each block as its new version, which frees the other copies
+    /// Write this server's copy of each block as its new version, and set the other copies aside
     #[arg(long, value_name = "K")]
     restore_from: Option<u32>,
+    /// Write zeros as each block's new version, and set its copies aside
+    // The way on for blocks that no disk has; it gains no speed. Off, as a database may take zeros
+    // for an empty page. See journal/bugs/1018-a-lost-block-ends-the-log.md.
+    #[arg(long)]
+    zeros: bool,
+    /// Put back the lost versions that restores have set aside, if they can be read now
+    // Mends a mistaken restore; it gains no speed. Off, as it writes. Use it once a disk reads
+    // rightly again. See journal/bugs/1096-recover-believes-a-cleared-disk.md.
+    #[arg(long)]
+    undo: bool,
+    /// Free the copies that restores have set aside
+    // Gains 8 KiB for each. Off, as no restore can be undone afterwards. Use it once the databases
+    // are checked. See journal/bugs/1096-recover-believes-a-cleared-disk.md.
+    #[arg(long)]
+    free: bool,
+    /// With --restore-from or --undo: take the copy that is listed with this checksum
+    #[arg(long, value_name = "HEX", requires = "change", conflicts_with_all = ["zeros", "free"])]
+    checksum: Option<String>,
     /// Do not ask first
     // Lets a script go on; no gain was measured. Off, as the bytes may be older than the last
     // write. Give it once you have seen them. See journal/bugs/133-recover-and-drained-servers.md.
-    #[arg(long, requires = "restore_from")]
+    #[arg(long, requires = "change")]
     yes: bool,
 }
 
@@ -59,26 +80,38 @@ pub fn run(options: &Options, global: &Global) -> Result<()> {
     let file = global.cluster_file_with_keepers()?;
     let control = Control::new(&file);
     let volume = control.volume(&options.volume)?;
-    let (mut keepers, mut found) = (Keepers::connect(&file, control.map()?.servers), Vec::new());
-    let blocks = lost_blocks(&file, &volume, options.block)?;
+    let map = control.map()?;
+    let mut keepers = Keepers::connect(&file, map.servers);
+    let aside = aside::Listed::ask(&mut keepers, &volume, options)?;
+    if options.undo {
+        return aside.undo(&file, &volume, &mut keepers, options, global);
+    } else if options.free {
+        return aside.free(&mut keepers, options, global);
+    }
+    let source = Source::of(options);
+    let (blocks, mut found) = (lost_blocks(&file, &volume, options.block)?, Vec::new());
     if blocks.is_empty() {
         check_answered(keepers.absent())?;
-        if let Some(block) = options.block {
+        if let Some(block) = options.block.filter(|_| source.is_some() || aside.is_empty()) {
             bail!("block {block} is not known to be lost; see `onecopy lost-blocks`");
         }
     }
     for block in blocks {
         let kept = fetch(&mut keepers, &volume, block)?;
         if let Some(dir) = &options.save {
-            kept.copies.iter().try_for_each(|copy| save(dir, &volume, block, copy))?;
+            for copies in kept.copies.chunk_by(|a, b| a.server == b.server) {
+                let mut copies = copies.iter().enumerate();
+                copies.try_for_each(|(at, copy)| save(dir, &volume, block, copy, at == 0))?;
+            }
         }
         found.push(Lost::of(block, &kept));
     }
-    if let Some(server) = options.restore_from.map(ServerId) {
-        restore::agree(&found, server, options.yes)?;
-        return restore::run(&file, &volume, (&mut keepers, server), &found, global);
+    if let Some(source) = source {
+        restore::agree(&found, (source, map.version), options.yes)?;
+        return restore::run(&file, &volume, (&mut keepers, source, map.version), &found, global);
     }
-    global.print(&json!({ "blocks": found }), text(&found))?;
+    let shown = json!({ "blocks": found, "set_aside": aside.rows });
+    global.print(&shown, text(&found) + &aside.text())?;
     check_all_answered(&found)
 }
 
@@ -114,8 +147,15 @@ fn check_answered(silent: BTreeSet<ServerId>) -> Result<()> {
 }
 
 /// Never replaces a file, as that may be all that is left of an earlier loss.
-fn save(dir: &Path, volume: &map::Volume, block: u64, copy: &KeptCopy) -> Result<()> {
-    let path = dir.join(format!("{}.{block}.server-{}", volume.name, copy.server));
+fn save(
+    dir: &Path,
+    volume: &map::Volume,
+    block: u64,
+    copy: &KeptCopy,
+    is_first: bool,
+) -> Result<()> {
+    let suffix = if is_first { String::new() } else { format!(".{}", hex(copy.checksum())) };
+    let path = dir.join(format!("{}.{block}.server-{}{suffix}", volume.name, copy.server));
     let write = || {
         durable::create_dirs(dir, 0o700)?;
         let mut file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
@@ -147,10 +187,6 @@ impl Lost {
         Self { block, version: kept.version, copies, silent_servers: kept.silent.clone() }
     }
 
-    fn copy_on(&self, server: ServerId) -> Option<&Copy> {
-        self.copies.iter().find(|copy| copy.server == server)
-    }
-
     fn rows(&self) -> Vec<[String; 6]> {
         let row = |copy: Option<&Copy>| {
             let kind = copy.map_or("nothing".into(), |it| format!("{:?}", it.kind).to_lowercase());
@@ -169,7 +205,11 @@ impl Lost {
 }
 
 impl Copy {
-    fn of(&KeptCopy { server, kind, version, ref bytes }: &KeptCopy) -> Self {
-        Self { server, kind, version, checksum: format!("{:016x}", checksum(&bytes[..]).0) }
+    fn of(copy @ &KeptCopy { server, kind, version, .. }: &KeptCopy) -> Self {
+        Self { server, kind, version, checksum: hex(copy.checksum()) }
     }
+}
+
+fn hex(checksum: Checksum) -> String {
+    format!("{:016x}", checksum.0)
 }

@@ -1,37 +1,106 @@
 //! Puts kept bytes back by ordinary conditional writes, so that no later write is undone.
+//!
+//! No read tells a disk that misreads from one that has rotted. So each disk first sets its copies aside.
 
-use anyhow::{Context, Result, bail, ensure};
+use std::fmt;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use onecopy_client::{Error, Failure, Placement, Volume, WriteOptions};
 use onecopy_cluster::ClusterFile;
-use onecopy_inspect::{Keepers, KeptCopy, count, name_some};
-use onecopy_wire::{Block, ServerId, map};
+use onecopy_inspect::{Keepers, Kept, KeptKind, SETS_ASIDE, count, name_some};
+use onecopy_wire::inspect::Restore;
+use onecopy_wire::version::ClusterVersion;
+use onecopy_wire::{Block, BlockAddr, ServerId, Version, ZERO_BLOCK, checksum, map};
 use serde_json::json;
 
-use super::{Copy, Lost, check_all_answered, fetch, text};
+use super::{Copy, Lost, Options, check_all_answered, fetch, text};
 use crate::block::open_again;
 use crate::global::Global;
 use crate::output::{confirm, remark, runs};
 
-/// Fails unless the operator has seen every copy that there is, and wants this server's.
-pub fn agree(found: &[Lost], server: ServerId, is_agreed: bool) -> Result<()> {
+/// Where the bytes come from.
+#[derive(Clone, Copy)]
+pub enum Source<'a> {
+    /// Its first copy, or the one with this checksum.
+    Server(ServerId, Option<&'a str>),
+    Zeros,
+}
+
+impl<'a> Source<'a> {
+    pub fn of(options: &'a Options) -> Option<Self> {
+        let checksum = options.checksum.as_deref();
+        let server = options.restore_from.map(|id| Self::Server(ServerId(id), checksum));
+        server.or(options.zeros.then_some(Self::Zeros))
+    }
+
+    fn copy_of(self, lost: &Lost) -> Option<&Copy> {
+        let Self::Server(server, checksum) = self else { return None };
+        let mut copies = lost.copies.iter().filter(|it| it.server == server);
+        copies.find(|it| checksum.is_none_or(|wanted| wanted == it.checksum))
+    }
+
+    fn offers(self, lost: &Lost) -> bool {
+        matches!(self, Self::Zeros) || self.copy_of(lost).is_some()
+    }
+
+    fn has_lost_version(self, lost: &Lost) -> bool {
+        self.copy_of(lost).is_some_and(|it| it.version == Some(lost.version))
+    }
+
+    /// `None` unless the block is as it was shown. The acknowledged version gives way to no other.
+    fn bytes<'k>(self, lost: &Lost, kept: &'k Kept) -> Option<&'k Block> {
+        let now = kept.copies.iter().map(|it| it.version);
+        let mut versions = now.chain(lost.copies.iter().map(|it| it.version));
+        let is_kept = versions.any(|it| it == Some(kept.version));
+        if !kept.silent.is_empty() || is_kept && !self.has_lost_version(lost) {
+            return None;
+        }
+        let chosen = kept.copies.iter().find(|it| self.copy_of(lost) == Some(&Copy::of(it)));
+        chosen.map(|it| &*it.bytes).or(matches!(self, Self::Zeros).then_some(&ZERO_BLOCK))
+    }
+}
+
+impl fmt::Display for Source<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Server(server, _) => write!(f, "from server {server}"),
+            Self::Zeros => f.write_str("as zeros"),
+        }
+    }
+}
+
+/// Fails unless the operator has seen every copy that there is, and wants the source's.
+pub fn agree(
+    found: &[Lost],
+    (source, version): (Source<'_>, ClusterVersion),
+    is_agreed: bool,
+) -> Result<()> {
     check_all_answered(found).context("nothing was changed")?;
-    let offered = found.iter().filter(|it| it.copy_on(server).is_some()).count();
+    let offered = Vec::from_iter(found.iter().filter(|it| source.offers(it)));
+    if let Source::Server(server, checksum) = source {
+        let such = if checksum.is_some() { " with that checksum" } else { "" };
+        ensure!(
+            !offered.is_empty() || found.is_empty(),
+            "server {server} keeps nothing of these blocks{such}; leave out --restore-from to see who does"
+        );
+    }
+    let is_kept = |lost: &Lost| lost.copies.iter().any(|it| it.version == Some(lost.version));
     ensure!(
-        offered > 0 || found.is_empty(),
-        "server {server} keeps nothing of these blocks; leave out --restore-from to see who does"
+        version >= SETS_ASIDE || offered.iter().all(|it| is_kept(it)),
+        "nothing was changed, as this could not be undone in a cluster of version {version}; run \
+         `onecopy upgrade finalize` first, or give the lost versions up by using --save and `onecopy write`"
     );
     if is_agreed || found.is_empty() {
         return Ok(());
     }
     remark(text(found));
-    let blocks = count(offered, "block");
-    confirm(&format!("Restore {blocks} from server {server}, and free the other copies?"))
+    confirm(&format!("Restore {} {source}?", count(offered.len(), "block")))
 }
 
 pub fn run(
     file: &ClusterFile,
     record: &map::Volume,
-    (keepers, server): (&mut Keepers, ServerId),
+    (keepers, source, version): (&mut Keepers, Source<'_>, ClusterVersion),
     found: &[Lost],
     global: &Global,
 ) -> Result<()> {
@@ -39,28 +108,36 @@ pub fn run(
     // The question may have waited for long.
     check_disks_read(&Keepers::connect(file, Default::default()))?;
     let (volume, mut restored, mut left) = (open_again(file, record)?, Vec::new(), Vec::new());
-    for lost in found {
+    let mut set_aside = 0;
+    let mut restore = |lost: &Lost| {
         // The bytes are fetched again, since a whole volume's may not fit in memory.
         let kept = fetch(keepers, record, lost.block)?;
-        let is_lost_version = |it: &KeptCopy| it.version == Some(kept.version);
-        let chosen = kept.copies.iter().find(|it| lost.copy_on(server) == Some(&Copy::of(it)));
-        // The write frees every copy, so the acknowledged version gives way to no other.
-        let is_kept = kept.copies.iter().any(is_lost_version)
-            || lost.copies.iter().any(|it| it.version == Some(kept.version));
-        let chosen = chosen.filter(|it| is_lost_version(it) || !is_kept);
-        let is_restored = match chosen.filter(|_| kept.silent.is_empty()) {
-            Some(copy) => write_if_lost(&volume, lost, &copy.bytes).with_context(|| {
-                format!("stopped at block {}, with {} restored", lost.block, restored.len())
-            })?,
-            None => false,
-        };
+        let Some(bytes) = source.bytes(lost, &kept) else { return Ok(false) };
+        if !is_lost(&volume, lost.block)? {
+            return Ok(false);
+        }
+        let is_current = source.copy_of(lost).is_some_and(|it| it.kind == KeptKind::Current);
+        if version >= SETS_ASIDE && !is_current {
+            let restore = Restore { lost: lost.version, checksum: checksum(bytes) };
+            let count = keepers.set_aside(BlockAddr::new(record.id, lost.block), restore);
+            set_aside += count.map_err(|why| anyhow!("its copies cannot be set aside: {why}"))?;
+        }
+        write_if(&volume, lost.block, lost.version.while_lost(), bytes)
+    };
+    for lost in found {
+        let is_restored = restore(lost).with_context(|| {
+            format!("stopped at block {}, with {} restored", lost.block, restored.len())
+        })?;
         if is_restored { &mut restored } else { &mut left }.push(lost.block);
     }
-    let text = format!("restored {} from server {server}", count(restored.len(), "block"));
+    let mut text = format!("restored {} {source}", count(restored.len(), "block"));
+    if set_aside > 0 {
+        text += "\nwhat that replaced is set aside: --undo puts it back, and --free frees it";
+    }
     global.print(&json!({ "restored": restored, "left": left }), text)?;
     ensure!(
         left.is_empty(),
-        "left as they were, as server {server} keeps nothing of them, another keeps the lost \
+        "left as they were, as that server keeps nothing of them, another keeps the lost \
          version, or they have changed: {}; run `onecopy recover` again",
         runs(&left)
     );
@@ -79,16 +156,19 @@ fn check_disks_read(keepers: &Keepers) -> Result<()> {
     }
 }
 
-/// Says whether it wrote. The read makes every holder try the block once more.
-fn write_if_lost(volume: &Volume, lost: &Lost, bytes: &Block) -> Result<bool> {
-    match volume.scan(lost.block) {
-        Err(Error::Failed { cause: Failure::Corrupt, .. }) => {}
-        Err(error) => return Err(error.into()),
-        Ok(_) => return Ok(false),
+/// The read makes every holder try the block once more.
+fn is_lost(volume: &Volume, block: u64) -> Result<bool> {
+    match volume.scan(block) {
+        Err(Error::Failed { cause: Failure::Corrupt, .. }) => Ok(true),
+        Err(error) => Err(error.into()),
+        Ok(_) => Ok(false),
     }
-    let if_version = Some(lost.version.while_lost());
-    let options = WriteOptions { placement: Placement::Uncached, if_version };
-    match volume.write_with(lost.block, bytes, options) {
+}
+
+/// Says whether it wrote.
+pub fn write_if(volume: &Volume, block: u64, version: Version, bytes: &Block) -> Result<bool> {
+    let options = WriteOptions { placement: Placement::Uncached, if_version: Some(version) };
+    match volume.write_with(block, bytes, options) {
         Ok(_) => Ok(true),
         Err(Error::Conflict { .. }) => Ok(false),
         Err(error) => Err(error.into()),

@@ -1,14 +1,16 @@
 //! Lost blocks whose good bytes are still on a disk, where only an operator may choose them.
 
-use std::fs;
+use std::fs::{self, File};
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use onecopy_client::{Client, Options};
 use onecopy_launch::{LocalCluster, Spec};
 use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
+use onecopy_store::{Target, offsets_of};
 use onecopy_wire::inspect::{Answer, Query};
-use onecopy_wire::{BlockAddr, ShardId};
+use onecopy_wire::{BLOCK_SIZE, BlockAddr, ShardId};
 use serde_json::{Value, json};
 
 use crate::common::{self, BINARY, Onecopy, PATIENCE, eventually, pattern, server};
@@ -103,6 +105,72 @@ fn the_acknowledged_version_comes_back_after_a_sealed_write_that_only_the_primar
     cluster.onecopy("audit").ok();
     cluster.kill(server(mirror));
     crate::assert_whole(&cluster);
+}
+
+#[test]
+fn a_restore_is_undone_once_its_disk_reads_again_unless_that_is_freed_or_overwritten() {
+    let mut cluster = filled(2);
+    let volume = cluster.client(0).volume("db").unwrap();
+    // As a disk that misreads in the same way each time, until it is done again.
+    let flip = |cluster: &LocalCluster, offsets: &[(u32, u64)]| {
+        for &(id, at) in offsets {
+            let path = cluster.data_dir(server(id)).join("blocks");
+            let (file, mut byte) =
+                (File::options().read(true).write(true).open(path).unwrap(), [0]);
+            file.read_exact_at(&mut byte, at).unwrap();
+            file.write_all_at(&[!byte[0]], at).unwrap();
+            file.sync_all().unwrap();
+        }
+    };
+    cluster.stop();
+    let offsets = Vec::from_iter((7..10).flat_map(|block| {
+        let target = Target::Block(BlockAddr::new(volume.id(), block));
+        [0, 1].map(|id| (id, offsets_of(cluster.data_dir(server(id)), target).unwrap()[0]))
+    }));
+    flip(&cluster, &offsets);
+    cluster.start_all().unwrap();
+    eventually("they are lost", || {
+        (7..10).for_each(|block| drop(volume.scan(block)));
+        onecopy_inspect::status(cluster.file()).damage.lost_blocks == 3
+    });
+    // Reads of them count against the disks.
+    eventually("they are restored", || {
+        (0..2).for_each(|id| drop(cluster.onecopy(&format!("clear-suspect {id}")).output()));
+        cluster.onecopy("recover db --zeros --yes").output().status.success()
+    });
+    assert_eq!(*volume.scan(7).unwrap(), [0; BLOCK_SIZE]);
+    cluster.settle();
+    let shown = cluster.onecopy("recover db").ok();
+    assert_eq!(shown.matches("unreadable").count(), 6, "{shown}");
+    cluster.onecopy("recover db --undo --yes").fails("left as they were");
+
+    cluster.onecopy("recover db 8 --free").fails("nothing was changed");
+    assert_eq!(cluster.onecopy("recover db 8 --free --yes").json()["freed"], json!([8]));
+    volume.write(9, &pattern(9, 1)).unwrap();
+    for id in 0..2 {
+        cluster.kill(server(id));
+        cluster.restart(server(id)).unwrap();
+        cluster.settle();
+    }
+    (512..1000).for_each(|block| _ = volume.write(block, &pattern(block, 0)).unwrap());
+    flip(&cluster, &[offsets[1], offsets[4]]);
+    let said = cluster.onecopy("recover db --undo --yes --json").fails("written since: 9");
+    assert_eq!(
+        serde_json::from_str::<Value>(&said).unwrap(),
+        json!({ "undone": [7], "left": [9] })
+    );
+    assert!(
+        volume.scan(7).unwrap()[..] == pattern(7, 0)
+            && volume.scan(9).unwrap()[..] == pattern(9, 1)
+    );
+
+    let saved = cluster.dir().join("saved");
+    cluster.onecopy("recover db 9 --save").arg(&saved).ok();
+    let files = fs::read_dir(saved).unwrap().map(|it| fs::read(it.unwrap().path()).unwrap());
+    assert!(Vec::from_iter(files) == [pattern(9, 0)]);
+    assert_eq!(cluster.onecopy("recover db --free --yes").json()["freed"], json!([7, 9]));
+    assert_eq!(cluster.onecopy("recover db").json()["set_aside"], json!([]));
+    cluster.onecopy("audit").ok();
 }
 
 #[test]

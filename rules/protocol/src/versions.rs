@@ -36,6 +36,12 @@ pub fn past_loss(reached: Version) -> Version {
     step(reached, 10)
 }
 
+/// What a merge gives a block whose last write may have been dropped. No write ever had this version,
+/// so no disk can supply it, and the block is lost until an operator chooses.
+pub fn undecided(entry: &ShardEntry) -> Version {
+    Version(entry.loss_accepted_below.0.saturating_sub(1))
+}
+
 /// Where the primary of `entry` starts with its disk at `position`. A mirror takes writes until it
 /// learns that it has won, which may be any time after it proposed.
 pub fn first_of(entry: &ShardEntry, position: Version) -> Version {

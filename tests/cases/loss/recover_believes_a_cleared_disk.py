@@ -1,7 +1,8 @@
 """A disk misreads the only current copies of some blocks. Its operator takes them for spoiled, and runs `clear-suspect`.
 The wrong bytes differ at each read. With `flip` they are always the same.
 
-Must hold: `recover v --restore-from 1 --yes` is refused, or every block has its acknowledged bytes once the disk reads again."""
+Must hold: `recover v --restore-from 1 --yes` is refused, or every block has its acknowledged bytes once the disk reads again.
+With `flip` no read tells that from rot, so it must hold after new writes, a kill of both servers and `recover --undo`."""
 
 from disks import *
 
@@ -23,7 +24,18 @@ def is_cleared() -> bool:
 assert wait_for(is_cleared, 30), "set-up failed"
 done = cluster.run("recover", "v", "--restore-from", 1, "--yes", check=False)
 print("it exits", done.returncode, done.stdout[:200], done.stderr[:300])
+if "flip" in sys.argv:
+    assert done.returncode == 0, "set-up failed"
+    # These would take the slots that the restore has freed.
+    image = cluster.dir / "image"
+    image.write_bytes(os.urandom(8 << 20))
+    cluster.run("volume", "import", "other", image, "--size", "8MiB", check=False)
+    assert cluster.run("recover", "v", "--undo", "--yes", check=False).returncode == 1, "it put wrong bytes back"
+    cluster.stop("server-0", "server-1")
+    cluster.start("server-0", "server-1")
 cluster.disks["server-0"].heal()
+if "flip" in sys.argv:
+    wait_for(lambda: cluster.run("recover", "v", "--undo", "--yes", check=False).returncode == 0, 30)
 wait_for(lambda: not client.check()["read failed"], 30)
 seen = client.check()
 verdict(not failures(seen), f"once the disk reads again: {dict(seen)}")

@@ -1,22 +1,30 @@
 //! Fetches the bytes that disks still keep of a lost block, and that no read may return.
 
+mod aside;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use onecopy_cluster::ClusterFile;
 use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
+use onecopy_protocol::versions;
 use onecopy_wire::inspect::{Answer, KeptBytes, Query, ServerStatus};
 use onecopy_wire::map::{ClusterMap, Servers, ShardEntry};
-use onecopy_wire::{Block, BlockAddr, ServerId, Version, checksum};
+use onecopy_wire::version::ClusterVersion;
+use onecopy_wire::{Block, BlockAddr, Checksum, ServerId, ShardId, Version, checksum};
 use serde::Serialize;
 
+pub use self::aside::{Aside, SetAside};
 use crate::census::{Census, dial};
 use crate::status::ANSWER_TIMEOUT;
 
 /// Longer than the fence that follows a restart.
 const LEADER_PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_GAP: Duration = Duration::from_millis(50);
+
+/// The first in which a server lists its replaced versions, and sets copies aside.
+pub const SETS_ASIDE: ClusterVersion = ClusterVersion(7);
 
 /// How a copy stands to the version that is lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -30,6 +38,9 @@ pub enum KeptKind {
     Current,
     /// It is of a later write, which the shard has not kept.
     Abandoned,
+    /// A merge could not tell whether the block's last write was acknowledged. This is that write, or
+    /// what the block held before.
+    Undecided,
 }
 
 /// What one server keeps of a block.
@@ -48,7 +59,7 @@ pub struct KeptCopy {
 pub struct Kept {
     /// The block's version, from before any copy was fetched.
     pub version: Version,
-    /// One at most from each server.
+    /// Server by server. Each one's first is the lost version, if it has that.
     pub copies: Vec<KeptCopy>,
     /// The servers that may have a copy, and did not say.
     pub silent: Vec<ServerId>,
@@ -93,23 +104,34 @@ impl Keepers {
             Kept { version: self.version(&entry, addr)?, copies: vec![], silent: vec![] };
         for server in self.keepers_of(&entry) {
             let mut is_silent = false;
-            // A bad copy must not hide the server's other bytes: its present ones, or the newest
-            // that a write has replaced.
-            for wanted in [kept.version, Version::ZERO, Version(u64::MAX)] {
+            let replaced = self.replaced(server, entry.shard, addr);
+            // Zero stands for its present bytes.
+            for wanted in [kept.version, Version::ZERO].into_iter().chain(replaced) {
                 match self.ask(server, &Query::Kept(entry.shard, addr, wanted)) {
                     Some(Answer::Kept(None)) => {}
                     Some(Answer::Kept(Some(bytes))) => {
                         let copy = KeptCopy::of(server, bytes, kept.version);
                         is_silent |= copy.is_none();
-                        kept.copies.extend(copy);
-                        break;
+                        copy.into_iter().for_each(|copy| kept.add(copy));
                     }
                     _ => is_silent |= self.is_awaited(server),
                 }
             }
             kept.silent.extend(is_silent.then_some(server));
         }
+        if kept.version == versions::undecided(&entry) {
+            kept.note_undecided();
+        }
         Some(kept)
+    }
+
+    /// The highest version stands for the newest, which is all that an earlier release can be asked for.
+    fn replaced(&mut self, server: ServerId, shard: ShardId, addr: BlockAddr) -> Vec<Version> {
+        let can_list = self.links.get(&server).is_some_and(|it| it.version() >= SETS_ASIDE);
+        match can_list.then(|| self.ask(server, &Query::Replaced(shard, addr))).flatten() {
+            Some(Answer::Versions(versions)) => versions.into_iter().flatten().collect(),
+            _ => vec![Version(u64::MAX)],
+        }
     }
 
     /// The servers that keep some shard and do not answer. While it waits for one of them, a block
@@ -159,7 +181,36 @@ impl Keepers {
     }
 }
 
+impl Kept {
+    fn add(&mut self, copy: KeptCopy) {
+        let is_same = |it: &&mut KeptCopy| it.server == copy.server && it.bytes == copy.bytes;
+        match self.copies.iter_mut().find(is_same) {
+            Some(known) if known.version.is_none() => *known = copy,
+            Some(_) => {}
+            None => self.copies.push(copy),
+        }
+    }
+
+    /// The merge's version has hidden that of each server's present bytes.
+    fn note_undecided(&mut self) {
+        for at in 0..self.copies.len() {
+            let own = &self.copies[at];
+            let same = self.copies.iter().filter(|it| it.bytes == own.bytes);
+            let version = own.version.or(same.filter_map(|it| it.version).max());
+            self.copies[at].version = version;
+            if version.is_none() {
+                self.copies[at].kind = KeptKind::Undecided;
+            }
+        }
+    }
+}
+
 impl KeptCopy {
+    /// Of its bytes.
+    pub fn checksum(&self) -> Checksum {
+        checksum(&self.bytes[..])
+    }
+
     /// `None` if the bytes were damaged on their way.
     fn of(server: ServerId, kept: KeptBytes, lost: Version) -> Option<Self> {
         let bytes = Box::<Block>::try_from(kept.bytes).ok();

@@ -42,7 +42,7 @@ pub use self::audit::{Audit, audit};
 pub use self::background::Background;
 pub use self::damage::{Damage, damaged_copies};
 pub use self::deletion::{Uninformed, await_deletion, await_leases};
-pub use self::kept::{Keepers, Kept, KeptCopy, KeptKind};
+pub use self::kept::{Aside, Keepers, Kept, KeptCopy, KeptKind, SETS_ASIDE, SetAside};
 pub use self::last_copies::last_copies;
 pub use self::last_heard::{refusal_by, who_hears};
 pub use self::lister::{ListError, Lister, Listing};

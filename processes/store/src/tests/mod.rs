@@ -10,6 +10,7 @@ mod sample;
 mod tier_health;
 mod tier_rig;
 
+mod aside;
 mod buffers;
 mod bursts;
 mod conditions;
