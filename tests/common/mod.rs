@@ -44,8 +44,13 @@ impl TestCluster {
 
     /// The same in a directory that may hold a stopped cluster.
     pub fn in_dir(dir: TempDir, spec: &Spec) -> Self {
+        Self::of(Path::new(BINARY), dir, spec)
+    }
+
+    /// The same with another build.
+    pub fn of(binary: &Path, dir: TempDir, spec: &Spec) -> Self {
         let spec = Spec { threads: spec.threads.or(Some(Threads::Unequal)), ..*spec };
-        let cluster = LocalCluster::start(Path::new(BINARY), dir.path(), &spec);
+        let cluster = LocalCluster::start(binary, dir.path(), &spec);
         let cluster = cluster.unwrap_or_else(|error| panic!("{error}\n{}", logs(dir.path())));
         await_host_notes(cluster.file());
         Self { cluster, allowed_errors: Vec::new(), dir }

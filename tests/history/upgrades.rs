@@ -1,45 +1,70 @@
 //! What holds a finalize back, and who is refused after it. `tests/promises` has an upgrade under load.
 
-use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+use std::{env, fs};
 
 use onecopy_client::{Client, Options, Placement};
 use onecopy_cluster::Control;
 use onecopy_inspect::{Upgrade, status};
-use onecopy_launch::Role;
+use onecopy_launch::{Role, Spec};
 use onecopy_wire::version::ClusterVersion;
 
 use crate::backups::{apply, backup, lose_coordinators, plan, restore_from};
-use crate::common::{BINARY, Onecopy, TestCluster, eventually, files, fill, server};
+use crate::common::{BINARY, Onecopy, TestCluster, eventually, files, fill, scratch, server};
 use crate::{
     BLOCKS, COORDINATORS, copy, expect, expect_exit, filled, kill_all, supervise, swap_disk, write,
 };
 
-const NEXT: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/../next/debug/onecopy");
-const NEXT_VERSION: ClusterVersion = ClusterVersion(ClusterVersion::NEWEST.0 + 1);
 const TOO_OLD: &str = "is too old; install the release that the cluster runs";
+
+/// The release that is upgraded from, the one that is upgraded to, and the latter's newest version.
+struct Pair {
+    old: PathBuf,
+    new: PathBuf,
+    version: ClusterVersion,
+    is_invented: bool,
+}
+
+/// This build and the invented next release, or the one in `ONECOPY_PREVIOUS_RELEASE` and this build.
+static PAIR: LazyLock<Pair> = LazyLock::new(|| {
+    let (this, newest) = (PathBuf::from(BINARY), ClusterVersion::NEWEST);
+    match env::var_os("ONECOPY_PREVIOUS_RELEASE") {
+        Some(old) => Pair { old: old.into(), new: this, version: newest, is_invented: false },
+        None => {
+            let new = Path::new(env!("CARGO_TARGET_TMPDIR")).join("../next/debug/onecopy");
+            Pair { old: this, new, version: ClusterVersion(newest.0 + 1), is_invented: true }
+        }
+    }
+});
+
+fn start_old(servers: u32) -> TestCluster {
+    let spec = Spec { servers: Some(servers), ram: Some(16 << 20), ..Spec::default() };
+    TestCluster::of(&PAIR.old, scratch(), &spec)
+}
 
 /// Every process runs the next release, and nothing is finalized.
 fn upgraded(mut cluster: TestCluster) -> TestCluster {
     kill_all(&mut cluster);
-    cluster.set_binary(NEXT);
+    cluster.set_binary(&PAIR.new);
     supervise(&mut cluster);
     cluster
 }
 
 fn finalize(cluster: &TestCluster) {
     await_holdouts(cluster, &[]);
-    expect_answer(cluster, true, &format!("at version {NEXT_VERSION}"));
+    expect_answer(cluster, true, &format!("at version {}", PAIR.version));
     for role in cluster.processes() {
         let identity = || fs::read_to_string(cluster.data_dir(role).join("identity.toml")).unwrap();
-        eventually("its directory has the version", || identity().contains("version"));
+        let line = format!("version = {}", PAIR.version);
+        eventually("its directory has the version", || identity().contains(&line));
     }
 }
 
 #[track_caller]
 fn await_holdouts(cluster: &TestCluster, beginnings: &[&str]) {
     let fits = |Upgrade { target, held_back_by: found, .. }| {
-        (target, found.len()) == (NEXT_VERSION, beginnings.len())
+        (target, found.len()) == (PAIR.version, beginnings.len())
             && found.iter().zip(beginnings).all(|(it, start)| it.to_string().starts_with(start))
     };
     eventually(&format!("{beginnings:?} hold it back"), || {
@@ -52,7 +77,7 @@ fn expect_held_back(cluster: &TestCluster, words: &str) {
     await_holdouts(cluster, &[words]);
     expect_answer(cluster, false, words);
     eventually("the leader says so too", || {
-        let answer = Control::new(cluster.file()).finalize(NEXT_VERSION).unwrap_err();
+        let answer = Control::new(cluster.file()).finalize(PAIR.version).unwrap_err();
         answer.to_string().contains(words)
     });
 }
@@ -67,10 +92,10 @@ fn expect_answer(cluster: &TestCluster, succeeds: bool, words: &str) {
     });
 }
 
-fn restart_as(cluster: &mut TestCluster, role: Role, binary: &str) {
+fn restart_as(cluster: &mut TestCluster, role: Role, binary: &Path) {
     cluster.set_binary(binary);
     cluster.restart(role).unwrap();
-    cluster.set_binary(NEXT);
+    cluster.set_binary(&PAIR.new);
 }
 
 fn contents(dir: &Path) -> Vec<Vec<u8>> {
@@ -80,13 +105,15 @@ fn contents(dir: &Path) -> Vec<Vec<u8>> {
 #[test]
 #[ignore = "needs `cargo xtask next`"]
 fn a_member_that_is_down_or_old_holds_a_finalize_back() {
-    let mut cluster = upgraded(filled(TestCluster::start(3)));
+    let mut cluster = upgraded(filled(start_old(3)));
     for role in [server(2), COORDINATORS[1]] {
         cluster.kill(role);
         expect_held_back(&cluster, &format!("{role} is down"));
-        restart_as(&mut cluster, role, BINARY);
-        expect_held_back(&cluster, &format!("{role} runs onecopy {}", env!("CARGO_PKG_VERSION")));
-        restart_as(&mut cluster, role, NEXT);
+        restart_as(&mut cluster, role, &PAIR.old);
+        let release = Onecopy::of(&PAIR.old, "--version").ok();
+        let release = release.split_whitespace().nth(1).unwrap();
+        expect_held_back(&cluster, &format!("{role} runs onecopy {release}"));
+        restart_as(&mut cluster, role, &PAIR.new);
         cluster.settle();
     }
     finalize(&cluster);
@@ -97,7 +124,7 @@ fn a_member_that_is_down_or_old_holds_a_finalize_back() {
 #[test]
 #[ignore = "needs `cargo xtask next`"]
 fn a_library_that_the_next_version_cannot_serve_holds_it_back_and_is_then_refused() {
-    let mut cluster = filled(TestCluster::start(2));
+    let mut cluster = filled(start_old(2));
     cluster.set_env("ONECOPY_NEXT_NEEDS_LIBRARY", "1");
     let cluster = upgraded(cluster);
     let client = cluster.client(1 << 20);
@@ -109,14 +136,14 @@ fn a_library_that_the_next_version_cannot_serve_holds_it_back_and_is_then_refuse
     finalize(&cluster);
     let connect = || Client::connect(cluster.file(), Options::default()).err().unwrap().to_string();
     eventually("it is told why", || connect().contains(TOO_OLD));
-    Onecopy::new("volume list").cluster(cluster.file_path()).fails(TOO_OLD);
+    Onecopy::of(&PAIR.old, "volume list").cluster(cluster.file_path()).fails(TOO_OLD);
     assert!(cluster.onecopy("read v 7").ok().starts_with("<block 7 round 2>"));
 }
 
 #[test]
 #[ignore = "needs `cargo xtask next`"]
 fn the_old_release_is_refused_by_its_directory_its_files_and_the_cluster() {
-    let cluster = upgraded(filled(TestCluster::start(3)));
+    let cluster = upgraded(filled(start_old(3)));
     finalize(&cluster);
     write(&cluster, "v", 2);
     // A start rewrites each log.
@@ -125,20 +152,23 @@ fn the_old_release_is_refused_by_its_directory_its_files_and_the_cluster() {
         cluster.kill(role);
         let (dir, identity) = (cluster.data_dir(role).to_owned(), "identity.toml");
         let before = contents(&dir);
-        restart_as(&mut cluster, role, BINARY);
+        restart_as(&mut cluster, role, &PAIR.old);
         expect_exit(&mut cluster, role, TOO_OLD);
         assert!(contents(&dir) == before, "{role} changed its directory");
 
         swap_disk(&mut cluster, role);
-        restart_as(&mut cluster, role, BINARY);
+        restart_as(&mut cluster, role, &PAIR.old);
         let log = || fs::read_to_string(cluster.log_path(role)).unwrap();
         eventually("the others turn it away", || log().matches(TOO_OLD).count() > 1);
 
-        cluster.kill(role);
-        copy(&dir.with_extension("spare"), &dir);
-        fs::remove_file(dir.join(identity)).unwrap();
-        restart_as(&mut cluster, role, BINARY);
-        expect_exit(&mut cluster, role, format);
+        // A real release need not have new formats.
+        if PAIR.is_invented {
+            cluster.kill(role);
+            copy(&dir.with_extension("spare"), &dir);
+            fs::remove_file(dir.join(identity)).unwrap();
+            restart_as(&mut cluster, role, &PAIR.old);
+            expect_exit(&mut cluster, role, format);
+        }
         swap_disk(&mut cluster, role);
         supervise(&mut cluster);
     }
@@ -148,7 +178,7 @@ fn the_old_release_is_refused_by_its_directory_its_files_and_the_cluster() {
 #[test]
 #[ignore = "needs `cargo xtask next`"]
 fn no_backup_of_the_coordinators_undoes_a_finalize() {
-    let mut cluster = filled(TestCluster::start(2));
+    let mut cluster = filled(start_old(2));
     kill_all(&mut cluster);
     copy(cluster.data_dir(COORDINATORS[0]), &backup(&cluster));
     let mut cluster = upgraded(cluster);
@@ -159,14 +189,14 @@ fn no_backup_of_the_coordinators_undoes_a_finalize() {
 
     let backup = backup(&cluster);
     let planning = plan(&cluster, &backup, &[0, 1]).arg("--accept-data-loss");
-    let by_the_old = planning.command.get_args().fold(Onecopy::new(""), Onecopy::arg);
+    let by_the_old = planning.command.get_args().fold(Onecopy::of(&PAIR.old, ""), Onecopy::arg);
     by_the_old.cluster(cluster.file_path()).fails(TOO_OLD);
     planning.ok();
-    cluster.set_binary(BINARY);
+    cluster.set_binary(&PAIR.old);
     apply(&cluster, COORDINATORS[1]).fails(TOO_OLD);
-    cluster.set_binary(NEXT);
+    cluster.set_binary(&PAIR.new);
 
     restore_from(&mut cluster, &backup);
-    assert_eq!(Control::new(cluster.file()).map().unwrap().version, NEXT_VERSION);
+    assert_eq!(Control::new(cluster.file()).map().unwrap().version, PAIR.version);
     expect(&cluster, "v", 2);
 }
