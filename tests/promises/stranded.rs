@@ -1,5 +1,7 @@
 //! Servers are cut from the leading coordinator alone, so a majority is still in their reach.
 
+use onecopy_cluster::{ClusterFile, Control};
+
 use crate::judge::Outcome;
 use crate::refusals::{BLOCKS, read_all, write_all};
 use crate::rig::Process::{self, Server};
@@ -52,12 +54,15 @@ fn a_mirror_takes_over() {
 }
 
 #[test]
-fn a_pair_that_writes_gets_a_witness_in_its_reach() {
+fn a_pair_that_writes_gets_its_floors_into_the_map_under_the_same_leader() {
     let rig = written_pair();
     let old = cut_servers_from_leader(&rig);
-    let has_moved = within_a_minute(|| {
-        write_all(&rig, 2);
-        leader(&rig).is_some_and(|it| it != old)
-    });
-    assert!(has_moved, "the lead has not moved");
+    let control = Control::new(&ClusterFile::load(&rig.cli.file).unwrap());
+    let floors = || control.map().unwrap().shards.iter().map(|it| it.floor.0).sum::<u64>();
+    for value in 2..5 {
+        let before = floors();
+        write_all(&rig, value);
+        assert!(within_a_minute(|| floors() >= before + BLOCKS.len() as u64), "the floors stand");
+    }
+    assert_eq!(leader(&rig), Some(old), "a note has asked for another leader");
 }

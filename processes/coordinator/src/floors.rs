@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::{join, join_all};
 use futures_util::stream::FuturesUnordered;
 use onecopy_map_rules::majority_lease::Promises;
 use onecopy_map_rules::witness::floor_of;
@@ -18,7 +19,7 @@ use crate::consensus::PEER_TIMEOUT;
 use crate::ledger::Ledger;
 use crate::node::Node;
 use crate::notes;
-use crate::peers::Request;
+use crate::peers::{Peer, Request};
 use crate::witness::Testimony;
 
 const COPY_PERIOD: Duration = Duration::from_secs(1);
@@ -56,11 +57,7 @@ pub fn are_majority(reports: &[Report]) -> bool {
 
 /// Raises its positions to the highest of a majority. In a set that is closed, those are final.
 pub async fn ask_majority(node: &Node) -> Result<(), String> {
-    let (voters, is_closed) = {
-        let ledger = node.machine.ledger.borrow();
-        (ledger.voters.clone(), ledger.next_set.is_some())
-    };
-    let peers = node.peers().into_iter().filter(|peer| voters.contains(&peer.entry.id));
+    let (peers, is_closed) = (other_voters(node), node.machine.ledger.borrow().next_set.is_some());
     let asked = peers.map(|mut it| async move { it.ask(Request::Positions { is_closed }).await });
     let mut answers = FuturesUnordered::from_iter(asked);
     let mut reports = vec![Report::of(node)];
@@ -95,23 +92,35 @@ pub fn raised_map(node: &Node, ledger: &Ledger) -> ClusterMap {
 }
 
 /// Merges, new terms and the nodes' retries go by the map's floors, so a leader keeps those near.
+/// It goes by the other voters' positions too, so no server needs it in reach in order to write.
 pub async fn copy_while_leading(node: &Node) -> Infallible {
+    let leads = || node.reign.borrow().is_some();
+    let read = async |mut peer: Peer| loop {
+        sleep(COPY_PERIOD).await;
+        if leads()
+            && Guard::LeaderReadsOthersPositions.holds()
+            && let Ok(Report { testimony, .. }) =
+                peer.ask(Request::Positions { is_closed: false }).await
+        {
+            node.machine.store.witness.merge(&node.machine.store.image(), &testimony);
+        }
+    };
     let is_due = || {
         let ledger = node.machine.ledger.borrow();
         !raises(node, &ledger, ledger.state.map().shards.iter()).is_empty()
     };
-    loop {
-        let witness = &node.machine.store.witness;
-        let waiting = witness.unflushed();
-        sleep(COPY_PERIOD).await;
-        // For a backup of its directory: no answer has waited for what only heartbeats brought.
-        // Newer positions are about to come in notes, which would wait behind this flush.
-        if witness.disk_lacks(&waiting) {
-            drop(witness.flush());
+    let copy = async {
+        loop {
+            sleep(COPY_PERIOD).await;
+            if leads() && is_due() && Guard::LeaderCopiesPositions.holds() {
+                node.proposals.copy_positions().await;
+            }
         }
-        let leads = node.reign.borrow().is_some();
-        if leads && is_due() && Guard::LeaderCopiesPositions.holds() {
-            node.proposals.copy_positions().await;
-        }
-    }
+    };
+    join(join_all(other_voters(node).map(&read)), copy).await.1
+}
+
+fn other_voters(node: &Node) -> impl Iterator<Item = Peer> {
+    let voters = node.machine.ledger.borrow().voters.clone();
+    node.peers().into_iter().filter(move |peer| voters.contains(&peer.entry.id))
 }

@@ -14,7 +14,7 @@ use onecopy_auth::Holder;
 use onecopy_cluster::messages::{FromWitness, KEEPALIVE, Reply, ToWitness};
 use onecopy_net::{Connection, Poller, Waker};
 use onecopy_os::{clock, spin};
-use onecopy_protocol::timing::{HEARTBEAT, TICK};
+use onecopy_protocol::timing::HEARTBEAT;
 use onecopy_wire::{ServerId, Time};
 use parking_lot::Mutex;
 use slab::Slab;
@@ -128,7 +128,7 @@ struct Lane {
     writer: Arc<Writer>,
     poller: Poller,
     callers: Weak<Callers>,
-    /// The notes to take again once their terms are applied, until their servers would repeat them.
+    /// The notes to take again once their terms are applied, until a request for a lease repeats them.
     early: Vec<(Time, Arc<Caller>, Arrival)>,
 }
 
@@ -182,7 +182,7 @@ impl Lane {
         let ledger = self.node.machine.ledger.borrow();
         for (caller, arrivals) in batches {
             let early = arrivals.into_iter().filter(|it| it.is_early(&ledger));
-            self.early.extend(early.map(|it| (now + TICK, Arc::clone(&caller), it)));
+            self.early.extend(early.map(|it| (now + HEARTBEAT, Arc::clone(&caller), it)));
         }
     }
 

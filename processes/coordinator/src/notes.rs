@@ -56,7 +56,9 @@ impl Taken {
 
 /// Answers a heartbeat's note, and waits for no disk.
 pub fn lease(node: &Node, arrival: &Arrival) -> Option<Promise> {
-    Some(take(node, &[arrival]).pop()??.into_promise(node))
+    let promise = take(node, &[arrival]).pop()??.into_promise(node);
+    node.machine.store.witness.flush_if_left(node.uptime());
+    Some(promise)
 }
 
 /// Raises the positions in memory. It gives an answer for each note, unless that is refused whole.

@@ -142,7 +142,7 @@ impl ServerNet for Network {
     }
 
     fn gather_note(&mut self, note: Note) {
-        self.process.map_link.gather_note(&self.note_reader, note);
+        self.process.map_link.gather_note(note);
         self.may_release_notes = true;
     }
 }

@@ -6,6 +6,7 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
+use onecopy_map_rules::witness::NoteKind;
 use onecopy_node_rules::OpId;
 use onecopy_server_rules::disk::{Synced, Ticket};
 use onecopy_wire::BlockAddr;
@@ -18,7 +19,6 @@ use onecopy_wire::{LaneId, ServerId, Time};
 use slab::Slab;
 
 use crate::faults::Fault;
-use crate::model::givers::NoteKind;
 use crate::model::network::End;
 
 /// A machine with one process on it.
@@ -66,7 +66,7 @@ pub enum Input {
     Sealed(Ticket),
     /// An update, from a leader of this epoch.
     Map(Epoch, Rc<MapUpdate>),
-    Promise(Rc<Promise>),
+    Promise(NoteKind, Rc<Promise>),
     Lane(LaneId, LaneInput),
     /// A caller starts a random operation.
     Call,
@@ -106,7 +106,7 @@ pub enum Event {
     /// A server's note reaches one of them.
     Note((Process, ServerId), usize, Rc<Note>, NoteKind),
     /// That one has flushed what its answer waits for.
-    NoteFlushed(Process, Box<Promise>),
+    NoteFlushed(Option<Process>, Box<Promise>),
     /// A burst of calls begins, if the load with this number still runs.
     Burst(u32),
     Inject(Fault),

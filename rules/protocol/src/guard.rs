@@ -174,6 +174,8 @@ pub enum Guard {
     LossVoidsPositions,
     /// 18: a primary that cannot reach the witness tells it by way of its partner.
     PartnerRelaysNote,
+    /// 18: a coordinator flushes a position that only a request for a lease has brought.
+    LostNoteIsFlushed,
     /// 18: a primary that keeps raising the floor does not keep its mirror from taking over.
     TakeoverOutrunsFloor,
     /// 19: a restarted coordinator catches up before it votes or acknowledges.
@@ -210,6 +212,8 @@ pub enum Guard {
     ClosedVotersAreRead,
     /// 19: the leader copies its positions into the map every second.
     LeaderCopiesPositions,
+    /// 19: it reads the others' too, as a server's notes may not reach it.
+    LeaderReadsOthersPositions,
     /// 19: it copies a shard's just before it judges a new primary.
     LeaderJudgesByPositions,
     /// 19: a command that judges a disk goes by the positions of a majority.
@@ -403,6 +407,8 @@ pub enum Guard {
     CallerKnowsLanes,
     /// 56: a disk that hangs for one lane takes every lane out of service.
     LanesShareDiskHealth,
+    /// 57: while the coordinators' links have a queue, a server has one note of each kind under way.
+    QueueHoldsNotes,
     /// 58: a lane refuses a process of a partner while any lane hears another.
     LanesKeepOnePartner,
     /// 59: every lane rereads its blocks once the disk has shown damage to any of them.

@@ -60,9 +60,9 @@ pub trait ServerNet: CopyObserver {
     fn epoch(&self) -> Epoch;
     /// Whether a restart would find that the process has followed `epoch`.
     fn has_stored(&self, epoch: Epoch) -> bool;
-    /// Tries once to get this to every coordinator. Each may answer at once, with a promise.
+    /// Tries once to get this to the coordinators, unless the last is late. Each may answer at once.
     fn ask_lease(&mut self, note: Note);
-    /// The same for a note that they flush first. It may leave as one with others of this process.
+    /// Tries once with a note that they flush first. It may wait, and join others of this process.
     fn gather_note(&mut self, note: Note);
     /// By when their leader and a majority should next be heard. It is long past if either is missed.
     fn coordinators_due(&self) -> Time;

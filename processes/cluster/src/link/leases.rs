@@ -1,5 +1,7 @@
 //! Carries a server's requests for a lease to every coordinator, and their promises back.
 
+use onecopy_map_rules::witness::{Batch, NoteKind};
+use onecopy_os::clock;
 use onecopy_wire::notes::{Note, Promise};
 
 use super::{MapLink, Shared};
@@ -14,22 +16,30 @@ impl MapLink {
         assert!(self.0.on_promise.set(Box::new(deliver)).is_ok(), "a link has one owner");
     }
 
-    /// Asks every coordinator that it is connected to, and never blocks.
+    /// Asks the coordinators, unless it is to follow the answer to the last. It never blocks.
     pub fn ask_lease(&self, note: Note) {
         let state = self.0.state.lock();
         let Some(seen) = state.mark else { return };
-        let lines = Vec::from_iter(state.lines.values().map(|(line, _)| line.clone()));
+        let lines = state.lines.clone();
         drop(state);
-        let message = FromLink::AskLease(seen, note);
-        lines.iter().for_each(|line| line.send_or_hang_up(&message));
+        let due = self.0.notes.outbox.lock().pass_lease(note, lines.keys().copied());
+        let Some(Batch { notes, to }) = due else { return };
+        for message in notes.into_iter().map(|it| FromLink::AskLease(seen, it)) {
+            to.iter().for_each(|id| lines[id].0.send_or_hang_up(&message));
+        }
     }
 }
 
 impl Shared {
     /// A coordinator speaks only for itself.
-    pub(super) fn note_promise(&self, from: u32, promise: Promise) {
-        if let Some(deliver) = self.on_promise.get().filter(|_| promise.giver.id == from) {
-            deliver(promise);
+    pub(super) fn note_lease(&self, from: u32, promise: Promise) {
+        if promise.giver.id == from {
+            self.notes.outbox.lock().note_answer(clock::now(), NoteKind::Lease, &promise);
+            self.deliver_promise(promise);
         }
+    }
+
+    pub(super) fn deliver_promise(&self, promise: Promise) {
+        self.on_promise.get().inspect(|deliver| deliver(promise));
     }
 }

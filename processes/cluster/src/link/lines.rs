@@ -135,7 +135,7 @@ impl Shared {
                 }
                 ToLink::Update(mark, update) => self.deliver(mark, update),
                 ToLink::Answer(number, answer) => self.note_answer(number, answer),
-                ToLink::Promise(promise) => self.note_promise(to.id, promise),
+                ToLink::Promise(promise) => self.note_lease(to.id, promise),
                 ToLink::StillHere => {}
                 ToLink::Heard => self.state.lock().hearing.note(clock::now(), to.id),
                 ToLink::Judgement(judgement) => self.note_judgement(judgement),

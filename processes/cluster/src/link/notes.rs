@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
-use onecopy_map_rules::witness::Outbox;
+use onecopy_map_rules::witness::{Batch, NoteKind, Outbox};
 use onecopy_net::{Connection, NetError, Ready, Waker};
 use onecopy_os::sync::Mutex;
 use onecopy_os::{clock, thread};
@@ -40,7 +40,7 @@ impl NoteReader {
 
 #[derive(Default)]
 pub(super) struct Notes {
-    outbox: Mutex<Outbox>,
+    pub outbox: Mutex<Outbox>,
     lines: Mutex<Arc<Vec<Arc<Line>>>>,
 }
 
@@ -54,15 +54,23 @@ struct Line {
 
 impl MapLink {
     /// Has it join other threads' notes. Call [`Self::release_notes`] soon after. Neither blocks.
-    pub fn gather_note(&self, reader: &Arc<NoteReader>, note: Note) {
-        let displaced = self.0.notes.outbox.lock().add(note);
-        displaced.into_iter().for_each(|it| self.send_note(reader, it));
+    pub fn gather_note(&self, note: Note) {
+        self.0.notes.outbox.lock().add(note);
     }
 
     /// Sends what has gathered, unless it is to follow the answer to the last.
     pub fn release_notes(&self, reader: &Arc<NoteReader>) {
-        let due = self.0.notes.outbox.lock().take_due(clock::now());
-        due.into_iter().for_each(|it| self.send_note(reader, it));
+        let lines = self.0.notes.lines.lock().clone();
+        let connected = lines.iter().map(|it| it.coordinator);
+        let due = self.0.notes.outbox.lock().take_due(clock::now(), connected);
+        let Some(Batch { notes, to }) = due else { return };
+        let seen = self.mark();
+        for message in notes.into_iter().map(|it| ToWitness::Note(seen, it)) {
+            for line in lines.iter().filter(|it| to.contains(&it.coordinator)) {
+                line.pass_to(Some(reader));
+                line.connection.send_or_hang_up(&message);
+            }
+        }
     }
 
     /// The promises on a connection that the reader's poller has found `ready`, if it is one of these.
@@ -74,19 +82,6 @@ impl MapLink {
         let lines = self.0.notes.lines.lock().clone();
         let lines = lines.iter().filter(|it| u64::from(reader.key_of(it.coordinator)) == ready.key);
         lines.flat_map(|line| self.0.notes.read(line)).collect()
-    }
-
-    fn send_note(&self, reader: &Arc<NoteReader>, note: Note) {
-        let lines = self.0.notes.lines.lock().clone();
-        let mut state = self.0.state.lock();
-        // Only the leader's positions reach the map, so a server that writes needs it in reach.
-        state.review_stranding(clock::now());
-        let message = ToWitness::Note(state.mark.unwrap_or_default(), note);
-        drop(state);
-        for line in lines.iter() {
-            line.pass_to(Some(reader));
-            line.connection.send_or_hang_up(&message);
-        }
     }
 }
 
@@ -123,10 +118,7 @@ impl Shared {
         let mut heard = Instant::now();
         while !line.connection.ends_within(KEEPALIVE) && link.strong_count() > 0 {
             // No lane reads it before its first note.
-            self.notes
-                .read(line)
-                .into_iter()
-                .for_each(|it| self.note_promise(line.coordinator, it));
+            self.notes.read(line).into_iter().for_each(|it| self.deliver_promise(it));
             if line.was_heard.swap(false, Relaxed) {
                 heard = Instant::now();
             } else if heard.elapsed() >= SILENCE - KEEPALIVE {
@@ -142,8 +134,8 @@ impl Shared {
 impl Notes {
     fn read(&self, line: &Line) -> Vec<Promise> {
         let promises = line.receive().inspect_err(|_| line.close()).unwrap_or_default();
-        let mut outbox = self.outbox.lock();
-        promises.iter().for_each(|it| outbox.note_answer(it));
+        let (now, mut outbox) = (clock::now(), self.outbox.lock());
+        promises.iter().for_each(|it| outbox.note_answer(now, NoteKind::Write, it));
         promises
     }
 }

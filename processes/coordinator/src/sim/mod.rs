@@ -374,8 +374,12 @@ fn a_leader_that_misses_the_end_of_its_set_does_no_harm() {
 }
 
 fn always<F: Future<Output = ()> + 'static>(scenario: fn() -> F) {
+    always_without(None, scenario);
+}
+
+fn always_without<F: Future<Output = ()> + 'static>(guard: Option<Guard>, scenario: fn() -> F) {
     seeds().into_par_iter().for_each(|seed| {
-        assert_eq!(play(scenario, seed, None).err(), None, "seed {seed}");
+        assert_eq!(play(scenario, seed, guard).err(), None, "seed {seed}");
     });
 }
 

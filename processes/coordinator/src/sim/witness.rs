@@ -296,6 +296,14 @@ async fn idle_after_a_write() {
     pass();
 }
 
+async fn idle_after_a_write_past_the_leader() {
+    let ([_, followers @ ..], entry) = open().await;
+    let written = write(entry, &followers).await;
+    sleep(SETTLING).await;
+    expect(first_shard().await.floor == written, "stale floor");
+    pass();
+}
+
 async fn takeover_from_behind() {
     let ([leader, one, _], entry @ ShardEntry { shard, revision, .. }) = open().await;
     let position = Version(write(entry, &[leader, one]).await.0 - 1);
@@ -410,6 +418,19 @@ fn no_witnessed_write_is_forgotten_in_a_storm() {
     super::needs(super::Guard::RecoveryMergesPositions, "lost", storm);
 }
 
+/// The leader would in time read the write from the third witness, which must not be what saves it.
+#[test]
+fn replaced_processes_witness_nothing() {
+    always(replaced_witnesses_take_notes);
+    #[cfg(debug_assertions)]
+    {
+        use super::Guard::{GiversKnowEachOther, LeaderReadsOthersPositions};
+        super::always_without(Some(LeaderReadsOthersPositions), replaced_witnesses_take_notes);
+        let guards = [GiversKnowEachOther, LeaderReadsOthersPositions];
+        super::needs_one_of(&guards, "lost", replaced_witnesses_take_notes);
+    }
+}
+
 /// Each case holds on every seed, and ends in that failure without the guard.
 macro_rules! cases {
     ($($test:ident: $case:ident, $guard:ident, $failure:literal;)*) => {$(
@@ -427,12 +448,12 @@ cases! {
     an_answer_outlasts_a_power_cut: power_cut_after_the_answer, AnswerFollowsFlush, "lost";
     it_flushes_before_it_votes: one_disk_after_the_other, RecoveryFlushesPositions, "lost";
     a_restart_voids_an_open_answer: restart_between_two_answers, GiversKnowEachOther, "lost";
-    replaced_processes_witness_nothing: replaced_witnesses_take_notes, GiversKnowEachOther, "lost";
     a_stop_passes_positions_on: orderly_stop_beside_a_dead_witness, ShutdownImageHasPositions, "lost";
     the_next_set_inherits: writes_while_the_set_changes, NextSetInheritsPositions, "lost";
     a_closed_set_witnesses_nothing: writes_while_the_set_changes, ClosedSetTakesNoNote, "lost";
     a_laggard_is_not_read: laggard_of_a_closed_set, ClosedVotersAreRead, "lost";
     the_maps_floor_follows: idle_after_a_write, LeaderCopiesPositions, "stale floor";
+    the_floor_follows_the_others: idle_after_a_write_past_the_leader, LeaderReadsOthersPositions, "stale floor";
     an_old_disk_wins_no_term: takeover_from_behind, LeaderJudgesByPositions, "behind";
     no_command_takes_it_for_whole: command_that_judges_a_disk, CommandAsksMajority, "behind";
     no_server_is_given_up_with_a_new_write: waking_beside_its_loss, LostServerIsFenced, "lost";

@@ -10,6 +10,8 @@ use std::convert::Infallible;
 
 use onecopy_map_rules::witness::Positions;
 use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::HEARTBEAT;
+use onecopy_wire::Time;
 use onecopy_wire::history::{HistoryId, MapMark};
 use onecopy_wire::notes::ShardPromise;
 use parking_lot::Mutex;
@@ -38,6 +40,8 @@ struct Memory {
     positions: Positions,
     unflushed: Positions,
     is_whole_due: bool,
+    is_flushing: bool,
+    left_since: Option<Time>,
     /// How many flushes have been asked of the writer's own thread.
     requests: u64,
     /// The history in which its host shows it to have had a file that is gone.
@@ -135,15 +139,17 @@ impl Witness {
         look(&memory.positions)
     }
 
-    /// Those that no flush has begun to write.
-    pub fn unflushed(&self) -> Positions {
-        self.memory.lock().unflushed.clone()
-    }
-
-    /// Whether any of these is past what it has flushed.
-    pub fn disk_lacks(&self, positions: &Positions) -> bool {
-        let disk = self.disk.borrow();
-        positions.iter().any(|(shard, position)| disk.positions.of(shard) < position)
+    /// Call it after a request for a lease. A position that it brings is about to come in a note, which
+    /// would wait behind its flush. But that note may be lost.
+    pub fn flush_if_left(&self, now: Time) {
+        let mut memory = self.memory.lock();
+        let is_left = !memory.is_flushing && memory.unflushed != Positions::NONE;
+        if is_left
+            && now - *memory.left_since.get_or_insert(now) >= HEARTBEAT
+            && Guard::LostNoteIsFlushed.holds()
+        {
+            self.requested.notify_one();
+        }
     }
 
     pub fn testify(&self) -> Testimony {
@@ -209,6 +215,7 @@ impl Witness {
     pub fn begin_flush(&self, cursor: &mut Cursor) -> Flush {
         let (mut memory, disk) = (self.memory.lock(), self.disk.borrow());
         let Memory { history, requests, .. } = *memory;
+        (memory.is_flushing, memory.left_since) = (true, None);
         let mut positions = std::mem::take(&mut memory.unflushed);
         let has_news = positions.iter().any(|(shard, it)| it > disk.of(history).of(shard));
         let is_whole = std::mem::take(&mut memory.is_whole_due)
@@ -223,6 +230,7 @@ impl Witness {
 
     /// For the writer, once `flush` is durable. It wakes only those that have asked for one.
     pub fn finish(&self, Flush { history, positions, requests, .. }: Flush) {
+        self.memory.lock().is_flushing = false;
         self.disk.send_if_modified(|disk| {
             if std::mem::replace(&mut disk.history, history) != history {
                 disk.positions = Positions::default();

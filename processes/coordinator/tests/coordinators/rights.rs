@@ -4,7 +4,7 @@ use onecopy_cluster::messages::{FromLink, Purpose};
 use onecopy_cluster::{Interest, Role};
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
 use onecopy_wire::notes::{Note, ShardNote};
-use onecopy_wire::{Incarnation, Member, ServerId, Time, Version};
+use onecopy_wire::{Incarnation, Member, ServerId, Version};
 
 use crate::harness::{Cluster, Watcher, eventually, hear_out, takeover};
 
@@ -61,7 +61,7 @@ fn a_server_gets_a_lease_for_its_own_shards_alone() {
     let promise = eventually("a promise", || {
         let author = Member { server: ServerId(0), incarnation: Incarnation(1) };
         let (epoch, shards) = (server.link.mark().epoch, shards.iter().map(term_of).collect());
-        server.link.ask_lease(Note { author, epoch, asked: Time::ZERO, shards });
+        server.link.ask_lease(Note { author, epoch, asked: onecopy_os::clock::now(), shards });
         promises.try_recv().ok()
     });
     let own = shards.iter().filter(|it| it.involves(ServerId(0)));

@@ -47,7 +47,7 @@ impl Primary {
         let (began, mut tally, mut is_late) = (now(), Tally::default(), false);
         eventually("a witness", || {
             let asked = now();
-            link.gather_note(reader, note_of(link, entry, asked, position));
+            link.gather_note(note_of(link, entry, asked, position));
             // A link sends notes only to those that have answered a request for a lease.
             if std::mem::replace(&mut is_late, true) {
                 link.ask_lease(note_of(link, entry, asked, Version::ZERO));

@@ -317,6 +317,7 @@ impl World {
         let now = self.timeline.now();
         if self.is_awake(Host::Coordinators) && now - self.coordinators.copied >= COPY_GAP {
             self.coordinators.copied = now;
+            self.givers.read_others();
             self.raise_floors(|_| true);
         }
     }

@@ -5,7 +5,9 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use onecopy_map_rules::witness::{Positions, floor_of};
+use onecopy_map_rules::witness::{Batch, NoteKind, Positions, floor_of};
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::HEARTBEAT;
 use onecopy_wire::map::{ClusterMap, ShardEntry};
 use onecopy_wire::notes::{Giver, Note, Promise, ShardNote};
 use onecopy_wire::{ServerId, Version};
@@ -29,7 +31,7 @@ pub enum Ailment {
     EmptyDisk,
     /// It hears of no more changes to the map, and goes on answering notes.
     Lag,
-    /// No note reaches it.
+    /// No note reaches it, nor the others' positions.
     Deafness,
     /// Each of its flushes takes seconds.
     SlowDisk,
@@ -47,13 +49,6 @@ impl Ailment {
     fn ends_voting(self) -> bool {
         self.stops() || self == Self::Lag
     }
-}
-
-/// Only a write's note waits for a flush.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum NoteKind {
-    Heartbeat,
-    Write,
 }
 
 #[derive(Default)]
@@ -127,6 +122,14 @@ impl Givers {
         self.0.iter().position(votes).expect("a majority votes")
     }
 
+    pub fn read_others(&mut self) {
+        let (mut merged, leader) = (Positions::default(), self.leader());
+        self.0.iter().filter(|it| it.runs()).for_each(|it| merged.merge(&it.memory));
+        if self.0[leader].ailment != Some(Ailment::Deafness) {
+            self.0[leader].memory.merge(&merged);
+        }
+    }
+
     pub fn of_leader(&self) -> &Positions {
         &self.0[self.leader()].memory
     }
@@ -151,18 +154,15 @@ impl Givers {
 }
 
 impl World {
-    pub fn ask_lease(&mut self, from: (Host, ServerId), mut note: Note) {
-        // No position overtakes its own note.
-        if !self.detour(from.0).is_zero() {
-            note.shards
-                .iter_mut()
-                .for_each(|it| it.position = it.position.and(Some(Version::ZERO)));
+    pub fn send_notes(&mut self, from: (Host, ServerId), kind: NoteKind, batch: Batch) {
+        for mut note in batch.notes {
+            // No position overtakes its own note.
+            if kind == NoteKind::Lease && !self.detour(from.0).is_zero() {
+                let parts = note.shards.iter_mut();
+                parts.for_each(|it| it.position = it.position.and(Some(Version::ZERO)));
+            }
+            self.carry_note(from, (note, kind), &batch.to);
         }
-        self.carry_note(from, note, NoteKind::Heartbeat);
-    }
-
-    pub fn send_note(&mut self, from: (Host, ServerId), note: Note) {
-        self.carry_note(from, note, NoteKind::Write);
     }
 
     fn has_majority(&self) -> bool {
@@ -173,14 +173,19 @@ impl World {
         self.coordinators.detours.get(&host).copied().unwrap_or_default()
     }
 
-    fn carry_note(&mut self, (host, sender): (Host, ServerId), note: Note, kind: NoteKind) {
+    fn carry_note(
+        &mut self,
+        (host, sender): (Host, ServerId),
+        (note, kind): (Note, NoteKind),
+        to: &[u32],
+    ) {
         let detour = if kind == NoteKind::Write { self.detour(host) } else { Duration::ZERO };
         self.machine_mut(host).sent += 1;
         // A note travels on a connection, so it reaches no process that starts after its sending.
         let is_cut = self.network.is_cut(host, Host::Coordinators) || !self.has_majority();
         let Some(process) = self.process(host).filter(|_| !is_cut) else { return };
         let note = Rc::new(note);
-        for at in 0..GIVERS {
+        for at in to.iter().map(|&it| it as usize) {
             if !self.mishap() {
                 let delay = self.note_delay() + detour + self.work_at(at, (host, kind), &*note);
                 self.timeline.after(delay, Event::Note((process, sender), at, note.clone(), kind));
@@ -206,7 +211,9 @@ impl World {
         let map = member.outdated_map.as_ref().unwrap_or(self.coordinators.map());
         let is_in_doubt = |part: &ShardNote| self.coordinators.is_in_doubt(part.shard);
         let mut shards = member.memory.take((sender, note), map, is_in_doubt);
-        if kind == NoteKind::Heartbeat {
+        let mut unflushed = None;
+        if kind == NoteKind::Lease {
+            unflushed = Some(shards.clone()).filter(|it| !member.disk.covers(it));
             member.disk.limit(&mut shards);
         }
         let (is_flushed, is_slow) =
@@ -215,20 +222,25 @@ impl World {
         let giver =
             Giver { id: at as u32, run: fellows[at], generation: 0, voters: GIVERS, fellows };
         let promise = Box::new(Promise { giver, author: note.author, asked: note.asked, shards });
+        if let Some(shards) = unflushed.filter(|_| Guard::LostNoteIsFlushed.holds()) {
+            let left = Box::new(Promise { shards, ..(*promise).clone() });
+            let flush = if is_slow { SLOW_FLUSH } else { self.config.map_delay / 2 };
+            self.timeline.after(HEARTBEAT + flush, Event::NoteFlushed(None, left));
+        }
         if is_flushed {
             return self.answer_note(from, promise, kind);
         }
         let flush = if is_slow { SLOW_FLUSH } else { self.dice.around(self.config.map_delay / 2) };
-        self.timeline.after(flush, Event::NoteFlushed(from, promise));
+        self.timeline.after(flush, Event::NoteFlushed(Some(from), promise));
     }
 
-    pub fn flush_note(&mut self, from: Process, promise: Box<Promise>) {
+    pub fn flush_note(&mut self, from: Option<Process>, promise: Box<Promise>) {
         let at = promise.giver.id as usize;
         if self.givers.run_of(at) == promise.giver.run {
             for part in promise.shards.iter().map(|it| it.taken) {
                 self.givers.0[at].disk.raise(part.shard, part.position.unwrap_or_default());
             }
-            self.answer_note(from, promise, NoteKind::Write);
+            from.into_iter().for_each(|to| self.answer_note(to, promise.clone(), NoteKind::Write));
         }
     }
 
@@ -236,7 +248,7 @@ impl World {
         if self.would_hear_map(to.host) {
             let delay = self.note_delay()
                 + self.work_at(promise.giver.id as usize, (to.host, kind), &promise);
-            self.timeline.after(delay, Event::Input(to, Input::Promise(promise.into())));
+            self.timeline.after(delay, Event::Input(to, Input::Promise(kind, promise.into())));
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_map_rules::runs::Reach;
-use onecopy_map_rules::witness::Outbox;
+use onecopy_map_rules::witness::{NoteKind, Outbox};
 use onecopy_server_rules::{Arena, LaneReport, Lies, Ruling, Server, ServerIo, Signer};
 use onecopy_wire::frame::{Caller, Greeting, PartnerHello};
 use onecopy_wire::lanes::{LaneTable, ServerLane};
@@ -16,6 +16,7 @@ use onecopy_wire::{LaneId, Member, Time};
 
 use super::credentials::{LIMITED, sign};
 use super::disk::SimDisk;
+use super::givers::GIVERS;
 use super::links::{Links, Role, ServerWires};
 use super::network::{End, Packet, decode};
 use crate::coverage::Path;
@@ -267,8 +268,8 @@ impl Surroundings<'_> {
         let now = self.world.clock(self.shared.host);
         let net = &mut ServerWires { world: self.world, shared: self.shared, lane, links };
         let result = event(&mut ServerIo { now, net, disk: self.disk });
-        if let Some(due) = self.shared.outbox.take_due(now) {
-            self.world.send_note((self.shared.host, self.shared.me.server), due);
+        if let Some(due) = self.shared.outbox.take_due(now, 0..GIVERS as u32) {
+            self.world.send_notes((self.shared.host, self.shared.me.server), NoteKind::Write, due);
         }
         result
     }

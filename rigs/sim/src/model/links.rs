@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_map_rules::link::Proposals;
+use onecopy_map_rules::witness::NoteKind;
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_server_rules::{ConnId, CopyObserver, LaneReport, ServerNet};
 use onecopy_wire::frame::{Caller, PartnerHello};
@@ -19,6 +20,7 @@ use onecopy_wire::{LaneId, ServerId, ShardId, Time, Version};
 use rustc_hash::FxHashMap;
 
 use super::credentials::sign;
+use super::givers::GIVERS;
 use super::lane::Shared;
 use super::network::End;
 use crate::coverage::Path;
@@ -253,12 +255,13 @@ impl ServerNet for ServerWires<'_> {
     }
 
     fn ask_lease(&mut self, note: Note) {
-        self.world.ask_lease((self.shared.host, self.shared.me.server), note);
+        if let Some(due) = self.shared.outbox.pass_lease(note, 0..GIVERS as u32) {
+            self.world.send_notes((self.shared.host, self.shared.me.server), NoteKind::Lease, due);
+        }
     }
 
     fn gather_note(&mut self, note: Note) {
-        let Shared { host, me, outbox, .. } = self.shared;
-        outbox.add(note).into_iter().for_each(|it| self.world.send_note((*host, me.server), it));
+        self.shared.outbox.add(note);
     }
 }
 

@@ -75,9 +75,6 @@ impl ServerProcess {
 
     /// Gives every lane an input. The first gets it now, and each other one a little later.
     pub fn tell_all(&mut self, world: &mut World, disk: &mut SimDisk, input: &LaneInput) {
-        if let LaneInput::Promise(promise) = input {
-            self.shared.outbox.note_answer(promise);
-        }
         for lane in self.shared.table.lanes().skip(1) {
             let delay = match input {
                 LaneInput::Tick => TICK / 5 * lane.0.into() + world.dice.up_to(TICK / 10),

@@ -193,7 +193,11 @@ impl ServerHost {
                 self.disk.spare = None;
             }
             Input::Map(_, update) => self.tell_lanes(world, &LaneInput::Map(update)),
-            Input::Promise(promise) => self.tell_lanes(world, &LaneInput::Promise(promise)),
+            Input::Promise(kind, promise) => {
+                let shared = &mut self.process.as_mut().expect("it runs").shared;
+                shared.outbox.note_answer(world.clock(shared.host), kind, &promise);
+                self.tell_lanes(world, &LaneInput::Promise(promise));
+            }
             Input::Tick => {
                 if world.timeline.now() >= self.seals_unasked_at
                     && !self.syncs_stall

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use onecopy_map_rules::link::SERVERS_PER_LANE;
+use onecopy_map_rules::witness::NoteKind;
 use onecopy_wire::Time;
 use onecopy_wire::frame::framed;
 use serde::Serialize;
 
-use crate::model::givers::NoteKind;
 use crate::timeline::Host;
 use crate::world::World;
 
@@ -72,7 +72,7 @@ impl World {
         let (Host::Server(number) | Host::Node(number)) = host else { return Duration::ZERO };
         let core = self.coordinators.cores.entry((at, kind, number % lanes)).or_default();
         let rate = self.config.servers * SERVERS_KEEPALIVES + self.config.nodes * NODES_KEEPALIVES;
-        while kind == NoteKind::Heartbeat && core.keepalives_paid < now {
+        while kind == NoteKind::Lease && core.keepalives_paid < now {
             core.work(core.keepalives_paid, 0);
             core.keepalives_paid =
                 core.keepalives_paid + Duration::from_secs(lanes as u64) / rate as u32;
@@ -81,7 +81,7 @@ impl World {
     }
 
     pub fn work_at_leader(&mut self, host: Host, message: &impl Serialize) -> Duration {
-        self.work_at(self.givers.leader(), (host, NoteKind::Heartbeat), message)
+        self.work_at(self.givers.leader(), (host, NoteKind::Lease), message)
     }
 
     /// What the leader has done since the last call: its traffic in all, and its busiest thread.

@@ -4,6 +4,7 @@
 //! has been told, and any majority has one that knows of every acknowledged write.
 
 mod outbox;
+mod pace;
 mod positions;
 mod tally;
 #[cfg(all(test, debug_assertions))]
@@ -13,7 +14,8 @@ use onecopy_protocol::guard::Guard;
 use onecopy_wire::Version;
 use onecopy_wire::map::ShardEntry;
 
-pub use self::outbox::Outbox;
+pub use self::outbox::{Batch, Outbox};
+pub use self::pace::NoteKind;
 pub use self::positions::Positions;
 pub use self::tally::{Tally, Witnessed};
 

@@ -1,57 +1,69 @@
-//! Gathers the notes of a server's lanes, so that a busy process sends one for each round trip.
-
-use std::time::Duration;
+//! All of a server's notes leave through here. Those of its lanes and its partners gather until the
+//! [pace](super::pace) lets them go.
 
 use onecopy_wire::Time;
 use onecopy_wire::notes::{MAX_NOTED, Note, Promise};
 
-/// A note waits no longer for the answer to the one before, which may be far away or never come.
-const LONGEST_HOLD: Duration = Duration::from_millis(5);
+use super::pace::{NoteKind, Pace};
 
-/// The next note of one process.
+/// One process's.
 #[derive(Default)]
 pub struct Outbox {
-    next: Option<Note>,
-    last: Option<Unanswered>,
+    /// One for each author, with one position for each shard.
+    waiting: Vec<Note>,
+    pace: Pace,
 }
 
-struct Unanswered {
-    asked: Time,
-    sent: Time,
-    answers: usize,
+/// Notes that leave together.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Batch {
+    /// None has over [`MAX_NOTED`] shards.
+    pub notes: Vec<Note>,
+    /// The coordinators that get them.
+    pub to: Vec<u32>,
 }
 
 impl Outbox {
-    /// Returns what had gathered, if `note` cannot join that.
-    pub fn add(&mut self, mut note: Note) -> Option<Note> {
-        let has_room = |it: &&mut Note| {
-            (it.author, it.epoch) == (note.author, note.epoch)
-                && it.shards.len() + note.shards.len() <= MAX_NOTED
-        };
-        let Some(next) = self.next.as_mut().filter(has_room) else {
-            return self.next.replace(note);
+    /// Takes a note that writes wait for.
+    pub fn add(&mut self, mut note: Note) {
+        let is_same = |it: &&mut Note| (it.author, it.epoch) == (note.author, note.epoch);
+        let Some(next) = self.waiting.iter_mut().find(is_same) else {
+            return self.waiting.push(note);
         };
         next.asked = next.asked.min(note.asked);
         next.shards.retain(|old| note.shards.iter().all(|new| new.shard != old.shard));
         next.shards.append(&mut note.shards);
-        None
     }
 
-    /// The note to send now, if any.
-    pub fn take_due(&mut self, now: Time) -> Option<Note> {
-        if self.last.as_ref().is_some_and(|last| now < last.sent + LONGEST_HOLD) {
-            return None;
+    /// Those that are to go to the `connected` coordinators now.
+    pub fn take_due(&mut self, now: Time, connected: impl Iterator<Item = u32>) -> Option<Batch> {
+        let to = self.pace.admit(now, NoteKind::Write, self.waiting.last()?, connected)?;
+        Some(Batch::of(std::mem::take(&mut self.waiting), to))
+    }
+
+    /// The same for a request for a lease. One that would have to wait is dropped, as the next is newer.
+    pub fn pass_lease(
+        &mut self,
+        note: Note,
+        connected: impl Iterator<Item = u32>,
+    ) -> Option<Batch> {
+        let to = self.pace.admit(note.asked, NoteKind::Lease, &note, connected)?;
+        Some(Batch::of(vec![note], to))
+    }
+
+    /// Call it as soon as an answer has come. It may let the next notes go.
+    pub fn note_answer(&mut self, now: Time, kind: NoteKind, promise: &Promise) {
+        self.pace.note_answer(now, kind, promise);
+    }
+}
+
+impl Batch {
+    fn of(mut notes: Vec<Note>, to: Vec<u32>) -> Self {
+        while let Some(long) = notes.iter_mut().find(|it| it.shards.len() > MAX_NOTED) {
+            let shards = long.shards.split_off(MAX_NOTED);
+            let rest = Note { shards, ..*long };
+            notes.push(rest);
         }
-        let note = self.next.take()?;
-        self.last = Some(Unanswered { asked: note.asked, sent: now, answers: 0 });
-        Some(note)
-    }
-
-    /// A majority's answers to the last note let the next one go.
-    pub fn note_answer(&mut self, promise: &Promise) {
-        self.last.take_if(|last| {
-            last.answers += usize::from(last.asked == promise.asked);
-            last.answers > promise.giver.voters / 2
-        });
+        Self { notes, to }
     }
 }

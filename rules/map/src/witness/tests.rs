@@ -136,16 +136,99 @@ fn answers_that_take_a_lease_to_arrive_make_no_witness() {
     });
 }
 
+/// A server and three coordinators whose best round trip is 1 ms. Its times are in milliseconds.
+struct Paced(Set, Outbox);
+
+fn ms(time: u64) -> u64 {
+    time * 1_000_000
+}
+
+impl Paced {
+    fn new() -> Self {
+        let mut paced = Self(Set::in_terms([1; 3]), Outbox::default());
+        paced.lease(100, &[1, 1, 1]);
+        paced
+    }
+
+    /// Who is asked. The first few answer, after these round `trips`.
+    fn lease(&mut self, now: u64, trips: &[u64]) -> Vec<u32> {
+        let Some(Batch { notes, mut to }) = self.1.pass_lease(note(1, 0, ms(now)), 0..3) else {
+            return Vec::new();
+        };
+        for (id, trip) in (0..).zip(trips).filter(|(id, _)| to.contains(id)) {
+            self.1.note_answer(
+                Time(ms(now + trip)),
+                NoteKind::Lease,
+                &self.0.answer(id, &notes[0]),
+            );
+        }
+        to.sort_unstable();
+        to
+    }
+
+    fn write(&mut self, now: u64) -> Option<Batch> {
+        self.1.add(note(1, now, ms(now)));
+        self.1.take_due(Time(ms(now)), 0..3)
+    }
+}
+
 #[test]
 fn notes_gather_behind_an_unanswered_one_and_keep_the_earliest_time() {
-    let (mut set, mut outbox) = (Set::in_terms([1; 3]), Outbox::default());
-    assert!(outbox.add(note(1, 7, 1)).is_none());
-    let first = outbox.take_due(Time(1)).expect("nothing holds the first");
-    assert!([note(1, 8, 3), note(1, 9, 2)].into_iter().all(|it| outbox.add(it).is_none()));
-    outbox.note_answer(&set.answer(0, &first));
-    assert!(outbox.take_due(Time(4)).is_none());
-    outbox.note_answer(&set.answer(2, &first));
-    assert_eq!(outbox.take_due(Time(5)).expect("a majority has answered"), note(1, 9, 2));
+    let Paced(mut set, mut outbox) = Paced::new();
+    let due = |outbox: &mut Outbox, now| Some(outbox.take_due(Time(now), 0..3)?.notes);
+    outbox.add(note(1, 7, 1));
+    let first = due(&mut outbox, 1).expect("nothing holds the first").remove(0);
+    [note(1, 8, 3), note(1, 9, 2)].into_iter().for_each(|it| outbox.add(it));
+    outbox.note_answer(Time(4), NoteKind::Write, &set.answer(0, &first));
+    assert!(due(&mut outbox, 4).is_none());
+    outbox.note_answer(Time(5), NoteKind::Write, &set.answer(2, &first));
+    assert_eq!(due(&mut outbox, 5).expect("a majority has answered"), [note(1, 9, 2)]);
     outbox.add(note(1, 10, 6));
-    assert!(outbox.take_due(Time(6)).is_none() && outbox.take_due(Time(6_000_000)).is_some());
+    assert!(due(&mut outbox, 6).is_none() && due(&mut outbox, ms(6)).is_some());
+}
+
+#[test]
+fn a_partners_notes_wait_with_the_servers_own_and_a_long_one_is_cut() {
+    let mut paced = Paced::new();
+    paced.write(200).expect("nothing holds the first");
+    let part = |id| ShardNote { shard: ShardId(id), term: Term(2), position: None };
+    paced.1.add(Note { shards: (0..1100).map(part).collect(), ..note(2, 0, 1) });
+    assert_eq!(paced.write(201), None);
+    let lengths = paced.write(205).unwrap().notes.into_iter().map(|it| it.shards.len());
+    assert_eq!(Vec::from_iter(lengths), [512, 1, 512, 76]);
+}
+
+#[test]
+fn behind_a_queue_one_note_of_each_kind_is_under_way() {
+    needs(Guard::QueueHoldsNotes, || {
+        let mut paced = Paced::new();
+        paced.lease(150, &[250, 250, 250]);
+        paced.lease(200, &[300, 300, 300]);
+        let asks = Vec::from_iter((5..=13).filter(|at| !paced.lease(at * 100, &[]).is_empty()));
+        let writes = Vec::from_iter((500..=1300).filter(|&at| paced.write(at).is_some()));
+        asks == [5, 9, 13] && writes == [500, 900, 1300]
+    });
+}
+
+#[test]
+fn a_way_that_has_grown_longer_holds_nothing_back() {
+    let mut paced = Paced::new();
+    paced.lease(200, &[1, 800, 800]);
+    paced.lease(1000, &[1, 810, 810]);
+    assert!((19..30).all(|at| paced.lease(at * 100, &[]) == [0, 1, 2]));
+    assert!((3000..3100).step_by(5).all(|at| paced.write(at).is_some()));
+}
+
+#[test]
+fn a_late_coordinator_gets_one_note_at_a_time_until_the_majority_needs_it() {
+    let mut paced = Paced::new();
+    paced.lease(150, &[1, 1, 250]);
+    paced.lease(200, &[1, 1, 300]);
+    assert_eq!([500, 600].map(|at| paced.lease(at, &[1, 1]).len()), [3, 2]);
+    assert_eq!([700, 705].map(|at| paced.write(at).unwrap().to.len()), [3, 2]);
+    // The second has died, and the third answers.
+    paced.lease(700, &[1]);
+    assert_eq!(paced.lease(1750, &[1]), [0, 1, 2]);
+    paced.1.note_answer(Time(ms(1950)), NoteKind::Lease, &paced.0.answer(2, &note(1, 0, ms(1750))));
+    assert!([2000, 2400].iter().all(|&at| paced.write(at).unwrap().to.contains(&2)));
 }

@@ -7,6 +7,7 @@ use onecopy_wire::{Member, ShardId};
 use crate::lane::host::Cx;
 use crate::repair::cursor::Cursor;
 use crate::repair::merge;
+use crate::replication::witness::Way;
 use crate::shard::Role;
 use crate::{Server, ServerIo, Shards};
 
@@ -50,7 +51,7 @@ impl Shards {
             PeerMessage::Seen(_) | PeerMessage::Ballast(_) => {}
             PeerMessage::Volumes(volumes) => cx.on_volumes(peer, volumes),
             PeerMessage::Note(note) => self.relay_note(cx, sender, note),
-            PeerMessage::Promise(promise) => self.on_promise(cx, &promise),
+            PeerMessage::Promise(promise) => self.on_promise(cx, &promise, Way::ByPartner),
             PeerMessage::ToMirror(shard, term, message) => {
                 if let ToMirror::SyncBegin { entry, .. } = message {
                     self.adopt(cx, entry);

@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use onecopy_map_rules::majority_lease::Promises;
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::timing::{HEARTBEAT, LEASE, after_drift};
-use onecopy_wire::notes::{MAX_NOTED, Promise, ShardNote};
+use onecopy_protocol::timing::{HEARTBEAT, LEASE, Stalls, after_drift};
+use onecopy_wire::notes::{Promise, ShardNote};
 use onecopy_wire::peer::{Beat, PassedLeases};
 use onecopy_wire::{Member, ShardId, Term, Time};
 
 use crate::lane::host::{Cx, Host};
 use crate::lane::shards::Shards;
+use crate::replication::witness::Way;
 use crate::shard::Shard;
 
 /// What the coordinators have promised this process for one shard, or for all of a lane's. It
@@ -27,11 +28,20 @@ pub(crate) struct MajorityLease {
     since: Time,
     /// The same for any one coordinator.
     latest: Time,
+    /// When a majority last answered this server itself, and how long that had taken.
+    answered: (Time, Duration),
 }
 
 impl MajorityLease {
     pub fn until(&self, host: &Host) -> Time {
         if self.since > host.clock_jumped { self.since + after_drift(LEASE) } else { Time::ZERO }
+    }
+
+    /// Whether the next renewal is overdue. Behind a queue a server asks less often, so the time that
+    /// the last one took counts twice.
+    pub fn is_unanswered(&self, stalls: &Stalls) -> bool {
+        let (at, trip) = self.answered;
+        stalls.waited(at) >= (HEARTBEAT + trip.min(LEASE)) * 2
     }
 
     /// Returns its new start, if the promise gives it one.
@@ -44,12 +54,12 @@ impl MajorityLease {
 
 impl Shards {
     /// They repeat the last positions, and are answered at once with as much as has been flushed. So
-    /// a write commits even if its own note waits for longer than a lease.
+    /// a write commits even if its own note is lost, or waits for longer than a lease.
     pub(crate) fn routine_notes(&self) -> impl Iterator<Item = ShardNote> {
         self.by_id.values().map(|it| ShardNote {
             shard: it.entry.shard,
             term: it.entry.term,
-            position: it.notes.last_position(),
+            position: it.notes.sent,
         })
     }
 
@@ -65,7 +75,9 @@ impl Shards {
         if !cx.may_give_positions() {
             notes.iter_mut().for_each(|it| it.position = None);
         }
-        notes.chunks(MAX_NOTED).for_each(|shards| cx.net.ask_lease(cx.note_of(shards)));
+        if !notes.is_empty() {
+            cx.net.ask_lease(cx.note_of(notes));
+        }
     }
 
     /// What is left of the lease for each shard that the sender of `beat` leads. Coordinators of
@@ -113,7 +125,12 @@ impl Shards {
     }
 
     /// Counts a promise that `covers` these of the lane's shards.
-    pub(super) fn count_lease(&mut self, cx: &mut Cx<'_>, promise: &Promise, covers: &[ShardId]) {
+    pub(super) fn count_lease(
+        &mut self,
+        cx: &mut Cx<'_>,
+        (promise, way): (&Promise, Way),
+        covers: &[ShardId],
+    ) {
         let (is_whole, before) = (covers.len() == self.by_id.len(), self.lease.since);
         // A coordinator that left another shard out may make a majority with this one.
         if !is_whole || self.partly_promised > before {
@@ -122,7 +139,7 @@ impl Shards {
                 if (!is_whole || shard.majority_lease.latest > before)
                     && let Some(since) = shard.majority_lease.count(promise)
                 {
-                    shard.lease_from(cx, since);
+                    shard.lease_from(cx, since, way);
                 }
             }
         }
@@ -130,14 +147,17 @@ impl Shards {
             self.partly_promised = self.partly_promised.max(promise.asked);
         } else if let Some(since) = self.lease.count(promise) {
             self.lease.since = since;
-            self.all().for_each(|shard| shard.lease_from(cx, since));
+            self.all().for_each(|shard| shard.lease_from(cx, since, way));
         }
     }
 }
 
 impl Shard {
-    fn lease_from(&mut self, cx: &mut Cx<'_>, since: Time) {
+    fn lease_from(&mut self, cx: &mut Cx<'_>, since: Time, way: Way) {
         self.majority_lease.since = self.majority_lease.since.max(since);
+        if way == Way::Direct {
+            self.majority_lease.answered = (cx.now, cx.now - since);
+        }
         let until = self.majority_lease.until(cx.host);
         self.primary_mut().into_iter().for_each(|it| it.on_majority_lease(cx, until));
     }

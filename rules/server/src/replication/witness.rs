@@ -1,15 +1,16 @@
 //! Carries a lane's positions to the coordinators, and counts their answers.
 //!
-//! A note leaves as soon as a shard has stored more. A late one also goes by way of the shard's
-//! partner, which may still reach the coordinators, and passes their answers back as they are.
+//! A note leaves as soon as a shard has stored more. It is not repeated, as each request for a lease
+//! has every position. While those go unanswered, the shard's partner passes its notes on, and the
+//! answers back as they are.
 
 use std::time::Duration;
 
 use onecopy_map_rules::witness::{Tally, Witnessed, floor_of};
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::timing::{Stalls, TICK};
+use onecopy_protocol::timing::{HEARTBEAT, Stalls};
 use onecopy_wire::map::{Change, Proposal};
-use onecopy_wire::notes::{MAX_NOTED, Note, Promise, ShardNote, ShardPromise};
+use onecopy_wire::notes::{Note, Promise, ShardNote, ShardPromise};
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::{Member, Time, Version};
 
@@ -18,10 +19,12 @@ use crate::lane::shards::Shards;
 use crate::shard::{PROPOSAL_GAP, Shard};
 use crate::{Server, ServerIo};
 
-/// After this long with no answer, notes go by way of the partner too.
-const RELAY_AFTER: Duration = Duration::from_millis(200);
-/// For how long they then do.
-const RELAY_SPAN: Duration = Duration::from_secs(2);
+/// How an answer has come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Way {
+    Direct,
+    ByPartner,
+}
 
 /// One shard's notes in one term.
 #[derive(Default)]
@@ -31,25 +34,20 @@ pub(crate) struct Notes {
     highest: Option<Version>,
     /// The same for any one coordinator.
     highest_heard: Version,
-    /// The last position that was sent, and when.
-    sent: Option<(Version, Time)>,
+    /// The last position that was sent.
+    pub(super) sent: Option<Version>,
+    /// The last that went by way of the partner, and when.
+    relayed: Option<(Version, Time)>,
     /// Since when a position has waited, with none witnessed.
     owed_since: Option<Time>,
-    relayed_until: Time,
     floor_proposed: Option<Time>,
-}
-
-impl Notes {
-    pub fn last_position(&self) -> Option<Version> {
-        self.sent.map(|(position, _)| position)
-    }
 }
 
 impl Server {
     /// A coordinator has answered a note. Every lane with one of its shards needs it.
     pub fn on_promise(&mut self, io: &mut ServerIo<'_>, promise: &Promise) {
         self.handle(io, |shards, cx| match promise.shards.first() {
-            _ if promise.author == cx.host.me => shards.on_promise(cx, promise),
+            _ if promise.author == cx.host.me => shards.on_promise(cx, promise, Way::Direct),
             Some(&ShardPromise { taken: ShardNote { shard, .. }, .. })
                 if shards
                     .by_id
@@ -70,9 +68,9 @@ impl Cx<'_> {
         self.net.has_stored(self.host.epoch) || !Guard::NoteFollowsStoredEpoch.holds()
     }
 
-    pub fn note_of(&self, shards: &[ShardNote]) -> Note {
+    pub fn note_of(&self, shards: Vec<ShardNote>) -> Note {
         let (author, epoch) = (self.host.me, self.host.epoch);
-        Note { author, epoch, asked: self.now, shards: shards.to_vec() }
+        Note { author, epoch, asked: self.now, shards }
     }
 }
 
@@ -89,7 +87,9 @@ impl Shards {
                 shard.propose_floor(cx);
             }
         }
-        due.chunks(MAX_NOTED).for_each(|shards| cx.net.gather_note(cx.note_of(shards)));
+        if !due.is_empty() {
+            cx.net.gather_note(cx.note_of(due));
+        }
     }
 
     /// Passes on a note of the partner's own.
@@ -102,7 +102,7 @@ impl Shards {
         }
     }
 
-    pub(crate) fn on_promise(&mut self, cx: &mut Cx<'_>, promise: &Promise) {
+    pub(crate) fn on_promise(&mut self, cx: &mut Cx<'_>, promise: &Promise, way: Way) {
         if promise.author != cx.host.me || promise.asked <= cx.host.clock_jumped {
             return;
         }
@@ -117,7 +117,7 @@ impl Shards {
             }
         }
         // A primary that was set back must stop before the lease lets it answer.
-        self.count_lease(cx, promise, &covered);
+        self.count_lease(cx, (promise, way), &covered);
     }
 }
 
@@ -136,20 +136,19 @@ impl Shard {
 
     fn take_due_note(&mut self, cx: &mut Cx<'_>) -> Option<ShardNote> {
         let position = self.primary()?.log.unwitnessed().filter(|_| cx.may_give_positions())?;
-        let notes = &mut self.notes;
-        if notes.sent.is_some_and(|(sent, at)| sent == position && cx.now - at < TICK) {
-            return None;
-        }
-        notes.sent = Some((position, cx.now));
-        if cx.host.stalls.waited(*notes.owed_since.get_or_insert(cx.now)) >= RELAY_AFTER {
-            notes.relayed_until = cx.now + RELAY_SPAN;
-        }
         let (shard, term) = (self.entry.shard, self.entry.term);
         let part = ShardNote { shard, term, position: Some(position) };
-        if cx.now < notes.relayed_until && Guard::PartnerRelaysNote.holds() {
-            cx.tell_partner(shard, self.partner(), &PeerMessage::Note(cx.note_of(&[part])));
+        self.notes.owed_since.get_or_insert(cx.now);
+        // The partner's requests for a lease do not have this position, so it is told as often.
+        let is_told = |(told, at)| told == position && cx.now - at < HEARTBEAT;
+        if self.majority_lease.is_unanswered(&cx.host.stalls)
+            && !self.notes.relayed.is_some_and(is_told)
+            && Guard::PartnerRelaysNote.holds()
+        {
+            self.notes.relayed = Some((position, cx.now));
+            cx.tell_partner(shard, self.partner(), &PeerMessage::Note(cx.note_of(vec![part])));
         }
-        Some(part)
+        (self.notes.sent.replace(position) != Some(position)).then_some(part)
     }
 
     /// Apart from the shard's other proposals, which it must not hold up.

@@ -139,19 +139,10 @@ impl<'a> Server<'a> {
         shard.note.position = shard.note.position.map(Version::next);
         shard.waiting.extend(shard.note.position.map(|it| (it, due)));
         let note = shard.note;
-        self.gather(vec![note]);
-    }
-
-    fn gather(&self, shards: Vec<ShardNote>) {
-        if !shards.is_empty() {
-            let note = Note { asked: now(), shards, ..self.heartbeat };
-            self.link.gather_note(&self.reader, note);
-        }
+        self.link.gather_note(Note { asked: now(), shards: vec![note], ..self.heartbeat });
     }
 
     fn tick(&mut self) {
-        let is_late = |it: &&Shard| it.waiting.front().is_some_and(|&(_, due)| now() - due >= TICK);
-        self.gather(self.led.values().filter(is_late).map(|it| it.note).collect());
         if now() - self.heartbeat.asked > HEARTBEAT - TICK / 2 {
             self.heartbeat.asked = now();
             let mut note = self.heartbeat.clone();

@@ -1,0 +1,117 @@
+//! When a server's next note may leave, and for which coordinators.
+//!
+//! Each server's notes cross each coordinator's link, so late answers must bring fewer notes and
+//! never more. Only a queue calls for that. A distant coordinator or a slow disk is helped by several
+//! notes under way, so the queue is judged by the answers to requests for a lease, which wait for no disk.
+//!
+//! No promise rests on the pace. See journal/bugs/1204-late-notes-multiplied.md.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::{HEARTBEAT, LEASE};
+use onecopy_wire::notes::{Note, Promise};
+use onecopy_wire::{Member, Time};
+
+/// With no queue, a note waits no longer for the answer to the one before.
+const SHORTEST_HOLD: Duration = Duration::from_millis(5);
+/// So a lease is still renewed in time behind a queue of 600 ms.
+const LONGEST_HOLD: Duration = Duration::from_millis(400);
+/// Two round trips that differ by less than this share show a longer way. A queue grows and shrinks.
+const STEADY: u32 = 32;
+
+/// Each travels on its own connections, and has its own note under way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum NoteKind {
+    /// It has all the server's shards, and is answered at once.
+    Lease,
+    /// It has the positions that writes wait for, and is answered after a flush.
+    Write,
+}
+
+#[derive(Default)]
+pub(super) struct Pace {
+    coordinators: BTreeMap<u32, Coordinator>,
+    voters: usize,
+    /// By kind.
+    last_sent: [Time; 2],
+}
+
+#[derive(Clone, Copy, Default)]
+struct Coordinator {
+    /// When the last request for a lease was made that it has answered.
+    leased: Time,
+    last_trip: Duration,
+    best_trip: Option<Duration>,
+    /// How long a note should wait for its answer to the one before.
+    hold: Duration,
+    /// By kind, the last note that it was sent, until it answers that.
+    owed: [Option<Owed>; 2],
+}
+
+#[derive(Clone, Copy)]
+struct Owed {
+    author: Member,
+    asked: Time,
+    sent: Time,
+}
+
+impl Pace {
+    /// Those of the `connected` coordinators that get `note` now, or `None` if it must wait.
+    pub fn admit(
+        &mut self,
+        now: Time,
+        kind: NoteKind,
+        note: &Note,
+        connected: impl Iterator<Item = u32>,
+    ) -> Option<Vec<u32>> {
+        let (at, majority) = (kind as usize, self.voters / 2 + 1);
+        let known = |id| (id, self.coordinators.get(&id).copied().unwrap_or_default());
+        let mut all = Vec::from_iter(connected.map(known));
+        all.sort_by_key(|(_, it)| (Reverse(it.leased), it.hold));
+        let (quickest, rest) = all.split_at(majority.min(all.len()));
+        let hold = quickest.iter().map(|(_, it)| it.hold).fold(SHORTEST_HOLD, Duration::max);
+        let is_answered = all.iter().filter(|(_, it)| it.owed[at].is_none()).count() >= majority;
+        if !is_answered && now < self.last_sent[at] + hold {
+            return None;
+        }
+        // The majority's answers do not pace a slower one, and that is often the leader.
+        let is_spared = |it: &Coordinator| {
+            it.hold > HEARTBEAT && it.owed[at].is_some_and(|owed| now < owed.sent + LEASE)
+        };
+        let chosen = quickest.iter().chain(rest.iter().filter(|(_, it)| !is_spared(it)));
+        let chosen = Vec::from_iter(chosen.map(|&(id, _)| id));
+        assert!(chosen.len() >= majority.min(all.len()), "a note goes to a majority, or to all");
+        self.last_sent[at] = now;
+        let owed = Owed { author: note.author, asked: note.asked, sent: now };
+        for &id in &chosen {
+            self.coordinators.entry(id).or_default().owed[at] = Some(owed);
+        }
+        Some(chosen)
+    }
+
+    pub fn note_answer(&mut self, now: Time, kind: NoteKind, promise: &Promise) {
+        self.voters = promise.giver.voters;
+        let giver = self.coordinators.entry(promise.giver.id).or_default();
+        let is_last = |it: &mut Owed| (it.author, it.asked) == (promise.author, promise.asked);
+        giver.owed[kind as usize].take_if(is_last);
+        if kind == NoteKind::Lease && promise.asked > giver.leased {
+            giver.leased = promise.asked;
+            giver.note_trip(now - promise.asked);
+        }
+    }
+}
+
+impl Coordinator {
+    fn note_trip(&mut self, trip: Duration) {
+        let best = *self.best_trip.insert(self.best_trip.map_or(trip, |it| it.min(trip)));
+        let last = std::mem::replace(&mut self.last_trip, trip);
+        let is_steady = last.abs_diff(trip) < trip / STEADY || !Guard::QueueHoldsNotes.holds();
+        // A queue delays every answer, and a lost packet only one.
+        let queue = if is_steady { Duration::ZERO } else { last.min(trip).saturating_sub(best) };
+        // Twice that, so that the answer as a rule comes first.
+        self.hold = LONGEST_HOLD.min(queue * 2);
+    }
+}
