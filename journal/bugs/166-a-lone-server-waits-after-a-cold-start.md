@@ -49,12 +49,30 @@ That includes a planned stop of the whole cluster in which that server stopped b
 
 **Its log.** That server's reminders said that no majority of the coordinators answers, since only the leader turns it away. They now give the leader's reason, which the same test checks.
 
+## A partner on an empty directory
+
+**How it showed.** The backup had a pair in sync, and the server that had gone on alone returned on an empty directory. Its heartbeat vouched for the map, and its partner served old blocks.
+
+**A wrong guess.** I had this down as beyond any rule: every disk holds what it would after a power cut that cost a healthy pair one disk, "which must heal by itself". Only that last wish made it so.
+
+**Fix.** A cold start awaits both servers of each pair too, and its newcomer. An awaited server on an empty directory gets no map, so it vouches for nothing, and `status` names the `declare-lost` that ends the wait.
+
+| option | verdict |
+|---|---|
+| Await only the two of a pair, as a trial of 5 lines did | It closed the staged form. A newcomer that had led unknown to the pair could still vouch from an empty directory. |
+| Put a pair in doubt while either is awaited | Needless: the awaited one gets no lease, and its partner may not drop it. |
+| Delete `DroppedPartnerKnewEpoch`, which the simulator no longer missed | A cluster in version 5 has no list, and a leader of 0.5.0 lists no pair, so the loss would be back in each. Its scenario now runs with the wait and without. |
+| Delete the nominees | The same, and they cover a newcomer that the backup has as a former holder, which is not awaited. Their scenarios run with the wait off. |
+
+**Tests.** `nor_does_a_partner_on_an_empty_directory_vouch_for_a_backup`, which was expected to fail, and `a_power_cut_that_costs_a_disk_holds_only_its_shards…`.
+The simulator now turns an awaited blank directory away too: `nor_does_one_whose_partner_wrote_on_and_is_back_on_an_empty_disk` fails without the wait.
+
+**Cost.** A power cut that costs a disk needs one command. So does a new server that has never run, if the coordinators all restart while shards move to it. Every server gets its first lease one commit later.
+
 ## Left
 
 All of these need coordinators that were started directly on a backup, without their hosts' notes.
 
-- The backup shows a pair in sync, and the server that went on alone returns on an empty directory. Its heartbeat vouches for the map, and its partner serves old blocks.
-  `nor_does_a_partner_on_an_empty_directory_vouch_for_a_backup` is expected to fail. Every disk then holds what it would after a power cut that cost a healthy pair one disk, which must heal by itself. So no rule can serve in one and wait in the other.
-- The same holds for a disk that goes back with the coordinators.
+- The server that went on alone returns on a disk that went back with the coordinators. Every disk then holds what it would after a power cut at the time of the backup, so no rule can serve in one and wait in the other.
 - An heir that the backup does not name for the shard is not awaited until it refuses, if all that the backup names have run with no memory of the later map, or are declared lost. No list can name a server that was added after the backup.
 - Nothing is awaited until version 6 is finalized, as 0.4.0 could not read the list.

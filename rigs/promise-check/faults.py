@@ -320,17 +320,23 @@ def blackout(stage: Stage) -> None:
 
 @episode(3, "P1 P2 S1 S4 V8")
 def blackout_and_lost_disks(stage: Stage) -> None:
-    """One server fails first, and soon all else. It and one coordinator then start on old or empty disks."""
+    """One server fails first, and soon all else. It and one coordinator then start on old or empty disks.
+    An empty one needs the operator's word, as it cannot show that the coordinators are no backup."""
     cluster, first = stage.cluster, stage.server()
     with ExitStack() as stack:
         stack.enter_context(cluster.killed(first))
         time.sleep(stage.one_of(0, 0, 0.01, 0.1, 1.5))
         stack.enter_context(cluster.killed(*cluster.servers, *cluster.coordinators))
         stage.swap_disk(first)
+        is_empty = not (cluster.data / first / "map.seen").exists()
         stage.swap_disk(stage.one_of(*cluster.coordinators))
         for name in stage.random.sample(everyone := cluster.servers + cluster.coordinators, len(everyone)):
             cluster.start(name)
             time.sleep(stage.random.choice([0, 0, 0, 0.5]))
+    if is_empty:
+        command = f"declare-lost {first[1:]}"
+        cluster.until(f"asking for {command}", lambda status: f"`onecopy {command}`" in str(status.get("warnings")))
+        cluster.until("rid of it", lambda _: cluster.run(*command.split(), "--yes")[0] == 0)
 
 
 @episode(3, "P1 P2 S4", "P6")

@@ -164,7 +164,10 @@ fn a_copys_directory_is_refused_whichever_of_its_files_are_deleted() {
     let dir = cluster.data_dir(server(0)).to_owned();
     for name in ["map.seen", "identity.toml"] {
         fs::remove_file(dir.join(name)).unwrap();
-        cluster.start_all().unwrap();
+        COORDINATORS.into_iter().for_each(|role| cluster.restart(role).unwrap());
+        // Until then a directory with no record of the map is not even shown one.
+        crate::vouch_from_spare_disk(&mut cluster);
+        [0, 1].into_iter().for_each(|id| cluster.restart(server(id)).unwrap());
         expect_exit(&mut cluster, server(0), "may be from a copy");
         kill_all(&mut cluster);
         let live = cluster.data_dir(COORDINATORS[0]);

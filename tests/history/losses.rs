@@ -91,6 +91,12 @@ fn a_mirror_that_came_back_empty_is_not_called_whole() {
     for role in cluster.processes().into_iter().filter(|&role| role != server(1)) {
         cluster.restart(role).unwrap();
     }
+    crate::expect_warning(&cluster, "server-awaited", "servers 0, 1");
+    let report = cluster.onecopy("declare-lost 1 --dry-run").json();
+    assert_eq!(report["unproven"].as_array().unwrap().len(), 16, "{report}");
+
+    crate::vouch_from_spare_disk(&mut cluster);
+    cluster.restart(server(0)).unwrap();
     await_state(&cluster, 0, ServerState::Waiting);
     let report = cluster.onecopy("declare-lost 1 --dry-run").json();
     assert_eq!(report["at_risk"].as_array().unwrap().len(), 16, "{report}");

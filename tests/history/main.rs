@@ -32,7 +32,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::process::Command;
 
-use common::{TestCluster, assert_holds, eventually, fill};
+use common::{TestCluster, assert_holds, eventually, fill, server};
 use onecopy_client::{Client, Options, Placement};
 use onecopy_inspect::status;
 use onecopy_launch::{LocalCluster, Role};
@@ -104,6 +104,14 @@ fn expect_warning(cluster: &LocalCluster, code: &str, words: &str) {
 fn give_up_awaited(cluster: &TestCluster, id: u32) {
     expect_warning(cluster, "server-awaited", &format!("server {id}"));
     cluster.onecopy(&format!("declare-lost {id} --yes")).ok();
+}
+
+/// Ends a cold start's wait for server 0 of two, by a short run on its spare directory.
+fn vouch_from_spare_disk(cluster: &mut LocalCluster) {
+    swap_disk(cluster, server(0));
+    cluster.restart(server(0)).unwrap();
+    expect_warning(cluster, "server-awaited", "`onecopy declare-lost 1`");
+    swap_disk(cluster, server(0));
 }
 
 /// Starts whatever stops, as a service manager does, until all is well.

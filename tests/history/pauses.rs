@@ -194,11 +194,14 @@ fn a_restarted_server_waits_for_the_partner_that_it_had_proposed() {
 fn it_waits_for_that_partner_though_the_coordinators_no_longer_do() {
     let mut cluster = stopped_after_proposing_server_0();
     COORDINATORS.into_iter().for_each(|role| cluster.restart(role).unwrap());
-    crate::expect_warning(&cluster, "server-awaited", "server 0");
+    // So is server 1, if any shard's resync had ended.
+    let is_awaited = |cluster: &TestCluster| {
+        let leader = status(cluster.file()).coordinators.into_iter().find(|it| it.leader);
+        leader.map(|it| it.awaited.0.contains(&onecopy_wire::ServerId(0)))
+    };
+    eventually("server 0 is awaited", || is_awaited(&cluster) == Some(true));
     cluster.restart(server(0)).unwrap();
-    eventually("nobody is awaited", || {
-        status(cluster.file()).coordinators.iter().any(|it| it.leader && it.awaited.0.is_empty())
-    });
+    eventually("it is no longer", || is_awaited(&cluster) == Some(false));
     cluster.kill(server(0));
 
     cluster.restart(server(1)).unwrap();

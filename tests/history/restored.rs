@@ -334,9 +334,7 @@ fn an_heir_on_an_empty_directory_does_not_end_the_wait_for_its_disk() {
     expect(&cluster, "v", 2);
 }
 
-/// A known issue: all that is left is what a power cut leaves that costs a pair one disk.
 #[test]
-#[should_panic(expected = "an old block is served")]
 fn nor_does_a_partner_on_an_empty_directory_vouch_for_a_backup() {
     let mut cluster = filled(TestCluster::start(2));
     cluster.freeze_together(COORDINATORS).unwrap();
@@ -351,4 +349,27 @@ fn nor_does_a_partner_on_an_empty_directory_vouch_for_a_backup() {
     cluster.start_all().unwrap();
     let read = cluster.client(0).volume("v").unwrap().read(0).ok();
     assert!(read.is_none_or(|page| page[..] == pattern(0, 2)), "an old block is served");
+    expect_warning(&cluster, "server-awaited", "`onecopy declare-lost 1`");
+}
+
+/// No process can tell this from the last test.
+#[test]
+fn a_power_cut_that_costs_a_disk_holds_only_its_shards_until_the_command_that_status_names() {
+    let mut cluster = filled(TestCluster::start(3));
+    let map = Control::new(cluster.file()).map().unwrap();
+    kill_all(&mut cluster);
+    swap_disk(&mut cluster, server(1));
+    cluster.start_all().unwrap();
+    let volume = cluster.client(0).volume("v").unwrap();
+    let (its, others): (Vec<_>, Vec<_>) = BLOCKS.partition(|&block| {
+        map.locate(onecopy_wire::BlockAddr::new(volume.id(), block)).involves(ServerId(1))
+    });
+    assert!(!others.is_empty());
+    others.iter().for_each(|&it| assert!(volume.read(it).unwrap()[..] == pattern(it, 1)));
+    volume.with_timeout(onecopy_protocol::timing::LEASE * 3).read(its[0]).unwrap_err();
+
+    expect_warning(&cluster, "server-awaited", "`onecopy declare-lost 1`");
+    cluster.onecopy("declare-lost 1 --yes").ok();
+    cluster.settle();
+    expect(&cluster, "v", 1);
 }

@@ -202,6 +202,9 @@ impl Sim {
                 self.apply(Fault::AmpleReserve(server))?;
                 self.world.machine_mut(host).lies = Lies::default();
                 self.servers[server].disk.unreliability = Unreliability::default();
+                if self.awaits_lost_disk(server) {
+                    self.apply(Fault::DeclareLost(server))?;
+                }
             }
             let ends = [
                 Fault::Thaw(host),
@@ -342,7 +345,10 @@ impl Sim {
                 self.ruined.extend(world.coordinators.set_back());
                 self.stop(Host::Coordinators, false);
             }
-            Fault::EmptyDisk(at) => self.swap_disk(at, Image::default()),
+            Fault::EmptyDisk(at) => {
+                self.swap_disk(at, Image::default());
+                self.servers[at].is_blank = true;
+            }
             Fault::CloneDisk(at, has_same_address) => self.clone_disk(at, has_same_address)?,
             Fault::CloneNode(original, copy) => self.clone_node(original, copy)?,
             Fault::DeclareLost(at) => self.declare_lost(at, false)?,
@@ -368,6 +374,11 @@ impl Sim {
         Ok(())
     }
 
+    /// Whether the server gets no map until an operator declares it lost.
+    fn awaits_lost_disk(&self, server: usize) -> bool {
+        self.servers[server].is_blank && self.world.coordinators.holds_others_up(server)
+    }
+
     fn start(&mut self, host: Host) -> Verdict {
         if matches!(host, Host::Server(at) if self.servers[at].is_leaving || self.servers[at].is_fileless)
         {
@@ -376,7 +387,8 @@ impl Sim {
         if self.world.machine(host).running {
             return Ok(());
         }
-        if host != Host::Coordinators && !self.world.reaches_map(host) {
+        let is_turned_away = matches!(host, Host::Server(at) if self.awaits_lost_disk(at));
+        if host != Host::Coordinators && !self.world.reaches_map(host) || is_turned_away {
             self.inject_after(ms(100), Fault::Start(host));
             return Ok(());
         }

@@ -1,8 +1,8 @@
 //! The servers that may have led in a later map, which the coordinators have lost.
 //!
-//! An operator can give a shard's only in-sync server up, unknown to it. Under a backup from before
-//! that, it would serve old blocks, and only its heir could tell. A backup starts as coordinators do
-//! after a power cut, so every such start waits for the word of each possible heir.
+//! A server can lose a shard unknown to it: to its partner, or by an operator's order. Under a backup
+//! from before that, it would serve old blocks, and only its heir could tell. A backup starts as
+//! coordinators do after a power cut, so every such start waits for the word of each possible heir.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +15,7 @@ use super::{MapEdit, MapState};
 /// Why a server is awaited. It is stored by position, so new kinds go last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Doubt {
-    /// It could be a lone primary's heir, and has not run since the coordinators all restarted.
+    /// It could have gone on with a shard, and has not run since the coordinators all restarted.
     Unheard,
     /// It has seen a later map, in which any shard may have moved to it.
     Ahead,
@@ -29,7 +29,8 @@ impl MapState {
         &self.awaited.0
     }
 
-    /// Whether the shard's in-sync servers may have old blocks, and so must get no lease.
+    /// Whether the shard's in-sync servers may have old blocks, and so must get no lease. One of a
+    /// pair needs none of this while it waits for the other, and is in doubt if it drops that.
     pub fn is_in_doubt(&self, entry: &ShardEntry) -> bool {
         self.awaited().iter().any(|(&id, why)| match why {
             Doubt::Unheard => may_be_heir(entry, id),
@@ -57,10 +58,13 @@ impl MapState {
     /// What coordinators that may be a backup must commit, before they give any lease. One that the
     /// map calls lost counts too, as it may have returned since.
     pub fn edits_for_cold_start(&self) -> Vec<MapEdit> {
-        let is_alone = |it: &&ShardEntry| it.primary.is_some() && it.mirror.is_none();
-        let lone = Vec::from_iter(self.map.shards.iter().filter(is_alone));
+        let may_have_led = |entry: &ShardEntry, id| match entry.mirror {
+            Some(_) => entry.involves(id),
+            None => entry.primary.is_some() && may_be_heir(entry, id),
+        };
         let others = self.map.servers.by_id.keys().filter(|&&id| !self.holds_others_up(id));
-        let heirs = others.filter(|&&id| lone.iter().any(|entry| may_be_heir(entry, id)));
+        let heirs =
+            others.filter(|&&id| self.map.shards.iter().any(|entry| may_have_led(entry, id)));
         heirs.map(|&id| MapEdit::Awaited(id, Some(Doubt::Unheard))).collect()
     }
 

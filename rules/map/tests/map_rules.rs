@@ -288,10 +288,22 @@ fn an_order_is_stale_only_if_its_own_volume_may_have_changed() {
 }
 
 #[test]
+fn a_cold_start_awaits_both_of_a_pair_and_only_their_own_shards_wait() {
+    let (mut state, a, b) = cluster();
+    let changed = (0..3).map(|id| (ServerId(id), Default::default())).collect();
+    state.edit(onecopy_map_rules::MapEdit::Servers { revision: 1, changed });
+    assert_eq!(state.edits_for_cold_start(), []);
+    swap(&mut state, a, Some(b)).unwrap();
+    state.edits_for_cold_start().into_iter().for_each(|edit| state.edit(edit));
+    assert!(state.holds_others_up(a.server) && state.holds_others_up(b.server));
+    assert_eq!(state.awaited().len(), 2);
+    assert!(!state.is_in_doubt(&ShardEntry::unformed(ShardId(0), [ServerId(8), ServerId(9)])));
+}
+
+#[test]
 fn a_server_that_has_seen_a_later_map_stops_even_shards_that_it_never_had() {
     let (mut state, a, b) = cluster();
     swap(&mut state, a, Some(b)).unwrap();
-    assert_eq!(state.edits_for_cold_start(), []);
     let other = ShardEntry::unformed(ShardId(0), [ServerId(8), ServerId(9)]);
     state.edit(state.edit_for_refusal(b.server, 1).unwrap());
     assert!(state.is_in_doubt(&other));

@@ -98,7 +98,7 @@ pub enum Guard {
     NomineeIsDurable,
     /// While a primary awaits a nominee, its mirror does not take over.
     DoubtReachesMirror,
-    /// 14: once the coordinators have all restarted, a lone primary waits for its possible heirs.
+    /// 14: once the coordinators have all restarted, a shard waits for each server that may have led it.
     ColdStartAwaitsHeirs,
     /// 14: a server is fenced before the last look at whether it runs, and until it is given up.
     LostServerIsFenced,

@@ -164,15 +164,19 @@ fn not_serving(Status { shards, .. }: &Status) -> Option<Warning> {
 
 fn awaited(status: &Status) -> Option<Warning> {
     let leader = status.coordinators.iter().find(|it| it.leader)?;
+    let id = match leader.awaited.0[..] {
+        [only] => only.to_string(),
+        _ => "K".into(),
+    };
     Some(Warning {
         code: "server-awaited",
         cause: format!(
             "{}: may have newer blocks than the coordinators know of, if those restarted from a \
-             backup, so shards wait for it",
+             backup, so its shards wait for it, or for `onecopy declare-lost {id}`",
             name_some("server", &leader.awaited.0)?
         ),
-        remedy: "start it on its own disk; if that is gone, and the coordinators are on their \
-                 latest disks, run `onecopy declare-lost` for it",
+        remedy: "start it on its own disk; run that command only if the disk is gone, and the \
+                 coordinators are on their latest disks",
     })
 }
 

@@ -153,6 +153,10 @@ impl Coordinators {
         self.state.is_in_doubt(&self.map().shards[shard.0 as usize])
     }
 
+    pub fn holds_others_up(&self, server: usize) -> bool {
+        self.state.holds_others_up(ServerId(server as u32))
+    }
+
     pub fn epoch(&self) -> Epoch {
         self.epoch
     }

@@ -32,6 +32,8 @@ pub struct ServerHost {
     pub disk: SimDisk,
     /// The runs that have used this very disk.
     pub disk_users: Vec<Incarnation>,
+    /// Its directory has never had a map, so it could not tell coordinators from a backup.
+    pub is_blank: bool,
     /// An older state of the disk, to put back later.
     pub backup: Image,
     pub is_leaving: bool,
@@ -65,6 +67,7 @@ impl ServerHost {
             next_lanes: None,
             disk: SimDisk::default(),
             disk_users: Vec::new(),
+            is_blank: true,
             backup: Image::default(),
             is_leaving: false,
             is_fileless: false,
@@ -120,6 +123,7 @@ impl ServerHost {
             (Some(count), _) | (None, count @ 1) => count,
             (None, most) => 1 + world.dice.below(most),
         };
+        self.is_blank = false;
         // No stop here leaves the note that the store was closed.
         let image = &mut self.disk.durable;
         image.needs_rereading |= !image.cells().is_empty() && Guard::OldDiskIsReread.holds();

@@ -24,9 +24,13 @@ fn alone() -> Verdict<Sim> {
     alone_in(config())
 }
 
-/// As before version 6, where the wait for heirs does not hide what the nominees do.
 fn alone_in(config: Config) -> Verdict<Sim> {
-    lose_mirror(Config { awaits_heirs: false, ..config })
+    lose_mirror(unawaited(config))
+}
+
+/// As before version 6, where the coordinators' wait does not hide what the servers do themselves.
+fn unawaited(config: Config) -> Config {
+    Config { awaits_heirs: false, ..config }
 }
 
 fn lose_mirror(config: Config) -> Verdict<Sim> {
@@ -237,7 +241,9 @@ fn no_server_goes_on_alone_under_coordinators_from_a_backup() {
         expect_it_to_wait(&mut sim, writer, stale)
     };
     for seed in 0..8 {
-        needs(Guard::DroppedPartnerKnewEpoch, Fresh, || scenario(Config { seed, ..config() }));
+        scenario(Config { seed, ..config() }).unwrap();
+        let config = || unawaited(Config { seed, ..config() });
+        needs(Guard::DroppedPartnerKnewEpoch, Fresh, || scenario(config()));
     }
 }
 
@@ -279,7 +285,7 @@ fn a_server_that_dies_as_the_coordinators_restart_is_awaited_until_it_is_back_or
 
 #[test]
 fn so_is_a_newcomer_that_has_been_proposed() -> Verdict {
-    let mut sim = Sim::healthy(config_with_spare())?;
+    let mut sim = Sim::healthy(unawaited(config_with_spare()))?;
     sim.inject(&[Detour(S0, 50), Drain(1)])?;
     sim.run_to(|sim| sim.is_proposing(0))?;
     sim.inject(&[PowerCut(Host::Coordinators), Crash(S2)])?;
@@ -375,6 +381,36 @@ fn a_server_that_was_given_up_serves_nothing_under_a_backup_from_before_that() {
 }
 
 #[test]
+fn nor_does_one_whose_partner_wrote_on_and_is_back_on_an_empty_disk() {
+    needs(Guard::ColdStartAwaitsHeirs, Fresh, || {
+        let mut sim = Sim::healthy(config())?;
+        sim.excuse(&OUTAGE);
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.inject(&[BackUpMap, Isolate(S0), Isolate(N0)])?;
+        expect_it_to_wait_despite(&mut sim, S1, S0, &[EmptyDisk(1), Start(S1)])
+    });
+}
+
+#[test]
+fn a_pair_that_a_power_cut_has_cost_a_disk_heals_once_that_is_declared_lost() -> Verdict {
+    for_each_timing(8, |config| {
+        let lost = config.seed as usize % 2;
+        let mut sim = Sim::healthy(config)?;
+        sim.excuse(&OUTAGE);
+        let version = sim.write(0, BLOCK, Placement::Uncached)?;
+        let all = [Host::Coordinators, S0, S1];
+        sim.inject(&[&all.map(PowerCut)[..], &[EmptyDisk(lost)], &all.map(Start)].concat())?;
+        sim.run_for(ms(10_000))?;
+        assert_eq!(sim.in_sync(), [S0, S1]);
+        let began = sim.now();
+        sim.inject(&[DeclareLost(lost)])?;
+        assert_eq!(sim.read(0, BLOCK)?.0, version);
+        assert!(sim.now() - began < ms(5000));
+        sim.finish()
+    })
+}
+
+#[test]
 fn after_a_power_cut_a_lone_server_waits_until_its_partner_is_back_or_lost() -> Verdict {
     for end in [Start(S1), DeclareLost(1)] {
         let mut sim = lose_mirror(config())?;
@@ -437,7 +473,7 @@ fn so_is_a_newcomer_whose_move_is_called_off() -> Verdict {
         for faults in
             [&[Drain(3)][..], &[PowerCut(S0), PowerCut(S1), Drain(3), Start(S0), Start(S1)]]
         {
-            let mut sim = Sim::healthy(Config { servers: 4, ..config_with_spare() })?;
+            let mut sim = Sim::healthy(unawaited(Config { servers: 4, ..config_with_spare() }))?;
             sim.inject(&[Detour(S0, 50), Drain(1)])?;
             assert_eq!(sim.map().shards[0].newcomer, Some(ServerId(3)));
             expect_a_wait_that_ends(sim, newcomer, faults, end)?;
@@ -486,7 +522,7 @@ fn a_nominee_is_awaited_though_the_backup_calls_it_lost() -> Verdict {
 
 /// Server 2 replaces server 1, unknown to that and to server 0, which has lost its power.
 fn replaced_unawares() -> Verdict<Sim> {
-    let mut sim = Sim::healthy(config_with_spare())?;
+    let mut sim = Sim::healthy(unawaited(config_with_spare()))?;
     sim.excuse(&OUTAGE);
     sim.write(0, BLOCK, Placement::Uncached)?;
     sim.inject(&[Isolate(N0), Detour(S0, 50), Drain(1), BackUpMap])?;
@@ -526,7 +562,7 @@ fn a_primary_hears_its_nominee_though_the_move_has_been_turned_round() -> Verdic
 fn a_nominee_that_later_moves_push_out_of_the_entry_is_still_awaited() -> Verdict {
     for restart in [&[][..], &[PowerCut(S0), Start(S0)]] {
         let servers = 10;
-        let mut sim = Sim::healthy(Config { servers, ..config_with_spare() })?;
+        let mut sim = Sim::healthy(unawaited(Config { servers, ..config_with_spare() }))?;
         sim.excuse(&OUTAGE);
         sim.write(0, BLOCK, Placement::Uncached)?;
         sim.inject(&Vec::from_iter((2..servers).map(|id| PowerCut(Host::Server(id)))))?;
