@@ -53,12 +53,14 @@ impl Global {
         Ok(file.as_of(&Control::new(&file).map()?))
     }
 
-    /// The same, or else the file as it is. Says whether it is the former.
+    /// The same, or else the file with the revocations that servers show. Says whether it is the former.
     pub fn cluster_file_to_report_on(&self) -> Result<(ClusterFile, bool)> {
         let file = self.cluster_file_to_inspect()?;
         match Control::new(&file).with_timeout(ELECTION_WAIT).map() {
             Ok(map) => Ok((file.as_of(&map), true)),
-            Err(ControlError::Unavailable(_)) => Ok((file, false)),
+            Err(ControlError::Unavailable(_)) => {
+                Ok((onecopy_inspect::with_servers_revocations(&file), false))
+            }
             Err(error) => Err(error.into()),
         }
     }

@@ -63,4 +63,4 @@ It stops if most of the coordinators that it knows are replaced during the cut.
 `an_idle_node_that_holds_no_block_refuses_such_a_server` is expected to fail. Probing the servers would not help, since a thief can refuse as a true server does in an outage.
 Counting from the last majority would close it. But a true server can serve before its node hears the coordinators again, so every long outage or pause would end connections and empty caches. That was not built.
 
-**`status`** names a revoked server again while the coordinators are down. A server's status has its signed revocations, which count only then. The test is `the_tools_name_a_revoked_server_while_the_coordinators_are_down`.
+**`status` and `audit`** name a revoked server again while the coordinators are down. A server's status has its signed revocations, which count only then. The test is `the_tools_refuse_a_revoked_server`, as strict as it first was.

@@ -256,23 +256,13 @@ fn the_tools_refuse_a_revoked_server() {
     revoke_elsewhere(&cluster, serial_of(&cluster, Holder::Server(ServerId(2))));
     assert_server_2_is_refused(&cluster);
     (0..3).for_each(|id| cluster.kill(Role::Coordinator(id)));
+    assert_server_2_is_refused(&cluster);
     for command in ["status", "audit"] {
         assert!(cluster.onecopy(command).fails("unverified").contains("UNVERIFIED"));
     }
     (0..3).for_each(|id| cluster.restart(Role::Coordinator(id)).unwrap());
     (0..2).for_each(|id| cluster.kill(server(id)));
     assert_server_2_is_refused(&cluster);
-}
-
-#[test]
-fn the_tools_name_a_revoked_server_while_the_coordinators_are_down() {
-    let mut cluster = TestCluster::start(3);
-    revoke_elsewhere(&cluster, serial_of(&cluster, Holder::Server(ServerId(2))));
-    assert_server_2_is_refused(&cluster);
-    (0..3).for_each(|id| cluster.kill(Role::Coordinator(id)));
-    let status = cluster.onecopy("status --json").fails("unverified");
-    let status: serde_json::Value = serde_json::from_str(&status).unwrap();
-    assert!(status["servers"][2]["state"] == "mismatch", "status shows the revoked server");
 }
 
 #[test]

@@ -11,7 +11,7 @@ use onecopy_cluster::{ClusterFile, ServerEntry};
 use onecopy_net::NetError;
 use onecopy_wire::inspect::{Answer, Duty, Query, ServerStatus, ShardStatus};
 use onecopy_wire::map::{ClusterMap, ShardEntry};
-use onecopy_wire::{Member, NodeId, ServerId, ShardId};
+use onecopy_wire::{Member, NodeId, Serial, ServerId, ShardId};
 
 use crate::damage::is_sound;
 pub use crate::dialling::dial;
@@ -90,18 +90,20 @@ impl Census {
         Self { passes, ..Self::of(map, servers.collect()) }
     }
 
-    /// Refuses the servers that another shows to be revoked. It is for when no coordinator can tell.
-    pub fn without_revoked(mut self, own: &Credential) -> Self {
+    /// The credentials of servers that another shows to be revoked.
+    fn revoked(&self, own: &Credential) -> Vec<Serial> {
         for (id, pass) in &self.passes {
             let told = self.servers[id].iter().flat_map(|it| &it.revoked.0);
             told.for_each(|(serials, signed)| own.note_hearsay(pass, serials, signed));
         }
-        for (&id, pass) in &self.passes {
-            if let Err(error) = own.check(pass) {
-                self.servers.insert(id, Err(NetError::from(error).into()));
-            }
-        }
-        self
+        self.passes.values().filter(|it| own.check(it).is_err()).map(|it| it.serial).collect()
+    }
+
+    /// `file` with those revocations. It is for when no coordinator can tell.
+    pub fn with_revocations(&self, file: &ClusterFile) -> ClusterFile {
+        let mut told = file.clone();
+        told.revoked.extend(file.client_credential().iter().flat_map(|own| self.revoked(own)));
+        told
     }
 
     pub fn of(map: ClusterMap, servers: BTreeMap<ServerId, Result<ServerStatus, Silence>>) -> Self {

@@ -50,7 +50,7 @@ pub use self::locate::{CachedCopy, Holder, Location, Tier, locate};
 pub use self::lost_blocks::{LostBlocks, lost_blocks};
 pub use self::partner_disks::{PartnerDisks, partner_disks};
 pub use self::placement::Placement;
-pub use self::revocation::spread_revocation;
+pub use self::revocation::{spread_revocation, with_servers_revocations};
 pub use self::scanner::Unreachable;
 pub use self::server_report::{LaneReport, ServerReport, ServerState};
 pub use self::space::{VolumeUses, volume_uses};

@@ -7,13 +7,19 @@ use onecopy_cluster::{ClusterFile, Control, Role, ServerEntry};
 use onecopy_wire::Serial;
 use onecopy_wire::inspect::{Answer, Query};
 
-use crate::census::{Silence, dial};
+use crate::census::{Census, Silence, dial};
 use crate::parallel;
 
 const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
 /// Time for an election, a restart or a slow disk.
 const SPREAD_TIMEOUT: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(20);
+
+/// `file`, which also refuses each server that another shows to be revoked. It is for when no
+/// coordinator can tell.
+pub fn with_servers_revocations(file: &ClusterFile) -> ClusterFile {
+    Census::take(file, ANSWER_PATIENCE).with_revocations(file)
+}
 
 /// Returns the processes that may still accept the credential, and why. Those that are `shut_out`
 /// of the cluster are told too, but not waited for.

@@ -141,11 +141,11 @@ fn look(file: &ClusterFile) -> Status {
         let map = coordinators.iter().any(|it| it.leader).then(|| control.map().ok()).flatten();
         let mut census = census.join().expect("the census panicked");
         let Some(current) = map.as_ref().map(|map| file.as_of(map)) else {
-            census = catch_up(file, census, &[]);
-            if let Ok(own) = file.client_credential() {
-                census = census.without_revoked(&own);
+            let told = census.with_revocations(file);
+            if told.revoked != file.revoked {
+                census = Census::take(&told, ANSWER_TIMEOUT);
             }
-            return Status::of(file, census, coordinators, None);
+            return Status::of(&told, catch_up(&told, census, &[]), coordinators, None);
         };
         if (&current.servers, &current.revoked) != (&file.servers, &file.revoked) {
             census = Census::take(&current, ANSWER_TIMEOUT);
