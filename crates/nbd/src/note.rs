@@ -17,6 +17,9 @@ const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const HOST_NAME: &str = "/proc/sys/kernel/hostname";
 const KIND: &str = "attached";
 
+/// The nodes and the guests of a [`Note`].
+type Noted = (Vec<NodeId>, Vec<Pid>);
+
 /// A line with the host's boot id, one for each node that may have had the last attachment, and one
 /// for each guest.
 pub struct Note {
@@ -43,7 +46,7 @@ impl Note {
     }
 
     /// `None` if there is none since the host booted.
-    pub fn read(&self) -> Result<Option<(Vec<NodeId>, Vec<Pid>)>, Error> {
+    pub fn read(&self) -> Result<Option<Noted>, Error> {
         let text = match fs::read_to_string(self.files().next().as_ref().unwrap_or(&self.path)) {
             Ok(text) => text,
             Err(cause) => return self.unless_missing(cause).map(|()| None),
