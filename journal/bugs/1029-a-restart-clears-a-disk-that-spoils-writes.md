@@ -36,15 +36,19 @@ A record of calls at 77e02035 found that a write which then met a conflict kept 
 Once half are taken, a place is now kept for only half a second, and the longest took 0.1 s. The test is `places_are_freed_early_only_when_they_run_short`.
 The cost is that a node which is further away than that must then try again.
 
-## Left open
+## A disk's first fault, and the writes under way
 
-A disk that is not yet suspect is trusted. So are the writes that were already ordered when the mirror failed.
-loss/lone_disk_begins_to_spoil_writes.py stages both, and is expected to fail: an acknowledged block cannot be read. No read is wrong.
+**Found by** a test of the fixes above, which trusted a disk that was not yet suspect, and the writes that were already ordered when the mirror failed.
 
-| option | result |
-|---|---|
-| Every disk reads a lone write back | Built, and undone. It is meant for the first form. But with any server down, 512 queued writes of one block fell from 11,647 to 87 a second, and took up to 6.6 s in place of 0.13 s. That is one run each, with syncs of 30 ms. So one plain failure would break P6, to mend a case of two failures. |
-| A suspect primary reads back even while it has a mirror | Not built, as it has that cost too, and does not close the second form. A suspect mirror stores what it is sent, and inherits the writes that were under way. |
-| Read a write back between its order and its commit | Not built. It has replaced the block's older version by then, and a term has no way to undo a write, or to store it again once later ones are staged. |
+**Shown by** loss/lone_disk_begins_to_spoil_writes.py: an acknowledged block could not be read. With a lasting fault, 23 of 32 were lost.
 
-No option closes it fully. A disk may answer the read from its cache, or spoil the block a moment later, and only a second copy helps then. P2 promises to write without one.
+**Cause.** Whether to read a write back was decided by the disk's past, and only when the write was ordered.
+
+**Fix.** Every write that ends up on one disk is [read back inside a commit](../reading-writes-back.md) before it counts as stored. That replaces the trials and spare places above.
+
+**Tests.** The simulator's `only_copies` has a scenario that fails without each of `LoneWriteIsReadBack`, `WritesUnderWayAreReadBack`, `InheritedIsReadBack` and `SuspectDiskReadsBack`, and every run checks that no lost write commits alone.
+The store's are in `new_blocks`. On real processes, loss/lone_disk_spoils_every_write.py has a lasting fault with each way on.
+
+### Left open
+
+A device that answers the read from its cache is not caught.

@@ -118,7 +118,7 @@ pub(crate) fn note_undone_as_torn(
     for Undone { shard, versions, .. } in undone {
         let (torn, mut writes) = (store.torn(shard), store.uncommitted(shard));
         writes.retain(|it| it.replaced < it.version && versions.contains(&it.version));
-        // A write over a missing version lists all that was kept under it. Only the last can be the one before.
+        // A write may list several that were kept. Only the last can be the one before.
         writes.sort_by_key(|it| (it.version, Reverse(it.replaced)));
         writes.dedup_by_key(|it| it.version);
         writes.retain(|write| torn.iter().all(|it| it.version != write.version));

@@ -2,7 +2,7 @@
 //!
 //! A start rebuilds the list from the journal, so each change to it goes with an entry.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
@@ -118,9 +118,14 @@ impl Replaced {
         self.0.range(keys(shard, addr..=addr)).map(|(key, _)| key.2)
     }
 
-    /// The places that are kept until a version commits, each with that version.
+    /// The places that are kept until a version commits, each with that version. A missing
+    /// version stands for all that was kept under it.
     pub fn uncommitted(&self, shard: ShardId) -> impl Iterator<Item = (BlockAddr, Place, Version)> {
-        self.0.range(keys(shard, ALL)).filter_map(|(key, it)| Some((key.1, it.place, it.until?)))
+        let all = self.0.range(keys(shard, ALL));
+        let all = all.filter_map(|(key, it)| Some((key.1, it.place, it.until?)));
+        let missing = all.clone().filter(|it| it.1.is_missing());
+        let filled = BTreeSet::from_iter(missing.map(|(addr, _, until)| (addr, until)));
+        all.filter(move |it| it.1.is_missing() || !filled.contains(&(it.0, it.2)))
     }
 
     pub fn has_block(&self, shard: ShardId, addr: BlockAddr) -> bool {

@@ -11,6 +11,7 @@ use onecopy_wire::{ServerId, Time};
 
 use crate::check::{Promise, Verdict, ensure};
 use crate::dice::ms;
+use crate::model::image::Image;
 use crate::model::network::{End, Packet};
 use crate::model::server::ServerHost;
 use crate::timeline::{Host, Input};
@@ -141,6 +142,10 @@ impl Sim {
         if let Some(it) = &mut self.cloned {
             it.server.on_packet(&mut self.world, end, packet);
         }
+    }
+
+    pub(crate) fn clone_image(&self) -> Option<&Image> {
+        self.cloned.as_ref().map(|it| &it.server.disk.durable)
     }
 
     pub(crate) fn on_clone_input(&mut self, input: Input) {

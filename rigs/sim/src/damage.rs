@@ -8,6 +8,7 @@ use onecopy_wire::{BlockAddr, ServerId, ShardId, Version};
 use crate::Sim;
 use crate::check::Verdict;
 use crate::dice::Dice;
+use crate::model::disk::LOST;
 use crate::model::image::{Cell, Harm};
 use crate::stamp::Stamp;
 use crate::timeline::Host;
@@ -19,6 +20,8 @@ pub enum Wear {
     Rot(u8),
     /// The blocks that it holds can never be read again.
     BadSectors(u8),
+    /// Their slots hold other pages, as after lost writes that an earlier release did not read back.
+    WrongPages(u8),
     /// Reads end in an error, and the bytes stay good.
     FailReads(u8),
     /// The same for blocks alone. The store's bookkeeping reads well.
@@ -110,6 +113,7 @@ impl Sim {
             Wear::MisdirectWrites(percent) => lasting.misdirects_writes = chance(percent),
             Wear::Rot(percent) => self.harm_some(at, chance(percent), Harm::Rotted),
             Wear::BadSectors(percent) => self.harm_some(at, chance(percent), Harm::BadSector),
+            Wear::WrongPages(percent) => self.harm_some(at, chance(percent), LOST),
             Wear::Tear => self.tear(at, 1),
             Wear::TearAll => self.tear(at, usize::MAX),
             Wear::SpoilUnsealed => self.swap_disk(at, self.servers[at].disk.sealed_image()),
@@ -157,12 +161,15 @@ impl Sim {
         for _ in 0..std::mem::take(&mut self.servers[at].disk.strays) {
             self.overwrite_some_block(at);
         }
+        for (addr, version, landing) in std::mem::take(&mut self.servers[at].disk.left_spoiled) {
+            landing.iter().try_for_each(|it| self.check_lost_write(at, it))?;
+            self.note_harm(addr, version);
+        }
         for landing in std::mem::take(&mut self.servers[at].disk.landings) {
             let fate = self.servers[at].disk.unreliability.fate_of_write(&mut self.world.dice);
             if fate != Fate::Landed {
                 self.check_lost_write(at, &landing)?;
-                // Another page that ends in its own CRC, as half of all do.
-                self.harm(at, landing.addr, Harm::Replaced(Stamp::DIRTY));
+                self.harm(at, landing.addr, LOST);
             }
             if fate == Fate::Misdirected {
                 self.overwrite_some_block(at);

@@ -266,8 +266,12 @@ pub enum Guard {
     WorseDiskAccusesNobody,
     /// 20: a disk that fails its reads orders no write unless a mirror takes it too.
     FailingDiskNeedsMirror,
-    /// 20: a suspect disk with no mirror orders a write only once it has given those bytes back.
+    /// 20: a write that no mirror takes commits only once the disk has given it back.
     LoneWriteIsReadBack,
+    /// 20: so do the writes that are under way when a primary drops its mirror.
+    WritesUnderWayAreReadBack,
+    /// 20: a suspect disk reads every block back before that counts as flushed.
+    SuspectDiskReadsBack,
     /// 20: only good reads of the kind that failed end a disk's failing.
     ReadsClearOwnKind,
     /// 30: only one process of a server may propose, and a second one exits.
@@ -333,8 +337,8 @@ pub enum Guard {
     TornWriteUndone,
     /// 48: a disk reads the writes that only it has before it leads.
     UnmirroredIsRead,
-    /// 48: a mirror that takes over keeps the bytes of the writes that it had not seen commit.
-    InheritedIsKept,
+    /// 48: a server that takes over alone reads back the writes that it had not seen commit.
+    InheritedIsReadBack,
     /// 48: a torn write stays if the mirror that lacks it has been set back.
     UndoSparesAcknowledged,
     /// 48: a mirror that has only left out a spoiled commit has not been set back.

@@ -103,6 +103,7 @@ impl Server {
     /// The disk has flushed or sealed more.
     pub fn on_durable(&mut self, io: &mut ServerIo<'_>, synced: Synced) {
         self.handle(io, |shards, cx| {
+            shards.note_read_backs(cx);
             let waiting = cx.host.work.note_synced(cx.now, synced);
             cx.host.pacer.end_writes(cx.now, synced.durable);
             // Partners must stop sending writes before these eat the reserve.

@@ -3,11 +3,8 @@
 //! It gives leases and acknowledges writes until it learns that it leads, even while it proposes
 //! to. Its fence then counts from the last lease, so a proposal's unknown outcome is never a risk.
 
-mod inherited;
-
 use std::collections::VecDeque;
 
-pub(crate) use inherited::Inherited;
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::inspect::PAGE;
 use onecopy_wire::map::{Change, ShardEntry};
@@ -16,7 +13,7 @@ use onecopy_wire::receipts::Receipts;
 use onecopy_wire::{Content, ServerId, ShardId, Term, Time, Version, block::REGIONS};
 
 use crate::cache::WarmList;
-use crate::disk::{Loaded, Ticket};
+use crate::disk::{Given, Loaded, Ticket};
 use crate::health::Part;
 use crate::lane::host::Cx;
 use crate::repair::search::Wanted;
@@ -51,7 +48,9 @@ pub(crate) struct Mirror {
     /// A later write is acknowledged only once the floor covers it. `None` until the first.
     pub last_mark: Option<Version>,
     previous_term: PreviousTerm,
-    pub inherited: Inherited,
+    /// The writes that it has not seen commit, which the primary's log bounds. If it takes over,
+    /// the other disk may lack them.
+    pub under_way: VecDeque<Given>,
     acks: VecDeque<(Ticket, Ack)>,
     /// The resync's copies that are being stored as repairs, and the version that each block had.
     reading_back: Vec<(Wanted, Version)>,
@@ -79,7 +78,7 @@ impl Mirror {
             agrees_from: Some(entry.start),
             last_mark: None,
             previous_term,
-            inherited: Inherited::default(),
+            under_way: VecDeque::new(),
             acks: VecDeque::new(),
             reading_back: Vec::new(),
             durable: None,
@@ -325,7 +324,7 @@ impl Mirror {
 
     fn note_committed(&mut self, cx: &mut Cx<'_>, committed: Version) {
         self.previous_term.note_committed(committed);
-        self.inherited.note_committed(committed);
+        while self.under_way.pop_front_if(|((_, version), _)| *version <= committed).is_some() {}
         self.release_replaced(cx, committed);
     }
 
@@ -369,7 +368,7 @@ impl Mirror {
             return self.tell(cx, ToPrimary::Diverged);
         };
         if let (Record::Write { addr, .. }, Some(block)) = (record, block) {
-            self.inherited.add((*addr, version), block, ticket);
+            self.under_way.push_back(((*addr, version), block));
         }
         if let Record::Mark { .. } = record {
             self.last_mark = Some(version);

@@ -13,11 +13,11 @@ use onecopy_wire::{Member, NodeId, ServerId, Term, Time, Version};
 use crate::cache::WarmList;
 use crate::disk::Ticket;
 use crate::lane::host::Cx;
-use crate::mirror::{Inherited, Mirror};
+use crate::mirror::Mirror;
 use crate::primary::Primary;
 use crate::repair::scrub::Scrub;
 use crate::repair::search::Repairs;
-use crate::repair::torn;
+use crate::repair::torn::{self, Unmirrored};
 use crate::replication::candidate::Candidate;
 use crate::replication::fence::{NodeReports, PreviousTerm};
 use crate::replication::majority_lease::MajorityLease;
@@ -41,8 +41,6 @@ pub(crate) struct Shard {
     pub majority_lease: MajorityLease,
     pub notes: Notes,
     pub repairs: Repairs,
-    /// From when it was the mirror, until it is in sync with a partner again.
-    pub inherited: Inherited,
     pub scrub: Scrub,
     /// From when it last led.
     pub last_in_ram: Arc<WarmList>,
@@ -69,7 +67,6 @@ impl Shard {
             majority_lease: MajorityLease::default(),
             notes: Notes::default(),
             repairs: Repairs::default(),
-            inherited: Inherited::default(),
             scrub: Scrub::default(),
             last_in_ram: Arc::default(),
             told: None,
@@ -192,26 +189,25 @@ impl Shard {
             }
             _ => self.change_role(cx, &old),
         }
-        if entry.primary != me || entry.mirror.is_some() {
-            self.inherited = Inherited::default();
-        }
         cx.resume(entry.shard);
     }
 
     fn change_role(&mut self, cx: &mut Cx<'_>, old: &ShardEntry) {
         let (entry, me) = (&self.entry, Some(cx.host.me));
+        let is_alone = entry.primary == me && entry.mirror.is_none();
         let unmirrored = match &mut self.role {
             Role::Outside(candidate) => candidate.unmirrored.take(),
-            _ => None,
+            Role::Mirror(mirror) if is_alone => {
+                Unmirrored::in_memory(cx, entry, mirror.under_way.make_contiguous())
+            }
+            Role::Primary(primary) if is_alone => (primary.log.take_unmirrored())
+                .or_else(|| Unmirrored::in_memory(cx, entry, &primary.log.writes_under_way())),
+            Role::Mirror(_) | Role::Primary(_) => None,
         };
         let began = self.primary().map_or(cx.now, |it| it.began);
         let old_role = std::mem::replace(&mut self.role, Role::Outside(Candidate::default()));
         let (previous_term, mut warm) = match old_role {
-            Role::Mirror(mut mirror) if old.mirror == me => {
-                self.inherited = std::mem::take(&mut mirror.inherited);
-                self.inherited.note_committed(entry.floor);
-                mirror.into_previous_term()
-            }
+            Role::Mirror(mirror) if old.mirror == me => mirror.into_previous_term(),
             Role::Primary(primary) => (primary.step_down(cx, entry), WarmList::default()),
             // The first primary of a shard has nobody to wait out.
             _ if entry.term == Term(1) && entry.primary == me => {

@@ -171,6 +171,20 @@ impl Writer {
         self.run(&mut requests)
     }
 
+    /// Reads each slot into its buffer, in the same way.
+    pub fn read(&mut self, file: &File, slots: &[Slot], mut into: &mut [Buffer]) -> io::Result<()> {
+        let runs = slots.chunk_by(|below, above| below + 1 == *above);
+        let mut requests = Vec::from_iter(runs.flat_map(|it| it.chunks(LONGEST_RUN)).map(|run| {
+            let mut request = request(IOCB_CMD_PREAD, file, run[0]);
+            let buffers = into.split_off_mut(..run.len()).expect("one for each");
+            (request.aio_buf, request.aio_nbytes) =
+                (buffers.as_mut_ptr() as u64, size_of_val(buffers) as u64);
+            request.aio_data = request.aio_nbytes;
+            request
+        }));
+        self.run(&mut requests)
+    }
+
     fn run(&mut self, mut unsent: &mut [libc::iocb]) -> io::Result<()> {
         while !unsent.is_empty() {
             // SAFETY: the buffers outlive `wait`, which sees all of their requests end.

@@ -170,6 +170,14 @@ impl Device for FileDevice {
         self.file.read_exact_at(&mut into.0, byte_offset(slot))
     }
 
+    fn read_all(&self, slots: &[Slot], into: &mut [Buffer]) -> io::Result<()> {
+        let Some(aio) = &self.aio else {
+            return slots.iter().zip(into).try_for_each(|(&slot, into)| self.read(slot, into));
+        };
+        slots.iter().try_for_each(|&slot| fault::check_read(&self.fault_file, slot))?;
+        aio.lock().read(&self.file, slots, into)
+    }
+
     fn reader(&self, bell: &Arc<Bell>) -> Option<Reader<FinishedRead>> {
         or_warn(Reader::new(Arc::clone(&self.file), Arc::clone(bell)))
     }

@@ -76,6 +76,11 @@ pub trait Device: Send + Sync {
 
     fn read(&self, slot: Slot, into: &mut Buffer) -> io::Result<()>;
 
+    /// The same for each of `slots`, all at the device together if it allows that.
+    fn read_all(&self, slots: &[Slot], into: &mut [Buffer]) -> io::Result<()> {
+        slots.iter().zip(into).try_for_each(|(&slot, into)| self.read(slot, into))
+    }
+
     /// A queue of reads for one lane, if the device can have one. It rings `bell` for those that end
     /// after their submission.
     fn reader(&self, _bell: &Arc<Bell>) -> Option<Reader<FinishedRead>> {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
+use super::new_blocks::{self, NewBlock};
 use super::read_back::{Attempt, WrittenPage};
 use crate::device::{Buffer, Device, Slot, Write};
 use crate::format::{Copies, Head, PageRef};
@@ -18,6 +19,8 @@ pub struct Group {
     pub writes: Vec<Write>,
     /// The journal's pages among them.
     pages: Vec<WrittenPage>,
+    /// The blocks to read back, its own or earlier groups'.
+    pub new_blocks: Vec<NewBlock>,
     /// How many of the writes are blocks.
     pub blocks: u32,
     /// Past its highest slot.
@@ -112,7 +115,9 @@ impl Commit {
             slots.into_iter().for_each(|slot| self.group.add(slot, Arc::clone(&self.head_bytes)));
         }
         // It may be run again.
-        self.group.commit_to(device).inspect_err(|_| self.group.writes.truncate(without_head))?;
+        (self.group.commit_to(device))
+            .and_then(|()| new_blocks::read_back(device, &mut self.group.new_blocks))
+            .inspect_err(|_| self.group.writes.truncate(without_head))?;
         self.read_back.read(device, self.group.pages.drain(..), (&self.head, head));
         self.served = (self.group.blocks, began.elapsed());
         self.group.clear();

@@ -4,6 +4,7 @@ mod chain;
 mod compaction;
 mod fallback;
 mod group;
+mod new_blocks;
 mod read_ahead;
 mod read_back;
 mod reader;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 pub use chain::Chain;
 pub use compaction::{Compaction, bytes_to_repeat};
 pub use group::{Commit, Group};
+pub use new_blocks::NewBlock;
 use onecopy_server_rules::disk::Commits;
 pub use read_ahead::ReadAhead;
 use read_back::ReadBack;
@@ -62,6 +64,8 @@ pub struct Journal {
     /// Whether to fill space with zeros ahead of small commits.
     prepares: bool,
     pub read_back: ReadBack,
+    /// Those that have been read back, until their lanes take them.
+    pub blocks_read: Vec<NewBlock>,
     pub commits: Commits,
 }
 
@@ -81,6 +85,7 @@ impl Journal {
             changed_in: 0,
             durable_pages: head.start.page()..head.end.page(),
             read_back: ReadBack::new(head),
+            blocks_read: Vec::new(),
             commits: Commits::default(),
             chain,
             closed: VecDeque::new(),
@@ -196,6 +201,11 @@ impl Journal {
         self.open.blocks += 1;
     }
 
+    /// Call it before the entry whose commit is to read the block.
+    pub fn read_block_back(&mut self, block: NewBlock) {
+        self.open.new_blocks.push(block);
+    }
+
     /// From the open group on, a restart replays only what follows `start`.
     pub fn trim(&mut self, start: Position, space: &mut Space) {
         for slot in self.chain.trim(start).flat_map(|page| page.slots) {
@@ -256,6 +266,7 @@ impl Journal {
         self.durable_pages = commit.pages();
         let (blocks, took) = commit.served;
         self.commits.add(blocks, took);
+        self.blocks_read.append(&mut commit.group.new_blocks);
         self.read_back.finish(mem::take(&mut commit.read_back), self.durable_pages.start);
         self.sealing_lanes.add(self.spare.insert(commit).lanes);
         mem::take(&mut self.sealing_lanes)

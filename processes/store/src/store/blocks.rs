@@ -119,7 +119,7 @@ impl Store {
         !self.releases.is_committed(shard, version) || is_repair()
     }
 
-    fn last_place(&self, shard: ShardId, addr: BlockAddr) -> Place {
+    pub(super) fn last_place(&self, shard: ShardId, addr: BlockAddr) -> Place {
         self.catalog.staged_place(shard, addr).unwrap_or_else(|| self.place(shard, addr))
     }
 
@@ -138,10 +138,13 @@ impl Store {
             if old.version == version && !old.is_missing() { Place::default() } else { old }
         });
         let (mut place, bytes) = self.prepare(shard, (addr, version), filling);
+        let to_read = bytes.as_ref().filter(|_| self.read_backs.is_wanted);
+        let to_read = to_read.map(|(buffer, _)| self.new_block((shard, version), buffer.clone()));
         let commit = self.change(|state, lane| {
             if let Some((buffer, sum)) = &bytes {
                 let slot = state.space.take();
                 state.journal.add_block(slot, Arc::clone(buffer));
+                to_read.into_iter().for_each(|at| state.journal.read_block_back(at(slot)));
                 place.body = Body::At(Location { slot, sum: *sum });
             }
             let (shard, write) = (shard.into(), id.map(Into::into));

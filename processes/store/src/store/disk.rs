@@ -46,10 +46,7 @@ impl Store {
                 return self.stage_entry(&entry);
             }
         };
-        let spare = content.and_then(|it| match id {
-            Some(_) => self.spares.take_kept(addr, it.checksum),
-            None => self.spares.take(addr, it),
-        });
+        let spare = content.filter(|_| id.is_none()).and_then(|it| self.spares.take(addr, it));
         let filling = spare.map_or_else(|| self.filling(version, content), Filling::Spare);
         let keeps = self.may_be_undone(shard, addr, version);
         self.stage_block(shard, (addr, version), filling, id, keeps)

@@ -38,6 +38,7 @@ impl Store {
             catalog,
             buffers: Buffers::default(),
             taken_in: None,
+            read_backs: Default::default(),
             spares: Default::default(),
             releases: Releases::default(),
             reads: Reads::new(slow_tier, loader),

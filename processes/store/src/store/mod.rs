@@ -7,6 +7,7 @@ mod disk;
 mod hollow;
 mod lanes;
 mod pairing;
+mod read_backs;
 mod releases;
 mod slots;
 mod spares;
@@ -24,6 +25,7 @@ pub use disk::listed;
 use onecopy_os::random;
 use onecopy_server_rules::disk::{Intact, ShardState, Ticket};
 use onecopy_wire::{ShardId, Time, Version, VolumeId};
+use read_backs::ReadBacks;
 use releases::Releases;
 use slots::Slots;
 use spares::Spares;
@@ -89,6 +91,7 @@ pub struct Store {
     buffers: Buffers,
     /// The block that is about to be staged.
     taken_in: Option<Intact>,
+    pub(crate) read_backs: ReadBacks,
     releases: Releases,
     spares: Spares,
     pub(crate) reads: Reads,

@@ -27,6 +27,8 @@ pub struct Slots {
     /// Each block that is not known to be durable, with its commit.
     unwritten: FxHashMap<Slot, (u64, Arc<Buffer>)>,
     by_commit: VecDeque<(u64, Slot)>,
+    /// The pins that end with a commit.
+    pinned_until: VecDeque<(u64, Slot)>,
 }
 
 impl Slots {
@@ -52,6 +54,11 @@ impl Slots {
 
     pub fn pin(&mut self, slot: Slot) {
         self.pins.entry(slot).or_default().reads += 1;
+    }
+
+    pub fn pin_until(&mut self, slot: Slot, commit: u64) {
+        self.pin(slot);
+        self.pinned_until.push_back((commit, slot));
     }
 
     pub fn unpin(&mut self, slot: Slot) {
@@ -83,6 +90,9 @@ impl Slots {
     }
 
     pub fn note_durable(&mut self, durable: u64, buffers: &mut Buffers) {
+        while let Some((_, slot)) = self.pinned_until.pop_front_if(|it| it.0 <= durable) {
+            self.unpin(slot);
+        }
         while let Some((_, slot)) = self.by_commit.pop_front_if(|(commit, _)| *commit <= durable) {
             // Other lanes' commits may have freed the slot, and this one may have taken it again.
             if let Entry::Occupied(block) = self.unwritten.entry(slot)

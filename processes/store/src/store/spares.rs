@@ -4,11 +4,11 @@
 
 use std::collections::VecDeque;
 
-use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Version};
-use rustc_hash::FxHashMap;
+use onecopy_wire::{BlockAddr, Content, ShardId, Version};
 
 use super::Store;
-use crate::format::{Body, Entry, Location, Place, Sum};
+use super::read_backs::idle_entry;
+use crate::format::{Body, Location, Place, Sum};
 use crate::reads::{FinishedRead, Owner, Request};
 
 #[derive(Default)]
@@ -17,8 +17,6 @@ pub struct Spares {
     unflushed: VecDeque<(u64, u64, Request)>,
     /// The read whose result the server is handling, and whether it gave the bytes.
     offered: Option<(Request, bool)>,
-    /// Those that have been read back, and wait for their writes.
-    kept: FxHashMap<(BlockAddr, Checksum), Location>,
 }
 
 impl Spares {
@@ -34,11 +32,6 @@ impl Spares {
         };
         self.offered.take_if(fits)?.0.place.location()
     }
-
-    /// The same, of those that are kept.
-    pub fn take_kept(&mut self, addr: BlockAddr, checksum: Checksum) -> Option<Location> {
-        self.kept.remove(&(addr, checksum))
-    }
 }
 
 impl Store {
@@ -51,13 +44,11 @@ impl Store {
     ) {
         let buffer = self.take_in(content).expect("the bytes are intact").into_buffer();
         self.taken_in = None;
-        // Only an entry starts a commit, and this one's range is empty.
-        let entry = Entry::Committed { shard: shard.into(), from: 1, to: 0 };
         let mut slot = 0;
         let commit = self.change(|state, lane| {
             slot = state.space.take();
             state.journal.add_block(slot, buffer);
-            state.add_entry(lane, &entry)
+            state.add_entry(lane, &idle_entry(shard))
         });
         let location = Location { slot, sum: Sum::Checksum(content.checksum.0) };
         let place = Place::sound(Version::ZERO, Body::At(location));
@@ -76,26 +67,6 @@ impl Store {
         if read.request.owner == Owner::Spare {
             self.free_spare();
             self.spares.offered = Some((read.request, !read.has_failed()));
-        }
-    }
-
-    pub(crate) fn keep_spare(&mut self) {
-        let (read, _) = self.spares.offered.take_if(|it| it.1).expect("a good result is handled");
-        let Some(location @ Location { sum: Sum::Checksum(sum), .. }) = read.place.location()
-        else {
-            unreachable!("a spare place has bytes and a checksum")
-        };
-        self.free_kept_spare(read.addr, Checksum(sum));
-        self.spares.kept.insert((read.addr, Checksum(sum)), location);
-    }
-
-    pub(crate) fn has_spare(&self, addr: BlockAddr, checksum: Checksum) -> bool {
-        self.spares.kept.contains_key(&(addr, checksum))
-    }
-
-    pub(crate) fn free_kept_spare(&mut self, addr: BlockAddr, checksum: Checksum) {
-        if let Some(Location { slot, .. }) = self.spares.take_kept(addr, checksum) {
-            self.slots.retire(slot, 0);
         }
     }
 

@@ -23,6 +23,7 @@ mod interleavings;
 mod lanes;
 mod lost_writes;
 mod migration;
+mod new_blocks;
 mod power;
 mod random;
 mod read_back;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onecopy_server_rules::disk::{DiskBlocks, DiskHealth, DiskRepair, Loaded};
+use onecopy_server_rules::disk::{DiskBlocks, DiskRepair, Loaded};
 use onecopy_wire::peer::Record;
 use onecopy_wire::{Content, Time, Version};
 use rand::SeedableRng;
@@ -69,33 +69,6 @@ fn a_repair_takes_the_slot_that_was_read_back_and_a_power_cut_at_any_step_loses_
     let written = Vec::from_iter(writes.map(|it| it.0));
     assert!(written != old && written == medium.image().slots_of(Target::Block(block(0))));
     steps.iter().for_each(|step| allowed.check(step, &mut rng));
-}
-
-#[test]
-fn a_write_takes_the_place_that_was_kept_for_it_and_others_are_freed() {
-    let (medium, mut driver) = with_one_block();
-    let (addr, shard, bytes) = (block(1), block(1).shard(SHARDS), bytes(driver.fresh_number() + 1));
-    let (content, size) = (Content::of(&bytes), medium.image().slots);
-    for round in 0..2000 {
-        if round % 2 == 0 {
-            driver.store.free_spare(addr, content.checksum);
-        }
-        driver.store.write_and_read_back(shard, addr, content, 0);
-        while let Some(deadline) = driver.store.deadline() {
-            driver.now = deadline.max(driver.now);
-            driver.store.poll(driver.now).unwrap();
-            let Some(read) = driver.store.next_read(driver.now) else { continue };
-            driver.store.keep_spare();
-            driver.store.recycle(read);
-        }
-    }
-    assert!(medium.image().slots < size + 300, "more than the journal has grown");
-    medium.take_steps();
-    driver.write([1]);
-    assert!(!driver.store.has_spare(addr, content.checksum));
-    assert!(medium.take_steps().iter().flat_map(|step| &step.unsynced).all(|it| it.1.0 != bytes));
-    driver.assert_contents();
-    Driver::new(Medium::of(medium.image()).open().unwrap(), driver.model).assert_contents();
 }
 
 /// Flash has moved some blocks down already. Returns its device, and the disk's.

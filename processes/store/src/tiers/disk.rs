@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use onecopy_server_rules::disk::{
-    Condition, DiskBlocks, DiskHealth, DiskRepair, Flaw, Intact, OwnFailures, RereadPlace,
-    SUSPECT_AFTER, ScrubPlace, ShardState, Stored, Ticket, Torn,
+    Condition, DiskBlocks, DiskHealth, DiskRepair, Flaw, Given, Intact, OwnFailures, ReadBack,
+    RereadPlace, SUSPECT_AFTER, ScrubPlace, ShardState, Stored, Ticket, Torn,
 };
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::peer::Record;
@@ -43,6 +43,23 @@ impl DiskBlocks for Tiers {
             Some(backing) => backing.stage(&mut self.flash, shard, record),
             None => self.flash.stage(shard, record),
         }
+    }
+
+    fn stage_and_read_back(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
+        self.flash.read_backs.is_wanted = true;
+        let ticket = self.stage(shard, record);
+        self.flash.read_backs.is_wanted = false;
+        ticket
+    }
+
+    fn read_back(&mut self, shard: ShardId, versions: &[Given]) -> Ticket {
+        let ticket = self.flash.read_back(shard, versions);
+        self.backing.iter_mut().for_each(|backing| backing.note_staged(ticket, None));
+        ticket
+    }
+
+    fn take_read_backs(&mut self) -> Vec<(ShardId, Version, ReadBack)> {
+        self.flash.take_read_backs()
     }
 
     fn publish(&mut self, ticket: Ticket) {
@@ -292,18 +309,6 @@ impl DiskRepair for Tiers {
 }
 
 impl DiskHealth for Tiers {
-    fn keep_spare(&mut self) {
-        self.flash.keep_spare();
-    }
-
-    fn has_spare(&self, addr: BlockAddr, checksum: Checksum) -> bool {
-        self.flash.has_spare(addr, checksum)
-    }
-
-    fn free_spare(&mut self, addr: BlockAddr, checksum: Checksum) {
-        self.flash.free_kept_spare(addr, checksum);
-    }
-
     fn probe(&mut self, tag: u64) {
         // The disk behind flash holds most blocks, so it is the one to doubt.
         self.backing.as_mut().map_or(&mut self.flash, |backing| &mut backing.disk).probe(tag);

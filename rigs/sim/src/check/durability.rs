@@ -7,6 +7,7 @@ use onecopy_wire::{BlockAddr, Member};
 
 use super::{Promise, Verdict, ensure};
 use crate::Sim;
+use crate::model::disk::LOST;
 use crate::model::image::Cell;
 use crate::stamp::Stamp;
 
@@ -59,6 +60,25 @@ impl Sim {
             ensure(!is_alone, Promise::Saved, || {
                 format!("s{at} takes a write of shard {shard} alone, though it fails every read")
             })?;
+        }
+        Ok(())
+    }
+
+    /// A write that its disk has lost commits only if that is mended, or another disk has stored it.
+    pub(crate) fn check_lost_commits(&mut self, at: usize) -> Verdict {
+        for (addr, version) in std::mem::take(&mut self.servers[at].disk.lost_commits) {
+            let shard = self.map().locate(addr).shard;
+            let mut cells = Vec::from_iter(
+                self.servers.iter().map(|it| it.disk.durable.shard(shard).cell(addr)),
+            );
+            let own = cells.swap_remove(at);
+            let is_lost = own.version == version && own.harm == Some(LOST);
+            cells.extend(self.clone_image().map(|it| it.shard(shard).cell(addr)));
+            ensure(
+                !is_lost || cells.iter().any(|it| it.version >= version),
+                Promise::Saved,
+                || format!("s{at} commits {addr:?} {version:?} alone, though its disk has lost it"),
+            )?;
         }
         Ok(())
     }

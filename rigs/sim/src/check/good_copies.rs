@@ -38,6 +38,7 @@ impl Sim {
 
     /// A disk is gone, with whatever good copies it had.
     pub(crate) fn note_disk_lost(&mut self) {
+        self.servers.iter_mut().for_each(|it| it.disk.lost_writes.clear());
         for (addr, version) in Vec::from_iter(self.harmed.touched.iter().copied()) {
             self.note_harm(addr, version);
         }
@@ -164,6 +165,7 @@ impl Sim {
     pub(crate) fn check_good_copies(&mut self, at: usize) -> Verdict {
         self.harmed.touched.extend(self.servers[at].disk.failed_reads.drain(..));
         self.check_doomed_writes(at)?;
+        self.check_lost_commits(at)?;
         for write in std::mem::take(&mut self.servers[at].disk.undone) {
             if self.is_harmed(write.addr, write.version) {
                 self.harmed.touched.insert((write.addr, write.replaced));
@@ -197,8 +199,10 @@ impl Sim {
 
     /// A disk may lose any write, so a server that has traded a good copy for one is to blame. It
     /// counts even if another copy is left, since the fault that takes that one would be excused.
-    pub(crate) fn check_lost_write(&self, at: usize, landing: &Landing) -> Verdict {
-        let Landing { addr, has_moved } = *landing;
+    pub(crate) fn check_lost_write(&mut self, at: usize, landing: &Landing) -> Verdict {
+        let Landing { addr, version, has_moved } = *landing;
+        let shard = self.map().locate(addr).shard;
+        self.servers[at].disk.lost_writes.push((shard, addr, version));
         ensure(has_moved.is_none(), Promise::Saved, || {
             format!(
                 "s{at} gave up a good copy of {addr:?} {has_moved:?} for one that its disk lost"

@@ -4,6 +4,7 @@
 mod blocks;
 mod harm;
 mod health;
+mod read_backs;
 mod reads;
 mod repair;
 mod replaced;
@@ -12,12 +13,13 @@ mod unsealed;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
-use onecopy_server_rules::disk::{Condition, DiskBlocks, Ticket, Torn};
+use onecopy_server_rules::disk::{Condition, DiskBlocks, ReadBack, Ticket, Torn};
 use onecopy_wire::lanes::LaneTable;
 use onecopy_wire::peer::Record;
 use onecopy_wire::{BlockAddr, Checksum, Content, LaneId, ShardId, Version};
 use rustc_hash::FxHashMap;
 
+pub use self::read_backs::LOST;
 use super::image::{Cell, Image};
 use crate::check::{Promise, Verdict, ensure};
 use crate::damage::Unreliability;
@@ -32,6 +34,8 @@ struct Staged {
     may_be_undone: bool,
     /// Its bytes have been written and read back already.
     is_read_back: bool,
+    /// The versions that its commit reads back.
+    reads_back: Vec<(BlockAddr, Version)>,
     /// Commits that were noted after it, and become durable with it.
     releases: Vec<(ShardId, RangeInclusive<Version>)>,
     /// Conditions that were noted after it, and become durable with it.
@@ -41,6 +45,7 @@ struct Staged {
 /// A write that has just been flushed, and that the disk may turn out to have lost.
 pub struct Landing {
     pub addr: BlockAddr,
+    pub version: Version,
     /// Its version, if it has freed a good copy of that.
     pub has_moved: Option<Version>,
 }
@@ -72,14 +77,19 @@ pub struct SimDisk {
     /// For the faults to take: the latest sync's writes, and how many spare ones went astray.
     pub landings: Vec<Landing>,
     pub strays: usize,
+    /// Likewise, the versions that were read back and stayed spoiled, some of which have just landed.
+    pub left_spoiled: Vec<(BlockAddr, Version, Option<Landing>)>,
+    /// The versions that it has lost as it wrote them, until they commit.
+    pub lost_writes: Vec<(ShardId, BlockAddr, Version)>,
+    /// For the checks to take: those that have committed since.
+    pub lost_commits: Vec<(BlockAddr, Version)>,
+    /// What the latest sync has yet to read back, and the results that the lanes have yet to take.
+    due_read_backs: Vec<(ShardId, BlockAddr, Version)>,
+    read_backs: Vec<(ShardId, Version, ReadBack)>,
     /// The block whose spare bytes have just been read back.
     pub spare: Option<(BlockAddr, Checksum)>,
-    /// Those that wait for their writes, until the process ends.
-    pub kept_spares: Vec<(BlockAddr, Checksum)>,
     /// The reads that are of spare bytes.
     spare_reads: BTreeMap<(LaneId, u64), (ShardId, Checksum)>,
-    /// The damaged blocks that it has read while suspect. Only their trials may make bytes up.
-    tried_as_suspect: BTreeSet<BlockAddr>,
     /// It has no room while this many records are not durable.
     pub reserve: Option<usize>,
     /// If it has a flash cache, the blocks that have earned a place there by a read.
@@ -151,8 +161,10 @@ impl SimDisk {
             self.last_writes.clear();
         }
         for staged in Vec::from_iter(self.unsynced.drain(..count)) {
-            let Staged { shard, record, block, may_be_undone, is_read_back, releases, notes } =
-                staged;
+            let Staged {
+                shard, record, block, may_be_undone, is_read_back, releases, notes, ..
+            } = staged;
+            self.due_read_backs.extend(staged.reads_back.iter().map(|it| (shard, it.0, it.1)));
             let image = self.durable.shard_mut(shard);
             image.state.note(&record);
             if let Some((addr, cell)) = block {
@@ -162,7 +174,11 @@ impl SimDisk {
                 let has_moved = cell.is_good()
                     && cell.stamp.is_some()
                     && freed.any(|it| it.version == cell.version && it.is_good());
-                let landing = Landing { addr, has_moved: has_moved.then_some(cell.version) };
+                let landing = Landing {
+                    addr,
+                    version: cell.version,
+                    has_moved: has_moved.then_some(cell.version),
+                };
                 self.landings.extend((!is_read_back).then_some(landing));
                 self.give_up(ended);
                 if old.is_good() && old.stamp.is_some() && cell.version <= old.version {
@@ -251,7 +267,7 @@ impl SimDisk {
             }
             self.unpublished.insert(self.last_ticket, (shard, addr, cell));
         }
-        let (releases, notes) = Default::default();
+        let (reads_back, releases, notes) = Default::default();
         let is_read_back = matches!(record, Record::Copy { addr, .. } if self.spare.take().is_some_and(|it| it.0 == addr));
         self.unsynced.push_back(Staged {
             shard,
@@ -259,6 +275,7 @@ impl SimDisk {
             block,
             may_be_undone,
             is_read_back,
+            reads_back,
             releases,
             notes,
         });

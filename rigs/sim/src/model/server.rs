@@ -222,6 +222,7 @@ impl ServerHost {
         self.disk.commits.add(self.last_sync.0, self.last_sync.1);
         world.trace(self.host, format_args!("synced {ticket:?}"));
         let changed = self.disk.flush(ticket);
+        self.disk.read_back_flushed(&mut world.dice);
         self.seals_unasked_at =
             world.timeline.now() + LAZY_SEAL + world.config.seal_delay + self.sync_lag;
         if self.disk.awaited_seal > self.disk.synced().durable && world.config.seal_delay.is_zero()

@@ -2,6 +2,7 @@
 
 mod failing;
 mod full_journal;
+mod only_copies;
 mod read_back;
 mod replaced;
 mod suspect;
@@ -46,6 +47,12 @@ fn scan(sim: &mut Sim, addr: BlockAddr) -> Verdict<Done> {
 
 fn assert_all_good_on(sim: &Sim, servers: [usize; 2]) {
     blocks().for_each(|addr| assert_eq!(sim.good_holders(addr), servers, "{addr:?}"));
+}
+
+/// As [`needs`], where reading each write back would stop it too.
+fn needs_beside_read_back(guard: Guard, promise: Promise, scenario: impl Fn() -> Verdict) {
+    scenario().unwrap();
+    Guard::LoneWriteIsReadBack.without(|| needs(guard, promise, scenario));
 }
 
 /// Former holders free their copies only once an operator has cleared the suspect disks.

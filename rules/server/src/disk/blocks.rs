@@ -92,6 +92,23 @@ pub struct Stored {
     pub discarded: bool,
 }
 
+/// A version of a block that the disk has been given, with its bytes.
+pub type Given = ((BlockAddr, Version), Intact);
+
+/// How often a commit writes a block again that it has read back in vain.
+pub const REWRITES: usize = 2;
+
+/// What a commit found when it read a block back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadBack {
+    /// The bytes that it was given.
+    Intact,
+    /// Those, once it had written them again.
+    Rewritten,
+    /// Other bytes or an error, even after [`REWRITES`].
+    Spoiled,
+}
+
 /// The result of [`DiskBlocks::read`].
 #[derive(Clone, Copy, Debug)]
 pub enum Loaded<'a> {
@@ -128,6 +145,17 @@ pub trait DiskBlocks {
     /// Starts to make `record` durable. [`Self::state`] changes at once. The block stays at its old
     /// version for readers until the ticket is published.
     fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket;
+
+    /// As [`Self::stage`], and the record's commit reads its block from the device before it counts as
+    /// flushed. A block that stays spoiled holds no record up.
+    fn stage_and_read_back(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket;
+
+    /// Has the next commit do the same for versions that were staged earlier, if it still has them.
+    /// The ticket is that of a record which changes nothing.
+    fn read_back(&mut self, shard: ShardId, versions: &[Given]) -> Ticket;
+
+    /// The results of both since the last call. Each is here by the time that its ticket is flushed.
+    fn take_read_backs(&mut self) -> Vec<(ShardId, Version, ReadBack)>;
 
     /// Makes a staged write or copy the block's version for `version`, `read`, `list` and `digests`.
     /// Called once for each, in staging order for any one block, before or after it is durable.

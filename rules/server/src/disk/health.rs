@@ -1,6 +1,6 @@
 //! What a store tells of its devices.
 
-use onecopy_wire::{BlockAddr, Checksum, Content, ShardId};
+use onecopy_wire::{BlockAddr, Content, ShardId};
 
 use super::DiskRepair;
 
@@ -76,16 +76,6 @@ pub trait DiskHealth: DiskRepair {
     fn write_on_trial(&mut self, shard: ShardId, addr: BlockAddr, it: Content<'_>, tag: u64) {
         self.write_and_read_back(shard, addr, it, tag);
     }
-
-    /// Keeps the place of the good result that is being handled. The next write of that block with
-    /// those bytes takes it.
-    fn keep_spare(&mut self);
-
-    /// Whether such a place is kept.
-    fn has_spare(&self, addr: BlockAddr, checksum: Checksum) -> bool;
-
-    /// Frees it, if it is.
-    fn free_spare(&mut self, addr: BlockAddr, checksum: Checksum);
 
     /// Starts to read some of the store's own bookkeeping. The result comes back with `tag`, and
     /// says only whether it is [`Unreadable`](super::Loaded::Unreadable).

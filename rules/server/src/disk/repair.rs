@@ -139,8 +139,8 @@ pub trait DiskRepair: DiskBlocks {
     /// the remaining writes count as [torn](Self::torn).
     fn note_undoing(&mut self, shard: ShardId, writes: &[Torn]);
 
-    /// Each version that is kept, with the one whose commit ends that. Besides what a write
-    /// replaced, it may list for that write what was kept under a missing version, or by a repair.
+    /// Each version that is kept, with the one whose commit ends that. A missing version stands
+    /// for all that was kept under it. Besides what a write replaced, it may list what a repair kept.
     fn uncommitted(&self, shard: ShardId) -> Vec<Torn>;
 
     /// Whether those, and the torn ones, all come from a release that acknowledges a write only once

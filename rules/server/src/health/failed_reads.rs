@@ -23,15 +23,12 @@ pub(crate) enum ReadKind {
 struct Window {
     /// A bit for each read that failed, the latest lowest.
     latest: u32,
-    /// The same for each good one. A read that has not been made since the start is in neither.
-    good: u32,
     fails: bool,
 }
 
 impl Window {
     fn note(&mut self, has_failed: bool) {
         self.latest = self.latest << 1 | u32::from(has_failed);
-        self.good = self.good << 1 | u32::from(!has_failed);
         let limit = if self.fails { SOUND_FROM + 1 } else { FAILING_FROM };
         self.fails = self.latest.count_ones() >= limit;
     }
@@ -76,12 +73,6 @@ impl FailedReads {
     /// Whether it has read well for long, since its last error and since the start.
     pub(super) fn is_proven(&self) -> bool {
         self.good_in_a_row >= PROVEN_FROM
-    }
-
-    /// Whether its last new block came back, and so many of them that it cannot be failing those.
-    pub(super) fn gives_writes_back(&self) -> bool {
-        let Window { good, .. } = self.windows[ReadKind::ReadBack as usize];
-        good & 1 == 1 && good.count_zeros() < FAILING_FROM
     }
 
     pub(super) fn has_just_failed(&self) -> bool {

@@ -13,7 +13,6 @@ mod disputes;
 mod failed_reads;
 mod lies;
 mod link;
-mod lone_writes;
 mod observers;
 mod soundness;
 mod traffic;
@@ -31,7 +30,6 @@ pub(crate) use self::device::Device;
 pub(crate) use self::failed_reads::ReadKind;
 pub use self::lies::Lies;
 pub(crate) use self::link::LinkHealth;
-use self::lone_writes::LoneWrites;
 use self::observers::Observers;
 use self::traffic::TrafficMeter;
 pub(crate) use self::verdicts::Part;
@@ -44,7 +42,6 @@ pub(crate) struct Health {
     fails_elsewhere: bool,
     /// Another lane has yet to read well for long.
     is_unproven_elsewhere: bool,
-    lone_writes: LoneWrites,
     traffic: TrafficMeter,
     observers: Observers,
     /// When each node last said that no way leads to a partner's lane.

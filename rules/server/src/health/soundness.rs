@@ -7,11 +7,6 @@ use onecopy_wire::map::Standing;
 use crate::lane::host::{Cx, Host};
 
 impl Cx<'_> {
-    /// Whether no write may be left on this disk alone.
-    pub fn may_lose_writes(&self) -> bool {
-        self.host.disk_fails_now() || self.doubts_new_blocks()
-    }
-
     /// Whether it may hold anything against a partner that still answers. A slow copy is better
     /// than a bad one, but old errors do not make a disk bad that has since been read in full.
     pub(super) fn may_accuse(&self, peer: ServerLane) -> bool {

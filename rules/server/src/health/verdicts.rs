@@ -22,7 +22,7 @@ impl Cx<'_> {
         let host = &*self.host;
         let partner = host.partners.of(shard, member.server);
         // Alone it could serve nobody, and would only put the better copy out of date.
-        if part != Part::Newcomer && self.may_lose_writes() && Guard::WorseDiskAccusesNobody.holds()
+        if part != Part::Newcomer && host.disk_fails_now() && Guard::WorseDiskAccusesNobody.holds()
         {
             return partner.has_replaced(member);
         }

@@ -10,7 +10,7 @@ use onecopy_wire::{BlockAddr, Content, ShardId, Time, Version, ZERO_BLOCK};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
-use crate::disk::{Intact, ShardState, Synced, Ticket};
+use crate::disk::{Given, Intact, ShardState, Synced, Ticket};
 use crate::health::Device;
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
@@ -162,8 +162,22 @@ impl DiskWork {
 impl Cx<'_> {
     /// Starts to make a record durable, without showing it to readers.
     pub fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
-        let ticket = self.disk.stage(shard, record);
-        self.keep_first_specimen(shard, record);
+        self.stage_copy(shard, record, false)
+    }
+
+    /// The same. An only copy is read back before it counts as flushed, as is all that a suspect disk takes.
+    pub fn stage_copy(&mut self, shard: ShardId, record: &Record<'_>, is_only: bool) -> Ticket {
+        let is_suspect = self.disk.is_suspect() && Guard::SuspectDiskReadsBack.holds();
+        let ticket = match is_only || is_suspect {
+            true => self.disk.stage_and_read_back(shard, record),
+            false => self.disk.stage(shard, record),
+        };
+        self.note_staged(shard, ticket)
+    }
+
+    /// Has earlier records read back, by the time that the ticket is flushed.
+    pub fn read_back(&mut self, shard: ShardId, versions: &[Given]) -> Ticket {
+        let ticket = self.disk.read_back(shard, versions);
         self.note_staged(shard, ticket)
     }
 

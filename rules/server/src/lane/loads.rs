@@ -4,7 +4,7 @@ use onecopy_protocol::guard::Guard;
 use onecopy_wire::ServerId;
 use onecopy_wire::peer::{PeerMessage, Supply};
 
-use crate::disk::{Cause, Flaw, Loaded};
+use crate::disk::{Cause, Flaw, Loaded, ReadBack};
 use crate::health::ReadKind;
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
@@ -24,9 +24,6 @@ impl Shards {
         }
         if load.purpose == Purpose::TrialOfWrite {
             return cx.count_read(ReadKind::ReadBack, loaded.content().is_none());
-        }
-        if let Purpose::LoneWrite(checksum) = load.purpose {
-            return cx.on_lone_write_read((load.addr, checksum), loaded.content().is_some());
         }
         // The bytes that failed are no longer the block's.
         if is_overtaken && loaded.content().is_none() && cx.disk.version(id, addr) == version {
@@ -59,23 +56,31 @@ impl Shards {
             && cx.disk.version(id, addr) == version;
         let loaded = if is_barred { Loaded::Damaged } else { loaded };
         shard.note_read(cx, load, loaded);
-        match loaded.content().is_none().then(|| shard.inherited.find((addr, version))).flatten() {
-            Some(block) => {
-                let supply = Supply::Confirmed(Some(block.content()));
-                shard.on_supply(cx, shard.partner(), (addr, version), supply);
-                shard.on_loaded(cx, load, Loaded::Data(block.content()));
+        shard.on_loaded(cx, load, loaded);
+    }
+
+    /// Takes in what the commits have read back. Call it before their records count as flushed.
+    pub(crate) fn note_read_backs(&mut self, cx: &mut Cx<'_>) {
+        for (shard, version, found) in cx.disk.take_read_backs() {
+            cx.host.counters.failed_reads += u64::from(found != ReadBack::Intact);
+            // A disk that keeps its blocks in the end is suspect, and need not refuse writes.
+            if found == ReadBack::Rewritten {
+                cx.note_failed_read();
             }
-            None => shard.on_loaded(cx, load, loaded),
+            cx.count_read(ReadKind::ReadBack, found == ReadBack::Spoiled);
+            if found == ReadBack::Spoiled
+                && let Some(primary) = self.by_id.get_mut(&shard).and_then(Shard::primary_mut)
+            {
+                primary.log.note_spoiled(cx, version);
+            }
         }
     }
 
     pub(crate) fn tend_repairs(&mut self, cx: &mut Cx<'_>) {
         cx.count_own_failures();
-        cx.expire_lone_writes();
         cx.host.work.searches = self.by_id.active().map(|it| it.repairs.open_searches()).sum();
         self.by_id.for_each_active(|shard| {
             shard.repairs.expire(cx, &shard.entry);
-            shard.inherited.read_back(cx, &shard.entry);
             shard.walk_damaged(cx);
         });
         cx.read_on_trial(self.by_id.values().map(|shard| &shard.entry));
@@ -131,8 +136,6 @@ impl Shard {
         let is_replaced = || cx.disk.version(shard, addr) != load.version;
         if !has_failed || cause.is_none() && !is_torn() && !is_replaced() {
             cx.count_read(ReadKind::Stored, has_failed);
-        } else if load.purpose == Purpose::TrialOfDamaged {
-            cx.judge_read(ReadKind::Stored, has_failed);
         }
         let noted = match (has_failed, cause) {
             (true, None) => Some(Flaw::UNREADABLE),
@@ -154,8 +157,8 @@ impl Shard {
         let wanted = (load.addr, load.version);
         match (load.purpose, loaded.content()) {
             (Purpose::Supply { .. } | Purpose::SupplyReplaced { .. }, _) => {}
-            (Purpose::Trial | Purpose::TrialOfDamaged | Purpose::TrialOfWrite, _) => {}
-            (Purpose::Probe | Purpose::ReadBack { .. } | Purpose::LoneWrite(_), _) => {}
+            (Purpose::Trial | Purpose::TrialOfWrite, _) => {}
+            (Purpose::Probe | Purpose::ReadBack { .. }, _) => {}
             (Purpose::Unmirrored { .. } | Purpose::Reread, _) => {}
             (Purpose::MirrorScrub, _) => {
                 cx.host.counters.scrubbed += 1;
@@ -221,10 +224,8 @@ impl Shard {
             | Purpose::Supply { .. }
             | Purpose::SupplyReplaced { .. }
             | Purpose::ReadBack { .. }
-            | Purpose::LoneWrite(_)
             | Purpose::Retry
             | Purpose::Trial
-            | Purpose::TrialOfDamaged
             | Purpose::TrialOfWrite
             | Purpose::Probe
             | Purpose::Unmirrored { .. }

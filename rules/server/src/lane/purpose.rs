@@ -2,7 +2,7 @@
 
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::Sample;
-use onecopy_wire::{BlockAddr, Checksum, ServerId, ShardId, Term, Version};
+use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Version};
 
 /// Why a block is being read.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,15 +34,11 @@ pub(crate) enum Purpose {
     ReadBack {
         is_confirmed: bool,
     },
-    /// Of a write's bytes, before a suspect disk orders it with no mirror.
-    LoneWrite(Checksum),
     /// It is damaged, and no other server has supplied it.
     Retry,
     /// To see whether the disk fails every read, or how quick it is.
     Trial,
-    /// To see the first of those, on a disk that has no block but damaged ones.
-    TrialOfDamaged,
-    /// To see it by bytes that have just gone to a spare place.
+    /// To see the first of those by bytes that have just gone to a spare place.
     TrialOfWrite,
     /// To see it by a read of the store's bookkeeping.
     Probe,

@@ -14,18 +14,23 @@ use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::{Record, ReportedRole};
 use onecopy_wire::{BlockAddr, Version};
 
-use crate::disk::{Ticket, Torn};
+use crate::disk::{Given, Ticket, Torn};
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
 use crate::repair::search::Wanted;
 use crate::replication::fence::NodeReports;
 
 /// The reads of the writes that the other disk lacks, and whether each has succeeded.
+#[derive(Default)]
 pub(crate) struct Unmirrored {
     /// The position of the other member's complete disk, unless this server was alone.
     partner: Option<Version>,
     /// How far that disk had got, if it has left out its last commit.
     partner_left_out: Option<Version>,
+    /// That of a commit which reads them back first, and mends them from memory.
+    read_back: Ticket,
+    /// Only that commit can show that none needs a read.
+    may_be_spoiled: bool,
     reads: BTreeMap<Wanted, Option<bool>>,
 }
 
@@ -39,7 +44,20 @@ impl Unmirrored {
             (None, _) if cx.disk.has_barriers() => (None, None),
             _ => return None,
         };
-        Some(Self { partner, partner_left_out, reads: BTreeMap::new() })
+        Some(Self { partner, partner_left_out, may_be_spoiled: true, ..Self::default() })
+    }
+
+    /// For a server that goes on alone without a restart, and so has the bytes of the writes under way.
+    pub fn in_memory(cx: &mut Cx<'_>, entry: &ShardEntry, under_way: &[Given]) -> Option<Self> {
+        // Those up to the floor are on the other disk too.
+        let under_way = &under_way[under_way.partition_point(|it| it.0.1 <= entry.floor)..];
+        let is_needed = !under_way.is_empty() && Guard::InheritedIsReadBack.holds();
+        let read_back = is_needed.then(|| cx.read_back(entry.shard, under_way))?;
+        Some(Self { read_back, ..Self::default() })
+    }
+
+    pub fn note_spoiled(&mut self) {
+        self.may_be_spoiled = true;
     }
 
     /// Takes the next step, and says whether it was the last. `entry` must have a majority's answer
@@ -50,6 +68,9 @@ impl Unmirrored {
         entry: &ShardEntry,
         node_reports: &NodeReports,
     ) -> bool {
+        if !cx.is_durable(self.read_back) || !self.may_be_spoiled {
+            return cx.is_durable(self.read_back);
+        }
         let known = entry.floor.max(node_reports.highest_seen());
         // Any other partner that is behind the floor was set back, and the floor may have been too.
         let had_reached =

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use onecopy_server_rules::disk::{
-    Buffer, Condition, DiskBlocks, DiskHealth, Intact, ShardState, Stored, Ticket,
+    Buffer, Condition, DiskBlocks, Given, Intact, ReadBack, ShardState, Stored, Ticket,
 };
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::peer::Record;
@@ -44,12 +44,6 @@ impl DiskBlocks for SimDisk {
             self.judge(ensure(!(adds && self.full), Promise::Contract, overrun));
         }
         self.visible.shard_mut(shard).state.note(record);
-        let has_spare = match *record {
-            Record::Write { addr, content: Some(it), .. } => {
-                self.kept_spares.extract_if(.., |kept| *kept == (addr, it.checksum)).count() > 0
-            }
-            _ => false,
-        };
         let (record, block) = match record.clone() {
             Record::Write { addr, version, id, content } => {
                 let cell = Cell::of(version, content);
@@ -71,9 +65,27 @@ impl DiskBlocks for SimDisk {
                 (Record::Mark { position, term, complete, receipts }, None)
             }
         };
-        let ticket = self.stage_cell(shard, record, block);
-        self.unsynced.back_mut().expect("it was just staged").is_read_back |= has_spare;
+        self.stage_cell(shard, record, block)
+    }
+
+    fn stage_and_read_back(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
+        let ticket = self.stage(shard, record);
+        let staged = self.unsynced.back_mut().expect("it was just staged");
+        let written = staged.block.filter(|it| it.1.stamp.is_some() && !staged.is_read_back);
+        staged.reads_back.extend(written.map(|(addr, cell)| (addr, cell.version)));
         ticket
+    }
+
+    fn read_back(&mut self, shard: ShardId, versions: &[Given]) -> Ticket {
+        let (addr, version, content) = Default::default();
+        let ticket = self.stage_cell(shard, Record::Copy { addr, version, content }, None);
+        let staged = self.unsynced.back_mut().expect("it was just staged");
+        staged.reads_back.extend(versions.iter().map(|it| it.0));
+        ticket
+    }
+
+    fn take_read_backs(&mut self) -> Vec<(ShardId, Version, ReadBack)> {
+        self.read_backs.extract_if(.., |it| self.table.lane_of(it.0) == self.lane).collect()
     }
 
     fn publish(&mut self, ticket: Ticket) {
@@ -93,9 +105,6 @@ impl DiskBlocks for SimDisk {
         self.check_owner(shard);
         self.favoured.iter_mut().for_each(|all| all.push((self.lane, addr)));
         let cell = self.visible.shard(shard).cell(addr);
-        if self.is_suspect() && cell.condition.flaw.is_some() {
-            self.tried_as_suspect.insert(addr);
-        }
         self.start_read(addr, cell, tag);
     }
 

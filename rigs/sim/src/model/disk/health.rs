@@ -1,7 +1,7 @@
 //! Evidence on the disk as a whole.
 
-use onecopy_server_rules::disk::{DiskHealth, DiskRepair, OwnFailures, SUSPECT_AFTER};
-use onecopy_wire::{BlockAddr, Checksum, Content, ShardId};
+use onecopy_server_rules::disk::{DiskHealth, OwnFailures, SUSPECT_AFTER};
+use onecopy_wire::{BlockAddr, Content, ShardId};
 
 use super::SimDisk;
 use crate::model::image::Cell;
@@ -9,23 +9,8 @@ use crate::stamp::Stamp;
 
 impl DiskHealth for SimDisk {
     fn write_on_trial(&mut self, shard: ShardId, addr: BlockAddr, it: Content<'_>, tag: u64) {
-        if Stamp::of(it.bytes.0).is_some() || !self.tried_as_suspect.contains(&addr) {
-            return self.write_and_read_back(shard, addr, it, tag);
-        }
         let made_up = Cell { stamp: Some(Stamp::DIRTY), ..Cell::default() };
         self.write_spare((shard, addr), made_up, it, tag);
-    }
-
-    fn keep_spare(&mut self) {
-        self.kept_spares.push(self.spare.take().expect("a good result is handled"));
-    }
-
-    fn has_spare(&self, addr: BlockAddr, checksum: Checksum) -> bool {
-        self.kept_spares.contains(&(addr, checksum))
-    }
-
-    fn free_spare(&mut self, addr: BlockAddr, checksum: Checksum) {
-        self.kept_spares.retain(|&it| it != (addr, checksum));
     }
 
     fn probe(&mut self, tag: u64) {

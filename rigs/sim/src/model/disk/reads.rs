@@ -41,7 +41,7 @@ pub struct ReadMeter {
     next_check: Time,
     pub failed_checks: u64,
     /// For each lane, its failed reads of blocks that were not known to be damaged, since a good one.
-    failures_in_a_row: FxHashMap<LaneId, u32>,
+    pub(super) failures_in_a_row: FxHashMap<LaneId, u32>,
 }
 
 impl SimDisk {
@@ -115,12 +115,12 @@ impl SimDisk {
         let (addr, mut cell) = self.reads.remove(&tag).unwrap_or_default();
         let is_spare = self.spare_reads.contains_key(&tag);
         let is_new = is_spare || self.new_blocks.contains(&addr);
-        let is_probe = cell.stamp == Some(Stamp::DIRTY) && addr == BlockAddr::default();
+        let is_probe = cell.stamp == Some(Stamp::DIRTY) && !is_spare;
         if let Some((shard, checksum)) = self.spare_reads.remove(&tag) {
             cell.version = self.visible.shard(shard).cell(addr).version;
             let fate = self.unreliability.fate_of_write(dice);
             self.strays += usize::from(fate == Fate::Misdirected);
-            cell.harm = (fate != Fate::Landed).then_some(Harm::Replaced(Stamp::DIRTY));
+            cell.harm = (fate != Fate::Landed).then_some(Harm::Rotted);
             self.failed_reads.extend(cell.harm.map(|_| (addr, cell.version)));
             self.spare = cell.harm.is_none().then_some((addr, checksum));
         }

@@ -73,7 +73,11 @@ impl DiskRepair for SimDisk {
     }
 
     fn uncommitted(&self, shard: ShardId) -> Vec<Torn> {
-        let kept = self.visible.shard(shard).replaced.iter().filter_map(|it| {
+        let all = &self.visible.shard(shard).replaced;
+        let is_filled = |of| all.iter().any(|it| it.cell.is_missing() && (it.addr, it.until) == of);
+        let listed =
+            all.iter().filter(|it| it.cell.is_missing() || !is_filled((it.addr, it.until)));
+        let kept = listed.filter_map(|it| {
             Some(Torn { addr: it.addr, version: it.until?, replaced: it.cell.version })
         });
         kept.chain(self.unnoted.iter().filter(|it| it.0 == shard).map(|it| it.1)).collect()

@@ -24,6 +24,9 @@ impl SimDisk {
     /// It is as prompt as a store may be, which is the hardest on the server.
     pub(super) fn release(&mut self, shard: ShardId, versions: RangeInclusive<Version>) {
         self.committed.insert(shard, *versions.end());
+        let committed =
+            self.lost_writes.extract_if(.., |it| it.0 == shard && versions.contains(&it.2));
+        self.lost_commits.extend(committed.map(|(_, addr, version)| (addr, version)));
         self.unnoted.retain(|(of, it)| *of != shard || !versions.contains(&it.version));
         if self.visible.shard_mut(shard).release(&versions).is_empty() {
             return;

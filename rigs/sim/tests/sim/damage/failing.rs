@@ -76,12 +76,6 @@ fn of_two_partners_that_are_cut_apart_the_suspect_one_is_dropped() -> Verdict {
     Ok(())
 }
 
-/// As [`needs`], where reading each write back would stop it too.
-fn needs_beside_read_back(guard: Guard, promise: Promise, scenario: impl Fn() -> Verdict) {
-    scenario().unwrap();
-    Guard::LoneWriteIsReadBack.without(|| needs(guard, promise, scenario));
-}
-
 #[test]
 fn a_disk_that_dies_while_it_is_alone_acknowledges_no_more_writes() {
     needs_beside_read_back(Guard::FailingDiskNeedsMirror, Promise::Saved, || {
@@ -180,7 +174,7 @@ fn a_restart_does_not_clear_a_lone_disk_that_fails_its_blocks() -> Verdict {
 
 #[test]
 fn good_old_blocks_do_not_clear_a_disk_that_fails_its_new_ones() {
-    needs(Guard::ReadsClearOwnKind, Promise::Saved, || {
+    needs_beside_read_back(Guard::ReadsClearOwnKind, Promise::Saved, || {
         let mut sim = filled(config())?;
         sim.excuse(&OUTAGE);
         sim.inject(&[Wear(0, FailNewBlocks(100))])?;

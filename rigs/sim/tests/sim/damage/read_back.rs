@@ -8,6 +8,7 @@ use onecopy_wire::BlockAddr;
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::session::{Failure, Placement};
 
+use super::needs_beside_read_back;
 use super::replaced::{after_a_takeover, finish_at, resync};
 use crate::guards::needs;
 use crate::script::*;
@@ -81,7 +82,7 @@ fn a_newcomer_that_loses_power_while_a_write_is_undone_is_whole_when_it_rejoins(
 /// The resync comes to the block after the write, when neither disk can read it.
 #[test]
 fn a_resync_that_cannot_read_a_block_spares_the_write_that_its_newcomer_has() {
-    needs(Guard::ResyncSparesOwnCopy, Promise::Saved, || {
+    needs_beside_read_back(Guard::ResyncSparesOwnCopy, Promise::Saved, || {
         for_each_timing(10, |mut config| {
             config.server.resync_blocks_per_s = 4;
             let mut sim = Sim::healthy(config)?;

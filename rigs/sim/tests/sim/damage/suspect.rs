@@ -151,7 +151,7 @@ fn lost_blocks_that_are_overwritten_under_their_readers_count_once() -> Verdict 
 #[test]
 fn a_suspect_disk_that_loses_some_of_its_writes_loses_none_that_it_took_alone() {
     for chance in [10, 50] {
-        needs(Guard::LoneWriteIsReadBack, Promise::Saved, || {
+        let scenario = || {
             let mut sim = filled(config())?;
             wear_and_meet(&mut sim, Rot(60))?;
             await_pass(&mut sim)?;
@@ -165,6 +165,9 @@ fn a_suspect_disk_that_loses_some_of_its_writes_loses_none_that_it_took_alone() 
             }
             sim.inject(&[Wear(0, onecopy_sim::Wear::LoseWrites(0))])?;
             sim.finish()
-        });
+        };
+        scenario().unwrap();
+        let needs_guard = || needs(Guard::LoneWriteIsReadBack, Promise::Saved, scenario);
+        Guard::SuspectDiskReadsBack.without(needs_guard);
     }
 }

@@ -29,7 +29,7 @@ fn after_a_takeover(config: Config) -> Verdict<Sim> {
 
 #[test]
 fn a_block_outlasts_a_lost_write_on_the_mirror_and_a_crash_of_the_primary() {
-    needs(Guard::InheritedIsKept, Promise::Saved, || {
+    needs(Guard::InheritedIsReadBack, Promise::Saved, || {
         for_each_timing(20, |config| {
             let mut sim = after_a_takeover(config)?;
             sim.repair()?;

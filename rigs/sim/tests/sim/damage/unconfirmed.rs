@@ -237,8 +237,9 @@ fn nor_is_one_copied_that_the_mirror_never_had() {
     needs(Guard::LoneCrcIsBarred, Promise::Saved, || {
         let mut sim = filled(config())?;
         sim.excuse(&[Failure::Corrupt]);
-        sim.inject(&[Crash(S1), Wear(0, LoseWrites(100))])?;
+        sim.inject(&[Crash(S1)])?;
         fill(&mut sim)?;
+        sim.inject(&[Wear(0, WrongPages(100))])?;
         migrate(&mut sim, &[0, 1])?;
         sim.run_for(ms(20_000))?;
         for addr in blocks() {

@@ -117,11 +117,11 @@ impl Log {
 
     /// Whether a write would be only on a disk that does not give blocks back.
     pub fn lacks_a_working_disk(&self, cx: &Cx<'_>) -> bool {
-        cx.may_lose_writes() && !self.keeps_mirror(cx) && Guard::FailingDiskNeedsMirror.holds()
+        cx.host.disk_fails_now() && !self.keeps_mirror(cx) && Guard::FailingDiskNeedsMirror.holds()
     }
 
     /// One that is being dropped may already be out of the map, and never store the next write.
-    pub fn keeps_mirror(&self, cx: &Cx<'_>) -> bool {
+    fn keeps_mirror(&self, cx: &Cx<'_>) -> bool {
         self.has_mirror(cx)
             && !self.followers.iter().any(|it| it.is_in_sync() && it.has_failed(cx, self.shard))
     }
@@ -146,6 +146,7 @@ impl Log {
             follower.sync_state = SyncState::InSync;
             entry.mirror == Some(follower.member)
         });
+        self.read_back_writes_under_way(cx);
         self.extend_lease(cx);
         self.on_floor(entry);
     }
@@ -269,6 +270,7 @@ impl Log {
     pub(super) fn dismiss_follower(&mut self, cx: &mut Cx<'_>, server: ServerId) {
         self.followers.retain(|follower| follower.member.server != server);
         self.next_resync = cx.now + RESYNC_BACK_OFF;
+        self.read_back_writes_under_way(cx);
         self.extend_lease(cx);
     }
 }

@@ -15,6 +15,7 @@
 mod absence;
 mod follower;
 mod lease;
+mod only_copies;
 mod pending;
 mod resync;
 mod room;
@@ -33,6 +34,7 @@ use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Time, Version};
 use self::absence::Absences;
 use self::follower::{Follower, SyncState};
 use self::lease::Lease;
+use self::only_copies::OwnCopy;
 pub(super) use self::pending::Pending;
 use self::pending::Uncommitted;
 use self::term_record::TermRecord;
@@ -210,9 +212,10 @@ impl Log {
     ) {
         assert!(self.is_open() && self.yielded().is_none(), "only a serving term orders writes");
         let version = self.pending.next_version();
-        let mut write = Pending { addr, version, id, ticket: Ticket::default(), block, is_lost };
+        let (ticket, own_copy) = (Ticket::default(), OwnCopy::Unread);
+        let mut write = Pending { addr, version, id, ticket, own_copy, block, is_lost };
         self.tell_all(cx, &self.appending(write.after(), write.record()));
-        write.ticket = cx.stage(self.shard, &write.record());
+        self.stage_write(cx, &mut write);
         self.pending.push(write);
     }
 
@@ -229,6 +232,7 @@ impl Log {
     pub fn tick(&mut self, cx: &mut Cx<'_>) {
         cx.host.notes_due.push(self.shard);
         self.extend_lease(cx);
+        self.rewrite_spoiled(cx);
         self.pending.examine_again();
     }
 

@@ -12,6 +12,7 @@ use onecopy_wire::{BlockAddr, Content, Version};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::only_copies::OwnCopy;
 use crate::disk::{Intact, Ticket};
 
 /// Past this many, writers are pushed back.
@@ -23,6 +24,7 @@ pub(crate) struct Pending {
     pub version: Version,
     pub(super) id: WriteId,
     pub(super) ticket: Ticket,
+    pub(super) own_copy: OwnCopy,
     /// Kept to be sent again or put in RAM.
     pub(super) block: Option<Intact>,
     /// It has no bytes, and is no discard.
@@ -104,6 +106,10 @@ impl Uncommitted {
         self.entries.get(self.index(version)?)?.as_ref()
     }
 
+    pub fn get_mut(&mut self, version: Version) -> Option<&mut Pending> {
+        self.entries.get_mut(self.index(version)?)?.as_mut()
+    }
+
     /// The versions of a block's writes, in order.
     pub fn of(&self, addr: BlockAddr) -> &[Version] {
         self.by_block.get(&addr).map_or(&[], |versions| versions)
@@ -141,6 +147,10 @@ impl Uncommitted {
 
     pub fn iter(&self) -> impl Iterator<Item = &Pending> {
         self.entries.iter().flatten()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Pending> {
+        self.entries.iter_mut().flatten()
     }
 
     fn index(&self, version: Version) -> Option<usize> {

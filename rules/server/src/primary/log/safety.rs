@@ -79,7 +79,9 @@ impl Log {
             .followers
             .iter()
             .all(|it| it.durable >= version || !it.is_awaited() || is_excused(it));
-        (cx.is_durable(ticket) || !Guard::CommitAfterOwnDisk.holds())
+        let is_here = cx.is_durable(ticket)
+            && self.pending.get(version).is_none_or(|write| self.has_good_copy(cx, write));
+        (is_here || !Guard::CommitAfterOwnDisk.holds())
             && (is_mirrored || !Guard::CommitAfterMirror.holds())
     }
 }

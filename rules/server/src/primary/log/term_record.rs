@@ -44,6 +44,7 @@ impl Log {
 
     /// More of its disk's records are durable.
     pub fn on_durable(&mut self, cx: &mut Cx<'_>) {
+        cx.host.review_due |= self.is_reading_inheritance();
         if matches!(self.term_record, TermRecord::Staged(ticket) if cx.is_durable(ticket)) {
             self.term_record = TermRecord::Durable;
             cx.resume(self.shard);

@@ -99,6 +99,19 @@ impl Log {
         unmirrored.is_none()
     }
 
+    pub(super) fn is_reading_inheritance(&self) -> bool {
+        self.witnessing.unmirrored.is_some()
+    }
+
+    pub(super) fn doubt_inheritance(&mut self) {
+        self.witnessing.unmirrored.iter_mut().for_each(Unmirrored::note_spoiled);
+    }
+
+    /// What it has yet to find out about the writes that it inherited.
+    pub fn take_unmirrored(&mut self) -> Option<Unmirrored> {
+        self.witnessing.unmirrored.take()
+    }
+
     pub fn note_unmirrored_read(&mut self, wanted: Wanted, is_readable: bool) {
         self.witnessing.unmirrored.iter_mut().for_each(|it| it.note_read(wanted, is_readable));
     }

@@ -40,13 +40,6 @@ impl Primary {
         held: Option<LogicalTime>,
         refusal: Option<Reply<'static>>,
     ) {
-        // With no mirror there are no repairs to show whether the disk gives back what it takes.
-        if cx.wants_specimen()
-            && !self.log.has_mirror(cx)
-            && let Some(content) = write.content.filter(|it| it.is_intact())
-        {
-            cx.keep_specimen(self.shard, caller.addr, content);
-        }
         if !self.log.is_open()
             || !self.hand_over.allows_writes()
             || cx.host.is_fileless
@@ -162,13 +155,6 @@ impl Primary {
         let block = write.content.and_then(|content| cx.disk.take_in(content));
         if block.is_none() && has_bytes {
             return Some(Reply::Failed(Failure::DamagedInTransit));
-        }
-        if let Some(block) =
-            block.as_ref().filter(|_| cx.disk.is_suspect() && !self.log.keeps_mirror(cx))
-            && !cx.may_store_alone(self.shard, addr, block.content())
-        {
-            cx.turn_away(caller, Reply::Busy);
-            return None;
         }
         let version = self.append(cx, addr, id, block, is_lost);
         self.writes.writers.push(version, caller, arrival, write.placement);

@@ -36,7 +36,7 @@ impl Cx<'_> {
         let (term, purpose) = (self.disk.state(shard).term, Purpose::ReadBack { is_confirmed });
         let tag = self.note_load(Load { shard, addr, version, term, purpose });
         self.disk.write_and_read_back(shard, addr, content, tag);
-        self.keep_specimen(shard, addr, content);
+        self.keep_specimen(content);
         true
     }
 
