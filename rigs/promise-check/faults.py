@@ -505,7 +505,7 @@ def slow_coordinator(stage: Stage) -> None:
     time.sleep(2)  # both as in one_coordinator
 
 
-@episode(3, "P1 S5 S9")
+@episode(9, "P1 S5 S9")
 def pairs_set_back(stage: Stage) -> None:
     """One coordinator misses writes that every server's disk then loses, and another may lose its own disk.
     Nothing old may be served until the true disks are back."""

@@ -84,10 +84,8 @@ fn an_idle_server_with_a_node_connected_does_not_poll() {
     volume.read_many(0..64).unwrap();
 
     let used = || Duration::from_micros(status(cluster.file(), FIRST).unwrap().cpu_micros);
-    // It may still be busy with its start. One that polls never has a quiet second.
-    eventually("it uses under a tenth of a core", || {
-        let (started, before) = (Instant::now(), used());
-        thread::sleep(Duration::from_secs(1));
-        used() - before < started.elapsed() / 10
-    });
+    let (started, before) = (Instant::now(), used());
+    thread::sleep(Duration::from_secs(1));
+    let used = used() - before;
+    assert!(used < started.elapsed() / 10, "{used:?}");
 }
