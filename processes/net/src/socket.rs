@@ -7,6 +7,7 @@ use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::time::Duration;
 
 use onecopy_os::{clock, fork};
+use onecopy_protocol::timing::DEAD_AFTER;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, fcntl_dupfd_cloexec};
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
@@ -51,7 +52,7 @@ impl ClosedPort {
     /// Fails if another process listens on `address`.
     pub fn claim(address: SocketAddr) -> io::Result<Self> {
         let socket = open(address)?;
-        keep_alive(&socket)?;
+        keep_alive(&socket, KEEPALIVE, KEEPALIVE)?;
         if address.is_ipv6() {
             // Whatever the host's default, as the owner of a name dials itself over IPv4.
             sockopt::set_ipv6_v6only(&socket, false)?;
@@ -107,16 +108,18 @@ pub fn limit_unsent(socket: &impl AsFd) -> io::Result<()> {
     socket2::SockRef::from(socket).set_tcp_notsent_lowat(UNSENT_BYTES)
 }
 
-fn keep_alive(socket: &impl AsFd) -> io::Result<()> {
+fn keep_alive(socket: &impl AsFd, first: Duration, gap: Duration) -> io::Result<()> {
     sockopt::set_socket_keepalive(socket, true)?;
-    sockopt::set_tcp_keepidle(socket, KEEPALIVE)?;
-    Ok(sockopt::set_tcp_keepintvl(socket, KEEPALIVE)?)
+    sockopt::set_tcp_keepidle(socket, first)?;
+    Ok(sockopt::set_tcp_keepintvl(socket, gap)?)
 }
 
-/// For a connection whose messages nobody here reads. It ends once the other side takes no bytes.
+/// For a connection on which nobody here awaits an answer. It ends once the other side has taken
+/// neither bytes nor three probes in a row.
 pub fn end_when_dead(socket: &impl AsFd) -> io::Result<()> {
-    keep_alive(socket)?;
-    Ok(sockopt::set_tcp_user_timeout(socket, (3 * KEEPALIVE).as_millis() as u32)?)
+    let gap = Duration::from_secs(1);
+    keep_alive(socket, DEAD_AFTER - 3 * gap, gap)?;
+    Ok(sockopt::set_tcp_user_timeout(socket, DEAD_AFTER.as_millis() as u32)?)
 }
 
 /// Lets this process open as many files as its hard limit allows, and returns that number.

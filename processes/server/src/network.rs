@@ -74,6 +74,10 @@ impl ServerNet for Network {
         self.links.close(LinkId(conn.0));
     }
 
+    fn end_when_dead(&mut self, conn: ConnId) {
+        self.links.end_when_dead(LinkId(conn.0));
+    }
+
     fn credential_of(&self, conn: ConnId) -> Option<usize> {
         self.links.credential_of(LinkId(conn.0))
     }

@@ -185,6 +185,10 @@ impl Sim {
                 self.world.copy_positions();
                 Ok(())
             }
+            Event::Keepalive => {
+                self.world.probe_connections();
+                Ok(())
+            }
             Event::PushRound => {
                 self.world.push_round();
                 Ok(())

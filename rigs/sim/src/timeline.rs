@@ -99,6 +99,8 @@ pub enum Event {
     Input(Process, Input),
     /// The next packet for this end of a connection is due.
     Arrive(End),
+    /// The kernels probe the connections that they were asked to.
+    Keepalive,
     /// Proposals reach the coordinators.
     Propose(Process, Vec<Proposal>),
     /// A lane's evidence reaches their leader.

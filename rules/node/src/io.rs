@@ -102,6 +102,8 @@ pub trait NodeNet<P> {
     fn is_dialling(&self, server: ServerLane, dial: u64) -> bool;
     /// Closes a connection or gives up a dial. No event of it may follow, not even its end.
     fn disconnect(&mut self, server: ServerLane);
+    /// From now on the connection ends by itself, if the other machine is gone or out of reach.
+    fn end_when_dead(&mut self, server: ServerLane);
     /// Sends to a connected server, in order. It may be held this long to ride with a later message.
     fn send_within(&mut self, server: ServerLane, message: &ToServer<'_>, patience: Duration);
     /// Whether so much is waiting to be sent that evicted bytes should be shed.

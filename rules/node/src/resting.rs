@@ -1,7 +1,8 @@
 //! Lets the leases of an unused link lapse, so that an idle node in a large cluster sends nothing.
 //!
 //! Both sides keep the sessions, and the frames are only suspended. The next call for the link has
-//! them renewed, which costs a read of such a frame one round trip.
+//! them renewed, which costs a read of such a frame one round trip. With no lease to run out, each
+//! side has its kernel find out if the other has gone.
 
 use std::time::Duration;
 
@@ -79,6 +80,7 @@ impl<F: Frames + ?Sized> Node<F> {
         if rests {
             link.usage = Usage::Resting;
             io.net.send(server, &ToServer::Rest);
+            io.net.end_when_dead(server);
         }
         rests
     }

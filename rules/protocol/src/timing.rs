@@ -19,6 +19,8 @@ pub const RECALL_PATIENCE: Duration = Duration::from_millis(500);
 pub const DISK_PATIENCE: Duration = Duration::from_millis(2250);
 /// A connection that has been silent for this long is dialled again.
 pub const REDIAL: Duration = Duration::from_secs(2);
+/// The kernel ends a connection that rests or is relayed once its probes have had no answer so long.
+pub const DEAD_AFTER: Duration = Duration::from_secs(8);
 /// Nobody may have heard a server for this long, before an operator gives it up.
 pub const LOST_AFTER: Duration = Duration::from_secs(4);
 /// A node or a server's lane that has more links lets the unused ones rest. A cluster keeps to so

@@ -35,6 +35,8 @@ pub trait ServerNet: CopyObserver {
     fn send_proof(&mut self, conn: ConnId, shard: ShardId, version: Version);
     /// Closes a node's connection. No event of it may follow, not even its end.
     fn close_node(&mut self, conn: ConnId);
+    /// From now on the connection ends by itself, if the other machine is gone or out of reach.
+    fn end_when_dead(&mut self, conn: ConnId);
     /// A number that nodes' connections share if their credentials have one name.
     fn credential_of(&self, conn: ConnId) -> Option<usize>;
     /// Keeps a link with this lane of a server from now on. The lower id dials, with `route`.

@@ -191,6 +191,10 @@ impl NodeNet<Page> for World {
         }
     }
 
+    fn end_when_dead(&mut self, server: ServerLane) {
+        self.link_to.get(&server).inspect(|&&link| self.links.end_when_dead(link));
+    }
+
     fn send_within(&mut self, server: ServerLane, message: &ToServer<'_>, patience: Duration) {
         if let Some(link) = self.route(server, message)
             && message.since() <= self.links.version(link)

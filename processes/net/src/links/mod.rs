@@ -262,6 +262,14 @@ impl<T: Copy> Links<T> {
         }
     }
 
+    /// Has the kernel probe a link that is about to fall silent, and end it if nobody is there.
+    pub fn end_when_dead(&mut self, id: LinkId) {
+        let socket = self.table.live(id).and_then(|link| link.socket.as_ref());
+        if let Some(Err(error)) = socket.map(tcp::Tcp::end_when_dead) {
+            self.fail(id, error.into());
+        }
+    }
+
     /// Closes a link's socket, and queues the news for its owner.
     fn fail(&mut self, id: LinkId, error: NetError) {
         if let Some(link) = self.table.live(id) {

@@ -57,6 +57,10 @@ impl Tcp {
         self.tend();
     }
 
+    pub fn end_when_dead(&self) -> io::Result<()> {
+        socket::end_when_dead(&self.socket)
+    }
+
     /// Call it a few times a second.
     pub fn tend(&mut self) {
         if self.holds_window == Some(true) {

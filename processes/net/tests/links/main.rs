@@ -15,6 +15,7 @@ use onecopy_os::clock;
 use onecopy_wire::frame::{Caller, MAX_FRAME, PartnerHello, framed};
 use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{ServerId, Time};
+use socket2::{SockFilter, SockRef};
 
 use crate::harness::{Event, Loop, PATIENCE, SERVER};
 
@@ -44,6 +45,20 @@ fn frames_arrive_whole_and_in_order_however_the_stream_is_cut() {
         server.run_until(|this| this.seen.len() == messages.len());
         assert!(server.frames() == messages, "in pieces of {piece}");
     }
+}
+
+#[test]
+fn the_kernel_ends_a_silent_link_only_if_nobody_is_there() {
+    let mut server = Loop::new();
+    let [(_silent, kept), (gone, ended)] = [server.caller(), server.caller()];
+    // This filter takes no packet, as if the machine had lost its power.
+    let take_nothing = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+    SockRef::from(&gone).attach_filter(&[take_nothing]).unwrap();
+    [kept, ended].into_iter().for_each(|link| server.links.end_when_dead(link));
+    assert!(matches!(server.next(), (link, Event::Closed(_)) if link == ended));
+    let later = clock::now() + Duration::from_secs(2);
+    server.run_until(|_| clock::now() > later);
+    assert!(server.seen.is_empty(), "{:?}", server.seen);
 }
 
 #[test]

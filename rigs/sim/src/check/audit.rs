@@ -96,10 +96,6 @@ impl Sim {
 
     /// Runs until nothing is outstanding or hidden, and directories and mirrors are exact.
     pub fn await_clean_audit(&mut self) -> Verdict {
-        // Nothing else ends the session of a node that lost its power while it rested.
-        if self.world.config.node.resting.above_links == 0 {
-            (0..self.servers.len()).for_each(|at| self.world.send_keepalives(Host::Server(at)));
-        }
         self.eventually(TIDY_WITHIN, |sim| {
             sim.check_idle()?;
             sim.check_directories()?;
@@ -130,7 +126,7 @@ impl Sim {
     }
 
     fn check_directories(&mut self) -> Verdict {
-        let [mut held, mut listed, mut unaware] = <[Placed; 3]>::default();
+        let (mut held, mut listed) = (Placed::new(), Placed::new());
         for host in self.hosts() {
             let holder = match host {
                 Host::Node(node) => self.nodes[node].id(),
@@ -145,9 +141,6 @@ impl Sim {
                     row.readable || resting.contains(&self.world.ledger.lease_of(host, &row));
                 ensure(is_fine, Promise::Progress, || format!("{host:?} hides {row:?}"))?;
                 held.insert((row.addr, row.token, holder));
-                if !row.readable && self.misses_primary(host, row.addr) {
-                    unaware.insert((row.addr, row.token, holder));
-                }
             }
         }
         for server in 0..self.servers.len() {
@@ -160,18 +153,10 @@ impl Sim {
                 cursor = next;
             }
         }
-        // A resting link that has gone silent learns of its session's end only when it wakes.
-        held.retain(|it| listed.contains(it) || !unaware.contains(it));
         ensure(held == listed, Promise::Counted, || {
             let (unlisted, missing) = (&held - &listed, &listed - &held);
             format!("no directory shows {unlisted:?}, and nobody holds {missing:?}")
         })
-    }
-
-    fn misses_primary(&self, host: Host, addr: BlockAddr) -> bool {
-        let shards = &self.map().shards;
-        let primary = shards[addr.shard(shards.len()).0 as usize].primary;
-        primary.is_some_and(|it| self.world.is_deaf_to(host, Host::Server(it.server.0 as usize)))
     }
 
     fn check_mirrors(&self, entry: &ShardEntry) -> Verdict {

@@ -173,6 +173,10 @@ impl ServerNet for ServerWires<'_> {
         self.links.role(conn.into()).and_then(|_| self.world.credential_at(conn.into()))
     }
 
+    fn end_when_dead(&mut self, conn: ConnId) {
+        self.world.end_when_dead(conn.into());
+    }
+
     fn close_node(&mut self, conn: ConnId) {
         if self.links.role(conn.into()).is_some() {
             self.links.close(self.world, conn.into());

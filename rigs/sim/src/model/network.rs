@@ -3,9 +3,10 @@
 //! A cut path holds packets back until it heals. A connection may instead lose them for good, and
 //! then stays silent until its owner gives up. Messages travel in the production encoding.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use onecopy_protocol::timing::DEAD_AFTER;
 use onecopy_wire::block::mix;
 use onecopy_wire::crc32c;
 use onecopy_wire::frame::{self, Caller, Hello};
@@ -17,6 +18,8 @@ use super::card::{Card, LARGE};
 use crate::dice::{ms, us};
 use crate::timeline::{Event, Host, Process};
 use crate::world::World;
+
+const PROBE_GAP: Duration = ms(1000);
 
 /// One end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -80,6 +83,8 @@ pub struct Network {
     unread: BTreeSet<End>,
     /// Ends whose next packet is due but cannot be delivered.
     stalled: Vec<End>,
+    /// The ends whose kernels probe, and when each last had an answer.
+    probed: BTreeMap<End, Time>,
     scratch: Vec<u8>,
     /// A hash of the start of every message, and of its time.
     pub fingerprint: u64,
@@ -140,6 +145,13 @@ impl Network {
     /// The ends that a host's process has open.
     pub fn ends_of(&self, host: Host) -> Vec<End> {
         self.open.range((host, End(0))..=(host, End(usize::MAX))).map(|&(_, end)| end).collect()
+    }
+
+    /// Whether a probe from `end` would get no answer. A frozen process's kernel gives one.
+    fn is_dead(&self, end: End) -> bool {
+        let [near, far] = [end, end.far()].map(|it| &self.sockets[it.0]);
+        let is_cut = self.is_cut(near.host, far.host) || self.is_cut(far.host, near.host);
+        near.deaf || far.deaf || far.state == State::Closed || is_cut
     }
 
     fn is_at_closed_gate(&self, end: End) -> bool {
@@ -320,24 +332,30 @@ impl World {
         }
     }
 
-    /// The kernel finds a host's connections that their nodes no longer have, after a while.
-    pub fn send_keepalives(&mut self, host: Host) {
-        for end in self.network.ends_of(host) {
-            let Socket { state, host, .. } = self.network.sockets[end.far().0];
-            if state == State::Closed && matches!(host, Host::Node(_)) {
-                // One that hears nothing times out.
-                let socket = &mut self.network.sockets[end.0];
-                socket.deaf &= !socket.incoming.is_empty();
-                self.reset(end, ms(8000));
-            }
+    /// Has the kernel probe a connection from this end, for as long as it is open.
+    pub fn end_when_dead(&mut self, end: End) {
+        if self.network.probed.is_empty() {
+            self.timeline.after(PROBE_GAP, Event::Keepalive);
         }
+        self.network.probed.entry(end).or_insert(self.timeline.now());
     }
 
-    /// Whether `host` still has a connection on which it will never hear `from` again.
-    pub fn is_deaf_to(&self, host: Host, from: Host) -> bool {
-        let is_deaf = |end: End| self.network.sockets[end.0].deaf;
-        let mut ends = self.network.ends_of(host).into_iter();
-        ends.any(|end| is_deaf(end) && self.network.host_of(end.far()) == from)
+    pub fn probe_connections(&mut self) {
+        let now = self.timeline.now();
+        for (end, answered) in std::mem::take(&mut self.network.probed) {
+            let answered = if self.network.is_dead(end) { answered } else { now };
+            if self.network.sockets[end.0].state == State::Closed {
+            } else if now - answered < DEAD_AFTER {
+                self.network.probed.insert(end, answered);
+            } else {
+                self.network.deafen(end);
+                self.network.sockets[end.0].deaf = false;
+                self.transmit(Duration::ZERO, end, Packet::Closed);
+            }
+        }
+        if !self.network.probed.is_empty() {
+            self.timeline.after(PROBE_GAP, Event::Keepalive);
+        }
     }
 
     pub fn hang_up(&mut self, from: Host, at: Host) {

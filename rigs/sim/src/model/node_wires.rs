@@ -142,6 +142,10 @@ impl NodeNet<Page> for NodeWires<'_> {
         }
     }
 
+    fn end_when_dead(&mut self, server: ServerLane) {
+        self.world.end_when_dead(self.outputs.connections[&(self.lane, server)].end);
+    }
+
     fn send_within(&mut self, server: ServerLane, message: &ToServer<'_>, patience: Duration) {
         let hold = match patience {
             Duration::ZERO => patience,

@@ -17,6 +17,7 @@ impl Tunnels {
     pub fn open(&mut self, world: &mut World, me: Member, caller: End, to: ServerId) {
         world.send(caller, &Greeting::Welcome(me, Build::THIS));
         let onward = world.dial_for(caller, to.into());
+        [caller, onward].into_iter().for_each(|end| world.end_when_dead(end));
         self.0.extend([(caller, onward), (onward, caller)]);
     }
 

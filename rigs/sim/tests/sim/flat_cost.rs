@@ -1,6 +1,6 @@
 //! What idle nodes send and keep, and what many shards cost a failover.
 
-use onecopy_sim::Fault::{Crash, Freeze, PowerCut};
+use onecopy_sim::Fault::{Crash, Deafen, Freeze, PowerCut};
 use onecopy_sim::{Config, Host, Op, Sim, Verdict, ms};
 use onecopy_wire::inspect::{Answer, Query, Scope};
 use onecopy_wire::session::{Placement, Source};
@@ -74,11 +74,22 @@ fn a_resting_node_that_loses_its_power_is_unlisted_by_a_recall_or_by_the_keepali
             sim.read(1, BLOCK).unwrap();
             assert!(sim.now() - began < ms(100));
         }
-        sim.run_for(ms(10_000)).unwrap();
+        sim.run_for(ms(5000)).unwrap();
         assert_eq!(listed_nodes(&mut sim).contains(&dead), !is_wanted, "before any keepalive");
-        sim.await_clean_audit().unwrap();
+        sim.run_for(ms(5000)).unwrap();
         assert!(!listed_nodes(&mut sim).contains(&dead));
+        sim.await_clean_audit().unwrap();
     }
+}
+
+#[test]
+fn a_resting_node_that_misses_the_end_of_its_session_drops_its_frames() {
+    let mut sim = at_rest(config()).unwrap();
+    sim.inject(&[Deafen(N0)]).unwrap();
+    sim.write(1, BLOCK, Placement::Uncached).unwrap();
+    assert_eq!(sim.frames_of(N0).unwrap().len(), 1, "the recall was lost");
+    sim.await_clean_audit().unwrap();
+    assert!(sim.frames_of(N0).unwrap().is_empty());
 }
 
 #[test]

@@ -127,7 +127,10 @@ impl Shards {
                 cx.host.nodes.set_resting(sender.conn, false);
                 self.on_renew(cx, sender, asked);
             }
-            ToServer::Rest => cx.host.nodes.set_resting(sender.conn, true),
+            ToServer::Rest => {
+                cx.host.nodes.set_resting(sender.conn, true);
+                cx.net.end_when_dead(sender.conn);
+            }
             ToServer::Attend(attend) => self.on_attend(cx, sender, attend),
             ToServer::Left(shard, session) => {
                 if let Some(primary) = self.by_id.get_mut(&shard).and_then(|it| it.primary_mut()) {
