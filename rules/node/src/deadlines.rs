@@ -102,7 +102,7 @@ impl<F: Frames + ?Sized> Node<F> {
     fn expire_rows(&mut self, io: &mut Io<'_, F>, by: Time) {
         self.deadlines.rows = None;
         for addr in self.rows() {
-            self.expire_race(io, addr, by);
+            self.expire_fairness(io, addr, by);
             self.expire_line(io, addr, by);
             self.tend_row(io, addr);
         }

@@ -15,6 +15,7 @@ mod congestion;
 mod credit;
 mod deadlines;
 mod emptying;
+mod fairness;
 mod flows;
 mod frames;
 mod handshakes;
@@ -26,7 +27,6 @@ mod link_table;
 mod links;
 mod pipeline;
 mod queue;
-mod races;
 mod reclaim;
 mod replies;
 mod requests;
@@ -60,12 +60,12 @@ use self::ahead::Ahead;
 use self::attachment::Attaching;
 use self::borrowing::HotBlocks;
 use self::deadlines::Deadlines;
+use self::fairness::Fairness;
 use self::idle::IdleWork;
 use self::lines::Lines;
 use self::link_table::LinkTable;
 use self::links::Link;
 use self::queue::Queue;
-use self::races::Races;
 use self::reclaim::Reclaimer;
 use self::retries::Retries;
 use self::shard::Shard;
@@ -125,7 +125,7 @@ pub struct Node<F: Frames + ?Sized> {
     blocked: FxHashSet<ShardId>,
     hot: HotBlocks,
     lines: Lines<F::Page>,
-    races: Races,
+    fairness: Fairness,
     ahead: Ahead<F::Page>,
     deadlines: Deadlines,
     reclaimer: Reclaimer,
@@ -175,7 +175,7 @@ impl<F: Frames + ?Sized> Node<F> {
             blocked: FxHashSet::default(),
             hot: HotBlocks::default(),
             lines: Lines::default(),
-            races: Races::default(),
+            fairness: Fairness::default(),
             ahead: Ahead::default(),
             deadlines: Deadlines::default(),
             reclaimer: Reclaimer::default(),

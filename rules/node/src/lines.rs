@@ -14,8 +14,8 @@ use onecopy_wire::session::{Action, Failure, Reply, ToServer};
 use onecopy_wire::{BlockAddr, Time, Version};
 use rustc_hash::FxHashMap;
 
+use super::fairness::Retry;
 use super::queue::{InFlight, Queue};
-use super::races::Retry;
 use super::updates::Draft;
 use super::{Frames, Io, Node, NodeIo, OpId, Outcome};
 
@@ -319,7 +319,7 @@ impl<F: Frames + ?Sized> Node<F> {
         };
         self.retire(request);
         if matches!(reply, Reply::Conflict(_)) {
-            self.races.expect_loss(addr, self.lines.has_losers(addr));
+            self.fairness.expect_loss(addr, self.lines.has_losers(addr));
             self.serve_losers(io, addr);
         }
         self.tend_row(io, addr);
@@ -346,7 +346,7 @@ impl<F: Frames + ?Sized> Node<F> {
             _ if io.net.is_unwanted(next.op) => return next.dismiss(io, Failure::Unavailable),
             (Wish::Retry(version), _) => (
                 Outcome::Conflict(version),
-                Running::Retry(self.races.begin_retry(addr, io.now, line.travel)),
+                Running::Retry(self.fairness.begin_retry(addr, io.now, line.travel)),
             ),
             (Wish::Update { patience, .. }, draft) => (
                 draft.as_ref().expect("it is a batch of updates").lend(next.number),
@@ -371,7 +371,7 @@ impl<F: Frames + ?Sized> Node<F> {
         }
         // Its callers may do something else when they lose, such as wait for a lock.
         if matches!(running, Running::Retry(_)) {
-            self.races.note_absence(addr);
+            self.fairness.note_absence(addr);
             line.dismiss(io, Failure::Unavailable, |it| it.purpose() == Purpose::Retry);
         }
         line.step = Step::Closing;

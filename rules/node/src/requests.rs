@@ -55,12 +55,12 @@ impl<F: Frames + ?Sized> Node<F> {
         }
         waiter.awaits_turn = self.lines.bars_write(addr, self.last_number);
         if has_condition && self.lines.end_retry(addr) {
-            self.races.note_retry(addr);
+            self.fairness.note_retry(addr);
         }
         self.enqueue(io, addr, waiter);
         self.end_grant_for_write(io, addr);
         // Asking only after the conflict would cost a round trip.
-        if has_condition && !self.lines.has(addr) && self.races.expect_loss(addr, false) {
+        if has_condition && !self.lines.has(addr) && self.fairness.expect_loss(addr, false) {
             self.ask_for_turn(io, addr);
         }
         self.tend_row(io, addr);
@@ -119,7 +119,7 @@ impl<F: Frames + ?Sized> Node<F> {
                 }
                 0 => {
                     // A wait would hold up all behind it.
-                    if queue.waiters.len() > 1 || self.lines.has(addr) || self.races.has(addr) {
+                    if queue.waiters.len() > 1 || self.lines.has(addr) || self.fairness.has(addr) {
                         self.link(server).hurry_next_request();
                     }
                     self.send_in_order(io, (server, addr), &mut queue, 0)
@@ -152,7 +152,7 @@ impl<F: Frames + ?Sized> Node<F> {
             }
             io.net.complete(self.pop_waiter(addr, queue).op, Outcome::Conflict(Version::UNKNOWN));
         } else if let Some(expected) = first.condition()
-            && self.races.has(addr)
+            && self.fairness.has(addr)
             && !first.may_be_ordered()
             && let Some((version, _)) = self.frames.hit(addr, io.now).filter(|it| it.0 > expected)
         {
@@ -193,18 +193,18 @@ impl<F: Frames + ?Sized> Node<F> {
         }
     }
 
-    /// The blocks that have a race or a line.
+    /// The blocks that are hot rows or have a line.
     pub(super) fn rows(&self) -> Vec<BlockAddr> {
-        let raced = self.races.blocks().filter(|&addr| !self.lines.has(addr));
-        self.lines.blocks().chain(raced).collect()
+        let contended = self.fairness.blocks().filter(|&addr| !self.lines.has(addr));
+        self.lines.blocks().chain(contended).collect()
     }
 
-    /// Lets a block's race and line go on, after its queue has changed.
+    /// Lets a hot row and its line go on, after its queue has changed.
     #[inline]
     pub(super) fn tend_row(&mut self, io: &mut Io<'_, F>, addr: BlockAddr) {
-        if self.races.has(addr) || self.lines.has(addr) {
+        if self.fairness.has(addr) || self.lines.has(addr) {
             self.tend_line(io, addr);
-            self.tend_race(io, addr);
+            self.tend_fairness(io, addr);
         }
     }
 

@@ -1,4 +1,4 @@
-//! Tells when the callers who race for a block with conditional writes should get in its line.
+//! Tells when the callers who contend for a block with conditional writes should get in its line.
 //!
 //! A loser reads and tries again as soon as it is told, and so does the winner, who is awake and
 //! would win again. So losers are told when their turn has come, and winners once no loser is left.
@@ -22,10 +22,10 @@ const GRACE_MILLIS: [u64; 3] = [2, 8, 32];
 const MAX_THRESHOLD: u32 = 1024;
 /// A call that has taken this long, as through a failover, has no time to spare for fairness.
 const LATE: Duration = LONGEST_TURN.saturating_mul(2);
-/// Past this many blocks, further ones are raced for freely.
-const MAX_RACES: usize = 4096;
+/// Past this many blocks, further ones are contended for freely.
+const MAX_ROWS: usize = 4096;
 
-struct Race {
+struct HotRow {
     /// How many more conflicts are told at once.
     unchecked: u32,
     /// How many are, if the next loser does not try again.
@@ -50,9 +50,9 @@ pub(super) struct Retry {
 
 /// The blocks that have lately had conflicts.
 #[derive(Default)]
-pub(super) struct Races(FxHashMap<BlockAddr, Race>);
+pub(super) struct Fairness(FxHashMap<BlockAddr, HotRow>);
 
-impl Races {
+impl Fairness {
     pub fn has(&self, addr: BlockAddr) -> bool {
         self.0.contains_key(&addr)
     }
@@ -75,18 +75,18 @@ impl Races {
 
     /// A loser has tried again in time.
     pub fn note_retry(&mut self, addr: BlockAddr) {
-        self.0.get_mut(&addr).expect("a race outlasts its line").threshold = 1;
+        self.0.get_mut(&addr).expect("a hot row outlasts its line").threshold = 1;
     }
 
     /// A loser has not.
     pub fn note_absence(&mut self, addr: BlockAddr) {
-        let race = self.0.get_mut(&addr).expect("a race outlasts its line");
-        race.absences = (race.absences + 1).min(GRACE_MILLIS.len() - 1);
-        (race.unchecked, race.threshold) = (race.threshold, MAX_THRESHOLD.min(4 * race.threshold));
+        let row = self.0.get_mut(&addr).expect("a hot row outlasts its line");
+        row.absences = (row.absences + 1).min(GRACE_MILLIS.len() - 1);
+        (row.unchecked, row.threshold) = (row.threshold, MAX_THRESHOLD.min(4 * row.threshold));
     }
 }
 
-impl Race {
+impl HotRow {
     fn new(now: Time) -> Self {
         let (unchecked, winners) = (FIRST_THRESHOLD, Vec::new());
         Self {
@@ -122,7 +122,7 @@ impl Retry {
 }
 
 impl<F: Frames + ?Sized> Node<F> {
-    /// Ends a conditional write, or one that races with those, now or when its time has come.
+    /// Ends a conditional write, or one that contends with those, now or when its time has come.
     /// Tend the row afterwards.
     pub(super) fn end_conditional(
         &mut self,
@@ -131,26 +131,26 @@ impl<F: Frames + ?Sized> Node<F> {
         waiter: &Waiter<F::Page>,
         outcome: Outcome<F::Page>,
     ) {
-        if matches!(outcome, Outcome::Conflict(_)) && self.races.0.len() < MAX_RACES {
-            self.races.0.entry(addr).or_insert_with(|| Race::new(io.now));
+        if matches!(outcome, Outcome::Conflict(_)) && self.fairness.0.len() < MAX_ROWS {
+            self.fairness.0.entry(addr).or_insert_with(|| HotRow::new(io.now));
         }
-        let Some(race) = self.races.0.get_mut(&addr) else {
+        let Some(row) = self.fairness.0.get_mut(&addr) else {
             return io.net.complete(waiter.op, outcome);
         };
-        race.last_result = io.now;
-        let is_held = race.unchecked == 0 && io.now - waiter.called < LATE;
+        row.last_result = io.now;
+        let is_held = row.unchecked == 0 && io.now - waiter.called < LATE;
         match outcome {
             Outcome::Conflict(at) if is_held => {
                 self.join_line((waiter.op, waiter.deadline), addr, Wish::Retry(at));
             }
             Outcome::Written(at) if is_held => {
-                race.winners.push((waiter.op, at));
-                race.due = race.due.min(waiter.deadline).min(io.now + LONGEST_TURN);
-                self.deadlines.note_row(race.due);
+                row.winners.push((waiter.op, at));
+                row.due = row.due.min(waiter.deadline).min(io.now + LONGEST_TURN);
+                self.deadlines.note_row(row.due);
             }
             _ => {
                 let conflicts = u32::from(matches!(outcome, Outcome::Conflict(_)));
-                race.unchecked = race.unchecked.saturating_sub(conflicts);
+                row.unchecked = row.unchecked.saturating_sub(conflicts);
                 io.net.complete(waiter.op, outcome);
             }
         }
@@ -164,27 +164,27 @@ impl<F: Frames + ?Sized> Node<F> {
     }
 
     /// Tells the winners, unless others have yet to win.
-    pub(super) fn tend_race(&mut self, io: &mut Io<'_, F>, addr: BlockAddr) {
-        if let Some(race) = self.races.0.get_mut(&addr)
+    pub(super) fn tend_fairness(&mut self, io: &mut Io<'_, F>, addr: BlockAddr) {
+        if let Some(row) = self.fairness.0.get_mut(&addr)
             && !self.lines.has_losers(addr)
             && !self.queues.get(&addr).is_some_and(Queue::has_conditional)
         {
-            race.tell_winners(io);
+            row.tell_winners(io);
         }
     }
 
     /// Stops waiting for what was due at `by` or earlier.
-    pub(super) fn expire_race(&mut self, io: &mut Io<'_, F>, addr: BlockAddr, by: Time) {
-        let Some(race) = self.races.0.get_mut(&addr) else { return };
-        if race.due <= by {
-            race.tell_winners(io);
+    pub(super) fn expire_fairness(&mut self, io: &mut Io<'_, F>, addr: BlockAddr, by: Time) {
+        let Some(row) = self.fairness.0.get_mut(&addr) else { return };
+        if row.due <= by {
+            row.tell_winners(io);
         }
-        self.deadlines.note_row(race.due);
+        self.deadlines.note_row(row.due);
         let is_contended =
             self.lines.has(addr) || self.queues.get(&addr).is_some_and(Queue::has_conditional);
-        if !is_contended && by - race.last_result >= LONGEST_TURN {
-            assert!(race.winners.is_empty(), "no winner waits longer");
-            self.races.0.remove(&addr);
+        if !is_contended && by - row.last_result >= LONGEST_TURN {
+            assert!(row.winners.is_empty(), "no winner waits longer");
+            self.fairness.0.remove(&addr);
         }
     }
 }
