@@ -79,7 +79,7 @@ A separate check found three ways past the note. A copy of the cluster on the sa
 is now made at its full size (`a_note_has_its_space_before_its_first_record`). That does not help on one that copies on write.
 
 The third was a snapshot that comes back behind a symlink, and so has another real path. A server now keeps its notes under the path as given too, and believes the later.
-`a_snapshot_behind_a_symlink_is_held_to_the_note` and `a_link_that_is_switched_to_an_older_directory_is_held_to_the_note` fail without that. Behind a symlink it costs a second file and write.
+`an_old_copy_behind_a_symlink_is_held_to_the_note` and `a_link_that_is_switched_to_an_older_directory_is_held_to_the_note` fail without that. Behind a symlink it costs a second file and write.
 A link that is switched to a copy of the cluster and back has the original refused for the copy's unwitnessed writes, as a copy that was mounted at that path always had.
 A separate check then needed the runbook's steps for two old disks, and lost no block. A survey through that link also names a false risk. Real snapshots behind symlinks were refused in 3 of 3 runs.
 A relative path counts from the real working directory, so with `--data .` in a linked one they were still served.

@@ -35,7 +35,7 @@ impl HostNotes {
     }
 
     /// What a directory's notes are named after: its path as given, since a symlink may be switched to a
-    /// snapshot, and then its real one, since a process may come by another link.
+    /// copy, and then its real one, since a process may come by another link.
     pub fn names_of(dir: &DataDir) -> Vec<u32> {
         let given = PathBuf::from_iter(dir.path().components());
         // A directory in another mount namespace has no real path here.

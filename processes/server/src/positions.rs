@@ -237,12 +237,12 @@ mod tests {
     }
 
     #[test]
-    fn a_snapshot_behind_a_symlink_is_held_to_the_note() {
+    fn an_old_copy_behind_a_symlink_is_held_to_the_note() {
         let (dir, file) = host();
         note(&directories(&file, "data"), 5);
         fs::rename(dir.path().join("data"), dir.path().join("newer")).unwrap();
-        fs::create_dir(dir.path().join("snapshot")).unwrap();
-        symlink("snapshot", dir.path().join("data")).unwrap();
+        fs::create_dir(dir.path().join("older")).unwrap();
+        symlink("older", dir.path().join("data")).unwrap();
         assert_eq!(found(&directories(&file, "data")), Version(5), "the note is ignored");
     }
 

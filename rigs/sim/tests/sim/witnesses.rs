@@ -185,7 +185,7 @@ fn a_primary_that_keeps_raising_the_floor_does_not_keep_its_mirror_from_taking_o
     });
 }
 
-/// The snapshot is from when the mirror claimed a head start, and the shard has gone on since.
+/// The old copy is from when the mirror claimed a head start, and the shard has gone on since.
 #[test]
 fn a_mirror_that_is_set_back_with_its_claim_to_a_head_start_serves_nothing_old() {
     let claiming = || {

@@ -16,7 +16,7 @@ const MAX_CREDIT: i8 = 16;
 const DECISIVE_LEAD: u8 = 6;
 
 /// Tells nodes apart, nearly always, in two bytes. Never zero.
-fn mark(node: NodeId) -> u16 {
+fn tag(node: NodeId) -> u16 {
     (mix(node.0) as u16).max(1)
 }
 
@@ -33,8 +33,8 @@ impl Contention {
     /// Notes that `contender` would like the block. Says what to ask of the holder.
     pub fn contest(&mut self, sharing: Sharing, contender: NodeId) -> Option<Demand> {
         self.has_several_contenders |=
-            self.last_contender != 0 && self.last_contender != mark(contender);
-        self.last_contender = mark(contender);
+            self.last_contender != 0 && self.last_contender != tag(contender);
+        self.last_contender = tag(contender);
         self.credit = self.credit.saturating_sub(1);
         match sharing {
             Sharing::Adaptive if self.credit < -1 => Some(Demand::Surrender),
@@ -69,7 +69,7 @@ pub struct Readership {
 impl Readership {
     /// Counts a read. Returns `None` if the block should move to the reader.
     pub fn vote(self, sharing: Sharing, reader: NodeId) -> Option<Self> {
-        let leader = mark(reader).to_le_bytes();
+        let leader = tag(reader).to_le_bytes();
         let next = match self.lead {
             0 => Self { leader, lead: 1 },
             lead if self.leader == leader => Self { lead: lead.saturating_add(1), ..self },
