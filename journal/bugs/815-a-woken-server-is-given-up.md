@@ -20,5 +20,5 @@ A note that a partner passes on now counts as hearing its author too.
 
 A promise in each coordinator's memory was not built. It would need a time limit, and a restart would forget it.
 
-- **Test.** `no_server_is_given_up_with_a_new_write`, which fails without `LostServerIsFenced`.
+- **Test.** `no_server_is_given_up_with_a_new_write`, which fails without `LostServerIsMuted`.
 - **Cost.** One more commit for each such order, and a new value in the log of version 6. Any awaited server gets its own first lease a commit later.

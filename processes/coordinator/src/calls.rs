@@ -124,7 +124,7 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
         Call::Execute(_) if node.reign.borrow().is_none() => Err(node.why_not_leading()),
         Call::Execute(order) => {
             // The tool then looks again, and says who runs.
-            if !signs_of_life::fence(node, &order).await? {
+            if !signs_of_life::mute(node, &order).await? {
                 return Ok(Answer::Executed(Err(Refusal::Stale)));
             }
             if deciding::judges_disks(&order) {

@@ -39,7 +39,7 @@ enum Submission {
     Positions(oneshot::Sender<()>),
     Plan(oneshot::Sender<()>),
     Edit(MapEdit, oneshot::Sender<()>),
-    Fences(BTreeSet<ServerId>, bool, oneshot::Sender<()>),
+    Mute(BTreeSet<ServerId>, bool, oneshot::Sender<()>),
 }
 
 /// Proposals and orders on their way into the log. Those that arrive during one commit share the next.
@@ -81,9 +81,9 @@ impl Proposals {
         self.ask(|done| Submission::Edit(edit, done)).await.is_some()
     }
 
-    /// Whether these servers' fences are known to have been put up, or lifted.
-    pub async fn set_fences(&self, servers: BTreeSet<ServerId>, is_fenced: bool) -> bool {
-        self.ask(|done| Submission::Fences(servers, is_fenced, done)).await.is_some()
+    /// Whether these servers are known to have been muted, or unmuted.
+    pub async fn set_muted(&self, servers: BTreeSet<ServerId>, is_muted: bool) -> bool {
+        self.ask(|done| Submission::Mute(servers, is_muted, done)).await.is_some()
     }
 
     async fn ask<T>(&self, submission: impl FnOnce(oneshot::Sender<T>) -> Submission) -> Option<T> {
@@ -132,7 +132,7 @@ struct Batch {
     /// Those that want the planner run, whatever else changes.
     planners: Vec<oneshot::Sender<()>>,
     edits: Vec<MapEdit>,
-    fences: Vec<(ServerId, bool)>,
+    mutes: Vec<(ServerId, bool)>,
     /// Those that wait for either.
     editors: Vec<oneshot::Sender<()>>,
 }
@@ -150,8 +150,8 @@ impl Batch {
                 self.edits.push(edit);
                 self.editors.push(done);
             }
-            Submission::Fences(servers, is_fenced, done) => {
-                self.fences.extend(servers.into_iter().map(|id| (id, is_fenced)));
+            Submission::Mute(servers, is_muted, done) => {
+                self.mutes.extend(servers.into_iter().map(|id| (id, is_muted)));
                 self.editors.push(done);
             }
             Submission::Order(_, done) if done.is_closed() => {}
@@ -179,14 +179,14 @@ impl Batch {
         proposals.extend(&self.proposals);
         let space = Survey { reports: node.disks.reports(), is_news: !self.planners.is_empty() };
         let mut orders = self.orders.clone();
-        let is_void = |&at: &usize| !signs_of_life::fences_stand(node, &ledger, &orders[at]);
+        let is_void = |&at: &usize| !signs_of_life::stay_muted(node, &ledger, &orders[at]);
         let void = Vec::from_iter((0..orders.len()).filter(is_void));
         void.iter().rev().for_each(|&at| drop(orders.remove(at)));
         let (decided, mut verdicts) = ledger.state.decide(&proposals, &orders, Some(space), now);
         void.iter().for_each(|&at| verdicts.insert(at, Err(Refusal::Stale)));
         // These come first, so that none replaces a graver doubt.
-        let fences = self.fences.iter().flat_map(|&(id, is)| ledger.state.edit_for_fence(id, is));
-        let edits = fences.chain(self.edits.iter().cloned()).chain(decided).collect();
+        let mutes = self.mutes.iter().flat_map(|&(id, is)| ledger.state.edit_to_mute(id, is));
+        let edits = mutes.chain(self.edits.iter().cloned()).chain(decided).collect();
         let has_proposals = !self.servers.is_empty() || node.has_witnessed.load(Relaxed);
         (Decision { read_at: ledger.position(), has_proposals, edits }, verdicts)
     }

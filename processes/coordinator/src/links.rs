@@ -253,7 +253,7 @@ struct Link<'a> {
 impl Link<'_> {
     /// The server, if it runs under this leader's map and that still waits for it.
     fn awaited_server(&self) -> Option<ServerId> {
-        // The link of one that has frozen or vanished stays open, and must not lift its fence.
+        // The link of one that has frozen or vanished stays open, and must not unmute it.
         let is_heard = |&id: &ServerId| signs_of_life::is_lately(self.node.heartbeats.age(id));
         let server = self.running.filter(|_| self.watch.is_some())?;
         let is_awaited = self.node.machine.ledger.borrow().state.awaited().contains_key(&server);

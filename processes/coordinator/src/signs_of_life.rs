@@ -1,8 +1,8 @@
 //! Keeps an order from giving up a server that runs.
 //!
 //! The operator's tool has looked too, but the server may wake at any moment. So the leader first
-//! commits a **fence**, behind which no write of that server is acknowledged. Only then does it ask a
-//! majority whether they have heard it. A server that runs lifts its fence, which voids the order.
+//! **mutes** it, after which no write of that server is acknowledged. Only then does it ask a
+//! majority whether they have heard it. A server that runs is unmuted, which voids the order.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -22,34 +22,34 @@ use crate::ledger::Ledger;
 use crate::node::Node;
 use crate::peers::Request;
 
-/// Fences the servers that `order` gives up. Says whether they have all been silent until then.
-pub async fn fence(node: &Node, order: &Order) -> Result<bool, String> {
-    let (servers, has_fences) = {
+/// Mutes the servers that `order` gives up. Says whether they have all been silent until then.
+pub async fn mute(node: &Node, order: &Order) -> Result<bool, String> {
+    let (servers, can_mute) = {
         let ledger = node.machine.ledger.borrow();
-        (given_up(&ledger, order), has_fences(&ledger))
+        (given_up(&ledger, order), can_mute(&ledger))
     };
     // One that plainly runs is not held up.
     let mut has_run = is_any_heard(node, &servers).await?;
-    if !has_run && has_fences && !servers.is_empty() {
-        if !node.proposals.set_fences(servers.clone(), true).await {
+    if !has_run && can_mute && !servers.is_empty() {
+        if !node.proposals.set_muted(servers.clone(), true).await {
             return Err(node.why_not_leading());
         }
         has_run = is_any_heard(node, &servers).await?;
     }
-    let is_fenced = |&id| node.machine.ledger.borrow().state.edit_for_fence(id, false).is_some();
-    if has_run && servers.iter().any(is_fenced) {
-        node.proposals.set_fences(servers, false).await;
+    let is_muted = |&id| node.machine.ledger.borrow().state.edit_to_mute(id, false).is_some();
+    if has_run && servers.iter().any(is_muted) {
+        node.proposals.set_muted(servers, false).await;
     }
     Ok(!has_run)
 }
 
-/// Whether `order` may be decided on `ledger`. Another order may have put a lifted fence back, but this
-/// leader has then heard the server.
-pub fn fences_stand(node: &Node, ledger: &Ledger, order: &Order) -> bool {
+/// Whether `order` may be decided on `ledger`. Another order may have muted a server again, but this
+/// leader has then heard it.
+pub fn stay_muted(node: &Node, ledger: &Ledger, order: &Order) -> bool {
     let stands = |server| {
         ledger.state.awaited().contains_key(&server) && !is_lately(node.heartbeats.age(server))
     };
-    !has_fences(ledger) || given_up(ledger, order).into_iter().all(stands)
+    !can_mute(ledger) || given_up(ledger, order).into_iter().all(stands)
 }
 
 /// A follower's answer, once it has applied the leader's log up to `position`.
@@ -67,8 +67,8 @@ pub async fn last_heard(
     Ok(node.heartbeats.age(server))
 }
 
-fn has_fences(ledger: &Ledger) -> bool {
-    ledger.version() >= Some(ClusterVersion(6)) && Guard::LostServerIsFenced.holds()
+fn can_mute(ledger: &Ledger) -> bool {
+    ledger.version() >= Some(ClusterVersion(6)) && Guard::LostServerIsMuted.holds()
 }
 
 /// None if the order is stale, or has been carried out and is owed its receipt.

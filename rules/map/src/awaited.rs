@@ -20,7 +20,7 @@ pub enum Doubt {
     /// It has seen a later map, in which any shard may have moved to it.
     Ahead,
     /// An order is about to give it up, unless it has run. This casts no doubt on others.
-    Fenced,
+    Muted,
 }
 
 impl MapState {
@@ -35,7 +35,7 @@ impl MapState {
         self.awaited().iter().any(|(&id, why)| match why {
             Doubt::Unheard => may_be_heir(entry, id),
             Doubt::Ahead => true,
-            Doubt::Fenced => false,
+            Doubt::Muted => false,
         })
     }
 
@@ -46,12 +46,12 @@ impl MapState {
 
     /// Whether other servers may have to wait for it.
     pub fn holds_others_up(&self, server: ServerId) -> bool {
-        self.awaited().get(&server).is_some_and(|&why| why != Doubt::Fenced)
+        self.awaited().get(&server).is_some_and(|&why| why != Doubt::Muted)
     }
 
-    /// What fences `server`, or ends that. No coordinator takes any awaited server's notes.
-    pub fn edit_for_fence(&self, server: ServerId, is_fenced: bool) -> Option<MapEdit> {
-        let [from, to] = [!is_fenced, is_fenced].map(|it| it.then_some(Doubt::Fenced));
+    /// What mutes `server`, or ends that. No coordinator takes any awaited server's notes.
+    pub fn edit_to_mute(&self, server: ServerId, is_muted: bool) -> Option<MapEdit> {
+        let [from, to] = [!is_muted, is_muted].map(|it| it.then_some(Doubt::Muted));
         (self.awaited().get(&server).copied() == from).then_some(MapEdit::Awaited(server, to))
     }
 

@@ -100,8 +100,8 @@ pub enum Guard {
     DoubtReachesMirror,
     /// 14: once the coordinators have all restarted, a shard waits for each server that may have led it.
     ColdStartAwaitsHeirs,
-    /// 14: a server is fenced before the last look at whether it runs, and until it is given up.
-    LostServerIsFenced,
+    /// 14: a server is muted before the last look at whether it runs, and until it is given up.
+    LostServerIsMuted,
     /// 14: the leader votes against the end of a failed link that does not answer it.
     LeaderVotes,
     /// 14: a node votes against the end to which it lags.

@@ -456,7 +456,7 @@ cases! {
     the_floor_follows_the_others: idle_after_a_write_past_the_leader, LeaderReadsOthersPositions, "stale floor";
     an_old_disk_wins_no_term: takeover_from_behind, LeaderJudgesByPositions, "behind";
     no_command_takes_it_for_whole: command_that_judges_a_disk, CommandAsksMajority, "behind";
-    no_server_is_given_up_with_a_new_write: waking_beside_its_loss, LostServerIsFenced, "lost";
+    no_server_is_given_up_with_a_new_write: waking_beside_its_loss, LostServerIsMuted, "lost";
     positions_end_with_their_history: new_history_on_old_positions, PositionsOfOwnHistory, "foreign";
     hosts_refill_an_empty_majority: both_witnesses_start_empty, HostRemembersPositions, "lost";
     or_else_it_waits: both_witnesses_lose_their_positions, LostPositionsCountAsEmpty, "lost";
