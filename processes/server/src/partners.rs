@@ -9,7 +9,7 @@ use std::time::Duration;
 use onecopy_cluster::ClusterFile;
 use onecopy_net::{LinkId, Links};
 use onecopy_os::clock;
-use onecopy_protocol::timing::REDIAL;
+use onecopy_protocol::timing::{BackOff, REDIAL};
 use onecopy_wire::frame::{Caller, PartnerHello};
 use onecopy_wire::lanes::{LaneTable, Route, ServerLane};
 use onecopy_wire::map::Servers;
@@ -31,7 +31,7 @@ enum State {
 
 struct Partner {
     state: State,
-    pause: Duration,
+    pause: BackOff,
     route: Route,
     /// When the link was last up or its server answered, or else when it was first needed.
     reached: Time,
@@ -79,7 +79,7 @@ impl Partners {
 
     pub fn add(&mut self, peer: ServerLane, route: Route) {
         let (state, reached) = (State::Down { dial_at: Time::ZERO }, clock::now());
-        let new = Partner { state, pause: Duration::ZERO, route, reached, is_needed: true };
+        let new = Partner { state, pause: BackOff::default(), route, reached, is_needed: true };
         let partner = self.by_id.entry(peer).or_insert(new);
         (partner.route, partner.is_needed) = (route, true);
         if let State::Down { dial_at } = &mut partner.state {
@@ -165,12 +165,13 @@ impl Partners {
             State::Up { link, since, .. } => (link, Some(now - since)),
         };
         links.close(link);
-        partner.pause = if open_for > Some(LONGEST_PAUSE) {
+        let pause = if open_for > Some(LONGEST_PAUSE) {
+            partner.pause.reset();
             Duration::ZERO
         } else {
-            (partner.pause * 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
+            partner.pause.after_failure(SHORTEST_PAUSE, LONGEST_PAUSE)
         };
-        let pause = if partner.is_needed { partner.pause } else { REDIAL };
+        let pause = if partner.is_needed { pause } else { REDIAL };
         partner.state = State::Down { dial_at: now + pause };
         if open_for.is_some() {
             partner.reached = now;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::health::{LAGGING, LASTING, LATE, SUSPECT};
-use onecopy_protocol::timing::REDIAL;
+use onecopy_protocol::timing::{BackOff, REDIAL};
 use onecopy_wire::block::mix;
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::Servers;
@@ -61,7 +61,7 @@ pub(super) struct Ways {
     /// When it last left a relay for the direct way.
     returned: Option<Time>,
     /// How long it stays with a relay at least. It doubles with each relapse.
-    back_off: Duration,
+    back_off: BackOff,
 }
 
 impl Ways {
@@ -86,10 +86,10 @@ impl Ways {
 
     pub fn note_connected(&mut self, now: Time) {
         if self.in_use != Way::Direct {
-            let is_relapse = self.returned.take().is_some_and(|at| now - at < MAX_IDLE_BACK_OFF);
-            self.back_off = if is_relapse { 2 * self.back_off } else { REDIAL };
-            self.back_off = self.back_off.min(MAX_IDLE_BACK_OFF);
-            self.next_return = now + self.back_off;
+            if self.returned.take().is_none_or(|at| now - at >= MAX_IDLE_BACK_OFF) {
+                self.back_off.reset();
+            }
+            self.next_return = now + self.back_off.after_failure(REDIAL, MAX_IDLE_BACK_OFF);
         }
     }
 }

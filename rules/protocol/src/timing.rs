@@ -43,6 +43,23 @@ pub fn before_drift(lease: Duration) -> Duration {
     if Guard::LeaseAllowsForDrift.holds() { lease * RATES.1 / RATES.0 } else { lease }
 }
 
+/// A wait that doubles with each failure.
+#[derive(Clone, Copy, Default)]
+pub struct BackOff(Duration);
+
+impl BackOff {
+    /// Counts a failure, and gives the wait that follows it.
+    pub fn after_failure(&mut self, first: Duration, longest: Duration) -> Duration {
+        self.0 = (2 * self.0).clamp(first, longest);
+        self.0
+    }
+
+    /// The next failure counts as the first.
+    pub fn reset(&mut self) {
+        self.0 = Duration::ZERO;
+    }
+}
+
 /// Notices when this process itself did not run, so that it does not blame others for the silence.
 #[derive(Default)]
 pub struct Stalls {

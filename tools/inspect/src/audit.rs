@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use onecopy_cluster::ClusterFile;
+use onecopy_protocol::timing::BackOff;
 use onecopy_wire::BlockAddr;
 use onecopy_wire::inspect::Duty;
 use serde::Serialize;
@@ -67,10 +68,9 @@ pub fn audit(file: &ClusterFile) -> Audit {
         auditor.examine(&plan, &mut walk);
         auditor.recheck();
     }
-    let mut pause = FIRST_PAUSE;
+    let mut pause = BackOff::default();
     while !auditor.trial.open.is_empty() {
-        thread::sleep(pause);
-        pause = (pause * 2).min(LONGEST_PAUSE);
+        thread::sleep(pause.after_failure(FIRST_PAUSE, LONGEST_PAUSE));
         auditor.recheck();
     }
     let shards_compared = shards_compared - auditor.excuse_parted_mirrors();

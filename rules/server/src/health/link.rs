@@ -8,7 +8,7 @@ use onecopy_protocol::guard::Guard;
 use onecopy_protocol::health::{
     FIRST_BACK_OFF, HEARTBEAT, LASTING, LONGEST_BACK_OFF, QUEUED, SICK, smoothed,
 };
-use onecopy_protocol::timing::{LEASE, Stalls, after_drift};
+use onecopy_protocol::timing::{BackOff, LEASE, Stalls, after_drift};
 use onecopy_wire::Time;
 use onecopy_wire::health::Verdict;
 
@@ -36,7 +36,7 @@ pub(crate) struct LinkHealth {
     out_until: Time,
     leads_from: Time,
     /// The last one that it got as a newcomer, on which the leader does not rule.
-    back_off: Duration,
+    back_off: BackOff,
 }
 
 impl LinkHealth {
@@ -102,10 +102,11 @@ impl LinkHealth {
     /// A newcomer's disk is too slow. Each time that it fails its trial, it stays out twice as long.
     pub(super) fn relapse(&mut self, now: Time) {
         if !self.is_out(now) {
-            let doubled =
-                if self.is_on_probation(now) { 2 * self.back_off } else { Duration::ZERO };
-            self.back_off = doubled.clamp(FIRST_BACK_OFF, LONGEST_BACK_OFF);
-            self.keep_out(now, self.back_off);
+            if !self.is_on_probation(now) {
+                self.back_off.reset();
+            }
+            let back_off = self.back_off.after_failure(FIRST_BACK_OFF, LONGEST_BACK_OFF);
+            self.keep_out(now, back_off);
         }
     }
 

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::BackOff;
 use onecopy_wire::Time;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::ToMirror;
@@ -18,7 +19,7 @@ use crate::primary::Primary;
 const YIELD_PATIENCE: Duration = Duration::from_millis(500);
 /// Each failed attempt doubles the wait before the next, since each one hides the nodes' frames.
 const FIRST_BACK_OFF: Duration = Duration::from_secs(1);
-const MAX_DOUBLINGS: u32 = 4;
+const LONGEST_BACK_OFF: Duration = Duration::from_secs(16);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Step {
@@ -36,7 +37,7 @@ enum Step {
 #[derive(Default)]
 pub(super) struct HandOver {
     step: Step,
-    failures: u32,
+    back_off: BackOff,
     not_before: Time,
 }
 
@@ -123,8 +124,7 @@ impl Primary {
         self.log.resume_lease(cx.now);
         self.directory.resume_grants();
         hand_over.not_before =
-            cx.now + FIRST_BACK_OFF * (1 << hand_over.failures.min(MAX_DOUBLINGS));
-        hand_over.failures += 1;
+            cx.now + hand_over.back_off.after_failure(FIRST_BACK_OFF, LONGEST_BACK_OFF);
         cx.host.beat_now(self.shard, entry.partner_of(cx.host.me.server));
         cx.resume(self.shard);
     }

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::BackOff;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::{PeerMessage, Supply};
 use onecopy_wire::{BlockAddr, Checksum, Content, ServerId, Time, Version};
@@ -82,13 +83,13 @@ pub(crate) struct Repairs {
     /// The last block that the walk through the damaged ones has reached.
     walked: Option<BlockAddr>,
     next_walk: Time,
-    pause: Duration,
+    pause: BackOff,
 }
 
 impl Repairs {
     /// More is damaged, or somebody new can be asked.
     pub fn hurry(&mut self) {
-        (self.next_walk, self.pause) = (Time::ZERO, Duration::ZERO);
+        (self.next_walk, self.pause) = (Time::ZERO, BackOff::default());
     }
 
     /// Keeps a load that failed, or found `unconfirmed` bytes, until a search has ended. Says whether
@@ -132,8 +133,7 @@ impl Repairs {
             } else {
                 let damaged = cx.disk.damage(entry.shard).damaged.try_into().unwrap_or(u32::MAX);
                 let longest = LONGEST_PAUSE + PAUSE_PER_BLOCK * damaged;
-                self.pause = (self.pause * 2).clamp(SHORTEST_PAUSE, longest);
-                self.next_walk = cx.now + self.pause;
+                self.next_walk = cx.now + self.pause.after_failure(SHORTEST_PAUSE, longest);
             }
         }
     }

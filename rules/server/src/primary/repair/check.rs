@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::BackOff;
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::former::Former;
 use onecopy_wire::inspect::{Damage, Task};
@@ -57,7 +58,7 @@ pub(in crate::primary) struct Check {
     /// A pass has ended while there was a mirror.
     has_compared: bool,
     next_pass: Time,
-    pause: Duration,
+    pause: BackOff,
     next_report: Time,
     /// As the mirror has said since the last pass ended.
     mirrored: Option<Damage>,
@@ -95,8 +96,8 @@ impl Check {
             self.finished = Some(now);
         }
         self.has_compared |= has_mirror;
-        self.pause = (self.pause * 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
-        (self.pass, self.mirrored, self.next_pass) = (None, None, now + self.pause);
+        let pause = self.pause.after_failure(SHORTEST_PAUSE, LONGEST_PAUSE);
+        (self.pass, self.mirrored, self.next_pass) = (None, None, now + pause);
     }
 }
 
