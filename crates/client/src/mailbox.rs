@@ -86,6 +86,11 @@ impl Mailbox {
         contents.waker.take()
     }
 
+    /// Ends a request that needed no server, and wakes whoever waits.
+    pub fn complete(&self, completion: Completion) {
+        self.deliver(completion.into()).into_iter().for_each(Waker::wake);
+    }
+
     /// As [`Self::deliver`], but gives the take back if nobody would collect it.
     pub fn offer_take(&self, take: Delivery) -> Result<Option<Waker>, Box<Delivery>> {
         let mut contents = self.0.contents.lock();

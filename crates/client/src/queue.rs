@@ -108,11 +108,7 @@ impl Queue {
         }
         let tag = self.tags.insert(Tag { value: tag, is_write: false }) as u64;
         match prepare() {
-            Prepared::Done(result) => {
-                if let Some(waker) = self.mailbox.deliver(Completion { tag, result }.into()) {
-                    waker.wake();
-                }
-            }
+            Prepared::Done(result) => self.mailbox.complete(Completion { tag, result }),
             Prepared::ForRuntime(addr, operation) => {
                 let is_write = matches!(operation, Operation::Write { .. });
                 self.tags[tag as usize].is_write = is_write;

@@ -209,9 +209,7 @@ impl<F: Frames + ?Sized> Node<F> {
     ) {
         let (addr, page) = (it.addr, self.frames.page(bytes.0));
         self.finish(io, it, &Outcome::Read { page: page.clone(), version, source });
-        if let Some(LeasedGrant { token, is_proven, .. }) = it.grant.take() {
-            let lease = self.shard(self.shard_of(addr)).lease_key();
-            let frame = Frame { addr, version, checksum, token, lease, is_proven };
+        if let Some(frame @ Frame { token, lease, .. }) = self.frame_for(it, version, checksum) {
             io.net.observe(CopyEvent::Installed { addr, token, version, lease });
             self.give_back(io, Fetched { frame, page, source, is_late: true });
         }
@@ -226,12 +224,9 @@ impl<F: Frames + ?Sized> Node<F> {
         source: Source,
         Content { checksum, bytes }: Content<'_>,
     ) {
-        let addr = it.addr;
-        if let Some(LeasedGrant { token, is_proven, .. }) =
-            it.grant.take_if(|_| self.ahead.fetched.awaits(addr))
+        if self.ahead.fetched.awaits(it.addr)
+            && let Some(frame) = self.frame_for(it, version, checksum)
         {
-            let lease = self.shard(self.shard_of(addr)).lease_key();
-            let frame = Frame { addr, version, checksum, token, lease, is_proven };
             let (page, is_late) = (self.frames.page(bytes.0), !it.queue.waiters.is_empty());
             self.keep_fetched(io, Fetched { frame, page, source, is_late });
         }
@@ -300,6 +295,18 @@ impl<F: Frames + ?Sized> Node<F> {
         }
     }
 
+    /// Uses the reply's grant up, if it has one.
+    fn frame_for(
+        &mut self,
+        it: &mut Answered<F::Page>,
+        version: Version,
+        checksum: Checksum,
+    ) -> Option<Frame> {
+        let LeasedGrant { token, is_proven, .. } = it.grant.take()?;
+        let lease = self.shard(self.shard_of(it.addr)).lease_key();
+        Some(Frame { addr: it.addr, version, checksum, token, lease, is_proven })
+    }
+
     fn take_grant(
         &mut self,
         io: &mut Io<'_, F>,
@@ -307,9 +314,7 @@ impl<F: Frames + ?Sized> Node<F> {
         (version, checksum): (Version, Checksum),
         page: F::Page,
     ) {
-        if let Some(LeasedGrant { token, is_proven, .. }) = it.grant.take() {
-            let lease = self.shard(self.shard_of(it.addr)).lease_key();
-            let frame = Frame { addr: it.addr, version, checksum, token, lease, is_proven };
+        if let Some(frame) = self.frame_for(it, version, checksum) {
             self.install(io, frame, page);
             it.is_installed = true;
             if it.waiters.len() > 1 {

@@ -90,10 +90,7 @@ impl SharedQueue {
     fn start(&mut self, tag: u64, request: EngineRequest<'_>, by: Option<Time>) -> Result<()> {
         self.engine.volume.hub().check_origin()?;
         match self.engine.prepare(request) {
-            Prepared::Done(result) => {
-                let waker = self.mailbox.deliver(Completion { tag, result }.into());
-                waker.into_iter().for_each(Waker::wake);
-            }
+            Prepared::Done(result) => self.mailbox.complete(Completion { tag, result }),
             Prepared::ForRuntime(addr, operation) => {
                 let recipient = Recipient::of_queue(&self.mailbox, tag, None).by(by);
                 self.unsent |= self.engine.volume.submit_alone(addr, operation, recipient);
