@@ -53,6 +53,8 @@ impl HandOver {
 
 impl Primary {
     pub(super) fn review_hand_over(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
+        let has_yielded = self.hand_over.step == Step::Yielded;
+        assert_eq!(self.log.yielded().is_some(), has_yielded, "only a hand-over yields the lease");
         let partner = cx.host.partners.of(self.shard, self.log.partner());
         let is_found = partner.is_found(|| cx.host.nodes_heard());
         // A busy link is in dispute again and again, so only a verdict calls off what has begun.

@@ -294,6 +294,7 @@ impl Directory {
         if Guard::all_hold() {
             assert!(self.is_absent(cx, addr), "{addr:?} gets a second copy");
             assert!(!log.is_writing(addr), "{addr:?} is cached under a write");
+            assert!(log.may_cache(cx.now), "{addr:?} is cached without a lease");
         }
         cx.make_way(addr);
         let resident =

@@ -119,6 +119,8 @@ impl Log {
         if until < self.lease.until {
             cx.host.ram.hottest.withdraw();
         }
+        let is_promised = until <= self.lease.majority_until || !Guard::all_hold();
+        assert!(is_promised, "a lease lies inside the coordinators' promise");
         self.lease.until = until;
         cx.net.observe(CopyEvent::Lease(self.lease_key(), until));
     }

@@ -23,7 +23,7 @@ use self::challenges::HeldWrites;
 use self::retries::Ages;
 use self::settles::Settles;
 use self::turns::Turns;
-use self::writers::Writers;
+use self::writers::{Writer, Writers};
 use crate::lane::host::Cx;
 use crate::primary::Primary;
 use crate::sessions::Caller;
@@ -78,6 +78,8 @@ impl Writes {
 
 impl Primary {
     pub(super) fn tick_writes(&mut self, cx: &mut Cx<'_>) {
+        let is_pending = |it: &Writer| self.log.uncommitted(it.version).is_some();
+        assert!(self.writes.writers.iter().all(is_pending), "a commit answers its writer");
         self.expire_challenges(cx);
         self.expire_turns(cx);
         self.note_ended_writes(cx);

@@ -12,7 +12,7 @@ use crate::primary::log::Pending;
 use crate::sessions::Caller;
 
 pub(super) struct Writer {
-    version: Version,
+    pub version: Version,
     /// The latest attempt's request.
     pub caller: Caller,
     /// Of the attempt that was ordered.
