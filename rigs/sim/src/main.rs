@@ -64,6 +64,7 @@ fn main() -> Result<()> {
         time.as_secs()
     );
     println!("paths taken: {coverage}");
+    println!("fingerprint of all messages: {:016x}", totals.fingerprint);
     Ok(())
 }
 
