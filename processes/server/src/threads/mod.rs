@@ -75,6 +75,9 @@ pub struct LaneThread<L> {
     own: usize,
     /// The thread's and not the lane's, so that it stays in this core's cache.
     inbox: Inbox,
+    /// It offers its lane only once after each piece of work, even if that comes straight back.
+    /// Or two idle threads could pass it to and fro, and never sleep.
+    offered_after: Option<Time>,
 }
 
 impl<L: EventLoop> LaneThread<L> {
@@ -97,6 +100,7 @@ impl<L: EventLoop> LaneThread<L> {
                 group: Arc::clone(&group),
                 own,
                 inbox: Inbox::default(),
+                offered_after: None,
             }));
         }
         threads
@@ -127,15 +131,14 @@ impl<L: EventLoop> LaneThread<L> {
         let (group, own) = (&*self.group, self.own);
         let mut lane = group.members[own].lane.lock().map_err(|_| group.panicked(own))?;
         let lane = lane.as_mut().expect("only its own thread ends a lane");
-        // Only once after each piece of work, so that an idle thread sleeps.
-        let mut offered_after = None;
         let mut rounds = 0;
         while group.roles.of(own) == Role::Alone && !group.is_ending() {
             let last_work = lane.poller().last_work();
-            let offer_at = Some(last_work + group.poll)
-                .filter(|&at| at < lane.poller().awake_until() && offered_after != Some(last_work));
+            let offer_at = Some(last_work + group.poll).filter(|&at| {
+                at < lane.poller().awake_until() && self.offered_after != Some(last_work)
+            });
             if offer_at.is_some_and(|at| at <= clock::now()) {
-                offered_after = Some(last_work);
+                self.offered_after = Some(last_work);
                 group.offer(own);
             } else {
                 lane.wait_and_run(&mut self.inbox, offer_at.unwrap_or(Time::NEVER))?;

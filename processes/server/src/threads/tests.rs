@@ -1,6 +1,6 @@
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
-use onecopy_net::Poller;
+use onecopy_net::{LoopSet, Poller};
 
 use super::*;
 
@@ -91,4 +91,24 @@ fn a_carrier_that_hangs_in_its_own_lane_loses_the_others() {
 #[test]
 fn a_carrier_that_hangs_in_another_lane_gets_a_stand_in() {
     hang_carrier_in(1, [(0, 1), (2, 2)]);
+}
+
+#[test]
+fn a_lane_that_has_come_home_is_offered_again_only_after_more_work() {
+    let ((sender, rounds), is_ending) = (sync_channel(1), Arc::new(AtomicBool::new(false)));
+    let lanes = (0..2).map(|number| {
+        let (mut poller, rounds) = (Poller::new(TICK).unwrap(), sender.clone());
+        poller.stay_awake(clock::now());
+        FakeLane { number, poller, next_tick: Time::ZERO, rounds, hang: None }
+    });
+    let mut thread = LaneThread::of_lanes(lanes.collect(), Duration::ZERO, &is_ending).remove(0);
+    let group = Arc::clone(&thread.group);
+    // The sibling always seems to have just polled in vain.
+    LoopSet::<GROUP>::new([&group.members[1].waker].into_iter()).note_idle(Time::NEVER);
+    thread.run_alone().unwrap();
+    assert_eq!(group.roles.of(0), Role::CarriedBy(1));
+    group.send_home(1, LaneSet::ALL);
+    thread::spawn(move || rounds.recv().inspect(|_| is_ending.store(true, Relaxed)));
+    thread.run_alone().unwrap();
+    assert_eq!(group.roles.of(0), Role::Alone);
 }
