@@ -2,7 +2,7 @@
 
 **Found by** making `an_idle_server_with_a_node_connected_does_not_poll` strict again. 3899fcad had let it pass on any one quiet second, in the belief that a server was still busy with its start.
 
-**How it showed.** In 3 of 20 runs on a busy machine, an idle server took 108 to 178 ms of the second that was measured, where 100 are allowed. Under `perf` it failed 12 of 14 runs.
+**How it showed.** In 3 of 20 runs on a busy machine, an idle server took 108 to 178 ms of the second that was measured, where 100 are allowed. Under `perf record -g` it failed 12 of 14 runs.
 Two lanes' threads ran at about 70% of a core together, for up to 500 ms, mostly in waking each other.
 
 **Wrong guesses.** The scrub's reads, and the large probes between partners. Both do start a short span of polling, but a profile of the bursts showed neither.
