@@ -92,8 +92,8 @@ fn two_disks_with_other_bytes_for_one_version_are_caught() {
         Tiers::open(cluster.data_dir(common::server(1)), TierOptions::default()).unwrap();
     let (version, other) = (disk.version(shard, last), common::pattern(0, 1));
     let content = Some(Content::of(other[..].try_into().unwrap()));
-    let ticket = disk.stage(shard, &Record::Copy { addr: last, version, content });
-    disk.publish(ticket);
+    let record_id = disk.stage(shard, &Record::Copy { addr: last, version, content });
+    disk.publish(record_id);
     disk.close().unwrap();
     cluster.start_all().unwrap();
     cluster.settle();

@@ -57,10 +57,10 @@ pub async fn answer(node: &Node, sender: Sender, request: Request) -> Result<Res
         }
         Request::Progress(asker) => Response::Progress(Progress::towards(node, asker).into()),
         Request::ShutdownPermit => {
-            Response::ShutdownPermit(raft().map(|_| node.shutdown_images.ticket(node.run, sender))?)
+            Response::ShutdownPermit(raft().map(|_| node.shutdown_images.permit(node.run, sender))?)
         }
-        Request::ShutdownImage(ticket, shutdown_image) => {
-            node.shutdown_images.keep(node.run, sender, ticket, shutdown_image);
+        Request::ShutdownImage(permit, shutdown_image) => {
+            node.shutdown_images.keep(node.run, sender, permit, shutdown_image);
             Response::Kept(())
         }
         Request::Withdraw => Response::Withdrawn(node.shutdown_images.hand_out(sender)),

@@ -64,7 +64,7 @@ impl ShutdownImages {
         });
     }
 
-    pub fn ticket(&self, keeper: u64, sender: Sender) -> ShutdownPermit {
+    pub fn permit(&self, keeper: u64, sender: Sender) -> ShutdownPermit {
         ShutdownPermit(keeper, self.0.lock().entry(sender.id).or_default().changes)
     }
 
@@ -72,12 +72,12 @@ impl ShutdownImages {
         &self,
         keeper: u64,
         sender: Sender,
-        ticket: ShutdownPermit,
+        permit: ShutdownPermit,
         shutdown_image: Box<ShutdownImage>,
     ) {
         let mut accounts = self.0.lock();
         let account = accounts.entry(sender.id).or_default();
-        if (account.run, ShutdownPermit(keeper, account.changes)) == (sender.run, ticket) {
+        if (account.run, ShutdownPermit(keeper, account.changes)) == (sender.run, permit) {
             account.shutdown_image = Some((account.changes, shutdown_image));
         }
     }
@@ -104,8 +104,8 @@ async fn shutdown_image(node: &Node, image: Image) {
     let voters = &image.snapshot.voters;
     let peers = node.peers().into_iter().filter(|peer| voters.contains(&peer.entry.id));
     let asked = peers.map(|mut peer| async move {
-        let ticket: ShutdownPermit = peer.ask(Request::ShutdownPermit).await.ok()?;
-        Some((peer, ticket))
+        let permit: ShutdownPermit = peer.ask(Request::ShutdownPermit).await.ok()?;
+        Some((peer, permit))
     });
     let willing = FuturesUnordered::from_iter(asked).filter_map(std::future::ready);
     let chosen: Vec<(Peer, ShutdownPermit)> = willing.take(voters.len() / 2).collect().await;
@@ -116,8 +116,8 @@ async fn shutdown_image(node: &Node, image: Image) {
     let cold_start = node.cold_start.get().copied();
     let (run, testimony) = (node.run, node.machine.store.witness.stop());
     let shutdown_image = Box::new(ShutdownImage { run, keepers, image, cold_start, testimony });
-    let sent = chosen.into_iter().map(|(mut peer, ticket)| {
-        let request = Request::ShutdownImage(ticket, shutdown_image.clone());
+    let sent = chosen.into_iter().map(|(mut peer, permit)| {
+        let request = Request::ShutdownImage(permit, shutdown_image.clone());
         async move { peer.ask::<()>(request).await }
     });
     join_all(sent).await;

@@ -49,8 +49,8 @@ impl Bench {
             fingerprint: Fingerprint::default(),
         };
         let record = Record::Write { addr, version, id, content };
-        let ticket = self.store.stage(addr.shard(SHARDS), &record);
-        self.store.publish(ticket);
+        let record_id = self.store.stage(addr.shard(SHARDS), &record);
+        self.store.publish(record_id);
         self.store.note_committed(addr.shard(SHARDS), Version::ZERO..=version);
     }
 

@@ -51,8 +51,8 @@ impl Lane {
         let (number, fingerprint) = (version.0, Fingerprint::default());
         let id = WriteId { node: NodeId(1), number, confirmed_below: number, fingerprint };
         let record = Record::Write { addr, version, id, content: Some(content) };
-        let ticket = self.store.stage(self.shard, &record);
-        self.store.publish(ticket);
+        let record_id = self.store.stage(self.shard, &record);
+        self.store.publish(record_id);
         self.writes.push_back(now());
     }
 

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use onecopy_server_rules::disk::{ShardState, Ticket, Torn};
+use onecopy_server_rules::disk::{RecordId, ShardState, Torn};
 use onecopy_wire::block::STRIPE_BLOCKS;
 use onecopy_wire::inspect::Restore;
 use onecopy_wire::{BlockAddr, Checksum, ShardId, Version, VolumeId};
@@ -77,8 +77,8 @@ pub struct Catalog {
     pub torn: Vec<(ShardId, Torn)>,
     /// The shards in which a write of an earlier release may be in doubt, each with the last such.
     pub inherited: BTreeMap<ShardId, Version>,
-    staged: FxHashMap<Ticket, Staged>,
-    last_staged: FxHashMap<(ShardId, BlockAddr), Ticket>,
+    staged: FxHashMap<RecordId, Staged>,
+    last_staged: FxHashMap<(ShardId, BlockAddr), RecordId>,
 }
 
 impl Catalog {
@@ -190,7 +190,7 @@ impl Catalog {
 
     /// Takes the chosen shards out.
     pub fn extract(&mut self, is_chosen: impl Fn(ShardId) -> bool) -> Self {
-        assert!(self.staged.is_empty(), "a ticket stays with its lane");
+        assert!(self.staged.is_empty(), "a record id stays with its lane");
         Self {
             index: self.index.extract(&is_chosen),
             replaced: self.replaced.extract(&is_chosen),
@@ -202,16 +202,16 @@ impl Catalog {
         }
     }
 
-    pub fn stage(&mut self, ticket: Ticket, block: Staged) {
-        let old = self.staged.insert(ticket, block);
-        assert!(old.is_none(), "a ticket is given once");
-        self.last_staged.insert((block.shard, block.addr), ticket);
+    pub fn stage(&mut self, record_id: RecordId, block: Staged) {
+        let old = self.staged.insert(record_id, block);
+        assert!(old.is_none(), "a record id is given once");
+        self.last_staged.insert((block.shard, block.addr), record_id);
     }
 
     /// `None` for a mark, or a block whose volume was dropped meanwhile.
-    pub fn unstage(&mut self, ticket: Ticket) -> Option<Staged> {
-        let block = self.staged.remove(&ticket)?;
-        if self.last_staged.get(&(block.shard, block.addr)) == Some(&ticket) {
+    pub fn unstage(&mut self, record_id: RecordId) -> Option<Staged> {
+        let block = self.staged.remove(&record_id)?;
+        if self.last_staged.get(&(block.shard, block.addr)) == Some(&record_id) {
             self.last_staged.remove(&(block.shard, block.addr));
         }
         Some(block)
@@ -219,7 +219,7 @@ impl Catalog {
 
     /// The block's last place that is still to be published.
     pub fn staged_place(&self, shard: ShardId, addr: BlockAddr) -> Option<Place> {
-        self.last_staged.get(&(shard, addr)).map(|ticket| self.staged[ticket].place)
+        self.last_staged.get(&(shard, addr)).map(|record_id| self.staged[record_id].place)
     }
 
     pub fn volumes(&self) -> BTreeSet<VolumeId> {

@@ -220,7 +220,7 @@ impl Sim {
     fn tear(&mut self, at: usize, most: usize) {
         let disk = &mut self.servers[at].disk;
         let is_sealed = disk.unsynced() == 0 && disk.is_sealed();
-        disk.sync(disk.ticket_after(disk.unsynced()));
+        disk.sync(disk.record_id_after(disk.unsynced()));
         let last = Vec::from_iter(disk.last_writes.iter().rev().take(most).copied());
         self.stop(Host::Server(at), false);
         for &(_, torn) in &last {

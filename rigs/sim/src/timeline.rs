@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use onecopy_map_rules::witness::NoteKind;
 use onecopy_node_rules::OpId;
-use onecopy_server_rules::disk::{Synced, Ticket};
+use onecopy_server_rules::disk::{RecordId, Synced};
 use onecopy_wire::BlockAddr;
 use onecopy_wire::frame::Caller;
 use onecopy_wire::health::{Judgement, Report};
@@ -61,9 +61,9 @@ pub struct Process {
 /// What wakes a process. It waits while the process is frozen, and is lost if that has died.
 pub enum Input {
     Tick,
-    Synced(Ticket),
+    Synced(RecordId),
     /// An empty commit has followed the one that ends with this record.
-    Sealed(Ticket),
+    Sealed(RecordId),
     /// An update, from a leader of this epoch.
     Map(Epoch, Rc<MapUpdate>),
     Promise(NoteKind, Rc<Promise>),

@@ -13,7 +13,7 @@ use onecopy_wire::receipts::Receipts;
 use onecopy_wire::{Content, ServerId, ShardId, Term, Time, Version, block::REGIONS};
 
 use crate::cache::WarmList;
-use crate::disk::{Given, Loaded, Ticket};
+use crate::disk::{Given, Loaded, RecordId};
 use crate::health::Part;
 use crate::lane::host::Cx;
 use crate::repair::search::Wanted;
@@ -51,7 +51,7 @@ pub(crate) struct Mirror {
     /// The writes that it has not seen commit, which the primary's log bounds. If it takes over,
     /// the other disk may lack them.
     pub under_way: VecDeque<Given>,
-    acks: VecDeque<(Ticket, Ack)>,
+    acks: VecDeque<(RecordId, Ack)>,
     /// The resync's copies that are being stored as repairs, and the version that each block had.
     reading_back: Vec<(Wanted, Version)>,
     durable: Option<Version>,
@@ -210,9 +210,9 @@ impl Mirror {
                 self.tell_copied(cx, 1);
             }
             ToMirror::SyncCopy(record) => match cx.apply_if_intact(self.shard, &record) {
-                Some((ticket, _)) => {
-                    cx.host.pacer.begin_write(cx.now, ticket);
-                    self.acknowledge(ticket, Ack::Copy);
+                Some((record_id, _)) => {
+                    cx.host.pacer.begin_write(cx.now, record_id);
+                    self.acknowledge(record_id, Ack::Copy);
                 }
                 None => self.tell(cx, ToPrimary::Diverged),
             },
@@ -285,7 +285,9 @@ impl Mirror {
 
     pub fn on_durable(&mut self, cx: &mut Cx<'_>) {
         let (before, mut copies, mut complete) = (self.durable, 0, false);
-        while let Some((_, ack)) = self.acks.pop_front_if(|(ticket, _)| cx.is_durable(*ticket)) {
+        while let Some((_, ack)) =
+            self.acks.pop_front_if(|(record_id, _)| cx.is_durable(*record_id))
+        {
             match ack {
                 Ack::Position(position) => {
                     assert!(self.durable < Some(position), "a mirror's durable position rises");
@@ -364,7 +366,7 @@ impl Mirror {
             self.gap = Some(Gap::AwaitsRoom);
             return self.tell(cx, ToPrimary::Diverged);
         }
-        let Some((ticket, block)) = cx.apply_if_intact(self.shard, record) else {
+        let Some((record_id, block)) = cx.apply_if_intact(self.shard, record) else {
             return self.tell(cx, ToPrimary::Diverged);
         };
         if let (Record::Write { addr, .. }, Some(block)) = (record, block) {
@@ -374,14 +376,17 @@ impl Mirror {
             self.last_mark = Some(version);
         }
         self.gap = None;
-        self.acknowledge(ticket, Ack::Position(version));
+        self.acknowledge(record_id, Ack::Position(version));
         assert_eq!(cx.disk.state(self.shard).position, version, "a record moves the position");
     }
 
-    /// Has the primary told once `ticket` is durable.
-    fn acknowledge(&mut self, ticket: Ticket, ack: Ack) {
-        assert!(self.acks.back().is_none_or(|&(last, _)| last < ticket), "acks keep their order");
-        self.acks.push_back((ticket, ack));
+    /// Has the primary told once `record_id` is durable.
+    fn acknowledge(&mut self, record_id: RecordId, ack: Ack) {
+        assert!(
+            self.acks.back().is_none_or(|&(last, _)| last < record_id),
+            "acks keep their order"
+        );
+        self.acks.push_back((record_id, ack));
     }
 
     pub fn tell(&self, cx: &mut Cx<'_>, message: ToPrimary) {

@@ -11,7 +11,7 @@ use onecopy_wire::session::{Failure, Reply, Request};
 use onecopy_wire::{Member, NodeId, ServerId, Term, Time, Version};
 
 use crate::cache::WarmList;
-use crate::disk::Ticket;
+use crate::disk::RecordId;
 use crate::lane::host::Cx;
 use crate::mirror::Mirror;
 use crate::primary::Primary;
@@ -56,7 +56,7 @@ pub(crate) struct Shard {
     /// When the members were last proposed, at the present revision.
     proposed: Option<Time>,
     /// The record of a nominee, until it is durable.
-    pub nomination: Option<Ticket>,
+    pub nomination: Option<RecordId>,
 }
 
 impl Shard {

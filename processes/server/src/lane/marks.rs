@@ -36,8 +36,8 @@ pub struct Marks {
 impl Marks {
     /// A write waits only for the marks that came before it, or a run of them would starve it.
     fn release(&mut self, stored: Synced, is_durable: impl Fn(MapMark) -> bool) -> Option<Synced> {
-        let (ticket, mark) = *self.held.get_or_insert((stored, self.awaited));
-        self.held.take_if(|_| is_durable(mark)).map(|_| ticket)
+        let (record_id, mark) = *self.held.get_or_insert((stored, self.awaited));
+        self.held.take_if(|_| is_durable(mark)).map(|_| record_id)
     }
 }
 
@@ -97,14 +97,14 @@ impl Lane {
 
 #[cfg(test)]
 mod tests {
-    use onecopy_server_rules::disk::Ticket;
+    use onecopy_server_rules::disk::RecordId;
 
     use super::*;
 
     #[test]
     fn a_write_waits_for_the_marks_before_it_and_for_no_later_one() {
         let mut marks = Marks::default();
-        let up_to = |it| Synced { flushed: Ticket(it), durable: Ticket(it) };
+        let up_to = |it| Synced { flushed: RecordId(it), durable: RecordId(it) };
         let mut release = |awaited, stored, synced| {
             marks.awaited.position = awaited;
             marks.release(up_to(stored), |mark| mark.position <= synced)

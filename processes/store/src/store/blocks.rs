@@ -3,7 +3,7 @@
 use std::mem;
 use std::sync::Arc;
 
-use onecopy_server_rules::disk::{Commits, Flaw, Intact, Ticket};
+use onecopy_server_rules::disk::{Commits, Flaw, Intact, RecordId};
 use onecopy_wire::receipts::WriteId;
 use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Version};
 
@@ -130,7 +130,7 @@ impl Store {
         filling: Filling,
         id: Option<WriteId>,
         may_be_undone: bool,
-    ) -> Ticket {
+    ) -> RecordId {
         let is_missing = matches!(filling, Filling::Missing { .. });
         let replaced = (may_be_undone && !is_missing).then(|| {
             let old = self.last_place(shard, addr);
@@ -160,9 +160,9 @@ impl Store {
             self.slots.retire(slot, commit);
         };
         self.catalog.replaced.note_block((shard, addr), place, replaced, free);
-        let (ticket, kept_slot) = (self.next_ticket(commit), replaced.and_then(Place::slot));
-        self.catalog.stage(ticket, Staged { shard, addr, place, own_slot, kept_slot, commit });
-        ticket
+        let (record_id, kept_slot) = (self.next_record_id(commit), replaced.and_then(Place::slot));
+        self.catalog.stage(record_id, Staged { shard, addr, place, own_slot, kept_slot, commit });
+        record_id
     }
 
     /// A block's new place, which still lacks a slot if it comes with bytes.
@@ -187,8 +187,8 @@ impl Store {
 
     /// Sets a block at once.
     pub(crate) fn put(&mut self, shard: ShardId, block: (BlockAddr, Version), filling: Filling) {
-        let ticket = self.stage_block(shard, block, filling, None, false);
-        self.publish(ticket);
+        let record_id = self.stage_block(shard, block, filling, None, false);
+        self.publish(record_id);
     }
 
     /// Without room in the journal it lasts only until a restart, unless a compaction comes first.

@@ -1,6 +1,6 @@
 //! One tier's part in the methods of [`onecopy_server_rules::disk::Disk`]. They only touch memory.
 
-use onecopy_server_rules::disk::{Condition, ShardState, Stored, Ticket, Torn};
+use onecopy_server_rules::disk::{Condition, RecordId, ShardState, Stored, Torn};
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::peer::Record;
 use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
@@ -29,7 +29,7 @@ impl Store {
         self.catalog.index.region(Cursor { shard, region: region.min(REGIONS), addr: from })
     }
 
-    pub(crate) fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
+    pub(crate) fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> RecordId {
         let state = self.catalog.states.entry(shard).or_default();
         let replaces_receipts = matches!(record, Record::Mark { receipts: Some(_), .. });
         let earlier = replaces_receipts.then(|| std::mem::take(&mut state.receipts));
@@ -52,8 +52,8 @@ impl Store {
         self.stage_block(shard, (addr, version), filling, id, keeps)
     }
 
-    pub(crate) fn publish(&mut self, ticket: Ticket) {
-        if let Some(block) = self.catalog.unstage(ticket)
+    pub(crate) fn publish(&mut self, record_id: RecordId) {
+        if let Some(block) = self.catalog.unstage(record_id)
             && let Some(old) =
                 self.catalog.index.replace(block.shard, block.addr, block.place).slot()
             && ![block.place.slot(), block.kept_slot].contains(&Some(old))
@@ -138,7 +138,7 @@ impl Store {
         shard: ShardId,
         addr: BlockAddr,
         version: Version,
-    ) -> Ticket {
+    ) -> RecordId {
         self.stage_block(shard, (addr, version), Filling::Missing { is_lost: false }, None, false)
     }
 

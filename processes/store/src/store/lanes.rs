@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use onecopy_server_rules::disk::{ShardState, Ticket};
+use onecopy_server_rules::disk::{RecordId, ShardState};
 use onecopy_wire::{ShardId, Time};
 
 use super::Store;
@@ -46,9 +46,9 @@ impl Store {
             needs_rereading,
             has_unstored_flaw: false,
             has_found_damage: false,
-            staged: Ticket(0),
-            flushed: Ticket(0),
-            durable: Ticket(0),
+            staged: RecordId(0),
+            flushed: RecordId(0),
+            durable: RecordId(0),
             sealed: 0,
             awaited_seal: 0,
             awaited: VecDeque::new(),

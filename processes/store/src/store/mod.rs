@@ -23,7 +23,7 @@ use std::{io, mem};
 pub use blocks::{Amendment, Filling};
 pub use disk::listed;
 use onecopy_os::random;
-use onecopy_server_rules::disk::{Intact, ShardState, Ticket};
+use onecopy_server_rules::disk::{Intact, RecordId, ShardState};
 use onecopy_wire::{ShardId, Time, Version, VolumeId};
 use read_backs::ReadBacks;
 use releases::Releases;
@@ -102,15 +102,15 @@ pub struct Store {
     pub(crate) has_unstored_flaw: bool,
     /// Its start has, in the bookkeeping.
     pub(crate) has_found_damage: bool,
-    staged: Ticket,
-    flushed: Ticket,
-    durable: Ticket,
+    staged: RecordId,
+    flushed: RecordId,
+    durable: RecordId,
     /// The last commit that it knows to be sealed.
     sealed: u64,
     /// The last commit that it wants sealed without delay.
     pub(crate) awaited_seal: u64,
-    /// The commits that have its tickets, each with the last.
-    awaited: VecDeque<(u64, Ticket)>,
+    /// The commits that have its record ids, each with the last.
+    awaited: VecDeque<(u64, RecordId)>,
     /// It has added an entry since it last asked for a commit.
     has_added: bool,
     /// When the shared state wants tending, unless another lane has taken that over.
@@ -233,13 +233,13 @@ impl Store {
         Ok(store)
     }
 
-    /// The highest durable ticket, as of the last poll.
-    pub fn durable(&self) -> Ticket {
+    /// The highest durable record id, as of the last poll.
+    pub fn durable(&self) -> RecordId {
         self.durable
     }
 
     /// The same, sealed or not.
-    pub fn flushed(&self) -> Ticket {
+    pub fn flushed(&self) -> RecordId {
         self.flushed
     }
 
@@ -323,10 +323,10 @@ impl Store {
         self.check()
     }
 
-    /// Adds an entry that has a ticket. The catalog must show its effect already.
-    fn stage_entry(&mut self, entry: &Entry) -> Ticket {
+    /// Adds an entry that has a record id. The catalog must show its effect already.
+    fn stage_entry(&mut self, entry: &Entry) -> RecordId {
         let commit = self.add_entry(entry);
-        self.next_ticket(commit)
+        self.next_record_id(commit)
     }
 
     /// Returns the commit that will make it durable.
@@ -347,7 +347,7 @@ impl Store {
         self.shared.with(|state| work(state, self.lane))
     }
 
-    fn next_ticket(&mut self, commit: u64) -> Ticket {
+    fn next_record_id(&mut self, commit: u64) -> RecordId {
         self.staged.0 += 1;
         self.awaited.pop_back_if(|(last, _)| *last == commit);
         self.awaited.push_back((commit, self.staged));

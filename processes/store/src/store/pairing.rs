@@ -1,6 +1,6 @@
 //! What a store keeps so that it can be paired with another tier.
 
-use onecopy_server_rules::disk::{Ticket, Torn};
+use onecopy_server_rules::disk::{RecordId, Torn};
 use onecopy_wire::{ShardId, Version};
 
 use super::Store;
@@ -12,12 +12,12 @@ impl Store {
         self.shared.with(|state| state.facts.stamps.get(&kind).copied().unwrap_or_default())
     }
 
-    pub(crate) fn set_stamp(&mut self, kind: StampKind, stamp: Stamp) -> Ticket {
+    pub(crate) fn set_stamp(&mut self, kind: StampKind, stamp: Stamp) -> RecordId {
         let commit = self.change(|state, lane| {
             state.facts.stamps.insert(kind, stamp);
             state.add_entry(lane, &Entry::Stamp(kind, stamp))
         });
-        self.next_ticket(commit)
+        self.next_record_id(commit)
     }
 
     /// Has every head read back from now on. Call it before the first poll.

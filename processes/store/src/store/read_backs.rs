@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use onecopy_server_rules::disk::{Given, ReadBack, Ticket};
+use onecopy_server_rules::disk::{Given, ReadBack, RecordId};
 use onecopy_wire::{ShardId, Version};
 
 use super::Store;
@@ -35,7 +35,7 @@ impl Store {
         move |slot| NewBlock { lane, shard, version, write: (slot, bytes), found }
     }
 
-    pub(crate) fn read_back(&mut self, shard: ShardId, versions: &[Given]) -> Ticket {
+    pub(crate) fn read_back(&mut self, shard: ShardId, versions: &[Given]) -> RecordId {
         let mut blocks = Vec::new();
         for &((addr, version), ref bytes) in versions {
             let last = Some(self.last_place(shard, addr)).filter(|it| it.version == version);
@@ -53,7 +53,7 @@ impl Store {
         });
         // That commit may write them again, so no other block may take one first.
         slots.into_iter().for_each(|slot| self.slots.pin_until(slot, commit));
-        self.next_ticket(commit)
+        self.next_record_id(commit)
     }
 
     /// It takes the shared lock only if some are due.

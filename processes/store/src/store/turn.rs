@@ -113,15 +113,15 @@ impl Store {
         self.reap_at = if is_backed_up { now + SEAL_DELAY } else { Time::ZERO };
     }
 
-    /// A ticket waits for its seal, since a start drops an unsealed commit that has any damage.
+    /// A record id waits for its seal, since a start drops an unsealed commit that has any damage.
     fn note_sealed(&mut self, commit: u64) {
         self.sealed = commit;
-        while let Some((_, ticket)) = self.awaited.pop_front_if(|(it, _)| *it <= commit) {
-            assert!((self.durable..=self.staged).contains(&ticket), "durable tickets rise");
-            self.durable = ticket;
+        while let Some((_, record_id)) = self.awaited.pop_front_if(|(it, _)| *it <= commit) {
+            assert!((self.durable..=self.staged).contains(&record_id), "durable record ids rise");
+            self.durable = record_id;
         }
         let unsealed = self.awaited.front().filter(|(it, _)| *it == commit + 1);
-        self.flushed = unsealed.map_or(self.durable, |&(_, ticket)| ticket);
+        self.flushed = unsealed.map_or(self.durable, |&(_, record_id)| record_id);
         self.slots.note_durable(commit, &mut self.buffers);
         self.read_spares(commit);
     }

@@ -15,8 +15,8 @@ const SHARD: ShardId = ShardId(0);
 
 fn write(store: &mut Tiers, version: u64, content: Content<'_>) {
     let (addr, version) = (block(0), Version(version));
-    let ticket = store.stage(SHARD, &Record::Copy { addr, version, content: Some(content) });
-    store.publish(ticket);
+    let record_id = store.stage(SHARD, &Record::Copy { addr, version, content: Some(content) });
+    store.publish(record_id);
 }
 
 /// Where the block's bytes are, and what. Its last write must not have been polled for.

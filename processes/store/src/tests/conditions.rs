@@ -67,8 +67,8 @@ fn change_one(tiers: &mut Tiers, blocks: &mut Blocks, version: Version, rng: &mu
             blocks.retain(|other, _| other.volume() != addr.volume());
         }
         (..50, _) => {
-            let ticket = tiers.stage_missing(shard, addr, version);
-            tiers.publish(ticket);
+            let record_id = tiers.stage_missing(shard, addr, version);
+            tiers.publish(record_id);
             blocks.insert(addr, (version, Some(MISSING)));
         }
         (..200, Some((_, old))) => {
@@ -80,8 +80,8 @@ fn change_one(tiers: &mut Tiers, blocks: &mut Blocks, version: Version, rng: &mu
         }
         _ => {
             let write = Change::Write(addr, (version, Some(version.0)));
-            let ticket = write.with_record(|shard, record| tiers.stage(shard, record));
-            tiers.publish(ticket.unwrap());
+            let record_id = write.with_record(|shard, record| tiers.stage(shard, record));
+            tiers.publish(record_id.unwrap());
             blocks.insert(addr, (version, None));
         }
     }
@@ -118,14 +118,14 @@ fn a_missing_version_keeps_the_bytes_under_it_until_a_block_replaces_it() {
     let churn = |store: &mut Tiers, number| {
         for version in 100..120 {
             let write = Change::Write(block(number), (Version(version), Some(version)));
-            let ticket = write.with_record(|shard, record| store.stage(shard, record));
-            store.publish(ticket.unwrap());
+            let record_id = write.with_record(|shard, record| store.stage(shard, record));
+            store.publish(record_id.unwrap());
             store.poll(Time::ZERO).unwrap();
         }
     };
     let missing =
         [50, 51].map(|it| store.stage_missing(block(0).shard(SHARDS), block(0), Version(it)));
-    missing.into_iter().for_each(|ticket| store.publish(ticket));
+    missing.into_iter().for_each(|record_id| store.publish(record_id));
     churn(&mut store, 1);
     store.close().unwrap();
     let mut store = medium.open().unwrap();

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use onecopy_server_rules::disk::{DiskBlocks, Loaded, Ticket};
+use onecopy_server_rules::disk::{DiskBlocks, Loaded, RecordId};
 use onecopy_wire::{BlockAddr, Time, Version, VolumeId};
 use rand::Rng;
 
@@ -29,11 +29,11 @@ pub struct Driver {
     pub model: Model,
     /// What a crash must keep, and the changes after that, of which it may keep a prefix.
     pub durable: Model,
-    pub in_doubt: VecDeque<(Ticket, Change)>,
-    unpublished: Vec<(Ticket, BlockAddr, Change)>,
+    pub in_doubt: VecDeque<(RecordId, Change)>,
+    unpublished: Vec<(RecordId, BlockAddr, Change)>,
     /// The seed that each unfinished read must find.
     reads: BTreeMap<u64, Option<u64>>,
-    staged: Ticket,
+    staged: RecordId,
     counter: u64,
 }
 
@@ -75,9 +75,10 @@ impl Driver {
             self.publish(at);
         }
         self.model.stage(change);
-        if let Some(ticket) = change.with_record(|shard, record| self.store.stage(shard, record)) {
-            assert_eq!(ticket, Ticket(self.staged.0 + 1));
-            self.staged = ticket;
+        if let Some(record_id) = change.with_record(|shard, record| self.store.stage(shard, record))
+        {
+            assert_eq!(record_id, RecordId(self.staged.0 + 1));
+            self.staged = record_id;
         }
         let mut durable_with = self.staged;
         match change {
@@ -88,8 +89,8 @@ impl Driver {
             Change::Drop(volume) => {
                 self.store.drop_volumes(&|other| other == volume);
                 self.model.publish(change);
-                for (ticket, ..) in self.unpublished.extract_if(.., |s| s.1.volume() == volume) {
-                    self.store.publish(ticket);
+                for (record_id, ..) in self.unpublished.extract_if(.., |s| s.1.volume() == volume) {
+                    self.store.publish(record_id);
                 }
                 durable_with.0 += 1;
             }
@@ -113,8 +114,8 @@ impl Driver {
     /// Publishes the oldest record for the block of the one at `at`.
     fn publish(&mut self, at: usize) {
         let oldest = self.unpublished.iter().position(|s| s.1 == self.unpublished[at].1).unwrap();
-        let (ticket, _, change) = self.unpublished.remove(oldest);
-        self.store.publish(ticket);
+        let (record_id, _, change) = self.unpublished.remove(oldest);
+        self.store.publish(record_id);
         self.model.publish(change);
     }
 

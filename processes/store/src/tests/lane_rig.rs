@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use onecopy_server_rules::disk::{Disk, DiskBlocks, Loaded, Ticket};
+use onecopy_server_rules::disk::{Disk, DiskBlocks, Loaded, RecordId};
 use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -19,7 +19,7 @@ pub struct Lane {
     pub shard: ShardId,
     pub model: Model,
     durable: Model,
-    in_doubt: Vec<(Ticket, Change)>,
+    in_doubt: Vec<(RecordId, Change)>,
     pub reads: BTreeMap<u64, Option<u64>>,
     pub counter: u64,
 }
@@ -49,10 +49,11 @@ impl Lane {
         self.counter += 1;
         let value = (Version(self.counter), has_bytes.then_some(self.counter));
         let change = Change::Write(self.block(number), value);
-        let ticket = change.with_record(|shard, record| self.tiers.stage(shard, record)).unwrap();
-        self.tiers.publish(ticket);
+        let record_id =
+            change.with_record(|shard, record| self.tiers.stage(shard, record)).unwrap();
+        self.tiers.publish(record_id);
         self.model.apply(change);
-        self.in_doubt.push((ticket, change));
+        self.in_doubt.push((record_id, change));
     }
 
     pub fn read(&mut self, number: u64) {
@@ -73,7 +74,7 @@ impl Lane {
             self.tiers.recycle(read);
         }
         let durable = self.tiers.durable();
-        for (_, change) in self.in_doubt.extract_if(.., |(ticket, _)| *ticket <= durable) {
+        for (_, change) in self.in_doubt.extract_if(.., |(record_id, _)| *record_id <= durable) {
             self.durable.apply(change);
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 use std::{iter, thread};
 
-use onecopy_server_rules::disk::{DiskBlocks, DiskRepair, Ticket};
+use onecopy_server_rules::disk::{DiskBlocks, DiskRepair, RecordId};
 use onecopy_wire::{ShardId, Time, Version, VolumeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -202,7 +202,7 @@ fn a_failed_sync_stops_every_lane() {
     lanes[1].set(0, true);
     for lane in [1, 0, 2] {
         assert_eq!(lanes[lane].tiers.deadline(), Some(Time::ZERO));
-        assert!(lanes[lane].tiers.poll(now).is_err() && lanes[lane].tiers.durable() == Ticket(0));
+        assert!(lanes[lane].tiers.poll(now).is_err() && lanes[lane].tiers.durable() == RecordId(0));
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use onecopy_server_rules::disk::{DiskBlocks, Given, REWRITES, ReadBack, Ticket};
+use onecopy_server_rules::disk::{DiskBlocks, Given, REWRITES, ReadBack, RecordId};
 use onecopy_wire::peer::Record;
 use onecopy_wire::{Content, ShardId, Version};
 
@@ -15,7 +15,11 @@ use crate::StoreOptions;
 const SHARD: ShardId = ShardId(0);
 
 /// Its bytes are those of its version.
-fn stage(driver: &mut Driver, (number, version): (u64, u64), reads_back: bool) -> (Ticket, Given) {
+fn stage(
+    driver: &mut Driver,
+    (number, version): (u64, u64),
+    reads_back: bool,
+) -> (RecordId, Given) {
     let (addr, bytes, version) = (block(number), bytes(version), Version(version));
     let content = Content::of(&bytes);
     let record = Record::Copy { addr, version, content: Some(content) };
@@ -26,9 +30,9 @@ fn stage(driver: &mut Driver, (number, version): (u64, u64), reads_back: bool) -
     }
 }
 
-/// The results that are there as soon as the ticket is flushed.
-fn flush(driver: &mut Driver, ticket: Ticket) -> Vec<ReadBack> {
-    while driver.store.synced().flushed < ticket {
+/// The results that are there as soon as the record id is flushed.
+fn flush(driver: &mut Driver, record_id: RecordId) -> Vec<ReadBack> {
+    while driver.store.synced().flushed < record_id {
         driver.store.poll(driver.now).unwrap();
     }
     driver.store.take_read_backs().into_iter().map(|(.., found)| found).collect()
@@ -79,8 +83,8 @@ fn a_later_commit_mends_a_version_that_is_staged_published_or_replaced() {
             let staged = [1, 2].map(|version| stage(&mut driver, (0, version), false));
             assert_eq!((flush(&mut driver, staged[1].0), holds(&medium, lost)), (vec![], false));
             staged[..published].iter().for_each(|it| driver.store.publish(it.0));
-            let ticket = driver.store.read_back(SHARD, &staged.map(|it| it.1));
-            assert_eq!(flush(&mut driver, ticket)[lost as usize - 1], ReadBack::Rewritten);
+            let record_id = driver.store.read_back(SHARD, &staged.map(|it| it.1));
+            assert_eq!(flush(&mut driver, record_id)[lost as usize - 1], ReadBack::Rewritten);
             assert!(holds(&medium, 1) && holds(&medium, 2));
         }
     }
@@ -92,8 +96,8 @@ fn a_block_that_is_not_asked_for_is_not_read() {
     let mut driver = keeping(&medium);
     let reads = [false, true].map(|reads_back| {
         let before = medium.state.lock().reads;
-        let (ticket, _) = stage(&mut driver, (0, 1 + u64::from(reads_back)), reads_back);
-        flush(&mut driver, ticket);
+        let (record_id, _) = stage(&mut driver, (0, 1 + u64::from(reads_back)), reads_back);
+        flush(&mut driver, record_id);
         medium.state.lock().reads - before
     });
     assert_eq!(reads, [0, 1]);
@@ -109,8 +113,8 @@ fn on_real_files_an_error_counts_only_against_its_own_block() {
         let slot = driver.store.flash.place(SHARD, block(300)).slot().unwrap();
         std::fs::write(dir.path().join("fault"), format!("bad-slot {slot}")).unwrap();
         let scattered = Vec::from_iter(staged.into_iter().rev().map(|it| it.1));
-        let ticket = driver.store.read_back(SHARD, &scattered);
-        let found = flush(&mut driver, ticket).into_iter().enumerate();
+        let record_id = driver.store.read_back(SHARD, &scattered);
+        let found = flush(&mut driver, record_id).into_iter().enumerate();
         let failed = Vec::from_iter(found.filter(|it| it.1 != ReadBack::Intact));
         assert_eq!(failed, [(299, ReadBack::Spoiled)]);
     }

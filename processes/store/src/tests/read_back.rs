@@ -29,8 +29,8 @@ fn repair(driver: &mut Driver) -> bool {
         let Some(read) = driver.store.next_read(driver.now) else { continue };
         is_back = Some(matches!(read.loaded(), Loaded::Data(_)));
         if let Some(content) = read.loaded().content() {
-            let ticket = driver.store.stage(shard, &Record::Copy { addr, version, content });
-            driver.store.publish(ticket);
+            let record_id = driver.store.stage(shard, &Record::Copy { addr, version, content });
+            driver.store.publish(record_id);
         }
         driver.store.recycle(read);
     }

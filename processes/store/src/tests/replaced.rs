@@ -31,8 +31,8 @@ fn apply(
     version: u64,
 ) {
     let change = change(addr, (Version(version), has_bytes(version).then_some(version)));
-    let ticket = change.with_record(|_, record| disk.stage(SHARD, record));
-    disk.publish(ticket.unwrap());
+    let record_id = change.with_record(|_, record| disk.stage(SHARD, record));
+    disk.publish(record_id.unwrap());
 }
 
 fn commit(disk: &mut dyn Disk, version: u64) {
@@ -321,8 +321,8 @@ fn the_writes_that_a_crash_leaves_of_an_undo_count_as_torn() {
             .for_each(|version| apply(&mut store, Change::Write, block(1 - version % 2), version));
         store.note_undoing(SHARD, &undone);
         for write in &undone[..landed] {
-            let ticket = store.stage_missing(SHARD, write.addr, write.replaced);
-            store.publish(ticket);
+            let record_id = store.stage_missing(SHARD, write.addr, write.replaced);
+            store.publish(record_id);
         }
         settle(&mut store, &mut Time::ZERO.clone());
         let medium = Medium::of(medium.image());

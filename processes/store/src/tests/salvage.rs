@@ -89,8 +89,8 @@ fn lost_pages_cost_the_blocks_that_they_name_and_leave_no_shard_complete() {
         // A resync makes it whole, for good.
         let mut driver = Driver::new(store, model.clone());
         for change in missing {
-            let ticket = change.with_record(|shard, record| driver.store.stage(shard, record));
-            driver.store.publish(ticket.unwrap());
+            let record_id = change.with_record(|shard, record| driver.store.stage(shard, record));
+            driver.store.publish(record_id.unwrap());
         }
         for shard in shards() {
             Change::Mark(shard, Version(1), true)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onecopy_server_rules::disk::{DiskBlocks, DiskRepair, Ticket};
+use onecopy_server_rules::disk::{DiskBlocks, DiskRepair, RecordId};
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::{Receipts, WriteId};
 use onecopy_wire::{BlockAddr, NodeId, ShardId, Term, Version, VolumeId};
@@ -99,9 +99,9 @@ fn filled_beside(receipts: Receipts) -> (Arc<Medium>, Driver) {
     driver.store.stage(SHARD, &mark);
     for number in 0.. {
         let copy = Change::Copy(block(number), (Version(number + 1), Some(number)));
-        let ticket = copy.with_record(|shard, it| driver.store.stage(shard, it)).unwrap();
-        driver.poll_until(Duration::from_millis(5), |store| store.durable() >= ticket);
-        driver.store.publish(ticket);
+        let record_id = copy.with_record(|shard, it| driver.store.stage(shard, it)).unwrap();
+        driver.poll_until(Duration::from_millis(5), |store| store.durable() >= record_id);
+        driver.store.publish(record_id);
         if driver.store.is_full() && !driver.store.has_room() {
             break;
         }
@@ -109,12 +109,12 @@ fn filled_beside(receipts: Receipts) -> (Arc<Medium>, Driver) {
     (medium, driver)
 }
 
-fn assert_stored(driver: &mut Driver, ticket: Ticket) {
+fn assert_stored(driver: &mut Driver, record_id: RecordId) {
     (0..50).for_each(|_| driver.poll(Duration::from_millis(5)));
-    assert!(driver.store.durable() >= ticket, "the journal has run out of space");
+    assert!(driver.store.durable() >= record_id, "the journal has run out of space");
 }
 
-fn mark(driver: &mut Driver, step: u64, receipts: Option<Receipts>) -> Ticket {
+fn mark(driver: &mut Driver, step: u64, receipts: Option<Receipts>) -> RecordId {
     let (position, term) = (Version((1 << 20) + 2 * step), Term(step / 8));
     driver.store.stage(SHARD, &Record::Mark { position, term, complete: true, receipts })
 }
@@ -164,7 +164,7 @@ fn a_full_store_takes_resyncs_whose_many_new_receipts_are_forgotten() {
     }
 }
 
-fn overrun(driver: &mut Driver) -> Ticket {
+fn overrun(driver: &mut Driver) -> RecordId {
     let others = |step| Some(receipts_of(step * 300..step * 300 + 300));
     (1..=8).map(|step| mark(driver, step, others(step))).last().unwrap()
 }
@@ -187,17 +187,17 @@ fn a_compaction_waits_for_room_for_the_receipts_that_came_once_the_disk_was_full
     let (medium, mut driver, count) = full_store();
     let mut versions = (1 << 50..).map(Version);
     let mut discard = |driver: &mut Driver, node, blocks: Vec<(ShardId, BlockAddr)>| {
-        let mut tickets = Vec::new();
+        let mut record_ids = Vec::new();
         for ((shard, addr), version) in blocks.into_iter().zip(&mut versions) {
             let fingerprint = Default::default();
             let id = WriteId { node, number: version.0, confirmed_below: 0, fingerprint };
             if driver.store.has_room_to_discard(shard, addr) {
                 let record = Record::Write { addr, version, id, content: None };
-                tickets.push(driver.store.stage(shard, &record));
+                record_ids.push(driver.store.stage(shard, &record));
             }
         }
-        tickets.last().inspect(|&&last| assert_stored(driver, last));
-        tickets.into_iter().for_each(|ticket| driver.store.publish(ticket));
+        record_ids.last().inspect(|&&last| assert_stored(driver, last));
+        record_ids.into_iter().for_each(|record_id| driver.store.publish(record_id));
         (0..16).for_each(|it| {
             driver.store.note_committed(ShardId(it), Version::ZERO..=Version(u64::MAX))
         });

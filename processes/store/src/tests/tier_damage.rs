@@ -54,8 +54,8 @@ fn an_operator_gets_the_bytes_under_a_missing_version_from_either_tier_and_none_
     rig.stage(Change::Write(block(discarded), (Version(1000), None)));
     rig.publish_oldest();
     for addr in [on_disk, on_flash].map(block) {
-        let ticket = rig.tiers.stage_missing(addr.shard(SHARDS), addr, Version(1001));
-        rig.tiers.publish(ticket);
+        let record_id = rig.tiers.stage_missing(addr.shard(SHARDS), addr, Version(1001));
+        rig.tiers.publish(record_id);
     }
     rig.settle();
     assert!(damage_block(dir.path(), block(rotten)).unwrap());
@@ -84,8 +84,8 @@ fn an_operator_gets_the_version_that_an_undone_write_replaced() {
     let (version, seed) = rig.model.blocks[&addr];
     rig.stage(Change::Write(addr, (Version(1000), Some(1000))));
     rig.publish_oldest();
-    let ticket = rig.tiers.stage_missing(shard, addr, version);
-    rig.tiers.publish(ticket);
+    let record_id = rig.tiers.stage_missing(shard, addr, version);
+    rig.tiers.publish(record_id);
     rig.settle();
     assert!(rig.tiers.replaced(shard, addr, version).is_some());
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use onecopy_server_rules::disk::{DiskBlocks, Loaded, Ticket};
+use onecopy_server_rules::disk::{DiskBlocks, Loaded, RecordId};
 use onecopy_wire::{BlockAddr, Time, Version};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -28,8 +28,8 @@ pub struct Rig {
     pub now: Time,
     pub model: Model,
     pub durable: Model,
-    pub in_doubt: Vec<(Ticket, Change)>,
-    unpublished: Vec<(Ticket, Change)>,
+    pub in_doubt: Vec<(RecordId, Change)>,
+    unpublished: Vec<(RecordId, Change)>,
     reads: BTreeMap<u64, Option<u64>>,
     pub counter: u64,
 }
@@ -71,16 +71,17 @@ impl Rig {
             self.publish_oldest();
         }
         self.model.stage(change);
-        let ticket = change.with_record(|shard, record| self.tiers.stage(shard, record)).unwrap();
-        self.in_doubt.push((ticket, change));
+        let record_id =
+            change.with_record(|shard, record| self.tiers.stage(shard, record)).unwrap();
+        self.in_doubt.push((record_id, change));
         if !matches!(change, Change::Mark(..)) {
-            self.unpublished.push((ticket, change));
+            self.unpublished.push((record_id, change));
         }
     }
 
     pub fn publish_oldest(&mut self) {
-        let (ticket, change) = self.unpublished.remove(0);
-        self.tiers.publish(ticket);
+        let (record_id, change) = self.unpublished.remove(0);
+        self.tiers.publish(record_id);
         self.model.publish(change);
     }
 
@@ -123,7 +124,7 @@ impl Rig {
             self.tiers.recycle(read);
         }
         let durable = self.tiers.durable();
-        for (_, change) in self.in_doubt.extract_if(.., |(ticket, _)| *ticket <= durable) {
+        for (_, change) in self.in_doubt.extract_if(.., |(record_id, _)| *record_id <= durable) {
             self.durable.apply(change);
         }
     }

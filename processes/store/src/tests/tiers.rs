@@ -250,8 +250,8 @@ fn a_store_has_barriers_from_its_first_start_with_no_write_in_doubt() {
     let mut old = Tiers::of(crate::Store::open(dir.path(), StoreOptions::default()).unwrap());
     let write = |tiers: &mut Tiers, version| {
         let change = Change::Write(addr, (Version(version), Some(version)));
-        let ticket = change.with_record(|shard, record| tiers.stage(shard, record)).unwrap();
-        tiers.publish(ticket);
+        let record_id = change.with_record(|shard, record| tiers.stage(shard, record)).unwrap();
+        tiers.publish(record_id);
     };
     write(&mut old, 1);
     old.close().unwrap();

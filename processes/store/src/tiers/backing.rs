@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use onecopy_server_rules::disk::{Loaded, Ticket, Torn};
+use onecopy_server_rules::disk::{Loaded, RecordId, Torn};
 use onecopy_wire::peer::Record;
 use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 use rustc_hash::FxHashMap;
@@ -51,10 +51,10 @@ pub struct Backing {
     pub next_round: Option<Time>,
     pub promotions: Promotions,
     pub purge: Purge,
-    pub unpublished: FxHashMap<Ticket, BlockAddr>,
+    pub unpublished: FxHashMap<RecordId, BlockAddr>,
     /// The callers' records that have not been reported durable.
-    unacknowledged: VecDeque<Ticket>,
-    pub acknowledged: Ticket,
+    unacknowledged: VecDeque<RecordId>,
+    pub acknowledged: RecordId,
     /// While flash is over its limit, a record is acknowledged for each block that leaves.
     pub credit: usize,
     pub look: Option<Look>,
@@ -88,7 +88,7 @@ impl Backing {
             purge: Purge::default(),
             unpublished: FxHashMap::default(),
             unacknowledged: VecDeque::new(),
-            acknowledged: Ticket::default(),
+            acknowledged: RecordId::default(),
             credit: 0,
             look: None,
             failed_reads: 0,
@@ -156,9 +156,9 @@ impl Backing {
         })
     }
 
-    pub fn stage(&mut self, flash: &mut Store, shard: ShardId, record: &Record<'_>) -> Ticket {
+    pub fn stage(&mut self, flash: &mut Store, shard: ShardId, record: &Record<'_>) -> RecordId {
         self.note_change(flash, shard, Some(record));
-        let ticket = match *record {
+        let record_id = match *record {
             Record::Copy { addr, version: Version::ZERO, .. } => {
                 flash.stage_block(shard, (addr, Version::ZERO), Filling::Erased, None, false)
             }
@@ -171,28 +171,28 @@ impl Backing {
             Record::Lost { addr, .. } => Some((shard, addr, false)),
             Record::Mark { .. } => None,
         };
-        self.note_staged(ticket, block);
-        ticket
+        self.note_staged(record_id, block);
+        record_id
     }
 
     /// Notes a caller's record, with its block and whether that has bytes.
-    pub fn note_staged(&mut self, ticket: Ticket, block: Option<(ShardId, BlockAddr, bool)>) {
+    pub fn note_staged(&mut self, record_id: RecordId, block: Option<(ShardId, BlockAddr, bool)>) {
         if let Some((shard, addr, has_bytes)) = block {
             let was_resident = self.residents.contains_key(&addr);
             let resident = self.admit(shard, addr, has_bytes);
             (resident.is_clean, resident.is_referenced) = (false, was_resident);
             resident.unpublished += 1;
-            self.unpublished.insert(ticket, addr);
+            self.unpublished.insert(record_id, addr);
         }
-        self.unacknowledged.push_back(ticket);
+        self.unacknowledged.push_back(record_id);
     }
 
-    pub fn publish(&mut self, flash: &mut Store, ticket: Ticket) {
-        let Some(addr) = self.unpublished.remove(&ticket) else { return };
+    pub fn publish(&mut self, flash: &mut Store, record_id: RecordId) {
+        let Some(addr) = self.unpublished.remove(&record_id) else { return };
         let resident = self.residents.get_mut(&addr).expect("a staged block stays on flash");
         resident.unpublished -= 1;
         let shard = resident.shard;
-        self.change(flash, (shard, addr), |flash, _| flash.publish(ticket));
+        self.change(flash, (shard, addr), |flash, _| flash.publish(record_id));
         self.purge.may_find_discards |= flash.place(shard, addr).slot().is_none();
     }
 
@@ -281,7 +281,7 @@ impl Backing {
 
     /// Whether the oldest record that has yet to be reported is flushed on flash.
     pub fn is_holding_back(&self, flash: &Store) -> bool {
-        self.unacknowledged.front().is_some_and(|&ticket| ticket <= flash.flushed())
+        self.unacknowledged.front().is_some_and(|&record_id| record_id <= flash.flushed())
     }
 
     /// A full disk sets no pace: writes are refused then, and discards must get through.

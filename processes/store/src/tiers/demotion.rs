@@ -2,7 +2,7 @@
 //! there, and then drops them.
 
 use onecopy_protocol::guard::Guard;
-use onecopy_server_rules::disk::{Cause, Flaw, Ticket};
+use onecopy_server_rules::disk::{Cause, Flaw, RecordId};
 use onecopy_wire::{BlockAddr, Time, Version};
 
 use super::backing::{Backing, Resident};
@@ -21,11 +21,11 @@ const SECOND_CHANCES: usize = 16;
 enum Step {
     /// Until this is durable on flash. Then so are the victims, which keep shadowing whatever a
     /// crash leaves of the round on the disk.
-    Announcing(Ticket),
+    Announcing(RecordId),
     /// This many victims are being read.
     Copying(usize),
     /// Until this is durable on the disk, which has given back the journal and head that say so.
-    Syncing(Ticket),
+    Syncing(RecordId),
     /// This many copies are being read from the disk.
     ReadingBack(usize),
 }
@@ -82,9 +82,9 @@ impl Backing {
             None => self.share.is_first(flash).unwrap_or_else(|| self.wants_round(flash)),
             Some(Step::Copying(reads) | Step::ReadingBack(reads)) => reads == 0,
             Some(_) if !self.share.is_in_line(flash) => true,
-            Some(Step::Announcing(ticket)) => ticket <= flash.durable(),
-            Some(Step::Syncing(ticket)) => {
-                ticket <= self.disk.durable()
+            Some(Step::Announcing(record_id)) => record_id <= flash.durable(),
+            Some(Step::Syncing(record_id)) => {
+                record_id <= self.disk.durable()
                     && (self.disk.is_read_back() || !Guard::DemotionIsReadBack.holds())
             }
         }
@@ -140,8 +140,8 @@ impl Backing {
         }
         let victims =
             if self.disk.is_full() { self.choose_discards(flash) } else { self.choose_victims() };
-        let (stamp, ticket) = Stamp::announce(flash, &self.disk, now);
-        self.round = Some(Round::new(stamp, Step::Announcing(ticket), victims));
+        let (stamp, record_id) = Stamp::announce(flash, &self.disk, now);
+        self.round = Some(Round::new(stamp, Step::Announcing(record_id), victims));
     }
 
     /// The lane has hung and lost its turn. Its victims stay on flash, and are copied again.

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use onecopy_server_rules::disk::{
     Condition, DiskBlocks, DiskHealth, DiskRepair, Flaw, Given, Intact, OwnFailures, ReadBack,
-    RereadPlace, SUSPECT_AFTER, ScrubPlace, ShardState, Stored, Ticket, Torn,
+    RecordId, RereadPlace, SUSPECT_AFTER, ScrubPlace, ShardState, Stored, Torn,
 };
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::peer::Record;
@@ -38,34 +38,34 @@ impl DiskBlocks for Tiers {
         self.flash.take_in(content)
     }
 
-    fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
+    fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> RecordId {
         match &mut self.backing {
             Some(backing) => backing.stage(&mut self.flash, shard, record),
             None => self.flash.stage(shard, record),
         }
     }
 
-    fn stage_and_read_back(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
+    fn stage_and_read_back(&mut self, shard: ShardId, record: &Record<'_>) -> RecordId {
         self.flash.read_backs.is_wanted = true;
-        let ticket = self.stage(shard, record);
+        let record_id = self.stage(shard, record);
         self.flash.read_backs.is_wanted = false;
-        ticket
+        record_id
     }
 
-    fn read_back(&mut self, shard: ShardId, versions: &[Given]) -> Ticket {
-        let ticket = self.flash.read_back(shard, versions);
-        self.backing.iter_mut().for_each(|backing| backing.note_staged(ticket, None));
-        ticket
+    fn read_back(&mut self, shard: ShardId, versions: &[Given]) -> RecordId {
+        let record_id = self.flash.read_back(shard, versions);
+        self.backing.iter_mut().for_each(|backing| backing.note_staged(record_id, None));
+        record_id
     }
 
     fn take_read_backs(&mut self) -> Vec<(ShardId, Version, ReadBack)> {
         self.flash.take_read_backs()
     }
 
-    fn publish(&mut self, ticket: Ticket) {
+    fn publish(&mut self, record_id: RecordId) {
         match &mut self.backing {
-            Some(backing) => backing.publish(&mut self.flash, ticket),
-            None => self.flash.publish(ticket),
+            Some(backing) => backing.publish(&mut self.flash, record_id),
+            None => self.flash.publish(record_id),
         }
     }
 
@@ -209,15 +209,15 @@ impl DiskRepair for Tiers {
         self.flash.write_and_read_back(shard, addr, it, tag);
     }
 
-    fn stage_missing(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
+    fn stage_missing(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> RecordId {
         if let Some(backing) = &mut self.backing {
             backing.note_change(&mut self.flash, shard, None);
         }
-        let ticket = self.flash.stage_missing(shard, addr, version);
+        let record_id = self.flash.stage_missing(shard, addr, version);
         if let Some(backing) = &mut self.backing {
-            backing.note_staged(ticket, Some((shard, addr, false)));
+            backing.note_staged(record_id, Some((shard, addr, false)));
         }
-        ticket
+        record_id
     }
 
     fn condition(&self, shard: ShardId, addr: BlockAddr) -> Condition {

@@ -24,7 +24,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use onecopy_os::{durable, file_system, reserve};
-use onecopy_server_rules::disk::{DiskBlocks, DiskRepair, Queueing, Service, Synced, Ticket};
+use onecopy_server_rules::disk::{DiskBlocks, DiskRepair, Queueing, RecordId, Service, Synced};
 use onecopy_wire::inspect::PAGE;
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{BlockAddr, ShardId, Time, Version};
@@ -114,7 +114,7 @@ impl Tiers {
 
     /// Deals the shards to `count` lanes, before the first poll. Blocks.
     ///
-    /// Each lane has tickets, tags, a deadline and descriptors of its own, and sees only its own
+    /// Each lane has record ids, tags, a deadline and descriptors of its own, and sees only its own
     /// shards. One that the disk has nothing of belongs to the lane that first stages a record for it.
     /// All must be polled until they are closed, since they take turns at the store's upkeep.
     pub fn into_lanes(
@@ -162,7 +162,7 @@ impl Tiers {
     }
 
     /// See [`Self::synced`].
-    pub fn durable(&self) -> Ticket {
+    pub fn durable(&self) -> RecordId {
         self.synced().durable
     }
 

@@ -4,7 +4,7 @@
 //! learns a round's stamps before the disk does, and forgets the earlier one before it drops any block.
 //! It does so, and the next round begins, only once the disk has given the new stamp back.
 
-use onecopy_server_rules::disk::Ticket;
+use onecopy_server_rules::disk::RecordId;
 use onecopy_wire::block::mix;
 use onecopy_wire::{ShardId, Time, Version};
 
@@ -21,7 +21,7 @@ impl Stamp {
     }
 
     /// Tells flash of a new round.
-    pub fn announce(flash: &mut Store, disk: &Store, now: Time) -> (Self, Ticket) {
+    pub fn announce(flash: &mut Store, disk: &Store, now: Time) -> (Self, RecordId) {
         let current = disk.stamp(Reached);
         let next = Self { rounds: current.rounds + 1, salt: mix(now.0) as u32, has_ended: false };
         flash.set_stamp(Reached, current);
@@ -32,7 +32,7 @@ impl Stamp {
         disk.set_stamp(Reached, self);
     }
 
-    pub fn end(self, disk: &mut Store) -> Ticket {
+    pub fn end(self, disk: &mut Store) -> RecordId {
         disk.set_stamp(Reached, self.ended())
     }
 

@@ -13,7 +13,7 @@ mod unsealed;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
-use onecopy_server_rules::disk::{Condition, DiskBlocks, ReadBack, Ticket, Torn};
+use onecopy_server_rules::disk::{Condition, DiskBlocks, ReadBack, RecordId, Torn};
 use onecopy_wire::lanes::LaneTable;
 use onecopy_wire::peer::Record;
 use onecopy_wire::{BlockAddr, Checksum, Content, LaneId, ShardId, Version};
@@ -64,7 +64,7 @@ pub struct SimDisk {
     /// What the store reports as torn.
     pub torn: Vec<(ShardId, Torn)>,
     /// Writes that are being undone, each with the record that makes the note of that durable.
-    undoing: Vec<(Ticket, ShardId, Torn)>,
+    undoing: Vec<(RecordId, ShardId, Torn)>,
     /// Sealed writes whose commit it may have forgotten, as the power failed before it noted that.
     pub unnoted: Vec<(ShardId, Torn)>,
     /// For the checks to take: good copies that no newer bytes replaced, and reads that failed.
@@ -108,9 +108,9 @@ pub struct SimDisk {
     unsynced: VecDeque<Staged>,
     unsealed: Option<unsealed::Unsealed>,
     /// The last record whose seal the server waits for.
-    pub awaited_seal: Ticket,
-    unpublished: BTreeMap<Ticket, (ShardId, BlockAddr, Cell)>,
-    last_ticket: Ticket,
+    pub awaited_seal: RecordId,
+    unpublished: BTreeMap<RecordId, (ShardId, BlockAddr, Cell)>,
+    last_record_id: RecordId,
     /// As the server last said.
     committed: FxHashMap<ShardId, Version>,
     reads: FxHashMap<(LaneId, u64), (BlockAddr, Cell)>,
@@ -147,14 +147,14 @@ impl SimDisk {
         self.unpublished.len()
     }
 
-    /// The ticket of the `count`th record that is not durable yet.
-    pub fn ticket_after(&self, count: usize) -> Ticket {
-        Ticket(self.last_ticket.0 - (self.unsynced.len() - count) as u64)
+    /// The record id of the `count`th record that is not durable yet.
+    pub fn record_id_after(&self, count: usize) -> RecordId {
+        RecordId(self.last_record_id.0 - (self.unsynced.len() - count) as u64)
     }
 
-    /// Makes the records up to `ticket` durable, and tells which blocks that changed.
-    pub fn sync(&mut self, ticket: Ticket) -> Vec<BlockAddr> {
-        let count = (ticket.0 - self.ticket_after(0).0) as usize;
+    /// Makes the records up to `record_id` durable, and tells which blocks that changed.
+    pub fn sync(&mut self, record_id: RecordId) -> Vec<BlockAddr> {
+        let count = (record_id.0 - self.record_id_after(0).0) as usize;
         let mut changed = Vec::new();
         self.landings.clear();
         if count > 0 {
@@ -205,7 +205,7 @@ impl SimDisk {
 
     /// Keeps only the first `survivors` of the unsynced records, and opens the store again.
     pub fn crash(&mut self, survivors: usize) {
-        self.sync(self.ticket_after(survivors));
+        self.sync(self.record_id_after(survivors));
         self.tear_what_is_left_to_undo();
         let durable = std::mem::take(&mut self.durable);
         let mut applied = std::mem::take(&mut self.applied);
@@ -230,7 +230,7 @@ impl SimDisk {
     }
 
     fn tear_what_is_left_to_undo(&mut self) {
-        let (durable, mut left) = (self.ticket_after(0), BTreeMap::new());
+        let (durable, mut left) = (self.record_id_after(0), BTreeMap::new());
         for &(_, shard, write) in self.undoing.iter().filter(|it| it.0 <= durable) {
             let version = self.durable.shard(shard).cell(write.addr).version;
             let version = left.entry(write.addr).or_insert(version);
@@ -252,10 +252,10 @@ impl SimDisk {
         shard: ShardId,
         record: Record<'static>,
         block: Option<(BlockAddr, Cell)>,
-    ) -> Ticket {
+    ) -> RecordId {
         self.check_owner(shard);
-        self.last_ticket.0 += 1;
-        self.awaited_seal = self.last_ticket;
+        self.last_record_id.0 += 1;
+        self.awaited_seal = self.last_record_id;
         let may_be_undone = block.is_some_and(|(addr, cell)| self.keep_replaced(shard, addr, cell));
         if let Some((addr, cell)) = block {
             // A write that is undone may be applied again.
@@ -265,7 +265,7 @@ impl SimDisk {
                 // A missing version has the stamp of another version than its own.
                 self.applied.retain(|key, version| (key.0, *version) != (shard, old.version));
             }
-            self.unpublished.insert(self.last_ticket, (shard, addr, cell));
+            self.unpublished.insert(self.last_record_id, (shard, addr, cell));
         }
         let (reads_back, releases, notes) = Default::default();
         let is_read_back = matches!(record, Record::Copy { addr, .. } if self.spare.take().is_some_and(|it| it.0 == addr));
@@ -279,7 +279,7 @@ impl SimDisk {
             releases,
             notes,
         });
-        self.last_ticket
+        self.last_record_id
     }
 
     fn note_condition(&mut self, shard: ShardId, addr: BlockAddr, condition: Condition) {

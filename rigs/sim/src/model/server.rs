@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use onecopy_map_rules::runs::Run;
 use onecopy_protocol::guard::Guard;
-use onecopy_server_rules::disk::{Synced, Ticket};
+use onecopy_server_rules::disk::{RecordId, Synced};
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::{BlockAddr, Incarnation, Member, ServerId, Time};
 
@@ -53,7 +53,7 @@ pub struct ServerHost {
     stalled: Vec<Input>,
     syncing: bool,
     /// The last record whose seal the lanes have been told of, or are about to be.
-    sealing: Ticket,
+    sealing: RecordId,
     seals_unasked_at: Time,
 }
 
@@ -79,7 +79,7 @@ impl ServerHost {
             last_sync: Default::default(),
             stalled: Vec::new(),
             syncing: false,
-            sealing: Ticket::default(),
+            sealing: RecordId::default(),
             seals_unasked_at: Time::ZERO,
         }
     }
@@ -111,7 +111,7 @@ impl ServerHost {
 
     /// Goes on running on `host`, where every connection that it had is reset.
     pub fn resume_on(&mut self, world: &mut World, host: Host) {
-        (self.host, self.syncing, self.sealing) = (host, false, Ticket::default());
+        (self.host, self.syncing, self.sealing) = (host, false, RecordId::default());
         if let Some(process) = &mut self.process {
             process.resume_on(world, &mut self.disk, host);
         }
@@ -157,7 +157,7 @@ impl ServerHost {
     pub fn stop(&mut self, world: &mut World) {
         (self.process, self.syncing, self.is_leaving) = (None, false, false);
         self.stalled.clear();
-        self.sealing = Ticket::default();
+        self.sealing = RecordId::default();
         self.disk.crash(world.dice.below(self.disk.unsynced() + 1));
     }
 
@@ -190,8 +190,8 @@ impl ServerHost {
                 self.stalled.push(input)
             }
             Input::Lane(_, LaneInput::Loaded(_)) if self.reads_stall => self.stalled.push(input),
-            Input::Synced(ticket) => return self.on_synced(world, ticket),
-            Input::Sealed(ticket) => self.on_sealed(world, ticket),
+            Input::Synced(record_id) => return self.on_synced(world, record_id),
+            Input::Sealed(record_id) => self.on_sealed(world, record_id),
             Input::Lane(lane, input) => {
                 self.process.as_mut().expect("it runs").tell(world, &mut self.disk, lane, input);
                 self.disk.spare = None;
@@ -218,10 +218,10 @@ impl ServerHost {
         Vec::new()
     }
 
-    fn on_synced(&mut self, world: &mut World, ticket: Ticket) -> Vec<BlockAddr> {
+    fn on_synced(&mut self, world: &mut World, record_id: RecordId) -> Vec<BlockAddr> {
         self.disk.commits.add(self.last_sync.0, self.last_sync.1);
-        world.trace(self.host, format_args!("synced {ticket:?}"));
-        let changed = self.disk.flush(ticket);
+        world.trace(self.host, format_args!("synced {record_id:?}"));
+        let changed = self.disk.flush(record_id);
         self.disk.read_back_flushed(&mut world.dice);
         self.seals_unasked_at =
             world.timeline.now() + LAZY_SEAL + world.config.seal_delay + self.sync_lag;
@@ -247,11 +247,11 @@ impl ServerHost {
     }
 
     /// Only a seal that was asked for is reported.
-    fn on_sealed(&mut self, world: &mut World, ticket: Ticket) {
-        if ticket == self.disk.synced().flushed {
+    fn on_sealed(&mut self, world: &mut World, record_id: RecordId) {
+        if record_id == self.disk.synced().flushed {
             self.disk.finish_seal();
         }
-        if ticket == self.sealing {
+        if record_id == self.sealing {
             self.tell_lanes(world, &LaneInput::Durable(self.disk.synced()));
         }
     }
@@ -280,7 +280,7 @@ impl ServerHost {
                 + world.config.record_delay * records as u32;
             let (records, delay) = if self.is_slow { (1, SLOW) } else { (records, delay) };
             self.last_sync = (records as u32, delay);
-            world.wake(self.host, delay, Input::Synced(self.disk.ticket_after(records)));
+            world.wake(self.host, delay, Input::Synced(self.disk.record_id_after(records)));
         }
         self.start_seal(world);
         world.coverage.note(Path::FavouredBlock, std::mem::take(&mut self.disk.was_hinted));

@@ -12,16 +12,16 @@ use super::Intact;
 
 /// A staged record's place in the order of all records since the store opened. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Ticket(pub u64);
+pub struct RecordId(pub u64);
 
 /// How far a store has come with the records. Both only rise.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Synced {
     /// A crash keeps these. But if a block of the last commit is spoiled too, a start takes that
     /// commit for torn, and drops all of it.
-    pub flushed: Ticket,
+    pub flushed: RecordId,
     /// A later commit has sealed these, so damage to one block costs only that block.
-    pub durable: Ticket,
+    pub durable: RecordId,
 }
 
 /// What a store keeps for a shard besides its blocks. The default is that of an empty disk.
@@ -143,23 +143,23 @@ pub trait DiskBlocks {
     fn take_in(&mut self, content: Content<'_>) -> Option<Intact>;
 
     /// Starts to make `record` durable. [`Self::state`] changes at once. The block stays at its old
-    /// version for readers until the ticket is published.
-    fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket;
+    /// version for readers until the record id is published.
+    fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> RecordId;
 
     /// As [`Self::stage`], and the record's commit reads its block from the device before it counts as
     /// flushed. A block that stays spoiled holds no record up.
-    fn stage_and_read_back(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket;
+    fn stage_and_read_back(&mut self, shard: ShardId, record: &Record<'_>) -> RecordId;
 
     /// Has the next commit do the same for versions that were staged earlier, if it still has them.
-    /// The ticket is that of a record which changes nothing.
-    fn read_back(&mut self, shard: ShardId, versions: &[Given]) -> Ticket;
+    /// The record id is that of a record which changes nothing.
+    fn read_back(&mut self, shard: ShardId, versions: &[Given]) -> RecordId;
 
-    /// The results of both since the last call. Each is here by the time that its ticket is flushed.
+    /// The results of both since the last call. Each is here by the time that its record id is flushed.
     fn take_read_backs(&mut self) -> Vec<(ShardId, Version, ReadBack)>;
 
     /// Makes a staged write or copy the block's version for `version`, `read`, `list` and `digests`.
     /// Called once for each, in staging order for any one block, before or after it is durable.
-    fn publish(&mut self, ticket: Ticket);
+    fn publish(&mut self, record_id: RecordId);
 
     /// Starts to read the version that is published now, whatever is published later and even if it
     /// is not durable yet. The result comes back with `tag`.

@@ -3,7 +3,7 @@
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::{BlockAddr, Checksum, Content, ServerId, ShardId, Version};
 
-use super::{DiskBlocks, Ticket};
+use super::{DiskBlocks, RecordId};
 
 /// Why a block is damaged: its disk knows the version, and cannot be relied on for the bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,7 +107,7 @@ pub trait DiskRepair: DiskBlocks {
 
     /// Stages a missing version at `version`, to be published like a copy. Any bytes that the block has keep
     /// their space until a write or a copy replaces the missing version, as they may be its last good ones.
-    fn stage_missing(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket;
+    fn stage_missing(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> RecordId;
 
     /// The condition of the block's published version.
     fn condition(&self, shard: ShardId, addr: BlockAddr) -> Condition;

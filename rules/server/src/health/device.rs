@@ -18,7 +18,7 @@ use onecopy_wire::health::{Rate, Rates, Resource, Shortfall, WriteRates};
 use self::gauge::Gauge;
 use self::tier::Tier;
 use crate::Server;
-use crate::disk::{Queueing, Ticket};
+use crate::disk::{Queueing, RecordId};
 use crate::health::failed_reads::FailedReads;
 use crate::health::lies::{Liar, Question};
 use crate::health::trials::Trials;
@@ -38,8 +38,8 @@ pub(crate) struct Device {
     is_hung: bool,
     pub(super) failed_reads: FailedReads,
     pub(super) trials: Trials,
-    /// The last ticket at each tick that saw a new one, until it is durable.
-    unsynced: VecDeque<(Ticket, Time)>,
+    /// The last record id at each tick that saw a new one, until it is durable.
+    unsynced: VecDeque<(RecordId, Time)>,
     /// How long its oldest read and its oldest write had waited at the last tick.
     own_waits: [Duration; 2],
     wanted_wait: Duration,
@@ -124,7 +124,9 @@ impl Device {
         if self.unsynced.back().is_none_or(|&(last, _)| last < self.work.staged) {
             self.unsynced.push_back((self.work.staged, now));
         }
-        while self.unsynced.pop_front_if(|(ticket, _)| *ticket <= self.work.durable).is_some() {}
+        while self.unsynced.pop_front_if(|(record_id, _)| *record_id <= self.work.durable).is_some()
+        {
+        }
         let oldest = [self.work.oldest_load, self.unsynced.front().map(|&(_, staged)| staged)];
         self.own_waits = oldest.map(|since| since.map_or(Duration::ZERO, |it| stalls.waited(it)));
         let [read, write] = [0, 1].map(|at| self.own_waits[at].max(elsewhere.waits[at]));

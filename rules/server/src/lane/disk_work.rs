@@ -10,7 +10,7 @@ use onecopy_wire::{BlockAddr, Content, ShardId, Time, Version, ZERO_BLOCK};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
-use crate::disk::{Given, Intact, ShardState, Synced, Ticket};
+use crate::disk::{Given, Intact, RecordId, ShardState, Synced};
 use crate::health::Device;
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
@@ -30,8 +30,8 @@ pub(crate) static ZEROS: LazyLock<Content<'static>> = LazyLock::new(|| Content::
 /// How far the disk has come with a lane's work.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Progress {
-    pub staged: Ticket,
-    pub durable: Ticket,
+    pub staged: RecordId,
+    pub durable: RecordId,
     /// When the oldest load that is under way began.
     pub oldest_load: Option<Time>,
     /// The same, of those whose bytes somebody wants.
@@ -42,11 +42,11 @@ pub(crate) struct Progress {
 
 #[derive(Default)]
 pub(crate) struct DiskWork {
-    staged: Ticket,
+    staged: RecordId,
     synced: Synced,
-    pub last_repair: Ticket,
+    pub last_repair: RecordId,
     /// The last record that each shard waits for, until that is durable.
-    awaited: FxHashMap<ShardId, Ticket>,
+    awaited: FxHashMap<ShardId, RecordId>,
     /// With when each began.
     loads: FxHashMap<u64, (Load, Time)>,
     last_tag: u64,
@@ -161,61 +161,61 @@ impl DiskWork {
 
 impl Cx<'_> {
     /// Starts to make a record durable, without showing it to readers.
-    pub fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
+    pub fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> RecordId {
         self.stage_copy(shard, record, false)
     }
 
     /// The same. An only copy is read back before it counts as flushed, as is all that a suspect disk takes.
-    pub fn stage_copy(&mut self, shard: ShardId, record: &Record<'_>, is_only: bool) -> Ticket {
+    pub fn stage_copy(&mut self, shard: ShardId, record: &Record<'_>, is_only: bool) -> RecordId {
         let is_suspect = self.disk.is_suspect() && Guard::SuspectDiskReadsBack.holds();
-        let ticket = match is_only || is_suspect {
+        let record_id = match is_only || is_suspect {
             true => self.disk.stage_and_read_back(shard, record),
             false => self.disk.stage(shard, record),
         };
-        self.note_staged(shard, ticket)
+        self.note_staged(shard, record_id)
     }
 
-    /// Has earlier records read back, by the time that the ticket is flushed.
-    pub fn read_back(&mut self, shard: ShardId, versions: &[Given]) -> Ticket {
-        let ticket = self.disk.read_back(shard, versions);
-        self.note_staged(shard, ticket)
+    /// Has earlier records read back, by the time that the record id is flushed.
+    pub fn read_back(&mut self, shard: ShardId, versions: &[Given]) -> RecordId {
+        let record_id = self.disk.read_back(shard, versions);
+        self.note_staged(shard, record_id)
     }
 
     /// Stages a missing version and publishes it at once.
-    pub fn apply_missing(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
-        let ticket = self.disk.stage_missing(shard, addr, version);
-        self.publish(ticket, addr);
-        self.note_staged(shard, ticket)
+    pub fn apply_missing(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> RecordId {
+        let record_id = self.disk.stage_missing(shard, addr, version);
+        self.publish(record_id, addr);
+        self.note_staged(shard, record_id)
     }
 
-    fn note_staged(&mut self, shard: ShardId, ticket: Ticket) -> Ticket {
+    fn note_staged(&mut self, shard: ShardId, record_id: RecordId) -> RecordId {
         let work = &mut self.host.work;
-        assert!(ticket > work.staged, "tickets rise");
+        assert!(record_id > work.staged, "record ids rise");
         work.begin_writing(self.now);
-        work.staged = ticket;
-        work.awaited.insert(shard, ticket);
-        ticket
+        work.staged = record_id;
+        work.awaited.insert(shard, record_id);
+        record_id
     }
 
-    pub fn publish(&mut self, ticket: Ticket, addr: BlockAddr) {
-        self.disk.publish(ticket);
+    pub fn publish(&mut self, record_id: RecordId, addr: BlockAddr) {
+        self.disk.publish(record_id);
         self.host.work.purge_due |= is_deleted(&self.host.volumes, addr);
     }
 
     /// Stages a record and publishes it at once.
-    pub fn apply(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
+    pub fn apply(&mut self, shard: ShardId, record: &Record<'_>) -> RecordId {
         if let Record::Copy { addr, version, .. } = *record
             && self.disk.version(shard, addr) == version
         {
             self.host.work.note_repair(addr);
         }
-        let ticket = self.stage(shard, record);
+        let record_id = self.stage(shard, record);
         if let Record::Write { addr, .. } | Record::Copy { addr, .. } | Record::Lost { addr, .. } =
             *record
         {
-            self.publish(ticket, addr);
+            self.publish(record_id, addr);
         }
-        ticket
+        record_id
     }
 
     /// As [`Self::apply`], unless the record has bytes that fail their checksum. Returns those too.
@@ -223,7 +223,7 @@ impl Cx<'_> {
         &mut self,
         shard: ShardId,
         record: &Record<'_>,
-    ) -> Option<(Ticket, Option<Intact>)> {
+    ) -> Option<(RecordId, Option<Intact>)> {
         let (Record::Write { content: Some(content), .. }
         | Record::Copy { content: Some(content), .. }) = *record
         else {
@@ -237,14 +237,14 @@ impl Cx<'_> {
     }
 
     /// Records that the disk holds all of a shard, up to its present position.
-    pub fn mark_complete(&mut self, shard: ShardId) -> Ticket {
+    pub fn mark_complete(&mut self, shard: ShardId) -> RecordId {
         let &ShardState { position, term, .. } = self.disk.state(shard);
         self.stage(shard, &Record::Mark { position, term, complete: true, receipts: None })
     }
 
-    pub fn is_durable(&self, ticket: Ticket) -> bool {
+    pub fn is_durable(&self, record_id: RecordId) -> bool {
         let Synced { flushed, durable } = self.host.work.synced;
-        ticket <= if Guard::RecordsAwaitSeal.holds() { durable } else { flushed }
+        record_id <= if Guard::RecordsAwaitSeal.holds() { durable } else { flushed }
     }
 
     pub fn load(&mut self, load: Load) {

@@ -25,7 +25,7 @@ pub(crate) use self::progress::Checkpoint;
 use self::progress::Countdown;
 use self::turns::Line;
 use self::window::Window;
-use crate::disk::Ticket;
+use crate::disk::RecordId;
 use crate::lane::host::Cx;
 
 /// By what share background work may lengthen a disk's slower reads.
@@ -44,7 +44,7 @@ pub(crate) struct Pacer {
     oldest_read: Option<Time>,
     /// Of the copies that it takes in.
     writes: Window,
-    open_writes: VecDeque<(Ticket, Time)>,
+    open_writes: VecDeque<(RecordId, Time)>,
     /// The links that may bring those, as of this tick.
     senders: BTreeSet<ServerLane>,
     /// Those that carry a resync of its own.
@@ -110,11 +110,11 @@ impl Pacer {
     }
 
     /// A resync's copy has been staged.
-    pub fn begin_write(&mut self, now: Time, ticket: Ticket) {
-        self.open_writes.push_back((ticket, now));
+    pub fn begin_write(&mut self, now: Time, record_id: RecordId) {
+        self.open_writes.push_back((record_id, now));
     }
 
-    pub fn end_writes(&mut self, now: Time, durable: Ticket) {
+    pub fn end_writes(&mut self, now: Time, durable: RecordId) {
         while let Some((_, began)) = self.open_writes.pop_front_if(|it| it.0 <= durable) {
             self.writes.note_job(now - began);
         }

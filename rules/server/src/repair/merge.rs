@@ -13,7 +13,7 @@ use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::{MergeListing, MergeStep, PeerMessage, Record};
 use onecopy_wire::{BlockAddr, Member, ServerId, Time, Version};
 
-use crate::disk::{Cause, Stored, Ticket, Torn};
+use crate::disk::{Cause, RecordId, Stored, Torn};
 use crate::lane::host::Cx;
 use crate::repair::cursor::Cursor;
 
@@ -34,7 +34,7 @@ pub(crate) struct Merge {
     next: Cursor,
     asked_at: Option<Time>,
     /// The last change that it made to the disk.
-    staged: Ticket,
+    staged: RecordId,
 }
 
 impl Merge {
@@ -43,7 +43,7 @@ impl Merge {
     }
 
     pub fn has_staged(&self) -> bool {
-        self.staged != Ticket::default()
+        self.staged != RecordId::default()
     }
 
     pub fn is_durable(&self, cx: &Cx<'_>) -> bool {

@@ -14,7 +14,7 @@ use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::{Record, ReportedRole};
 use onecopy_wire::{BlockAddr, Version};
 
-use crate::disk::{Given, Ticket, Torn};
+use crate::disk::{Given, RecordId, Torn};
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
 use crate::repair::search::Wanted;
@@ -28,7 +28,7 @@ pub(crate) struct Unmirrored {
     /// How far that disk had got, if it has left out its last commit.
     partner_left_out: Option<Version>,
     /// That of a commit which reads them back first, and mends them from memory.
-    read_back: Ticket,
+    read_back: RecordId,
     /// Only that commit can show that none needs a read.
     may_be_spoiled: bool,
     reads: BTreeMap<Wanted, Option<bool>>,
@@ -192,8 +192,8 @@ pub(crate) fn undoable(
     torn
 }
 
-/// Returns the last ticket. A crash at any step leaves a retry told "outcome unknown" at worst.
-pub(crate) fn undo(cx: &mut Cx<'_>, entry: &ShardEntry, torn: &[Torn]) -> Ticket {
+/// Returns the last record id. A crash at any step leaves a retry told "outcome unknown" at worst.
+pub(crate) fn undo(cx: &mut Cx<'_>, entry: &ShardEntry, torn: &[Torn]) -> RecordId {
     let (shard, state) = (entry.shard, cx.disk.state(entry.shard).clone());
     let (mut meanwhile, mut after) = (state.receipts.clone(), state.receipts.clone());
     for write in torn {

@@ -12,7 +12,7 @@ use onecopy_wire::peer::{Record, ReportedRole};
 use onecopy_wire::{Member, Time, Version};
 
 use crate::Server;
-use crate::disk::{ShardState, Ticket};
+use crate::disk::{RecordId, ShardState};
 use crate::lane::host::Cx;
 use crate::repair::merge::Merge;
 use crate::repair::torn::{self, Unmirrored};
@@ -28,7 +28,7 @@ pub(crate) struct Candidate {
     /// Since when it has been behind only for want of a server to merge from.
     lacks_source_since: Option<Time>,
     /// The last change that it made to the disk in order to lead.
-    mark: Ticket,
+    mark: RecordId,
     has_given_up_torn: bool,
     pub merge: Merge,
     /// What it is to read, and perhaps undo, once it leads.
@@ -37,7 +37,7 @@ pub(crate) struct Candidate {
 
 impl Candidate {
     pub fn is_marking(&self) -> bool {
-        self.mark != Ticket::default() || self.merge.has_staged()
+        self.mark != RecordId::default() || self.merge.has_staged()
     }
 
     /// Whether callers are told that it is behind. A server to merge from may just be dialling.

@@ -10,7 +10,7 @@ use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::Receipts;
 use onecopy_wire::{BlockAddr, ShardId, Version};
 
-use crate::disk::{ShardState, Ticket};
+use crate::disk::{RecordId, ShardState};
 use crate::lane::host::Cx;
 
 /// How many blocks are forgotten in a tick.
@@ -21,7 +21,7 @@ pub(crate) struct Leftovers {
     /// For each shard, the first region that may still have blocks.
     regions: BTreeMap<ShardId, usize>,
     /// The last step waits for this, so that a slow disk is not buried.
-    staged: Ticket,
+    staged: RecordId,
 }
 
 impl Leftovers {

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use onecopy_server_rules::disk::{
-    Buffer, Condition, DiskBlocks, Given, Intact, ReadBack, ShardState, Stored, Ticket,
+    Buffer, Condition, DiskBlocks, Given, Intact, ReadBack, RecordId, ShardState, Stored,
 };
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::peer::Record;
@@ -29,7 +29,7 @@ impl DiskBlocks for SimDisk {
         self.was_hinted = true;
     }
 
-    fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
+    fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> RecordId {
         let takes_room = matches!(record, Record::Write { content: Some(_), .. });
         self.doomed_writes.extend((takes_room && self.fails_plainly()).then_some(shard));
         let crowded = || "a write is staged without room".to_owned();
@@ -68,33 +68,33 @@ impl DiskBlocks for SimDisk {
         self.stage_cell(shard, record, block)
     }
 
-    fn stage_and_read_back(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
-        let ticket = self.stage(shard, record);
+    fn stage_and_read_back(&mut self, shard: ShardId, record: &Record<'_>) -> RecordId {
+        let record_id = self.stage(shard, record);
         let staged = self.unsynced.back_mut().expect("it was just staged");
         let written = staged.block.filter(|it| it.1.stamp.is_some() && !staged.is_read_back);
         staged.reads_back.extend(written.map(|(addr, cell)| (addr, cell.version)));
-        ticket
+        record_id
     }
 
-    fn read_back(&mut self, shard: ShardId, versions: &[Given]) -> Ticket {
+    fn read_back(&mut self, shard: ShardId, versions: &[Given]) -> RecordId {
         let (addr, version, content) = Default::default();
-        let ticket = self.stage_cell(shard, Record::Copy { addr, version, content }, None);
+        let record_id = self.stage_cell(shard, Record::Copy { addr, version, content }, None);
         let staged = self.unsynced.back_mut().expect("it was just staged");
         staged.reads_back.extend(versions.iter().map(|it| it.0));
-        ticket
+        record_id
     }
 
     fn take_read_backs(&mut self) -> Vec<(ShardId, Version, ReadBack)> {
         self.read_backs.extract_if(.., |it| self.table.lane_of(it.0) == self.lane).collect()
     }
 
-    fn publish(&mut self, ticket: Ticket) {
-        let staged = self.unpublished.remove(&ticket);
+    fn publish(&mut self, record_id: RecordId) {
+        let staged = self.unpublished.remove(&record_id);
         let in_order = staged.is_some_and(|(_, addr, _)| {
-            self.unpublished.range(..ticket).all(|(_, earlier)| earlier.1 != addr)
+            self.unpublished.range(..record_id).all(|(_, earlier)| earlier.1 != addr)
         });
         self.judge(ensure(in_order, Promise::Contract, || {
-            format!("{ticket:?} is published twice, out of order or without a block: {staged:?}")
+            format!("{record_id:?} is published twice, out of order or without a block: {staged:?}")
         }));
         if let Some((shard, addr, cell)) = staged {
             self.visible.shard_mut(shard).set(addr, cell);

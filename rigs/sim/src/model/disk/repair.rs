@@ -1,7 +1,7 @@
 //! Damaged blocks, and writes that may be undone.
 
 use onecopy_server_rules::disk::{
-    Condition, DiskBlocks, DiskRepair, Flaw, RereadPlace, ScrubPlace, Ticket, Torn,
+    Condition, DiskBlocks, DiskRepair, Flaw, RecordId, RereadPlace, ScrubPlace, Torn,
 };
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::peer::Record;
@@ -12,7 +12,7 @@ use crate::check::{Promise, ensure};
 use crate::model::image::{Cell, Harm};
 
 impl DiskRepair for SimDisk {
-    fn stage_missing(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
+    fn stage_missing(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> RecordId {
         let old = self.visible.shard(shard).cell(addr);
         let undone = Torn { addr, version: old.version, replaced: version };
         self.undone.extend((version < old.version).then_some(undone));
@@ -68,7 +68,7 @@ impl DiskRepair for SimDisk {
     }
 
     fn note_undoing(&mut self, shard: ShardId, writes: &[Torn]) {
-        let next = Ticket(self.last_ticket.0 + 1);
+        let next = RecordId(self.last_record_id.0 + 1);
         self.undoing.extend(writes.iter().map(|&write| (next, shard, write)));
     }
 

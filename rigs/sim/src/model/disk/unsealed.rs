@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use onecopy_server_rules::disk::{ShardState, Synced, Ticket};
+use onecopy_server_rules::disk::{RecordId, ShardState, Synced};
 use onecopy_wire::{BlockAddr, ShardId};
 
 use super::SimDisk;
@@ -11,16 +11,16 @@ use crate::model::image::{Cell, Image, Replaced};
 /// What the disk held before that commit.
 #[derive(Default)]
 pub struct Unsealed {
-    after: Ticket,
+    after: RecordId,
     shards: BTreeMap<ShardId, (ShardState, Vec<Replaced>)>,
     cells: BTreeMap<(ShardId, BlockAddr), Cell>,
 }
 
 impl SimDisk {
-    /// Commits the records up to `ticket`, which seals those before. Tells which blocks that changed.
-    pub fn flush(&mut self, ticket: Ticket) -> Vec<BlockAddr> {
-        let mut before = Unsealed { after: self.ticket_after(0), ..Unsealed::default() };
-        for staged in self.unsynced.iter().take((ticket.0 - before.after.0) as usize) {
+    /// Commits the records up to `record_id`, which seals those before. Tells which blocks that changed.
+    pub fn flush(&mut self, record_id: RecordId) -> Vec<BlockAddr> {
+        let mut before = Unsealed { after: self.record_id_after(0), ..Unsealed::default() };
+        for staged in self.unsynced.iter().take((record_id.0 - before.after.0) as usize) {
             let image = self.durable.shard(staged.shard);
             let shard = before.shards.entry(staged.shard);
             shard.or_insert_with(|| (image.state.clone(), image.replaced.clone()));
@@ -29,7 +29,7 @@ impl SimDisk {
             }
         }
         self.unsealed = Some(before);
-        self.sync(ticket)
+        self.sync(record_id)
     }
 
     pub fn finish_seal(&mut self) {
@@ -41,7 +41,7 @@ impl SimDisk {
     }
 
     pub fn synced(&self) -> Synced {
-        let flushed = self.ticket_after(0);
+        let flushed = self.record_id_after(0);
         Synced { flushed, durable: self.unsealed.as_ref().map_or(flushed, |it| it.after) }
     }
 

@@ -172,7 +172,7 @@ fn a_disk_that_writes_far_slower_than_its_partners_is_dropped_in_time() {
 #[test]
 fn a_disk_that_kept_pace_with_its_partner_is_dropped_once_its_commits_stop() {
     let mut it = Watched::default();
-    it.device.work.staged = Ticket(1);
+    it.device.work.staged = RecordId(1);
     it.run(ms(5000), swamped(600));
     assert!(!it.device.is_hung());
     it.run(DISK_PATIENCE + TICK, writing(1, 256, ms(60_000)));
@@ -222,7 +222,7 @@ fn quick_errors_make_no_baseline() {
 fn commits_of_other_writes_excuse_a_wait_unless_it_is_for_the_disk_behind_flash() {
     let hangs = |doing| {
         let mut it = Watched::default();
-        it.device.work.staged = Ticket(1);
+        it.device.work.staged = RecordId(1);
         it.run(2 * DISK_PATIENCE, doing);
         it.device.is_hung()
     };

@@ -39,7 +39,7 @@ pub(super) use self::pending::Pending;
 use self::pending::Uncommitted;
 use self::term_record::TermRecord;
 use self::witness::Witnessing;
-use crate::disk::{Intact, Ticket};
+use crate::disk::{Intact, RecordId};
 use crate::lane::host::Cx;
 use crate::repair::torn::Unmirrored;
 use crate::replication::fence::{NodeReports, PreviousTerm};
@@ -48,7 +48,7 @@ use crate::replication::fence::{NodeReports, PreviousTerm};
 enum Phase {
     Fenced,
     /// The term's mark is on its way to the disks.
-    Marking(Ticket),
+    Marking(RecordId),
     Open,
     /// The disk lacks a committed write. With this version as the floor, it cannot lead again.
     Behind(Version),
@@ -212,8 +212,8 @@ impl Log {
     ) {
         assert!(self.is_open() && self.yielded().is_none(), "only a serving term orders writes");
         let version = self.pending.next_version();
-        let (ticket, own_copy) = (Ticket::default(), OwnCopy::Unread);
-        let mut write = Pending { addr, version, id, ticket, own_copy, block, is_lost };
+        let (record_id, own_copy) = (RecordId::default(), OwnCopy::Unread);
+        let mut write = Pending { addr, version, id, record_id, own_copy, block, is_lost };
         self.tell_all(cx, &self.appending(write.after(), write.record()));
         self.stage_write(cx, &mut write);
         self.pending.push(write);
@@ -253,9 +253,9 @@ impl Log {
             return self.store_term(cx);
         }
         let mark = self.mark();
-        let ticket = cx.stage(self.shard, &mark);
-        self.phase = Phase::Marking(ticket);
-        self.term_record.note_staged(ticket);
+        let record_id = cx.stage(self.shard, &mark);
+        self.phase = Phase::Marking(record_id);
+        self.term_record.note_staged(record_id);
         self.tell_all(cx, &self.appending(self.inherited, mark));
     }
 
@@ -272,7 +272,7 @@ impl Log {
         }
         self.set_lease(cx, Time::ZERO);
         // A resync undoes these, unless the new primary holds them too.
-        self.pending.iter().for_each(|write| cx.publish(write.ticket, write.addr));
+        self.pending.iter().for_each(|write| cx.publish(write.record_id, write.addr));
         previous_term
     }
 }

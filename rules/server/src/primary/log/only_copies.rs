@@ -8,15 +8,15 @@ use onecopy_wire::Version;
 
 use super::follower::Follower;
 use super::{Log, Pending};
-use crate::disk::{Given, Ticket};
+use crate::disk::{Given, RecordId};
 use crate::lane::host::Cx;
 
 /// What is known of a pending write's bytes on this disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum OwnCopy {
     Unread,
-    /// It has come back, if this is still its state when the ticket is durable.
-    ReadBy(Ticket),
+    /// It has come back, if this is still its state when the record id is durable.
+    ReadBy(RecordId),
     Spoiled,
 }
 
@@ -33,16 +33,16 @@ impl Log {
 
     /// Gives the disk a write that has just been ordered.
     pub(super) fn stage_write(&self, cx: &mut Cx<'_>, write: &mut Pending) {
-        write.ticket = cx.stage_copy(self.shard, &write.record(), self.lacks_mirror());
+        write.record_id = cx.stage_copy(self.shard, &write.record(), self.lacks_mirror());
         if self.lacks_mirror() {
-            write.own_copy = OwnCopy::ReadBy(write.ticket);
+            write.own_copy = OwnCopy::ReadBy(write.record_id);
         }
     }
 
     /// Whether some disk can be counted on for its bytes, once all that are awaited have stored it.
     pub(super) fn has_good_copy(&self, cx: &Cx<'_>, write: &Pending) -> bool {
         let is_back = match write.own_copy {
-            OwnCopy::ReadBy(ticket) => cx.is_durable(ticket),
+            OwnCopy::ReadBy(record_id) => cx.is_durable(record_id),
             OwnCopy::Unread => !Guard::WritesUnderWayAreReadBack.holds(),
             OwnCopy::Spoiled => false,
         };
@@ -73,8 +73,8 @@ impl Log {
         let due = Vec::from_iter(self.pending.iter_mut().filter(|it| it.own_copy == state));
         let given = Vec::from_iter(due.iter().filter_map(|it| it.given()));
         if !given.is_empty() {
-            let ticket = cx.read_back(self.shard, &given);
-            due.into_iter().for_each(|it| it.own_copy = OwnCopy::ReadBy(ticket));
+            let record_id = cx.read_back(self.shard, &given);
+            due.into_iter().for_each(|it| it.own_copy = OwnCopy::ReadBy(record_id));
         }
     }
 

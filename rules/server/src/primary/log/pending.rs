@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::only_copies::OwnCopy;
-use crate::disk::{Intact, Ticket};
+use crate::disk::{Intact, RecordId};
 
 /// Past this many, writers are pushed back.
 const MAX_PENDING: usize = 512;
@@ -23,7 +23,7 @@ pub(crate) struct Pending {
     pub addr: BlockAddr,
     pub version: Version,
     pub(super) id: WriteId,
-    pub(super) ticket: Ticket,
+    pub(super) record_id: RecordId,
     pub(super) own_copy: OwnCopy,
     /// Kept to be sent again or put in RAM.
     pub(super) block: Option<Intact>,

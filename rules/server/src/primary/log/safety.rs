@@ -5,7 +5,7 @@ use onecopy_wire::{BlockAddr, Version};
 
 use super::follower::Follower;
 use super::{Log, Pending, Phase};
-use crate::disk::Ticket;
+use crate::disk::RecordId;
 use crate::lane::host::Cx;
 
 impl Log {
@@ -26,7 +26,8 @@ impl Log {
 
     /// The block of the next write that has become safe. Each is given once between two ticks.
     pub fn next_safe(&mut self, cx: &Cx<'_>) -> Option<BlockAddr> {
-        let write = self.pending.unexamined().filter(|it| self.is_safe(cx, it.ticket, it.version));
+        let write =
+            self.pending.unexamined().filter(|it| self.is_safe(cx, it.record_id, it.version));
         let &Pending { addr, version, .. } = write?;
         self.pending.note_examined(version);
         Some(addr)
@@ -35,14 +36,14 @@ impl Log {
     /// Whether the block's first write is safe.
     pub fn can_commit(&self, cx: &Cx<'_>, addr: BlockAddr) -> bool {
         let first = self.pending.of(addr).first().and_then(|&version| self.pending.get(version));
-        first.is_some_and(|it| self.is_safe(cx, it.ticket, it.version))
+        first.is_some_and(|it| self.is_safe(cx, it.record_id, it.version))
     }
 
     /// Shows the block's first write to the disk's readers.
     pub fn commit(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) -> Pending {
         assert!(self.is_open() && self.can_commit(cx, addr), "an open term commits what is safe");
         let write = self.pending.take_first(addr);
-        cx.publish(write.ticket, addr);
+        cx.publish(write.record_id, addr);
         self.may_relieve |= write.block.is_none();
         write
     }
@@ -54,9 +55,9 @@ impl Log {
         }
     }
 
-    fn is_safe(&self, cx: &Cx<'_>, ticket: Ticket, version: Version) -> bool {
+    fn is_safe(&self, cx: &Cx<'_>, record_id: RecordId, version: Version) -> bool {
         !matches!(self.phase, Phase::Behind(_))
-            && self.is_stored(cx, ticket, version)
+            && self.is_stored(cx, record_id, version)
             && self.is_witnessed(version)
             && self.is_leased(cx.now)
     }
@@ -64,22 +65,24 @@ impl Log {
     /// The last record that waits for no disk.
     fn last_stored(&self, cx: &Cx<'_>) -> Option<Version> {
         let mark = match self.phase {
-            Phase::Marking(ticket) => Some((ticket, self.start)),
+            Phase::Marking(record_id) => Some((record_id, self.start)),
             _ => None,
         };
-        let records = mark.into_iter().chain(self.pending.iter().map(|it| (it.ticket, it.version)));
-        let stored = records.take_while(|&(ticket, version)| self.is_stored(cx, ticket, version));
+        let records =
+            mark.into_iter().chain(self.pending.iter().map(|it| (it.record_id, it.version)));
+        let stored =
+            records.take_while(|&(record_id, version)| self.is_stored(cx, record_id, version));
         stored.last().map(|(_, version)| version)
     }
 
-    fn is_stored(&self, cx: &Cx<'_>, ticket: Ticket, version: Version) -> bool {
+    fn is_stored(&self, cx: &Cx<'_>, record_id: RecordId, version: Version) -> bool {
         let is_excused =
             |it: &Follower| it.member.server != self.partner && !Guard::CommitAfterNewcomer.holds();
         let is_mirrored = self
             .followers
             .iter()
             .all(|it| it.durable >= version || !it.is_awaited() || is_excused(it));
-        let is_here = cx.is_durable(ticket)
+        let is_here = cx.is_durable(record_id)
             && self.pending.get(version).is_none_or(|write| self.has_good_copy(cx, write));
         (is_here || !Guard::CommitAfterOwnDisk.holds())
             && (is_mirrored || !Guard::CommitAfterMirror.holds())

@@ -6,21 +6,21 @@
 use onecopy_protocol::guard::Guard;
 
 use super::Log;
-use crate::disk::{ShardState, Ticket};
+use crate::disk::{RecordId, ShardState};
 use crate::lane::host::Cx;
 
 /// The term's first record on the primary's own disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum TermRecord {
     Due,
-    Staged(Ticket),
+    Staged(RecordId),
     Durable,
 }
 
 impl TermRecord {
-    pub fn note_staged(&mut self, ticket: Ticket) {
+    pub fn note_staged(&mut self, record_id: RecordId) {
         if *self == Self::Due {
-            *self = Self::Staged(ticket);
+            *self = Self::Staged(record_id);
         }
     }
 }
@@ -45,7 +45,7 @@ impl Log {
     /// More of its disk's records are durable.
     pub fn on_durable(&mut self, cx: &mut Cx<'_>) {
         cx.host.review_due |= self.is_reading_inheritance();
-        if matches!(self.term_record, TermRecord::Staged(ticket) if cx.is_durable(ticket)) {
+        if matches!(self.term_record, TermRecord::Staged(record_id) if cx.is_durable(record_id)) {
             self.term_record = TermRecord::Durable;
             cx.resume(self.shard);
         }
