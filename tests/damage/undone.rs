@@ -288,7 +288,7 @@ fn begin_refill(cluster: &TestCluster, id: u32) {
     for (shard, ShardState { position, term, receipts, .. }) in states {
         store.stage(
             shard,
-            &Record::Mark { position, term, complete: false, receipts: Some(receipts) },
+            &Record::State { position, term, complete: false, receipts: Some(receipts) },
         );
     }
     store.close().unwrap();
@@ -399,7 +399,7 @@ fn spoiled_with_nothing_kept() -> TestCluster {
     for shard in Vec::from_iter(store.shards()) {
         let state = store.state(shard).clone();
         store.note_committed(shard, Version::ZERO..=state.position);
-        store.stage(shard, &state.mark_with(state.receipts.clone()));
+        store.stage(shard, &state.record_with(state.receipts.clone()));
     }
     store.close().unwrap();
     erase(&cluster, KEEPER, 1);

@@ -211,7 +211,7 @@ fn lose_journal(dir: &Path) {
     let mut store = Tiers::open(dir, Default::default()).unwrap();
     let state = store.state(ShardId(0)).clone();
     for _ in 0..1000 {
-        store.stage(ShardId(0), &state.mark_with(state.receipts.clone()));
+        store.stage(ShardId(0), &state.record_with(state.receipts.clone()));
     }
     store.close().unwrap();
     assert_eq!(damage(dir, Target::Page(0), 2).unwrap(), 2);

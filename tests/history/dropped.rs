@@ -66,7 +66,7 @@ impl Deposed {
     /// Leaves the server's copy incomplete, and with the heir's history up to `position`.
     fn mark_incomplete(&self, id: u32, position: Version) {
         let (term, receipts) = (self.heir.term, Some(self.heir.receipts.clone()));
-        let mark = Record::Mark { position, term, complete: false, receipts };
+        let mark = Record::State { position, term, complete: false, receipts };
         with_store(&self.cluster, id, |store| store.stage(self.shard, &mark));
     }
 

@@ -125,7 +125,7 @@ pub(crate) fn note_undone_as_torn(
         store.note_undoing(shard, &writes);
         // The notes are durable with the next record.
         let state = store.state(shard);
-        store.stage(shard, &state.mark_with(state.receipts.clone()));
+        store.stage(shard, &state.record_with(state.receipts.clone()));
     }
     Ok(store.close()?)
 }

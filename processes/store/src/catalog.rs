@@ -102,7 +102,7 @@ impl Catalog {
                 state.receipts.gaps = gaps.into();
                 self.states.insert(shard.id(), state);
             }
-            Entry::Mark { shard, state, gaps, gone } => {
+            Entry::StateChange { shard, state, gaps, gone } => {
                 let known = self.states.entry(shard.id()).or_default();
                 *known = state.on_top_of(std::mem::take(&mut known.receipts), &gone);
                 (known.receipts.gaps, known.receipts.nominees) = (gaps.into(), Default::default());
@@ -208,7 +208,7 @@ impl Catalog {
         self.last_staged.insert((block.shard, block.addr), record_id);
     }
 
-    /// `None` for a mark, or a block whose volume was dropped meanwhile.
+    /// `None` for a state record, or a block whose volume was dropped meanwhile.
     pub fn unstage(&mut self, record_id: RecordId) -> Option<Staged> {
         let block = self.staged.remove(&record_id)?;
         if self.last_staged.get(&(block.shard, block.addr)) == Some(&record_id) {

@@ -46,7 +46,7 @@ pub(crate) struct Mirror {
     /// `None` until a resync has compared every block.
     agrees_from: Option<Version>,
     /// A later write is acknowledged only once the floor covers it. `None` until the first.
-    pub last_mark: Option<Version>,
+    pub last_state_record: Option<Version>,
     previous_term: PreviousTerm,
     /// The writes that it has not seen commit, which the primary's log bounds. If it takes over,
     /// the other disk may lack them.
@@ -76,7 +76,7 @@ impl Mirror {
             primary,
             start: entry.start,
             agrees_from: Some(entry.start),
-            last_mark: None,
+            last_state_record: None,
             previous_term,
             under_way: VecDeque::new(),
             acks: VecDeque::new(),
@@ -184,7 +184,7 @@ impl Mirror {
                 // Only an open term resyncs, so its copies of earlier versions need keep nothing.
                 self.release_replaced(cx, self.start);
                 let (term, receipts) = (self.term, Some(self.with_room(cx, receipts, position)));
-                cx.stage(self.shard, &Record::Mark { position, term, complete: false, receipts });
+                cx.stage(self.shard, &Record::State { position, term, complete: false, receipts });
                 self.tell_digests(cx);
             }
             ToMirror::SyncDigests => self.tell_digests(cx),
@@ -233,8 +233,8 @@ impl Mirror {
             ToMirror::SyncEnd(volumes) => {
                 cx.adopt_volumes(volumes);
                 self.agrees_from = Some(cx.disk.state(self.shard).position);
-                self.last_mark = self.agrees_from;
-                self.acknowledge(cx.mark_complete(self.shard), Ack::Complete);
+                self.last_state_record = self.agrees_from;
+                self.acknowledge(cx.stage_complete(self.shard), Ack::Complete);
             }
         }
     }
@@ -278,8 +278,8 @@ impl Mirror {
             self.reading_back.swap_remove(at);
             // It changes nothing, and is durable after whatever the block got.
             let state = cx.disk.state(self.shard);
-            let mark = state.mark_with(state.receipts.clone());
-            self.acknowledge(cx.stage(self.shard, &mark), Ack::Copy);
+            let record = state.record_with(state.receipts.clone());
+            self.acknowledge(cx.stage(self.shard, &record), Ack::Copy);
         }
     }
 
@@ -342,7 +342,7 @@ impl Mirror {
         let version = match *record {
             Record::Write { version, .. }
             | Record::Lost { version, .. }
-            | Record::Mark { position: version, .. } => version,
+            | Record::State { position: version, .. } => version,
             Record::Copy { .. } => return self.tell(cx, ToPrimary::Diverged),
         };
         let position = cx.disk.state(self.shard).position;
@@ -372,8 +372,8 @@ impl Mirror {
         if let (Record::Write { addr, .. }, Some(block)) = (record, block) {
             self.under_way.push_back(((*addr, version), block));
         }
-        if let Record::Mark { .. } = record {
-            self.last_mark = Some(version);
+        if let Record::State { .. } = record {
+            self.last_state_record = Some(version);
         }
         self.gap = None;
         self.acknowledge(record_id, Ack::Position(version));

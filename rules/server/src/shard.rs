@@ -139,7 +139,7 @@ impl Shard {
         };
         let acknowledged = match &self.role {
             Role::Primary(primary) => primary.log.mirrored(),
-            Role::Mirror(mirror) => mirror.last_mark,
+            Role::Mirror(mirror) => mirror.last_state_record,
             Role::Outside(_) => None,
         };
         let acknowledged = acknowledged.unwrap_or(cx.disk.state(self.entry.shard).position);
@@ -394,7 +394,7 @@ impl Shard {
         match &mut self.role {
             Role::Primary(primary) => primary.on_durable(cx),
             Role::Mirror(mirror) => mirror.on_durable(cx),
-            Role::Outside(candidate) => cx.host.review_due |= candidate.is_marking(),
+            Role::Outside(candidate) => cx.host.review_due |= candidate.has_staged(),
         }
     }
 }

@@ -217,7 +217,7 @@ pub enum Record<'a> {
         content: Option<Content<'a>>,
     },
     /// Sets the shard's own state.
-    Mark {
+    State {
         /// The new position, even if lower.
         position: Version,
         /// The term in which it was set.
@@ -247,7 +247,7 @@ pub enum ToMirror<'a> {
         after: Version,
         /// Every write up to here has committed.
         committed: Version,
-        /// A write, or the mark that starts a term.
+        /// A write, or the state record that starts a term.
         #[serde(borrow)]
         record: Record<'a>,
     },

@@ -111,7 +111,7 @@ pub enum Entry {
     },
     /// A shard's state, with only those writers whose receipts have changed. All of them could take
     /// more room than a full disk has left.
-    Mark {
+    StateChange {
         shard: ShardKey,
         state: Box<StoredState>,
         gaps: StoredGaps,
@@ -153,7 +153,7 @@ impl Entry {
     }
 
     /// Leads to `state` from the one before, which had the `earlier` receipts, or else the same.
-    pub fn mark(shard: ShardId, state: &ShardState, earlier: Option<&Receipts>) -> Self {
+    pub fn of_state(shard: ShardId, state: &ShardState, earlier: Option<&Receipts>) -> Self {
         let (writers, before) = (state.receipts.parts().0, earlier.map(|it| it.parts().0));
         let is_new = |node: &_, now: &_| before.is_some_and(|it| it.get(node) != Some(now));
         if writers.iter().all(|(node, now)| is_new(node, now)) {
@@ -177,7 +177,7 @@ impl Entry {
             return Self::WithNominees { shard, state, gaps, gone, nominees };
         }
         match gone {
-            Some(gone) => Self::Mark { shard, state, gaps, gone },
+            Some(gone) => Self::StateChange { shard, state, gaps, gone },
             None if receipts.gaps == Default::default() => Self::State { shard, state },
             None => Self::StateWithGaps { shard, state, gaps },
         }
@@ -188,7 +188,7 @@ impl Entry {
             Self::Block { shard, .. }
             | Self::State { shard, .. }
             | Self::StateWithGaps { shard, .. }
-            | Self::Mark { shard, .. }
+            | Self::StateChange { shard, .. }
             | Self::WithNominees { shard, .. }
             | Self::Stripe { shard, .. }
             | Self::Committed { shard, .. }
@@ -208,7 +208,7 @@ impl Entry {
     /// Whether it uses a field that this build always leaves at zero, and so would misread.
     fn is_from_later_build(&self) -> bool {
         self.shard().is_some_and(|shard| shard.splits != 0)
-            || matches!(self, Self::State { state, .. } | Self::StateWithGaps { state, .. } | Self::Mark { state, .. } | Self::WithNominees { state, .. } if state.forgotten_blocks != 0)
+            || matches!(self, Self::State { state, .. } | Self::StateWithGaps { state, .. } | Self::StateChange { state, .. } | Self::WithNominees { state, .. } if state.forgotten_blocks != 0)
     }
 }
 

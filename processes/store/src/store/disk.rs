@@ -31,7 +31,7 @@ impl Store {
 
     pub(crate) fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> RecordId {
         let state = self.catalog.states.entry(shard).or_default();
-        let replaces_receipts = matches!(record, Record::Mark { receipts: Some(_), .. });
+        let replaces_receipts = matches!(record, Record::State { receipts: Some(_), .. });
         let earlier = replaces_receipts.then(|| std::mem::take(&mut state.receipts));
         state.note(record);
         let (addr, version, id, content) = match *record {
@@ -41,8 +41,8 @@ impl Store {
                 let lost = Filling::Missing { is_lost: true };
                 return self.stage_block(shard, (addr, version), lost, Some(id), false);
             }
-            Record::Mark { .. } => {
-                let entry = Entry::mark(shard, state, earlier.as_ref());
+            Record::State { .. } => {
+                let entry = Entry::of_state(shard, state, earlier.as_ref());
                 return self.stage_entry(&entry);
             }
         };

@@ -57,7 +57,7 @@ impl Store {
     pub(crate) fn set_complete(&mut self, shard: ShardId, is_complete: bool) {
         let state = self.catalog.states.get_mut(&shard).expect("it has a state");
         state.complete = is_complete;
-        let entry = Entry::mark(shard, state, None);
+        let entry = Entry::of_state(shard, state, None);
         self.stage_entry(&entry);
     }
 

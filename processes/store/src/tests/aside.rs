@@ -96,7 +96,7 @@ fn a_slot_is_used_again_once_its_copy_is_freed_or_its_volume_dropped() {
         }
         // A slot is free once later commits have ended.
         for _ in 0..8 {
-            rig.stage(Change::Mark(block(0).shard(SHARDS), Version(rig.counter), true));
+            rig.stage(Change::State(block(0).shard(SHARDS), Version(rig.counter), true));
             rig.settle();
         }
         let freed = (before - rig.tiers.space().used) / onecopy_wire::BLOCK_SIZE as u64;

@@ -25,7 +25,7 @@ pub fn assert_waits_for_reads(image: Image) {
 fn killed() -> (Image, Model) {
     let medium = Medium::of(Image::default());
     let mut driver = Driver::on(&medium);
-    shards().for_each(|shard| driver.change(Change::Mark(shard, Version(1), true)));
+    shards().for_each(|shard| driver.change(Change::State(shard, Version(1), true)));
     (0..3).for_each(|_| driver.write(0..150));
     assert!(medium.image().pages().len() >= 2);
     (medium.image(), driver.model)

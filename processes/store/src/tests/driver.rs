@@ -85,7 +85,7 @@ impl Driver {
             Change::Write(addr, _) | Change::Copy(addr, _) => {
                 self.unpublished.push((self.staged, addr, change));
             }
-            Change::Mark(..) => {}
+            Change::State(..) => {}
             Change::Drop(volume) => {
                 self.store.drop_volumes(&|other| other == volume);
                 self.model.publish(change);
@@ -227,7 +227,7 @@ impl Driver {
             0..300 => self.change(Change::Write(addr, value)),
             300..340 => self.change(Change::Copy(addr, value)),
             340..370 => self.change(Change::Copy(addr, (Version::ZERO, None))),
-            370..390 => self.change(Change::Mark(addr.shard(SHARDS), value.0, rng.random())),
+            370..390 => self.change(Change::State(addr.shard(SHARDS), value.0, rng.random())),
             390 => self.change(Change::Drop(addr.volume())),
             391..770 if !self.unpublished.is_empty() => {
                 self.publish(rng.random_range(0..self.unpublished.len()));

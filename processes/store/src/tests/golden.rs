@@ -25,7 +25,7 @@ fn a_known_history_gives_known_bytes() {
     driver.change(Change::Drop(VolumeId(1)));
     (0..400).for_each(|number| driver.write([number % 3]));
     driver.set(block(1), false);
-    driver.change(Change::Mark(ShardId(2), Version(5), true));
+    driver.change(Change::State(ShardId(2), Version(5), true));
     let (mut store, shard) = (driver.store, block(0).shard(SHARDS));
     store.set_flaw(shard, block(0), Some(Flaw { cause: Cause::Disputed, is_lost: true }));
     store.set_flaw(shard, block(2), Some(Flaw { cause: Cause::Unreadable, is_lost: false }));
@@ -50,7 +50,7 @@ fn a_known_history_gives_known_bytes() {
     let replaced = Entry::Replaced { shard, addr: 3, place, until: Some(6) };
     assert_eq!(postcard::to_stdvec(&replaced).unwrap(), [9, 2, 0, 3, 2, 5, 1, 6]);
     let mut state = ShardState::default();
-    state.note(&Record::Mark {
+    state.note(&Record::State {
         position: Version(9),
         term: Term(1),
         complete: true,
@@ -68,10 +68,10 @@ fn a_known_history_gives_known_bytes() {
     state.receipts.record(id(6), Version(1));
     let mut earlier = state.receipts.clone();
     earlier.record(id(7), Version(2));
-    let mark = postcard::to_stdvec(&Entry::mark(ShardId(2), &state, Some(&earlier))).unwrap();
+    let mark = postcard::to_stdvec(&Entry::of_state(ShardId(2), &state, Some(&earlier))).unwrap();
     assert_eq!(mark, [12, 2, 0, 1, 9, 1, 0, 0, 0, 1, 0, 9, 4, 1, 7]);
     state.receipts.nominees = Nominees { revision: 5, epoch: 8, servers: vec![ServerId(3)] };
-    let mark = postcard::to_stdvec(&Entry::mark(ShardId(2), &state, Some(&earlier))).unwrap();
+    let mark = postcard::to_stdvec(&Entry::of_state(ShardId(2), &state, Some(&earlier))).unwrap();
     assert_eq!(mark, [13, 2, 0, 1, 9, 1, 0, 0, 0, 1, 0, 9, 4, 1, 1, 7, 5, 8, 1, 3]);
     let write =
         Entry::Block { shard, addr: 3, place: Place::ERASED, write: None, replaced: Some(place) };

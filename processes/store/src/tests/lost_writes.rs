@@ -183,7 +183,7 @@ fn an_older_disk_that_is_mounted_by_mistake_costs_only_the_shards_that_were_resy
         let tiers = open(&[flash.clone(), older.clone()]);
         assert!(shards().all(|shard| !tiers.state(shard).complete));
         let mut astray = Rig::of(tiers, Model::default(), counter);
-        astray.stage(Change::Mark(resynced, Version(1), false));
+        astray.stage(Change::State(resynced, Version(1), false));
         astray.write((1000..1000 + blocks).filter(|&number| is_resynced(&block(number))));
         counter = astray.counter;
         astray.tiers.close().unwrap();
@@ -211,7 +211,7 @@ fn a_loss_that_is_noted_on_an_older_disk_is_no_resync() {
     for shard in shards() {
         let mut receipts = astray.state(shard).receipts.clone();
         receipts.gaps.lost = lost;
-        let mark = astray.state(shard).mark_with(receipts);
+        let mark = astray.state(shard).record_with(receipts);
         astray.stage(shard, &mark);
     }
     astray.close().unwrap();
@@ -231,7 +231,7 @@ fn a_shard_that_was_held_back_leaves_flash_again_once_it_is_resynced() {
     rig.write(0..100);
     let tiers = open(&[flash.image(), older].map(Medium::of));
     let mut rig = Rig::of(tiers, Model::default(), rig.counter);
-    shards().for_each(|shard| rig.stage(Change::Mark(shard, Version(1), false)));
+    shards().for_each(|shard| rig.stage(Change::State(shard, Version(1), false)));
     rig.write(1000..1100);
     assert!(rig.tiers.flash.index().block_count() <= FLASH_BLOCKS);
 }
@@ -255,7 +255,7 @@ fn writes_go_on_slowly_while_a_round_waits_for_a_disk_that_is_at_work() {
 fn old_store() -> (Arc<Medium>, Driver) {
     let medium = Medium::of(Image::default());
     let mut driver = Driver::restarted(1 << 56, medium.open().unwrap(), Model::default());
-    shards().for_each(|shard| driver.change(Change::Mark(shard, Version(1), true)));
+    shards().for_each(|shard| driver.change(Change::State(shard, Version(1), true)));
     (100..3000).for_each(|number| driver.set(block(number), number % 100 == 0));
     driver.wait();
     (medium, driver)

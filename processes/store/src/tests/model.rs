@@ -49,7 +49,7 @@ pub type Value = (Version, Option<u64>);
 pub enum Change {
     Write(BlockAddr, Value),
     Copy(BlockAddr, Value),
-    Mark(ShardId, Version, bool),
+    State(ShardId, Version, bool),
     Drop(VolumeId),
 }
 
@@ -69,7 +69,7 @@ impl Change {
                 };
                 Some(then(addr.shard(SHARDS), &record))
             }
-            Self::Mark(shard, position, complete) => {
+            Self::State(shard, position, complete) => {
                 let receipts = position.0.is_multiple_of(4).then(|| {
                     let mut receipts = Receipts::default();
                     if position.0.is_multiple_of(8) {
@@ -80,7 +80,7 @@ impl Change {
                 });
                 Some(then(
                     shard,
-                    &Record::Mark { position, term: Term(position.0 / 3), complete, receipts },
+                    &Record::State { position, term: Term(position.0 / 3), complete, receipts },
                 ))
             }
             Self::Drop(_) => None,
@@ -109,7 +109,7 @@ impl Model {
                 let old = self.blocks.insert(addr, new);
                 self.keeping.iter_mut().for_each(|it| it.note_replaced(addr, old, new.0));
             }
-            Change::Mark(..) => {}
+            Change::State(..) => {}
             Change::Drop(volume) => self.blocks.retain(|addr, _| addr.volume() != volume),
         }
     }

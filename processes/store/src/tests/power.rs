@@ -240,7 +240,7 @@ fn a_power_cut_while_space_is_given_back_or_taken_again_loses_nothing() {
 fn stopped_store() -> (Image, Model) {
     let medium = Medium::of(Image::default());
     let mut driver = Driver::on(&medium);
-    shards().for_each(|shard| driver.change(Change::Mark(shard, Version(1), true)));
+    shards().for_each(|shard| driver.change(Change::State(shard, Version(1), true)));
     driver.write(0..3);
     driver.store.close().unwrap();
     (medium.image(), driver.model)

@@ -25,7 +25,7 @@ const IN_A_PAGE: usize = 200;
 fn history() -> (Image, Model, BTreeSet<(BlockAddr, Version)>) {
     let (medium, mut rng) = (Medium::of(Image::default()), SmallRng::seed_from_u64(1));
     let (mut driver, mut written) = (Driver::on(&medium), BTreeSet::new());
-    shards().for_each(|shard| driver.change(Change::Mark(shard, Version(1), true)));
+    shards().for_each(|shard| driver.change(Change::State(shard, Version(1), true)));
     for round in 0..300 {
         let numbers =
             Vec::from_iter((round * 5..round * 5 + 5).chain([rng.random_range(0..BLOCKS)]));
@@ -93,7 +93,7 @@ fn lost_pages_cost_the_blocks_that_they_name_and_leave_no_shard_complete() {
             driver.store.publish(record_id.unwrap());
         }
         for shard in shards() {
-            Change::Mark(shard, Version(1), true)
+            Change::State(shard, Version(1), true)
                 .with_record(|_, it| driver.store.stage(shard, it));
         }
         driver.store.close().unwrap();

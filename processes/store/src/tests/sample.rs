@@ -25,7 +25,7 @@ fn history(number: u64) -> Change {
     match number {
         1500 => Change::Drop(VolumeId(2)),
         _ if number.is_multiple_of(499) => {
-            Change::Mark(ShardId((number % 3) as u32), version, true)
+            Change::State(ShardId((number % 3) as u32), version, true)
         }
         _ if number.is_multiple_of(47) => Change::Copy(addr, (Version::ZERO, None)),
         _ => Change::Write(addr, (version, (!number.is_multiple_of(13)).then_some(PLAIN + number))),

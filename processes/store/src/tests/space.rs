@@ -95,7 +95,7 @@ fn filled_beside(receipts: Receipts) -> (Arc<Medium>, Driver) {
     let medium = Medium::of(Image::default());
     medium.state.lock().max_slots = Some(5000);
     let mut driver = Driver::on(&medium);
-    let mark = driver.store.state(SHARD).mark_with(receipts);
+    let mark = driver.store.state(SHARD).record_with(receipts);
     driver.store.stage(SHARD, &mark);
     for number in 0.. {
         let copy = Change::Copy(block(number), (Version(number + 1), Some(number)));
@@ -116,7 +116,7 @@ fn assert_stored(driver: &mut Driver, record_id: RecordId) {
 
 fn mark(driver: &mut Driver, step: u64, receipts: Option<Receipts>) -> RecordId {
     let (position, term) = (Version((1 << 20) + 2 * step), Term(step / 8));
-    driver.store.stage(SHARD, &Record::Mark { position, term, complete: true, receipts })
+    driver.store.stage(SHARD, &Record::State { position, term, complete: true, receipts })
 }
 
 #[test]

@@ -210,7 +210,7 @@ fn what_flash_forgot_to_drop_does_not_hide_the_disks_copy() {
 
 fn assert_stays_complete_once_resynced(dir: &Path) {
     let mut rig = Rig::open(dir, Default::default(), 1 << 20);
-    shards().for_each(|shard| rig.stage(Change::Mark(shard, Version(1), true)));
+    shards().for_each(|shard| rig.stage(Change::State(shard, Version(1), true)));
     rig.write(0..100);
     drop(rig);
     let tiers = Tiers::open(dir, options()).unwrap();

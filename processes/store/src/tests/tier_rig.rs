@@ -56,7 +56,7 @@ impl Rig {
     }
 
     pub fn fill(&mut self, blocks: u64) {
-        shards().for_each(|shard| self.stage(Change::Mark(shard, Version(1), true)));
+        shards().for_each(|shard| self.stage(Change::State(shard, Version(1), true)));
         self.write(0..blocks);
     }
 
@@ -74,7 +74,7 @@ impl Rig {
         let record_id =
             change.with_record(|shard, record| self.tiers.stage(shard, record)).unwrap();
         self.in_doubt.push((record_id, change));
-        if !matches!(change, Change::Mark(..)) {
+        if !matches!(change, Change::State(..)) {
             self.unpublished.push((record_id, change));
         }
     }

@@ -169,7 +169,7 @@ impl Backing {
                 Some((shard, addr, content.is_some()))
             }
             Record::Lost { addr, .. } => Some((shard, addr, false)),
-            Record::Mark { .. } => None,
+            Record::State { .. } => None,
         };
         self.note_staged(record_id, block);
         record_id

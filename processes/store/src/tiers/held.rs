@@ -45,13 +45,13 @@ impl KeptOnFlash {
 }
 
 impl Backing {
-    /// Call it before a record is staged, or a missing version. A resync begins with a mark.
+    /// Call it before a record is staged, or a missing version. A resync begins with a state record.
     pub fn note_change(&mut self, flash: &mut Store, shard: ShardId, record: Option<&Record<'_>>) {
         if !self.held.has(shard) || record.is_some_and(|it| only_notes_loss(flash, shard, it)) {
             return;
         }
         note_changed(flash, shard);
-        if let Some(Record::Mark { .. }) = record {
+        if let Some(Record::State { .. }) = record {
             release(flash, shard);
             self.held.released.extend(self.held.by_shard.remove_entry(&shard));
         }
@@ -69,13 +69,13 @@ impl Backing {
     }
 }
 
-/// Such a mark begins no resync, and is as true with the right disk.
+/// Such a state record begins no resync, and is as true with the right disk.
 fn only_notes_loss(flash: &Store, shard: ShardId, record: &Record<'_>) -> bool {
-    let Record::Mark { receipts: Some(noted), .. } = record else { return false };
+    let Record::State { receipts: Some(noted), .. } = record else { return false };
     let state = flash.state(shard);
     let mut receipts = state.receipts.clone();
     receipts.gaps.lost = noted.gaps.lost;
-    noted.gaps.lost > state.receipts.gaps.lost && *record == state.mark_with(receipts)
+    noted.gaps.lost > state.receipts.gaps.lost && *record == state.record_with(receipts)
 }
 
 /// Notes flash's `stamps` for the disk that the shard is complete with.

@@ -27,9 +27,9 @@ pub struct Synced {
 /// What a store keeps for a shard besides its blocks. The default is that of an empty disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ShardState {
-    /// The last write or mark.
+    /// The last write or state record.
     pub position: Version,
-    /// That of the last mark.
+    /// That of the last state record.
     pub term: Term,
     /// Whether the disk holds every write up to the position.
     pub complete: bool,
@@ -51,7 +51,7 @@ impl ShardState {
                 self.note_write(*id, *version);
             }
             Record::Copy { .. } => {}
-            Record::Mark { position, term, complete, receipts } => {
+            Record::State { position, term, complete, receipts } => {
                 if *term > self.term && receipts.is_none() {
                     self.receipts.gaps.add(self.position, *position);
                 }
@@ -70,9 +70,9 @@ impl ShardState {
     }
 
     /// The record that changes only the receipts.
-    pub fn mark_with(&self, receipts: Receipts) -> Record<'static> {
+    pub fn record_with(&self, receipts: Receipts) -> Record<'static> {
         let Self { position, term, complete, .. } = *self;
-        Record::Mark { position, term, complete, receipts: Some(receipts) }
+        Record::State { position, term, complete, receipts: Some(receipts) }
     }
 
     /// The position, if the copy is complete.

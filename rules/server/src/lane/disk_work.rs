@@ -237,9 +237,9 @@ impl Cx<'_> {
     }
 
     /// Records that the disk holds all of a shard, up to its present position.
-    pub fn mark_complete(&mut self, shard: ShardId) -> RecordId {
+    pub fn stage_complete(&mut self, shard: ShardId) -> RecordId {
         let &ShardState { position, term, .. } = self.disk.state(shard);
-        self.stage(shard, &Record::Mark { position, term, complete: true, receipts: None })
+        self.stage(shard, &Record::State { position, term, complete: true, receipts: None })
     }
 
     pub fn is_durable(&self, record_id: RecordId) -> bool {

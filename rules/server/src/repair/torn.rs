@@ -200,7 +200,7 @@ pub(crate) fn undo(cx: &mut Cx<'_>, entry: &ShardEntry, torn: &[Torn]) -> Record
         meanwhile.forget(write.version);
         after.withdraw(write.version);
     }
-    cx.stage(shard, &state.mark_with(meanwhile));
+    cx.stage(shard, &state.record_with(meanwhile));
     // Each missing version leaves a gap in the versions, which a later start would take for barriers.
     cx.disk.note_undoing(shard, torn);
     for &Torn { addr, version, replaced } in torn {
@@ -212,5 +212,5 @@ pub(crate) fn undo(cx: &mut Cx<'_>, entry: &ShardEntry, torn: &[Torn]) -> Record
             _ => cx.apply_missing(shard, addr, replaced),
         };
     }
-    cx.stage(shard, &state.mark_with(after))
+    cx.stage(shard, &state.record_with(after))
 }

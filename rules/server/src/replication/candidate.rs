@@ -28,7 +28,7 @@ pub(crate) struct Candidate {
     /// Since when it has been behind only for want of a server to merge from.
     lacks_source_since: Option<Time>,
     /// The last change that it made to the disk in order to lead.
-    mark: RecordId,
+    staged: RecordId,
     has_given_up_torn: bool,
     pub merge: Merge,
     /// What it is to read, and perhaps undo, once it leads.
@@ -36,8 +36,8 @@ pub(crate) struct Candidate {
 }
 
 impl Candidate {
-    pub fn is_marking(&self) -> bool {
-        self.mark != RecordId::default() || self.merge.has_staged()
+    pub fn has_staged(&self) -> bool {
+        self.staged != RecordId::default() || self.merge.has_staged()
     }
 
     /// Whether callers are told that it is behind. A server to merge from may just be dialling.
@@ -92,7 +92,8 @@ impl Candidate {
         }
         self.unmirrored = Unmirrored::of(cx, entry, partner_reported_role);
         let change = Change::Members { primary: cx.host.me, mirror: None, position };
-        (floor.is_some() && cx.is_durable(self.mark) && self.merge.is_durable(cx)).then_some(change)
+        (floor.is_some() && cx.is_durable(self.staged) && self.merge.is_durable(cx))
+            .then_some(change)
     }
 
     /// After an accepted loss, a torn write must not hide the version before it. That is done once,
@@ -103,7 +104,7 @@ impl Candidate {
         if is_heir && !std::mem::replace(&mut self.has_given_up_torn, true) {
             let torn = torn::undoable(cx, entry, cx.disk.torn_in_doubt(entry.shard), Version::ZERO);
             if !torn.is_empty() {
-                self.mark = torn::undo(cx, entry, &torn);
+                self.staged = torn::undo(cx, entry, &torn);
             }
         }
     }
@@ -115,8 +116,8 @@ impl Candidate {
             cx.doubt_disk();
         }
         if !complete {
-            let mark = Record::Mark { position, term, complete: true, receipts: None };
-            self.mark = cx.stage(entry.shard, &mark);
+            let record = Record::State { position, term, complete: true, receipts: None };
+            self.staged = cx.stage(entry.shard, &record);
         }
     }
 }

@@ -87,7 +87,7 @@ impl Shard {
             let state = cx.disk.state(shard);
             let mut receipts = state.receipts.clone();
             receipts.nominees = nominees;
-            self.nomination = Some(cx.stage(shard, &state.mark_with(receipts)));
+            self.nomination = Some(cx.stage(shard, &state.record_with(receipts)));
         }
         self.nomination.is_some() && Guard::NomineeIsDurable.holds()
     }

@@ -37,7 +37,7 @@ impl Leftovers {
             let &ShardState { position, term, .. } = state;
             cx.stage(
                 entry.shard,
-                &Record::Mark { position, term, complete: false, receipts: None },
+                &Record::State { position, term, complete: false, receipts: None },
             );
         }
         if !entry.may_be_on(cx.host.me.server) || !Guard::FormerHolderKeepsBlocks.holds() {
@@ -73,7 +73,7 @@ impl Leftovers {
             let receipts = Some(Receipts::default());
             let (position, term) = Default::default();
             self.staged =
-                cx.stage(shard, &Record::Mark { position, term, complete: false, receipts });
+                cx.stage(shard, &Record::State { position, term, complete: false, receipts });
             first.remove();
             tracing::info!(shard = shard.0, "freed the space of a shard that has moved");
         }

@@ -33,7 +33,7 @@ impl Cx<'_> {
         if lost > state.receipts.gaps.lost && Guard::BehindDiskRefuses.holds() {
             let mut receipts = state.receipts.clone();
             receipts.gaps.lost = lost;
-            self.stage(shard, &state.mark_with(receipts));
+            self.stage(shard, &state.record_with(receipts));
         }
     }
 }

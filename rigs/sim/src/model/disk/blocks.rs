@@ -38,7 +38,7 @@ impl DiskBlocks for SimDisk {
             let idle = || "a discard that frees nothing is staged without room".to_owned();
             self.judge(ensure(self.has_room_to_discard(shard, addr), Promise::Contract, idle));
         }
-        if let Record::Mark { receipts: Some(receipts), complete: false, .. } = record {
+        if let Record::State { receipts: Some(receipts), complete: false, .. } = record {
             let adds = receipts.count() > self.state(shard).receipts.count();
             let overrun = || "a resync's receipts are staged without room".to_owned();
             self.judge(ensure(!(adds && self.full), Promise::Contract, overrun));
@@ -60,9 +60,9 @@ impl DiskBlocks for SimDisk {
                 let cell = self.visible.shard(shard).cell(addr).missing_over(version);
                 (Record::Lost { addr, version, id }, Some((addr, cell)))
             }
-            Record::Mark { position, term, complete, receipts } => {
+            Record::State { position, term, complete, receipts } => {
                 self.applied.retain(|&(of, _), _| complete || of != shard);
-                (Record::Mark { position, term, complete, receipts }, None)
+                (Record::State { position, term, complete, receipts }, None)
             }
         };
         self.stage_cell(shard, record, block)

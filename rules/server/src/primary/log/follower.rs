@@ -244,8 +244,12 @@ impl Log {
             it.has_diverged |= !self.pending.has_all_after(it.durable);
         }
         for follower in self.followers.iter().filter(|it| it.needs_resend) {
-            if matches!(self.phase, Phase::Marking(_)) {
-                self.tell(cx, follower.member.server, self.appending(self.inherited, self.mark()));
+            if matches!(self.phase, Phase::Opening(_)) {
+                self.tell(
+                    cx,
+                    follower.member.server,
+                    self.appending(self.inherited, self.opening()),
+                );
             }
             for write in self.pending.iter().filter(|it| it.version > follower.durable) {
                 self.tell(

@@ -1,7 +1,7 @@
 //! The replicated log: one term's writes, on their way to every in-sync disk and to the witness.
 //!
 //! A term starts behind a fence: it hears from a majority of the coordinators how far the shard had
-//! got, and stores its term. Once the old term can no longer be read, it marks the start of its own
+//! got, and stores its term. Once the old term can no longer be read, it records its opening
 //! on every in-sync disk, which commits all that it inherited, and opens for writes.
 //!
 //! - Only an open term that has not yielded appends. Versions rise by one.
@@ -47,8 +47,8 @@ use crate::replication::fence::{NodeReports, PreviousTerm};
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     Fenced,
-    /// The term's mark is on its way to the disks.
-    Marking(RecordId),
+    /// The term's opening record is on its way to the disks.
+    Opening(RecordId),
     Open,
     /// The disk lacks a committed write. With this version as the floor, it cannot lead again.
     Behind(Version),
@@ -64,7 +64,7 @@ pub(crate) struct Log {
     previous_term: PreviousTerm,
     /// The disk's position when the term began.
     inherited: Version,
-    /// The version of the term's mark, which its writes follow.
+    /// The version of the term's opening record, which its writes follow.
     start: Version,
     lease: Lease,
     /// The partner, the newcomer, both or neither.
@@ -144,7 +144,7 @@ impl Log {
     pub fn surely_committed(&self) -> Option<Version> {
         match self.phase {
             Phase::Open => Some(self.committed()),
-            Phase::Fenced | Phase::Marking(_) => self.previous_term.committed,
+            Phase::Fenced | Phase::Opening(_) => self.previous_term.committed,
             Phase::Behind(_) => None,
         }
     }
@@ -247,21 +247,21 @@ impl Log {
         }
     }
 
-    /// Marks the term's start, or only stores the term while the fence stands.
+    /// Records the term's opening, or only stores the term while the fence stands.
     fn begin_term(&mut self, cx: &mut Cx<'_>, node_reports: &NodeReports) {
         if !self.previous_term.is_fenced(cx.now, cx.host.settings.fence, self.term, node_reports) {
             return self.store_term(cx);
         }
-        let mark = self.mark();
-        let record_id = cx.stage(self.shard, &mark);
-        self.phase = Phase::Marking(record_id);
+        let opening = self.opening();
+        let record_id = cx.stage(self.shard, &opening);
+        self.phase = Phase::Opening(record_id);
         self.term_record.note_staged(record_id);
-        self.tell_all(cx, &self.appending(self.inherited, mark));
+        self.tell_all(cx, &self.appending(self.inherited, opening));
     }
 
     /// The record that starts the term.
-    fn mark(&self) -> Record<'static> {
-        Record::Mark { position: self.start, term: self.term, complete: true, receipts: None }
+    fn opening(&self) -> Record<'static> {
+        Record::State { position: self.start, term: self.term, complete: true, receipts: None }
     }
 
     /// Ends the term. Returns what this server would have to wait out if it led again.

@@ -14,9 +14,9 @@ impl Log {
         self.last_stored(cx).inspect(|&position| self.note_stored(cx, position))
     }
 
-    /// Opens the term if its mark has become safe. Says whether it did.
+    /// Opens the term if its opening record has become safe. Says whether it did.
     pub fn open(&mut self, cx: &mut Cx<'_>) -> bool {
-        let opens = matches!(self.phase, Phase::Marking(it) if self.is_safe(cx, it, self.start));
+        let opens = matches!(self.phase, Phase::Opening(it) if self.is_safe(cx, it, self.start));
         if opens {
             self.phase = Phase::Open;
             cx.host.beat_now(self.shard, self.partner);
@@ -64,12 +64,12 @@ impl Log {
 
     /// The last record that waits for no disk.
     fn last_stored(&self, cx: &Cx<'_>) -> Option<Version> {
-        let mark = match self.phase {
-            Phase::Marking(record_id) => Some((record_id, self.start)),
+        let opening = match self.phase {
+            Phase::Opening(record_id) => Some((record_id, self.start)),
             _ => None,
         };
         let records =
-            mark.into_iter().chain(self.pending.iter().map(|it| (it.record_id, it.version)));
+            opening.into_iter().chain(self.pending.iter().map(|it| (it.record_id, it.version)));
         let stored =
             records.take_while(|&(record_id, version)| self.is_stored(cx, record_id, version));
         stored.last().map(|(_, version)| version)

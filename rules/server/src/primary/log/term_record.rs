@@ -26,14 +26,14 @@ impl TermRecord {
 }
 
 impl Log {
-    /// For a primary whose mark must wait for the fence. The position stays, so that a disk which
+    /// For a primary whose opening record must wait for the fence. The position stays, so that a disk which
     /// turns out to lack a write does not pass the floor.
     pub(super) fn store_term(&mut self, cx: &mut Cx<'_>) {
         if self.term_record == TermRecord::Due {
             let mut state = ShardState { term: self.term, ..cx.disk.state(self.shard).clone() };
-            // The mark would add this only as the first record of its term.
+            // That would add this only as the first record of its term.
             state.receipts.gaps.add(self.inherited, self.start);
-            let record = state.mark_with(state.receipts.clone());
+            let record = state.record_with(state.receipts.clone());
             self.term_record.note_staged(cx.stage(self.shard, &record));
         }
     }

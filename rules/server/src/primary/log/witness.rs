@@ -146,11 +146,11 @@ impl Log {
     }
 
     /// Stops serving, as the disk lacks a write of an earlier term that a node has `seen`. The term's
-    /// mark takes the disks past that write, so the floor must then be past all that the term orders.
+    /// opening record takes the disks past that write, so the floor must then be past all that the term orders.
     fn refuse_for_earlier_write(&mut self, seen: Version) {
         self.phase = Phase::Behind(match self.phase {
             Phase::Fenced if seen > self.inherited => seen,
-            Phase::Fenced | Phase::Marking(_) | Phase::Open => {
+            Phase::Fenced | Phase::Opening(_) | Phase::Open => {
                 Version(self.pending.next_version().0.saturating_add(versions::LEAST_STEP))
             }
             Phase::Behind(floor) => floor.max(seen),

@@ -118,7 +118,7 @@ impl Cx<'_> {
             let state = self.disk.state(shard);
             let mut receipts = state.receipts.clone();
             departed.iter().for_each(|&node| receipts.confirm_all(node));
-            self.stage(shard, &state.mark_with(receipts));
+            self.stage(shard, &state.record_with(receipts));
         }
     }
 }
