@@ -36,7 +36,7 @@ fn a_writers_claim_stops_no_volume_that_it_may_not_write() {
     let block = (0..1024).find(|&it| liar.map.locate(BlockAddr::new(other, it)).shard == shard);
     let mut read_after = |signature: Option<Vec<u8>>| {
         let proof = signature.map(|signature| Proof { version: seen, signature });
-        liar.wire.send(&ToServer::Witness { shard, term, seen, proof });
+        liar.wire.send(&ToServer::Report { shard, term, seen, proof });
         liar.sync();
         cluster.client(0).volume("other").unwrap().read(block.unwrap()).map(drop)
     };
@@ -69,7 +69,7 @@ fn a_revoked_servers_key_stops_no_shard_of_a_restarted_server() {
     let seen = Version(start.0 - 1);
     let proof =
         Some(Proof { version: seen, signature: stolen.prove(&Proof::statement(shard, seen)) });
-    liar.wire.send(&ToServer::Witness { shard, term, seen, proof });
+    liar.wire.send(&ToServer::Report { shard, term, seen, proof });
     liar.sync();
     assert!(read().is_ok(), "a revoked key stopped the shard");
 }
@@ -90,7 +90,7 @@ fn a_proof_from_a_copy_of_the_cluster_stops_no_shard() {
     let seen = Version(start.0 - 1);
     let signature = copys.prove(&Proof::statement(shard, seen));
     let proof = Some(Proof { version: seen, signature });
-    node.wire.send(&ToServer::Witness { shard, term, seen, proof });
+    node.wire.send(&ToServer::Report { shard, term, seen, proof });
     node.sync();
     let read = cluster.client(0).volume("db").unwrap().read(node.addr.block());
     assert!(read.is_ok(), "the copy's proof stopped the shard");
@@ -119,7 +119,7 @@ fn a_late_claim_stops_a_whole_pair_unless_its_signer_is_revoked() {
         assert!(seen > before[shard.0 as usize].floor);
         let signature = signer.prove(&Proof::statement(shard, seen));
         let proof = Some(Proof { version: seen, signature });
-        node.wire.send(&ToServer::Witness { shard, term, seen, proof });
+        node.wire.send(&ToServer::Report { shard, term, seen, proof });
         node.sync();
         cluster.client(0).volume("db").unwrap().read(node.addr.block()).map(drop)
     };
@@ -189,7 +189,7 @@ fn a_revoked_signer_counts_while_the_map_is_older_than_its_revocation() {
     let seen = Version(start.0 - 1);
     let signature = rotated.prove(&Proof::statement(shard, seen));
     let proof = Some(Proof { version: seen, signature });
-    node.wire.send(&ToServer::Witness { shard, term, seen, proof });
+    node.wire.send(&ToServer::Report { shard, term, seen, proof });
     node.sync();
     let error = read().unwrap_err();
     assert!(error.to_string().contains("missing acknowledged writes"), "{error}");
@@ -205,7 +205,7 @@ fn a_node_that_is_not_believed_is_refused_the_shard_and_nobody_else_is() {
     cluster.settle();
     let mut node = RawNode::connect(&file, "db");
     let ShardEntry { shard, term, start, .. } = *node.map.locate(node.addr);
-    node.wire.send(&ToServer::Witness { shard, term, seen: Version(start.0 - 1), proof: None });
+    node.wire.send(&ToServer::Report { shard, term, seen: Version(start.0 - 1), proof: None });
     assert_eq!(node.ask(Action::Scan), Err(Failure::DiskBehind));
     assert_eq!(RawNode::connect(&file, "db").ask(Action::Scan), Ok(None));
     cluster.settle();

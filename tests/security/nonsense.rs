@@ -65,7 +65,7 @@ fn samples(map: &ClusterMap, volume: &str) -> Vec<Vec<u8>> {
         ToServer::Renew { asked: Time(1), volumes_revision: 0 },
         ToServer::Answer { id: 1, addr, is_wanted: true },
         ToServer::Left(shard, SessionId(1)),
-        ToServer::Witness {
+        ToServer::Report {
             shard,
             term,
             seen: version,

@@ -102,7 +102,7 @@ fn a_readers_claims_neither_depose_a_server_nor_discredit_a_disk() {
     for reader in &mut readers {
         for (shard, entry) in (0..).map(ShardId).zip(&before) {
             let seen = Version(entry.start.0 + 1_000_000);
-            reader.send(&ToServer::Witness {
+            reader.send(&ToServer::Report {
                 shard,
                 term: Term(entry.term.0 + 1),
                 seen,

@@ -137,7 +137,7 @@ fn well_formed_nonsense_is_answered_or_ignored() {
 
     for mut wire in Wire::open_all(cluster.file(), FIRST, &node(1, 1)) {
         wire.send(&ToServer::Left(shard, SessionId(u64::MAX)));
-        wire.send(&ToServer::Witness { shard, term: Term(u64::MAX), seen: version, proof: None });
+        wire.send(&ToServer::Report { shard, term: Term(u64::MAX), seen: version, proof: None });
         wire.send(&ToServer::WhoLeads(vec![shard]));
         wire.send(&ToServer::Relayed(ServerId(u32::MAX)));
         wire.send(&ToServer::NoWay(onecopy_wire::lanes::ServerLane::first_of(ServerId(u32::MAX))));

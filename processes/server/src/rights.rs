@@ -79,7 +79,7 @@ pub fn screen(
         ToServer::NoWay(_) if access.read_only => return Decision::Ignore,
         // Nor to keep a dead one from being given up.
         ToServer::LastHeard(_, ago) if access.read_only => *ago = None,
-        ToServer::Witness { shard, seen, proof, .. } => {
+        ToServer::Report { shard, seen, proof, .. } => {
             let is_signed = |Proof { version, signature }: &Proof, signer: Signer<'_>| {
                 let statement = Proof::statement(*shard, *version);
                 match signer {

@@ -352,7 +352,7 @@ impl<F: Frames + ?Sized> Node<F> {
             && in_touch
             && self.reach(io, primary)
         {
-            io.net.send(primary, &self.shard(entry.shard).witness());
+            io.net.send(primary, &self.shard(entry.shard).report());
         }
         true
     }

@@ -275,7 +275,7 @@ impl<F: Frames + ?Sized> Node<F> {
         for shard in self.led_by(server) {
             let entry = &self.shard(shard).entry;
             io.net.observe(CopyEvent::Accepts(shard, entry.term, entry.primary));
-            io.net.send(server, &self.shard(shard).witness());
+            io.net.send(server, &self.shard(shard).report());
         }
         self.send_waiting(io, |entry| entry.home.contains(&server.server));
     }

@@ -79,9 +79,9 @@ impl Shard {
         LeaseKey { shard: self.entry.shard, epoch: self.epoch }
     }
 
-    pub fn witness(&self) -> ToServer<'static> {
+    pub fn report(&self) -> ToServer<'static> {
         let ShardEntry { shard, term, .. } = self.entry;
-        ToServer::Witness { shard, term, seen: self.seen, proof: self.proof.clone() }
+        ToServer::Report { shard, term, seen: self.seen, proof: self.proof.clone() }
     }
 
     pub fn keep_proof(&mut self, proof: Proof) {

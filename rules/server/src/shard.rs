@@ -302,7 +302,7 @@ impl Shard {
         }
     }
 
-    pub fn on_witness(&mut self, cx: &mut Cx<'_>, node: NodeId, term: Term, seen: Version) {
+    pub fn on_node_report(&mut self, cx: &mut Cx<'_>, node: NodeId, term: Term, seen: Version) {
         self.node_reports.note(node, term, seen);
         if cx.disk.state(self.entry.shard).has_skipped(&self.entry, seen) {
             cx.note_loss(self.entry.shard, seen);

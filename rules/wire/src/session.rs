@@ -47,7 +47,7 @@ pub enum ToServer<'a> {
     /// The node has hidden every frame of this session.
     Left(ShardId, SessionId),
     /// What the node knows of a shard, told to each new primary.
-    Witness {
+    Report {
         /// The shard.
         shard: ShardId,
         /// The node has hidden its frames of earlier terms, and refuses their answers.

@@ -76,7 +76,7 @@ impl Lane {
             }
             _ => {}
         }
-        let is_routine = matches!(message, ToServer::Renew { .. } | ToServer::Witness { .. });
+        let is_routine = matches!(message, ToServer::Renew { .. } | ToServer::Report { .. });
         let request_is_read = match &message {
             ToServer::Request(it) => {
                 Some(matches!(it.action, Action::Read | Action::Scan | Action::Borrow { .. }))

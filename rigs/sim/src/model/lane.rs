@@ -157,7 +157,7 @@ impl Lane {
 
     /// Believes a node with a limited credential only as far as it has a proof.
     fn screen(&mut self, at: &mut Surroundings<'_>, end: End, message: &mut ToServer<'_>) {
-        if let ToServer::Witness { shard, seen, proof, .. } = message
+        if let ToServer::Report { shard, seen, proof, .. } = message
             && at.world.credential_at(end) == Some(LIMITED)
         {
             let is_signed = |proof: &Proof, _: Signer<'_>| {

@@ -145,9 +145,9 @@ impl Shards {
                     primary.on_goodbye(cx, sender.node);
                 }
             }
-            ToServer::Witness { shard, term, seen, .. } => {
+            ToServer::Report { shard, term, seen, .. } => {
                 if let Some(shard) = self.by_id.get_mut(&shard) {
-                    shard.on_witness(cx, sender.node, term, seen);
+                    shard.on_node_report(cx, sender.node, term, seen);
                 }
             }
             ToServer::Present(call) | ToServer::Sibling(call) => {
