@@ -1,7 +1,7 @@
 // Gives a peer the read and flush times that a trial's servers have. Load it with LD_PRELOAD.
 //
 // SLOW_FLUSH_US is the least time of a flush, and SLOW_READ_US that of a direct read. With
-// SLOW_CACHED_READS it is that of any pread, for a program that has no direct reads.
+// SLOW_CACHED_READS it is that of any pread of a page, for a program that has no direct reads.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -12,7 +12,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { NANOS_PER_SECOND = 1000000000 };
+enum { NANOS_PER_SECOND = 1000000000, PAGE = 4096 };
 static long flush_nanos, read_nanos;
 static int slows_cached_reads;
 
@@ -34,10 +34,12 @@ static long at_least(long nanos, long call, long fd, const void *to, long size, 
   return result;
 }
 
-static long nanos_to_read(int fd) { return slows_cached_reads || fcntl(fd, F_GETFL) & O_DIRECT ? read_nanos : 0; }
+static long nanos_to_read(int fd, size_t size) {
+  return (slows_cached_reads && size >= PAGE) || fcntl(fd, F_GETFL) & O_DIRECT ? read_nanos : 0;
+}
 
 int fsync(int fd) { return at_least(flush_nanos, SYS_fsync, fd, NULL, 0, 0); }
 int fdatasync(int fd) { return at_least(flush_nanos, SYS_fdatasync, fd, NULL, 0, 0); }
-ssize_t pread(int fd, void *to, size_t size, off_t at) { return at_least(nanos_to_read(fd), SYS_pread64, fd, to, size, at); }
+ssize_t pread(int fd, void *to, size_t size, off_t at) { return at_least(nanos_to_read(fd, size), SYS_pread64, fd, to, size, at); }
 ssize_t pread64(int fd, void *to, size_t size, off64_t at) { return pread(fd, to, size, at); }
-ssize_t preadv(int fd, const struct iovec *to, int count, off_t at) { return at_least(nanos_to_read(fd), SYS_preadv, fd, to, count, at); }
+ssize_t preadv(int fd, const struct iovec *to, int count, off_t at) { return at_least(nanos_to_read(fd, PAGE), SYS_preadv, fd, to, count, at); }
