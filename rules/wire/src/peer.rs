@@ -67,7 +67,7 @@ pub struct MergeListing {
     pub from: BlockAddr,
     /// Each with its version, and whether it is discarded.
     pub blocks: Vec<(BlockAddr, Version, bool)>,
-    /// The page's other blocks, whose versions are lost or may have been dropped by a later term.
+    /// Those of them that a later term may have dropped, and the page's lost blocks.
     pub in_doubt: Since<7, Vec<(BlockAddr, Version)>>,
     /// Where the region goes on, if it does.
     pub next: Option<BlockAddr>,
