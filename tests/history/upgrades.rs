@@ -1,4 +1,4 @@
-//! What holds a finalize back, and who is refused after it. `tests/promises` has an upgrade under load.
+//! What holds a finalize back, and who is refused after it. `tests/chaos` has an upgrade under load.
 
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;

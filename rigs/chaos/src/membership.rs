@@ -11,8 +11,8 @@ use onecopy_cluster::{
 use onecopy_os::clock;
 use onecopy_wire::ServerId;
 
-use crate::network::Party;
 use crate::node_process::NodeProcess;
+use crate::party::Party;
 use crate::stage::{SETTLE_PATIENCE, Stage};
 
 const PAUSE: Duration = Duration::from_millis(20);
@@ -25,7 +25,7 @@ pub struct Succession {
 
 impl Stage {
     /// Starts `added` new coordinators, and asks for them to join and for `drained` to leave.
-    pub fn begin_succession(&mut self, added: u32, drained: &[Party]) -> Result<Succession> {
+    pub(crate) fn begin_succession(&mut self, added: u32, drained: &[Party]) -> Result<Succession> {
         let control = Control::new(self.cluster.file()).with_timeout(SETTLE_PATIENCE);
         let (generation, mut file) =
             (control.voter_set()?.generation + 1, self.cluster.file().clone());
@@ -47,13 +47,13 @@ impl Stage {
     }
 
     /// Waits until the new set is at work, and stops those that have left it.
-    pub fn end_succession(&mut self, Succession { file, asking }: Succession) -> Result<()> {
+    pub(crate) fn end_succession(&mut self, Succession { file, asking }: Succession) -> Result<()> {
         asking.join().map_err(|_| anyhow!("asking for the change panicked"))??;
         self.adopt(file)
     }
 
     /// Adds a new server, which takes the place of `replaced` if there is one.
-    pub fn add_server(&mut self, replaced: &[ServerId]) -> Result<()> {
+    pub(crate) fn add_server(&mut self, replaced: &[ServerId]) -> Result<()> {
         let (id, mut file) = (ServerId(self.new_id()), self.cluster.file().clone());
         let address = self.cluster.provide(Role::Server(id))?;
         file.servers.push(ServerEntry::new(id, address));
@@ -66,7 +66,7 @@ impl Stage {
     }
 
     /// Waits until a draining server is empty, and stops it for good.
-    pub fn retire_server(&mut self, id: ServerId) -> Result<()> {
+    pub(crate) fn retire_server(&mut self, id: ServerId) -> Result<()> {
         self.await_status(|status| status.settled && status.draining.is_empty())?;
         self.kill(&[Role::Server(id).into()])?;
         let mut file = self.cluster.file().clone();
@@ -76,7 +76,7 @@ impl Stage {
 
     /// Restarts every process in turn. Until then each reaches the newcomers at the addresses that
     /// the coordinators gave it, past the proxies, where no cut would hold.
-    pub fn restart_on_new_files(&mut self) -> Result<()> {
+    pub(crate) fn restart_on_new_files(&mut self) -> Result<()> {
         for coordinator in self.coordinators() {
             self.revive(&[coordinator])?;
             self.settle()?;
@@ -99,18 +99,19 @@ impl Stage {
         self.highest_id
     }
 
-    fn start_with(&mut self, file: &ClusterFile, role: Role) -> Result<()> {
+    pub(crate) fn start_with(&mut self, file: &ClusterFile, role: Role) -> Result<()> {
         let path = self.network.save_view(file, role.into())?;
         self.cluster.set_cluster_file(role, path);
         Ok(self.cluster.restart(role)?)
     }
 
     /// Gives everyone `file` for their next start.
-    fn adopt(&mut self, file: ClusterFile) -> Result<()> {
+    pub(crate) fn adopt(&mut self, file: ClusterFile) -> Result<()> {
         for party in file.roles().map(Party::from).chain(self.database_nodes()) {
             self.network.save_view(&file, party)?;
         }
-        self.has_old_files = true;
+        // The mixed load's nodes cannot start anew.
+        self.has_old_files = !self.is_mixed;
         Ok(self.cluster.set_file(file)?)
     }
 }

@@ -13,7 +13,6 @@ use std::{env, io};
 use anyhow::{Context, Result, ensure};
 use onecopy_copy_log as copy_log;
 use onecopy_launch::{Process, spawn_tied};
-use rustix::process::{Pid, Signal, kill_process};
 
 use crate::node::Task;
 
@@ -42,10 +41,6 @@ impl NodeProcess {
 
     pub fn pid(&self) -> u32 {
         self.child.0.id()
-    }
-
-    pub fn signal(&self, signal: Signal) -> io::Result<()> {
-        Ok(kill_process(Pid::from_child(&self.child.0), signal)?)
     }
 
     /// Waits for the end of a process that was killed, and gives the id that it had.

@@ -4,12 +4,13 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand, value_parser};
-use onecopy_cluster::{Address, ClusterFile, parse_size, parse_time};
+use onecopy_cluster::{Address, parse_size, parse_time};
 use serde::{Deserialize, Serialize};
 
 use crate::kind::Kind;
+use crate::mixed::Mix;
 
 /// The options of `onecopy chaos`.
 #[derive(Debug, Args)]
@@ -27,8 +28,12 @@ pub enum Command {
     Record(RecordOptions),
     /// Check records, from any number of hosts, against the promises
     Check(CheckOptions),
+    /// Put the mixed load on a running cluster and check it, while you inject the faults
+    Mixed(MixedOptions),
     #[command(hide = true)]
     Node { task: String },
+    #[command(hide = true)]
+    DoomedWriter { file: PathBuf },
 }
 
 #[derive(Debug, Args)]
@@ -62,35 +67,27 @@ pub struct LocalOptions {
     size: Option<u64>,
     /// A setting of the cluster file, such as sharing=move. May be repeated
     #[arg(long, value_name = "KEY=VALUE")]
-    set: Vec<String>,
+    pub set: Vec<String>,
+    /// Load four servers through NBD and the library at once, with no pause. The kinds come in the order given
+    #[arg(long, value_name = "HOW_MUCH", conflicts_with_all = ["hold", "servers", "nodes", "size", "cache", "threads", "rate"])]
+    pub mixed: Option<Mix>,
+    /// The program that the cluster and its tools start as [default: this one]
+    #[arg(long, value_name = "FILE", requires = "mixed")]
+    pub release: Option<PathBuf>,
+    /// The program that the kinds of an upgrade go to [default: this one]
+    #[arg(long, value_name = "FILE", requires = "mixed")]
+    pub next_release: Option<PathBuf>,
     #[command(flatten)]
     pub load: LoadOptions,
 }
 
 impl LocalOptions {
-    /// The volume's size in bytes.
+    /// In bytes.
     pub fn size(&self) -> Result<u64> {
         let (servers, least) = (u64::from(self.servers), u64::from(self.servers) * 8);
         let size = self.size.unwrap_or(servers * (16 << 20));
         ensure!(size >= least << 20, "{servers} servers need a --size of at least {least}MiB");
         Ok(size)
-    }
-
-    /// `file` with the settings of `--set`.
-    pub fn apply_settings(&self, file: &ClusterFile) -> Result<ClusterFile> {
-        let mut table = toml::Table::try_from(file)?;
-        for setting in &self.set {
-            let (key, value) = setting.split_once('=').context("write --set like sharing=move")?;
-            let (key, value) = (key.trim(), value.trim());
-            let count = value.parse::<u32>().ok().filter(|_| key == "threads");
-            table.insert(key.into(), count.map_or(value.into(), Into::into));
-        }
-        let mut file: ClusterFile =
-            table.try_into().context("a --set is no setting of the cluster file")?;
-        if file.threads.is_some() {
-            file.servers.iter_mut().for_each(|server| server.threads = None);
-        }
-        Ok(file)
     }
 }
 
@@ -132,6 +129,19 @@ pub struct LoadOptions {
     /// The most operations a second by each node's callers. 0 sets no limit
     #[arg(long, value_name = "R", default_value_t = 4000)]
     pub rate: u32,
+}
+
+#[derive(Debug, Args)]
+pub struct MixedOptions {
+    /// Where the gateways' sockets and logs go
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// How long to run, unless SIGINT or SIGTERM comes first
+    #[arg(long, value_name = "T", default_value = "60s", value_parser = parse_time)]
+    pub duration: Duration,
+    /// Excuse every wait and error, as when all machines lose their power
+    #[arg(long)]
+    pub outages: bool,
 }
 
 #[derive(Debug, Args)]

@@ -1,9 +1,7 @@
 //! The moves that an operator makes, and the background work that a run must not wait days for.
 
-use std::time::Duration;
-
 use anyhow::Result;
-use onecopy_cluster::{ClusterFile, Role};
+use onecopy_cluster::Role;
 use onecopy_inspect::Status;
 use onecopy_store::damage_one_in;
 use onecopy_wire::ServerId;
@@ -14,25 +12,22 @@ use crate::stage::{SETTLE_PATIENCE, Stage};
 /// One in so many of a disk's blocks rots.
 const ROT_GAP: u64 = 50;
 
-/// `file`, with the times cut short that these kinds would wait for.
-pub fn hastened(file: &ClusterFile, kinds: &[Kind]) -> ClusterFile {
-    let mut file = file.clone();
-    if kinds.contains(&Kind::StayAway) {
-        file.remirror_after = Duration::from_secs(8);
-    }
-    if kinds.iter().any(|kind| kind.damages()) {
-        file.scrub_period = Duration::from_secs(3);
-    }
-    file
+/// The settings that cut short the times which these kinds would wait for.
+pub fn hastened(kinds: &[Kind]) -> Vec<String> {
+    let stays_away =
+        |kind: &Kind| matches!(kind, Kind::StayAway | Kind::StayAwayAndKill | Kind::SplitInAbsence);
+    let remirror = kinds.iter().any(stays_away).then_some("remirror_after=8s");
+    let scrub = kinds.iter().any(|kind| kind.damages()).then_some("scrub_period=3s");
+    remirror.into_iter().chain(scrub).map(String::from).collect()
 }
 
 impl Stage {
-    pub fn await_status(&mut self, done: impl FnMut(&Status) -> bool) -> Result<()> {
+    pub(crate) fn await_status(&mut self, done: impl FnMut(&Status) -> bool) -> Result<()> {
         Ok(self.cluster.clear_disks_until(SETTLE_PATIENCE, done).map(drop)?)
     }
 
     /// Stops each server as soon as the one before has both copies again.
-    pub fn restart_in_turn(&mut self) -> Result<()> {
+    pub(crate) fn restart_in_turn(&mut self) -> Result<()> {
         for entry in self.cluster.file().servers.clone() {
             self.cluster.terminate(Role::Server(entry.id))?;
             self.cluster.restart(Role::Server(entry.id))?;
@@ -42,7 +37,7 @@ impl Stage {
     }
 
     /// Returns once the scrub has had three passes. What it missed is then some later fault's loss.
-    pub fn rot(&mut self, id: ServerId) -> Result<()> {
+    pub(crate) fn rot(&mut self, id: ServerId) -> Result<()> {
         let role = Role::Server(id);
         self.cluster.terminate(role)?;
         let stored = damage_one_in(ROT_GAP, self.cluster.data_dir(role))?;

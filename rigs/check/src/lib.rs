@@ -15,6 +15,7 @@ pub mod record;
 mod report;
 mod resume;
 mod updates;
+pub mod values;
 mod verdict;
 
 use std::io;

@@ -43,8 +43,11 @@ impl fmt::Display for Report {
         }
         for Resumption { kind, faults, reads, writes, longest_wait } in &self.resumptions {
             write!(f, "{kind:<24} {faults:>6}")?;
-            for spread in [reads, writes, longest_wait] {
-                write!(f, "{:>8.2} /{:>5.2}", spread.median, spread.worst)?;
+            for spread in [*reads, Some(*writes), Some(*longest_wait)] {
+                match spread {
+                    Some(spread) => write!(f, "{:>8.2} /{:>5.2}", spread.median, spread.worst)?,
+                    None => write!(f, "{:>15}", "-")?,
+                }
             }
             writeln!(f)?;
         }

@@ -23,7 +23,7 @@ pub struct Spread {
 }
 
 impl Spread {
-    fn of(times: impl Iterator<Item = Duration>) -> Self {
+    pub(crate) fn of(times: impl Iterator<Item = Duration>) -> Self {
         let mut times: Vec<_> = times.collect();
         times.sort_unstable();
         let seconds = |index: usize| times[index].as_secs_f64();
@@ -38,8 +38,8 @@ pub struct Resumption {
     pub kind: String,
     /// How many there were.
     pub faults: usize,
-    /// Until storage answered reads again.
-    pub reads: Spread,
+    /// Until storage answered reads again, if the load probes that.
+    pub reads: Option<Spread>,
     /// Until writes were acknowledged again.
     pub writes: Spread,
     /// The longest wait of any caller, from the fault until the next, so with the healing.
@@ -87,7 +87,7 @@ pub(crate) fn check(evidence: &Evidence) -> (Verdict, Vec<Resumption>) {
     let sum_up = |(kind, costs): (&str, Vec<Cost>)| Resumption {
         kind: kind.to_owned(),
         faults: costs.len(),
-        reads: Spread::of(costs.iter().map(|cost| cost.resumed[0])),
+        reads: Some(Spread::of(costs.iter().map(|cost| cost.resumed[0]))),
         writes: Spread::of(costs.iter().map(|cost| cost.resumed[1])),
         longest_wait: Spread::of(costs.iter().map(|cost| cost.longest_wait)),
     };

@@ -223,7 +223,7 @@ fn resuming_counts_from_the_fault_and_must_be_quick() {
     let report = host.read(18_001, 18_002, 1, Via::Cache).report();
     assert!(report.passed(), "{report}");
     let resumption = &report.resumptions[0];
-    assert_eq!((resumption.reads.worst, resumption.writes.worst), (0.5, 2.001));
+    assert_eq!((resumption.reads.unwrap().worst, resumption.writes.worst), (0.5, 2.001));
 
     let mut host = Host::good();
     host.fault(14_000, 25_000, Excused::Nobody).read(14_100, 14_500, 1, Via::Storage);

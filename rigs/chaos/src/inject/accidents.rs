@@ -12,43 +12,41 @@ use onecopy_launch::{LaunchError, Port, Process, spawn_tied};
 use onecopy_os::clock;
 
 use super::{Injection, PAST_A_LEASE};
-use crate::network::Party;
+use crate::party::Party;
 
 /// A process must have seen by then that it may not go on.
 const NOTICE_LIMIT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(20);
 
 impl Injection<'_> {
-    pub(super) fn delete_directory(&mut self, role: Role) -> Result<()> {
-        let disk = self.stage.cluster.data_dir(role).to_owned();
+    pub(super) fn delete_directory(&mut self, victim: Party) -> Result<()> {
         // Or it might add a file as the last one goes.
-        self.while_frozen(role, || Ok(fs::remove_dir_all(&disk)?))?;
-        self.outlive(role)
+        self.while_frozen(victim, || self.stage.empty_disk(victim))?;
+        self.outlive(victim)
     }
 
     /// A backup is restored over a running process.
-    pub(super) fn replace_directory(&mut self, role: Role) -> Result<()> {
-        let disk = self.stage.cluster.data_dir(role).to_owned();
-        let (backup, moved) = (disk.with_extension("old"), disk.with_extension("moved"));
-        self.while_frozen(role, || copy_directory(&disk, &backup))?;
+    pub(super) fn replace_directory(&mut self, victim: Party) -> Result<()> {
+        let disk = self.stage.disk(victim);
+        let (backup, moved) = (self.stage.saved_disk(victim), disk.with_extension("moved"));
+        self.while_frozen(victim, || self.stage.save_disk(victim))?;
         self.stage.settle()?;
         sleep(self.options.calm);
         fs::rename(&disk, &moved).and_then(|()| fs::rename(&backup, &disk))?;
-        self.outlive(role)?;
+        self.outlive(victim)?;
         Ok(fs::remove_dir_all(moved)?)
     }
 
     /// The host of a server and of the leader reboots without its disk, and later with it.
     pub(super) fn unmounted_host(&mut self) -> Result<()> {
-        let roles = [self.server, self.stage.leader];
-        let host = roles.map(Party::from);
-        let real = roles.map(|role| self.real_directory(role));
-        self.kill(&host, || real.iter().try_for_each(RealDirectory::unmount))?;
+        let host = [self.server, self.stage.leader];
+        let real = host.map(|party| self.real_directory(party.member()));
+        self.kill(&host, |_| real.iter().try_for_each(RealDirectory::unmount))?;
         // The empty directories are refilled, so the real ones come back as old disks.
         self.stage.settle()?;
         self.record(self.kind)?;
         self.start = clock::now();
-        self.kill(&host, || real.iter().try_for_each(RealDirectory::mount))
+        self.kill(&host, |_| real.iter().try_for_each(RealDirectory::mount))
     }
 
     /// After a power cut every host starts without its disk. Each is then restarted with it.
@@ -75,13 +73,12 @@ impl Injection<'_> {
 
     /// A copy of the server's directory runs with its credential, at another port.
     pub(super) fn clone_server(&mut self) -> Result<()> {
-        let disk = self.stage.cluster.data_dir(self.server).to_owned();
-        let copy = disk.with_extension("clone");
-        self.while_frozen(self.server, || copy_directory(&disk, &copy))?;
+        let copy = self.stage.disk(self.server).with_extension("clone");
+        self.while_frozen(self.server, || self.stage.copy_disk(self.server, &copy))?;
         self.stage.settle()?;
         let port = Port::claim_any(1)?.remove(0);
         let mut clone = self.start_clone(&copy, &port)?;
-        self.endure(&[self.server.into()])?;
+        self.endure(&[self.server])?;
         within_limit("the clone runs on", || Ok(clone.0.try_wait()?.is_some()))?;
         let said = fs::read_to_string(copy.with_added_extension("log"))?;
         ensure!(said.contains("already runs"), "the clone ended for another cause: {said}");
@@ -89,7 +86,7 @@ impl Injection<'_> {
     }
 
     fn start_clone(&self, dir: &Path, port: &Port) -> Result<Process> {
-        let mut file = ClusterFile::load(self.stage.network.view_of(self.server.into()))?;
+        let mut file = ClusterFile::load(self.stage.network.view_of(self.server))?;
         for entry in file.servers.iter_mut().filter(|entry| entry.id == self.id()) {
             (entry.address, entry.metrics) = (port.address().into(), None);
         }
@@ -103,18 +100,19 @@ impl Injection<'_> {
     }
 
     /// The process must end by itself, since its next start would not find what it acknowledges.
-    fn outlive(&mut self, role: Role) -> Result<()> {
-        self.victims = vec![role.into()];
+    fn outlive(&mut self, victim: Party) -> Result<()> {
+        let role = victim.member();
+        self.victims = vec![victim];
         within_limit(&format!("{role} runs on without its directory"), || {
             expect_only(self.stage.cluster.reap(), |ended| ended == role)?;
             Ok(self.stage.cluster.pid(role).is_none())
         })?;
-        self.endure(&[role.into()]).and(self.stage.revive(&[role.into()]))
+        self.endure(&[victim]).and(self.stage.revive(&[victim]))
     }
 
-    fn while_frozen(&self, role: Role, work: impl FnOnce() -> Result<()>) -> Result<()> {
-        self.stage.freeze(&[role.into()])?;
-        work().and(self.stage.thaw(&[role.into()]))
+    fn while_frozen(&self, party: Party, work: impl FnOnce() -> Result<()>) -> Result<()> {
+        self.stage.freeze(&[party])?;
+        work().and(self.stage.thaw(&[party]))
     }
 
     fn real_directory(&self, role: Role) -> RealDirectory {
@@ -143,12 +141,6 @@ impl RealDirectory {
     fn is_unmounted(&self) -> bool {
         self.aside.exists()
     }
-}
-
-pub(super) fn copy_directory(from: &Path, to: &Path) -> Result<()> {
-    let status = Command::new("cp").arg("-a").args([from, to]).status()?;
-    ensure!(status.success(), "cannot copy {}", from.display());
-    Ok(())
 }
 
 /// Fails if a process has crashed, or has refused to go on though it should.

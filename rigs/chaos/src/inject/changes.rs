@@ -1,6 +1,5 @@
 //! The faults that change who the servers and the coordinators are.
 
-use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -9,22 +8,22 @@ use onecopy_cluster::Control;
 use onecopy_os::clock;
 
 use super::{Injection, without};
-use crate::network::Party;
+use crate::party::Party;
 
 /// More than a change of the coordinators takes on one machine.
 const A_CHANGE: Duration = Duration::from_millis(100);
 
 impl Injection<'_> {
     pub(super) fn add_server(&mut self) -> Result<()> {
-        self.victims = vec![self.server.into()];
+        self.victims = vec![self.server];
         self.stage.add_server(&[])?;
         Control::new(self.stage.cluster.file()).change_servers(None, &[self.id()])?;
         self.stage.retire_server(self.id())
     }
 
     pub(super) fn replace_server(&mut self) -> Result<()> {
-        self.stage.kill(&[self.server.into()])?;
-        self.endure(&[self.server.into()])?;
+        self.stage.kill(&[self.server])?;
+        self.endure(&[self.server])?;
         self.stage.add_server(&[self.id()])?;
         self.stage.retire_server(self.id())
     }
@@ -34,7 +33,7 @@ impl Injection<'_> {
         let growth = self.stage.begin_succession(2, &[])?;
         self.stage.end_succession(growth)?;
         self.stage.settle()?;
-        let leader = self.stage.leader.into();
+        let leader = self.stage.leader;
         self.stage.kill(&[leader])?;
         let drained = [leader, without(&self.stage.coordinators(), &[leader])[0]];
         let shrinkage = self.stage.begin_succession(0, &drained)?;
@@ -47,7 +46,7 @@ impl Injection<'_> {
         &mut self,
         fault: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<()> {
-        let change = self.stage.begin_succession(1, &[self.stage.leader.into()])?;
+        let change = self.stage.begin_succession(1, &[self.stage.leader])?;
         sleep(A_CHANGE.mul_f64(self.chance.powi(2)));
         self.start = clock::now();
         fault(self)?;
@@ -56,11 +55,10 @@ impl Injection<'_> {
 
     /// The new set cannot start without this member, so it returns at once.
     pub(super) fn empty_member(&mut self, member: Party) -> Result<()> {
-        let Party::Cluster(role) = member else { unreachable!("it is a coordinator") };
-        let victims = [self.server.into(), member];
+        let victims = [self.server, member];
         self.stage.kill(&victims)?;
-        fs::remove_dir_all(self.stage.cluster.data_dir(role))?;
+        self.stage.empty_disk(member)?;
         self.stage.revive(&[member])?;
-        self.endure(&victims).and(self.stage.revive(&[self.server.into()]))
+        self.endure(&victims).and(self.stage.revive(&[self.server]))
     }
 }

@@ -18,7 +18,7 @@ impl Injection<'_> {
         work: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<()> {
         let mut damage = self.stage.damage.take().context("the run has no volume at rest")?;
-        let (victim, dir) = (self.server, self.stage.cluster.data_dir(self.server).to_owned());
+        let (victim, dir) = (self.server, self.stage.disk(self.server));
         let result = damage.inflict(&dir).and_then(|()| {
             thread::scope(|scope| {
                 let rounds = scope.spawn(|| {
@@ -31,8 +31,8 @@ impl Injection<'_> {
             })
         });
         self.stage.damage = Some(damage);
-        self.victims.retain(|&party| party != victim.into());
-        self.victims.insert(0, victim.into());
+        self.victims.retain(|&party| party != victim);
+        self.victims.insert(0, victim);
         result
     }
 }
