@@ -4,10 +4,19 @@
 //! nobody owns when they start. Owners start first, so no core is taken from under another test.
 
 use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+/// How many cores a test runs on.
+#[derive(Clone, Copy)]
+pub enum Claim {
+    Own(usize),
+    /// At most so many of those that nobody owns.
+    Shared(usize),
+}
 
 /// The cores of one test. Those that it owns are free again when this is dropped.
 pub struct Cores {
@@ -16,17 +25,18 @@ pub struct Cores {
 }
 
 impl Cores {
-    /// Keeps this thread and its children on `own` cores of their own, or on the shared ones.
-    pub fn pin(locks: &Path, own: Option<usize>) -> Result<Self> {
+    /// Keeps this thread and its children on them.
+    pub fn pin(locks: &Path, claim: Claim) -> Result<Self> {
         let allowed = sched_getaffinity(None)?;
         let allowed = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)));
-        let (cores, mut set) = (Self::choose(locks, &allowed, own)?, CpuSet::new());
+        let (cores, mut set) = (Self::choose(locks, &allowed, claim)?, CpuSet::new());
         cores.numbers.iter().for_each(|&core| set.set(core));
         sched_setaffinity(None, &set)?;
         Ok(cores)
     }
 
-    fn choose(locks: &Path, allowed: &[usize], own: Option<usize>) -> Result<Self> {
+    fn choose(locks: &Path, allowed: &[usize], claim: Claim) -> Result<Self> {
+        let own = if let Claim::Own(count) = claim { Some(count) } else { None };
         fs::create_dir_all(locks)?;
         // Looking at a core locks it for a moment, so only one test looks at a time.
         let turn = File::open(locks)?;
@@ -43,7 +53,14 @@ impl Cores {
             numbers.len() >= own.unwrap_or(1).min(allowed.len()),
             "too few cores are free: another run has them, or a threads-required is too low"
         );
-        files.truncate(own.unwrap_or(0));
+        if let Claim::Shared(most) = claim {
+            // Any of them, so that such tests spread out.
+            let dice = RandomState::new();
+            numbers.sort_by_key(|core| dice.hash_one(core));
+            numbers.truncate(most);
+            numbers.sort();
+            files.clear();
+        }
         Ok(Self { numbers, _locks: files })
     }
 }
@@ -55,19 +72,21 @@ mod tests {
     #[test]
     fn nobody_gets_a_core_until_its_owner_has_ended() {
         let locks = tempfile::tempdir().unwrap();
-        let choose = |own| Cores::choose(locks.path(), &[2, 3, 4, 5, 6], own);
-        let (first, second) = (choose(Some(2)).unwrap(), choose(Some(2)).unwrap());
+        let choose = |claim| Cores::choose(locks.path(), &[2, 3, 4, 5, 6], claim);
+        let (first, second) = (choose(Claim::Own(2)).unwrap(), choose(Claim::Own(2)).unwrap());
         assert_eq!([&first.numbers, &second.numbers], [&[2, 3], &[4, 5]]);
-        assert!(choose(Some(2)).is_err());
-        let sharer = choose(None).unwrap();
+        assert!(choose(Claim::Own(2)).is_err());
+        let sharer = choose(Claim::Shared(9)).unwrap();
         assert_eq!(sharer.numbers, [6]);
         drop(first);
-        assert_eq!(choose(None).unwrap().numbers, [2, 3, 6]);
+        assert_eq!(choose(Claim::Shared(9)).unwrap().numbers, [2, 3, 6]);
+        let some = choose(Claim::Shared(2)).unwrap().numbers;
+        assert!([[2, 3], [2, 6], [3, 6]].iter().any(|it| some == it), "{some:?}");
     }
 
     #[test]
     fn a_small_machine_gives_all_that_it_has() {
         let locks = tempfile::tempdir().unwrap();
-        assert_eq!(Cores::choose(locks.path(), &[0, 1], Some(4)).unwrap().numbers, [0, 1]);
+        assert_eq!(Cores::choose(locks.path(), &[0, 1], Claim::Own(4)).unwrap().numbers, [0, 1]);
     }
 }

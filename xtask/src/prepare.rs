@@ -1,7 +1,7 @@
-//! All that a full run compiles, installs and lints. The jobs run side by side, and end before any
-//! test that depends on time begins. Each build has its own directory, as Cargo locks that.
+//! All that a full run compiles, installs and lints. The jobs run side by side, and each build has
+//! its own directory, as Cargo locks that.
 
-use std::path::Path;
+use std::path::PathBuf;
 use std::thread;
 use std::time::Instant;
 
@@ -17,13 +17,11 @@ const POSTGRES_OPTIONS: &str = "--with-ssl=openssl --without-icu --without-readl
 
 type Job = (&'static str, fn(&Shell) -> Result<()>);
 
-pub fn all() -> Result<()> {
+/// What the tests wait for.
+pub fn builds() -> Result<()> {
     side_by_side(&[
         ("the tests' build", build_tests),
         ("the next release", next::build),
-        ("rustfmt and Clippy", lint_rust),
-        ("cargo-deny", check_dependencies),
-        ("the store's interleavings", check_interleavings),
         ("other programs", |sh| {
             install_packages(sh)?;
             side_by_side(&[
@@ -32,6 +30,15 @@ pub fn all() -> Result<()> {
                 ("links, Ruff, mypy and the promise check's controls", check_python),
             ])
         }),
+    ])
+}
+
+/// What no test needs.
+pub fn lints() -> Result<()> {
+    side_by_side(&[
+        ("rustfmt and Clippy", lint_rust),
+        ("cargo-deny", check_dependencies),
+        ("the store's interleavings", check_interleavings),
     ])
 }
 
@@ -84,12 +91,27 @@ fn install_packages(sh: &Shell) -> Result<()> {
     Ok(cmd!(sh, "apt-get install -qq --no-install-recommends --no-upgrade {packages...}").run()?)
 }
 
-/// Builds it as a user would, where `tests/postgres` looks for it.
-pub fn build_postgres(sh: &Shell) -> Result<()> {
+/// Leaves it all where `tests/postgres` looks for it.
+pub fn build_postgres(_: &Shell) -> Result<()> {
+    side_by_side(&[
+        ("PostgreSQL with onecopy", build_patched_postgres),
+        ("stock PostgreSQL", build_stock_postgres),
+        ("Patroni", unpack_patroni),
+    ])
+}
+
+/// Gives the directory of the scripts that fetch and build it.
+fn enter_postgres(sh: &Shell) -> Result<PathBuf> {
     let scripts = sh.current_dir().join("integrations/postgres");
+    sh.change_dir(sh.create_dir(TARGET.join("tmp/postgres"))?);
+    Ok(scripts)
+}
+
+/// Builds it as a user would.
+fn build_patched_postgres(sh: &Shell) -> Result<()> {
+    let scripts = enter_postgres(sh)?;
     let series = sh.read_dir(scripts.join("patches"))?;
     let patch = series.iter().map(|it| sh.read_file(it)).collect::<Result<String, _>>()?;
-    sh.change_dir(sh.create_dir(TARGET.join("tmp/postgres"))?);
     if sh.read_file("patch").ok().as_ref() != Some(&patch) {
         sh.remove_path("source")?;
         cmd!(sh, "{scripts}/fetch-source source").run()?;
@@ -99,12 +121,11 @@ pub fn build_postgres(sh: &Shell) -> Result<()> {
     sh.set_var("ONECOPY_PROFILE", "dev");
     sh.set_var("CARGO_TERM_QUIET", "true");
     let options = POSTGRES_OPTIONS.split(' ');
-    cmd!(sh, "{scripts}/build source install {options...} --enable-cassert CFLAGS=-O1").run()?;
-    build_stock_postgres(sh, &scripts)?;
-    unpack_patroni(sh)
+    Ok(cmd!(sh, "{scripts}/build source install {options...} --enable-cassert CFLAGS=-O1").run()?)
 }
 
 fn unpack_patroni(sh: &Shell) -> Result<()> {
+    enter_postgres(sh)?;
     if !sh.path_exists("patroni") {
         let packages = ["patroni[raft]==4.1.6", "psycopg[binary]==3.3.11"];
         cmd!(sh, "/usr/bin/python3 -m venv venv").run()?;
@@ -115,7 +136,8 @@ fn unpack_patroni(sh: &Shell) -> Result<()> {
 }
 
 /// Only the server, without the patches. Tests restore backups on it.
-fn build_stock_postgres(sh: &Shell, scripts: &Path) -> Result<()> {
+fn build_stock_postgres(sh: &Shell) -> Result<()> {
+    let scripts = enter_postgres(sh)?;
     let (program, prefix) =
         (sh.current_dir().join("stock-postgres"), sh.current_dir().join("install"));
     if sh.path_exists(&program) {

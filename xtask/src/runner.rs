@@ -7,7 +7,7 @@ use std::process::{Command, ExitCode, ExitStatus};
 use anyhow::Result;
 use rustix::fs::{StatVfsMountFlags, statvfs};
 
-use crate::cores::Cores;
+use crate::cores::{Claim, Cores};
 use crate::{TARGET, times};
 
 const TMPFS: &str = "/dev/shm";
@@ -29,11 +29,13 @@ pub fn run(program: &str, arguments: &[&str]) -> Result<ExitCode> {
 
 fn run_in_group(mut test: Command, group: &str) -> Result<ExitStatus> {
     let words = Vec::from_iter(group.split('-'));
-    let own = words.iter().find_map(|word| word.parse().ok());
-    let _cores = Cores::pin(&TARGET.join("tmp/cores"), own)?;
-    if words.contains(&"background") {
-        rustix::process::nice(LOWEST_PRIORITY)?;
-    }
+    let pin = |claim| Cores::pin(&TARGET.join("tmp/cores"), claim).map(Some);
+    let _cores = match words[..] {
+        ["background"] => rustix::process::nice(LOWEST_PRIORITY).map(|_| None)?,
+        ["cores", count, ..] => pin(Claim::Own(count.parse()?))?,
+        ["any", count, ..] => pin(Claim::Shared(count.parse()?))?,
+        _ => pin(Claim::Shared(usize::MAX))?,
+    };
     if !words.contains(&"disk") && tmpfs_is_usable() {
         test.envs([("TMPDIR", TMPFS), ("ONECOPY_TEST_DIR", TMPFS), ("ONECOPY_TRIAL", "1")]);
     }

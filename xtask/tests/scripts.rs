@@ -1,6 +1,7 @@
 //! The checks that are scripts, each as a test, so that they take their turn among the others.
 //! They need root and a build of the workspace, so only `cargo xtask test --full` runs them.
 
+use std::collections::HashSet;
 use std::path::Path;
 use std::process::{Command, ExitCode};
 
@@ -10,8 +11,8 @@ const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/..");
 const BINARY: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/../debug/onecopy");
 const POSTGRES: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/postgres/install");
 const CASES: [(&str, &str); 2] = [
-    ("known_issues", include_str!("../../tests/cases/open.txt")),
     ("fixed_bugs", include_str!("../../tests/cases/fixed.txt")),
+    ("known_issues", include_str!("../../tests/cases/open.txt")),
 ];
 const RUN_CASES: &str = "tests/cases/run";
 
@@ -24,16 +25,16 @@ fn main() -> ExitCode {
         ),
         script("the_manual_and_the_cases_name_the_same_issues", RUN_CASES, &["--check"]),
     ];
+    // One test runs every case of its script, in both lists.
+    let mut seen = HashSet::new();
     for (module, list) in CASES {
         let words = list.lines().filter(|it| !it.starts_with('#')).flat_map(|it| it.split(' '));
-        for case in words.filter(|it| it.ends_with(".py") || it.ends_with(".sh")) {
+        let scripts = words.filter(|it| it.ends_with(".py") || it.ends_with(".sh"));
+        for case in scripts.filter(|&it| seen.insert(it)) {
             let name = format!("{module}::{case}");
             tests.push(script(&name, RUN_CASES, &["--binary", BINARY, case]));
         }
     }
-    // One test runs every case of its script.
-    tests.sort_by(|a, b| a.name().cmp(b.name()));
-    tests.dedup_by(|a, b| a.name() == b.name());
     libtest_mimic::run(&Arguments::from_args(), tests).exit_code()
 }
 
