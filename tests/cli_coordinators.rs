@@ -38,7 +38,7 @@ fn add(cluster: &TestCluster, ids: &[u32], ports: &[Port], flags: &str) -> Vec<P
 
 #[test]
 fn every_coordinator_moves_under_load_and_a_server_still_fails_over() {
-    let mut cluster = TestCluster::start(3);
+    let mut cluster = TestCluster::like_init(3);
     let (path, old_file) = (cluster.file_path().to_owned(), cluster.dir().join("old.toml"));
     fs::write(&path, format!("# ours\n{}", fs::read_to_string(&path).unwrap())).unwrap();
     fs::copy(&path, &old_file).unwrap();
@@ -79,7 +79,7 @@ fn every_coordinator_moves_under_load_and_a_server_still_fails_over() {
 
 #[test]
 fn a_server_is_declared_lost_with_an_old_file_that_lists_one_running_coordinator() {
-    let (mut cluster, ports) = (TestCluster::start(2), Port::claim_any(1).unwrap());
+    let (mut cluster, ports) = (TestCluster::like_init(2), Port::claim_any(1).unwrap());
     let old_file = cluster.dir().join("old.toml");
     fs::copy(cluster.file_path(), &old_file).unwrap();
     let added = add(&cluster, &[3], &ports, "--replaces 0");
@@ -96,7 +96,7 @@ fn a_server_is_declared_lost_with_an_old_file_that_lists_one_running_coordinator
 
 #[test]
 fn a_newcomer_gets_a_fresh_id_though_the_credentials_and_a_draft_have_forgotten_the_drained() {
-    let (cluster, ports) = (TestCluster::start(2), Port::claim_any(2).unwrap());
+    let (cluster, ports) = (TestCluster::like_init(2), Port::claim_any(2).unwrap());
     let issued = cluster.file().credentials.join("issued.crt");
     let backup = fs::read(&issued).unwrap();
     let drained = add(&cluster, &[3, 4], &ports, "");
@@ -118,7 +118,7 @@ fn a_newcomer_gets_a_fresh_id_though_the_credentials_and_a_draft_have_forgotten_
 
 #[test]
 fn a_change_that_was_interrupted_before_it_removed_its_draft_can_be_run_again() {
-    let (cluster, ports) = (TestCluster::start(2), Port::claim_any(1).unwrap());
+    let (cluster, ports) = (TestCluster::like_init(2), Port::claim_any(1).unwrap());
     let _added = add(&cluster, &[3], &ports, "--replaces 0");
     let draft = cluster.file_path().with_added_extension("next");
     fs::copy(cluster.file_path(), &draft).unwrap();
@@ -141,7 +141,7 @@ fn credentials(file: &ClusterFile) -> BTreeMap<PathBuf, Vec<u8>> {
 
 #[test]
 fn a_change_that_cannot_be_made_leaves_no_trace() {
-    let cluster = TestCluster::start(2);
+    let cluster = TestCluster::like_init(2);
     let (file, before) = (cluster.file().clone(), credentials(cluster.file()));
     let (taken, server) = (&file.coordinators[0].address, &file.servers[0].address);
     for (line, cause) in [

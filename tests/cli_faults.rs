@@ -17,7 +17,7 @@ const BLOCKS: Range<u64> = 0..1024;
 
 /// Two servers, so that each stores every block, and a volume `db` written in round 0.
 fn filled_pair() -> TestCluster {
-    let mut cluster = TestCluster::start(2);
+    let mut cluster = TestCluster::like_init(2);
     cluster.onecopy("volume create db --size 8MiB").ok();
     fill(&cluster, BLOCKS, 0);
     cluster.settle();
@@ -86,7 +86,7 @@ fn a_killed_server_is_reported_then_catches_up_on_what_it_missed() {
 
     rejoin(&mut cluster, server(0));
     assert!((100..200).contains(&cluster.total("resync_copies")));
-    assert_eq!(cluster.onecopy("audit").json()["shards_compared"], 16);
+    assert_eq!(cluster.onecopy("audit").json()["shards_compared"], 256);
     cluster.kill(server(1));
     assert_holds(&cluster, 0..100, 1);
     assert_holds(&cluster, 100..BLOCKS.end, 0);
@@ -271,7 +271,7 @@ fn an_emptied_last_disk_refuses_to_serve_until_the_loss_is_accepted() {
 #[test]
 fn a_lone_disk_that_lost_only_its_very_last_write_refuses_to_serve() {
     for servers in [2, 3] {
-        let mut cluster = TestCluster::start(servers);
+        let mut cluster = TestCluster::like_init(servers);
         cluster.onecopy("volume create db --size 8MiB").ok();
         let is_on_the_pair = |block: &u64| {
             let place = cluster.onecopy(&format!("where db {block}")).json();

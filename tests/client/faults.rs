@@ -12,7 +12,7 @@ use onecopy_protocol::timing::LEASE;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use crate::common::process::this_test_as;
-use crate::common::{scratch, server};
+use crate::common::{TestCluster, scratch, server};
 use crate::sharing::Counting;
 use crate::{BLOCKS, NAME, Setup, cache, counter, value_of};
 
@@ -37,7 +37,7 @@ fn a_frozen_or_dead_node_delays_a_write_by_one_lease_at_most() {
     if let Ok(file) = env::var(HOLDER) {
         return hold(&file);
     }
-    let (setup, logs) = (Setup::new(), scratch());
+    let (setup, logs) = (Setup::on(TestCluster::like_init(3)), scratch());
     let writer = setup.node(0);
     let mut command = this_test_as(HOLDER, setup.cluster.file_path());
     command.env(copy_log::ENV_VAR, logs.path());
@@ -67,7 +67,7 @@ fn a_frozen_or_dead_node_delays_a_write_by_one_lease_at_most() {
 
 #[test]
 fn callers_see_a_killed_or_frozen_server_only_as_a_wait() {
-    Counting::run(&mut Setup::new(), |Setup { cluster, .. }, counting| {
+    Counting::run(&mut Setup::on(TestCluster::like_init(3)), |Setup { cluster, .. }, counting| {
         counting.await_additions(200);
         cluster.kill(server(0));
         counting.await_additions(200);
@@ -83,7 +83,7 @@ fn callers_see_a_killed_or_frozen_server_only_as_a_wait() {
 
 #[test]
 fn a_nodes_calls_wait_without_coordinators_and_end_once_they_are_back() {
-    let mut setup = Setup::new();
+    let mut setup = Setup::on(TestCluster::like_init(3));
     let client = setup.cluster.client(1 << 20);
     let volume = client.volume(NAME).unwrap();
     (0..3).for_each(|id| setup.cluster.kill(Role::Coordinator(id)));
@@ -102,7 +102,7 @@ fn a_nodes_calls_wait_without_coordinators_and_end_once_they_are_back() {
 
 #[test]
 fn without_servers_a_call_ends_at_its_timeout_or_when_the_client_closes() {
-    let setup = Setup::new();
+    let setup = Setup::on(TestCluster::like_init(3));
     let hurried = setup.node_with(Options { timeout: LEASE, ..Options::default() });
     let patient = setup.node_with(Options { timeout: Duration::MAX, ..Options::default() });
     setup.cluster.freeze_together((0..3).map(server)).unwrap();

@@ -15,7 +15,7 @@ use std::{env, fs, thread};
 use onecopy_client::{Client, Options, Placement, Volume};
 use onecopy_cluster::{ClusterFile, HostNotes};
 use onecopy_inspect::{Tier, audit, locate};
-use onecopy_launch::{LocalCluster, Process, Role, Spec, Threads};
+use onecopy_launch::{LaunchError, LocalCluster, Process, Role, Spec, Threads};
 use onecopy_wire::{BLOCK_SIZE, BlockAddr, ServerId};
 use tempfile::TempDir;
 
@@ -34,7 +34,25 @@ pub struct TestCluster {
 impl TestCluster {
     /// Starts `servers` servers with 16 MiB of RAM each, and waits until all is settled.
     pub fn start(servers: u32) -> Self {
-        Self::with(&Spec { servers: Some(servers), ram: Some(16 << 20), ..Spec::default() })
+        Self::with(&small(servers))
+    }
+
+    /// The same with as many shards as `init` gives, and not `up`'s few. Tests of faults take this.
+    pub fn like_init(servers: u32) -> Self {
+        Self::like_init_with(&small(servers))
+    }
+
+    pub fn like_init_with(spec: &Spec) -> Self {
+        Self::launch(scratch(), spec, |dir, spec| {
+            let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir, spec)?;
+            let shards = Some(cluster.file().shards_for_growth());
+            cluster.set_file(ClusterFile { shards, ..cluster.file().clone() })?;
+            // With the credentials' full path again, so that a copy works from anywhere.
+            fs::write(cluster.file_path(), cluster.file().to_toml()).unwrap();
+            cluster.start_all()?;
+            cluster.wait_until_settled(PATIENCE)?;
+            Ok(cluster)
+        })
     }
 
     /// Unless `spec` says otherwise, the servers have several lanes, and unequal numbers of them.
@@ -49,8 +67,16 @@ impl TestCluster {
 
     /// The same with another build.
     pub fn of(binary: &Path, dir: TempDir, spec: &Spec) -> Self {
+        Self::launch(dir, spec, |dir, spec| LocalCluster::start(binary, dir, spec))
+    }
+
+    fn launch(
+        dir: TempDir,
+        spec: &Spec,
+        start: impl FnOnce(&Path, &Spec) -> Result<LocalCluster, LaunchError>,
+    ) -> Self {
         let spec = Spec { threads: spec.threads.or(Some(Threads::Unequal)), ..*spec };
-        let cluster = LocalCluster::start(binary, dir.path(), &spec);
+        let cluster = start(dir.path(), &spec);
         let cluster = cluster.unwrap_or_else(|error| panic!("{error}\n{}", logs(dir.path())));
         await_host_notes(cluster.file());
         Self { cluster, allowed_errors: Vec::new(), dir }
@@ -177,6 +203,10 @@ impl Drop for StopOnDrop<'_> {
     fn drop(&mut self) {
         self.0.store(true, Ordering::SeqCst);
     }
+}
+
+fn small(servers: u32) -> Spec {
+    Spec { servers: Some(servers), ram: Some(16 << 20), ..Spec::default() }
 }
 
 /// The defaults, with several lanes on any machine.

@@ -26,7 +26,7 @@ fn with_last_routed_if(
     servers: u32,
     admits: impl Fn() -> bool + Clone + Send + 'static,
 ) -> (TestCluster, Route) {
-    let (mut cluster, last) = (TestCluster::start(servers), server(servers - 1));
+    let (mut cluster, last) = (TestCluster::like_init(servers), server(servers - 1));
     let (route, mut file) = (Route::new(), cluster.file().clone());
     file.coordinators
         .iter_mut()
@@ -127,7 +127,7 @@ fn a_pair_goes_on_after_a_short_return_of_the_coordinators_that_one_server_misse
 
 #[test]
 fn a_rolling_restart_stops_at_a_server_that_returns_out_of_reach_and_goes_on_once_none_misses_it() {
-    let mut cluster = filled(TestCluster::start(2));
+    let mut cluster = filled(TestCluster::like_init(2));
     let (route, mut file) = (Route::new(), cluster.file().clone());
     file.servers[0].address = route.to(file.servers[0].address.clone());
     let options = Options { cache: 0, ..Options::default() };
@@ -147,7 +147,7 @@ fn a_rolling_restart_stops_at_a_server_that_returns_out_of_reach_and_goes_on_onc
 
 #[test]
 fn a_server_starts_though_it_is_cut_from_the_leading_coordinator() {
-    let mut cluster = filled(TestCluster::start(2));
+    let mut cluster = filled(TestCluster::like_init(2));
     cluster.kill(server(1));
     crate::write(&cluster, "v", 2);
     let (mut file, path) = (cluster.file().clone(), cluster.dir().join("cut.toml"));

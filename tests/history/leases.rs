@@ -30,7 +30,7 @@ fn reader(file: &ClusterFile, round: u32) -> (Client, Volume) {
 
 #[test]
 fn a_lone_primary_that_is_cut_off_with_its_node_answers_nothing_once_it_is_declared_lost() {
-    let mut cluster = filled(TestCluster::start(2));
+    let mut cluster = filled(TestCluster::like_init(2));
     let (route, mut rack) = (Route::new(), cluster.file().clone());
     rack.coordinators.iter_mut().for_each(|it| it.address = route.to(it.address.clone()));
     rack.servers[1].address = route.to(rack.servers[1].address.clone());
@@ -59,7 +59,7 @@ fn a_lone_primary_that_is_cut_off_with_its_node_answers_nothing_once_it_is_decla
 
 #[test]
 fn a_lone_primary_stops_without_a_majority_of_coordinators_and_goes_on_with_one() {
-    let mut cluster = filled(TestCluster::start(2));
+    let mut cluster = filled(TestCluster::like_init(2));
     cluster.kill(server(1));
     write(&cluster, "v", 2);
     let (_node, volume) = reader(cluster.file(), 2);
@@ -73,7 +73,7 @@ fn a_lone_primary_stops_without_a_majority_of_coordinators_and_goes_on_with_one(
 #[test]
 fn a_pair_that_is_cut_off_with_its_node_answers_nothing_once_both_are_declared_lost() {
     for servers in [2, 3] {
-        let (mut cluster, pair) = (filled(TestCluster::start(servers)), [0, 1].map(ServerId));
+        let (mut cluster, pair) = (filled(TestCluster::like_init(servers)), [0, 1].map(ServerId));
         let (route, mut rack) = (Route::new(), cluster.file().clone());
         rack.coordinators.iter_mut().for_each(|it| it.address = route.to(it.address.clone()));
         rack.servers[2..].iter_mut().for_each(|it| it.address = route.to(it.address.clone()));
@@ -107,7 +107,7 @@ const BELIEVED: Duration = Duration::from_secs(13);
 
 #[test]
 fn a_node_that_is_cut_from_the_coordinators_goes_on_with_one_true_server() {
-    let mut cluster = filled(TestCluster::start(2));
+    let mut cluster = filled(TestCluster::like_init(2));
     let (route, mut rack) = (Route::new(), cluster.file().clone());
     rack.coordinators.iter_mut().for_each(|it| it.address = route.to(it.address.clone()));
     let node = Client::connect(&rack, Options::default()).unwrap();
@@ -161,7 +161,7 @@ fn a_node_refuses_such_a_server_within_four_leases() {
 
 #[cfg(debug_assertions)]
 fn assert_revoked_server_is_refused_after(wait: impl FnOnce(&Volume)) {
-    let mut cluster = filled(TestCluster::start(2));
+    let mut cluster = filled(TestCluster::like_init(2));
     let (route, mut rack) = (Route::new(), cluster.file().clone());
     rack.coordinators.iter_mut().for_each(|it| it.address = route.to(it.address.clone()));
     cluster.kill(server(1));
@@ -284,19 +284,19 @@ fn fail_one_coordinator_at_a_time(mut cluster: TestCluster) {
 
 #[test]
 fn no_lease_lapses_when_any_one_of_three_coordinators_fails() {
-    fail_one_coordinator_at_a_time(filled(TestCluster::start(2)));
+    fail_one_coordinator_at_a_time(filled(TestCluster::like_init(2)));
 }
 
 #[test]
 fn nor_when_any_one_of_five_does() {
-    let mut cluster = filled(TestCluster::start(2));
+    let mut cluster = filled(TestCluster::like_init(2));
     change_set(&mut cluster, 1, &[3, 4], &[]);
     fail_one_coordinator_at_a_time(cluster);
 }
 
 #[test]
 fn a_change_of_the_coordinators_holds_no_call_for_over_two_seconds() {
-    let mut cluster = filled(TestCluster::start(2));
+    let mut cluster = filled(TestCluster::like_init(2));
     let changes = [("add", &[3, 4][..], 0), ("drain", &[], 2), ("replace", &[5], 1)];
     for (generation, (name, added, drained)) in (1..).zip(changes) {
         let drained = &leader_and_follower(&mut cluster)[..drained];
@@ -309,7 +309,7 @@ fn a_change_of_the_coordinators_holds_no_call_for_over_two_seconds() {
 /// One is dead, and another has crashed. That one's disk may be old, so it does not vote.
 #[test]
 fn without_a_majority_calls_wait_and_status_names_the_command_that_ends_it() {
-    let mut cluster = filled(TestCluster::start(2));
+    let mut cluster = filled(TestCluster::like_init(2));
     let ((_node, hasty), writer) = (reader(cluster.file(), 1), cluster.client(0));
     let volume = writer.volume("v").unwrap();
     fill(&volume, SPARE_BLOCKS, 1, Placement::Evict);

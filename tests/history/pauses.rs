@@ -40,7 +40,7 @@ fn nor_if_it_was_only_cut_off() {
 }
 
 fn miss_a_failover_that_the_coordinators_forget(is_paused: bool) {
-    let (mut cluster, route) = (TestCluster::start(2), Route::new());
+    let (mut cluster, route) = (TestCluster::like_init(2), Route::new());
     let is_cut = Arc::new(AtomicBool::new(false));
     let detour = |address: &Address| {
         let is_cut = Arc::clone(&is_cut);
@@ -83,7 +83,8 @@ fn miss_a_failover_that_the_coordinators_forget(is_paused: bool) {
 #[test]
 fn nor_if_its_partner_was_back_with_other_lanes() {
     let (servers, ram, threads) = (Some(2), Some(16 << 20), Some(Threads::Each(1)));
-    let mut cluster = TestCluster::with(&Spec { servers, ram, threads, ..Spec::default() });
+    let mut cluster =
+        TestCluster::like_init_with(&Spec { servers, ram, threads, ..Spec::default() });
     let (route, dials_left) = (Route::new(), Arc::new(AtomicIsize::new(isize::MAX)));
     let ([mut routed, mut recut], left) =
         ([0; 2].map(|_| cluster.file().clone()), dials_left.clone());
@@ -133,7 +134,7 @@ fn nor_if_its_partner_was_back_with_other_lanes() {
 }
 
 fn waiting_after_a_plain_restart() -> TestCluster {
-    let mut cluster = filled(TestCluster::start(2));
+    let mut cluster = filled(TestCluster::like_init(2));
     COORDINATORS.into_iter().for_each(|role| cluster.kill(role));
     cluster.freeze(server(1)).unwrap();
     cluster.kill(server(0));
@@ -160,7 +161,7 @@ fn or_is_declared_lost() {
 
 /// What server 1 and the coordinators hold is the same as if server 0 had joined, led and been forgotten.
 fn stopped_after_proposing_server_0() -> TestCluster {
-    let mut cluster = filled(TestCluster::start(2));
+    let mut cluster = filled(TestCluster::like_init(2));
     let mut file = cluster.file().clone();
     file.resync_rate = 256 << 10;
     kill_all(&mut cluster);
@@ -220,7 +221,7 @@ fn it_waits_for_that_partner_though_the_coordinators_no_longer_do() {
 #[test]
 #[ignore = "needs strace"]
 fn a_primary_syncs_its_bookmark_before_it_writes_without_its_mirror() {
-    let mut cluster = filled(TestCluster::start(2));
+    let mut cluster = filled(TestCluster::like_init(2));
     cluster.kill(server(0));
     let data = cluster.data_dir(server(0)).canonicalize().unwrap();
     let trace = cluster.dir().join("syncs");
