@@ -47,5 +47,7 @@ The rest is the interfaces, and signatures that no longer fit a line. A search f
 ## Names and duplicates
 
 - The node's `races.rs` is `fairness.rs`. A server that is about to be given up is **muted**, and a fence is only what a new primary waits for.
+- "Ticket" is only a hot block's, and the disk has `RecordId`. "Mark" is only a point in the map's history, and a shard has state records. What a node tells a new primary is a `Report`.
+- `Receipts` still holds gaps and nominees. Any one name for all three reads wrongly where retries use it, so it wants a split.
 - Seven doubling back-offs share `BackOff`. SQLite's lock keeps its own, as its crate would gain a dependency for one line. The judge's does not double by the same rule.
 - `Pool` and `Register` only look alike: each forwards three methods of one trait to fields of its own. The two engine queues share two public signatures. A common layer would be longer than either, so they stay.
