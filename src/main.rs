@@ -204,6 +204,9 @@ fn run(command: Command, global: &Global) -> Result<()> {
     }
 }
 
+#[global_allocator]
+static HEAP: onecopy_os::heap::Heap = onecopy_os::heap::Heap::new();
+
 fn main() -> ExitCode {
     let Cli { global, command } = Cli::parse();
     forbid_core_dumps();

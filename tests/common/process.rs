@@ -37,6 +37,16 @@ pub fn resident_memory_kib(pid: u32) -> u64 {
     status_kib(pid, "VmRSS:")
 }
 
+/// Without the program's own file, which the kernel can drop.
+pub fn own_memory_kib(pid: u32) -> u64 {
+    status_kib(pid, "RssAnon:")
+}
+
+/// The same at its peak.
+pub fn own_peak_memory_kib(pid: u32) -> u64 {
+    peak_memory_kib(pid) - status_kib(pid, "RssFile:")
+}
+
 fn status_kib(pid: u32, field: &str) -> u64 {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let line = status.lines().find(|line| line.starts_with(field)).unwrap();

@@ -10,6 +10,7 @@ mod crowds;
 mod durable;
 mod engines;
 mod impostor;
+mod memory;
 mod nonsense;
 mod pests;
 mod privacy;

@@ -75,9 +75,9 @@ pub enum NetError {
     /// A caller began a frame, and did not finish it.
     #[error("a frame was left unfinished for {:?}", crate::FRAME_PATIENCE)]
     UnfinishedFrame,
-    /// The callers with one credential have more than this many bytes unread or unfinished.
+    /// A loop's callers have more than this many bytes unread or unfinished, and its credential's the most.
     #[error(
-        "the callers with its credential have over {} MiB unread or unfinished; \
+        "callers have over {} MiB unread or unfinished, and those with its credential the most; \
          find what is stalled, or revoke that credential",
         .0 >> 20
     )]

@@ -23,9 +23,15 @@ const USUAL_FILES: u64 = 16_384;
 /// A silent connection is probed this often, so that a vanished caller's place is freed.
 const KEEPALIVE: Duration = Duration::from_secs(10);
 /// Without a limit, the kernel keeps up to 4 MiB for each caller that does not read.
-const UNSENT_BYTES: u32 = 256 << 10;
+const UNSENT_BYTES: usize = 256 << 10;
 /// A node's receive window, which carries 2 GB/s at a round trip of 1 ms.
-const WINDOW_BYTES: c_int = 2 << 20;
+pub(crate) const WINDOW_BYTES: usize = 2 << 20;
+/// What the sockets of one loop's callers share for the bytes that they receive.
+const SHARED_BYTES: usize = 8 << 20;
+/// The least part of that, which a few blocks and their packets fit in.
+const LEAST_BYTES: usize = 32 << 10;
+/// Every host lets a process fix a buffer of this size.
+const FIXABLE_BYTES: usize = 256 << 10;
 /// From Linux 6.15. Without them, a lost packet that no other follows costs 200 ms.
 const TCP_RTO_MIN_US: (c_int, c_int) = (libc::IPPROTO_TCP, 45);
 const TCP_DELACK_MAX_US: (c_int, c_int) = (libc::IPPROTO_TCP, 46);
@@ -76,8 +82,9 @@ pub fn tune(socket: &impl AsFd, address: SocketAddr) -> io::Result<()> {
         set_option(socket, TCP_DELACK_MAX_US, micros) && set_option(socket, TCP_RTO_MIN_US, micros)
     });
     if address.ip().is_loopback() {
-        // Nothing can be congested, so take the cheapest control. Every process may choose this one.
-        sockopt::set_tcp_congestion(socket, "reno")?;
+        // Nothing can be congested, so take the cheapest control. A host may forbid it, and the
+        // usual one then does as well, for a little more time.
+        let _ = sockopt::set_tcp_congestion(socket, "reno");
     }
     Ok(())
 }
@@ -85,15 +92,50 @@ pub fn tune(socket: &impl AsFd, address: SocketAddr) -> io::Result<()> {
 /// Makes room for twice [`WINDOW_BYTES`]. A low-water mark does that past the limit on
 /// `SO_RCVBUF`, and the room outlasts it. No memory is taken until bytes wait.
 pub(crate) fn widen_receive_buffer(socket: &impl AsFd) {
-    for bytes in [2 * WINDOW_BYTES, 1] {
+    for bytes in [2 * WINDOW_BYTES as c_int, 1] {
         set_option(socket, (libc::SOL_SOCKET, libc::SO_RCVLOWAT), bytes);
     }
 }
 
 /// Keeps the window below the free room. The kernel then acknowledges a block as it arrives, and
 /// not inside the `recv` of a caller that waits for it. Now and then it forgets this.
-pub(crate) fn hold_window(socket: &impl AsFd) {
-    set_option(socket, (libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP), WINDOW_BYTES);
+pub(crate) fn hold_window(socket: &impl AsFd, bytes: usize) {
+    set_option(socket, (libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP), bytes as c_int);
+}
+
+/// How much the kernel may hold for one socket, as a cgroup counts that against the process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Room(usize);
+
+impl Room {
+    /// For each end of a relayed connection.
+    pub const OF_TUNNEL: Self = Self(2 * LEAST_BYTES);
+
+    /// An equal part, in steps that are seldom crossed.
+    pub(crate) fn for_one_of(callers: usize) -> Self {
+        Self((SHARED_BYTES / callers.next_power_of_two()).max(LEAST_BYTES))
+    }
+
+    pub(crate) fn bytes(self) -> usize {
+        self.0
+    }
+
+    /// Whether its buffer is to be fixed. A larger one is held by its window, as hosts may not
+    /// let a process ask for it.
+    pub(crate) fn is_tight(self) -> bool {
+        self.0 <= FIXABLE_BYTES
+    }
+
+    /// Bounds what a socket has received, and to a quarter as much what waits to be sent.
+    pub fn apply(self, socket: &impl AsFd, fixes_buffer: bool) {
+        let unsent = UNSENT_BYTES.min(self.0 / 4);
+        set_option(socket, (libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT), unsent as c_int);
+        hold_window(socket, self.0);
+        if fixes_buffer {
+            // The kernel doubles it.
+            set_option(socket, (libc::SOL_SOCKET, libc::SO_RCVBUF), self.0 as c_int / 2);
+        }
+    }
 }
 
 /// Sets an option that `rustix` lacks, and tells whether the kernel took it.
@@ -105,7 +147,7 @@ fn set_option(socket: &impl AsFd, (level, name): (c_int, c_int), value: c_int) -
 
 /// Bounds the bytes that wait in the kernel. Those on their way do not count.
 pub fn limit_unsent(socket: &impl AsFd) -> io::Result<()> {
-    socket2::SockRef::from(socket).set_tcp_notsent_lowat(UNSENT_BYTES)
+    socket2::SockRef::from(socket).set_tcp_notsent_lowat(UNSENT_BYTES as u32)
 }
 
 fn keep_alive(socket: &impl AsFd, first: Duration, gap: Duration) -> io::Result<()> {
@@ -171,6 +213,27 @@ fn open(address: SocketAddr) -> io::Result<OwnedFd> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The list of allowed controls is the whole host's, so a route's lock stands in for it.
+    #[test]
+    #[ignore = "needs root and ip"]
+    fn a_socket_that_may_not_choose_its_congestion_control_is_tuned_all_the_same() {
+        let in_own_network = || {
+            // SAFETY: it takes no pointer, and moves only this thread.
+            assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWNET) }, 0);
+            let lock = "route change table local local 127.0.0.1 dev lo congctl lock reno";
+            for line in ["link set lo up", lock] {
+                let status = std::process::Command::new("ip").args(line.split(' ')).status();
+                assert!(status.unwrap().success());
+            }
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let address = listener.local_addr().unwrap();
+            let socket = TcpStream::connect(address).unwrap();
+            assert_eq!(sockopt::set_tcp_congestion(&socket, "reno"), Err(Errno::PERM));
+            tune(&socket, address).unwrap();
+        };
+        std::thread::spawn(in_own_network).join().unwrap();
+    }
 
     #[test]
     fn accepted_and_dialled_sockets_resend_within_milliseconds_where_the_kernel_can() {

@@ -58,13 +58,15 @@ impl Places {
         spare_files(open_files, lanes) / lanes >= LEAST_NODES
     }
 
-    /// For a process that may have `open_files` open.
-    pub fn new(open_files: u64, lanes: usize) -> Self {
+    /// For a process that may have `open_files` open, and has memory for `most_nodes` in each lane.
+    pub fn new(open_files: u64, lanes: usize, most_nodes: usize) -> Self {
         let spare = spare_files(open_files, lanes);
-        let tunnels = (spare.saturating_sub(LEAST_NODES * lanes) / 16).min(MAX_TUNNELS);
-        let nodes = ((spare - 2 * tunnels) / lanes).clamp(1, MAX_NODES);
+        let connections = spare.saturating_sub(LEAST_NODES * lanes);
+        let tunnels = (connections.min(most_nodes.saturating_mul(lanes)) / 16).min(MAX_TUNNELS);
+        let nodes = ((spare - 2 * tunnels) / lanes).clamp(1, MAX_NODES).min(most_nodes);
         if nodes < MAX_NODES {
-            tracing::info!("the limit on open files leaves room for {nodes} database nodes");
+            let limit = if nodes == most_nodes { "memory" } else { "open files" };
+            tracing::info!("the limit on {limit} leaves room for {nodes} database nodes");
         }
         Self { nodes, held_hellos: MAX_STRANGERS.div_ceil(lanes), tunnels }
     }

@@ -25,10 +25,11 @@ pub enum ServerError {
     )]
     Listen { address: SocketAddr, cause: io::Error },
     #[error(
-        "cannot set aside {} of cache RAM: {cause}; lower `ram` in the cluster file",
+        "cannot set aside memory for {} of cache RAM and {lanes} lanes: {cause}; \
+         give it more, or lower `ram` or `threads` in the cluster file",
         format_size(*bytes)
     )]
-    Ram { bytes: u64, cause: io::Error },
+    Ram { bytes: u64, lanes: usize, cause: io::Error },
     #[error(
         "the coordinators' map lacks changes that this server has seen, and its data is left as it \
          is; stop every coordinator, put back their latest data directories, and start them again; \

@@ -18,6 +18,7 @@ mod labels;
 mod lane;
 mod mail;
 mod map_ancestry;
+mod memory;
 mod migrate;
 mod network;
 mod orderly_stop;

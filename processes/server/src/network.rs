@@ -82,6 +82,10 @@ impl ServerNet for Network {
         self.links.credential_of(LinkId(conn.0))
     }
 
+    fn is_behind(&mut self, conn: ConnId) -> bool {
+        self.links.is_behind(LinkId(conn.0))
+    }
+
     fn add_partner(&mut self, server: ServerLane, route: Route) {
         self.partners.add(server, route);
     }

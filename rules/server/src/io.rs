@@ -39,6 +39,8 @@ pub trait ServerNet: CopyObserver {
     fn end_when_dead(&mut self, conn: ConnId);
     /// A number that nodes' connections share if their credentials have one name.
     fn credential_of(&self, conn: ConnId) -> Option<usize>;
+    /// Whether a node has left so much unread that no more blocks should wait for it.
+    fn is_behind(&mut self, conn: ConnId) -> bool;
     /// Keeps a link with this lane of a server from now on. The lower id dials, with `route`.
     fn add_partner(&mut self, peer: ServerLane, route: Route);
     /// Closes a partner's link for good. No event of it may follow.

@@ -17,19 +17,33 @@ use crate::NetError;
 
 /// The most bytes that one turn takes from a socket.
 pub(super) const RECEIVE_BYTES: usize = 256 << 10;
-/// The most memory kept in spare buffers.
-const SPARE_BYTES: usize = 8 << 20;
+/// More than a throttled link has in a buffer.
+const LONG_BYTES: usize = 32 << 10;
 /// A buffer that has grown past this is freed after use.
 const LARGEST_SPARE: usize = 1 << 20;
 
 /// Buffers that no link uses now, the most recently used last.
-#[derive(Default)]
 pub(super) struct Spares {
     buffers: Vec<Vec<u8>>,
     bytes: usize,
+    most_bytes: usize,
 }
 
 impl Spares {
+    pub fn up_to(most_bytes: usize) -> Self {
+        Self { buffers: Vec::new(), bytes: 0, most_bytes }
+    }
+
+    /// Takes back a buffer that has room to spare, and leaves its bytes in one of their own size.
+    /// A long one may be half empty, or it would be copied whenever it grows.
+    pub fn fit(&mut self, buffer: &mut Vec<u8>) {
+        let slack = if buffer.len() > LONG_BYTES { buffer.len() } else { 0 };
+        if buffer.capacity() > buffer.len() + slack {
+            let fitted = buffer.clone();
+            self.take_back(&mut mem::replace(buffer, fitted));
+        }
+    }
+
     fn lend(&mut self, to: &mut Vec<u8>) {
         if to.capacity() == 0 {
             *to = self.buffers.pop().unwrap_or_default();
@@ -40,7 +54,7 @@ impl Spares {
     fn take_back(&mut self, from: &mut Vec<u8>) {
         let mut buffer = mem::take(from);
         let size = buffer.capacity();
-        if (1..=LARGEST_SPARE).contains(&size) && self.bytes + size <= SPARE_BYTES {
+        if (1..=LARGEST_SPARE).contains(&size) && self.bytes + size <= self.most_bytes {
             buffer.clear();
             self.bytes += size;
             self.buffers.push(buffer);
@@ -69,6 +83,12 @@ impl Outbox {
 
     pub fn capacity(&self) -> usize {
         self.bytes.capacity() + self.unsealed.capacity()
+    }
+
+    /// See [`Spares::fit`].
+    pub fn fit(&mut self, spares: &mut Spares) {
+        spares.fit(&mut self.bytes);
+        spares.fit(&mut self.unsealed);
     }
 
     pub fn shrink(&mut self) {

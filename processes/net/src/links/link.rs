@@ -21,11 +21,11 @@ use crate::{NetError, Waker, handshake};
 const TURN_FRAMES: usize = 128;
 /// A caller with this much unsent is not read from until it has taken some.
 const PAUSE_BYTES: usize = 256 << 10;
-/// While its credential is throttled, the same, and also the most that one turn reads.
-const THROTTLED_BYTES: usize = 16 << 10;
-/// A frame is long once more than this has arrived, which is twice a write.
-const SHORT_FRAME_BYTES: usize = 16 << 10;
-/// A caller with this much unsent has stalled. Only answers to earlier requests get it there.
+/// The same while its credential is throttled, which is one block.
+pub(super) const THROTTLED_PAUSE_BYTES: usize = 8 << 10;
+/// The most that one turn then reads.
+const THROTTLED_READ_BYTES: usize = 16 << 10;
+/// A tool with this much unsent has stalled. No answer is longer.
 const CALLER_STALL_BYTES: usize = 32 << 20;
 /// The same for links that are always read from.
 const STALL_BYTES: usize = 256 << 20;
@@ -67,8 +67,8 @@ pub(super) struct Link<T> {
     /// A caller's buffers count towards its credential's, until the link ends.
     pub account: Option<Account>,
     pub charged: usize,
-    /// What it is charged for a long frame that is unfinished.
-    pub gathered: usize,
+    /// It is an administrator's tool, of which there are few, and whose answers may be long.
+    pub has_long_answers: bool,
     /// Its account was over its first limit when its last turn began.
     pub is_throttled: bool,
     /// How long its present frame has been unfinished.
@@ -118,7 +118,7 @@ impl<T> Link<T> {
             is_caller: false,
             account: None,
             charged: 0,
-            gathered: 0,
+            has_long_answers: false,
             is_throttled: false,
             frame_wait: Duration::ZERO,
             reader_wait: Duration::ZERO,
@@ -150,8 +150,7 @@ impl<T> Link<T> {
 
     pub fn close_account(&mut self, accounts: &mut Accounts) {
         if let Some(account) = self.account.take() {
-            accounts.charge(account, &mut self.charged, 0);
-            accounts.charge_frame(account, &mut self.gathered, 0);
+            accounts.close(account, &mut self.charged);
         }
     }
 
@@ -184,18 +183,12 @@ impl<T> Link<T> {
     }
 
     pub fn read_limit(&self) -> usize {
-        if self.is_throttled { THROTTLED_BYTES } else { RECEIVE_BYTES }
+        if self.is_throttled { THROTTLED_READ_BYTES } else { RECEIVE_BYTES }
     }
 
-    pub fn buffer_bytes(&self) -> usize {
-        self.outbox.capacity() + self.left.capacity()
-    }
-
-    /// How much has arrived of an unfinished frame, if that is long.
-    pub fn long_frame_bytes(&self) -> usize {
-        let is_long = self.left.len() > SHORT_FRAME_BYTES
-            && matches!(frame::body(&self.left, MAX_FRAME), Ok(None));
-        if is_long { self.left.len() } else { 0 }
+    /// What its buffers take of the loop's budget.
+    pub fn counted_bytes(&self) -> usize {
+        self.left.capacity() + if self.has_long_answers { 0 } else { self.outbox.capacity() }
     }
 
     pub fn shrink_buffers(&mut self) {
@@ -204,7 +197,7 @@ impl<T> Link<T> {
     }
 
     pub fn is_paused(&self) -> bool {
-        let most = if self.is_throttled { THROTTLED_BYTES } else { PAUSE_BYTES };
+        let most = if self.is_throttled { THROTTLED_PAUSE_BYTES } else { PAUSE_BYTES };
         self.is_deferred || self.is_caller && self.outbox.len() >= most
     }
 

@@ -4,6 +4,7 @@ use onecopy_wire::Time;
 
 use super::link::Link;
 use super::{LinkId, Links};
+use crate::socket::Room;
 
 /// An open link that belongs to no loop, with its keys and its unread and unsent bytes. Dropping it
 /// closes the connection.
@@ -27,8 +28,11 @@ impl<T: Copy> Links<T> {
         let id = LinkId::new(link.id.serial(), entry.key());
         (link.id, link.tag, link.queued, link.send_by) = (id, tag, false, Time::NEVER);
         let caller = link.peer.as_ref().filter(|_| link.is_caller);
-        link.account = caller.map(|pass| self.accounts.of(&pass.holder));
-        let socket = link.socket.take().expect("an open link has a socket");
+        link.account = caller.map(|pass| self.accounts.open(&pass.holder));
+        let mut socket = link.socket.take().expect("an open link has a socket");
+        if link.is_caller {
+            socket.allot(Room::for_one_of(self.accounts.callers()));
+        }
         match entry.insert(*link).attach(socket, &self.waker) {
             Ok(()) => self.transmit(id),
             Err(errno) => self.fail(id, errno.into()),

@@ -13,6 +13,7 @@ use super::budget::Accounts;
 use super::link::{Link, Phase};
 use super::tcp::Tcp;
 use super::{HANDSHAKE_TIMEOUT, LinkEvent, LinkId, Links};
+use crate::socket::Room;
 use crate::{NetError, handshake};
 
 /// How often open links are checked.
@@ -135,10 +136,11 @@ impl<T: Copy> Links<T> {
                     return Ok(None);
                 }
                 link.is_caller = !matches!(caller, Caller::Server(_));
-                link.account = link.is_caller.then(|| accounts.of(&peer.holder));
+                link.account = link.is_caller.then(|| accounts.open(&peer.holder));
                 if caller == Caller::Admin {
                     // One query may scan a whole page of blocks.
                     link.turn_frames = 1;
+                    link.has_long_answers = !matches!(peer.holder, Holder::Node(..));
                 }
                 (LinkEvent::Hello(caller), build)
             }
@@ -192,9 +194,13 @@ impl<T: Copy> Links<T> {
             return;
         }
         self.next_check = now + CHECK_GAP;
+        let room = Room::for_one_of(self.accounts.callers());
         for (_, link) in &mut self.table.0 {
             link.sent_lately /= 2;
-            link.socket.iter_mut().for_each(Tcp::tend);
+            if let Some(socket) = &mut link.socket {
+                link.account.inspect(|_| socket.allot(room));
+                socket.tend();
+            }
         }
         self.dismiss_revoked();
         self.dismiss_outdated();

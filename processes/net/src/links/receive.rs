@@ -103,7 +103,7 @@ impl<T: Copy> Links<T> {
         }
         if let Some(socket) = &mut link.socket {
             let channel = link.channel.as_deref_mut();
-            inbox.fill(socket, channel, &mut link.left, limit, most, &mut self.spares)?;
+            inbox.fill(socket, channel, &mut link.left, limit, most, &mut self.leftovers)?;
             inbox.turn = Some((id, frames));
         }
         Ok(())
@@ -150,7 +150,7 @@ impl<T: Copy> Links<T> {
         inbox.turn = None;
         self.shares.end_turn();
         let Some(link) = self.table.live(id) else { return };
-        inbox.leave(&mut link.left, &mut self.spares);
+        inbox.leave(&mut link.left, &mut self.leftovers);
         // Other links' turns rarely add to a caller's answers, so these need not wait for them.
         if link.is_caller && link.outbox.len() > 0 || !link.is_open() {
             self.transmit(id);

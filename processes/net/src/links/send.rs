@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use onecopy_auth::Holder;
 use onecopy_os::clock;
 use onecopy_wire::Time;
 use serde::Serialize;
@@ -13,6 +14,8 @@ use crate::NetError;
 
 /// Messages wait for company no more once they come to this much.
 const HELD_BYTES: usize = 64 << 10;
+/// A server sends so much without waiting for the round's end. A crowd's round can bring megabytes.
+const BATCH_BYTES: usize = 480 << 10;
 /// No smaller backlog counts, whatever the link's rate.
 const LEAST_BACKLOG: usize = 512 << 10;
 
@@ -34,6 +37,8 @@ impl<T: Copy> Links<T> {
             self.fail(id, NetError::Stalled(waiting));
         } else if link.blocked && !link.is_paused() {
             // The poller reports when the socket has room.
+        } else if link.outbox.len() >= BATCH_BYTES && matches!(self.holder, Holder::Server(_)) {
+            self.transmit(id);
         } else if !patience.is_zero() && link.outbox.len() < HELD_BYTES {
             let due = clock::now() + patience;
             if due < link.send_by {

@@ -9,6 +9,7 @@ use rustix::io::Errno;
 use rustix::net::{self, RecvFlags, SendFlags};
 
 use super::LinkId;
+use crate::socket::Room;
 use crate::{NetError, Waker, socket};
 
 /// One link's connection.
@@ -22,8 +23,13 @@ pub(super) struct Tcp {
     may_have_more: bool,
     /// The end of the stream waits behind its bytes.
     has_ended: bool,
-    /// While its window is held: whether it has received since that was last seen to.
-    holds_window: Option<bool>,
+    /// What the kernel may hold for it, if it is a caller's.
+    room: Option<Room>,
+    is_fixed: bool,
+    /// The window that it is held to, if any.
+    window: Option<usize>,
+    /// It has received since its window was last seen to.
+    has_received: bool,
 }
 
 impl Tcp {
@@ -38,7 +44,8 @@ impl Tcp {
 
     fn new(socket: TcpStream) -> Self {
         let watched_for = interest(true, false);
-        Self { socket, watched_for, may_have_more: false, has_ended: false, holds_window: None }
+        let (may_have_more, has_ended, room, is_fixed, window, has_received) = Default::default();
+        Self { socket, watched_for, may_have_more, has_ended, room, is_fixed, window, has_received }
     }
 
     pub fn remote_address(&self) -> io::Result<SocketAddr> {
@@ -53,7 +60,7 @@ impl Tcp {
 
     pub fn set_up_for_node(&mut self) {
         socket::widen_receive_buffer(&self.socket);
-        self.holds_window = Some(true);
+        (self.window, self.has_received) = (Some(socket::WINDOW_BYTES), true);
         self.tend();
     }
 
@@ -61,11 +68,20 @@ impl Tcp {
         socket::end_when_dead(&self.socket)
     }
 
+    /// Holds the kernel to `room` from now on.
+    pub fn allot(&mut self, room: Room) {
+        if self.room.replace(room) != Some(room) {
+            // A buffer that has been fixed once grows no more by itself.
+            self.is_fixed |= room.is_tight();
+            room.apply(&self.socket, self.is_fixed);
+            self.window = (!self.is_fixed).then_some(room.bytes());
+        }
+    }
+
     /// Call it a few times a second.
     pub fn tend(&mut self) {
-        if self.holds_window == Some(true) {
-            socket::hold_window(&self.socket);
-            self.holds_window = Some(false);
+        if let Some(bytes) = self.window.filter(|_| std::mem::take(&mut self.has_received)) {
+            socket::hold_window(&self.socket, bytes);
         }
     }
 
@@ -108,7 +124,7 @@ impl Tcp {
             Err(errno) => return Err(errno.into()),
         };
         self.may_have_more = count == room.len() || self.has_ended;
-        self.holds_window = self.holds_window.map(|_| true);
+        self.has_received = true;
         Ok(count)
     }
 
@@ -120,7 +136,10 @@ impl Tcp {
 
     /// Sends once, and counts the bytes that were taken.
     pub fn send(&self, bytes: &[u8]) -> Result<usize, Errno> {
-        match net::send(&self.socket, bytes, SendFlags::NOSIGNAL) {
+        let mut flags = SendFlags::NOSIGNAL;
+        // The kernel would otherwise fill its last packet up to 64 KiB, whatever the limit.
+        flags.set(SendFlags::EOR, self.room.is_some_and(Room::is_tight));
+        match net::send(&self.socket, bytes, flags) {
             Err(Errno::AGAIN) => Ok(0),
             outcome => outcome,
         }

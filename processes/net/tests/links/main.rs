@@ -132,6 +132,23 @@ fn a_caller_that_does_not_read_is_paused_and_later_gets_every_answer() {
 }
 
 #[test]
+fn late_answers_stop_for_a_caller_that_does_not_read_and_go_on_for_one_that_does() {
+    let mut server = Loop::new();
+    let ((_deaf_socket, deaf), (mut socket, reader)) = (server.caller(), server.caller());
+    let block = Some(vec![9u8; 8192]);
+    for _ in 0..10_000 {
+        if !server.links.is_behind(deaf) {
+            server.links.send(deaf, &block);
+        }
+        assert!(!server.links.is_behind(reader));
+        server.links.send(reader, &block);
+        server.links.flush(Time::NEVER);
+        socket.read_exact(&mut framed(&block)).unwrap();
+    }
+    assert!((1..5 << 20).contains(&server.links.backlog(deaf)));
+}
+
+#[test]
 fn a_paused_caller_that_dies_is_noticed() {
     let mut server = Loop::new();
     let (socket, link) = server.caller();
@@ -149,7 +166,7 @@ fn a_caller_that_is_owed_too_much_is_cut_off() {
     let (_socket, link) = server.caller();
     let megabyte = Some(vec![0u8; 1_000_000]);
     (0..64).for_each(|_| server.links.send(link, &megabyte));
-    assert!(matches!(server.next_error(), NetError::Stalled(_)));
+    assert!(matches!(server.next_error(), NetError::OverBudget(_)));
 }
 
 /// Lets `time` pass for the checks of stalled callers.
@@ -187,7 +204,7 @@ fn a_slow_reader_goes_on_and_one_that_reads_nothing_does_not() {
     let (mut server, mut now) = (Loop::new(), Time::ZERO);
     let (mut socket, link) = server.caller();
     socket.set_nonblocking(true).unwrap();
-    (0..30).for_each(|_| server.links.send(link, &Some(vec![0u8; 1_000_000])));
+    (0..6).for_each(|_| server.links.send(link, &Some(vec![0u8; 1_000_000])));
     server.run_until(|this| this.links.backlog(link) > 0);
     for _ in 0..5 {
         pass(&mut server, &mut now, Duration::from_secs(25));

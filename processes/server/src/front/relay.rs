@@ -123,7 +123,7 @@ async fn tunnel(caller: net::TcpStream, address: String) -> io::Result<()> {
     let mut caller = TcpStream::from_std(caller)?;
     let mut server = timeout(HANDSHAKE_TIMEOUT, dial(address)).await??;
     for socket in [&caller, &server] {
-        socket::limit_unsent(socket)?;
+        socket::Room::OF_TUNNEL.apply(socket, true);
         socket::end_when_dead(socket)?;
     }
     let ((from_caller, to_caller), (from_server, to_server)) = (caller.split(), server.split());

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
 
+use onecopy_auth::Credential;
 use onecopy_cluster::{ClusterFile, NoteReader};
 use onecopy_copy_log::CopyLog;
 use onecopy_net::{Links, Poller, Waker};
@@ -14,7 +15,7 @@ use onecopy_wire::map::ClusterMap;
 use crate::ServerError;
 use crate::lane::{FIRST_NOTE_KEY, Lane, Machine};
 use crate::mail::{Letter, News, ToFront};
-use crate::network::{Network, Remote};
+use crate::network::Network;
 use crate::partners::Partners;
 use crate::positions::Positions;
 use crate::process::Process;
@@ -32,7 +33,7 @@ pub struct Site<'a> {
     pub process: &'a Arc<Process>,
     pub file: &'a ClusterFile,
     pub map: &'a ClusterMap,
-    pub front_links: &'a Links<Remote>,
+    pub credential: &'a Credential,
     pub to_front: (Sender<(usize, News)>, Waker),
 }
 
@@ -52,7 +53,7 @@ impl Site<'_> {
             let (process, me) = (Arc::clone(self.process), self.process.me);
             let mut partners = Partners::new(me, (id, table.clone()), self.file.clone());
             partners.learn_servers(&self.map.servers);
-            let links = self.front_links.sibling(&parts.poller);
+            let links = Links::new(&parts.poller, self.credential.clone());
             let mut net = Network {
                 note_reader: Arc::new(NoteReader {
                     poller: parts.poller.waker(),

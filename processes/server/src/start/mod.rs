@@ -34,6 +34,7 @@ use crate::front::{Front, Relay};
 use crate::health_files::HealthFiles;
 use crate::mail::Mailbox;
 use crate::map_ancestry::MapAncestry;
+use crate::memory::{self, Need};
 use crate::migrate::converted;
 use crate::process::{Flags, Process};
 use crate::ram_lists::RamLists;
@@ -69,8 +70,10 @@ pub fn start(
     let own_address = file.server(id)?.address.as_str();
     let search = Search::start(own_address, me, &credential)?;
     let count = count_lanes(file, id, open_files)?;
-    let (ram_pool, arenas) = arena::allocate(file.ram, count)
-        .map_err(|cause| ServerError::Ram { bytes: file.ram, cause })?;
+    let need = Need { ram: file.ram, lanes: count };
+    let no_memory = |cause| ServerError::Ram { bytes: file.ram, lanes: count, cause };
+    let most_nodes = need.check().map_err(io::Error::other).map_err(no_memory)?;
+    let (ram_pool, arenas) = arena::allocate(need, memory::available_bytes).map_err(no_memory)?;
     let (mailboxes, parts) = prepare_lanes(file, me, arenas)?;
     search.finish()?;
     // Opening the store writes to it, so directories that do not belong together are refused first.
@@ -139,7 +142,7 @@ pub fn start(
         map_ancestry,
         map_link,
         floors,
-        places: Places::new(open_files, count),
+        places: Places::new(open_files, count, most_nodes),
         complaints: Complaints::default(),
         ram_pool: ram_pool.into(),
         mailboxes,
@@ -148,7 +151,8 @@ pub fn start(
     });
     let (links, (sender, news)) = (Links::new(&poller, credential), mpsc::channel());
     let to_front = (sender, poller.waker());
-    let site = Site { process: &process, file, map: &map, front_links: &links, to_front };
+    let site =
+        Site { process: &process, file, map: &map, credential: links.credential(), to_front };
     let lanes = site.build(parts, store, &unwitnessed)?;
     let listener = port.listen().map_err(cannot_listen)?;
     tracing::info!(

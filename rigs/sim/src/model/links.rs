@@ -177,6 +177,11 @@ impl ServerNet for ServerWires<'_> {
         self.world.end_when_dead(conn.into());
     }
 
+    fn is_behind(&mut self, conn: ConnId) -> bool {
+        let is_open = self.links.role(conn.into()).is_some();
+        is_open && self.world.network.backlog(conn.into()) > self.world.config.backed_up_peer_bytes
+    }
+
     fn close_node(&mut self, conn: ConnId) {
         if self.links.role(conn.into()).is_some() {
             self.links.close(self.world, conn.into());

@@ -10,6 +10,7 @@ mod budget;
 mod pool;
 mod shares;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_wire::activity::Waits;
@@ -34,7 +35,17 @@ const IN_USE: Duration = Duration::from_secs(1);
 /// light volume no longer slows them.
 const OVERDUE: Duration = Duration::from_secs(10);
 /// The most writes that get credit besides their flows' shares.
-const MOST_PARKED: usize = 1024;
+const MOST_PARKED: usize = 512;
+/// The most writes that are open, with those, whatever credit their nodes think they have.
+const MOST_OPEN: u64 = 1024;
+/// Past this many held writes in a lane, the credential that has the most is pushed back.
+const MOST_HELD: usize = 512;
+/// A shard may hold so many even then, so that no credential can keep another's writes out of it.
+const FEW_HELD: usize = 4;
+
+/// Counts a write that has no version yet against its lane, for as long as it lasts.
+#[derive(Clone, Default)]
+pub(crate) struct HeldPlace(Arc<()>);
 
 /// What an ordered write waits for. Only the first is load.
 pub(crate) enum WriteStage {
@@ -52,9 +63,12 @@ pub(crate) struct Admission {
     last_asked: Box<[Time; VOLUME_SLOTS]>,
     /// How many writes have been ordered, but for those that ended with no commit.
     ordered: u64,
+    /// How many more were parked at the last tick.
+    parked: u64,
     /// How long writes took to reach all their disks.
     stored: Waits,
     overdue_until: Time,
+    held: HeldPlace,
 }
 
 fn slot_of(volume: VolumeId) -> usize {
@@ -68,8 +82,10 @@ impl Admission {
             pools: Direction::ALL.map(Pool::new),
             last_asked,
             ordered: 0,
+            parked: 0,
             stored: Waits::default(),
             overdue_until: Time::ZERO,
+            held: HeldPlace::default(),
         }
     }
 
@@ -87,6 +103,15 @@ impl Admission {
 
     pub fn note_ordered(&mut self) {
         self.ordered += 1;
+    }
+
+    /// Whether a shard that holds so many writes has room for another.
+    pub fn may_hold(&self, in_shard: usize) -> bool {
+        in_shard < FEW_HELD || Arc::strong_count(&self.held.0) <= MOST_HELD
+    }
+
+    pub fn place_for_held(&self) -> HeldPlace {
+        self.held.clone()
     }
 
     pub fn note_stored(&mut self, took: Duration) {
@@ -135,9 +160,16 @@ impl Cx<'_> {
     /// Whether far more writes have come than it would give credit for, as when a crowd of nodes
     /// spend their standing credit at once.
     pub fn is_overdrawn(&self) -> bool {
-        let Admission { pools, ordered, .. } = &self.host.admission;
-        let open = ordered.saturating_sub(self.host.counters.writes);
-        pools[Direction::Out as usize].is_overdrawn(open)
+        self.host.admission.pools[Direction::Out as usize].is_overdrawn(self.open_writes())
+    }
+
+    /// Whether it has no memory for another write, even from a flow that has none open.
+    pub fn has_most_writes(&self) -> bool {
+        self.open_writes() + self.host.admission.parked >= MOST_OPEN
+    }
+
+    fn open_writes(&self) -> u64 {
+        self.host.admission.ordered.saturating_sub(self.host.counters.writes)
     }
 
     /// A write is refused for want of room. Its flow is held to the `open` ones that found some.
@@ -167,6 +199,7 @@ impl Shards {
         }
         let (now, host) = (cx.now, &mut *cx.host);
         host.admission.ordered = host.counters.writes + writes.len() as u64 + others;
+        host.admission.parked = parked.len() as u64;
         let stored = host.admission.stored;
         let kinds = [(reads, Vec::new(), &host.activity.flash), (writes, parked, &stored)];
         for (direction, (open, parked, waits)) in Direction::ALL.into_iter().zip(kinds) {

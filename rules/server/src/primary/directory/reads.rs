@@ -244,6 +244,11 @@ impl Directory {
         });
         let mut landed = false;
         for Reader { caller, wanted_for, .. } in readers {
+            if cx.net.is_behind(caller.sender.conn) {
+                cx.host.counters.busy += 1;
+                cx.reply(caller, None, Reply::Busy);
+                continue;
+            }
             if wanted_for == Use::Fetch {
                 let may_have = keepers == 0 && source == Source::Flash && landing.is_some();
                 if self.answer_fetch(cx, log, caller, (found, source), may_have) {

@@ -6,8 +6,15 @@ use rustc_hash::FxHashMap;
 
 use crate::ConnId;
 
-/// The last writes of so many blocks are remembered, and of twice as many at most.
-const REMEMBERED: usize = 4096;
+/// The places in one generation of all a lane's shards together, and of one at most.
+const LANE_PLACES: usize = 1 << 17;
+const MOST_PLACES: usize = 4096;
+
+/// Each of a lane's `shards` remembers the last writes of so many blocks, and of twice as many at
+/// most. A hash table has a power of two of places, and grows when seven eighths are taken.
+fn remembered(shards: usize) -> usize {
+    (LANE_PLACES / shards.next_power_of_two()).clamp(8, MOST_PLACES) / 8 * 7
+}
 
 /// When something last arrived, such that any one connection's own part can be left out.
 #[derive(Clone, Copy, Default)]
@@ -58,8 +65,9 @@ impl Arrivals {
         self.settles.note(time, from);
     }
 
-    pub fn note_write(&mut self, time: LogicalTime, from: ConnId, addr: BlockAddr) {
-        if self.newer.blocks.len() >= REMEMBERED {
+    /// Its lane stores so many `shards`.
+    pub fn note_write(&mut self, time: LogicalTime, from: ConnId, addr: BlockAddr, shards: usize) {
+        if self.newer.blocks.len() >= remembered(shards) {
             std::mem::swap(&mut self.newer, &mut self.older);
             self.forgotten = std::mem::replace(&mut self.newer.latest, self.older.latest);
             self.newer.blocks.clear();
@@ -100,24 +108,35 @@ mod tests {
     #[test]
     fn a_connections_own_writes_hide_no_rival_and_are_none() {
         let mut arrivals = Arrivals::default();
-        arrivals.note_write(LogicalTime(1), OTHER, block(0));
-        for time in 2..10 * REMEMBERED as u64 {
-            arrivals.note_write(LogicalTime(time), ME, block(time % 2 * time));
+        arrivals.note_write(LogicalTime(1), OTHER, block(0), 1);
+        for time in 2..10 * remembered(1) as u64 {
+            arrivals.note_write(LogicalTime(time), ME, block(time % 2 * time), 1);
             assert_eq!(arrivals.last_rival(ME, block(0)), LogicalTime(1));
         }
-        assert!(arrivals.newer.blocks.len() + arrivals.older.blocks.len() <= 2 * REMEMBERED);
+        assert!(arrivals.newer.blocks.len() + arrivals.older.blocks.len() <= 2 * remembered(1));
     }
 
     #[test]
     fn writes_of_other_blocks_are_rivals_only_once_they_are_forgotten() {
         let mut arrivals = Arrivals::default();
-        for time in 1..10 * REMEMBERED as u64 {
-            arrivals.note_write(LogicalTime(time), OTHER, block(time));
-            let horizon = time.saturating_sub(REMEMBERED as u64);
+        for time in 1..10 * remembered(1) as u64 {
+            arrivals.note_write(LogicalTime(time), OTHER, block(time), 1);
+            let horizon = time.saturating_sub(remembered(1) as u64);
             assert!(arrivals.last_rival(ME, block(0)) <= LogicalTime(horizon));
             for earlier in [1, time.div_ceil(2), time] {
                 assert!(arrivals.last_rival(ME, block(earlier)) >= LogicalTime(earlier));
             }
+        }
+    }
+
+    #[test]
+    fn a_lanes_shards_together_keep_bounded_tables() {
+        for shards in [1, 21, 170, 4096] {
+            let mut arrivals = Arrivals::default();
+            for time in 1..20_000 {
+                arrivals.note_write(LogicalTime(time), OTHER, block(time), shards);
+            }
+            assert!(shards * arrivals.older.blocks.capacity() < LANE_PLACES);
         }
     }
 }

@@ -16,12 +16,10 @@ use onecopy_wire::session::{Action, Reply, Request, ToNode, Write};
 use onecopy_wire::{Block, BlockAddr, Bytes, Checksum, Content, LogicalTime, Time};
 
 use crate::ConnId;
+use crate::admission::HeldPlace;
 use crate::lane::host::Cx;
 use crate::primary::Primary;
 use crate::sessions::Caller;
-
-/// Past this many, the credential that has the most is pushed back.
-const MAX_HELD: usize = 512;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Standing {
@@ -41,6 +39,7 @@ struct HeldWrite {
     request: Request<'static>,
     block: Option<(Checksum, Box<Block>)>,
     standing: Standing,
+    _place: HeldPlace,
 }
 
 impl HeldWrite {
@@ -133,7 +132,7 @@ impl Primary {
         // It was sent after the welcome, whatever else its node had heard.
         let is_suspect = rival > write.heard.max(sender.connected);
         if write.content.is_some() || Guard::DiscardIsRival.holds() {
-            self.writes.arrivals.note_write(arrival, sender.conn, addr);
+            self.writes.arrivals.note_write(arrival, sender.conn, addr, cx.host.stored_shards);
         }
         if !is_suspect && !is_behind {
             return Some(arrival);
@@ -172,8 +171,8 @@ impl Primary {
         begin: impl FnOnce(&mut Self, &mut Cx<'_>, &mut HeldWrite),
     ) {
         let conn = caller.sender.conn;
-        let (credential, is_full) =
-            (cx.net.credential_of(conn), self.writes.held.0.len() >= MAX_HELD);
+        let credential = cx.net.credential_of(conn);
+        let is_full = !cx.host.admission.may_hold(self.writes.held.0.len());
         let displaced = is_full.then(|| self.writes.held.gives_way(credential, conn)).flatten();
         if is_full && displaced.is_none() {
             return cx.turn_away(caller, Reply::Busy);
@@ -187,6 +186,7 @@ impl Primary {
             request: Request { id, addr, term, volumes_revision, generation, action },
             block: write.content.map(|it| (it.checksum, Box::new(*it.bytes.0))),
             standing: Standing::InLine,
+            _place: cx.host.admission.place_for_held(),
         };
         begin(self, cx, &mut held);
         self.writes.held.0.push_back(held);
@@ -200,7 +200,8 @@ impl Primary {
     pub(super) fn call_writes_in_line(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
         for held in self.writes.held.0.iter_mut().filter(|held| held.is_in_line(addr)) {
             (held.arrival, held.standing) = (cx.host.nodes.advance_time(), Standing::Wanted);
-            self.writes.arrivals.note_write(held.arrival, held.caller.sender.conn, addr);
+            let (conn, shards) = (held.caller.sender.conn, cx.host.stored_shards);
+            self.writes.arrivals.note_write(held.arrival, conn, addr, shards);
             if Guard::ChallengeAfterLine.holds() {
                 held.challenge(cx);
             }
