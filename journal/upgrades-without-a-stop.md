@@ -72,3 +72,18 @@ The rehearsal between two real releases, in CONTRIBUTING.md, is for those.
 ## A file system over NBD
 
 The test's machine had no NBD driver, so the recipe goes through FUSE and a loop device. The first test ran the daemon in the mount namespace of the file system. Killed last, it unmounted that, and waited for itself for ever.
+
+## Leaving 0.4.0's servers behind
+
+**Problem.** Several calls and tunnels were held back until version 6, only because a peer might run 0.4.0. But its libraries, and clusters that were never finalized, still need version 5.
+
+| option | result |
+|---|---|
+| Raise `ClusterVersion::OLDEST` | It would refuse those libraries and clusters too. |
+| Refuse only servers and coordinators, by their credential | Chosen. Six checks of the version went, for 14 lines net. |
+| Also make the `Since<6>` fields between servers plain | It saves no line, and needs an edit of a released version's record. |
+
+We had expected more to go. Most checks of version 6 guard something stored, or a rule that a 0.5.0 in version 5 does not follow yet, such as a handover's epoch. Those stay.
+
+**Checked** with real builds. A server, a coordinator and a command of this release each named both versions when they met a cluster of 0.4.0, and so did a server of 0.4.0 that met this one.
+After one stop, that cluster served 0.4.0's library, before and after a finalize from version 5 to 7. From 0.5.0, one run of the rolling upgrade, back and on again, had 309,271 calls, all linearizable, and a longest wait of 1.72 s.

@@ -32,3 +32,6 @@ A wrong page with the right CRC is still served from a store whose journal shows
 Take the disks after a client wrote page P while the mirror was down, and put Q, with P's CRC, in its slot. A client that wrote Q leaves the same bytes on both disks, with no fault.
 So any rule serves both or bars both, and 812 demands that the second is served. `nor_one_in_a_store_whose_crcs_never_repeat` is expected to fail.
 Barring both takes one change: never write `blocks.pairs`.
+
+The fix was also tried on a real 0.2.0, with one private seed and with one for each page, and a slot put back to its block's version before. With a seed for each page, 0.5.0 served that page and was `healthy`.
+This release barred all 8 lone blocks both times, and `recover` released them. That includes the wrong page, which only its content can show.
