@@ -10,6 +10,9 @@
   And `accept-loss --force` repeated its order with no clear refusal, if the coordinators heard a holder that the tool could not reach. The tool now asks who hears each server that it would give up, which takes 1 to 5 s for each.
   The tests are `the_leader_gives_up_no_server_that_it_has_heard_lately_though_nothing_is_at_risk` and `a_forced_loss_names_a_holder_that_runs_out_of_the_tools_reach`.
 
+The first case later stopped testing its race, as followers' tunnels took the order round its cut. `tests/cases/run 815` cuts those too, and fails unless the order waited for the writes.
+Release 0.4.0 loses all 512 in it.
+
 ## Between the check and the commit
 
 A server that woke just then could still have a write witnessed, and be given up with it. The coordinators' simulation showed that.

@@ -1,7 +1,7 @@
 """A gateway runs in a container, and QEMU outside it. The container dies, and is made again with an empty socket directory
 and a new host name or boot id, as a restarted pod is. Meanwhile another host has had the volume, and has synced 20 files.
 
-Must hold: a third host mounts the volume with no operator's word, and finds all 20 files.
+Must hold: the old host commits nothing more. A third host mounts the volume with no operator's word, and finds all 20 files.
 The argument says what is new: `name`, `boot`, or `blind` for a new name and a process namespace that hides QEMU.
 With `control` the container keeps its host name and boot id."""
 
@@ -70,8 +70,11 @@ stop(other)
 
 new = sys.argv[-1]
 if again := gateway("a", "pod-1" if new == "control" else "pod-2", new):
-    print("the old host's next commit", "succeeds" if commit("a", "second") else "fails")
+    has_written = commit("a", "second")
     sh("umount a", check=False)
+    # Whether that costs a file depends on where the blocks fall.
+    if has_written:
+        sys.exit("the old host has committed from its outdated caches")
     time.sleep(1)
     kill(again)
 else:
