@@ -1,9 +1,5 @@
 //! What a store tells of its devices.
 
-use onecopy_wire::{BlockAddr, Content, ShardId};
-
-use super::DiskRepair;
-
 /// After this many failed reads a disk is suspect.
 pub const SUSPECT_AFTER: u32 = 8;
 
@@ -71,12 +67,7 @@ pub struct OwnFailures {
 }
 
 /// Evidence on the disk as a whole.
-pub trait DiskHealth: DiskRepair {
-    /// As [`DiskRepair::write_and_read_back`], only to try the disk. Nothing takes that place, so the bytes may be made up.
-    fn write_on_trial(&mut self, shard: ShardId, addr: BlockAddr, it: Content<'_>, tag: u64) {
-        self.write_and_read_back(shard, addr, it, tag);
-    }
-
+pub trait DiskHealth {
     /// Starts to read some of the store's own bookkeeping. The result comes back with `tag`, and
     /// says only whether it is [`Unreadable`](super::Loaded::Unreadable).
     fn probe(&mut self, tag: u64);

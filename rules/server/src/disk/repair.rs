@@ -102,7 +102,7 @@ pub trait DiskRepair: DiskBlocks {
     /// block changes, and a crash frees the place. The result comes back with `tag`.
     ///
     /// A copy of `addr` with those bytes that is staged while the result is handled takes that place,
-    /// and is not written again. Otherwise the place is freed.
+    /// and is not written again. Otherwise the place is freed. A trial of the disk names no block.
     fn write_and_read_back(&mut self, shard: ShardId, addr: BlockAddr, it: Content<'_>, tag: u64);
 
     /// Stages a missing version at `version`, to be published like a copy. Any bytes that the block has keep

@@ -23,7 +23,7 @@ use crate::health::failed_reads::FailedReads;
 use crate::health::lies::{Liar, Question};
 use crate::health::trials::Trials;
 use crate::lane::disk_work::Progress;
-use crate::lane::siblings::DiskHealth;
+use crate::lane::siblings::DiskReport;
 
 /// While the oldest work has waited this long, nothing is read ahead.
 const READ_AHEAD_LAG: Duration = Duration::from_millis(100);
@@ -114,13 +114,12 @@ impl Device {
         self.last_late.is_some_and(|it| self.now - it < time)
     }
 
-    /// Whether what it is given now may well not come back.
-    pub(super) fn fails_now(&self) -> bool {
-        self.failed_reads.fails_now() || self.queueing.loses_writes
+    pub(super) fn loses_writes(&self) -> bool {
+        self.queueing.loses_writes
     }
 
     /// Notes how far behind the disk is. It may be far behind and still make progress.
-    pub(super) fn measure_lag(&mut self, now: Time, stalls: &Stalls, elsewhere: DiskHealth) {
+    pub(super) fn measure_lag(&mut self, now: Time, stalls: &Stalls, elsewhere: DiskReport) {
         if self.unsynced.back().is_none_or(|&(last, _)| last < self.work.staged) {
             self.unsynced.push_back((self.work.staged, now));
         }
@@ -199,7 +198,7 @@ impl Device {
     ///
     /// A record of the map that hangs counts only in a lane that has no copy in sync. Until then it
     /// is lag, so that a prompt partner drops the server, and no last copy stops.
-    pub(super) fn check_progress(&mut self, stalls: &Stalls, elsewhere: DiskHealth) -> bool {
+    pub(super) fn check_progress(&mut self, stalls: &Stalls, elsewhere: DiskReport) -> bool {
         let stuck = |has_work, moved| has_work && stalls.waited(moved) > DISK_PATIENCE;
         self.is_stuck = Guard::HungDiskFails.holds()
             && (stuck(self.work.staged > self.work.durable, self.work.writes_moved)
@@ -213,8 +212,8 @@ impl Device {
     }
 
     /// What this lane itself sees, so that no two lanes keep each other's verdict alive.
-    pub fn health(&self) -> DiskHealth {
-        DiskHealth {
+    pub fn health(&self) -> DiskReport {
+        DiskReport {
             waits: self.own_waits,
             wanted_wait: self.wanted_wait,
             is_stuck: self.is_stuck,

@@ -41,7 +41,7 @@ pub(crate) struct FailedReads {
     has_just_failed: bool,
     /// Since the last failure, or the start.
     good_in_a_row: u32,
-    is_failing: bool,
+    has_failed_in_pass: bool,
 }
 
 impl FailedReads {
@@ -50,19 +50,18 @@ impl FailedReads {
         self.windows[kind as usize].note(has_failed);
         self.has_just_failed = has_failed;
         self.good_in_a_row = if has_failed { 0 } else { self.good_in_a_row.saturating_add(1) };
-        let is_failing = self.fails_now() || self.is_failing && is_rereading;
-        std::mem::replace(&mut self.is_failing, is_failing) != is_failing
+        let has_failed_in_pass = self.fails_now() || self.has_failed_in_pass && is_rereading;
+        std::mem::replace(&mut self.has_failed_in_pass, has_failed_in_pass) != has_failed_in_pass
     }
 
     /// Whether most of the latest reads of some kind have failed.
-    pub fn fails_now(&self) -> bool {
+    pub(super) fn fails_now(&self) -> bool {
         self.windows.iter().any(|it| it.fails)
     }
 
-    /// It fails now, or did during the rereading that is under way. Good and bad stretches of one
-    /// disk would otherwise send its shards back and forth.
-    pub fn is_failing(&self) -> bool {
-        self.is_failing
+    /// It fails now, or did during the rereading that is under way.
+    pub(super) fn has_failed_in_pass(&self) -> bool {
+        self.has_failed_in_pass
     }
 
     /// Whether a block that keeps failing is at fault itself, and not the whole disk.
@@ -98,8 +97,8 @@ mod tests {
     fn good_and_bad_stretches_of_one_rereading_change_the_verdict_once() {
         let mut reads = FailedReads::default();
         let changes = (0..400).filter(|read| reads.note(Stored, read / 40 % 2 == 0, true)).count();
-        assert_eq!((changes, reads.is_failing, reads.fails_now()), (1, true, false));
-        assert!(reads.note(Stored, false, false) && !reads.is_failing);
+        assert_eq!((changes, reads.has_failed_in_pass, reads.fails_now()), (1, true, false));
+        assert!(reads.note(Stored, false, false) && !reads.has_failed_in_pass);
     }
 
     #[test]
@@ -117,7 +116,7 @@ mod tests {
             }
             assert!(reads.fails_now());
             assert_eq!((0..32).filter(|_| reads.note(bad, false, false)).count(), 1);
-            assert!(!reads.is_failing());
+            assert!(!reads.has_failed_in_pass());
         }
     }
 }

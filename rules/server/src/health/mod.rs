@@ -4,7 +4,7 @@
 //! costs time and never data. None leaves a failing disk alone.
 //!
 //! Its state is [`Health`], which only this folder changes. The rest of the lane passes evidence in,
-//! and reads verdicts: on its disk from [`Device`], and on a partner from `Cx::has_failed` and
+//! and reads verdicts: on its disk from [`DiskState`] and [`Device`], and on a partner from `Cx::has_failed` and
 //! `Host::live_partner`. This folder reads blocks and sends echoes to gather evidence, and reports
 //! it to the leading coordinator. It writes no record, grants nothing and proposes nothing.
 
@@ -14,7 +14,7 @@ mod failed_reads;
 mod lies;
 mod link;
 mod observers;
-mod soundness;
+mod state;
 mod traffic;
 mod trials;
 mod verdicts;
@@ -31,17 +31,17 @@ pub(crate) use self::failed_reads::ReadKind;
 pub use self::lies::Lies;
 pub(crate) use self::link::LinkHealth;
 use self::observers::Observers;
+pub(crate) use self::state::DiskState;
 use self::traffic::TrafficMeter;
 pub(crate) use self::verdicts::Part;
 use crate::lane::host::Host;
+use crate::lane::siblings::DiskReport;
 
 #[derive(Default)]
 pub(crate) struct Health {
     device: Device,
-    /// Most of another lane's reads fail.
-    fails_elsewhere: bool,
-    /// Another lane has yet to read well for long.
-    is_unproven_elsewhere: bool,
+    /// The worst that the other lanes saw of the disk at the last tick.
+    elsewhere: DiskReport,
     traffic: TrafficMeter,
     observers: Observers,
     /// When each node last said that no way leads to a partner's lane.
@@ -79,8 +79,7 @@ impl Host {
 
     /// Call it at each tick.
     pub fn review_health(&mut self, now: Time) {
-        self.health.fails_elsewhere = self.siblings.disk().fails_reads;
-        self.health.is_unproven_elsewhere = self.siblings.disk().is_unproven;
+        self.health.elsewhere = self.siblings.disk();
         let Health { device, observers, missed, .. } = &mut self.health;
         device.note_work(self.work.progress());
         device.measure_lag(now, &self.stalls, self.siblings.disk());

@@ -52,7 +52,7 @@ impl Cx<'_> {
         let is_rereading = self.host.rereading.is_due(self.disk);
         let kind = if Guard::ReadsClearOwnKind.holds() { kind } else { ReadKind::Stored };
         if self.host.health.device.failed_reads.note(kind, has_failed, is_rereading) {
-            match self.host.health.device.failed_reads.is_failing() {
+            match self.host.health.device.failed_reads.has_failed_in_pass() {
                 true => tracing::warn!("the disk fails most reads; leaving them to the partners"),
                 false => tracing::info!("the disk reads well again"),
             }
@@ -82,27 +82,25 @@ impl Cx<'_> {
         self.host.health.device.trials.specimen = Some(Box::new(*content.bytes.0));
     }
 
-    /// Whether the disk is suspect and has yet to show that it reads well, or has been seen to fail.
-    fn is_on_trial(&self) -> bool {
+    /// Whether more reads by this lane could change the disk's state.
+    fn needs_evidence(&self) -> bool {
         let reads = self.host.health.disk().reads();
-        reads.is_failing()
+        reads.has_failed_in_pass()
             || reads.has_just_failed()
             || reads.failed_last(ReadKind::ReadBack)
-            || self.host.health.fails_elsewhere
+            || self.host.health.elsewhere.fails_reads
             || self.disk.is_suspect() && !reads.is_proven()
     }
 
     /// Makes a read of each kind that is in doubt, if a trial is due.
     pub fn read_on_trial<'a>(&mut self, entries: impl Iterator<Item = &'a ShardEntry>) {
-        if self.now < self.host.health.device.trials.next || !self.is_on_trial() {
-            return;
-        }
-        if !self.host.work.has_time() {
+        let is_due = self.now >= self.host.health.device.trials.next && self.needs_evidence();
+        if !is_due || !self.host.work.has_time() {
             return;
         }
         let device = &mut self.host.health.device;
         let (reads, trials) = (&device.failed_reads, &mut device.trials);
-        let is_undecided = !reads.is_failing()
+        let is_undecided = !reads.has_failed_in_pass()
             && (reads.has_just_failed() || reads.failed_last(ReadKind::ReadBack));
         trials.next = if is_undecided { self.now } else { self.now + TRIAL_GAP };
         trials.made += 1;
@@ -153,7 +151,7 @@ impl Cx<'_> {
             let bytes = trials.specimen.clone().unwrap_or_else(made_up);
             let (addr, version) = Default::default();
             let tag = self.note_load(Load::of(entry, addr, version, Purpose::TrialOfWrite));
-            self.disk.write_on_trial(entry.shard, addr, Content::of(&bytes), tag);
+            self.disk.write_and_read_back(entry.shard, addr, Content::of(&bytes), tag);
         }
         true
     }

@@ -22,7 +22,9 @@ impl Cx<'_> {
         let host = &*self.host;
         let partner = host.partners.of(shard, member.server);
         // Alone it could serve nobody, and would only put the better copy out of date.
-        if part != Part::Newcomer && host.disk_fails_now() && Guard::WorseDiskAccusesNobody.holds()
+        if part != Part::Newcomer
+            && !self.conduct().goes_on_alone
+            && Guard::WorseDiskAccusesNobody.holds()
         {
             return partner.has_replaced(member);
         }
@@ -35,8 +37,8 @@ impl Cx<'_> {
                 partner.has_failed(&host.stalls) || self.may_accuse(peer())
             }
             // Nothing else tells the two apart, so the better disk goes on, or else the primary.
-            Some(Verdict::Tie) if part == Part::Mirror => !self.is_worse_than(peer()),
-            Some(Verdict::Tie) => self.is_better_than(peer()),
+            Some(Verdict::Tie) if part == Part::Mirror => self.is_match_for(peer()),
+            Some(Verdict::Tie) => self.conduct().grade > host.grade_of(peer()),
             None => false,
         };
         host.verdict(Question::HasFailed, member.server, is_out || partner.has_ended(member))
@@ -77,7 +79,9 @@ impl Host {
     pub fn is_calm(&self) -> bool {
         let device = &self.health.device;
         self.leaving_since.is_none()
-            && !(device.is_hung() || device.reads().is_failing() || device.liar.is_at_work())
+            && !(device.is_hung()
+                || device.reads().has_failed_in_pass()
+                || device.liar.is_at_work())
             && self.partners.links.values().all(|it| it.is_calm(&self.stalls, self.epoch))
     }
 

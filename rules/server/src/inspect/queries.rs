@@ -166,7 +166,7 @@ impl Server {
                 .with(led.flat_map(|it| io.disk.blocks_by_volume(it.entry.shard))),
             disk_full: io.disk.is_full(),
             disk_hung: host.health.disk().is_hung(),
-            fails_reads: host.health.disk().reads().is_failing(),
+            fails_reads: !host.disk_state(io.disk).conduct().keeps_lead,
             is_suspect: io.disk.is_suspect(),
             is_rereading: host.rereading.is_due(io.disk),
             background: host.pacer.progress(io.now),

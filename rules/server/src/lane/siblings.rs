@@ -33,7 +33,7 @@ pub struct LaneReport {
     pub(crate) traffic: Traffic,
     /// The processes that speak on its links.
     pub(crate) speakers: Vec<Member>,
-    pub(crate) disk: DiskHealth,
+    pub(crate) disk: DiskReport,
     pub(crate) rereading: RereadingProgress,
     pub(crate) is_catching_up: bool,
     pub(crate) ceiling_use: CeilingUse,
@@ -46,7 +46,7 @@ pub struct LaneReport {
 
 /// How the disk does one lane's work.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct DiskHealth {
+pub(crate) struct DiskReport {
     /// How long its oldest read and its oldest write have waited.
     pub waits: [Duration; 2],
     /// That of the oldest read whose bytes somebody wants.
@@ -106,9 +106,9 @@ impl Siblings {
     }
 
     /// The worst that any of them sees of the disk.
-    pub fn disk(&self) -> DiskHealth {
+    pub fn disk(&self) -> DiskReport {
         let reports = self.fresh().filter(|_| Guard::LanesShareDiskHealth.holds());
-        reports.fold(DiskHealth::default(), |worst, report| DiskHealth {
+        reports.fold(DiskReport::default(), |worst, report| DiskReport {
             waits: [0, 1].map(|at| worst.waits[at].max(report.disk.waits[at])),
             wanted_wait: worst.wanted_wait.max(report.disk.wanted_wait),
             is_stuck: worst.is_stuck || report.disk.is_stuck,

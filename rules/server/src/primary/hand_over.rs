@@ -94,7 +94,7 @@ impl Primary {
     /// The server that can read should lead, or else the first, which makes any move.
     fn should_partner_lead(&self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
         let partner = cx.host.partners.of(self.shard, self.log.partner());
-        let fails_reads = cx.host.health.disk().reads().is_failing();
+        let fails_reads = !cx.conduct().keeps_lead;
         let is_first = entry.home[0] == self.log.partner();
         if fails_reads != partner.fails_reads && entry.newcomer.is_none() {
             fails_reads

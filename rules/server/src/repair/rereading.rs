@@ -15,6 +15,7 @@ use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{BlockAddr, ShardId};
 
 use crate::disk::{Disk, RESUMED_PASS, RereadPlace, Stored};
+use crate::health::DiskState;
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
 use crate::lane::siblings::Siblings;
@@ -200,7 +201,7 @@ impl Cx<'_> {
     ) -> bool {
         let damage = self.disk.damage(shard);
         // Lost blocks are no work under way, unless the disk would only go on to fail the rest.
-        let lost = if self.host.health.disk().reads().fails_now() { 0 } else { damage.lost };
+        let lost = if self.disk_state() == DiskState::Failing { 0 } else { damage.lost };
         let Some(mut walk) = self.host.rereading.walks.remove(&shard) else { return false };
         while room > 0 && walk.place.regions_read < REGIONS && damage.damaged - lost < BACKLOG {
             let mut cursor = Cursor { region: walk.place.region, from: walk.from };

@@ -116,7 +116,7 @@ impl Repairs {
             && self.searches.len() < WALK_BELOW
             // Where a repair can last, no shard waits for the others.
             && (cx.host.work.searches < LANE_WALKS_BELOW
-                || self.searches.is_empty() && !cx.host.disk_fails_now())
+                || self.searches.is_empty() && cx.conduct().goes_on_alone)
             && self.reading_back.len() < READ_BACK_BELOW
             && cx.disk.damage(entry.shard).damaged > 0
             && cx.held_until(Capped::Copying).is_none()

@@ -88,7 +88,7 @@ impl Shards {
             roster: is_news.then(|| cx.host.nodes.ids()),
             disk_full,
             is_nearly_full: cx.disk.is_nearly_full(),
-            fails_reads: cx.host.health.disk().reads().is_failing(),
+            fails_reads: !cx.conduct().keeps_lead,
             may_hide_damage: cx.may_need_other_copies(),
             rates: cx.host.health.disk().rates(),
             write_rates: Since(cx.host.health.disk().write_rates()),

@@ -84,7 +84,7 @@ impl Cx<'_> {
         // A new process shows in its link's hello, before it has said a word.
         let has_restarted =
             |member: Member| self.host.partners.of(entry.shard, member.server).has_replaced(member);
-        (self.host.is_fileless || self.host.disk_fails_now())
+        (self.host.is_fileless || !self.conduct().goes_on_alone)
             && entry.in_sync().any(|it| it == self.host.me)
             && entry.in_sync().any(|it| it != self.host.me && has_restarted(it))
             && Guard::FilelessServerDefers.holds()

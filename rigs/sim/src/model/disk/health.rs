@@ -1,18 +1,13 @@
 //! Evidence on the disk as a whole.
 
 use onecopy_server_rules::disk::{DiskHealth, OwnFailures, SUSPECT_AFTER};
-use onecopy_wire::{BlockAddr, Content, ShardId};
+use onecopy_wire::BlockAddr;
 
 use super::SimDisk;
 use crate::model::image::Cell;
 use crate::stamp::Stamp;
 
 impl DiskHealth for SimDisk {
-    fn write_on_trial(&mut self, shard: ShardId, addr: BlockAddr, it: Content<'_>, tag: u64) {
-        let made_up = Cell { stamp: Some(Stamp::DIRTY), ..Cell::default() };
-        self.write_spare((shard, addr), made_up, it, tag);
-    }
-
     fn probe(&mut self, tag: u64) {
         let cell = Cell { stamp: Some(Stamp::DIRTY), ..Cell::default() };
         self.reads.insert((self.lane, tag), (BlockAddr::default(), cell));

@@ -10,6 +10,7 @@ use onecopy_wire::{BlockAddr, Checksum, Content, ServerId, ShardId, Version};
 use super::SimDisk;
 use crate::check::{Promise, ensure};
 use crate::model::image::{Cell, Harm};
+use crate::stamp::Stamp;
 
 impl DiskRepair for SimDisk {
     fn stage_missing(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> RecordId {
@@ -29,7 +30,11 @@ impl DiskRepair for SimDisk {
     }
 
     fn write_and_read_back(&mut self, shard: ShardId, addr: BlockAddr, it: Content<'_>, tag: u64) {
-        self.write_spare((shard, addr), Cell::of(Version::ZERO, Some(it)), it, tag);
+        let cell = match addr == BlockAddr::default() {
+            true => Cell { stamp: Some(Stamp::DIRTY), ..Cell::default() },
+            false => Cell::of(Version::ZERO, Some(it)),
+        };
+        self.write_spare((shard, addr), cell, it, tag);
     }
 
     fn condition(&self, shard: ShardId, addr: BlockAddr) -> Condition {

@@ -83,9 +83,9 @@ impl Watched {
             if doing.commits[FLASH].is_some() { [NONE, self.wait] } else { [self.wait, NONE] };
         self.stalls.tick(now);
         self.device.note_queueing(self.totals);
-        let elsewhere = DiskHealth { waits, wanted_wait: waits[0], ..DiskHealth::default() };
+        let elsewhere = DiskReport { waits, wanted_wait: waits[0], ..DiskReport::default() };
         self.device.measure_lag(now, &self.stalls, elsewhere);
-        self.device.check_progress(&self.stalls, DiskHealth::default());
+        self.device.check_progress(&self.stalls, DiskReport::default());
     }
 
     fn run(&mut self, time: Duration, doing: Doing) {

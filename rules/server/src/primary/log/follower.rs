@@ -117,7 +117,9 @@ impl Log {
 
     /// Whether a write would be only on a disk that does not give blocks back.
     pub fn lacks_a_working_disk(&self, cx: &Cx<'_>) -> bool {
-        cx.host.disk_fails_now() && !self.keeps_mirror(cx) && Guard::FailingDiskNeedsMirror.holds()
+        !cx.conduct().goes_on_alone
+            && !self.keeps_mirror(cx)
+            && Guard::FailingDiskNeedsMirror.holds()
     }
 
     /// One that is being dropped may already be out of the map, and never store the next write.

@@ -61,7 +61,7 @@ impl Log {
 
     /// Call it at each tick. A disk that fails is left to its trials, as a write may harm other blocks.
     pub(super) fn rewrite_spoiled(&mut self, cx: &mut Cx<'_>) {
-        if !cx.host.disk_fails_now() {
+        if cx.conduct().goes_on_alone {
             self.read_back_all(cx, OwnCopy::Spoiled);
         }
     }
