@@ -65,6 +65,10 @@ pub struct Config {
     pub sync_delay: Duration,
     /// What each of its records adds to that.
     pub record_delay: Duration,
+    /// How many commits a disk has at its device at once. They end in any order.
+    pub commits_in_flight: usize,
+    /// A broken store, which takes a commit's end for that of the earlier ones. The checks must see that.
+    pub reports_commits_early: bool,
     /// The time of a commit that only seals the one before.
     pub seal_delay: Duration,
     /// Whether a pair must have sealed all that callers have seen. In release 0.4.0 only a lone server had.
@@ -128,6 +132,8 @@ impl Default for Config {
             read_delay: us(250),
             sync_delay: us(500),
             record_delay: Duration::ZERO,
+            commits_in_flight: 1,
+            reports_commits_early: false,
             seal_delay: Duration::ZERO,
             checks_seals_of_pairs: true,
             awaits_heirs: true,

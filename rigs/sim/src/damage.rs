@@ -192,6 +192,11 @@ impl Sim {
         }
     }
 
+    /// Whether a commit of this disk has overtaken another, which is still not on the medium.
+    pub fn has_reordered_commits(&self, at: usize) -> bool {
+        self.servers[at].disk.has_hole()
+    }
+
     /// Whether a block of this disk has a wrong page in its slot.
     pub(crate) fn has_wrong_page(&self, at: usize) -> bool {
         self.stored(at).iter().any(|(_, _, cell)| matches!(cell.harm, Some(Harm::Replaced(_))))

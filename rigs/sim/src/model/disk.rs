@@ -4,6 +4,7 @@
 mod blocks;
 mod harm;
 mod health;
+mod in_flight;
 mod read_backs;
 mod reads;
 mod repair;
@@ -106,7 +107,8 @@ pub struct SimDisk {
     /// The staged states and the published blocks.
     visible: Image,
     unsynced: VecDeque<Staged>,
-    unsealed: Option<unsealed::Unsealed>,
+    pub in_flight: VecDeque<in_flight::InFlight>,
+    unsealed: VecDeque<unsealed::Unsealed>,
     /// The last record whose seal the server waits for.
     pub awaited_seal: RecordId,
     unpublished: BTreeMap<RecordId, (ShardId, BlockAddr, Cell)>,

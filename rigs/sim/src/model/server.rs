@@ -47,11 +47,8 @@ pub struct ServerHost {
     pub sync_lag: Duration,
     /// It does one read at a time, each in this time.
     pub serial_reads: Option<Duration>,
-    /// How many records the last sync to begin has, and how long it takes.
-    last_sync: (u32, Duration),
     /// What the disk would have finished, but for a stall.
     stalled: Vec<Input>,
-    syncing: bool,
     /// The last record whose seal the lanes have been told of, or are about to be.
     sealing: RecordId,
     seals_unasked_at: Time,
@@ -76,9 +73,7 @@ impl ServerHost {
             is_slow: false,
             sync_lag: Duration::ZERO,
             serial_reads: None,
-            last_sync: Default::default(),
             stalled: Vec::new(),
-            syncing: false,
             sealing: RecordId::default(),
             seals_unasked_at: Time::ZERO,
         }
@@ -111,7 +106,8 @@ impl ServerHost {
 
     /// Goes on running on `host`, where every connection that it had is reset.
     pub fn resume_on(&mut self, world: &mut World, host: Host) {
-        (self.host, self.syncing, self.sealing) = (host, false, RecordId::default());
+        (self.host, self.sealing) = (host, RecordId::default());
+        self.disk.in_flight.clear();
         if let Some(process) = &mut self.process {
             process.resume_on(world, &mut self.disk, host);
         }
@@ -155,7 +151,7 @@ impl ServerHost {
 
     /// Loses the process, and any tail of what it had not synced.
     pub fn stop(&mut self, world: &mut World) {
-        (self.process, self.syncing, self.is_leaving) = (None, false, false);
+        (self.process, self.is_leaving) = (None, false);
         self.stalled.clear();
         self.sealing = RecordId::default();
         self.disk.crash(world.dice.below(self.disk.unsynced() + 1));
@@ -205,7 +201,7 @@ impl ServerHost {
             Input::Tick => {
                 if world.timeline.now() >= self.seals_unasked_at
                     && !self.syncs_stall
-                    && !self.syncing
+                    && self.disk.in_flight.is_empty()
                 {
                     self.disk.finish_seal();
                 }
@@ -219,9 +215,14 @@ impl ServerHost {
     }
 
     fn on_synced(&mut self, world: &mut World, record_id: RecordId) -> Vec<BlockAddr> {
-        self.disk.commits.add(self.last_sync.0, self.last_sync.1);
         world.trace(self.host, format_args!("synced {record_id:?}"));
-        let changed = self.disk.flush(record_id);
+        let Some(changed) = self.disk.end_commit(record_id) else {
+            if world.config.reports_commits_early {
+                let early = Synced { flushed: record_id, durable: record_id };
+                self.tell_lanes(world, &LaneInput::Durable(early));
+            }
+            return Vec::new();
+        };
         self.disk.read_back_flushed(&mut world.dice);
         self.seals_unasked_at =
             world.timeline.now() + LAZY_SEAL + world.config.seal_delay + self.sync_lag;
@@ -229,7 +230,7 @@ impl ServerHost {
         {
             self.disk.finish_seal();
         }
-        (self.syncing, self.sealing) = (false, self.disk.synced().durable);
+        self.sealing = self.disk.synced().durable;
         self.tell_lanes(world, &LaneInput::Durable(self.disk.synced()));
         changed
     }
@@ -240,7 +241,7 @@ impl ServerHost {
         if self.disk.awaited_seal > self.sealing && durable > self.sealing {
             self.sealing = durable;
             world.wake(self.host, Duration::ZERO, Input::Sealed(durable));
-        } else if self.disk.awaited_seal > self.sealing && !self.syncing {
+        } else if self.disk.awaited_seal > self.sealing && self.disk.in_flight.is_empty() {
             self.sealing = flushed;
             world.wake(self.host, world.config.seal_delay + self.sync_lag, Input::Sealed(flushed));
         }
@@ -248,9 +249,7 @@ impl ServerHost {
 
     /// Only a seal that was asked for is reported.
     fn on_sealed(&mut self, world: &mut World, record_id: RecordId) {
-        if record_id == self.disk.synced().flushed {
-            self.disk.finish_seal();
-        }
+        self.disk.seal(record_id);
         if record_id == self.sealing {
             self.tell_lanes(world, &LaneInput::Durable(self.disk.synced()));
         }
@@ -272,15 +271,13 @@ impl ServerHost {
                 self.disk.time_read(world.timeline.now(), (lane, tag), delay, self.serial_reads);
             world.wake(self.host, delay, Input::Lane(lane, LaneInput::Loaded(tag)));
         }
-        if !self.syncing && self.disk.unsynced() > 0 {
-            self.syncing = true;
-            let records = 1 + world.dice.most_of(self.disk.unsynced() - 1);
+        while self.disk.in_flight.len() < world.config.commits_in_flight && self.disk.unsent() > 0 {
+            let records = 1 + world.dice.most_of(self.disk.unsent() - 1);
             let delay = world.dice.around(world.config.sync_delay)
                 + self.sync_lag
                 + world.config.record_delay * records as u32;
             let (records, delay) = if self.is_slow { (1, SLOW) } else { (records, delay) };
-            self.last_sync = (records as u32, delay);
-            world.wake(self.host, delay, Input::Synced(self.disk.record_id_after(records)));
+            world.wake(self.host, delay, Input::Synced(self.disk.begin_commit(records, delay)));
         }
         self.start_seal(world);
         world.coverage.note(Path::FavouredBlock, std::mem::take(&mut self.disk.was_hinted));

@@ -48,6 +48,7 @@ mod races;
 #[cfg(debug_assertions)]
 mod read_ahead;
 mod relays;
+mod reordering;
 mod resync;
 #[cfg(debug_assertions)]
 mod resync_hints;
