@@ -38,6 +38,16 @@ One lone server on the shared disk, dev builds in turn, writes a second before -
 | 64 scattered | 4,425 -> 4,466 | 2,634 -> 2,332 | 1,229 -> 1,966 |
 | 512 of one block | 5,003 -> 3,269 | 2,727 -> 3,285 | 1,908 -> 2,249 |
 
+Later, at a load average of about 100, and with other changes in the second build:
+
+| | run 4 | run 5 | run 6 |
+|---|--:|--:|--:|
+| one at a time | 120 -> 107 | 89 -> 386 | 386 -> 156 |
+| 64 scattered | 6,301 -> 3,544 | 3,531 -> 8,110 | 6,675 -> 7,936 |
+| 512 of one block | 5,707 -> 5,846 | 5,644 -> 6,239 | 5,527 -> 4,479 |
+
+The same build varies fourfold, so the cost is still to be measured on a quiet host.
+
 A sound pair makes no read more. A failover with writes under way takes one more commit and its seal.
 
 ## Wrong guesses
@@ -53,3 +63,8 @@ A sound pair makes no read more. A failover with writes under way takes one more
 - A sector that never takes a write holds its shard's writes until a mirror returns or the server restarts, since the block is not moved. Drives remap a sector when it is written.
 - A device may answer from its cache, or spoil the block later. Only a second copy helps then.
 - Both disks of a sound pair may spoil the same write. That is assumed not to happen.
+
+## A disk's state
+
+The dozen predicates over a disk's evidence then became one enum and one table, which docs/health.md shows. Five ordered states were the first guess. But giving up the lead and refusing to go on alone rest on different evidence, so keeping both takes six.
+Two corners moved. A disk that an operator clears while it is recovering stays doubtful until its reread ends. And one that is both recovering and faltering now counts as failing when its lost blocks are counted.
