@@ -135,7 +135,7 @@ fn only_an_engine_or_a_shrink_discards_a_lost_block() {
     let mark = |block| format!("onecopy: lost block {block}\n").repeat(BLOCK_SIZE).into_bytes();
     // The first is another block's mark, and so is data.
     let image = [1, 1, 2, 3].map(|block| mark(block)[..BLOCK_SIZE].to_vec()).concat();
-    cluster.onecopy("volume import db - --size 32KiB").stdin(&image).fails("lost blocks: 1-3");
+    cluster.onecopy("volume import db - --size 32KiB").stdin(&image).fails("lost blocks 1, 2, 3");
     let volume = cluster.client(0).volume("db").unwrap();
     let refused = volume.discard_range(0..2);
     assert!(matches!(refused, Err(Error::Failed { block: 1, cause: Failure::Corrupt })));
