@@ -16,8 +16,8 @@ use crate::output::{confirm, remark};
 
 /// What becomes of a shard whose loss is accepted, by either command.
 const MERGED: &str = "go on with the newest version of each block on any disk that answers, LOSING \
-    the acknowledged writes that all of those lack; unanswered writes may appear, even if their \
-    retries were refused";
+    the acknowledged writes that all of those lack; unanswered writes may appear, or leave their \
+    blocks for you to decide, so run `onecopy lost-blocks` afterwards";
 const STUCK: &str = "stay unavailable until this disk returns, unless you add --accept-data-loss";
 
 #[derive(clap::Args)]

@@ -175,7 +175,7 @@ fn cautions(plan: &Plan) -> Vec<String> {
     lines.push(
         "the cluster gets the newest state that the surveyed disks hold; nothing can show that one \
          is not itself an older copy, such as a disk image, so in any shard later writes may be lost, \
-         and unanswered writes may appear"
+         and unanswered writes may appear; afterwards, see `onecopy lost-blocks`"
             .into(),
     );
     lines

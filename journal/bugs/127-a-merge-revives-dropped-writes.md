@@ -43,6 +43,31 @@ An accepted loss clears the floor, so a repeated command would have taken any co
 
 The given-up range and banishment stayed at first, to keep a second loss from undoing the first. They erased surviving writes too, and [went](134-second-loss.md).
 
+## The merge need not choose
+
+The proof above rules out only a silent choice. A disk lists the writes that it has not seen commit, and no disk ever sees a dropped write commit. So a merge now takes a version only if some disk vouches for it.
+Otherwise the block gets a version that no write ever had, just below the new term. No repair can fetch that, so the block is lost. Each disk keeps its bytes under it, as under any missing version, and `recover` offers them all.
+That needed no new state on disk, so it works before an upgrade is finalized. An heir judges its own writes in the same way, even if it has nobody to merge from.
+
+| option | why it lost |
+|---|---|
+| doubt every write that is not noted as committed | A mirror that dies has not heard of its last commits, so nearly every accepted loss would need `recover`. Only a later term can drop a write, so a disk that has the last term vouches for all in its history |
+| mark the block as missing at the doubted version, and bar its repair | Every disk would need the bar, in a new format, and an older server would supply it |
+| mark each block as its source is heard | A later source may vouch for it, and after a crash the mark would pass for the heir's own |
+| leave doubted blocks out of the listing | An heir of 0.5.0 would then lose them, as the filter did |
+
+A restore that accepts a loss cannot know the last term, so it skips one, and no disk vouches in that way. A block that a source knows to be lost now stays lost too, where an older version or zeros took its place.
+
+**Tests.** The simulator now notes, whenever a call ends, which versions the shard has gone on without, and fails if one is ever read. It also fails if a merge makes a block lost that no disk had in doubt.
+The guard is `MergeDoubtsUncommitted`. `a_merge_keeps_every_version_in_doubt_whatever_the_heirs_disk_knows_of_a_failover` and the test of a retry, which the filter failed, require the bytes to be on offer.
+On real processes: `a_restore_with_no_whole_disk_leaves_dropped_writes_to_the_operator`.
+
+**What is left.** Each of these can still bring a dropped write back, after a command that says so.
+
+- A whole disk of an earlier term leads with no merge, in the window above. Nothing is lost there, so doubting its last writes would make acknowledged blocks unreadable at each such `declare-lost`.
+- A server of 0.5.0 reports no doubts, and one of 0.3.0 or earlier kept no list.
+- A write under one that was undone, or whose entry was lost with a page of the journal, is no longer listed.
+
 ## A new primary stores its term first
 
 A restore has no floor, and goes by the disks' terms. A mirror that took over answered reads behind its fence, before its disk showed the term. If everything died then, the deposed disk led, as it was further.

@@ -121,11 +121,17 @@ pub fn restore_from(cluster: &mut TestCluster, backup: &Path) -> String {
 
 /// The same, for a plan that must first be refused for `risk`.
 pub fn restore_despite(cluster: &mut TestCluster, backup: &Path, risk: &str) -> String {
+    let said = apply_despite(cluster, backup, risk);
+    supervise(cluster);
+    said
+}
+
+/// The same, but it starts nothing.
+pub fn apply_despite(cluster: &mut TestCluster, backup: &Path, risk: &str) -> String {
     plan(cluster, backup, &servers(cluster)).fails(risk);
     let said = plan(cluster, backup, &servers(cluster)).arg("--accept-data-loss").ok();
     assert!(said.contains(risk), "{said}");
     apply_all(cluster);
-    supervise(cluster);
     said
 }
 

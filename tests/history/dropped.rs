@@ -1,5 +1,7 @@
 //! A restore beside a deposed primary, whose disk has writes that its heir went on without.
 
+use std::fs;
+
 use onecopy_client::Volume;
 use onecopy_cluster::Control;
 use onecopy_protocol::settings::Fence;
@@ -9,8 +11,8 @@ use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::WriteId;
 use onecopy_wire::{BLOCK_SIZE, BlockAddr, Content, NodeId, ServerId, ShardId, Version};
 
-use crate::backups::{backup, lose_coordinators, restore_despite, restore_from};
-use crate::common::{TestCluster, scratch, server};
+use crate::backups::{apply_despite, backup, lose_coordinators, restore_from};
+use crate::common::{TestCluster, eventually, pattern, scratch, server};
 use crate::restored::back_up;
 use crate::{BLOCKS, copy, expect, filled, supervise};
 
@@ -18,7 +20,8 @@ use crate::{BLOCKS, copy, expect, filled, supervise};
 struct Deposed {
     cluster: TestCluster,
     shard: ShardId,
-    /// An empty block of that shard, beside the one that server 0 is given a dropped write of.
+    /// Server 0 is given a dropped write of each of these blocks of that shard.
+    written: u64,
     empty: u64,
     /// Server 1's state of the shard.
     heir: ShardState,
@@ -60,7 +63,7 @@ impl Deposed {
                 store.stage(shard, &Record::Write { addr, version, id, content: Some(content) });
             }
         });
-        Self { cluster, shard, empty: blocks[1], heir }
+        Self { cluster, shard, written: blocks[0], empty: blocks[1], heir }
     }
 
     /// Leaves the server's copy incomplete, and with the heir's history up to `position`.
@@ -99,13 +102,41 @@ fn a_restore_takes_no_dropped_write_beside_an_heir_that_has_only_answered_a_read
 }
 
 #[test]
-fn a_restore_with_no_whole_disk_takes_each_newest_version_and_says_so() {
+fn a_restore_with_no_whole_disk_leaves_dropped_writes_to_the_operator() {
     for incomplete in [0, 1] {
         // Unlike a read, this waits until the new term's mark is durable.
         let mut deposed = Deposed::new(|volume, block| _ = volume.discard(block).unwrap());
         deposed.mark_incomplete(incomplete, deposed.heir.position.next());
         let backup = backup(&deposed.cluster);
-        let said = restore_despite(&mut deposed.cluster, &backup, "no disk has every write");
-        assert!(said.contains("unanswered writes may appear") && deposed.has_revived(), "{said}");
+        let said = apply_despite(&mut deposed.cluster, &backup, "no disk has every write");
+
+        eventually("they are lost, and both disks have heard", || {
+            deposed.cluster.reap();
+            deposed.cluster.start_all().unwrap();
+            let status = onecopy_inspect::status(deposed.cluster.file());
+            status.shards.unprotected.is_empty() && status.damage.lost_blocks == 2
+        });
+        assert!(said.contains("onecopy lost-blocks"), "{said}");
+
+        let Deposed { cluster, written, empty, .. } = &deposed;
+        for block in [written, empty] {
+            cluster.onecopy(&format!("read v {block}")).fails("onecopy recover");
+        }
+        let saved = cluster.dir().join("saved");
+        let shown = cluster.onecopy(&format!("recover v {written} --save")).arg(&saved).json();
+        let bytes = |server| fs::read(saved.join(format!("v.{written}.server-{server}"))).unwrap();
+        assert!(bytes(0) == [7; BLOCK_SIZE] && bytes(1) == pattern(*written, 1));
+        let copies = shown["blocks"][0]["copies"].as_array().unwrap();
+        assert_eq!(
+            Vec::from_iter(copies.iter().map(|it| &it["kind"])),
+            ["undecided", "older", "older"]
+        );
+
+        // The operator takes both writes, and then thinks again about one.
+        cluster.onecopy("recover v --restore-from 0 --yes").ok();
+        assert!(deposed.has_revived());
+        let before = copies[1]["checksum"].as_str().unwrap();
+        cluster.onecopy(&format!("recover v {written} --undo --checksum {before} --yes")).ok();
+        expect(cluster, "v", 1);
     }
 }

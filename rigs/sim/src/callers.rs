@@ -336,6 +336,9 @@ impl Sim {
         }
         let lateness = self.check_lateness((node, id), &call, &outcome);
         self.record(&call, outcome).and(lateness)?;
+        if let Done::Read(version, ..) | Done::Written(version) = done {
+            self.check_not_dropped(call.addr, version)?;
+        }
         match done {
             Done::Written(version) => {
                 self.callers.order.written((node, id), call.addr, version, call.run.is_some())?;
@@ -349,6 +352,7 @@ impl Sim {
             Done::Failed(Failure::Attached) if self.world.config.engines > 0 => true,
             Done::Failed(Failure::Unavailable | Failure::OutcomeUnknown) if call.is_hurried => true,
             Done::Failed(Failure::OutOfRange { .. }) => self.sweep.has_cut(call.addr),
+            Done::Failed(Failure::Corrupt) if self.was_undecided(call.addr) => true,
             Done::Failed(Failure::Corrupt) if !self.was_ever_harmed(call.addr) => false,
             Done::Failed(failure) => excused.contains(&failure),
             _ => waited <= FAILOVER || !excused.is_empty(),

@@ -94,6 +94,7 @@ impl Sim {
         self.ruined.retain(|&shard| successions.iter().all(|it| it.shard != shard));
         let losses = successions.iter().filter(|it| !it.is_whole());
         let shards = Vec::from_iter(losses.clone().map(|it| it.shard));
+        shards.iter().for_each(|&shard| self.note_writes_in_doubt(shard));
         let mut kept: BTreeMap<BlockAddr, Version> = BTreeMap::new();
         let mut good = Vec::new();
         for &Succession { shard, heir, .. } in losses {

@@ -28,6 +28,7 @@ pub struct Sim {
     pub(crate) cloned: Option<Cloned>,
     pub(crate) callers: Callers,
     pub(crate) harmed: Harmed,
+    pub(crate) dropped: crate::check::dropped::Dropped,
     /// Shards that have lost their last current disk, until an operator accepts that.
     pub(crate) ruined: Vec<ShardId>,
     /// Servers that were stopped when their deleted files may have been a last disk in sync.
@@ -50,6 +51,7 @@ impl Sim {
             cloned: None,
             callers: Callers::default(),
             harmed: Harmed::default(),
+            dropped: Default::default(),
             ruined: Vec::new(),
             stopped_without_files: Vec::new(),
             last_started: None,

@@ -399,6 +399,8 @@ pub enum Guard {
     HeirMergesPartner,
     /// 53: a whole disk that reaches the floor leads with no merge.
     WholeDiskLeads,
+    /// 53: a merge makes a block lost if a later term may have dropped its newest version.
+    MergeDoubtsUncommitted,
     /// 44: only an attached engine, or a discard that names its version, discards a lost block.
     DiscardLeavesLost,
     /// 54: a version that an uncommitted write has replaced still repairs other copies.

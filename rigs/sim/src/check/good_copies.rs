@@ -164,6 +164,7 @@ impl Sim {
     /// Judges the good copies that a server has just overwritten or freed.
     pub(crate) fn check_good_copies(&mut self, at: usize) -> Verdict {
         self.harmed.touched.extend(self.servers[at].disk.failed_reads.drain(..));
+        self.check_undecided(at)?;
         self.check_doomed_writes(at)?;
         self.check_lost_commits(at)?;
         for write in std::mem::take(&mut self.servers[at].disk.undone) {

@@ -4,6 +4,7 @@
 mod attachments;
 pub mod audit;
 pub mod copies;
+pub mod dropped;
 pub mod durability;
 pub mod good_copies;
 pub mod history;

@@ -71,6 +71,7 @@ pub struct SimDisk {
     /// For the checks to take: good copies that no newer bytes replaced, and reads that failed.
     pub given_up: Vec<(BlockAddr, Version)>,
     pub failed_reads: Vec<(BlockAddr, Version)>,
+    pub made_missing: Vec<(BlockAddr, Version)>,
     /// Likewise, the shards for which it has taken a write while it plainly fails.
     pub doomed_writes: Vec<ShardId>,
     /// Likewise, the versions that have given way to a missing version at an earlier one.

@@ -6,10 +6,10 @@ use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::*;
 use onecopy_sim::Wear::{LoseIndex, Tear};
 use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Sim, Verdict, ensure, ms};
-use onecopy_wire::Version;
 use onecopy_wire::block::mix;
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::session::{Failure, Placement};
+use onecopy_wire::{BlockAddr, Version};
 
 use crate::guards::needs;
 use crate::script::*;
@@ -32,7 +32,13 @@ fn both_damaged(config: Config) -> Verdict<Sim> {
 fn read_all_and_finish(mut sim: Sim) -> Verdict {
     sim.repair()?;
     sim.await_health()?;
-    (0..BLOCKS).try_for_each(|at| sim.read(1, block(at)).map(drop))?;
+    for addr in (0..BLOCKS).map(block) {
+        match sim.perform(1, addr, Op::Read)? {
+            Done::Read(..) => {}
+            Done::Failed(Failure::Corrupt) if sim.was_undecided(addr) => sim.check_offered(addr)?,
+            done => panic!("the read ended with {done:?}"),
+        }
+    }
     sim.finish()
 }
 
@@ -265,17 +271,26 @@ fn after_dropped_writes(config: Config) -> Verdict<(Sim, Version)> {
     Ok((sim, version))
 }
 
-/// Server 1's disk meets `before`, takes another write, suffers `harm`, and takes what server 0 has.
+/// Server 1's disk meets `before`, takes another write, suffers `harm`, and is merged with server 0's.
 fn merge_after_dropped_writes(config: Config, before: &[Fault], harm: Fault) -> Verdict {
     let (mut sim, version) = after_dropped_writes(config)?;
-    assert_eq!(read_both(&mut sim)?, [version, Version::ZERO]);
     sim.write(2, block(2), Placement::Uncached)?;
+    assert_eq!(read_both(&mut sim)?, [version, Version::ZERO]);
     sim.inject(before)?;
     sim.write(2, block(2), Placement::Uncached)?;
+    let survivors = [BLOCK, block(1)].map(|addr| sim.offered(addr));
+    assert_eq!(survivors.each_ref().map(|it| it.len()), [3, 1]);
     accept_loss_of(&mut sim, 1, harm)?;
-    let [over, of_empty] = read_both(&mut sim)?;
-    assert!(over > version && of_empty > version, "a version that survives was left out");
+    for (addr, survivors) in [BLOCK, block(1)].into_iter().zip(survivors) {
+        assert_undecided(&mut sim, addr)?;
+        assert_eq!(sim.offered(addr), survivors, "a version that survives was left out");
+    }
     sim.finish()
+}
+
+fn assert_undecided(sim: &mut Sim, addr: BlockAddr) -> Verdict {
+    let done = sim.perform(2, addr, Op::Read)?;
+    ensure(done == Done::Failed(Failure::Corrupt), Once, || format!("{addr:?} gives {done:?}"))
 }
 
 fn read_both(sim: &mut Sim) -> Verdict<[Version; 2]> {
@@ -292,7 +307,7 @@ fn accept_loss_of(sim: &mut Sim, server: usize, harm: Fault) -> Verdict {
 }
 
 #[test]
-fn a_merge_takes_the_newest_version_whatever_the_heirs_disk_knows_of_a_failover() -> Verdict {
+fn a_merge_keeps_every_version_in_doubt_whatever_the_heirs_disk_knows_of_a_failover() -> Verdict {
     let old = OldDisk(1);
     for (before, harm) in [(&[BackUp(1)][..], old), (&[], old), (&[], Wear(1, LoseIndex(100)))] {
         for_each_timing(10, |config| merge_after_dropped_writes(config, before, harm))?;
@@ -300,15 +315,74 @@ fn a_merge_takes_the_newest_version_whatever_the_heirs_disk_knows_of_a_failover(
     Ok(())
 }
 
-/// A known issue: a filter against such writes lost acknowledged ones.
+/// The reads are judged by the check for dropped writes alone.
 #[test]
-#[should_panic(expected = "a dropped write is back")]
 fn a_merge_revives_no_write_that_a_read_has_shown_to_be_dropped() {
-    let (mut sim, _) = after_dropped_writes(config()).unwrap();
-    let before = read_both(&mut sim).unwrap();
-    sim.write(2, block(2), Placement::Uncached).unwrap();
-    accept_loss_of(&mut sim, 1, OldDisk(1)).unwrap();
-    assert_eq!(read_both(&mut sim).unwrap(), before, "a dropped write is back");
+    let scenarios: [&[Fault]; 4] = [
+        &[OldDisk(1), Start(S1), AcceptDiskLoss(1)],
+        &[EmptyDisk(1), Start(S1), AcceptDiskLoss(1)],
+        // The heir is the deposed disk, with a source or with none.
+        &[EmptyDisk(1), WriteOff(1)],
+        &[PowerCut(S1), WriteOff(1)],
+    ];
+    for faults in scenarios {
+        needs(Guard::MergeDoubtsUncommitted, Once, || {
+            let (mut sim, _) = after_dropped_writes(config())?;
+            sim.write(2, block(2), Placement::Uncached)?;
+            read_both(&mut sim)?;
+            let (acceptance, harm) = faults.split_last().unwrap();
+            sim.repair()?;
+            sim.inject(harm)?;
+            sim.run_for(LEASE * 3)?;
+            sim.inject(&[*acceptance])?;
+            sim.run_for(LEASE)?;
+            for addr in [BLOCK, block(1)] {
+                assert_eq!(sim.perform(2, addr, Op::Read)?, Done::Failed(Failure::Corrupt));
+            }
+            sim.finish()
+        });
+    }
+}
+
+#[test]
+fn nor_does_one_that_is_interrupted_at_any_step_or_followed_by_another_loss() -> Verdict {
+    for_each_timing(120, |config| {
+        let seed = config.seed;
+        let (mut sim, _) = after_dropped_writes(config)?;
+        sim.write(2, block(2), Placement::Uncached)?;
+        let survivors = sim.offered(BLOCK);
+        sim.inject(&[OldDisk(1)])?;
+        sim.repair()?;
+        sim.run_to(|sim| sim.duty(1) == Duty::Behind)?;
+        sim.run_for(LEASE)?;
+        sim.inject(&[AcceptDiskLoss(1)])?;
+        sim.run_steps(seed * 13)?;
+        sim.inject(&[[PowerCut(S0), PowerCut(S1), Reset(S0), Crash(S1)][seed as usize % 4]])?;
+        sim.repair()?;
+        sim.await_health()?;
+        assert_undecided(&mut sim, BLOCK)?;
+        assert_eq!(sim.offered(BLOCK), survivors);
+
+        sim.inject(&[Crash(S0)])?;
+        sim.write(2, block(2), Placement::Uncached)?;
+        accept_loss_of(&mut sim, 1, EmptyDisk(1))?;
+        assert_undecided(&mut sim, BLOCK)?;
+        sim.finish()
+    })
+}
+
+/// The mirror dies before it hears that its last write has committed.
+#[test]
+fn a_write_of_the_last_term_needs_no_operator() -> Verdict {
+    let mut sim = Sim::healthy(config())?;
+    let version = sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.inject(&[PowerCut(S1)])?;
+    sim.write(0, block(1), Placement::Uncached)?;
+    sim.inject(&[PowerCut(S0), Start(S1)])?;
+    sim.run_for(LEASE * 2)?;
+    sim.inject(&[WriteOff(0)])?;
+    assert_eq!(sim.read(1, BLOCK)?.0, version);
+    sim.finish()
 }
 
 #[test]
@@ -322,6 +396,7 @@ fn an_older_disk_adds_no_dropped_write_to_one_that_reaches_the_floor() {
             let last = sim.write(2, block(2), Placement::Uncached)?;
             sim.inject(&[PowerCut(S0), DeclareLost(1)])?;
             accept_loss_of(&mut sim, 0, OldDisk(0))?;
+            ensure(!sim.was_undecided(BLOCK), Once, || "a dropped write is on offer".into())?;
             let found = read_both(&mut sim)?;
             ensure(found == [version, Version::ZERO], Once, || format!("it reads {found:?}"))?;
             assert_eq!(sim.read(2, block(2))?.0, last);
@@ -430,25 +505,25 @@ fn a_new_primary_answers_no_read_before_its_disk_shows_its_term() {
 }
 
 #[test]
-fn an_heir_that_went_back_to_before_a_retry_takes_the_write_from_the_deposed_disk() {
-    let scenario = || {
-        let mut sim = Sim::healthy(config())?;
-        sim.excuse(&[Failure::DiskBehind]);
-        sim.inject(&[Cut(S0, S1), Cut(S0, Host::Coordinators)])?;
-        let write = sim.call(0, BLOCK, Op::Write(Placement::Uncached))?;
-        sim.run_for(ms(100))?;
-        sim.inject(&[Freeze(Host::Node(0)), PowerCut(S0)])?;
-        sim.run_to(|sim| sim.in_sync() == [S1] && sim.duty(1) == Duty::Serving)?;
-        sim.write(2, block(1), Placement::Uncached)?;
-        sim.inject(&[BackUp(1), Thaw(Host::Node(0))])?;
-        assert!(matches!(sim.wait(write)?, Done::Written(_)));
-        sim.inject(&[OldDisk(1)])?;
-        sim.repair()?;
-        sim.run_to(|sim| sim.duty(1) == Duty::Behind)?;
-        sim.run_for(LEASE)?;
-        sim.inject(&[AcceptDiskLoss(1)])?;
-        sim.await_health()?;
-        sim.read(2, BLOCK)
-    };
-    assert_ne!(scenario().unwrap().0, Version::ZERO, "the retried write is lost");
+fn an_heir_that_went_back_to_before_a_retry_offers_the_write_from_the_deposed_disk() -> Verdict {
+    let mut sim = Sim::healthy(config())?;
+    sim.excuse(&[Failure::DiskBehind]);
+    sim.inject(&[Cut(S0, S1), Cut(S0, Host::Coordinators)])?;
+    let write = sim.call(0, BLOCK, Op::Write(Placement::Uncached))?;
+    sim.run_for(ms(100))?;
+    sim.inject(&[Freeze(Host::Node(0)), PowerCut(S0)])?;
+    sim.run_to(|sim| sim.in_sync() == [S1] && sim.duty(1) == Duty::Serving)?;
+    sim.write(2, block(1), Placement::Uncached)?;
+    sim.inject(&[BackUp(1), Thaw(Host::Node(0))])?;
+    assert!(matches!(sim.wait(write)?, Done::Written(_)));
+    let retried = sim.offered(BLOCK);
+    sim.inject(&[OldDisk(1)])?;
+    sim.repair()?;
+    sim.run_to(|sim| sim.duty(1) == Duty::Behind)?;
+    sim.run_for(LEASE)?;
+    sim.inject(&[AcceptDiskLoss(1)])?;
+    sim.await_health()?;
+    assert_undecided(&mut sim, BLOCK)?;
+    assert!(retried.len() == 1 && sim.offered(BLOCK) == retried, "the retried write is lost");
+    sim.finish()
 }

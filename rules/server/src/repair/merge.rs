@@ -7,15 +7,18 @@
 use std::time::Duration;
 
 use onecopy_protocol::known_map::is_deleted;
+use onecopy_protocol::versions;
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::inspect::PAGE;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::{MergeListing, MergeStep, PeerMessage, Record};
+use onecopy_wire::version::Since;
 use onecopy_wire::{BlockAddr, Member, ServerId, Time, Version};
 
 use crate::disk::{Cause, RecordId, Stored, Torn};
 use crate::lane::host::Cx;
 use crate::repair::cursor::Cursor;
+use crate::repair::doubts::{self, Doubts};
 
 /// A source that has yet to hear of the loss ignores a question, so it is asked again after this.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
@@ -35,6 +38,8 @@ pub(crate) struct Merge {
     asked_at: Option<Time>,
     /// The last change that it made to the disk.
     staged: RecordId,
+    /// From when it is the heir's turn.
+    doubts: Option<Doubts>,
 }
 
 impl Merge {
@@ -50,10 +55,21 @@ impl Merge {
         cx.is_durable(self.staged)
     }
 
+    /// Call it at each of the heir's reviews, before anything changes its disk.
+    pub fn begin(&mut self, cx: &Cx<'_>, entry: &ShardEntry) {
+        self.doubts.get_or_insert_with(|| Doubts::of_heir(cx, entry));
+    }
+
+    /// Call it once every source has been heard, if there are any.
+    pub fn settle_doubts(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
+        let last = self.doubts.as_mut().and_then(|it| std::mem::take(it).settle(cx, entry));
+        self.staged = last.unwrap_or(self.staged);
+    }
+
     /// A link or the sources have changed, so an answer may be lost and a disk may be another.
     pub fn restart(&mut self) {
         if !self.is_done() {
-            *self = Self { staged: self.staged, ..Self::default() };
+            *self = Self { staged: self.staged, doubts: self.doubts.take(), ..Self::default() };
         }
     }
 
@@ -79,6 +95,8 @@ impl Merge {
         self.asked_at = Some(cx.now);
         let Cursor { region, from } = self.next;
         let digest = cx.disk.digests(entry.shard)[region];
+        let has_doubts = self.doubts.as_ref().is_some_and(|it| it.concern(region));
+        let digest = if has_doubts { !digest } else { digest };
         let step = MergeStep::List { region: region as u16, from, digest };
         let question = PeerMessage::Merge(entry.shard, entry.revision, step);
         cx.tell_partner(entry.shard, source.server, &question);
@@ -96,7 +114,15 @@ impl Merge {
         if !is_asked || (usize::from(listing.region), listing.from) != (region, from) {
             return;
         }
+        let (doubts, in_doubt) = (self.doubts.get_or_insert_default(), listing.in_doubt.0);
+        let wanted =
+            in_doubt.iter().filter(|&&(addr, version)| is_wanted(cx, entry, addr, version));
+        wanted.for_each(|&block| doubts.note_doubted(block));
         for (addr, version, is_discarded) in listing.blocks {
+            if in_doubt.contains(&(addr, version)) {
+                continue;
+            }
+            doubts.note_vouched((addr, version));
             if is_wanted(cx, entry, addr, version) {
                 self.staged = match is_discarded {
                     true => cx.apply(entry.shard, &Record::Copy { addr, version, content: None }),
@@ -137,12 +163,28 @@ pub(crate) fn list(cx: &mut Cx<'_>, entry: &ShardEntry, heir: ServerId, at: Curs
         true => cx.disk.torn_in_doubt(shard),
         false => cx.disk.torn(shard),
     };
-    let landed = page.into_iter().filter_map(|it| last_landed(cx, entry, &torn, it));
+    let (mut blocks, mut in_doubt) = (Vec::new(), Vec::new());
+    let uncommitted = doubts::on_disk(cx, entry);
+    for block @ Stored { addr, version, .. } in page {
+        let is_lost = || cx.disk.condition(shard, addr).flaw.is_some_and(|it| it.is_lost);
+        match last_landed(cx, entry, &torn, block) {
+            // An heir of version 6 hears of no doubts, and must still get the block.
+            Some(landed @ (_, version, _)) => {
+                in_doubt.extend(uncommitted.get(&(addr, version)));
+                blocks.push(landed);
+            }
+            // An older version must not pass for one that was known to be lost.
+            None if is_lost() && version <= versions::undecided(entry) => {
+                in_doubt.push((addr, version))
+            }
+            None => {}
+        }
+    }
     let listing = MergeListing {
         region: at.region as u16,
         from: at.from,
-        blocks: landed.collect(),
-        in_doubt: Default::default(),
+        blocks,
+        in_doubt: Since(in_doubt),
         next: (has_news && after.region == at.region).then_some(after.from),
     };
     cx.tell_partner(

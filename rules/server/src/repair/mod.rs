@@ -4,6 +4,7 @@
 
 pub(crate) mod compare;
 pub(crate) mod cursor;
+pub(crate) mod doubts;
 pub(crate) mod merge;
 pub(crate) mod rereading;
 pub(crate) mod scrub;

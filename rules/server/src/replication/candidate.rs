@@ -61,6 +61,9 @@ impl Candidate {
         if cx.disk.state(entry.shard).is_ahead_of(entry) {
             return None;
         }
+        if entry.awaits_merge || entry.loss_accepted_below == entry.start {
+            self.merge.begin(cx, entry);
+        }
         self.give_up_torn(cx, entry);
         if entry.awaits_merge && !self.merge.is_done() && Guard::HeirMergesPartner.holds() {
             self.is_behind = Merge::lacks_a_source(cx, entry);
@@ -70,6 +73,7 @@ impl Candidate {
             }
             return None;
         }
+        self.merge.settle_doubts(cx, entry);
         if entry.loss_accepted_below == entry.start {
             self.inherit(cx, entry);
         }

@@ -17,6 +17,7 @@ impl DiskRepair for SimDisk {
         let old = self.visible.shard(shard).cell(addr);
         let undone = Torn { addr, version: old.version, replaced: version };
         self.undone.extend((version < old.version).then_some(undone));
+        self.made_missing.push((addr, version));
         let cell = old.missing_over(version);
         self.stage_cell(shard, Record::Copy { addr, version, content: None }, Some((addr, cell)))
     }

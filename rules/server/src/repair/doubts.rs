@@ -1,0 +1,78 @@
+//! After an accepted loss: the writes that a later term may have gone on without.
+//!
+//! Such a write may have been read as absent, or be the only copy of an acknowledged one, and no disk
+//! tells which. So its block becomes lost, every disk keeps its bytes, and an operator chooses.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::versions;
+use onecopy_wire::map::ShardEntry;
+use onecopy_wire::{BlockAddr, Version};
+
+use crate::disk::{Cause, Flaw, RecordId};
+use crate::lane::host::Cx;
+use crate::repair::search::Wanted;
+
+/// The writes that this disk has not seen commit, but for those in the history of the term that the
+/// loss ended. No term came after that one to drop them.
+pub(crate) fn on_disk(cx: &Cx<'_>, entry: &ShardEntry) -> BTreeSet<Wanted> {
+    let state = cx.disk.state(entry.shard);
+    let has_last_term = state.term.0 + 1 >= entry.term.0;
+    let mut writes = cx.disk.uncommitted(entry.shard);
+    writes.retain(|it| {
+        (!has_last_term || state.receipts.gaps.contains(it.version))
+            && it.version < versions::undecided(entry)
+            && Guard::MergeDoubtsUncommitted.holds()
+    });
+    writes.into_iter().map(|it| (it.addr, it.version)).collect()
+}
+
+/// What no disk has vouched for so far. None of it is stored before the last disk has been heard, so
+/// that a merge which starts over takes nothing for the heir's own.
+#[derive(Default)]
+pub(crate) struct Doubts {
+    own: BTreeSet<Wanted>,
+    /// Each block's newest.
+    listed: BTreeMap<BlockAddr, Version>,
+}
+
+impl Doubts {
+    /// Call it before any write is undone, which hides whether the one before it had committed.
+    pub fn of_heir(cx: &Cx<'_>, entry: &ShardEntry) -> Self {
+        Self { own: on_disk(cx, entry), listed: BTreeMap::new() }
+    }
+
+    /// Whether a source must list the region even if it has the same versions there.
+    pub fn concern(&self, region: usize) -> bool {
+        self.own.iter().any(|(addr, _)| addr.region() == region)
+    }
+
+    pub fn note_doubted(&mut self, (addr, version): Wanted) {
+        let newest = self.listed.entry(addr).or_default();
+        *newest = version.max(*newest);
+    }
+
+    pub fn note_vouched(&mut self, block: Wanted) {
+        self.own.remove(&block);
+    }
+
+    /// Makes each block lost whose newest version is still in doubt. Returns the last record.
+    pub fn settle(self, cx: &mut Cx<'_>, entry: &ShardEntry) -> Option<RecordId> {
+        let present = |addr| cx.disk.version(entry.shard, addr);
+        let own = self.own.into_iter().filter(|&(addr, version)| present(addr) == version);
+        let listed = self.listed.into_iter().filter(|&(addr, version)| present(addr) < version);
+        let mut last = None;
+        for (addr, version) in BTreeMap::from_iter(own.chain(listed)) {
+            tracing::warn!(block = ?addr, ?version, "no disk knows whether a write was kept");
+            last = Some(cx.apply_missing(entry.shard, addr, versions::undecided(entry)));
+            // No holder that is away can have it, so nobody need wait for one.
+            cx.disk.set_flaw(
+                entry.shard,
+                addr,
+                Some(Flaw { cause: Cause::Missing, is_lost: true }),
+            );
+        }
+        last
+    }
+}
