@@ -52,19 +52,24 @@ That needed no new state on disk, so it works before an upgrade is finalized. An
 | option | why it lost |
 |---|---|
 | doubt every write that is not noted as committed | A mirror that dies has not heard of its last commits, so nearly every accepted loss would need `recover`. Only a later term can drop a write, so a disk that has the last term vouches for all in its history |
+| a disk vouches only for its own writes | Tried. A second loss made lost what a killed mirror had last been sent, though the heir's history had it (`a_disk_that_went_on_alone_with_part_of_its_blocks_erases_none_of_its_partners_at_a_second_loss`) |
+| a restore that accepts a loss skips a term, as it cannot know the last | Tried. Two tests of restores then found a killed primary's last acknowledged blocks lost. Where no disk or backup shows the later term, the plan seldom sees a loss at all ([140](../../docs/guarantees.md)) |
 | mark the block as missing at the doubted version, and bar its repair | Every disk would need the bar, in a new format, and an older server would supply it |
 | mark each block as its source is heard | A later source may vouch for it, and after a crash the mark would pass for the heir's own |
 | leave doubted blocks out of the listing | An heir of 0.5.0 would then lose them, as the filter did |
 
-A restore that accepts a loss cannot know the last term, so it skips one, and no disk vouches in that way. A block that a source knows to be lost now stays lost too, where an older version or zeros took its place.
+A block that a source knows to be lost now stays lost too, where an older version or zeros took its place.
 
 **Tests.** The simulator now notes, whenever a call ends, which versions the shard has gone on without, and fails if one is ever read. It also fails if a merge makes a block lost that no disk had in doubt.
 The guard is `MergeDoubtsUncommitted`. `a_merge_keeps_every_version_in_doubt_whatever_the_heirs_disk_knows_of_a_failover` and the test of a retry, which the filter failed, require the bytes to be on offer.
 On real processes: `a_restore_with_no_whole_disk_leaves_dropped_writes_to_the_operator`.
 
+**Cost.** A primary notes a commit up to 0.1 s late. If it is killed, and its successor's disk is then lost, those last acknowledged writes look like dropped ones, and need `recover`.
+
 **What is left.** Each of these can still bring a dropped write back, after a command that says so.
 
 - A whole disk of an earlier term leads with no merge, in the window above. Nothing is lost there, so doubting its last writes would make acknowledged blocks unreadable at each such `declare-lost`.
+- A restore takes the latest term that a disk or its backup shows for the last.
 - A server of 0.5.0 reports no doubts, and one of 0.3.0 or earlier kept no list.
 - A write under one that was undone, or whose entry was lost with a page of the journal, is no longer listed.
 

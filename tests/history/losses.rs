@@ -46,7 +46,13 @@ fn accepting_the_loss_of_an_old_or_empty_disk_keeps_the_partners_better_copy() {
         cluster.restart(server(1)).unwrap();
         await_state(&cluster, 1, ServerState::Waiting);
         cluster.onecopy("accept-loss 0 --yes").ok();
-        supervise(&mut cluster);
+        // Server 1 may have died before it noted its last commits, and a later term has ended unseen.
+        eventually("its writes in doubt are taken", || {
+            cluster.reap();
+            cluster.start_all().unwrap();
+            cluster.onecopy("recover v --restore-from 1 --yes").output();
+            status(cluster.file()).settled
+        });
         expect(&cluster, "v", 2);
     }
 }

@@ -68,7 +68,7 @@ impl Sim {
         }))
     }
 
-    fn running_servers(&self) -> impl Iterator<Item = ServerId> {
+    pub(crate) fn running_servers(&self) -> impl Iterator<Item = ServerId> {
         let all = self.map().servers.by_id.keys().copied();
         all.filter(|&id| self.world.machine(id.into()).running)
     }

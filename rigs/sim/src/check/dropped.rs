@@ -15,6 +15,8 @@ pub struct Dropped {
     skipped: FxHashMap<BlockAddr, Vec<(Version, Version)>>,
     in_doubt: FxHashSet<BlockAddr>,
     undecided: FxHashSet<BlockAddr>,
+    /// Bytes of such blocks that no running server had when a further loss was accepted.
+    given_up: FxHashSet<Stamp>,
 }
 
 impl Sim {
@@ -41,6 +43,14 @@ impl Sim {
 
     /// A loss of this shard is being accepted.
     pub(crate) fn note_writes_in_doubt(&mut self, shard: ShardId) {
+        let running = Vec::from_iter(self.running_servers().map(|id| id.0 as usize));
+        let blocks = self.dropped.undecided.iter().copied();
+        let of_shard = blocks.filter(|&addr| self.map().locate(addr).shard == shard);
+        let gone = Vec::from_iter(of_shard.filter_map(|addr| {
+            self.last_seen(addr)
+                .filter(|it| !self.offered_by(running.iter().copied(), addr).contains(it))
+        }));
+        self.dropped.given_up.extend(gone);
         for disk in self.servers.iter().map(|it| &it.disk) {
             let image = disk.durable.shard(shard);
             let kept = image.replaced.iter().map(|it| it.addr);
@@ -72,20 +82,33 @@ impl Sim {
 
     /// The last write of a lost block that any caller has seen, and no loss has taken, is on offer.
     pub fn check_offered(&self, addr: BlockAddr) -> Verdict {
-        let history = &self.world.history;
-        let saved = history.stamp_at(addr, history.latest(addr)).filter(|&it| it != Stamp::ZEROS);
+        let saved = self.last_seen(addr).filter(|it| !self.dropped.given_up.contains(it));
         ensure(saved.is_none_or(|it| self.offered(addr).contains(&it)), Promise::Saved, || {
             format!("no disk keeps {saved:?} of {addr:?}")
         })
     }
 
+    fn last_seen(&self, addr: BlockAddr) -> Option<Stamp> {
+        let history = &self.world.history;
+        history.stamp_at(addr, history.latest(addr)).filter(|&it| it != Stamp::ZEROS)
+    }
+
     /// The bytes that `recover` would offer for the block.
     pub fn offered(&self, addr: BlockAddr) -> FxHashSet<Stamp> {
+        self.offered_by(0..self.servers.len(), addr)
+    }
+
+    fn offered_by(
+        &self,
+        servers: impl Iterator<Item = usize>,
+        addr: BlockAddr,
+    ) -> FxHashSet<Stamp> {
         let shard = self.map().locate(addr).shard;
-        let cells = self.servers.iter().map(|it| it.disk.durable.shard(shard)).flat_map(|image| {
-            let kept = image.replaced.iter().filter(|it| it.addr == addr).map(|it| it.cell);
-            kept.chain([image.cell(addr)])
-        });
+        let cells =
+            servers.map(|at| self.servers[at].disk.durable.shard(shard)).flat_map(|image| {
+                let kept = image.replaced.iter().filter(|it| it.addr == addr).map(|it| it.cell);
+                kept.chain([image.cell(addr)])
+            });
         cells.filter(|it| it.harm.is_none()).filter_map(|it| it.stamp).collect()
     }
 }

@@ -96,8 +96,7 @@ impl<'a> Copies<'a> {
     /// The first leads alone, and its partner is then made equal to it.
     pub fn begin_term(&self, entry: &mut ShardEntry) {
         let terms = self.holders.iter().map(|(_, it)| it.term);
-        // What is lost may include a term that no disk shows, and so no disk's passes for the last.
-        entry.term = Term(terms.fold(entry.term, Term::max).0 + 1 + u64::from(self.is_behind));
+        entry.term = Term(terms.fold(entry.term, Term::max).0 + 1);
         let positions = self.holders.iter().map(|(_, it)| it.position);
         let reached = positions.fold(entry.start.max(entry.floor), Version::max);
         entry.start = versions::past_loss(reached);

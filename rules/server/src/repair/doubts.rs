@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::versions;
+use onecopy_wire::gaps::Gaps;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{BlockAddr, Version};
 
@@ -14,14 +15,22 @@ use crate::disk::{Cause, Flaw, RecordId};
 use crate::lane::host::Cx;
 use crate::repair::search::Wanted;
 
-/// The writes that this disk has not seen commit, but for those in the history of the term that the
-/// loss ended. No term came after that one to drop them.
-pub(crate) fn on_disk(cx: &Cx<'_>, entry: &ShardEntry) -> BTreeSet<Wanted> {
+/// Whether this disk has the term that the loss ended, and that term did not go on without this
+/// version. No term came after it to drop the write.
+pub(crate) fn was_kept(cx: &Cx<'_>, entry: &ShardEntry, version: Version) -> bool {
     let state = cx.disk.state(entry.shard);
-    let has_last_term = state.term.0 + 1 >= entry.term.0;
+    let gaps = &state.receipts.gaps;
+    state.term.0 + 1 >= entry.term.0
+        && !gaps.contains(version)
+        // A full list may have forgotten the gap.
+        && gaps.between.len() < Gaps::MAX
+}
+
+/// The writes that this disk has not seen commit, unless it knows that they were kept.
+pub(crate) fn on_disk(cx: &Cx<'_>, entry: &ShardEntry) -> BTreeSet<Wanted> {
     let mut writes = cx.disk.uncommitted(entry.shard);
     writes.retain(|it| {
-        (!has_last_term || state.receipts.gaps.contains(it.version))
+        !was_kept(cx, entry, it.version)
             && it.version < versions::undecided(entry)
             && Guard::MergeDoubtsUncommitted.holds()
     });

@@ -114,7 +114,11 @@ impl Merge {
         if !is_asked || (usize::from(listing.region), listing.from) != (region, from) {
             return;
         }
-        let (doubts, in_doubt) = (self.doubts.get_or_insert_default(), listing.in_doubt.0);
+        let (doubts, mut in_doubt) = (self.doubts.get_or_insert_default(), listing.in_doubt.0);
+        in_doubt.retain(|&(addr, version)| {
+            let has_landed = listing.blocks.iter().any(|it| it.0 == addr);
+            !(has_landed && doubts::was_kept(cx, entry, version))
+        });
         let wanted =
             in_doubt.iter().filter(|&&(addr, version)| is_wanted(cx, entry, addr, version));
         wanted.for_each(|&block| doubts.note_doubted(block));
