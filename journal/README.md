@@ -99,6 +99,7 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [What the tools say of damage](reporting-damage.md)
 - [Merging two damaged disks](merging-disks.md)
 - [Stray stores, and the commands that give up data](stray-disks.md)
+- [Reading writes back](reading-writes-back.md)
 
 ## Health and load
 
@@ -128,6 +129,7 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [Pauses at full size](pauses-at-full-size.md)
 - [0.4.0 on separate machines](machines-of-0.4.0.md)
 - [0.1.0 and 0.2.0 on separate machines](machines-of-0.2.0.md)
+- [One bound on a server's memory](one-bound-on-memory.md)
 
 ## Running it
 
@@ -164,6 +166,7 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [Measuring the speed goals](measuring-the-goals.md)
 - [Every run behind the goals of 0.4.0](figures-of-0.4.0.md)
 - [The figures of 0.2.0](figures-of-0.2.0.md)
+- [Yardsticks for the write and the miss](yardsticks.md)
 
 ## Checking, and the tree
 
@@ -178,3 +181,6 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [CI: compile first, then one run](ci-in-one-run.md)
 - [A quick first build](a-quick-first-build.md)
 - [The tree](the-tree.md)
+- [A log and a directory](a-log-and-a-directory.md)
+- [One rig for faults](one-rig-for-faults.md)
+- [CI with fewer idle cores](ci-with-fewer-idle-cores.md)
