@@ -61,5 +61,6 @@ These are debug builds on four cores of a busy machine, with three servers on tm
 
 ## Tests
 
-The script, the coordinators' `the_floor_follows_the_others`,
+The script, the simulator's `full_links_at_the_coordinators_slow_writes_down_and_fail_no_call` and `a_write_whose_note_is_lost_commits_by_the_requests_for_a_lease`,
+the coordinators' `the_floor_follows_the_others`,
 `a_pair_that_writes_gets_its_floors_into_the_map_under_the_same_leader` on real processes, and those of the outbox.

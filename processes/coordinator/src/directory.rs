@@ -18,7 +18,7 @@ use crate::Error;
 use crate::image::Image;
 use crate::log_file::{self, Found};
 use crate::sync_times::SyncTimes;
-use crate::witness::{self, Witness, Writer, host_notes};
+use crate::witness::{self, SharedWitness, Writer, host_notes};
 
 const RESCUED: &str = "map";
 /// The note of a map that no start takes up.
@@ -77,7 +77,7 @@ impl Directory {
     pub fn start_witness(&self) -> Result<Arc<Writer>, Error> {
         let own = witness::file::read(&self.data.path().join(witness::file::NAME))?;
         let cursor = own.cursor;
-        let witness = Arc::new(Witness::new(own, self.hosts_positions(), self.remembered()));
+        let witness = Arc::new(SharedWitness::new(own, self.hosts_positions(), self.remembered()));
         Ok(Writer::start(
             witness,
             cursor,

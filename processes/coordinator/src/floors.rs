@@ -76,18 +76,17 @@ pub fn raises<'a>(
     entries: impl Iterator<Item = &'a ShardEntry>,
 ) -> Vec<Proposal> {
     let Some(history) = ledger.history else { return Vec::new() };
-    node.machine
-        .store
-        .witness
-        .read(history, |own| entries.flat_map(|it| own.floor_for(it)).collect())
+    let mut witness = node.machine.store.witness.lock();
+    let own = witness.enter(history);
+    entries.flat_map(|it| own.floor_for(it)).collect()
 }
 
 /// The map, with its floors raised to its positions.
 pub fn raised_map(node: &Node, ledger: &Ledger) -> ClusterMap {
     let mut map = ledger.state.map().clone();
-    node.machine.store.witness.read(ledger.history.expect("a confirmed map is formed"), |own| {
-        map.shards.iter_mut().for_each(|entry| entry.floor = floor_of(entry, own.of(entry.shard)));
-    });
+    let mut witness = node.machine.store.witness.lock();
+    let own = witness.enter(ledger.history.expect("a confirmed map is formed"));
+    map.shards.iter_mut().for_each(|entry| entry.floor = floor_of(entry, own.of(entry.shard)));
     map
 }
 

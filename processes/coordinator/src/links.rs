@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::framed::{Ended, Framed};
 use crate::node::Node;
-use crate::notes::{self, Arrival};
+use crate::notes;
 use crate::runs::ServerLock;
 use crate::{calls, echoes, leading, rights, set_back, signs_of_life, space, tunnels};
 
@@ -334,7 +334,7 @@ impl Link<'_> {
             return Err(holder.may_not("asking for a server's lease").into());
         };
         self.running = Some(server);
-        match notes::lease(node, &Arrival::new(server, seen, note)?) {
+        match notes::lease(node, &notes::arrival(server, seen, note)?) {
             // It does not count as a keepalive, which also tells a link why nobody leads.
             Some(promise) => self.framed.reply(ToLink::Promise(promise)).await,
             None => Ok(()),

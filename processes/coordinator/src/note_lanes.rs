@@ -12,6 +12,7 @@ use std::{io, thread};
 
 use onecopy_auth::Holder;
 use onecopy_cluster::messages::{FromWitness, KEEPALIVE, Reply, ToWitness};
+use onecopy_map_rules::witness::Arrival;
 use onecopy_net::{Connection, Poller, Waker};
 use onecopy_os::{clock, spin};
 use onecopy_protocol::timing::HEARTBEAT;
@@ -24,7 +25,7 @@ use tokio::time::timeout;
 use crate::framed::{Ended, Framed, unless_displaced};
 use crate::node::Node;
 use crate::note_pace::shortest_round;
-use crate::notes::{self, Arrival};
+use crate::notes;
 use crate::witness::Writer;
 
 /// The longest note fits.
@@ -113,7 +114,7 @@ impl Caller {
             self.was_heard.store(true, Relaxed);
             let arrivals = arrivals.get_or_insert_default();
             if let ToWitness::Note(seen, note) = self.connection.version().decode(&body)? {
-                arrivals.push(Arrival::new(self.server, seen, note)?);
+                arrivals.push(notes::arrival(self.server, seen, note)?);
             }
         }
         Ok(arrivals)
@@ -167,13 +168,16 @@ impl Lane {
     }
 
     fn answer(&self, batches: &[Batch]) {
-        let node = &self.node;
+        let (node, witness) = (&self.node, &self.writer.witness);
         let taken = notes::take(node, &Vec::from_iter(batches.iter().flat_map(|(_, it)| it)));
-        self.writer.flush_unless(|| taken.iter().flatten().all(|it| it.is_flushed(node)));
-        let mut taken = taken.into_iter();
+        let (taken, giver) = taken.unzip();
+        let mut all = taken.iter().flatten().flatten();
+        self.writer.flush_unless(|| all.all(|it| witness.lock().has_flushed(it)));
+        let mut taken = taken.into_iter().flatten();
         for (caller, arrivals) in batches {
             let own = taken.by_ref().take(arrivals.len()).flatten();
-            let promises = FromWitness::from_iter(own.map(|it| it.into_promise(node)));
+            let promises = own.filter_map(|it| Some(witness.lock().promise(it, giver.clone()?)));
+            let promises = FromWitness::from_iter(promises);
             caller.connection.send_or_hang_up(&Reply::Message(promises));
         }
     }
@@ -181,7 +185,7 @@ impl Lane {
     fn keep_early(&mut self, now: Time, batches: Vec<Batch>) {
         let ledger = self.node.machine.ledger.borrow();
         for (caller, arrivals) in batches {
-            let early = arrivals.into_iter().filter(|it| it.is_early(&ledger));
+            let early = arrivals.into_iter().filter(|it| it.is_early(ledger.state.map()));
             self.early.extend(early.map(|it| (now + HEARTBEAT, Arc::clone(&caller), it)));
         }
     }
@@ -189,7 +193,8 @@ impl Lane {
     fn take_timely(&mut self, now: Time) -> Vec<Batch> {
         let ledger = self.node.machine.ledger.borrow();
         self.early.retain(|&(until, ..)| now < until);
-        let timely = self.early.extract_if(.., |(.., arrival)| !arrival.is_early(&ledger));
+        let timely =
+            self.early.extract_if(.., |(.., arrival)| !arrival.is_early(ledger.state.map()));
         timely.map(|(_, caller, arrival)| (caller, vec![arrival])).collect()
     }
 }

@@ -25,7 +25,7 @@ use crate::founders::Founders;
 use crate::image::{Edit, Image, highest_version, stamped};
 use crate::ledger::Ledger;
 use crate::log_file::{Change, Done, Found, encode_edit};
-use crate::witness::Witness;
+use crate::witness::SharedWitness;
 
 type Editor<'a> = RwLockWriteGuard<'a, Image>;
 
@@ -43,7 +43,7 @@ pub struct Store {
     /// Where its host remembers the last change of the set of coordinators.
     pub set_began: Option<MapMark>,
     pub founders: Arc<Founders>,
-    pub witness: Arc<Witness>,
+    pub witness: Arc<SharedWitness>,
     /// The id that Raft votes under.
     pub voter: Option<u32>,
     credential: Option<Credential>,

@@ -13,11 +13,11 @@ use onecopy_wire::{LaneId, Member};
 use parking_lot::Mutex;
 
 use crate::connection_limits::Places;
+use crate::floors::NoteSender;
 use crate::front::Pulse;
 use crate::health_files::HealthFiles;
 use crate::mail::{Letter, Mailbox};
 use crate::map_ancestry::MapAncestry;
-use crate::positions::NoteSender;
 use crate::ram_lists::RamLists;
 use crate::throttled_log::Complaints;
 

@@ -24,7 +24,7 @@ use crate::bookmark;
 use crate::directories::Directories;
 use crate::map_ancestry::MapAncestry;
 use crate::start::{last_commit, tier_options};
-use crate::{ServerError, known_map, positions, record};
+use crate::{ServerError, floors, known_map, record};
 
 /// The file with the mark of the last plan that had writes of this disk to undo, and those writes.
 const UNDONE: &str = "restore.undone";
@@ -49,7 +49,7 @@ pub fn survey(file: &ClusterFile, id: ServerId, data: &Path) -> Result<Survey, S
     }
     let mut survey = read(file, id, &directories)?;
     if let Some(history) = survey.history {
-        survey.noted = positions::noted(&directories, history)?;
+        survey.noted = floors::noted(&directories, history)?;
     }
     Ok(survey)
 }

@@ -15,8 +15,8 @@ use crate::damage::{Unreliability, Wear};
 use crate::dice::ms;
 use crate::model::card::Card;
 use crate::model::coordinators::volume_action;
-use crate::model::givers::{Ailment, GIVERS};
 use crate::model::image::{Harm, Image};
+use crate::model::witnesses::{Ailment, WITNESSES};
 use crate::timeline::{Event, Host, Input};
 
 /// A fault, or the end of one. One that does not apply just now does nothing.
@@ -91,8 +91,10 @@ pub enum Fault {
     Silence(Host),
     /// A host hears nothing more on its present connections, and is still heard on them.
     Deafen(Host),
-    /// Limits a host to this many bytes a second each way. `None` ends that, and the next two.
+    /// Limits a host to this many bytes a second each way. `None` ends that, and the next three.
     Narrow(Host, Option<u32>),
+    /// Limits a host to this many packets a second each way, or each coordinator to that many in all.
+    LimitPackets(Host, u32),
     /// A host's link takes this many milliseconds longer each way.
     Delay(Host, u64),
     /// A host's link drops every packet that is as large as a block.
@@ -192,7 +194,8 @@ impl Sim {
         self.world.timeline.cancel_faults();
         self.world.network.mend(|_, _| true);
         self.apply(Fault::MapMishaps(0))?;
-        (0..GIVERS).for_each(|at| self.world.givers.mend(at));
+        (0..WITNESSES).for_each(|at| self.world.cure(at));
+        self.world.witnesses.limit_packets(None);
         self.undo_shrink()?;
         for host in [Host::Coordinators].into_iter().chain(self.hosts()) {
             if let Host::Server(server) = host {
@@ -247,7 +250,7 @@ impl Sim {
             Fault::Crash(host @ Host::Coordinators)
             | Fault::PowerCut(host @ Host::Coordinators) => {
                 let one_runs_on = fault == Fault::Crash(host);
-                world.givers.restart(one_runs_on.into());
+                world.witnesses.restart(one_runs_on.into());
                 self.stop(host, one_runs_on);
             }
             Fault::Crash(host) => self.stop(host, true),
@@ -257,9 +260,9 @@ impl Sim {
                 self.world.coordinators.is_electing = true;
             }
             Fault::Afflict(at, ailment) => {
-                world.givers.afflict(at, ailment, world.coordinators.map())
+                world.witnesses.afflict(at, ailment, world.coordinators.state())
             }
-            Fault::Cure(at) => world.givers.mend(at),
+            Fault::Cure(at) => world.cure(at),
             Fault::Close(node) => self.close(node),
             Fault::Leave(at) if world.is_awake(Host::Server(at)) => self.servers[at].leave(world),
             Fault::Unlink(at) if world.is_awake(Host::Server(at)) => {
@@ -309,6 +312,13 @@ impl Sim {
             Fault::Narrow(host, rate) => {
                 world.machine_mut(host).card = rate.map(Card::limited_to).unwrap_or_default();
             }
+            Fault::LimitPackets(Host::Coordinators, rate) => {
+                world.witnesses.limit_packets(Some(rate))
+            }
+            Fault::LimitPackets(host, rate) => {
+                let Card { inbound, outbound, .. } = &mut world.machine_mut(host).card;
+                [inbound, outbound].into_iter().for_each(|it| it.limit_packets(Some(rate)));
+            }
             Fault::Delay(host, millis) => world.machine_mut(host).card.delay = ms(millis),
             Fault::DropLarge(host) => world.machine_mut(host).card.drops_large = true,
             Fault::Widen(host) => world.widen(host),
@@ -338,10 +348,10 @@ impl Sim {
             Fault::OldDisk(at) => self.swap_disk(at, self.servers[at].backup.clone()),
             Fault::BackUpMap => {
                 world.coordinators.back_up();
-                world.givers.back_up();
+                world.witnesses.back_up();
             }
             Fault::OldMap => {
-                world.givers.set_back();
+                world.witnesses.set_back();
                 self.ruined.extend(world.coordinators.set_back());
                 self.stop(Host::Coordinators, false);
             }

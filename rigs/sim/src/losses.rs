@@ -54,7 +54,7 @@ impl Sim {
             Succession::choose(
                 (entry, &map.servers),
                 server,
-                self.world.givers.floor(entry),
+                self.world.witnesses.floor(entry),
                 |id| {
                     let mut shards = statuses.get(&id)?.iter().flat_map(|it| &it.shards);
                     Some(

@@ -83,7 +83,7 @@ impl Sim {
 
     /// The floor of a block's shard, by a majority of the coordinators.
     pub fn floor(&self, addr: BlockAddr) -> Version {
-        self.world.givers.floor(self.map().locate(addr))
+        self.world.witnesses.floor(self.map().locate(addr))
     }
 
     /// The position with which members were last proposed.
@@ -199,8 +199,8 @@ impl Sim {
                 self.world.judge(from, &report);
                 Ok(())
             }
-            Event::NoteFlushed(from, promise) => {
-                self.world.flush_note(from, promise);
+            Event::Flushed(at, number) => {
+                self.world.finish_flush(at, number);
                 Ok(())
             }
             Event::Burst(load_number) => {

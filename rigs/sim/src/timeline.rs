@@ -6,7 +6,7 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
-use onecopy_map_rules::witness::NoteKind;
+use onecopy_map_rules::witness::{Arrival, NoteKind};
 use onecopy_node_rules::OpId;
 use onecopy_server_rules::disk::{RecordId, Synced};
 use onecopy_wire::BlockAddr;
@@ -14,7 +14,7 @@ use onecopy_wire::frame::Caller;
 use onecopy_wire::health::{Judgement, Report};
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{MapUpdate, Proposal};
-use onecopy_wire::notes::{Note, Promise};
+use onecopy_wire::notes::Promise;
 use onecopy_wire::{LaneId, ServerId, Time};
 use slab::Slab;
 
@@ -106,9 +106,9 @@ pub enum Event {
     /// A lane's evidence reaches their leader.
     Report(Process, Box<Report>),
     /// A server's note reaches one of them.
-    Note((Process, ServerId), usize, Rc<Note>, NoteKind),
-    /// That one has flushed what its answer waits for.
-    NoteFlushed(Option<Process>, Box<Promise>),
+    Note(Process, usize, Rc<Arrival>, NoteKind),
+    /// That one's flush with this number has ended.
+    Flushed(usize, u64),
     /// A burst of calls begins, if the load with this number still runs.
     Burst(u32),
     Inject(Fault),

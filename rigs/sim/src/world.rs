@@ -17,8 +17,8 @@ use crate::dice::{Dice, us};
 use crate::model::card::Card;
 use crate::model::clock::Clock;
 use crate::model::coordinators::Coordinators;
-use crate::model::givers::Givers;
 use crate::model::network::Network;
+use crate::model::witnesses::Witnesses;
 use crate::timeline::{Event, Host, Input, Process, Timeline};
 
 /// The hardware under one process.
@@ -51,7 +51,7 @@ pub struct World {
     pub timeline: Timeline,
     pub network: Network,
     pub coordinators: Coordinators,
-    pub givers: Givers,
+    pub witnesses: Witnesses,
     pub history: History,
     pub ledger: Ledger,
     pub coverage: Coverage,
@@ -67,7 +67,7 @@ impl World {
             timeline: Timeline::default(),
             network: Network::default(),
             coordinators: Coordinators::new(&config),
-            givers: Givers::default(),
+            witnesses: Witnesses::default(),
             history: History::default(),
             ledger: Ledger::new(config.server.fence),
             coverage: Coverage::default(),

@@ -23,7 +23,7 @@ use super::world::with;
 use super::{HEALING, any_size, faults, machine, operators, repeat, start};
 use crate::command::{Command, Decision};
 use crate::ledger::Applied;
-use crate::notes::{self, Arrival};
+use crate::notes;
 
 /// Enough for an election, or for every coordinator to hear of the last commit.
 const SETTLING: Duration = Duration::from_secs(3);
@@ -131,7 +131,7 @@ fn ask(holder: &Rc<RefCell<Holder>>) {
         let answer = visit(id, move |node| async move {
             let seen = seen.unwrap_or_else(|| node.machine.ledger.borrow().mark());
             let note = Note { author, epoch: seen.epoch, asked, shards: vec![term] };
-            notes::lease(&node, &Arrival::new(author.server, seen, note).unwrap())
+            notes::lease(&node, &notes::arrival(author.server, seen, note).unwrap())
         });
         scheduler::spawn(Owner::Harness, async move {
             let Ok(Some(promise)) = answer.await else { return };

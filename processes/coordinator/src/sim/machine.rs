@@ -16,7 +16,7 @@ use crate::log_file::{self, Change, Done, Found};
 use crate::node::Node;
 use crate::store::Store;
 use crate::witness::file::{Contents, Cursor};
-use crate::witness::{self, Witness};
+use crate::witness::{self, SharedWitness};
 use crate::{Error, consensus, leading, shutdown_images};
 
 /// The files of a directory.
@@ -159,7 +159,7 @@ async fn process(id: u32) -> Result<std::convert::Infallible, Error> {
     let own = with(|world| world.machines[&id].read_positions());
     let hosts = with(|world| witness::file::parse(&world.machines[&id].witnessed).unwrap());
     let cursor = own.cursor;
-    store.witness = Arc::new(Witness::new(own, hosts, store.remembered));
+    store.witness = Arc::new(SharedWitness::new(own, hosts, store.remembered));
     scheduler::spawn(Owner::Process(id), flush_positions(id, store.witness.clone(), cursor));
     let (plays, has_run) = with(|world| (world.machines[&id].plays, world.machines[&id].has_run));
     has_run.then(|| store.earlier_run.set("its host remembers".into()));
@@ -182,11 +182,11 @@ async fn process(id: u32) -> Result<std::convert::Infallible, Error> {
 }
 
 /// A crash is a power cut, which may tear a record.
-async fn flush_positions(id: u32, witness: Arc<Witness>, mut cursor: Cursor) {
+async fn flush_positions(id: u32, witness: Arc<SharedWitness>, mut cursor: Cursor) {
     loop {
         witness.await_request().await;
-        let flush = witness.begin_flush(&mut cursor);
-        if let Some(write) = &flush.write {
+        let (requests, flush) = witness.begin_flush(&mut cursor);
+        if let Some((_, write)) = &flush {
             sleep(with(|world| world.machine(id).slow)).await;
             for count in [host::random() as usize % 32, write.bytes.len()] {
                 with(|world| {
@@ -197,7 +197,7 @@ async fn flush_positions(id: u32, witness: Arc<Witness>, mut cursor: Cursor) {
             }
             with(|it| write.apply(&mut it.machine(id).witnessed, write.bytes.len()));
         }
-        witness.finish(flush);
+        witness.finish(requests, flush);
     }
 }
 

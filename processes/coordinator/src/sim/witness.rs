@@ -28,7 +28,7 @@ use super::restarts::{await_vote, calm, cut, disk, expect, restart_on};
 use super::scheduler::{self, Owner};
 use super::world::with;
 use super::{HEALING, always, any_size, faults, machine, operators, repeat, start};
-use crate::notes::{self, Arrival};
+use crate::notes;
 use crate::witness::file::Cursor;
 
 /// Gives one coordinator a note of the primary of `entry`, in whatever epoch that one is.
@@ -37,12 +37,13 @@ async fn send(entry: ShardEntry, asked: Time, position: Version, to: u32) -> Opt
         let (seen, author) = (node.machine.ledger.borrow().mark(), entry.primary?);
         let part = ShardNote { shard: entry.shard, term: entry.term, position: Some(position) };
         let note = Note { author, epoch: seen.epoch, asked, shards: vec![part] };
-        let arrival = Arrival::new(author.server, seen, note).unwrap();
-        let taken = notes::take(&node, &[&arrival]).pop()??;
-        if !taken.is_flushed(&node) {
-            node.machine.store.witness.flush().await;
+        let arrival = notes::arrival(author.server, seen, note).unwrap();
+        let (mut taken, giver) = notes::take(&node, &[&arrival])?;
+        let (taken, witness) = (taken.pop()??, &node.machine.store.witness);
+        if !witness.lock().has_flushed(&taken) {
+            witness.flush().await;
         }
-        Some(taken.into_promise(&node))
+        Some(witness.lock().promise(taken, giver))
     });
     // One that has yet to apply the term gives a lease, and is no witness.
     timeout(LEASE, answer).await.ok()?.ok()?.filter(|it| it.shards[0].taken.position.is_some())
@@ -157,7 +158,7 @@ fn check_majorities(written: Version) {
     let voting = nodes.iter().filter(|it| it.votes() && it.voter_set.generation == generation);
     let unaware = voting.filter(|node| {
         let image = node.machine.store.image();
-        let own = |(history, _)| node.machine.store.witness.read(history, |it| it.of(ShardId(0)));
+        let own = |(history, _)| node.machine.store.witness.lock().enter(history).of(ShardId(0));
         let inherited = image.snapshot.state.map().shards.first().map(|it| it.floor);
         image.founding().map(own).max(inherited).unwrap_or_default() < written
     });

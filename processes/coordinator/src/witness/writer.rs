@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, OFlags, Statx, StatxFlags, fcntl_setfl, statx};
 use tokio::runtime::Builder;
 
-use super::Witness;
+use super::SharedWitness;
 use super::file::{Cursor, NAME, PAGE, Write};
 use crate::log_file::{as_io_error, until_there_is_room};
 use crate::sync_times::SyncTimes;
@@ -30,7 +30,7 @@ pub fn host_notes(dir: &DataDir) -> impl Iterator<Item = String> + use<> {
 
 /// A lane flushes on its own thread. The writer's does it for those that must not block.
 pub struct Writer {
-    pub witness: Arc<Witness>,
+    pub witness: Arc<SharedWitness>,
     /// `None` after a failure: a sync cannot be tried again.
     files: Mutex<Option<Files>>,
     pub times: Arc<SyncTimes>,
@@ -44,7 +44,7 @@ struct Files {
 
 impl Writer {
     pub fn start(
-        witness: Arc<Witness>,
+        witness: Arc<SharedWitness>,
         cursor: Cursor,
         dir: Arc<DataDir>,
         notes: HostNotes,
@@ -72,19 +72,19 @@ impl Writer {
     pub fn flush_unless(&self, is_done: impl FnOnce() -> bool) {
         let mut slot = self.files.lock();
         let Some(files) = slot.as_mut().filter(|_| !is_done()) else { return };
-        let flush = self.witness.begin_flush(&mut files.cursor);
-        if let Some(write) = &flush.write {
+        let (requests, flush) = self.witness.begin_flush(&mut files.cursor);
+        if let Some((_, write)) = &flush {
             let began = Instant::now();
             if let Err(cause) = files.own.flush(write) {
                 let failure = format!("{}: {cause}", files.own.path.display());
-                self.witness.disk.send_modify(|disk| disk.failure = Some(failure));
+                self.witness.requests.send_modify(|it| it.failure = Some(failure));
                 *slot = None;
                 return;
             }
             files.hosts.iter_mut().for_each(|copy| copy.follow(write));
             self.times.note(began.elapsed());
         }
-        self.witness.finish(flush);
+        self.witness.finish(requests, flush);
     }
 }
 

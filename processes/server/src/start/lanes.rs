@@ -13,11 +13,11 @@ use onecopy_store::Tiers;
 use onecopy_wire::map::ClusterMap;
 
 use crate::ServerError;
+use crate::floors::Positions;
 use crate::lane::{FIRST_NOTE_KEY, Lane, Machine};
 use crate::mail::{Letter, News, ToFront};
 use crate::network::Network;
 use crate::partners::Partners;
-use crate::positions::Positions;
 use crate::process::Process;
 
 /// What one lane has of its own before the store is open.

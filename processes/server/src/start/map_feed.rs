@@ -15,9 +15,9 @@ use onecopy_wire::history::MapMark;
 use onecopy_wire::map::MapUpdate;
 use parking_lot::Mutex;
 
+use crate::floors::NoteSender;
 use crate::front::add_update;
 use crate::map_ancestry::MapAncestry;
-use crate::positions::NoteSender;
 
 /// With this many updates unread, later ones are merged.
 const MAX_UPDATES: usize = 256;

@@ -40,7 +40,7 @@ use crate::process::{Flags, Process};
 use crate::ram_lists::RamLists;
 use crate::running_copy::{self, Search};
 use crate::throttled_log::Complaints;
-use crate::{ServerError, arena, known_map, labels, orderly_stop, positions, restore};
+use crate::{ServerError, arena, floors, known_map, labels, orderly_stop, restore};
 
 /// How often a server that has no map yet looks whether it should stop.
 const STOP_CHECK: Duration = Duration::from_millis(100);
@@ -98,7 +98,7 @@ pub fn start(
 
     let poller = Poller::new(Duration::ZERO)?;
     let own_run = OwnRun::new(Run::starting(me, own_address.into()));
-    let (floors, floor_writer) = positions::floor_channel();
+    let (floors, floor_writer) = floors::floor_channel();
     let (map_link, map_updates) = follow_map(
         file,
         credential.clone(),
@@ -125,7 +125,7 @@ pub fn start(
     map_ancestry.begin(|| map_link.mark(), parts.iter().map(|it| it.poller.waker()).collect())?;
     map_ancestry.directories.raise_version(credential.version())?;
     let history = map_link.mark().history;
-    let unwitnessed = positions::unwitnessed(&map_ancestry.directories, history)?;
+    let unwitnessed = floors::unwitnessed(&map_ancestry.directories, history)?;
     floor_writer.start(&map_ancestry.directories, history, &map.shards)?;
     if !map.servers.by_id.contains_key(&id) {
         tracing::warn!("server {id} gets no shards until you run `onecopy add-server` for it");

@@ -20,6 +20,7 @@ pub struct Card {
 #[derive(Clone, Copy, Default)]
 pub struct Lane {
     time_per_byte: Duration,
+    time_per_packet: Duration,
     busy_until: Time,
     /// All that it was given.
     pub bytes: u64,
@@ -37,10 +38,15 @@ impl Card {
 }
 
 impl Lane {
+    pub fn limit_packets(&mut self, per_s: Option<u32>) {
+        self.time_per_packet = per_s.map_or(Duration::ZERO, |it| Duration::from_secs(1) / it);
+    }
+
     /// Queues a packet, and tells how long it takes to get through.
     pub fn pass(&mut self, now: Time, bytes: usize) -> Duration {
         self.bytes += bytes as u64;
-        self.busy_until = self.busy_until.max(now) + self.time_per_byte * bytes as u32;
+        let time = self.time_per_packet.max(self.time_per_byte * bytes as u32);
+        self.busy_until = self.busy_until.max(now) + time;
         self.busy_until - now
     }
 }

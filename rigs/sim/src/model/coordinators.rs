@@ -149,8 +149,8 @@ impl Coordinators {
         self.state.map()
     }
 
-    pub fn is_in_doubt(&self, shard: ShardId) -> bool {
-        self.state.is_in_doubt(&self.map().shards[shard.0 as usize])
+    pub fn state(&self) -> &MapState {
+        &self.state
     }
 
     pub fn holds_others_up(&self, server: usize) -> bool {
@@ -321,14 +321,14 @@ impl World {
         let now = self.timeline.now();
         if self.is_awake(Host::Coordinators) && now - self.coordinators.copied >= COPY_GAP {
             self.coordinators.copied = now;
-            self.givers.read_others();
+            self.witnesses.let_leader_read_others();
             self.raise_floors(|_| true);
         }
     }
 
     fn raise_floors(&mut self, is_due: impl Fn(&ShardEntry) -> bool) {
         let due = self.coordinators.map().shards.iter().filter(|it| is_due(it));
-        let floors = Vec::from_iter(due.filter_map(|it| self.givers.of_leader().floor_for(it)));
+        let floors = Vec::from_iter(due.filter_map(|it| self.witnesses.of_leader().floor_for(it)));
         self.coordinators.state.propose(&floors, 0);
     }
 

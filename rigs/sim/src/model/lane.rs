@@ -16,9 +16,9 @@ use onecopy_wire::{LaneId, Member, Time};
 
 use super::credentials::{LIMITED, sign};
 use super::disk::SimDisk;
-use super::givers::GIVERS;
 use super::links::{Links, Role, ServerWires};
 use super::network::{End, Packet, decode};
+use super::witnesses::WITNESSES;
 use crate::coverage::Path;
 use crate::timeline::{Host, Input, LaneInput};
 use crate::trace::Short;
@@ -268,7 +268,7 @@ impl Surroundings<'_> {
         let now = self.world.clock(self.shared.host);
         let net = &mut ServerWires { world: self.world, shared: self.shared, lane, links };
         let result = event(&mut ServerIo { now, net, disk: self.disk });
-        if let Some(due) = self.shared.outbox.take_due(now, 0..GIVERS as u32) {
+        if let Some(due) = self.shared.outbox.take_due(now, 0..WITNESSES as u32) {
             self.world.send_notes((self.shared.host, self.shared.me.server), NoteKind::Write, due);
         }
         result

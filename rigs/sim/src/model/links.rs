@@ -20,9 +20,9 @@ use onecopy_wire::{LaneId, ServerId, ShardId, Time, Version};
 use rustc_hash::FxHashMap;
 
 use super::credentials::sign;
-use super::givers::GIVERS;
 use super::lane::Shared;
 use super::network::End;
+use super::witnesses::WITNESSES;
 use crate::coverage::Path;
 use crate::dice::ms;
 use crate::timeline::Host;
@@ -264,7 +264,7 @@ impl ServerNet for ServerWires<'_> {
     }
 
     fn ask_lease(&mut self, note: Note) {
-        if let Some(due) = self.shared.outbox.pass_lease(note, 0..GIVERS as u32) {
+        if let Some(due) = self.shared.outbox.pass_lease(note, 0..WITNESSES as u32) {
             self.world.send_notes((self.shared.host, self.shared.me.server), NoteKind::Lease, due);
         }
     }

@@ -65,8 +65,9 @@ impl World {
         (host, kind): (Host, NoteKind),
         message: &impl Serialize,
     ) -> Duration {
+        let queue = self.witnesses.0[at].link.pass(self.timeline.now(), 0);
         if !self.config.busy_coordinators {
-            return Duration::ZERO;
+            return queue;
         }
         let (now, lanes) = (self.timeline.now(), self.config.servers.div_ceil(SERVERS_PER_LANE));
         let (Host::Server(number) | Host::Node(number)) = host else { return Duration::ZERO };
@@ -77,17 +78,17 @@ impl World {
             core.keepalives_paid =
                 core.keepalives_paid + Duration::from_secs(lanes as u64) / rate as u32;
         }
-        core.work(now, framed(message).len())
+        queue + core.work(now, framed(message).len())
     }
 
     pub fn work_at_leader(&mut self, host: Host, message: &impl Serialize) -> Duration {
-        self.work_at(self.givers.leader(), (host, NoteKind::Lease), message)
+        self.work_at(self.witnesses.leader(), (host, NoteKind::Lease), message)
     }
 
     /// What the leader has done since the last call: its traffic in all, and its busiest thread.
     pub fn take_workload(&mut self) -> Workload {
         let own =
-            self.coordinators.cores.iter_mut().filter(|(key, _)| key.0 == self.givers.leader());
+            self.coordinators.cores.iter_mut().filter(|(key, _)| key.0 == self.witnesses.leader());
         own.map(|(_, core)| std::mem::take(&mut core.workload)).fold(
             Workload::default(),
             |sum, it| Workload {

@@ -6,7 +6,7 @@ use onecopy_wire::session::Failure;
 use super::wear;
 use crate::check::Verdict;
 use crate::dice::{Dice, ms};
-use crate::model::givers::{Ailment, GIVERS};
+use crate::model::witnesses::{Ailment, WITNESSES};
 use crate::{Fault, Host, Load, Sim};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -198,7 +198,7 @@ fn draw(sim: &Sim, dice: &mut Dice, load: &Load, kind: Kind) -> (Vec<Fault>, Vec
         }
         Kind::MapTrouble => one(MapMishaps(dice.pick(&[10, 50])), MapMishaps(5)),
         Kind::SickCoordinator => {
-            let giver = dice.below(GIVERS);
+            let giver = dice.below(WITNESSES);
             one(Afflict(giver, dice.pick(&Ailment::ALL)), Cure(giver))
         }
         Kind::Garbling => one(Garble(host, dice.pick(&[5, 50])), Garble(host, 0)),

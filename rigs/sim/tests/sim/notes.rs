@@ -3,7 +3,8 @@
 use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::{Fresh, Progress, Saved};
-use onecopy_sim::{Ailment, Done, Fault, Host, Op, Sim, Verdict, ensure, ms};
+use onecopy_sim::{Ailment, Config, Done, Fault, Host, Load, Op, Sim, Verdict, ensure, ms};
+use onecopy_wire::ServerId;
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::session::Failure;
 use onecopy_wire::session::Placement::Uncached;
@@ -18,7 +19,7 @@ pub const LEADER_IS_DEAF: Fault = Afflict(0, Ailment::Deafness);
 /// Server 0 is alone, and its disk loses the write that it took `during` these faults.
 fn without_last_write(during: &[Fault], afterwards: &[Fault]) -> Verdict<Sim> {
     // A wait for server 1 would hide whether the coordinators have kept the position.
-    let mut sim = Sim::healthy(onecopy_sim::Config { awaits_heirs: false, ..config() })?;
+    let mut sim = Sim::healthy(Config { awaits_heirs: false, ..config() })?;
     sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
     sim.inject(&[Crash(S1)])?;
     sim.write(0, BLOCK, Uncached)?;
@@ -76,6 +77,46 @@ fn a_busy_shard_commits_though_each_flush_of_the_coordinators_outlasts_a_lease()
     }
     assert!(matches!(sim.result(first), Some(Done::Written(_))));
     sim.finish()
+}
+
+#[test]
+fn a_write_whose_note_is_lost_commits_by_the_requests_for_a_lease() {
+    needs(Guard::LostNoteIsFlushed, Progress, || {
+        let mut sim = Sim::healthy(config())?;
+        sim.write(0, BLOCK, Uncached)?;
+        sim.inject(&[0, 1, 2].map(|at| Afflict(at, Ailment::Deafness)))?;
+        let write = sim.call(0, BLOCK, Op::Write(Uncached))?;
+        sim.run_for(ms(50))?;
+        sim.inject(&[0, 1, 2].map(Cure))?;
+        sim.run_for(ms(500))?;
+        ensure(matches!(sim.result(write), Some(Done::Written(_))), Progress, || {
+            "it waits".into()
+        })?;
+        sim.finish()
+    });
+}
+
+/// Ten requests for a lease a second from each server, with their answers, would overfill the links.
+#[test]
+fn full_links_at_the_coordinators_slow_writes_down_and_fail_no_call() {
+    const SERVERS: u32 = 12;
+    needs(Guard::QueueHoldsNotes, Progress, || {
+        for_each_timing(3, |config| {
+            let homes = (0..SERVERS).map(|id| [id, (id + 1) % SERVERS].map(ServerId)).collect();
+            let config = Config { servers: SERVERS as usize, homes, inspections: 1e-3, ..config };
+            let load = Load {
+                blocks: 500,
+                skew: 1,
+                mix: [3, 0, 1, 0, 0, 0],
+                callers: 100,
+                ..Load::default()
+            };
+            let mut sim = busy(config, load)?;
+            sim.inject(&[LimitPackets(Host::Coordinators, SERVERS * 18)])?;
+            sim.run_without_failover(ms(20_000))?;
+            sim.finish()
+        })
+    });
 }
 
 #[test]

@@ -2,22 +2,29 @@
 //!
 //! A shard's position only rises, so it needs no order. Each coordinator keeps the highest that it
 //! has been told, and any majority has one that knows of every acknowledged write.
+//!
+//! A server's notes leave through its [`Outbox`]. Each coordinator's [`View`] gives the lease, and its
+//! [`Witness`] keeps the position. The server's [`Tally`] counts their answers.
 
+mod keeper;
 mod outbox;
 mod pace;
 mod positions;
 mod tally;
 #[cfg(all(test, debug_assertions))]
 mod tests;
+mod view;
 
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::Version;
 use onecopy_wire::map::ShardEntry;
 
+pub use self::keeper::{Flush, Taken, Witness};
 pub use self::outbox::{Batch, Outbox};
 pub use self::pace::NoteKind;
 pub use self::positions::Positions;
 pub use self::tally::{Tally, Witnessed};
+pub use self::view::{Arrival, Unapplied, View};
 
 /// The floor of a shard of which coordinators have `highest`. An accepted loss voids what came before.
 pub fn floor_of(entry: &ShardEntry, highest: Version) -> Version {

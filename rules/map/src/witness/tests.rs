@@ -1,10 +1,11 @@
 use onecopy_protocol::timing::LEASE;
-use onecopy_wire::history::Epoch;
+use onecopy_wire::history::{Epoch, HistoryId, MapMark};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::notes::{Giver, Note, Promise, ShardNote};
 use onecopy_wire::{Incarnation, Member, ServerId, ShardId, Term, Time};
 
 use super::*;
+use crate::MapState;
 
 const SHARD: ShardId = ShardId(0);
 
@@ -20,27 +21,43 @@ fn note(term: u64, position: u64, asked: u64) -> Note {
 }
 
 /// Three coordinators, and the term in each one's map.
-struct Set([(u64, Positions); 3]);
+struct Set([(u64, Witness); 3]);
 
 impl Set {
     fn in_terms(terms: [u64; 3]) -> Self {
-        Self(terms.map(|term| (term, Positions::default())))
+        Self(terms.map(|term| (term, Witness::default())))
+    }
+
+    fn take(&mut self, id: u32, note: &Note) -> Option<Taken> {
+        let (term, witness) = &mut self.0[id as usize];
+        let unformed = ShardEntry::unformed(SHARD, [0, 1].map(ServerId));
+        let entry = ShardEntry { term: Term(*term), primary: Some(primary_of(*term)), ..unformed };
+        let state = &MapState::new(ClusterMap { shards: vec![entry], ..ClusterMap::default() });
+        let (history, epoch, unapplied) = (HistoryId(0), Some(note.epoch), Unapplied::default());
+        let arrival =
+            Arrival { sender: note.author.server, seen: MapMark::default(), note: note.clone() };
+        witness.take(&View { history, epoch, state, unapplied }, &arrival)
+    }
+
+    fn promise(&self, id: u32, taken: Taken) -> Promise {
+        let giver = Giver { id, run: id.into(), generation: 0, voters: 3, fellows: vec![0, 1, 2] };
+        self.0[id as usize].1.promise(taken, giver)
+    }
+
+    fn try_answer(&mut self, id: u32, note: &Note) -> Option<Promise> {
+        let (taken, witness) = (self.take(id, note)?, &mut self.0[id as usize].1);
+        witness.begin_flush(|_| true).into_iter().for_each(|it| witness.finish_flush(it));
+        Some(self.promise(id, taken))
     }
 
     fn answer(&mut self, id: u32, note: &Note) -> Promise {
-        let (term, positions) = &mut self.0[id as usize];
-        let unformed = ShardEntry::unformed(SHARD, [0, 1].map(ServerId));
-        let entry = ShardEntry { term: Term(*term), primary: Some(primary_of(*term)), ..unformed };
-        let map = ClusterMap { shards: vec![entry], ..ClusterMap::default() };
-        let shards = positions.take((note.author.server, note), &map, |_| false);
-        let giver = Giver { id, run: id.into(), generation: 0, voters: 3, fellows: vec![0, 1, 2] };
-        Promise { giver, author: note.author, asked: note.asked, shards }
+        self.try_answer(id, note).expect("the term stands")
     }
 
     /// The answer, if these make a majority that takes the note's position.
     fn witness(&mut self, tally: &mut Tally, ids: &[u32], note: &Note) -> Option<u64> {
         let count = |&id: &u32| {
-            let promise = self.answer(id, note);
+            let promise = self.try_answer(id, note)?;
             let part = promise.shards.first()?;
             let Witnessed { position, highest } = tally.count(note.asked, &promise, part)?;
             position.and(Some(highest))
@@ -118,12 +135,28 @@ fn a_heartbeat_that_overtakes_a_note_leaves_it_open() {
 fn a_note_is_witnessed_as_far_as_a_majority_has_flushed_it() {
     let (mut set, mut tally) = (Set::in_terms([1; 3]), Tally::default());
     let witnessed = [(0, 9), (1, 5), (2, 7)].map(|(id, flushed)| {
-        let (mut promise, mut disk) = (set.answer(id, &note(1, 9, 1)), Positions::default());
-        disk.raise(SHARD, Version(flushed));
-        disk.limit(&mut promise.shards);
+        set.answer(id, &note(1, flushed, 0));
+        let taken = set.take(id, &note(1, 9, 1))?;
+        let promise = set.promise(id, taken);
         Some(tally.count(Time(1), &promise, &promise.shards[0])?.position?.0)
     });
     assert_eq!(witnessed, [None, Some(5), Some(7)]);
+}
+
+#[test]
+fn a_flush_covers_neither_a_later_note_nor_a_later_history() {
+    let mut set = Set::in_terms([1; 3]);
+    let first = set.take(0, &note(1, 7, 1)).unwrap();
+    let flush = set.0[0].1.begin_flush(|_| true).unwrap();
+    let (second, witness) = (set.take(0, &note(1, 8, 2)).unwrap(), &mut set.0[0].1);
+    assert!(!witness.has_flushed(&first));
+    witness.finish_flush(flush);
+    assert!(witness.has_flushed(&first) && !witness.has_flushed(&second));
+    let flush = witness.begin_flush(|_| true).unwrap();
+    witness.enter(HistoryId(1));
+    witness.enter(HistoryId(0));
+    witness.finish_flush(flush);
+    assert!(!witness.has_flushed(&first) && witness.begin_flush(|_| true).unwrap().is_whole);
 }
 
 /// By then a loss may have been accepted, and its heir may serve without the write.
