@@ -12,7 +12,8 @@
 
 ## Fix
 
-- **No note is repeated.** A request for a lease has every position. A coordinator flushes what only such requests have brought, once its disk has been idle for 100 ms.
+- **Repeats back off.** The first comes after 25 ms and two round trips, each wait doubles, and none comes after a wait of over 400 ms. So behind a queue there is none.
+  A request for a lease has every position. A coordinator flushes what only such requests have brought, once its disk has been idle for 100 ms.
 - **A queue holds notes back** (`witness/pace.rs`). The next note of a kind leaves with a majority's answer to the last, or after twice the queue, between 5 and 400 ms.
   The queue is how much longer than the best round trip a lease's answer takes. So with no queue, notes leave as they did.
 - **A slower coordinator gets no note while it owes an answer,** unless the majority needs it. That is as a rule the leader, whose link also carries Raft.
@@ -42,6 +43,8 @@ A far link with more jitter than that is taken for a queue, and then serves with
 - **That a lease's note would carry a lost write.** It brought the position, but only a timer flushed that, within 2 s. Flushing at once would put most notes behind a needless flush, as a request often overtakes its note.
 - **That any renewal shows the direct way to work.** An answer by way of the partner renews the lease too, so relaying stopped after each write. Each then took 220 ms in the simulator.
 - **That one late answer shows a queue.** With half of all notes lost or late in the simulator, a write took 17.9 s. Going by the quicker of the last two, the first to exceed 5 s took 6.7.
+- **That nothing need be repeated.** The first fix did without, and ended that test's losses early to pass it. A majority must answer one and the same note, so at that loss each request for a lease had one chance in ten.
+  A repeat is the same note, and its answers add up. The test is as it was.
 
 ## Cost
 
@@ -53,7 +56,7 @@ These are debug builds on four cores of a busy machine, with three servers on tm
 | 128 at a time | 17,773, 16,941, 20,300 | 17,061, 18,462, 19,036 |
 | longest of 600 writes, after the round trip to all coordinators has grown to 800 ms, in one run | 829 ms | 821 ms |
 
-- A note that is lost with its connection costs its writes 200 to 300 ms, against 25. With coordinators of 0.5.0 it costs up to 2 s.
+- A note that is lost with its connection is repeated for under a second. After that its writes wait 200 to 300 ms for the requests for a lease. With coordinators of 0.5.0 they wait up to 2 s.
 - Each follower sends the leader all its positions once a second, about 12 bytes for each shard, and twice that after a restart.
 - A server that is cut from the leader alone hears of no change to the map, until it has something to propose.
 

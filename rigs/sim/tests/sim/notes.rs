@@ -83,10 +83,12 @@ fn a_busy_shard_commits_though_each_flush_of_the_coordinators_outlasts_a_lease()
 fn a_write_whose_note_is_lost_commits_by_the_requests_for_a_lease() {
     needs(Guard::LostNoteIsFlushed, Progress, || {
         let mut sim = Sim::healthy(config())?;
+        // A partner would pass the note on, for as long as it takes.
+        sim.inject(&[Crash(S1)])?;
         sim.write(0, BLOCK, Uncached)?;
         sim.inject(&[0, 1, 2].map(|at| Afflict(at, Ailment::Deafness)))?;
         let write = sim.call(0, BLOCK, Op::Write(Uncached))?;
-        sim.run_for(ms(50))?;
+        sim.run_for(ms(800))?;
         sim.inject(&[0, 1, 2].map(Cure))?;
         sim.run_for(ms(500))?;
         ensure(matches!(sim.result(write), Some(Done::Written(_))), Progress, || {

@@ -126,7 +126,7 @@ impl Witness {
     }
 
     /// Ask after each request for a lease. A position that one brings is about to come in a note,
-    /// which would wait behind its flush. But that note may be lost, and is not repeated.
+    /// which would wait behind its flush. But that note may be lost.
     pub fn is_flush_overdue(&mut self, now: Time) -> bool {
         !self.is_flushing
             && self.unflushed != Positions::NONE

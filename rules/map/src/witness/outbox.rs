@@ -11,6 +11,8 @@ use super::pace::{NoteKind, Pace};
 pub struct Outbox {
     /// One for each author, with one position for each shard.
     waiting: Vec<Note>,
+    /// The last that have left.
+    sent: Vec<Note>,
     pace: Pace,
 }
 
@@ -37,8 +39,14 @@ impl Outbox {
 
     /// Those that are to go to the `connected` coordinators now.
     pub fn take_due(&mut self, now: Time, connected: impl Iterator<Item = u32>) -> Option<Batch> {
-        let to = self.pace.admit(now, NoteKind::Write, self.waiting.last()?, connected)?;
-        Some(Batch::of(std::mem::take(&mut self.waiting), to))
+        let to = match self.waiting.last() {
+            Some(next) => self.pace.admit(now, NoteKind::Write, next, connected)?,
+            None => self.pace.repeat(now, connected)?,
+        };
+        if !self.waiting.is_empty() {
+            self.sent = std::mem::take(&mut self.waiting);
+        }
+        Some(Batch::of(self.sent.clone(), to))
     }
 
     /// The same for a request for a lease. One that would have to wait is dropped, as the next is newer.

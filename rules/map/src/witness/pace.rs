@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::timing::{HEARTBEAT, LEASE};
+use onecopy_protocol::timing::{HEARTBEAT, LEASE, TICK};
 use onecopy_wire::notes::{Note, Promise};
 use onecopy_wire::{Member, Time};
 
@@ -37,6 +37,8 @@ pub(super) struct Pace {
     voters: usize,
     /// By kind.
     last_sent: [Time; 2],
+    /// When the last note for writes last left, and how often it has been repeated.
+    repeated: (Time, u32),
 }
 
 #[derive(Clone, Copy, Default)]
@@ -44,6 +46,8 @@ struct Coordinator {
     /// When the last request for a lease was made that it has answered.
     leased: Time,
     last_trip: Duration,
+    /// The shorter of the last two. A queue delays every answer, and a lost packet only one.
+    trip: Duration,
     best_trip: Option<Duration>,
     /// How long a note should wait for its answer to the one before.
     hold: Duration,
@@ -67,10 +71,7 @@ impl Pace {
         note: &Note,
         connected: impl Iterator<Item = u32>,
     ) -> Option<Vec<u32>> {
-        let (at, majority) = (kind as usize, self.voters / 2 + 1);
-        let known = |id| (id, self.coordinators.get(&id).copied().unwrap_or_default());
-        let mut all = Vec::from_iter(connected.map(known));
-        all.sort_by_key(|(_, it)| (Reverse(it.leased), it.hold));
+        let (at, majority, all) = (kind as usize, self.majority(), self.ranked(connected));
         let (quickest, rest) = all.split_at(majority.min(all.len()));
         let hold = quickest.iter().map(|(_, it)| it.hold).fold(SHORTEST_HOLD, Duration::max);
         let is_answered = all.iter().filter(|(_, it)| it.owed[at].is_none()).count() >= majority;
@@ -85,11 +86,33 @@ impl Pace {
         let chosen = Vec::from_iter(chosen.map(|&(id, _)| id));
         assert!(chosen.len() >= majority.min(all.len()), "a note goes to a majority, or to all");
         self.last_sent[at] = now;
+        if kind == NoteKind::Write {
+            self.repeated = (now, 0);
+        }
         let owed = Owed { author: note.author, asked: note.asked, sent: now };
         for &id in &chosen {
             self.coordinators.entry(id).or_default().owed[at] = Some(owed);
         }
         Some(chosen)
+    }
+
+    /// Those that get the last note for writes again, as it may have been lost. Each wait is twice the
+    /// one before and starts from the round trip, so behind a queue nothing is repeated.
+    pub fn repeat(&mut self, now: Time, connected: impl Iterator<Item = u32>) -> Option<Vec<u32>> {
+        let ((last, count), at) = (self.repeated, NoteKind::Write as usize);
+        if now < last + TICK || now > self.last_sent[at] + LEASE {
+            return None;
+        }
+        let (all, majority) = (self.ranked(connected), self.majority());
+        let trip = all.iter().take(majority).map(|(_, it)| it.trip).max()?;
+        let wait = (TICK + trip * 2) * (1 << count);
+        let free = all.iter().filter(|(_, it)| it.owed[at].is_none()).count();
+        if free >= majority || wait > LONGEST_HOLD || now < last + wait {
+            return None;
+        }
+        self.repeated = (now, count + 1);
+        let owes = |it: &Coordinator| it.owed[at].is_some_and(|it| it.sent == self.last_sent[at]);
+        Some(all.iter().filter(|(_, it)| owes(it)).map(|&(id, _)| id).collect())
     }
 
     pub fn note_answer(&mut self, now: Time, kind: NoteKind, promise: &Promise) {
@@ -102,6 +125,18 @@ impl Pace {
             giver.note_trip(now - promise.asked);
         }
     }
+
+    fn majority(&self) -> usize {
+        self.voters / 2 + 1
+    }
+
+    /// Those that have answered the latest request for a lease come first.
+    fn ranked(&self, ids: impl Iterator<Item = u32>) -> Vec<(u32, Coordinator)> {
+        let known = |id| (id, self.coordinators.get(&id).copied().unwrap_or_default());
+        let mut all = Vec::from_iter(ids.map(known));
+        all.sort_by_key(|(_, it)| (Reverse(it.leased), it.hold));
+        all
+    }
 }
 
 impl Coordinator {
@@ -109,8 +144,8 @@ impl Coordinator {
         let best = *self.best_trip.insert(self.best_trip.map_or(trip, |it| it.min(trip)));
         let last = std::mem::replace(&mut self.last_trip, trip);
         let is_steady = last.abs_diff(trip) < trip / STEADY || !Guard::QueueHoldsNotes.holds();
-        // A queue delays every answer, and a lost packet only one.
-        let queue = if is_steady { Duration::ZERO } else { last.min(trip).saturating_sub(best) };
+        self.trip = last.min(trip);
+        let queue = if is_steady { Duration::ZERO } else { self.trip.saturating_sub(best) };
         // Twice that, so that the answer as a rule comes first.
         self.hold = LONGEST_HOLD.min(queue * 2);
     }

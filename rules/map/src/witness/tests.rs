@@ -244,6 +244,22 @@ fn behind_a_queue_one_note_of_each_kind_is_under_way() {
 }
 
 #[test]
+fn an_unanswered_note_is_repeated_ever_more_seldom_and_not_behind_a_queue() {
+    let repeats = |paced: &mut Paced| {
+        let first = paced.write(1000).unwrap().notes.remove(0);
+        paced.1.note_answer(Time(ms(1001)), NoteKind::Write, &paced.0.answer(1, &first));
+        let due = |at| Some((at, paced.1.take_due(Time(ms(at)), 0..3)?.to));
+        Vec::from_iter((1001..4000).filter_map(due))
+    };
+    let [mut calm, mut queued] = [Paced::new(), Paced::new()];
+    calm.lease(200, &[1, 1, 1]);
+    assert_eq!(repeats(&mut calm), [1027, 1081, 1189, 1405].map(|at| (at, vec![0, 2])));
+    queued.lease(150, &[250, 250, 250]);
+    queued.lease(200, &[300, 300, 300]);
+    assert_eq!(repeats(&mut queued), []);
+}
+
+#[test]
 fn a_way_that_has_grown_longer_holds_nothing_back() {
     let mut paced = Paced::new();
     paced.lease(200, &[1, 800, 800]);

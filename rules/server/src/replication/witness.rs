@@ -1,7 +1,7 @@
 //! Carries a lane's positions to the coordinators, and counts their answers.
 //!
-//! A note leaves as soon as a shard has stored more. It is not repeated, as each request for a lease
-//! has every position. While those go unanswered, the shard's partner passes its notes on, and the
+//! A note leaves as soon as a shard has stored more. A lane does not repeat it, as each request for a
+//! lease has every position. While those go unanswered, the shard's partner passes its notes on, and the
 //! answers back as they are.
 
 use std::time::Duration;

@@ -66,8 +66,6 @@ fn a_write_that_took_the_place_of_a_resyncs_copy_is_not_undone_past_a_saved_one(
                 sim.run_for(ms(500))?;
                 // The map may get the new mirror, and miss the write's floor.
                 sim.inject(&[MapMishaps(50), ResumeDisk(0)])?;
-                // No note is repeated, so at that loss a write may find no witness for over 5 s.
-                sim.inject_after(ms(3500), MapMishaps(0));
                 sim.run_to(|sim| sim.in_sync() == [S0, S1])?;
                 sim.inject(&[Crash(WRITER), PowerCut(S0), MapMishaps(0)])?;
                 sim.run_to(|sim| sim.in_sync() == [S1])?;
