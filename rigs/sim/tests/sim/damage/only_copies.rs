@@ -72,9 +72,12 @@ fn those_that_cannot_be_mended_bury_no_saved_write_even_after_a_power_cut() {
                     (with_writes_under_way(config, left, true)?, Host::Server(left));
                 sim.inject(&[PowerCut(host), Start(host)])?;
                 sim.run_for(ms(5000))?;
+                // So that a read which fails is judged below, as a loss.
+                sim.excuse(&[&OUTAGE[..], &[Failure::Corrupt]].concat());
                 [BLOCK, block(1), block(2)]
                     .into_iter()
                     .try_for_each(|it| ensure_reads(&mut sim, it))?;
+                sim.excuse(&OUTAGE);
                 sim.inject(&[Wear(left, LoseWrites(0))])?;
                 sim.finish()
             })
