@@ -24,6 +24,8 @@ Its invariants are asserted in release builds too. The coordinator adds a lock, 
 
 One test noticed the real flushes: behind one of 3 s, a write now waits for two. A cure of a slow disk therefore also ends the flush under way.
 
+Seed 85 noticed the real fence: the model never ended the wait for a server in whose name a clone ran, as real coordinators do.
+
 It did not shorten the product. That grew by 72 lines, mostly the comments and imports of two public types.
 
 ## A limit on packets

@@ -188,6 +188,11 @@ impl Coordinators {
         self.state.edit(MapEdit::Volumes { revision, last_id, changed, removed: Vec::new() });
     }
 
+    /// It runs under their map.
+    pub fn stop_awaiting(&mut self, server: ServerId) {
+        self.state.edit(MapEdit::Awaited(server, None));
+    }
+
     pub fn bar(&mut self, host: Host) {
         self.barred.insert(host);
     }
@@ -257,7 +262,7 @@ impl World {
             let is_heard = self.is_awake(host) && !self.network.is_cut(host, Host::Coordinators);
             let hears = self.reaches_map(host);
             if let (Host::Server(id), true) = (host, is_heard && hears) {
-                self.coordinators.state.edit(MapEdit::Awaited(ServerId(id as u32), None));
+                self.coordinators.stop_awaiting(ServerId(id as u32));
             }
             let Coordinators { silent_since, deaf_since, .. } = &mut self.coordinators;
             for (works, since) in [(is_heard, silent_since), (hears, deaf_since)] {

@@ -55,6 +55,10 @@ impl World {
     }
 
     pub fn take_note(&mut self, from: Process, at: usize, arrival: &Arrival, kind: NoteKind) {
+        // Only its notes say in whose name a clone runs.
+        if from.host == Host::Clone && self.reaches_map(Host::Clone) {
+            self.coordinators.stop_awaiting(arrival.sender);
+        }
         let is_open = self.has_majority() && !self.coordinators.is_barred(from.host);
         let (giver, machine) = (self.witnesses.giver(at), &mut self.witnesses.0[at]);
         if !is_open || !machine.hears() {
