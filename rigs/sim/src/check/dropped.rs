@@ -31,7 +31,7 @@ impl Sim {
         if let Some(primary) = entry.primary.filter(|&it| self.has_its_disk(it))
             && self.cell_on(primary.server, addr).version == version
             && kept < entry.start
-            && self.world.givers.floor(&entry) >= entry.start
+            && self.world.witnesses.floor(&entry) >= entry.start
         {
             let skipped = self.dropped.skipped.entry(addr).or_default();
             if skipped.last() != Some(&(kept, entry.start)) {
