@@ -54,6 +54,7 @@ That needed no new state on disk, so it works before an upgrade is finalized. An
 | doubt every write that is not noted as committed | A mirror that dies has not heard of its last commits, so nearly every accepted loss would need `recover`. Only a later term can drop a write, so a disk that has the last term vouches for all in its history |
 | a disk vouches only for its own writes | Tried. A second loss made lost what a killed mirror had last been sent, though the heir's history had it (`a_disk_that_went_on_alone_with_part_of_its_blocks_erases_none_of_its_partners_at_a_second_loss`) |
 | a restore that accepts a loss skips a term, as it cannot know the last | Tried. Two tests of restores then found a killed primary's last acknowledged blocks lost. Where no disk or backup shows the later term, the plan seldom sees a loss at all ([140](../../docs/guarantees.md)) |
+| the term before the accepted loss counts as the last | Tried. `declare-lost` begins a term that may never serve, so the runbook's `accept-loss` after it made 66 of a killed pair's last blocks lost. The map now skips a term if the floor shows that the last one served |
 | mark the block as missing at the doubted version, and bar its repair | Every disk would need the bar, in a new format, and an older server would supply it |
 | mark each block as its source is heard | A later source may vouch for it, and after a crash the mark would pass for the heir's own |
 | leave doubted blocks out of the listing | An heir of 0.5.0 would then lose them, as the filter did |

@@ -164,6 +164,10 @@ fn start_over(
     servers: &Servers,
     unix_seconds: u64,
 ) {
+    // See `versions::last_served`.
+    if entry.floor >= entry.start || !entry.has_witnessed_floor() {
+        entry.term.0 += 1;
+    }
     open_term(entry, heir, versions::past_loss(entry.start.max(entry.floor)), unix_seconds);
     entry.floor = Version::ZERO;
     entry.loss_accepted_below = entry.start;

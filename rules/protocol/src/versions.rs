@@ -4,9 +4,9 @@
 //! it, and the step covers what is not. Each step is a share of the versions that are left, so
 //! even a shard that has few left can fail over without end.
 
-use onecopy_wire::Version;
 use onecopy_wire::gaps::Gaps;
 use onecopy_wire::map::ShardEntry;
+use onecopy_wire::{Term, Version};
 
 use crate::guard::Guard;
 
@@ -34,6 +34,12 @@ pub fn past_restart(reached: Version) -> Version {
 /// The step must cover every write since the last report of the floor, and is 2⁵⁴ in a new shard.
 pub fn past_loss(reached: Version) -> Version {
     step(reached, 10)
+}
+
+/// No term after this one has taken a write before `entry`'s accepted loss. The map skips a term to
+/// say so, since one that `declare-lost` begins may never serve.
+pub fn last_served(entry: &ShardEntry) -> Term {
+    Term(entry.term.0.saturating_sub(2))
 }
 
 /// What a merge gives a block whose last write may have been dropped. No write ever had this version,

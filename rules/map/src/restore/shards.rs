@@ -96,7 +96,8 @@ impl<'a> Copies<'a> {
     /// The first leads alone, and its partner is then made equal to it.
     pub fn begin_term(&self, entry: &mut ShardEntry) {
         let terms = self.holders.iter().map(|(_, it)| it.term);
-        entry.term = Term(terms.fold(entry.term, Term::max).0 + 1);
+        // Any of them may have served. See `versions::last_served`.
+        entry.term = Term(terms.fold(entry.term, Term::max).0 + 2);
         let positions = self.holders.iter().map(|(_, it)| it.position);
         let reached = positions.fold(entry.start.max(entry.floor), Version::max);
         entry.start = versions::past_loss(reached);

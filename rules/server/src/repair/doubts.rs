@@ -15,12 +15,12 @@ use crate::disk::{Cause, Flaw, RecordId};
 use crate::lane::host::Cx;
 use crate::repair::search::Wanted;
 
-/// Whether this disk has the term that the loss ended, and that term did not go on without this
+/// Whether this disk has the last term that served, and that term did not go on without this
 /// version. No term came after it to drop the write.
 pub(crate) fn was_kept(cx: &Cx<'_>, entry: &ShardEntry, version: Version) -> bool {
     let state = cx.disk.state(entry.shard);
     let gaps = &state.receipts.gaps;
-    state.term.0 + 1 >= entry.term.0
+    state.term >= versions::last_served(entry)
         && !gaps.contains(version)
         // A full list may have forgotten the gap.
         && gaps.between.len() < Gaps::MAX
