@@ -261,8 +261,9 @@ impl Sim {
     }
 
     fn migrate(&mut self, at: usize) {
-        self.servers[at].disk.keep_only_crcs();
+        // The records that survive the stop are of the old format too.
         self.stop(Host::Server(at), true);
+        self.servers[at].disk.keep_only_crcs();
         for entry in &self.world.coordinators.map().shards {
             let image = self.servers[at].disk.durable.shard_mut(entry.shard);
             image.was_converted |= image.state != ShardState::default();

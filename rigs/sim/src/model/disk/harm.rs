@@ -49,7 +49,7 @@ impl SimDisk {
         harmed
     }
 
-    /// Leaves the durable blocks as the store's format 1 has them. A crash must follow.
+    /// Leaves a stopped server's blocks as the store's format 1 has them.
     pub fn keep_only_crcs(&mut self) {
         for it in self.durable.replaced_mut() {
             it.cell.condition.is_unconfirmed = it.cell.stamp.is_some() && !it.cell.is_barred();
@@ -59,5 +59,6 @@ impl SimDisk {
             let condition = Condition { is_unconfirmed, ..cell.condition };
             self.durable.shard_mut(shard).set(addr, Cell { condition, ..cell });
         }
+        self.visible = self.durable.clone();
     }
 }
