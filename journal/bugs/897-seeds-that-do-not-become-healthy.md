@@ -27,3 +27,7 @@ The only record of the shard is seed 407002 of the promise check. That has [a fi
 
 `promises_hold_through_damage` then ran with three seeds, and its form for the other kind of disk with two, on four cores that mostly had other work too. Of 5.5 million calls, the longest that was not excused took 2.1 s.
 No log of the write of 7.5 s was found, so its cause stays unknown.
+
+## Seed 9000004490, again
+
+It failed again at cf2b56c1, and that was [1300](1300-lost-blocks-starved-a-resync.md). It needs lost blocks and a `resync_rate`.

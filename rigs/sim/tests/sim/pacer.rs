@@ -58,6 +58,22 @@ fn after_a_second_crash_a_pass_goes_on_from_its_place_and_all_the_way_round() {
     });
 }
 
+/// The copies alone take four seconds.
+#[test]
+fn asking_for_lost_blocks_holds_up_no_resync() -> Verdict {
+    let mut config = config();
+    config.server.resync_blocks_per_s = 100;
+    let (mut sim, blocks) = filled(config, 400)?;
+    sim.inject(&[EmptyDisk(1)])?;
+    sim.run_to(|sim| sim.in_sync() == [S0])?;
+    blocks.iter().step_by(2).try_for_each(|&addr| sim.inject(&[Damage(0, addr)]))?;
+    sim.inject(&[Start(S1)])?;
+    let began = sim.now();
+    sim.run_to(|sim| sim.in_sync() == [S0, S1])?;
+    assert!(sim.now() - began < ms(6000), "{:?}", sim.now() - began);
+    sim.finish()
+}
+
 /// At the floor, each of these would take over 10 s.
 #[test]
 fn a_disk_with_long_waits_and_room_to_spare_is_reread_and_copied_at_depth() -> Verdict {

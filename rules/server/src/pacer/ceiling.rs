@@ -12,16 +12,18 @@ use crate::lane::host::Cx;
 /// Work that has run out waits until this many blocks have accrued.
 const SLICE: f64 = 4.0;
 
-/// Each has the whole rate, so that rereading holds up no resync.
+/// Each has the whole rate, so that none holds up another.
 #[derive(Clone, Copy)]
 pub(crate) enum Capped {
-    /// Resyncs, checks and repairs.
+    /// Resyncs and checks.
     Copying,
+    /// Searches for damaged blocks, which have no end if those are lost.
+    Repairing,
     Rereading,
 }
 
 /// Whether a lane draws on each. Those that do share it equally.
-pub(crate) type CeilingUse = [bool; 2];
+pub(crate) type CeilingUse = [bool; 3];
 
 impl Capped {
     pub(super) fn of(task: Task) -> Option<Self> {

@@ -49,7 +49,7 @@ pub(crate) struct Pacer {
     senders: BTreeSet<ServerLane>,
     /// Those that carry a resync of its own.
     links: BTreeMap<ServerLane, Link>,
-    ceilings: [Ceiling; 2],
+    ceilings: [Ceiling; 3],
     lines: [Line; Task::ALL.len()],
     /// How many turns have been offered.
     turns: usize,

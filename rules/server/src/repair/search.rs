@@ -119,14 +119,14 @@ impl Repairs {
                 || self.searches.is_empty() && cx.conduct().goes_on_alone)
             && self.reading_back.len() < READ_BACK_BELOW
             && cx.disk.damage(entry.shard).damaged > 0
-            && cx.held_until(Capped::Copying).is_none()
+            && cx.held_until(Capped::Repairing).is_none()
             && Guard::DamagedIsAskedAgain.holds()
         {
             self.walked = cx.disk.damaged(entry.shard, self.walked, 1).pop();
             if let Some(addr) = self.walked {
                 let wanted = (addr, cx.disk.version(entry.shard, addr));
                 if !self.reading_back.contains(&wanted) {
-                    cx.host.pacer.spend(Capped::Copying, 1.0);
+                    cx.host.pacer.spend(Capped::Repairing, 1.0);
                     cx.host.work.searches += usize::from(!self.searches.contains_key(&wanted));
                     self.search(cx, entry, wanted);
                 }
