@@ -18,4 +18,6 @@ So a resync ran only between two walks. Lost blocks stay on the list, and each c
 
 **Fix.** The walk has a ceiling of its own, as rereading has. A server that does both may now send at the rate and ask at the rate.
 
-**Test.** `asking_for_lost_blocks_holds_up_no_resync`, and the seed. It was not staged on real processes.
+With only that change to cf2b56c1, the seed's four resyncs end after 2.5 s, and its last move after 5.6 s instead of 26. The change also moves the timing of its faults a little.
+
+**Test.** `asking_for_lost_blocks_holds_up_no_resync` has a limit of 6 s, and takes 19.4 s without the fix. The seed is kept. It was not staged on real processes.
