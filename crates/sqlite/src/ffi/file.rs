@@ -32,8 +32,7 @@ pub struct Handle {
     has_guessed_page_size: bool,
     /// See [`stranded::note_rollback`].
     has_failed_unlock: bool,
-    /// The last lock was refused, so that its statement would begin again under the profiler.
-    has_restarted: bool,
+    watch: profiler::Watch,
     tableless_cursors: Vec<Box<[u8]>>,
     temporary_writer: Option<TemporaryWriter>,
     /// The statement that last asked to write. If it comes again, as in a busy timeout, it skips
@@ -53,7 +52,7 @@ impl Handle {
             is_dumping,
             has_guessed_page_size,
             has_failed_unlock: false,
-            has_restarted: false,
+            watch: profiler::Watch::default(),
             tableless_cursors: Vec::new(),
             temporary_writer: None,
             last_writer: None,
@@ -225,10 +224,8 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
 unsafe fn raise_lock(file: *mut sqlite3_file, level: c_int) -> c_int {
     let level = match level {
         SQLITE_LOCK_SHARED => {
-            // `sqlite3_step` answers this by beginning again. Once is enough, whatever else runs between.
-            let is_unwatched = profiler::set_for_lock(handle(file).database.connection());
-            handle(file).has_restarted = is_unwatched && !handle(file).has_restarted;
-            if handle(file).has_restarted {
+            // `sqlite3_step` answers this by beginning again.
+            if handle(file).watch.set_for_lock(handle(file).database.connection()) {
                 return SQLITE_SCHEMA;
             }
             let begun = handle(file).begin_transaction();
@@ -311,6 +308,10 @@ unsafe extern "C" fn control(
             pragmas::hear(database, is_dumping, &mut *argument.cast())
         }
         stranded::IS_REFUSING if handle(file).has_failed_unlock => SQLITE_OK,
+        profiler::PROFILED => {
+            handle(file).watch.note_profiled(argument);
+            SQLITE_OK
+        }
         stranded::END => {
             stranded::end(&handle(file).database);
             SQLITE_OK

@@ -16,6 +16,9 @@ use super::{has_word, routines, running_statements, statements};
 /// It reads no page, but as it ends SQLite ends any transaction that no cursor needs.
 const IDLE_QUERY: &CStr = c"SELECT 'onecopy' FROM main.sqlite_master LIMIT 0";
 
+/// A file control of the extension's own, which calls [`Watch::note_profiled`].
+pub const PROFILED: c_int = END + 1;
+
 thread_local! {
     /// SQLite reads the clock as it begins a statement that it will profile, and gives no other sign.
     static HAS_READ_CLOCK: Cell<bool> = const { Cell::new(false) };
@@ -30,11 +33,36 @@ pub fn note_clock() {
     HAS_READ_CLOCK.set(true);
 }
 
-/// Call it before each lock. Says whether the statement must begin again, as it began unwatched and may
-/// write a temporary table. No other rollback passes without a call to the VFS.
-pub unsafe fn set_for_lock(db: *mut sqlite3) -> bool {
-    let is_watched = HAS_READ_CLOCK.take();
-    set(db) && !is_watched && sqlite3_db_readonly(db, c"temp".as_ptr()) == 0 && runs_a_writer(db)
+/// A connection's last lock, if that was for a statement that may write a temporary table.
+/// No other rollback passes without a call to the VFS.
+#[derive(Default)]
+pub struct Watch {
+    /// The address of its text, and its count of runs. A run reads the clock once, but locks again
+    /// after each busy wait, and twice in a `VACUUM`.
+    run: Option<(usize, c_int)>,
+    has_restarted: bool,
+}
+
+impl Watch {
+    /// Call it before each lock. Says whether the statement must begin again, as it began unwatched.
+    pub unsafe fn set_for_lock(&mut self, db: *mut sqlite3) -> bool {
+        let is_watched = HAS_READ_CLOCK.take();
+        let may_matter = set(db) && sqlite3_db_readonly(db, c"temp".as_ptr()) == 0;
+        // One that has given a row has all its locks.
+        let is_writing = |&it: &_| sqlite3_stmt_readonly(it) == 0 && sqlite3_data_count(it) == 0;
+        let writer = may_matter.then(|| running_statements(db).find(is_writing)).flatten();
+        let runs = |it| sqlite3_stmt_status(it, SQLITE_STMTSTATUS_RUN, 0);
+        let run = writer.map(|it| (sqlite3_sql(it).addr(), runs(it)));
+        // Once is enough, as a `VACUUM` puts the program's trace back.
+        self.has_restarted = run.is_some() && run != self.run && !is_watched && !self.has_restarted;
+        self.run = run.filter(|_| !self.has_restarted);
+        self.has_restarted
+    }
+
+    /// SQLite profiles a run once, though one that was busy can be stepped again.
+    pub fn note_profiled(&mut self, text: *const c_void) {
+        self.run.take_if(|(address, _)| *address == text.addr());
+    }
 }
 
 unsafe extern "C" fn after_statement(db: *mut c_void, text: *const c_char, _: sqlite3_uint64) {
@@ -44,6 +72,7 @@ unsafe extern "C" fn after_statement(db: *mut c_void, text: *const c_char, _: sq
         statement.inspect(|&it| finish_returning(it));
         end_transaction(db, statement);
     }
+    sqlite3_file_control(db, c"main".as_ptr(), PROFILED, text.cast_mut().cast());
     HAS_READ_CLOCK.set(false);
 }
 
