@@ -75,3 +75,7 @@ The same holds for an SQLite that was built with no profiler, and for a query th
 From the last lock to the old answer, SQLite makes no call that differs from those of a sound transaction: setting a trace makes none, the temporary table's rollback makes none, and the first page is read with none.
 Every hook that would be called has one slot, which the program may take. So a refusal must come at the lock, before anything is wrong, and must turn away every transaction that *could* go that way.
 A table can be made inside the transaction, so that is every transaction of a connection that has FTS or R*Tree at all. Dropping those modules would break every sound program that searches text, to stop one that traces in mid-transaction and then freezes for 3 s.
+
+A trace that is set outside a transaction can do the same, if the very next statements read the clock and take no lock, as `SELECT datetime('now')` does. The failing write after them then passes for profiled,
+as the clock is told neither who asks nor why. `sqlite_old_schema_after_a_trace_and_the_time.py` is expected to fail. Any read of the database in between sets the profiler again.
+Running a statement inside each lock would show whether the profiler is set, but the program's trace and authorizer would see it at every write. That was not built.

@@ -32,3 +32,16 @@ and the table in `stranded.rs`. Two older tests let their own process back in on
 
 **Left.** The gateway sees only the process that connects. A relay's new process, in front of old caches and at a gateway with no note, sends what a rebooted host's client sends, and that must be served.
 Containers that share their name, their socket's path and their host's notes still pass for one another. Nothing is remembered of an attachment that ended before version 7 was finalized.
+
+## What an independent test found
+
+`nbd_old_client_passes_for_new.py` stages three forms, each of which overwrites the other host's block and is expected to fail.
+
+| form | why it is not refused |
+|---|---|
+| `relay`: the one above | A rebooted host's client looks the same. |
+| `hung-up`: a relay's link breaks, and the gateway is then stopped in good order. No file is lost, but the note lapses. | The gateway sees a process hang up and end, as when a client is killed. Keeping the note for those would refuse every volume that returns after one. |
+| `imported`: the note is lost, and the volume is deleted and imported under its name | The bits go with the volume's id. Bits kept by name would stay for every deleted volume whose engine was not detached by itself, and would still miss a gateway that is pointed at another volume. |
+
+Random histories of three hosts found no other. They mixed kills, pauses and stops of gateways, lost notes, `volume detach`, `forget-clients` and restarts of servers and coordinators.
+Outdated clients tried 124 times in two runs, and none was served. No new client was refused.
