@@ -51,6 +51,7 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [Five coordinators](five-coordinators.md)
 - [The coordinators' positions](coordinators-positions.md)
 - [A loop for notes](a-loop-for-notes.md)
+- [One owner for the witness](one-owner-for-the-witness.md)
 - [Restoring the coordinators](restores.md)
 - [Telling a stopped server from one that is cut off](declaring-a-server-lost.md)
 
