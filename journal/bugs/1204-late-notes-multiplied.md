@@ -62,6 +62,14 @@ These are debug builds on four cores of a busy machine, with three servers on tm
 
 **Still open.** With 150 servers and 2,400 packets a second, which is less than their keepalives and slowest leases need, no call failed. But the longest took 19.2 s, and there were three new leaders. That takes gatherers.
 
+## A needless hand-over
+
+The script elected one new leader in 2 of 13 later runs on a busy host, with no failed call and none over 3.2 s. The run whose logs were kept shows the cause.
+The leader's probes wait in its link's queue, and after three slow ones it passes the lead to a follower whose own are quicker (`probes.rs`). The queue then follows the lead.
+
+That rule is right for a host that has become distant, or whose link is narrower than the others', and its probes look the same. It was not changed.
+So the script as it was is listed as open, and with `calls` it allows that one kind of change and nothing else. Gatherers should take the queue away.
+
 ## Tests
 
 The script, the simulator's `full_links_at_the_coordinators_slow_writes_down_and_fail_no_call` and `a_write_whose_note_is_lost_commits_by_the_requests_for_a_lease`,
