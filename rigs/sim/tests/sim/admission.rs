@@ -176,6 +176,44 @@ fn writes_that_wait_for_a_frozen_mirror_take_no_credit_from_other_shards() -> Ve
     sim.finish()
 }
 
+/// A crowd makes `op` on blocks of volume 2 whose holder is frozen, and so has as many open as the
+/// lane takes. Meanwhile a quiet node writes other blocks, of `volume`.
+fn a_write_passes_a_lane_full_of(op: Op, volume: u32) -> Verdict {
+    const CROWD: usize = 250;
+    const HELD: u64 = 2000;
+    let (homes, volumes) = (vec![[ServerId(0), ServerId(1)]; 8], vec![true; 2]);
+    let (nodes, cache_blocks, inspections, most_lanes) = (2 + CROWD, HELD as usize, 0.0, 1);
+    let config =
+        Config { nodes, homes, volumes, cache_blocks, inspections, most_lanes, ..config() };
+    let mut sim = Sim::healthy(with_near_witness(config))?;
+    let block = |volume, number: u64| BlockAddr::new(VolumeId(volume), 17 * number);
+    for number in 0..HELD {
+        sim.write(1, block(2, number), Placement::Keep)?;
+    }
+    sim.inject(&[Freeze(Host::Node(1))])?;
+    for number in 0..HELD {
+        sim.call(2 + number as usize % CROWD, block(2, number), op)?;
+    }
+    let (end, mut number) = (sim.now() + ms(1000), HELD);
+    while sim.now() < end {
+        let began = sim.now();
+        sim.write(0, block(volume, number), Placement::Uncached)?;
+        assert!(sim.now() - began < ms(100), "a write took {:?}", sim.now() - began);
+        number += 1;
+    }
+    sim.finish()
+}
+
+#[test]
+fn open_discards_take_no_places_from_writes() -> Verdict {
+    a_write_passes_a_lane_full_of(Op::Discard, 2)
+}
+
+#[test]
+fn one_volumes_open_writes_leave_places_for_a_quiet_volume() -> Verdict {
+    a_write_passes_a_lane_full_of(WRITE, 1)
+}
+
 #[test]
 fn a_witness_that_turns_slow_is_not_taken_for_a_queue() -> Verdict {
     let mut sim = Sim::healthy(Config { volumes: vec![true; 2], inspections: 0.0, ..config() })?;

@@ -4,7 +4,7 @@
 //! credit changes only when a request is sent, and no promise rests on it.
 //!
 //! Its state is [`Admission`]. At each tick it counts the open requests, and reads how long the
-//! ended ones took, so a request pays for no bookkeeping.
+//! ended ones took. Only a write that keeps a block in memory is counted as it comes and goes.
 
 mod budget;
 mod pool;
@@ -36,16 +36,25 @@ const IN_USE: Duration = Duration::from_secs(1);
 const OVERDUE: Duration = Duration::from_secs(10);
 /// The most writes that get credit besides their flows' shares.
 const MOST_PARKED: usize = 512;
-/// The most writes that are open, with those, whatever credit their nodes think they have.
-const MOST_OPEN: u64 = 1024;
+/// The most blocks that open writes keep, whatever credit their nodes think they have.
+const MOST_OPEN: usize = 1024;
+/// So many more are for light volumes, so that no other volume can keep their writes out.
+const KEPT_FOR_LIGHT: usize = 64;
 /// Past this many held writes in a lane, the credential that has the most is pushed back.
 const MOST_HELD: usize = 512;
 /// A shard may hold so many even then, so that no credential can keep another's writes out of it.
 const FEW_HELD: usize = 4;
 
-/// Counts a write that has no version yet against its lane, for as long as it lasts.
+/// Counts a write against a limit, for as long as it lasts.
 #[derive(Clone, Default)]
-pub(crate) struct HeldPlace(Arc<()>);
+pub(crate) struct Place(Arc<()>);
+
+impl Place {
+    /// How many copies of this one there are.
+    fn taken(&self) -> usize {
+        Arc::strong_count(&self.0) - 1
+    }
+}
 
 /// What an ordered write waits for. Only the first is load.
 pub(crate) enum WriteStage {
@@ -63,12 +72,14 @@ pub(crate) struct Admission {
     last_asked: Box<[Time; VOLUME_SLOTS]>,
     /// How many writes have been ordered, but for those that ended with no commit.
     ordered: u64,
-    /// How many more were parked at the last tick.
-    parked: u64,
     /// How long writes took to reach all their disks.
     stored: Waits,
     overdue_until: Time,
-    held: HeldPlace,
+    /// For the writes that have no version yet.
+    held: Place,
+    /// For the blocks of ordered writes: the lane's, and each volume's.
+    blocks: Place,
+    blocks_by_volume: Box<[Place; VOLUME_SLOTS]>,
 }
 
 fn slot_of(volume: VolumeId) -> usize {
@@ -82,10 +93,11 @@ impl Admission {
             pools: Direction::ALL.map(Pool::new),
             last_asked,
             ordered: 0,
-            parked: 0,
             stored: Waits::default(),
             overdue_until: Time::ZERO,
-            held: HeldPlace::default(),
+            held: Place::default(),
+            blocks: Place::default(),
+            blocks_by_volume: Box::new(std::array::from_fn(|_| Place::default())),
         }
     }
 
@@ -107,11 +119,21 @@ impl Admission {
 
     /// Whether a shard that holds so many writes has room for another.
     pub fn may_hold(&self, in_shard: usize) -> bool {
-        in_shard < FEW_HELD || Arc::strong_count(&self.held.0) <= MOST_HELD
+        in_shard < FEW_HELD || self.held.taken() < MOST_HELD
     }
 
-    pub fn place_for_held(&self) -> HeldPlace {
+    pub fn place_for_held(&self) -> Place {
         self.held.clone()
+    }
+
+    /// Whether it has memory for the block of another write, even from a flow that has none open.
+    pub fn may_keep_block(&self, volume: VolumeId) -> bool {
+        let is_light = (self.blocks_by_volume[slot_of(volume)].taken() as f64) < LIGHT;
+        self.blocks.taken() < MOST_OPEN + if is_light { KEPT_FOR_LIGHT } else { 0 }
+    }
+
+    pub fn places_for_block(&self, volume: VolumeId) -> [Place; 2] {
+        [&self.blocks, &self.blocks_by_volume[slot_of(volume)]].map(Place::clone)
     }
 
     pub fn note_stored(&mut self, took: Duration) {
@@ -160,16 +182,9 @@ impl Cx<'_> {
     /// Whether far more writes have come than it would give credit for, as when a crowd of nodes
     /// spend their standing credit at once.
     pub fn is_overdrawn(&self) -> bool {
-        self.host.admission.pools[Direction::Out as usize].is_overdrawn(self.open_writes())
-    }
-
-    /// Whether it has no memory for another write, even from a flow that has none open.
-    pub fn has_most_writes(&self) -> bool {
-        self.open_writes() + self.host.admission.parked >= MOST_OPEN
-    }
-
-    fn open_writes(&self) -> u64 {
-        self.host.admission.ordered.saturating_sub(self.host.counters.writes)
+        let Admission { pools, ordered, .. } = &self.host.admission;
+        let open = ordered.saturating_sub(self.host.counters.writes);
+        pools[Direction::Out as usize].is_overdrawn(open)
     }
 
     /// A write is refused for want of room. Its flow is held to the `open` ones that found some.
@@ -199,7 +214,6 @@ impl Shards {
         }
         let (now, host) = (cx.now, &mut *cx.host);
         host.admission.ordered = host.counters.writes + writes.len() as u64 + others;
-        host.admission.parked = parked.len() as u64;
         let stored = host.admission.stored;
         let kinds = [(reads, Vec::new(), &host.activity.flash), (writes, parked, &stored)];
         for (direction, (open, parked, waits)) in Direction::ALL.into_iter().zip(kinds) {

@@ -16,7 +16,7 @@ use onecopy_wire::session::{Action, Reply, Request, ToNode, Write};
 use onecopy_wire::{Block, BlockAddr, Bytes, Checksum, Content, LogicalTime, Time};
 
 use crate::ConnId;
-use crate::admission::HeldPlace;
+use crate::admission::Place;
 use crate::lane::host::Cx;
 use crate::primary::Primary;
 use crate::sessions::Caller;
@@ -39,7 +39,7 @@ struct HeldWrite {
     request: Request<'static>,
     block: Option<(Checksum, Box<Block>)>,
     standing: Standing,
-    _place: HeldPlace,
+    _place: Place,
 }
 
 impl HeldWrite {

@@ -157,7 +157,8 @@ impl Primary {
             return Some(Reply::Failed(Failure::DamagedInTransit));
         }
         let version = self.append(cx, addr, id, block, is_lost);
-        self.writes.writers.push(version, caller, arrival, write.placement);
+        let places = has_bytes.then(|| cx.host.admission.places_for_block(addr.volume()));
+        self.writes.writers.push(version, (caller, arrival), write.placement, places);
         cx.host.admission.note_ordered();
         None
     }

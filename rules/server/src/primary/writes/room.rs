@@ -34,7 +34,7 @@ impl Primary {
     ) -> bool {
         let is_refused = self.log.is_full()
             || has_bytes && !self.log.has_room_for_block(cx)
-            || has_bytes && cx.has_most_writes()
+            || has_bytes && !cx.host.admission.may_keep_block(caller.addr.volume())
             || has_bytes && cx.is_overdrawn() && self.open_in_flow(caller) > 0
             || !self.takes_receipt(cx, id, caller.sender.conn);
         if is_refused && has_bytes && !self.log.has_silent_follower(cx) {

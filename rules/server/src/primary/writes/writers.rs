@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use onecopy_wire::session::{Placement, Reply};
 use onecopy_wire::{LogicalTime, Time, Version};
 
+use crate::admission::Place;
 use crate::lane::host::Cx;
 use crate::primary::Primary;
 use crate::primary::directory::{Found, Readership};
@@ -22,6 +23,8 @@ pub(super) struct Writer {
     pub stored: Option<Time>,
     /// Conditional writes that lost to this one, and may be told so once it commits.
     pub conflicts: Vec<Caller>,
+    /// A discard keeps no block, and has none.
+    _places: Option<[Place; 2]>,
 }
 
 /// In the order of their versions.
@@ -29,10 +32,24 @@ pub(super) struct Writer {
 pub(super) struct Writers(VecDeque<Writer>);
 
 impl Writers {
-    pub fn push(&mut self, version: Version, caller: Caller, at: LogicalTime, to: Placement) {
+    pub fn push(
+        &mut self,
+        version: Version,
+        (caller, arrival): (Caller, LogicalTime),
+        placement: Placement,
+        places: Option<[Place; 2]>,
+    ) {
         assert!(self.0.back().is_none_or(|it| it.version < version), "versions rise");
         let (stored, conflicts) = Default::default();
-        self.0.push_back(Writer { version, caller, arrival: at, placement: to, stored, conflicts });
+        self.0.push_back(Writer {
+            version,
+            caller,
+            arrival,
+            placement,
+            stored,
+            conflicts,
+            _places: places,
+        });
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Writer> {
