@@ -197,3 +197,18 @@ fn readers_are_pushed_back_while_the_disk_is_swamped_and_none_fails() -> Verdict
     assert!(sim.counters(0).busy > 0);
     sim.finish()
 }
+
+#[test]
+fn so_are_readers_that_wait_for_the_same_few_blocks() -> Verdict {
+    for (nodes, is_pushed_back) in [(64, false), (72, true)] {
+        let mut sim = Sim::healthy(Config { nodes, inspections: 0.0, ..config() })?;
+        sim.inject(&[Fault::StallReads(0)])?;
+        for number in 0..125 * nodes {
+            sim.call(number % nodes, block((number / nodes) as u64), Op::Scan)?;
+        }
+        sim.run_for(ms(100))?;
+        assert_eq!(sim.counters(0).busy > 0, is_pushed_back, "{nodes} nodes");
+        sim.finish()?;
+    }
+    Ok(())
+}

@@ -4,7 +4,7 @@
 //! credit changes only when a request is sent, and no promise rests on it.
 //!
 //! Its state is [`Admission`]. At each tick it counts the open requests, and reads how long the
-//! ended ones took. Only a write that keeps a block in memory is counted as it comes and goes.
+//! ended ones took. Only what has a limit for its memory is counted as it comes and goes.
 
 mod budget;
 mod pool;
@@ -44,8 +44,10 @@ const KEPT_FOR_LIGHT: usize = 64;
 const MOST_HELD: usize = 512;
 /// A shard may hold so many even then, so that no credential can keep another's writes out of it.
 const FEW_HELD: usize = 4;
+/// The most reads that wait behind another of their block. The limit on loads counts only the first.
+const MOST_JOINED: usize = 8192;
 
-/// Counts a write against a limit, for as long as it lasts.
+/// Counts a request against a limit, for as long as it lasts.
 #[derive(Clone, Default)]
 pub(crate) struct Place(Arc<()>);
 
@@ -80,6 +82,8 @@ pub(crate) struct Admission {
     /// For the blocks of ordered writes: the lane's, and each volume's.
     blocks: Place,
     blocks_by_volume: Box<[Place; VOLUME_SLOTS]>,
+    /// For the reads that wait behind another.
+    joined: Place,
 }
 
 fn slot_of(volume: VolumeId) -> usize {
@@ -97,6 +101,7 @@ impl Admission {
             overdue_until: Time::ZERO,
             held: Place::default(),
             blocks: Place::default(),
+            joined: Place::default(),
             blocks_by_volume: Box::new(std::array::from_fn(|_| Place::default())),
         }
     }
@@ -134,6 +139,11 @@ impl Admission {
 
     pub fn places_for_block(&self, volume: VolumeId) -> [Place; 2] {
         [&self.blocks, &self.blocks_by_volume[slot_of(volume)]].map(Place::clone)
+    }
+
+    /// For a read that is to wait behind another of its block, unless too many do.
+    pub fn place_for_joined_read(&self) -> Option<Place> {
+        (self.joined.taken() < MOST_JOINED).then(|| self.joined.clone())
     }
 
     pub fn note_stored(&mut self, took: Duration) {

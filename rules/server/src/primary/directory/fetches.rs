@@ -24,7 +24,7 @@ impl Directory {
             }
             None if cx.host.ram.staged(addr).is_none() && cx.may_read_ahead() => {
                 let since = cx.disk.version(self.shard, addr);
-                let reader = Reader { caller, since, wanted_for: Use::Fetch };
+                let reader = Reader { caller, since, wanted_for: Use::Fetch, _place: None };
                 self.transits.begin(addr).readers.push(reader);
                 cx.host.counters.reads_ahead += 1;
                 self.load(cx, addr, since, Purpose::Read);

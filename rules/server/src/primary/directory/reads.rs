@@ -76,7 +76,12 @@ impl Directory {
         if let Some(at) = readers.iter().position(is_same) {
             cx.reply(readers.remove(at).caller, None, Reply::Busy);
         }
-        readers.push(Reader { caller, since, wanted_for });
+        let place = (!readers.is_empty()).then(|| cx.host.admission.place_for_joined_read());
+        if let Some(None) = place {
+            cx.host.counters.busy += 1;
+            return cx.reply(caller, None, Reply::Busy);
+        }
+        readers.push(Reader { caller, since, wanted_for, _place: place.flatten() });
         let sharing = cx.host.settings.sharing;
         let demand = self.holdings.get_mut(addr).and_then(|holding| match wants_grant {
             true => holding.contention.contest(sharing, caller.sender.node),

@@ -5,15 +5,17 @@ use onecopy_wire::{BlockAddr, Time, Version};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use crate::admission::Place;
 use crate::sessions::Caller;
 
 /// A read that waits for bytes.
-#[derive(Clone, Copy)]
 pub(super) struct Reader {
     pub caller: Caller,
     /// The committed version when it arrived. Nothing older answers it.
     pub since: Version,
     pub wanted_for: Use,
+    /// A block's first reader needs none.
+    pub _place: Option<Place>,
 }
 
 /// What a reader wants the bytes for. Only the first and the last get a grant.
