@@ -334,9 +334,44 @@ def blackout_and_lost_disks(stage: Stage) -> None:
             cluster.start(name)
             time.sleep(stage.random.choice([0, 0, 0, 0.5]))
     if is_empty:
-        command = f"declare-lost {first[1:]}"
-        cluster.until(f"asking for {command}", lambda status: f"`onecopy {command}`" in str(status.get("warnings")))
-        cluster.until("rid of it", lambda _: cluster.run(*command.split(), "--yes")[0] == 0)
+        await_advice_to_declare_lost(stage, first)
+        declare_lost(stage, first)
+
+
+@episode(4, "P1 S4 V17", "V17")
+def cold_start_short_of_a_disk(stage: Stage) -> None:
+    """Everything restarts but one server, which is down or has an empty directory. Its shards must wait until it is
+    back on its own disk, or is declared lost."""
+    cluster, name = stage.cluster, stage.server()
+    blocks = tuple(block for block in HOT_BLOCKS if name in stage.pair_of(block))
+    if not blocks:
+        raise Skip
+    cluster.stop(*cluster.servers, *cluster.coordinators)
+    start = time.monotonic_ns()
+    cluster.copy_disk(name, "true")
+    if is_empty := stage.one_of("empty", "empty", "down") == "empty":
+        cluster.erase(name)
+    for other in stage.random.sample(everyone := cluster.servers + cluster.coordinators, len(everyone)):
+        if is_empty or other != name:
+            cluster.start(other)
+    await_advice_to_declare_lost(stage, name)
+    time.sleep(stage.one_of(1, 3, LONG))
+    stage.outage = record.Outage(start, time.monotonic_ns(), (), blocks, "V17")
+    if stage.one_of("declared lost", "declared lost", "back") == "back":
+        with cluster.killed(name):
+            cluster.copy_disk("true", name)
+    else:
+        declare_lost(stage, name)  # it first listens for the server, for up to 4 s
+        stage.outage = stage.outage._replace(command_end=time.monotonic_ns())
+
+
+def await_advice_to_declare_lost(stage: Stage, name: str) -> None:
+    advice = f"`onecopy declare-lost {name[1:]}`"
+    stage.cluster.until(f"asking for {advice}", lambda status: advice in str(status.get("warnings")), promise="V17")
+
+
+def declare_lost(stage: Stage, name: str) -> None:
+    stage.cluster.until("rid of it", lambda _: stage.cluster.run("declare-lost", name[1:], "--yes")[0] == 0)
 
 
 @episode(3, "P1 P2 S4", "P6")
@@ -503,6 +538,21 @@ def slow_coordinator(stage: Stage) -> None:
     with stage.slowed(stage.coordinator()):
         time.sleep(3)
     time.sleep(2)  # both as in one_coordinator
+
+
+@episode(3, "V18")
+def narrow_coordinators(stage: Stage) -> None:
+    """Every coordinator's link is full, and a server may fail meanwhile."""
+    rate = stage.one_of("200kbit", "500kbit", "2mbit")
+    stage.load("usual", "flat out")
+    with ExitStack() as faults:
+        for name in stage.cluster.coordinators:
+            faults.enter_context(stage.cluster.narrowed(name, rate))
+        time.sleep(3)
+        if (how := stage.one_of("no fault", "kill", "freeze", "cut")) != "no fault":
+            faults.enter_context(stage.fault(how, stage.server()))
+        time.sleep(4)
+    stage.load("usual")
 
 
 @episode(9, "P1 S5 S9")

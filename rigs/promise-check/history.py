@@ -504,7 +504,8 @@ class Judge:
             if end - c.start > SECOND // 10 or failed:
                 during = [e for e in self.episodes if e.start < end and c.start < e.end]
                 if during and all(e.timing and c.client >> 8 not in e.excused for e in during):
-                    since = max([c.start, *(e.outage.end for e in during if e.outage and e.outage.start < end)])
+                    outages = [e.outage for e in during if e.outage and e.outage.start < end]
+                    since = max([c.start, *(max(it.end, it.command_end) for it in outages)])
                     entry = failed, end - since - self.stalled(c._replace(start=since), end), c
                     episode = max(during, key=lambda e: (e.limit, min(e.end, end) - max(e.start, c.start)))
                     worst[episode] = max(worst.get(episode, entry), entry)
@@ -525,7 +526,8 @@ class Judge:
 
     def no_service(self, outage: Outage) -> None:
         """No write that began in an outage is acknowledged in it, and nothing is answered once a lease has passed."""
-        promise, lapse = "V11" if outage.processes or outage.blocks else "V2", outage.start + LEASE
+        promise = outage.promise or ("V11" if outage.processes or outage.blocks else "V2")
+        lapse = outage.start + LEASE
         for c in self.calls[: bisect_left(self.calls, (outage.end,))]:
             if 0 < c.end < outage.start or c.kind > CLAIM or c.via == OPERATOR or not outage.covers(c):
                 continue

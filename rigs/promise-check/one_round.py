@@ -19,8 +19,10 @@ from pathlib import Path
 import exports  # noqa: F401 (it registers its episodes)
 import faults  # noqa: F401
 import history
+import lost_blocks  # noqa: F401
 import record
 import relays  # noqa: F401
+import spoiling  # noqa: F401
 import uneven  # noqa: F401
 import upkeep  # noqa: F401
 from cluster import Broken, isolate

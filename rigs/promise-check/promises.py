@@ -119,11 +119,26 @@ PROMISES = {
     ),
     "V14": Promise("A relay's failure gives no wrong answer, and another takes over", ["relays struck", "episodes"]),
     "V15": Promise("Idle shards fail over, and lose their leases, as busy ones do", ["faults while idle", "episodes"]),
+    "V17": Promise(
+        "After a cold start a missing disk's shards wait, and go on within 5 s of its return or `declare-lost`",
+        ["calls that V17 bars", "episodes"],
+    ),
+    "V18": Promise("Full links to the coordinators cost only time", ["episodes"]),
     "G1": Promise(
         "A damaged copy is repaired, and never served",
         ["episodes", "slots spoiled", "servers' repairs", "suspect disks cleared"],
     ),
     "G2": Promise("No move or resync loses the last good copy", ["episodes"]),
+    "G11": Promise("A write with no mirror is not lost to a disk that spoils it", ["writes spoiled alone", "episodes"]),
+    "G12": Promise(
+        "Nor is one that is under way when the partner fails", ["writes spoiled as a partner failed", "episodes"]
+    ),
+    "G13": Promise("A lost block stays lost, in a salvaged copy too", ["reads of a lost block", "salvaged copies"]),
+    "G14": Promise("What a restore replaces can be put back", ["restores undone"]),
+    "G15": Promise(
+        "An accepted loss costs only the writes that no other disk has, and those stay away",
+        ["blocks given up", "episodes"],
+    ),
     "M1": Promise("Servers come and go under load", ["episodes"]),
     "M2": Promise("A drained server can be erased", ["drained servers erased"]),
     "M3": Promise("`ok-to-stop` can be trusted", ["episodes"]),

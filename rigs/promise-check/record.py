@@ -125,12 +125,14 @@ class Call(NamedTuple):
 
 
 class Outage(NamedTuple):
-    """A time in which some calls' servers surely had no majority of the coordinators in reach."""
+    """A time in which some calls' servers surely had no lease."""
 
     start: int
     end: int
     processes: tuple[int, ...] = ()  # whose calls, if not everyone's
     blocks: tuple[int, ...] = ()  # of the main volume, if not all blocks
+    promise: str = ""  # that bars them, if they have a majority of the coordinators in reach
+    command_end: int = 0  # of the command that began at `end` to end it, if it needs one
 
     def covers(self, c: Call) -> bool:
         return (not self.processes or c.client >> 8 in self.processes) and (

@@ -171,6 +171,14 @@ class Stage:
         if self.cluster.processes[SWEEPER].wait(100) and not env:
             raise Broken(f"P1: the {mode} failed: {self.cluster.log(SWEEPER)[-300:]}")
 
+    def expect_whole(self, promise: str) -> None:
+        """Fails unless a new node can read every block of the volumes that never change."""
+        if self.cluster.running(SWEEPER):
+            self.cluster.processes[SWEEPER].wait(100)
+        self.node(SWEEPER, "sweep", LAST_VOLUME=1)
+        if self.cluster.processes[SWEEPER].wait(100):
+            raise Broken(f"{promise}: a block cannot be read: {self.cluster.run('lost-blocks')[1]}")
+
     def write_every_shard(self) -> None:
         """Imports a volume with one block in each stripe. With 20 stripes to a shard, none is left out."""
         with open(image := self.home / "stripes", "wb") as file:
