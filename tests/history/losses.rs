@@ -1,7 +1,8 @@
 //! `accept-loss` and `declare-lost` give up no more than is gone, and say what is.
 
-use std::fs;
+use std::time::Duration;
 use std::time::Instant;
+use std::{fs, thread};
 
 use onecopy_cluster::{Control, ControlError, Succession};
 use onecopy_inspect::{ServerState, status, who_hears};
@@ -21,31 +22,41 @@ fn await_state(cluster: &TestCluster, id: usize, state: ServerState) {
 
 /// Server 1 stops with round 2, and server 0 with round 3. A spare disk of server 0 has round 1.
 fn stranded() -> TestCluster {
+    stranded_after(Duration::ZERO)
+}
+
+/// Server 1 runs for `rest` after its last write.
+fn stranded_after(rest: Duration) -> TestCluster {
     let mut cluster = filled(TestCluster::start(2));
     cluster.kill(server(0));
     copy(cluster.data_dir(server(0)), &cluster.data_dir(server(0)).with_extension("spare"));
     supervise(&mut cluster);
     write(&cluster, "v", 2);
+    thread::sleep(rest);
     cluster.kill(server(1));
     write(&cluster, "v", 3);
     cluster.kill(server(0));
     cluster
 }
 
+fn accept_the_loss_of_server_0(mut cluster: TestCluster, is_empty: bool) -> TestCluster {
+    swap_disk(&mut cluster, server(0));
+    if is_empty {
+        fs::remove_dir_all(cluster.data_dir(server(0))).unwrap();
+    }
+    cluster.restart(server(0)).unwrap();
+    await_state(&cluster, 0, ServerState::Behind);
+    cluster.onecopy("accept-loss 0 --yes").fails("server 1 may have a better copy");
+    cluster.restart(server(1)).unwrap();
+    await_state(&cluster, 1, ServerState::Waiting);
+    cluster.onecopy("accept-loss 0 --yes").ok();
+    cluster
+}
+
 #[test]
 fn accepting_the_loss_of_an_old_or_empty_disk_keeps_the_partners_better_copy() {
     for is_empty in [false, true] {
-        let mut cluster = stranded();
-        swap_disk(&mut cluster, server(0));
-        if is_empty {
-            fs::remove_dir_all(cluster.data_dir(server(0))).unwrap();
-        }
-        cluster.restart(server(0)).unwrap();
-        await_state(&cluster, 0, ServerState::Behind);
-        cluster.onecopy("accept-loss 0 --yes").fails("server 1 may have a better copy");
-        cluster.restart(server(1)).unwrap();
-        await_state(&cluster, 1, ServerState::Waiting);
-        cluster.onecopy("accept-loss 0 --yes").ok();
+        let mut cluster = accept_the_loss_of_server_0(stranded(), is_empty);
         // Server 1 may have died before it noted its last commits, and a later term has ended unseen.
         eventually("its writes in doubt are taken", || {
             cluster.reap();
@@ -53,6 +64,16 @@ fn accepting_the_loss_of_an_old_or_empty_disk_keeps_the_partners_better_copy() {
             cluster.onecopy("recover v --restore-from 1 --yes").output();
             status(cluster.file()).settled
         });
+        expect(&cluster, "v", 2);
+    }
+}
+
+#[test]
+fn that_copy_needs_no_recover_if_the_partner_had_time_to_note_its_commits() {
+    for is_empty in [false, true] {
+        let mut cluster =
+            accept_the_loss_of_server_0(stranded_after(Duration::from_secs(3)), is_empty);
+        supervise(&mut cluster);
         expect(&cluster, "v", 2);
     }
 }
