@@ -1,0 +1,35 @@
+# The tests that changed for 0.6.0
+
+A fault test may be replaced only by one as strict. These verdicts come from reading each diff since 5f34b55b, by someone who wrote none of them.
+The names of all tests were compared too. Only the one that was mended was run for this.
+
+## Weaker in some respect
+
+| test | what it no longer shows | why, and what stands in for it |
+|---|---|---|
+| `recover_believes_a_cleared_disk.py flip` | That a restore is refused, or costs no block. It now runs `recover --undo` before its verdict. | No read tells that disk from rot (1096). So the promise changed: older bytes are served until the operator undoes the restore. |
+| `a_hot_row_starves_nobody` | A wait under 20 ms on the default disks. Those runs now have 30 ms. | Two stalls of the model's disks alone passed 20 ms (1301). A new run has steady disks and 12 ms, which lets fewer commits overtake a write than before. Together they are as strict on starving. |
+| Simulator: `is_alone` in `check/good_copies.rs` | That a lone copy of format 1 comes back if only the other disk's note vouches for it. | The product no longer trusts that note (115). The excuse is no wider than its rule. |
+| `the_writes_that_the_mirror_missed_await_recover…` | That four of its eight blocks are served with no `recover`. | The same rule. All eight must still read right afterwards. |
+| Simulator: `Corrupt` is excused for an undecided block, and three tests of merges expect it | That a merge serves the newest version. | That was bug 127. `check/dropped.rs` demands that some disk had the block in doubt. The excuse lasts for the rest of the run, even once the block is written again, and only `merges.rs` checks that the last write is on offer. |
+| Simulator: four set-ups of `majority.rs` | Those scenarios with the coordinators' wait on, which is the default. | The wait would hide what they test. Two new tests have it on, though with no nominee. |
+| `a_slow_reader_goes_on…` | A backlog of 30 MB. It has 6. | A lane's limit fell to 8 MiB (1203). Times and assertions are the same. |
+| The mixed load and the staged tests of `tests/chaos` | Shards with many busy blocks. The same 128 stripes now lie in 320 shards, not 32. | It is what `init` gives. One run of damage keeps 32, and `chaos`'s first load keeps its own. |
+| `accepting_the_loss_of_an_old_or_empty_disk_keeps_the_partners_better_copy` | That any block is served with no `recover`. It would have passed had the merge lost them all. | A killed server's last 0.1 s of writes are in doubt (127). **Mended:** `that_copy_needs_no_recover…` has the old assertion, for a partner that rested before its kill. |
+
+## As strict
+
+- **`tests/promises`, now `chaos --mixed`.** The judge, the 5 s limits, the excuses, the 5.5 s holds, the kinds and their order were compared one by one. An old disk now counts as two faults, which is stricter.
+- **`tests/cases`.** The converted scripts keep their sizes, sleeps, time limits and verdicts. Each line that left `open.txt` is in `fixed.txt`, or lost its `should_panic`. The remainders of 115 and 1050 have narrower expected failures.
+- **`a_write_that_took_the_place_of_a_resyncs_copy…`** had its lost notes cut short for a while. It is as it was again.
+- **Tests that switch a second guard off** (three of spoiled writes, `replaced_processes_witness_nothing`, `no_server_goes_on_alone…`) also pass with every guard on.
+- **`a_pair_that_writes_gets_a_witness_in_its_reach`** asserted bug 1204. Its heir has the same cut, and demands both the floors and the same leader.
+- **The tests of NBD's notes, of cold starts and of salvaged images** expect a refusal where they had a wrong answer, and then make their old checks.
+- **Deleted with their mechanisms:** two tests of kept spare places, and three of shared budgets. The others that are gone were renamed, or are part of a stricter one.
+- **The simulator's models.** `Migrate` stops a server first. An emptied disk waits for `declare-lost` after a cold start. Curing a coordinator's slow disk ends its flush under way, which is a little kinder. No regression seed was removed.
+- **`.config/nextest.toml`** changes no limit and adds no retry. Scripts that time nothing now share cores, so one that checks that nothing bad happens during a sleep sees less work in it.
+
+## Stricter
+
+The simulator's audit has lost two excuses, and `check_lost_commits` is new. An idle server must be quiet in its first second. A migration may lose no misread block, where it could lose one.
+`the_tools_refuse_a_revoked_server` has its removed assertion back.
