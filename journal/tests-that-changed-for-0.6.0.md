@@ -9,6 +9,7 @@ The names of all tests were compared too. Only the one that was mended was run f
 |---|---|---|
 | `recover_believes_a_cleared_disk.py flip` | That a restore is refused, or costs no block. It now runs `recover --undo` before its verdict. | No read tells that disk from rot (1096). So the promise changed: older bytes are served until the operator undoes the restore. |
 | `a_hot_row_starves_nobody` | A wait under 20 ms on the default disks. Those runs now have 30 ms. | Two stalls of the model's disks alone passed 20 ms (1301). A new run has steady disks and 12 ms, which lets fewer commits overtake a write than before. Together they are as strict on starving. |
+| `coordinators_collapse_on_full_links.py`, which is new | That no leader is elected. That form elected one in 2 of 13 runs, and is now an expected failure. | The fixed form, `calls`, allows an orderly hand-over, and the README lists it. It subtracts the hand-overs that are logged, so one that elects nobody could hide a lost lead. |
 | Simulator: `is_alone` in `check/good_copies.rs` | That a lone copy of format 1 comes back if only the other disk's note vouches for it. | The product no longer trusts that note (115). The excuse is no wider than its rule. |
 | `the_writes_that_the_mirror_missed_await_recover…` | That four of its eight blocks are served with no `recover`. | The same rule. All eight must still read right afterwards. |
 | Simulator: `Corrupt` is excused for an undecided block, and three tests of merges expect it | That a merge serves the newest version. | That was bug 127. `check/dropped.rs` demands that some disk had the block in doubt. The excuse lasts for the rest of the run, even once the block is written again, and only `merges.rs` checks that the last write is on offer. |
