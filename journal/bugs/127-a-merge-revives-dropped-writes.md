@@ -70,6 +70,7 @@ On real processes: `a_restore_with_no_whole_disk_leaves_dropped_writes_to_the_op
 **What is left.** Each of these can still bring a dropped write back, after a command that says so.
 
 - A whole disk of an earlier term leads with no merge, in the window above. Nothing is lost there, so doubting its last writes would make acknowledged blocks unreadable at each such `declare-lost`.
+  loss/outdated_mirror_revives_a_dropped_write.py stages it, and is expected to fail.
 - A restore takes the latest term that a disk or its backup shows for the last.
 - A server of 0.5.0 reports no doubts, and one of 0.3.0 or earlier kept no list.
 - A write under one that was undone, or whose entry was lost with a page of the journal, is no longer listed.
