@@ -76,7 +76,7 @@ pub fn agree(
     is_agreed: bool,
 ) -> Result<()> {
     check_all_answered(found).context("nothing was changed")?;
-    let offered = Vec::from_iter(found.iter().filter(|it| source.offers(it)));
+    let mut offered = Vec::from_iter(found.iter().filter(|it| source.offers(it)));
     if let Source::Server(server, checksum) = source {
         let such = if checksum.is_some() { " with that checksum" } else { "" };
         ensure!(
@@ -84,9 +84,9 @@ pub fn agree(
             "server {server} keeps nothing of these blocks{such}; leave out --restore-from to see who does"
         );
     }
-    let is_kept = |lost: &Lost| lost.copies.iter().any(|it| it.version == Some(lost.version));
+    offered.retain(|it| !awaits_finalize(it, version));
     ensure!(
-        version >= SETS_ASIDE || offered.iter().all(|it| is_kept(it)),
+        !offered.is_empty() || found.is_empty(),
         "nothing was changed, as this could not be undone in a cluster of version {version}; run \
          `onecopy upgrade finalize` first, or give the lost versions up by using --save and `onecopy write`"
     );
@@ -95,6 +95,11 @@ pub fn agree(
     }
     remark(text(found));
     confirm(&format!("Restore {} {source}?", count(offered.len(), "block")))
+}
+
+/// Whether a restore would give the lost version up, in a cluster that sets nothing aside.
+fn awaits_finalize(lost: &Lost, version: ClusterVersion) -> bool {
+    version < SETS_ASIDE && lost.copies.iter().all(|it| it.version != Some(lost.version))
 }
 
 pub fn run(
@@ -113,7 +118,7 @@ pub fn run(
         // The bytes are fetched again, since a whole volume's may not fit in memory.
         let kept = fetch(keepers, record, lost.block)?;
         let Some(bytes) = source.bytes(lost, &kept) else { return Ok(false) };
-        if !is_lost(&volume, lost.block)? {
+        if awaits_finalize(lost, version) || !is_lost(&volume, lost.block)? {
             return Ok(false);
         }
         let is_current = source.copy_of(lost).is_some_and(|it| it.kind == KeptKind::Current);
@@ -133,6 +138,10 @@ pub fn run(
     let mut text = format!("restored {} {source}", count(restored.len(), "block"));
     if set_aside > 0 {
         text += "\nwhat that replaced is set aside: --undo puts it back, and --free frees it";
+    }
+    if found.iter().any(|it| source.offers(it) && awaits_finalize(it, version)) {
+        text +=
+            "\nit restores no other version than the lost one before `onecopy upgrade finalize`";
     }
     global.print(&json!({ "restored": restored, "left": left }), text)?;
     ensure!(

@@ -364,6 +364,39 @@ fn the_writes_that_the_mirror_missed_await_recover_if_their_stores_crcs_repeat()
     cluster.wait_until_settled(PATIENCE).unwrap();
 }
 
+#[test]
+fn a_block_that_has_only_an_older_copy_keeps_recover_from_releasing_no_other() {
+    let dir = unpack(DEGRADED);
+    let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
+    cluster.start_in_order().unwrap();
+    let await_pair = |cluster: &LocalCluster, blocks: usize| {
+        eventually("they are listed, and both disks have heard", || {
+            lost(cluster).len() == blocks
+                && onecopy_inspect::status(cluster.file()).shards.unprotected.is_empty()
+        });
+    };
+    await_pair(&cluster, 8);
+    open_db(&cluster).write(8, &pattern(8, 0)).unwrap();
+    cluster.kill(server(0));
+    open_db(&cluster).write(8, &pattern(8, 1)).unwrap();
+    cluster.kill(server(1));
+    replace(cluster.data_dir(server(1)), &pattern(8, 1), b"rot");
+    [0, 1].into_iter().for_each(|id| cluster.restart(server(id)).unwrap());
+    await_pair(&cluster, 9);
+
+    let onecopy = |line: &str| Onecopy::new(line).cluster(cluster.file_path());
+    let recover = || onecopy("recover db --restore-from 0 --yes");
+    eventually("the others are released", || {
+        assert!(!recover().output().status.success());
+        lost(&cluster) == [8]
+    });
+    assert_holds(&open_db(&cluster), 0..4, 1);
+    recover().fails("onecopy upgrade finalize");
+    eventually("it is finalized", || onecopy("upgrade finalize").output().status.success());
+    eventually("the older copy is restored", || recover().output().status.success());
+    assert_holds(&open_db(&cluster), 8..9, 0);
+}
+
 /// Before it was down, server 1 had no block at all.
 #[test]
 fn the_missed_writes_reach_a_mirror_that_had_none_though_it_restarts() {
