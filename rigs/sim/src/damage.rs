@@ -127,6 +127,7 @@ impl Sim {
                     self.servers[at].disk.durable.shard_mut(entry.shard).state.position.0 += count;
                 }
                 let disk = &mut self.servers[at].disk;
+                disk.keeps_barriers = true;
                 // The second had a commit of its own, which sealed the writes.
                 if count > 1 {
                     disk.unnoted.append(&mut disk.torn);

@@ -337,6 +337,8 @@ pub enum Guard {
     TornWriteUndone,
     /// 48: a disk reads the writes that only it has before it leads.
     UnmirroredIsRead,
+    /// 48: it reads those before a gap in their versions too, such as a deleted volume leaves.
+    UndoPassesGaps,
     /// 48: a server that takes over alone reads back the writes that it had not seen commit.
     InheritedIsReadBack,
     /// 48: a torn write stays if the mirror that lacks it has been set back.

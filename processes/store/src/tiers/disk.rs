@@ -271,6 +271,10 @@ impl DiskRepair for Tiers {
         self.flash.has_barriers()
     }
 
+    fn may_keep_barriers(&self) -> bool {
+        self.health.may_keep_barriers()
+    }
+
     fn partner_in_format_1(&self, shard: ShardId) -> Option<ServerId> {
         self.health.partner_in_format_1(shard)
     }

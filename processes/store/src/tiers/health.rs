@@ -1,8 +1,8 @@
 //! What all lanes know of their disks' health. The server keeps it in files beside the store.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::thread::Thread;
 
@@ -18,6 +18,7 @@ pub struct Health {
     reread_places: Mutex<BTreeMap<ShardId, RereadPlace>>,
     current_pass: AtomicU32,
     converted: OnceLock<BTreeMap<ShardId, Option<ServerId>>>,
+    may_keep_barriers: AtomicBool,
     /// What the disk lacks, it may once have had.
     was_salvaged: bool,
     saver: OnceLock<Thread>,
@@ -78,6 +79,15 @@ impl Health {
     /// Notes the shards that the disk held in format 1, and with whom. Call it once, at the start.
     pub fn set_converted(&self, shards: BTreeMap<ShardId, Option<ServerId>>) {
         self.converted.set(shards).expect("a server starts once");
+    }
+
+    /// Notes whether release 0.3.0 may have left writes in doubt. Call it at the start.
+    pub fn set_may_keep_barriers(&self, may: bool) {
+        self.may_keep_barriers.store(may, SeqCst);
+    }
+
+    pub(super) fn may_keep_barriers(&self) -> bool {
+        self.may_keep_barriers.load(SeqCst)
     }
 
     pub(super) fn was_converted(&self, shard: ShardId) -> bool {

@@ -57,6 +57,7 @@ pub struct SimDisk {
     pub durable: Image,
     pub full: bool,
     pub lacks_barriers: bool,
+    pub keeps_barriers: bool,
     pub unreliability: Unreliability,
     /// Those that it has stored since it began to fail new blocks.
     pub new_blocks: BTreeSet<BlockAddr>,
@@ -221,6 +222,7 @@ impl SimDisk {
         let given_up = std::mem::take(&mut self.given_up);
         *self = Self {
             new_blocks: std::mem::take(&mut self.new_blocks),
+            keeps_barriers: self.keeps_barriers,
             full,
             torn,
             unnoted,

@@ -147,6 +147,9 @@ pub trait DiskRepair: DiskBlocks {
     /// it has a witness or barriers.
     fn has_barriers(&self) -> bool;
 
+    /// Whether some of them may be those of 0.3.0, the only release that wrote barriers.
+    fn may_keep_barriers(&self) -> bool;
+
     /// Whether this very disk held the shard in the store's format 1. A block of that time which it
     /// lacks then never reached it.
     fn was_converted(&self, shard: ShardId) -> bool;

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::timing::{LEASE, REDIAL};
+use onecopy_protocol::versions::LEAST_STEP;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::{Record, ReportedRole};
 use onecopy_wire::{BlockAddr, Version};
@@ -137,8 +138,8 @@ fn try_to_read(cx: &mut Cx<'_>, entry: &ShardEntry, (addr, version): Wanted) -> 
     None
 }
 
-/// The writes above the floor that at most one other version follows. Two may be barriers, and
-/// release 0.3.0 may have acknowledged what lies before those with no coordinator in reach.
+/// The last term's writes above the floor. A deleted volume or a lost block leaves a gap among them.
+/// So did two barriers of release 0.3.0, which then acknowledged with no coordinator in reach.
 fn unwitnessed(cx: &Cx<'_>, entry: &ShardEntry) -> Vec<Torn> {
     let spares = Guard::UndoSparesAcknowledged.holds();
     // An earlier release needed no witness or barrier, and the other disk may have been set back.
@@ -157,7 +158,11 @@ fn unwitnessed(cx: &Cx<'_>, entry: &ShardEntry) -> Vec<Torn> {
     }
     let expected = (0..=cx.disk.state(entry.shard).position.0).rev().map(Version);
     let last = kept.into_iter().rev().zip(expected);
-    let is_near = |version: Version, expected| [version, version.next()].contains(&expected);
+    let stops_at_barriers = cx.disk.may_keep_barriers() || !Guard::UndoPassesGaps.holds();
+    let gap = if stops_at_barriers { 2 } else { LEAST_STEP };
+    let is_near = |version: Version, expected: Version| {
+        expected.0.checked_sub(version.0).is_some_and(|missing| missing < gap)
+    };
     last.take_while(|&(((version, _), _), expected)| is_near(version, expected) || !spares)
         .filter_map(|(((version, addr), before), _)| match before[..] {
             [] => Some(Torn { addr, version, replaced: Version::ZERO }),

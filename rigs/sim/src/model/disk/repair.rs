@@ -93,6 +93,10 @@ impl DiskRepair for SimDisk {
         !self.lacks_barriers
     }
 
+    fn may_keep_barriers(&self) -> bool {
+        self.keeps_barriers
+    }
+
     fn partner_in_format_1(&self, shard: ShardId) -> Option<ServerId> {
         self.durable.shard(shard).partner_in_format_1
     }

@@ -1,5 +1,7 @@
 //! A write that no other disk has is acknowledged only once this one has given it back.
 
+use onecopy_wire::VolumeId;
+
 use super::*;
 
 const WRITE: Op = Op::Write(Placement::Uncached);
@@ -132,4 +134,24 @@ fn a_suspect_disk_in_a_pair_writes_again_what_it_loses() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn a_spoiled_write_is_undone_though_a_deleted_volumes_writes_followed_it() {
+    needs(Guard::UndoPassesGaps, Promise::Saved, || {
+        for_each_timing(20, |config| {
+            let mut sim = alone(Config { volumes: vec![true; 2], ..config })?;
+            sim.excuse(&[Failure::UnknownVolume, Failure::Corrupt]);
+            sim.inject(&[Wear(0, LoseWrites(100))])?;
+            let others = [0, 1, 2].map(|at| BlockAddr::new(VolumeId(2), at));
+            sim.call(0, BLOCK, WRITE)?;
+            others.into_iter().try_for_each(|addr| sim.call(0, addr, WRITE).map(drop))?;
+            sim.run_for(ms(20))?;
+            sim.inject(&[DeleteVolume(2)])?;
+            sim.run_for(ms(200))?;
+            sim.inject(&[PowerCut(S0), Wear(0, LoseWrites(0)), Start(S0)])?;
+            sim.run_for(ms(10_000))?;
+            ensure_reads(&mut sim, BLOCK)
+        })
+    });
 }
