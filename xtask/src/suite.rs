@@ -46,8 +46,7 @@ fn run_in_passes(cores: usize) -> Result<()> {
     };
     let ran = beside(compute, || {
         passes.push(pass("group(cores-*)", cores)?);
-        // These wait for about half of their time.
-        passes.push(pass("not (group(cores-*) | group(background))", cores * 3 / 2)?);
+        passes.push(pass("not (group(cores-*) | group(background))", cores)?);
         Ok(())
     });
     passes.extend(computed);
