@@ -53,7 +53,7 @@ fn it_shows_a_hot_block_and_a_failure_at_any_size_and_restores_the_terminal() {
     fill(&volume, 7..8, 1, Placement::Uncached);
     lose_block(&cluster, &volume, 7);
     eventually("the damage shows", || shows("DEGRADED: 1 block lost") && shows("blocks-lost"));
-    volume.discard(7).unwrap();
+    fill(&volume, 7..8, 2, Placement::Uncached);
     eventually("it has gone", || shows("HEALTHY"));
     cluster.kill(server(1));
     eventually("the failure shows", || shows("DEGRADED") && shows("1 down"));
