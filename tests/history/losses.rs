@@ -10,7 +10,9 @@ use onecopy_protocol::timing::{LEASE, LOST_AFTER};
 use onecopy_wire::{BlockAddr, ServerId};
 use serde_json::json;
 
-use crate::common::{Onecopy, TestCluster, eventually, pattern, server};
+use crate::common::{
+    Onecopy, TestCluster, eventually, let_disks_note_their_commits, pattern, server,
+};
 use crate::{BLOCKS, COORDINATORS, copy, expect, filled, kill_all, supervise, swap_disk, write};
 
 fn await_state(cluster: &TestCluster, id: usize, state: ServerState) {
@@ -215,6 +217,9 @@ fn a_frozen_server_that_was_declared_lost_rejoins_when_it_wakes() {
     for (is_alone, gives_up_writes, round) in [(true, false, 2), (true, true, 1), (false, false, 1)]
     {
         let mut cluster = filled(TestCluster::start(2));
+        if gives_up_writes {
+            let_disks_note_their_commits();
+        }
         if is_alone {
             cluster.kill(server(1));
             write(&cluster, "v", 2);
@@ -346,6 +351,7 @@ fn a_volume_grows_only_once_the_mirror_that_missed_its_shrink_is_back() {
 #[test]
 fn a_volume_gains_zeros_though_the_discards_of_its_shrink_were_lost() {
     let mut cluster = filled(TestCluster::start(2));
+    let_disks_note_their_commits();
     cluster.kill(server(1));
     cluster.onecopy("volume resize v --size 8KiB --yes").ok();
     swap_disk(&mut cluster, server(0));
