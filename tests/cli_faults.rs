@@ -216,6 +216,7 @@ fn a_server_that_never_returns_from_a_power_cut_is_declared_lost() {
 #[test]
 fn an_outdated_mirror_serves_only_once_the_loss_is_accepted() {
     let mut cluster = filled_pair();
+    common::let_disks_note_their_commits();
     strand_writes_on_server_0(&mut cluster);
     cluster.restart(server(1)).unwrap();
     eventually("it answers", || status(&cluster)["servers"][1]["state"] == "waiting");

@@ -323,3 +323,9 @@ pub fn restore_coordinators(dir: &Path) -> usize {
     }
     findings["behind"].as_array().unwrap().len()
 }
+
+/// After an accepted loss, the writes that no disk has seen commit need `recover`. A disk notes that
+/// soon after its last write, and shows no sign of it.
+pub fn let_disks_note_their_commits() {
+    std::thread::sleep(std::time::Duration::from_secs(3));
+}
