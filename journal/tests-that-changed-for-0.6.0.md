@@ -19,7 +19,7 @@ The names of all tests were compared too. Only the one that was mended was run f
 | `accepting_the_loss_of_an_old_or_empty_disk_keeps_the_partners_better_copy` | That any block is served with no `recover`. It would have passed had the merge lost them all. | A killed server's last 0.1 s of writes are in doubt (127). **Mended:** `that_copy_needs_no_recover…` has the old assertion, for a partner that rested before its kill. |
 
 Four more changed after this reading, and nobody else has checked them. `an_outdated_mirror_serves_only_once…`, `a_frozen_server_that_was_declared_lost…` and `a_volume_gains_zeros…` killed a server
-just after its last write, and expected that write after an accepted loss. It now needs `recover` (127), so they rest first, and keep every assertion. A test of `top` ends its lost block by a write, as a discard is refused (1018).
+just after its last write, and expected that write after an accepted loss. It now needs `recover` (127), so they rest first, and keep every assertion. So do the set-ups of `tools::answers` and `chaos::cut_off`, four of whose tests failed when they ran quickly. A test of `top` ends its lost block by a write, as a discard is refused (1018).
 
 ## As strict
 

@@ -30,6 +30,7 @@ fn lone_primary() -> (Rig, Cli) {
     tool.ok("update-servers --yes").unwrap();
     rig.cli.ok("volume create v --size 1MiB").unwrap();
     write_all(&rig, 1);
+    crate::common::let_disks_note_their_commits();
     rig.kill(&[Server(1)]).unwrap();
     write_all(&rig, 2);
     isolate(&rig, |other| other != Server(1));

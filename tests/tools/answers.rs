@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use onecopy_client::{Error, Placement, WriteOptions};
+use onecopy_client::{Error, Placement, Volume, WriteOptions};
 use onecopy_cluster::{ClusterFile, Control, Source, Succession};
 use onecopy_launch::{Port, Process, Role};
 use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
@@ -16,11 +16,21 @@ use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{BLOCK_SIZE, BlockAddr, ServerId, ShardId, Version, ZERO_BLOCK};
 use serde_json::{Value, json};
 
-use crate::common::{TestCluster, assert_holds, eventually, fill, pattern, server};
-use crate::{WRITTEN, assert_fails, filled};
+use crate::common::{
+    TestCluster, assert_holds, eventually, fill, let_disks_note_their_commits, pattern, server,
+};
+use crate::{WRITTEN, assert_fails};
+
+/// Most tests here kill a server next, and accept a loss.
+fn filled(cluster: &TestCluster) -> Volume {
+    let volume = crate::filled(cluster);
+    let_disks_note_their_commits();
+    volume
+}
 
 /// Kills a server, and moves its directory aside.
 fn take_disk(cluster: &mut TestCluster, id: u32) -> PathBuf {
+    let_disks_note_their_commits();
     cluster.kill(server(id));
     let aside = cluster.dir().join(format!("old-disk-{id}"));
     fs::rename(cluster.data_dir(server(id)), &aside).unwrap();
@@ -316,6 +326,7 @@ fn pair_and_lose_the_disk_again(cluster: &mut TestCluster) -> Process {
     cluster.terminate(server(1)).unwrap();
     // Server 1 would otherwise be whole, and nothing be merged.
     fill(&cluster.client(0).volume("db").unwrap(), 1024..WRITTEN.end, 0, Placement::Uncached);
+    let_disks_note_their_commits();
     cluster.kill(server(0));
     fs::remove_dir_all(cluster.data_dir(server(0))).unwrap();
     cluster.start_all().unwrap();
