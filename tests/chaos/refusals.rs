@@ -41,6 +41,7 @@ fn after_a_degraded_write() -> Rig {
     rig.save_disk(Server(0)).unwrap();
     rig.revive(&[Server(0)]).unwrap();
     rig.cli.settle().unwrap();
+    crate::common::let_disks_note_their_commits();
     rig.kill(&[Server(1)]).unwrap();
     write_all(&rig, 2);
     // A loss goes unseen until the coordinators have heard of the write.
