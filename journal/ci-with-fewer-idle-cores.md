@@ -18,7 +18,7 @@ With some 230 scripts, they held about half of the run's core-seconds, and used 
 
 | change | gain |
 |---|--:|
-| Scripts that time nothing shared cores, for an expected 250 s. In a full run four of PostgreSQL's then ran out of time, so **this was undone**. That run took about 26 minutes, so the goal of 16 is missed. | 0 |
+| Scripts that time nothing shared cores, for an expected 250 s. In a full run four of PostgreSQL's then ran out of time, so **this was undone**. That run took 24 minutes, so the goal of 16 is missed. | 0 |
 | Tests that share cores get a second pass. Three to every two cores was expected to gain 100 s. But in a run at seven to four, beside other work, one script's reads failed 3 s after a server's start, and it held in four runs alone. So it is one to a core. | 0 |
 | The simulator and the other tests that only compute run beside both passes, under `SCHED_IDLE`. So do the examples in the documentation. | 80 |
 | So do Clippy, cargo-deny and the store's model checker, which no test waits for. | 25 |
