@@ -6,7 +6,7 @@ use std::time::Duration;
 use onecopy_server_rules::disk::DiskHealth;
 use onecopy_wire::inspect::{Answer, DirectoryRow, Duty, FramePage, FrameRow, Query, Scope};
 use onecopy_wire::map::ShardEntry;
-use onecopy_wire::{BlockAddr, NodeId, ServerId, Token};
+use onecopy_wire::{BlockAddr, NodeId, ServerId, Time, Token};
 
 use super::{Promise, Verdict, ensure};
 use crate::Sim;
@@ -72,8 +72,19 @@ impl Sim {
 
     /// Runs until the cluster is healthy.
     pub fn await_health(&mut self) -> Verdict {
+        self.await_health_from(self.now())
+    }
+
+    /// The same after a repair. A disk is slow until it has ended the reads that queued before, and
+    /// may yet be put out for that, so health counts only from then on. The limit runs meanwhile.
+    pub(crate) fn await_lasting_health(&mut self) -> Verdict {
+        let ends = self.servers.iter().map(|server| server.disk.queue_ends_at());
+        self.await_health_from(ends.fold(self.now(), Time::max))
+    }
+
+    fn await_health_from(&mut self, earliest: Time) -> Verdict {
         let verdict = self.eventually(HEALTHY_WITHIN, |sim| {
-            let healthy = sim.is_healthy();
+            let healthy = sim.is_healthy() && sim.now() >= earliest;
             ensure(healthy, Promise::Progress, || "the cluster does not become healthy".into())
         });
         verdict.inspect_err(|_| self.trace_state())

@@ -293,7 +293,7 @@ impl Sim {
         self.repair()?;
         // Partners hear of freed space with the next heartbeat.
         self.run_for(ms(500))?;
-        self.await_health()?;
+        self.await_lasting_health()?;
         self.set_load(None);
         self.await_idle()?;
         self.await_health()?;

@@ -71,6 +71,11 @@ impl SimDisk {
         }
     }
 
+    /// When the reads that are queued now will have ended. No repair speeds them up.
+    pub fn queue_ends_at(&self) -> Time {
+        self.read_meter.free_at
+    }
+
     /// The store reads its own bookkeeping now and then, and so meets a device that is dead.
     pub fn check_bookkeeping(&mut self, now: Time) {
         if now >= self.read_meter.next_check {
