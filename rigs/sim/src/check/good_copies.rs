@@ -201,9 +201,9 @@ impl Sim {
     /// A disk may lose any write, so a server that has traded a good copy for one is to blame. It
     /// counts even if another copy is left, since the fault that takes that one would be excused.
     pub(crate) fn check_lost_write(&mut self, at: usize, landing: &Landing) -> Verdict {
-        let Landing { addr, version, has_moved } = *landing;
+        let Landing { addr, version, has_moved, is_missing } = *landing;
         let shard = self.map().locate(addr).shard;
-        self.servers[at].disk.lost_writes.push((shard, addr, version));
+        self.servers[at].disk.lost_writes.extend((!is_missing).then_some((shard, addr, version)));
         ensure(has_moved.is_none(), Promise::Saved, || {
             format!(
                 "s{at} gave up a good copy of {addr:?} {has_moved:?} for one that its disk lost"

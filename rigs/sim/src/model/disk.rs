@@ -49,6 +49,8 @@ pub struct Landing {
     pub version: Version,
     /// Its version, if it has freed a good copy of that.
     pub has_moved: Option<Version>,
+    /// It is only an entry of the journal. The version's bytes, if any, are among those kept.
+    pub is_missing: bool,
 }
 
 #[derive(Default)]
@@ -182,6 +184,7 @@ impl SimDisk {
                     addr,
                     version: cell.version,
                     has_moved: has_moved.then_some(cell.version),
+                    is_missing: cell.is_missing(),
                 };
                 self.landings.extend((!is_read_back).then_some(landing));
                 self.give_up(ended);

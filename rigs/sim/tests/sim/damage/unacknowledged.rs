@@ -338,3 +338,26 @@ fn an_undo_outlasts_a_power_cut() {
     };
     for_each_timing(40, scenario).unwrap();
 }
+
+/// The undo stores no bytes, so the write before it can commit from the version that was kept.
+#[test]
+fn a_block_outlasts_an_undo_on_a_disk_that_loses_writes() -> Verdict {
+    for_each_timing(20, |config| {
+        let mut sim = Sim::healthy(config)?;
+        sim.excuse(&[Failure::Corrupt]);
+        let saved = sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.inject(&[Cut(S0, S1)])?;
+        for node in [0, 1] {
+            sim.call(node, BLOCK, WRITE)?;
+            sim.run_for(ms(50))?;
+        }
+        sim.inject(&[Crash(WRITER), Crash(Host::Node(1)), PowerCut(S0), PowerCut(S1)])?;
+        sim.inject(&[Damage(0, BLOCK), Rejoin(S0), Wear(0, LoseWrites(100))])?;
+        sim.inject(&[Start(S0), Start(S1)])?;
+        sim.run_for(ms(5000))?;
+        sim.repair()?;
+        sim.run_for(ms(20_000))?;
+        assert_eq!(sim.read(1, BLOCK)?.0, saved.next());
+        sim.finish()
+    })
+}
