@@ -79,6 +79,7 @@ const REGRESSIONS: &[u64] = &[
     10_000_005_937,
     10_000_006_999,
     10_000_021_124,
+    10_000_025_094,
 ];
 
 fn run_all(seeds: impl ParallelIterator<Item = u64>) -> Totals {

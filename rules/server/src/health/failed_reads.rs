@@ -1,7 +1,8 @@
 //! Tells a disk that has some damaged blocks from one that fails most of its reads.
 //!
 //! Each kind of read has its own record, as a disk may fail all of one kind and none of another.
-//! Only good reads of the kind that failed clear it.
+//! Only good reads of the kind that failed clear it. But a new block that is read later counts as
+//! stored, so a disk whose last read-back failed must also give one back.
 
 /// A disk counts as failing from the first of these many failures in 32 reads, down to the second.
 const FAILING_FROM: u32 = 24;
@@ -37,6 +38,7 @@ impl Window {
 #[derive(Default)]
 pub(crate) struct FailedReads {
     windows: [Window; 3],
+    fails: bool,
     /// The last read of any kind.
     has_just_failed: bool,
     /// Since the last failure, or the start.
@@ -48,15 +50,17 @@ impl FailedReads {
     /// Says whether the disk has begun or ceased to count as failing.
     pub(super) fn note(&mut self, kind: ReadKind, has_failed: bool, is_rereading: bool) -> bool {
         self.windows[kind as usize].note(has_failed);
+        self.fails = self.windows.iter().any(|it| it.fails)
+            || self.fails && self.failed_last(ReadKind::ReadBack);
         self.has_just_failed = has_failed;
         self.good_in_a_row = if has_failed { 0 } else { self.good_in_a_row.saturating_add(1) };
         let has_failed_in_pass = self.fails_now() || self.has_failed_in_pass && is_rereading;
         std::mem::replace(&mut self.has_failed_in_pass, has_failed_in_pass) != has_failed_in_pass
     }
 
-    /// Whether most of the latest reads of some kind have failed.
+    /// Whether most of the latest reads of some kind have failed, and it has yet to recover.
     pub(super) fn fails_now(&self) -> bool {
-        self.windows.iter().any(|it| it.fails)
+        self.fails
     }
 
     /// It fails now, or did during the rereading that is under way.
@@ -99,6 +103,16 @@ mod tests {
         let changes = (0..400).filter(|read| reads.note(Stored, read / 40 % 2 == 0, true)).count();
         assert_eq!((changes, reads.has_failed_in_pass, reads.fails_now()), (1, true, false));
         assert!(reads.note(Stored, false, false) && !reads.has_failed_in_pass);
+    }
+
+    #[test]
+    fn old_blocks_do_not_clear_a_disk_whose_last_read_back_failed() {
+        let mut reads = FailedReads::default();
+        reads.note(ReadBack, true, false);
+        (0..FAILING_FROM).for_each(|_| _ = reads.note(Stored, true, false));
+        (0..100).for_each(|_| _ = reads.note(Stored, false, false));
+        assert!(reads.fails_now());
+        assert!(reads.note(ReadBack, false, false) && !reads.fails_now());
     }
 
     #[test]
