@@ -5,7 +5,18 @@
   Replay then applies that record from memory and shows all 4 rows, but the parent's sound file gets the bad bytes: `pg_waldump` reads 13 of its 18 records. On local files the parent's stays sound.
   After a `rebuild` the standby had 2 rows, and kept to those with sound files copied in. Its primary's archive was whole.
 - **Cause.** Recovery checks the bytes that it read, but `VolumeFillParentSegment` reads the file again, and so does the agent. The window is usually short, and a delay or a pause of replay makes it long.
-- **No fix yet.** Both would have to take the bytes that recovery checked, or check the record's CRC again.
-- **Test.** `pg_new_timelines_segment_changes_under_replay.py rot`, which is expected to fail.
+  The agent's half needs no second timeline: with a segment from an archive, a standby showed 2 rows, and had 1 once rebuilt.
+- **Fix.** Recovery keeps each page as it read it, until replay has passed it. The parent's file is filled from those pages, and so is the new timeline's where it differs.
+  Recovery and the receiver also seal their pages, as a primary does. So the agent stores nothing else, and PostgreSQL restarts if a file has changed.
+- **Test.** `pg_new_timelines_segment_changes_under_replay.py rot` and `pg_restored_segment_rots_under_replay.py`. Both fail without the fix.
+- **Cost.** A copy of each page that recovery reads. For WAL that the volume lacks, a checksum of up to a page for each record.
 - **What held.** A spoiled or deleted parent, and damage from before the start, gave every row or stopped replay until sound files were copied in.
   In 18 rounds that deleted a primary's or a standby's current segment, and then crashed, stopped or rebuilt it or let it run on, no commit was lost.
+
+| option, judged on paper | why it lost |
+|---|---|
+| Read each record again, and check its CRC | It costs a system call for each record, and the agent's read would still come later. |
+| The agent checks the CRCs | A group may end inside a record, so bad bytes would be stored before their check. |
+| Seal a whole page as it is read | What follows its last whole record may rightly change, and so may a segment's padding. |
+
+**Left.** A timeline's first file begins with a copy of its parent's WAL, and recovery reads none of that before the point where it has come to. The volume takes that part as the file has it, as a local disk would.

@@ -5,7 +5,7 @@
 //! and not at the relay.
 
 use std::ops::Range;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use onecopy_wire::{BLOCK_SIZE, checksum};
@@ -72,8 +72,10 @@ pub struct Wal {
     found_timeline: AtomicU32,
     found_since: AtomicU64,
     found_until: AtomicU64,
-    /// A [`Seal`] for each of the latest pages. They are zero for what recovery has found.
+    /// A [`Seal`] for each of the latest pages that PostgreSQL has written, received or replayed.
     seals: [AtomicU64; SEALS],
+    /// The pages that those are for. Some get none, such as a segment's padding.
+    sealed_pages: [AtomicU32; SEALS],
 }
 
 /// How much of a page PostgreSQL has written, below a checksum of that.
@@ -116,15 +118,15 @@ impl Seal {
 impl Wal {
     /// So much WAL is sent even if nobody waits for it.
     pub const GROUP_BYTES: u64 = 512 << 10;
-    /// [`Self::write`] may run this far ahead of `stored`, which is twice the largest segment.
+    /// [`Self::put_seals`] may run this far ahead of `stored`, which is twice the largest segment.
     pub const MOST_AHEAD: u64 = ((SEALS - 1) * BLOCK_SIZE) as u64;
 
     /// Says that the local files have these bytes, which begin a page.
-    pub fn write(&self, start: u64, bytes: &[u8]) {
-        for (page, position) in bytes.chunks(BLOCK_SIZE).zip((start..).step_by(BLOCK_SIZE)) {
-            self.seal_place(position).store(Seal::of(page).0, SeqCst);
+    pub fn put_seals(&self, start: u64, bytes: &[u8]) {
+        for (page, number) in bytes.chunks(BLOCK_SIZE).zip(start as usize / BLOCK_SIZE..) {
+            self.seals[number % SEALS].store(Seal::of(page).0, SeqCst);
+            self.sealed_pages[number % SEALS].store(number as u32, SeqCst);
         }
-        self.extend(start + bytes.len() as u64);
     }
 
     /// The position of an LSN in the files that are followed.
@@ -155,7 +157,9 @@ impl Wal {
 
     /// That of the page with this LSN, which must not be stored yet.
     pub fn seal(&self, lsn: u64) -> Seal {
-        Seal(self.seal_place(lsn).load(SeqCst))
+        let number = lsn as usize / BLOCK_SIZE;
+        let is_sealed = self.sealed_pages[number % SEALS].load(SeqCst) == number as u32;
+        if is_sealed { Seal(self.seals[number % SEALS].load(SeqCst)) } else { Seal::NONE }
     }
 
     /// The LSNs that a reboot could lose.
@@ -164,13 +168,10 @@ impl Wal {
         durable.max(self.origin.load(SeqCst))..self.lsn(self.written.get())
     }
 
-    fn seal_place(&self, position: u64) -> &AtomicU64 {
-        &self.seals[position as usize / BLOCK_SIZE % SEALS]
-    }
-
     /// Says whose files have the WAL from `origin` on. All that was written must be stored.
     pub fn follow(&self, timeline: u32, origin: u64) {
         assert!(self.stored.get() >= self.written.get(), "the agent still reads the last timeline");
+        self.seals.iter().for_each(|it| it.store(Seal::NONE.0, Relaxed));
         self.lead.fetch_max(self.written.get().saturating_sub(origin), SeqCst);
         self.origin.store(origin, SeqCst);
         self.timeline.store(timeline, SeqCst);

@@ -204,9 +204,9 @@ extern "C" fn onecopy_found_wal(agent: &Agent, end: u64) {
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn onecopy_wrote_wal(agent: &Agent, start: u64, pages: Bytes) {
+extern "C" fn onecopy_seal_wal(agent: &Agent, start: u64, pages: Bytes) {
     agent.await_wal((start + pages.length as u64).saturating_sub(Wal::MOST_AHEAD));
-    agent.channel.wal().write(start, pages.get());
+    agent.channel.wal().put_seals(start, pages.get());
 }
 
 #[unsafe(no_mangle)]
