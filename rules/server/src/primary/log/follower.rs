@@ -172,6 +172,7 @@ impl Log {
                 follower.durable = follower.durable.max(position);
                 return true;
             }
+            ToPrimary::Flushed(_) => {}
             ToPrimary::Diverged => (follower.has_diverged, cx.host.review_due) = (true, true),
             ToPrimary::Resend => (follower.needs_resend, cx.host.review_due) = (true, true),
             ToPrimary::Sync(attempt, reply) => self.on_sync_reply(cx, attempt, reply),
