@@ -221,6 +221,7 @@ fn send_late_write(node: &mut RawNode, id: u64, addr: BlockAddr) {
         confirmed_below: 0,
         moment: 0,
         retry_after: None,
+        keeps_frame: Default::default(),
         heard: Default::default(),
         if_version: None,
         sequence: Default::default(),

@@ -129,6 +129,7 @@ fn write(number: u64, heard: LogicalTime) -> Action<'static> {
         confirmed_below: 0,
         moment: 0,
         retry_after: None,
+        keeps_frame: Default::default(),
         heard,
         if_version: None,
         sequence: Default::default(),

@@ -38,6 +38,7 @@ fn samples(map: &ClusterMap, volume: &str) -> Vec<Vec<u8>> {
         confirmed_below: 2,
         moment: 0,
         retry_after: Some(version),
+        keeps_frame: Default::default(),
         heard: LogicalTime(3),
         if_version: None,
         sequence: Default::default(),

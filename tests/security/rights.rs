@@ -24,6 +24,7 @@ fn write_zeros() -> Action<'static> {
         confirmed_below: 0,
         moment: 0,
         retry_after: None,
+        keeps_frame: Default::default(),
         heard: LogicalTime::default(),
         if_version: None,
         sequence: Default::default(),

@@ -160,6 +160,7 @@ fn displace_receipts(cluster: &TestCluster) {
         confirmed_below: 1,
         moment: 0,
         retry_after: None,
+        keeps_frame: Default::default(),
         heard: Default::default(),
         if_version: None,
         sequence: Default::default(),
