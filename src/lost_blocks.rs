@@ -27,7 +27,7 @@ pub fn run(global: &Global) -> Result<()> {
     let volumes = volumes.unwrap_or_default();
     let live = lost.by_volume.into_iter().filter(|&(id, _)| !volumes.is_deleted(id));
     let rows = Vec::from_iter(live.map(|(id, blocks)| Row {
-        name: volumes.by_id.get(&id).map(|volume| volume.name.clone()),
+        name: volumes.name_of(id),
         id,
         lost_blocks: blocks.into_iter().collect(),
     }));

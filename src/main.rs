@@ -24,6 +24,7 @@ mod plan;
 mod recover;
 mod restore;
 mod servers;
+mod snapshot;
 mod status;
 mod suspect;
 
@@ -68,6 +69,9 @@ enum Command {
     /// Make, list, resize and delete volumes
     #[command(subcommand)]
     Volume(volume::Command),
+    /// Take, list and delete snapshots of volumes
+    #[command(subcommand)]
+    Snapshot(snapshot::Command),
     /// Issue, list and revoke credentials
     #[command(subcommand)]
     Credential(credential::Command),
@@ -174,6 +178,7 @@ fn run(command: Command, global: &Global) -> Result<()> {
             Ok(onecopy_coordinator::run(&file, id, &data)?)
         }
         Command::Volume(command) => volume::run(command, global),
+        Command::Snapshot(command) => snapshot::run(command, global),
         Command::Credential(command) => credential::run(command, global),
         Command::Read(target) => block::read(target, global),
         Command::Write(flags) => block::write(flags, global),

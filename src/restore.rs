@@ -155,13 +155,15 @@ fn cautions(plan: &Plan) -> Vec<String> {
     let mut lines = Vec::from_iter(name_some("server", &plan.findings.outdated).map(|it| {
         format!("the disk of {it} is behind: it lacks writes that it had when last known in sync")
     }));
-    let Findings { recovered, grown, empty, importing, shrinking, .. } = &plan.findings;
+    let Findings { recovered, grown, empty, importing, shrinking, doubtful_snapshots, .. } =
+        &plan.findings;
     let volumes = [
         ("volumes that nothing names, sized to their last block, and perhaps not whole", recovered),
         ("volumes that are now sized to their last block", grown),
         ("volumes with no blocks, which may have been deleted since the backup", empty),
         ("imports that no server saw finish, which must be run again", importing),
         ("shrinks to finish with `onecopy volume resize`", shrinking),
+        ("snapshots that may have blocks of other moments", &doubtful_snapshots.0),
     ];
     let volumes = volumes.into_iter().filter(|(_, names)| !names.is_empty());
     lines.extend(volumes.map(|(what, names)| format!("{what}: {}", names.join(", "))));

@@ -60,7 +60,10 @@ impl From<Error> for Fault {
         use OnecopyStatus as Status;
         let status = match &error {
             Error::InvalidOption { .. } => Status::Invalid,
-            Error::UnknownVolume(_) | Error::Importing(_) => Status::UnknownVolume,
+            Error::UnknownVolume(_) | Error::UnknownSnapshot(_) | Error::Importing(_) => {
+                Status::UnknownVolume
+            }
+            Error::NoRoomToKeep { .. } => Status::DiskFull,
             Error::Conflict { .. } => Status::Conflict,
             Error::Coordinators(_) | Error::ShardUnavailable => Status::Unavailable,
             Error::Attached(_) => Status::Attached,
@@ -73,7 +76,7 @@ impl From<Error> for Fault {
                 Failure::Unavailable => Status::Unavailable,
                 Failure::OutcomeUnknown => Status::OutcomeUnknown,
                 Failure::DiskFull => Status::DiskFull,
-                Failure::Corrupt | Failure::DiskBehind => Status::Corrupt,
+                Failure::Corrupt | Failure::DiskBehind | Failure::Doubtful => Status::Corrupt,
                 Failure::Attached => Status::Attached,
                 _ => Status::Failed,
             },

@@ -31,9 +31,11 @@ impl Watch {
 
     /// Tells whether the volume still exists.
     fn update(&self, volumes: &Volumes, id: VolumeId) -> bool {
-        self.blocks.store(volumes.by_id.get(&id).map_or(0, |volume| volume.blocks), SeqCst);
-        self.is_deleted.store(volumes.is_deleted(id), SeqCst);
-        !volumes.is_deleted(id)
+        let is_deleted =
+            volumes.is_deleted(id) || volumes.snapshot(id).is_some_and(|(_, it)| !it.is_live());
+        self.blocks.store(volumes.blocks_of(id).unwrap_or(0), SeqCst);
+        self.is_deleted.store(is_deleted, SeqCst);
+        !is_deleted
     }
 }
 

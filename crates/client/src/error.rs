@@ -18,6 +18,23 @@ pub enum Error {
     /// No volume has this name.
     #[error("there is no volume {0:?}; see `onecopy volume list`, or create it")]
     UnknownVolume(String),
+    /// No snapshot has this name.
+    #[error("{}", Refusal::NoSuchSnapshot(.0.clone()))]
+    UnknownSnapshot(String),
+    /// The call would change a snapshot.
+    #[error("{0} is a snapshot, and can only be read; export and import it to get a volume")]
+    Snapshot(String),
+    /// A discard frees nothing while a snapshot has the block, and a disk is full.
+    #[error(
+        "block {block}: a storage server's disk is full, and a snapshot must keep what is \
+         discarded; make room with `onecopy snapshot delete {oldest}`"
+    )]
+    NoRoomToKeep {
+        /// The block's number.
+        block: u64,
+        /// The volume's oldest snapshot.
+        oldest: String,
+    },
     /// The volume's import has not finished.
     #[error("{}", Refusal::Importing(.0.clone()))]
     Importing(String),

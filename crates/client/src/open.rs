@@ -6,7 +6,7 @@ use std::time::Duration;
 use onecopy_cluster::ControlError;
 use onecopy_map_rules::Refusal;
 use onecopy_os::clock;
-use onecopy_wire::map::{self, MapUpdate, Volumes};
+use onecopy_wire::map::{MapUpdate, Volumes};
 use onecopy_wire::{Time, VolumeId};
 
 use crate::client::CONFIRM_TIMEOUT;
@@ -16,13 +16,17 @@ const PRIMARIES_TIMEOUT: Duration = Duration::from_secs(2);
 const LOOK_GAP: Duration = Duration::from_millis(2);
 
 impl Client {
-    /// Opens a volume. It asks the coordinators, so it sees every change made before the call, and
+    /// Opens a volume, or a snapshot by `VOLUME@NAME`. It asks the coordinators, so it sees every change made before the call, and
     /// it blocks. If they do not answer, it opens a volume that the node knows of, once every
     /// primary has confirmed that it knows of no deletion since.
     pub fn volume(&self, name: &str) -> Result<Volume> {
         self.0.hub.check_origin()?;
+        if let Some((volume, _)) = name.split_once('@') {
+            self.0.credential.holder().check_volume(volume)?;
+            return self.snapshot(name);
+        }
         self.0.credential.holder().check_volume(name)?;
-        match self.look_up(|volumes| volumes.named(name))? {
+        match self.look_up(|volumes| volumes.named(name).cloned())? {
             Some(found) if found.importing => Err(Error::Importing(found.name)),
             Some(found) => Ok(Volume::new(self.clone(), found.id, name)),
             None => Err(Error::UnknownVolume(name.to_owned())),
@@ -32,18 +36,24 @@ impl Client {
     /// For a tool that has resolved a name already. It opens an unfinished import too.
     pub fn volume_by_id(&self, id: VolumeId) -> Result<Volume> {
         self.0.hub.check_origin()?;
-        let found = self.look_up(|volumes| volumes.by_id.get(&id))?;
+        let found = self.look_up(|volumes| volumes.by_id.get(&id).cloned())?;
         let found = found.ok_or_else(|| Error::UnknownVolume(format!("with id {id}")))?;
         self.0.credential.holder().check_volume(&found.name)?;
         Ok(Volume::new(self.clone(), id, &found.name))
     }
 
-    fn look_up(
-        &self,
-        find: impl Fn(&Volumes) -> Option<&map::Volume>,
-    ) -> Result<Option<map::Volume>> {
+    fn snapshot(&self, name: &str) -> Result<Volume> {
+        let found = self.look_up(|volumes| {
+            let (volume, it) = volumes.snapshot_named(name).filter(|it| it.1.is_readable())?;
+            Some((volume.id, it.id))
+        })?;
+        let (volume, id) = found.ok_or_else(|| Error::UnknownSnapshot(name.to_owned()))?;
+        Ok(Volume::new(self.clone(), id, name).snapshot_of(volume))
+    }
+
+    fn look_up<T>(&self, find: impl Fn(&Volumes) -> Option<T>) -> Result<Option<T>> {
         let hub = &self.0.hub;
-        let known = || find(hub.common.catalog.lock().volumes()).cloned();
+        let known = || find(hub.common.catalog.lock().volumes());
         if hub.common.is_closed() {
             return Err(Error::Closed);
         }

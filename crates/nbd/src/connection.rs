@@ -73,8 +73,7 @@ impl Connection {
         let size = volume.confirmed_blocks().map_err(io::Error::other)? * BLOCK_SIZE as u64;
         stream.set_read_timeout(Some(HANDSHAKE_PATIENCE))?;
         stream.set_write_timeout(Some(HANDSHAKE_PATIENCE))?;
-        let export =
-            Export { name: volume.name(), size, read_only: volume.client().is_read_only() };
+        let export = Export { name: volume.name(), size, read_only: volume.is_read_only() };
         let place = gateway.line.as_ref().map(|it| it.join(&stream)).transpose()?;
         let Some(agreed) = handshake::negotiate(&stream, &export)? else { return Ok(None) };
         stream.set_nonblocking(true)?;

@@ -54,7 +54,7 @@ const REST: Duration = Duration::from_millis(100);
 /// The options of `onecopy nbd`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
-    /// The volume to serve
+    /// The volume to serve, or a snapshot as VOLUME@NAME
     pub volume: String,
     /// The Unix socket to listen on, which only its owner may use
     #[arg(long, value_name = "PATH")]

@@ -73,7 +73,9 @@ pub enum Errno {
 impl From<&Error> for Errno {
     fn from(error: &Error) -> Self {
         match error {
-            Error::Failed { cause: Failure::DiskFull, .. } => Self::NoSpace,
+            Error::Failed { cause: Failure::DiskFull, .. } | Error::NoRoomToKeep { .. } => {
+                Self::NoSpace
+            }
             Error::Failed { cause: Failure::Forbidden | Failure::ReadOnly, .. } => Self::Forbidden,
             _ => Self::Io,
         }

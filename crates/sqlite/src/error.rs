@@ -83,6 +83,7 @@ impl Error {
     pub fn failure(&self) -> Option<Failure> {
         match self {
             Self::Storage(onecopy_client::Error::Failed { cause, .. }) => Some(*cause),
+            Self::Storage(onecopy_client::Error::NoRoomToKeep { .. }) => Some(Failure::DiskFull),
             _ => None,
         }
     }

@@ -10,13 +10,17 @@ use std::path::Path;
 
 use onecopy_cluster::{DataDir, DataDirError};
 use onecopy_map_rules::last_known::LastKnown;
+use onecopy_map_rules::stored::Snapshots;
 use onecopy_os::flush;
 
-use crate::record::{encode, parse};
+use crate::record;
 
 pub const NAME: &str = "map.known";
 /// Each half is a multiple of this, and at least this much longer than its first record.
 const SPARE: usize = 16 << 10;
+
+/// That of a record which has snapshots, as only version 7 can.
+const WITH_SNAPSHOTS: u32 = 2;
 
 /// `None` if the file is missing or destroyed.
 pub fn read(dir: &Path) -> io::Result<Option<LastKnown>> {
@@ -45,7 +49,7 @@ impl KnownFile {
         if let Some((number, _)) = newest(&bytes) {
             dir.hold(NAME)?;
             (it.half, it.number) = (bytes.len() / 2, number);
-            let first = parse::<(u64, LastKnown)>(&bytes[..it.half]);
+            let first = parse(&bytes[..it.half]);
             it.unsynced = usize::from(first.is_some_and(|it| it.0 == number));
             it.attach(dir)?;
         }
@@ -60,7 +64,7 @@ impl KnownFile {
         durably: bool,
     ) -> Result<(), DataDirError> {
         self.number += 1;
-        let mut record = encode(&(self.number, known));
+        let mut record = encode(self.number, known);
         if record.len() > self.half {
             if !durably {
                 return Ok(());
@@ -73,9 +77,9 @@ impl KnownFile {
                 grown => return grown,
             }
             let mut part = known.lasting();
-            record = encode(&(self.number, &part));
+            record = encode(self.number, &part);
             while record.len() > self.half && part.revoked.pop_last().is_some() {
-                record = encode(&(self.number, &part));
+                record = encode(self.number, &part);
             }
         }
         dir.with_reserve(|| self.overwrite(&record, durably)).map_err(|cause| failed(dir, cause))
@@ -115,6 +119,22 @@ impl KnownFile {
 
 fn failed(dir: &DataDir, cause: io::Error) -> DataDirError {
     DataDirError::File { path: dir.path().join(NAME), cause }
+}
+
+fn encode(number: u64, known: &LastKnown) -> Vec<u8> {
+    match Snapshots::of(known.volumes.as_ref()) {
+        none if none.0.is_empty() => record::encode(&(number, known)),
+        snapshots => record::encode_as(WITH_SNAPSHOTS, &(number, known, snapshots)),
+    }
+}
+
+fn parse(half: &[u8]) -> Option<(u64, LastKnown)> {
+    record::parse(half).or_else(|| {
+        let (number, mut known, snapshots): (u64, LastKnown, Snapshots) =
+            record::parse_as(WITH_SNAPSHOTS, half)?;
+        snapshots.join(known.volumes.as_mut()?);
+        Some((number, known))
+    })
 }
 
 fn newest(bytes: &[u8]) -> Option<(u64, LastKnown)> {

@@ -17,6 +17,7 @@ use onecopy_server_rules::disk::{Disk, DiskBlocks, DiskRepair, ShardState, Torn}
 use onecopy_store::Tiers;
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::history::{Epoch, HistoryId, MapMark};
+use onecopy_wire::snapshot::Snapshot;
 use onecopy_wire::version::Since;
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Version, VolumeId};
 
@@ -263,7 +264,7 @@ fn copy_of(store: &Tiers, shard: ShardId) -> ShardCopy {
     let ShardState { complete, term, mut position, .. } = *store.state(shard);
     let (gaps, mut merged) = (&store.state(shard).receipts.gaps, Version::ZERO);
     let mut ends = BTreeMap::<VolumeId, u64>::new();
-    let mut latest = BTreeSet::new();
+    let (mut latest, mut snapshots) = (BTreeSet::new(), BTreeSet::new());
     for region in 0..REGIONS {
         let mut from = Some(BlockAddr::new(VolumeId(0), 0));
         while let Some(start) = from {
@@ -272,6 +273,10 @@ fn copy_of(store: &Tiers, shard: ShardId) -> ShardCopy {
                 let end = ends.entry(stored.addr.volume()).or_default();
                 *end = (stored.addr.block() + 1).max(*end);
             }
+            let markers = page
+                .iter()
+                .filter(|it| it.discarded && it.addr == Snapshot::marker(it.addr.volume(), shard));
+            snapshots.extend(markers.map(|it| it.addr.volume()));
             let skipped = page.iter().map(|it| it.version).filter(|&it| gaps.contains(it));
             merged = skipped.fold(merged, Version::max);
             // The state is on flash, which may have been lost or set back without the disk tier.
@@ -297,6 +302,7 @@ fn copy_of(store: &Tiers, shard: ShardId) -> ShardCopy {
         lost,
         left_out,
         ends,
+        snapshots: Since(snapshots),
         ..ShardCopy::default()
     }
 }

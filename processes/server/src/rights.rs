@@ -39,7 +39,7 @@ pub fn limits(links: &Links<Remote>, link: LinkId) -> Option<&Access> {
 pub fn may_ask(access: &Access, server: &Server, query: &Query) -> bool {
     let Query::Stored { volume, after, .. } = query else { return false };
     after.is_none_or(|it| it.volume() == *volume)
-        && server.volumes().by_id.get(volume).is_none_or(|it| access.volumes.contains(&it.name))
+        && server.volumes().origin(*volume).is_none_or(|it| access.volumes.contains(&it.name))
 }
 
 pub fn screen(

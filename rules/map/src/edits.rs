@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use onecopy_wire::map::{
     Change, MapUpdate, Proposal, ServerInfo, Servers, ShardEntry, Volume, Volumes,
 };
+use onecopy_wire::snapshot::Snapshot;
 use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{Member, NodeId, Serial, ServerId, ShardId, Version, VolumeId};
 use serde::{Deserialize, Serialize};
@@ -67,6 +68,9 @@ pub enum MapEdit {
     Awaited(ServerId, Option<Doubt>),
     /// Keeps or forgets a volume's stranded clients. Since version 7.
     Stranded(VolumeId, Option<Stranded>),
+    /// Adds, replaces or removes a volume's snapshot, by its id. The volumes' revision rises by an
+    /// edit of its own. Since version 7.
+    Snapshot(VolumeId, VolumeId, Option<Snapshot>),
 }
 
 impl MapState {
@@ -135,6 +139,8 @@ impl MapState {
         let detachers = changed_or_gone(&self.detachers.0, &detachers.0);
         let awaited = changed_or_gone(&self.awaited.0, &awaited.0);
         let stranded = changed_or_gone(&self.stranded.0, &stranded.0);
+        let [old, new] = [&self.map, map].map(|it| snapshots_by_id(&it.volumes));
+        let snapshots = changed_or_gone(&old, &new);
         let lost = (self.lost != *lost).then(|| MapEdit::Lost(lost.clone()));
         let last = self.receipts.back().map(|(id, _)| id);
         let kept = receipts.iter().rposition(|(id, _)| Some(id) == last);
@@ -149,6 +155,7 @@ impl MapState {
             .chain((map.version != self.map.version).then_some(MapEdit::Version(map.version)))
             .chain(awaited.map(|(id, why)| MapEdit::Awaited(id, why)))
             .chain(stranded.map(|(id, it)| MapEdit::Stranded(id, it)))
+            .chain(snapshots.map(|((of, id), it)| MapEdit::Snapshot(of, id, it.cloned())))
             .collect()
     }
 
@@ -188,6 +195,14 @@ impl MapState {
             MapEdit::Detacher(id, None) => _ = self.detachers.0.remove(&id),
             MapEdit::Stranded(id, Some(it)) => _ = self.stranded.0.insert(id, it),
             MapEdit::Stranded(id, None) => _ = self.stranded.0.remove(&id),
+            MapEdit::Snapshot(volume, id, new) => {
+                let all = map.volumes.snapshots.0.entry(volume).or_default();
+                let older = all.partition_point(|it| it.id < id);
+                all.splice(older..all.partition_point(|it| it.id <= id), new);
+                if all.is_empty() {
+                    map.volumes.snapshots.0.remove(&volume);
+                }
+            }
             MapEdit::Receipt(id, outcome) => self.receipts.push_back((id, *outcome)),
             MapEdit::ExpiredReceipts(count) => drop(self.receipts.drain(..count)),
         }
@@ -245,6 +260,11 @@ fn volumes_edit(before: &Volumes, after: &Volumes) -> Option<MapEdit> {
         changed: changed(&before.by_id, &after.by_id).map(|(_, volume)| volume).collect(),
         removed: before.by_id.keys().copied().filter(|id| !after.by_id.contains_key(id)).collect(),
     })
+}
+
+fn snapshots_by_id(volumes: &Volumes) -> BTreeMap<(VolumeId, VolumeId), &Snapshot> {
+    let lists = volumes.snapshots.0.iter();
+    lists.flat_map(|(&volume, all)| all.iter().map(move |it| ((volume, it.id), it))).collect()
 }
 
 fn servers_edit(before: &Servers, after: &Servers) -> Option<MapEdit> {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use onecopy_wire::history::{Epoch, MapMark};
 use onecopy_wire::map::{MapUpdate, Servers, ShardEntry, Volumes};
+use onecopy_wire::version::Since;
 use onecopy_wire::{Serial, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -38,18 +39,25 @@ struct Stored {
     volumes: Option<stored::Volumes>,
     servers: stored::Servers,
     shards: BTreeMap<ShardId, stored::ShardEntry>,
+    /// Only a survey has them here. The file has them beside this.
+    #[serde(default)]
+    snapshots: Since<7, stored::Snapshots>,
 }
 
 impl From<LastKnown> for Stored {
     fn from(LastKnown { epochs, revoked, volumes, servers, shards }: LastKnown) -> Self {
+        let snapshots = Since(stored::Snapshots::of(volumes.as_ref()));
         let (volumes, servers) = (volumes.as_ref().map(Into::into), (&servers).into());
-        Self { epochs, revoked, volumes, servers, shards: store_all(&shards) }
+        Self { epochs, revoked, volumes, servers, shards: store_all(&shards), snapshots }
     }
 }
 
 impl From<Stored> for LastKnown {
-    fn from(Stored { epochs, revoked, volumes, servers, shards }: Stored) -> Self {
-        let (volumes, servers) = (volumes.map(Into::into), servers.into());
+    fn from(Stored { epochs, revoked, volumes, servers, shards, snapshots }: Stored) -> Self {
+        let (mut volumes, servers) = (volumes.map(Into::into), servers.into());
+        if let Some(volumes) = &mut volumes {
+            snapshots.0.join(volumes);
+        }
         Self { epochs, revoked, volumes, servers, shards: load_all(shards) }
     }
 }

@@ -19,6 +19,7 @@ mod refusal;
 pub mod restore;
 pub mod runs;
 mod servers;
+mod snapshots;
 pub mod space;
 pub mod stored;
 mod stranded;
@@ -44,6 +45,7 @@ pub use self::orders::{Action, Order, Outcome};
 pub use self::placement::{PlacementError, SHARDS_LED, check_servers, initial_map};
 pub use self::refusal::Refusal;
 pub use self::servers::NewServer;
+pub use self::snapshots::{Cutting, Progress, SnapshotEdit};
 use self::space::Reports;
 pub use self::stranded::Stranded;
 pub use self::succession::{Holding, Source, Succession};
@@ -155,10 +157,9 @@ impl MapState {
         match edit {
             VolumeEdit::Attach { .. } | VolumeEdit::Reattach { .. } => {
                 detachers.remove(&volume.id);
-                // Only later primaries need this, so watchers hear of it with the next change.
-                let generation = self.map.volumes.revision;
-                self.map.shards.iter_mut().for_each(|entry| entry.generation = generation);
+                self.raise_generation();
             }
+            VolumeEdit::Resize(_) => self.give_up_snapshot_of(volume.id),
             VolumeEdit::Detach(it) | VolumeEdit::Strand(it)
                 if self.map.version >= ClusterVersion(6) =>
             {
@@ -170,12 +171,19 @@ impl MapState {
         Ok(volume)
     }
 
+    /// Only later primaries need it, so watchers hear of it with the next change.
+    fn raise_generation(&mut self) {
+        let generation = self.map.volumes.revision;
+        self.map.shards.iter_mut().for_each(|entry| entry.generation = generation);
+    }
+
     /// A number that rises whenever the part of the map that `action` concerns changes.
     pub fn basis(&self, action: &Action) -> u64 {
         match action {
             Action::CreateVolume { .. }
             | Action::CreateCompressedVolume { .. }
-            | Action::Volume { .. } => self.map.volumes.revision,
+            | Action::Volume { .. }
+            | Action::Snapshot { .. } => self.map.volumes.revision,
             Action::DeclareLost { server, .. } | Action::AcceptLoss { server, .. } => {
                 let homed = self.map.shards.iter().filter(|entry| entry.home.contains(server));
                 homed.map(|entry| entry.changes()).sum::<u64>() + self.ahead().count() as u64
@@ -187,9 +195,10 @@ impl MapState {
     }
 
     /// Whether the receipts show that every change since the order's basis was to a volume of another name.
-    /// Each revision of the volumes has one, and so would the order, had it been carried out.
+    /// The order would have one, had it been carried out, as has each revision but that of a loss.
     fn has_left_volume_alone(&self, order: &Order) -> bool {
         let (Action::Volume { volume: VolumeRef { name, .. }, .. }
+        | Action::Snapshot { volume: VolumeRef { name, .. }, .. }
         | Action::CreateVolume { name, .. }
         | Action::CreateCompressedVolume { name, .. }) = &order.action
         else {
@@ -232,6 +241,11 @@ impl MapState {
             }
             Action::Volume { ref volume, edit } => {
                 let volume = self.edit_volume(volume, edit)?;
+                update.volumes = Some(self.map.volumes.clone());
+                Outcome::Volume(volume)
+            }
+            Action::Snapshot { ref volume, ref edit } => {
+                let volume = self.edit_snapshots(volume, edit, unix_seconds)?;
                 update.volumes = Some(self.map.volumes.clone());
                 Outcome::Volume(volume)
             }

@@ -106,6 +106,9 @@ impl MapState {
         if !successions.iter().all(applies) {
             return Err(Refusal::Stale);
         }
+        if successions.iter().any(|it| !it.is_whole()) {
+            self.doubt_snapshots(update);
+        }
         for succession @ &Succession { shard, heir, ref source } in successions {
             let entry = &mut self.map.shards[shard.0 as usize];
             let old = *entry;

@@ -5,7 +5,7 @@ use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{Serial, ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use super::{LossReport, NewServer, Succession, VolumeEdit, VolumeRef};
+use super::{LossReport, NewServer, SnapshotEdit, Succession, VolumeEdit, VolumeRef};
 
 /// What an operator can ask for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +65,13 @@ pub enum Action {
     },
     /// Raises the cluster's version to this one. The leader first looks for [`crate::upgrade::holdouts`].
     Finalize(ClusterVersion),
+    /// Changes a volume's snapshots. Since version 7.
+    Snapshot {
+        /// The volume.
+        volume: VolumeRef,
+        /// The change.
+        edit: SnapshotEdit,
+    },
 }
 
 /// An action that applies at most once, however often it is sent.

@@ -37,7 +37,7 @@ pub enum Refusal {
          once every shard has its mirror and none is moving, resize it to its present size"
     )]
     StillShrinking(String),
-    #[error("the cluster has as many volumes as it can hold; delete some")]
+    #[error("the cluster has as many volumes and snapshots as it can hold; delete some")]
     TooManyVolumes,
     #[error("every volume id has been used; copy the data to a new cluster")]
     OutOfVolumeIds,
@@ -64,4 +64,31 @@ pub enum Refusal {
     Attached(String),
     #[error("the upgrade cannot be finalized yet: {}", describe(.0))]
     HeldBack(Vec<Holdout>),
+    /// Since version 7.
+    #[error("snapshots need cluster version 7; see `onecopy upgrade status`, and then finalize")]
+    SnapshotsNeedUpgrade,
+    /// Since version 7.
+    #[error("snapshot '{0}' already exists; choose another name, or delete it first")]
+    SnapshotExists(String),
+    /// Since version 7.
+    #[error("there is no snapshot '{0}'; `onecopy snapshot list` shows them all")]
+    NoSuchSnapshot(String),
+    /// Since version 7.
+    #[error(
+        "'{0}' cannot name a snapshot; use 1 to 64 letters, digits, '-', '_' or '.', \
+         starting with a letter or a digit"
+    )]
+    BadSnapshotName(String),
+    /// Since version 7.
+    #[error("another snapshot of volume '{0}' is being taken; try again")]
+    SnapshotUnderWay(String),
+    /// Since version 7.
+    #[error("the snapshot of volume '{0}' was given up while it was being taken; try again")]
+    SnapshotGivenUp(String),
+    /// Since version 7.
+    #[error("volume '{0}' is too large for snapshots; shrink it to 8160 TiB or less")]
+    TooLargeForSnapshots(String),
+    /// Since version 7.
+    #[error("the volume has snapshots; delete those first, as by `onecopy snapshot delete {0}`")]
+    HasSnapshot(String),
 }

@@ -3,6 +3,7 @@
 //! The result starts a new history, so no disk or process that was not surveyed can join it.
 
 mod shards;
+mod snapshots;
 mod volumes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -93,6 +94,9 @@ pub struct ShardCopy {
     pub left_out: Since<6, Version>,
     /// For each volume, the size that takes in its last block with bytes.
     pub ends: BTreeMap<VolumeId, u64>,
+    /// The ids under which it has a snapshot's marker.
+    #[serde(default)]
+    pub snapshots: Since<7, BTreeSet<VolumeId>>,
 }
 
 /// Unreadable writes that no other disk has stored, and that give way to the versions before them.
@@ -134,6 +138,8 @@ pub struct Findings {
     pub importing: Vec<String>,
     /// Volumes with blocks that a shrink has cut off, and has yet to discard.
     pub shrinking: Vec<String>,
+    /// Snapshots that may have blocks of other moments.
+    pub doubtful_snapshots: Since<7, Vec<String>>,
 }
 
 /// Takes into `map` what a server of its history knew later.
@@ -191,6 +197,7 @@ pub fn rebuild(
         }
         map.servers.revision += 1;
     }
+    snapshots::vet(map, &mut ends, surveys, last_proven, findings);
     volumes::name(&mut map.volumes, &ends, surveys, last_proven, doubted, findings);
     let stored = surveys.iter().map(|it| it.last_volume);
     map.volumes.last_id = stored.fold(map.volumes.last_id, VolumeId::max);

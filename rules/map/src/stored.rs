@@ -80,6 +80,27 @@ pub struct Volume {
     pub attachment: Option<Attachment>,
 }
 
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub id: VolumeId,
+    pub name: String,
+    pub blocks: u64,
+    pub taken_at: u64,
+    pub state: SnapshotState,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum SnapshotState {
+    Taking,
+    Named,
+    Doubtful,
+    Deleted,
+}
+
+/// Each volume's. A file has them beside its [`Volumes`].
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Snapshots(pub BTreeMap<VolumeId, Vec<Snapshot>>);
+
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Attachment {
     pub node: NodeId,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::Refusal;
 
 const MAX_NAME: usize = 64;
-/// Every change sends the whole list to every process, so it must stay small.
+/// Every change sends the whole list to every process, so it must stay small. Snapshots count too.
 const MAX_VOLUMES: usize = 4096;
 
 /// One volume for good. An order names this, since a name alone may pass to another volume.
@@ -80,12 +80,11 @@ pub fn check_volume_name(name: &str) -> Result<(), Refusal> {
 
 pub(super) fn apply(
     ClusterMap { volumes, shards, .. }: &mut ClusterMap,
-    VolumeRef { id, name }: &VolumeRef,
+    volume @ VolumeRef { id, name }: &VolumeRef,
     edit: VolumeEdit,
     last_attached: Option<NodeId>,
 ) -> Result<Volume, Refusal> {
-    let old = volumes.by_id.get(id).filter(|it| it.name == *name).cloned();
-    let old = old.ok_or_else(|| Refusal::VolumeDeleted(name.clone()))?;
+    let old = find(volumes, volume)?;
     let attach = |old, node, replacing| {
         let attachment = Some(Attachment { node, generation: volumes.revision + 1 });
         Ok::<_, Refusal>(Volume { attachment, ..attached_to(whole(old)?, replacing)? })
@@ -102,7 +101,10 @@ pub(super) fn apply(
         VolumeEdit::VictimCache(victim_cache) => Volume { victim_cache, ..old },
         VolumeEdit::Compression(compression) => Volume { compression, ..old },
         VolumeEdit::RamLimit(ram_limit) => Volume { ram_limit, ..old },
-        VolumeEdit::Delete => attached_to(old, None)?,
+        VolumeEdit::Delete => match volumes.snapshots_of(*id).first() {
+            Some(oldest) => return Err(Refusal::HasSnapshot(format!("{name}@{}", oldest.name))),
+            None => attached_to(old, None)?,
+        },
         VolumeEdit::Attach { node, replacing } => attach(old, node, replacing)?,
         VolumeEdit::Reattach { node, after } if last_attached == Some(after) => {
             attach(old.clone(), node, old.attachment)?
@@ -136,14 +138,10 @@ pub(super) fn create(
         Some(old) if old.importing && importing => Some(old.id),
         Some(old) if old.importing => return Err(Refusal::Importing(name.to_owned())),
         Some(_) => return Err(Refusal::VolumeExists(name.to_owned())),
-        None if volumes.by_id.len() >= MAX_VOLUMES => return Err(Refusal::TooManyVolumes),
-        None => None,
+        None => check_room(volumes).map(|()| None)?,
     };
-    if volumes.last_id >= VolumeId::MAX {
-        return Err(Refusal::OutOfVolumeIds);
-    }
     let volume = Volume {
-        id: VolumeId(volumes.last_id.0 + 1),
+        id: next_id(volumes)?,
         name: name.to_owned(),
         blocks,
         victim_cache: true,
@@ -160,6 +158,21 @@ pub(super) fn create(
     Ok(volume)
 }
 
+pub(super) fn find(volumes: &Volumes, it: &VolumeRef) -> Result<Volume, Refusal> {
+    let found = volumes.by_id.get(&it.id).filter(|found| found.name == it.name);
+    found.cloned().ok_or_else(|| Refusal::VolumeDeleted(it.name.clone()))
+}
+
+pub(super) fn check_room(volumes: &Volumes) -> Result<(), Refusal> {
+    let snapshots: usize = volumes.snapshots.0.values().map(Vec::len).sum();
+    (volumes.by_id.len() + snapshots < MAX_VOLUMES).then_some(()).ok_or(Refusal::TooManyVolumes)
+}
+
+pub(super) fn next_id(volumes: &Volumes) -> Result<VolumeId, Refusal> {
+    let next = VolumeId(volumes.last_id.0 + 1);
+    (next <= VolumeId::MAX).then_some(next).ok_or(Refusal::OutOfVolumeIds)
+}
+
 fn imported(volume: Volume, blocks: u64) -> Result<Volume, Refusal> {
     check_size(blocks)?;
     match volume.importing {
@@ -168,7 +181,7 @@ fn imported(volume: Volume, blocks: u64) -> Result<Volume, Refusal> {
     }
 }
 
-fn whole(volume: Volume) -> Result<Volume, Refusal> {
+pub(super) fn whole(volume: Volume) -> Result<Volume, Refusal> {
     if volume.importing { Err(Refusal::Importing(volume.name)) } else { Ok(volume) }
 }
 

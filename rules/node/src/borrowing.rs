@@ -60,7 +60,17 @@ impl<F: Frames + ?Sized> Node<F> {
         }
         let id = self.send_action(io, server, addr, Action::Borrow { ticket, is_check: false });
         let (sent, ticket, is_reclaim, is_fetch, flow) = (io.now, Some(ticket), false, false, None);
-        Some(InFlight { id, server, sent, covers, is_reclaim, is_fetch, flow, ticket })
+        Some(InFlight {
+            id,
+            server,
+            sent,
+            covers,
+            is_reclaim,
+            is_fetch,
+            is_of_snapshot: false,
+            flow,
+            ticket,
+        })
     }
 
     /// Call it at each tick.

@@ -74,7 +74,7 @@ impl<F: Frames + ?Sized> Node<F> {
         queue: &mut Queue<F::Page>,
     ) -> bool {
         let direction = match queue.waiters[0].operation {
-            Operation::Read | Operation::Scan => Direction::In,
+            Operation::Read | Operation::Scan | Operation::ReadAt(_) => Direction::In,
             Operation::Write { page: Some(_), .. } => Direction::Out,
             _ => return false,
         };

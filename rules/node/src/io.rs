@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use onecopy_wire::lanes::{Route, ServerLane};
-use onecopy_wire::session::{Failure, Placement, Source, ToServer};
+use onecopy_wire::session::{Failure, Placement, SnapshotRead, Source, ToServer};
 use onecopy_wire::{Time, Version};
 
 use super::{Grant, Update, Way};
@@ -20,6 +20,8 @@ pub enum Operation<P> {
     Read,
     /// Reads it and leaves its cached copy where it is.
     Scan,
+    /// Reads what a snapshot of its volume has of it. It is allowed past the volume's end.
+    ReadAt(SnapshotRead),
     /// Takes its grant without its bytes. Only for frames that have no pages.
     Claim,
     /// Waits until no write that has been given up, or whose node has died, can still change a

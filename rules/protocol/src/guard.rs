@@ -461,6 +461,30 @@ pub enum Guard {
     HintSkipsOwnBuffers,
     /// A block that an attached node has cleared for warming stays out of RAM once it is asked for.
     RequestEndsClearance,
+    /// 90: a new primary answers nothing until it knows every snapshot of its entry's time.
+    PrimaryKnowsSnapshots,
+    /// 91: a primary orders no write of a volume between its hold and its cut.
+    CutHoldsWrites,
+    /// 91: it orders a marker only while that very hold lasts.
+    CutNeedsHold,
+    /// 91: a snapshot is named only once every marker has committed.
+    NameAwaitsCuts,
+    /// 91: a resize gives up the snapshot that is being taken.
+    ResizeEndsTaking,
+    /// 92: a block's first write after a cut follows a keep.
+    KeepBeforeWrite,
+    /// 92: an unwritten block is kept too.
+    KeepOfUnwritten,
+    /// 92: a keep has the bytes of the block's last ordered write, committed or not.
+    KeepTakesLastOrdered,
+    /// 93: a torn keep is undone only with every later write of its block.
+    UndoFollowsKeep,
+    /// 94: a deleted snapshot hands over the blocks that an older one reads through it.
+    FoldHandsOver,
+    /// 94: it hands over none that the older one finds before it.
+    FoldSkipsShadowed,
+    /// 95: a loss makes every snapshot doubtful.
+    LossDoubtsSnapshots,
     /// 80: other lanes cease to lend a hot block before its copy leaves RAM.
     HotBlockGoesWithCopy,
     /// 80: they lend it only under its primary's lease.

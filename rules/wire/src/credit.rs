@@ -21,7 +21,9 @@ impl Direction {
     /// `None` for a request that moves no block, and so needs no credit.
     pub fn of_action(action: &Action<'_>) -> Option<Self> {
         match action {
-            Action::Read | Action::Scan | Action::Fetch { .. } => Some(Self::In),
+            Action::Read | Action::Scan | Action::Fetch { .. } | Action::ReadAt(_) => {
+                Some(Self::In)
+            }
             Action::Write(write) => write.content.map(|_| Self::Out),
             _ => None,
         }

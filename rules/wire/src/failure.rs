@@ -57,4 +57,10 @@ pub enum Failure {
     /// The node's credential lets it read only.
     #[error("this node's credential is read-only; see `onecopy credential issue`")]
     ReadOnly,
+    /// Writes were lost after the snapshot was taken. Since version 7.
+    #[error(
+        "the cluster has lost writes since the snapshot was taken, so it may have blocks of other \
+         moments; `onecopy volume export --salvage` saves what is left of it"
+    )]
+    Doubtful,
 }

@@ -19,6 +19,7 @@ pub use self::status::{
     Calls, Counters, Duty, LaneStatus, NodeStatus, ResyncProgress, ServerStatus, ShardStatus,
     VolumeUse,
 };
+use crate::snapshot::{CutRow, CutStep, Fold, Folded};
 use crate::{BlockAddr, Checksum, NodeId, Serial, ServerId, ShardId, Token, Version, VolumeId};
 
 /// A tool's question.
@@ -51,7 +52,7 @@ pub enum Query {
     Stored {
         /// A shard that the server leads.
         shard: ShardId,
-        /// The volume.
+        /// The volume. For a snapshot's id, it lists only the blocks that were kept under that.
         volume: VolumeId,
         /// The range.
         blocks: Range<u64>,
@@ -94,8 +95,15 @@ pub enum Query {
     /// The replaced versions of a block that [`Self::Kept`] can read, the newest first. Answered by
     /// [`Answer::Versions`]. Since version 7.
     Replaced(ShardId, BlockAddr),
+    /// A step of taking these snapshots, [`CUT_TOGETHER`] at most. Only an administrator may ask.
+    /// Answered by [`Answer::Cuts`]. Since version 7.
+    Cut(Vec<VolumeId>, CutStep),
+    /// Only an administrator may ask. Answered by [`Answer::Folded`]. Since version 7.
+    Fold(Fold),
 }
 
+/// The most snapshots that can share a moment.
+pub const CUT_TOGETHER: usize = 64;
 /// The most rows in a page.
 pub const PAGE: usize = 1024;
 /// The most frames in a page, and blocks in a [`Scope`]. It is short, since looking at a frame means
@@ -158,6 +166,10 @@ pub enum Answer {
     },
     /// See [`Query::Aside`]. Since version 7.
     Aside(Vec<AsideCopy>),
+    /// See [`Query::Cut`]. Since version 7.
+    Cuts(Vec<CutRow>),
+    /// See [`Query::Fold`]. Since version 7.
+    Folded(Folded),
 }
 
 impl Answer {

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::attachment::Attachment;
 use crate::former::Former;
-use crate::version::ClusterVersion;
+use crate::snapshot::Snapshot;
+use crate::version::{ClusterVersion, Since};
 use crate::{BlockAddr, Member, Serial, ServerId, ShardId, Term, Version, VolumeId};
 
 /// A revision's upper half is its [`membership`], and its lower half counts the other changes.
@@ -51,8 +52,8 @@ pub struct ShardEntry {
     /// A loss has just been accepted, and the primary's server must take what only its partner's
     /// disk has before it leads. It ends with the heir's first floor.
     pub awaits_merge: bool,
-    /// The cluster's newest attachment when the entry was made. A new primary answers nothing until
-    /// it knows that revision of the volumes.
+    /// The cluster's newest attachment or change of a snapshot when the entry was made. A new primary
+    /// answers nothing until it knows that revision of the volumes.
     pub generation: u64,
     /// Since when it has had no in-sync mirror, in Unix seconds. For display only.
     pub unprotected_since: Option<u64>,
@@ -262,6 +263,9 @@ pub struct Volumes {
     pub last_id: VolumeId,
     /// The volumes that exist.
     pub by_id: BTreeMap<VolumeId, Volume>,
+    /// For each of them that has any, oldest first.
+    #[serde(default)]
+    pub snapshots: Since<7, BTreeMap<VolumeId, Vec<Snapshot>>>,
 }
 
 impl Volumes {
@@ -275,9 +279,9 @@ impl Volumes {
         self.by_id.get(&id)?.attachment
     }
 
-    /// Whether `id` once existed and no longer does. A later map cannot undo that.
+    /// Whether the volume or snapshot `id` once existed and no longer does. A later map cannot undo that.
     pub fn is_deleted(&self, id: VolumeId) -> bool {
-        id <= self.last_id && !self.by_id.contains_key(&id)
+        id <= self.last_id && self.origin(id).is_none()
     }
 }
 
@@ -403,7 +407,7 @@ impl ClusterMap {
 
     /// The entry of the shard that holds `addr`.
     pub fn locate(&self, addr: BlockAddr) -> &ShardEntry {
-        &self.shards[addr.shard(self.shards.len()).0 as usize]
+        &self.shards[self.volumes.shard_of(addr, self.shards.len()).0 as usize]
     }
 }
 

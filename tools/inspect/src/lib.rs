@@ -2,7 +2,7 @@
 //! and every cached copy ([`audit()`]).
 //!
 //! Copies are found in the frames and slots themselves, and the directory is only checked against
-//! them. Nothing here changes the map or pauses the cluster, no call waits without a limit, and a process
+//! them. Only [`Snapshots`] changes the map or holds a write up, no call waits without a limit, and a process
 //! that does not answer is named instead of being taken for empty.
 
 mod allowance;
@@ -29,6 +29,7 @@ mod revocation;
 mod scanner;
 mod server_report;
 mod sickness;
+mod snapshots;
 mod space;
 mod status;
 mod suspect;
@@ -53,6 +54,7 @@ pub use self::placement::Placement;
 pub use self::revocation::{spread_revocation, with_servers_revocations};
 pub use self::scanner::Unreachable;
 pub use self::server_report::{LaneReport, ServerReport, ServerState};
+pub use self::snapshots::{Deletion, SnapshotError, Snapshots};
 pub use self::space::{VolumeUses, volume_uses};
 pub use self::status::{Resync, Shards, Status, Verdict, status};
 pub use self::suspect::clear_suspect;

@@ -29,7 +29,9 @@ pub enum ListError {
     Silent(ShardId, String),
     #[error("shard {0} keeps changing its primary; see `onecopy status`")]
     Unsteady(ShardId),
-    #[error("the volume was deleted meanwhile; `onecopy volume list` shows what is left")]
+    #[error(
+        "the volume or snapshot was deleted meanwhile; `onecopy volume list` shows what is left"
+    )]
     Deleted,
     #[error(transparent)]
     Control(#[from] ControlError),
@@ -94,17 +96,34 @@ impl Lister {
     }
 
     /// Those of `blocks` that hold data. Each of the others read as zeros at some time in the call.
+    /// For a snapshot it also gives those that have held data only since.
     pub fn with_data(
         &mut self,
         volume: VolumeId,
         blocks: Range<u64>,
     ) -> Result<RoaringTreemap, ListError> {
-        Ok(self.list(volume, blocks)?.with_data)
+        if !self.map.volumes.by_id.contains_key(&volume) {
+            self.map = self.control.map()?;
+        }
+        let origin = self.map.volumes.origin(volume).ok_or(ListError::Deleted)?.id;
+        let mut with_data = self.list(origin, blocks.clone())?.with_data;
+        if origin != volume {
+            // A block only ever moves from the volume to its newest snapshot, and on to older ones.
+            let all = self.map.volumes.snapshots_of(origin).iter().rev().map(|it| it.id);
+            for id in Vec::from_iter(all.take_while(|&id| id >= volume)) {
+                match self.list(id, blocks.clone()) {
+                    Err(ListError::Deleted) => {}
+                    listing => with_data |= listing?.with_data,
+                }
+            }
+            self.size_of(volume).ok_or(ListError::Deleted)?;
+        }
+        Ok(with_data)
     }
 
     /// A volume's blocks, by the map that was read after the last listing.
     pub fn size_of(&self, volume: VolumeId) -> Option<u64> {
-        self.map.volumes.by_id.get(&volume).map(|it| it.blocks)
+        self.map.volumes.blocks_of(volume)
     }
 
     /// Sees each of `blocks` as it was at some time in the call.

@@ -39,6 +39,7 @@ pub(crate) fn convert<A, B>(operation: Operation<A>, bytes: impl FnOnce(A) -> B)
     match operation {
         Operation::Read => Operation::Read,
         Operation::Scan => Operation::Scan,
+        Operation::ReadAt(read) => Operation::ReadAt(read),
         Operation::Claim => Operation::Claim,
         Operation::Settle => Operation::Settle,
         Operation::Turn { last_try } => Operation::Turn { last_try },

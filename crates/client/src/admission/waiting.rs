@@ -65,7 +65,10 @@ pub(super) fn is_past_end<P>(volumes: &Volumes, addr: BlockAddr, operation: &Ope
 
 /// Whether it is refused past its volume's end.
 pub(crate) fn needs_size<P>(operation: &Operation<P>) -> bool {
-    !matches!(operation, Operation::Write { page: None, .. } | Operation::Settle)
+    !matches!(
+        operation,
+        Operation::Write { page: None, .. } | Operation::Settle | Operation::ReadAt(_)
+    )
 }
 
 impl Waiting {

@@ -214,6 +214,7 @@ impl From<&Volume> for VolumeRef {
 
 /// The attachment to replace. It fails if that one's node runs, unless `access` takes over.
 fn look(volume: &Volume, access: Access, patience: Duration) -> Result<Option<Attachment>> {
+    volume.refuse_snapshot()?;
     // No server would answer it.
     if volume.client().is_read_only() {
         return Err(Error::Refused(Failure::ReadOnly.to_string()));

@@ -169,7 +169,7 @@ impl Hub {
         operation: Operation<&Block>,
         recipient: Recipient,
     ) -> LaneSet {
-        if matches!(operation, Operation::Read | Operation::Scan) {
+        if matches!(operation, Operation::Read | Operation::Scan | Operation::ReadAt(_)) {
             let operation = convert(operation, |_| unreachable!("a read has no bytes"));
             let call = Verdict::Start(Pending { addr, operation, recipient });
             self.lanes[lane].runtime.leave(Job::Call(call));

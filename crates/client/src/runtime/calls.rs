@@ -4,8 +4,8 @@ use std::mem;
 use std::task::Waker;
 
 use onecopy_node_rules::{Grant, OpId, Outcome};
-use onecopy_wire::Version;
 use onecopy_wire::session::{Failure, Source};
+use onecopy_wire::{Version, VolumeId};
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -23,6 +23,8 @@ struct Call {
     /// For errors.
     block: u64,
     is_write: bool,
+    /// The volume, if it is a discard.
+    discards: Option<VolumeId>,
     has_place: bool,
     recipient: Recipient,
     grant: Option<Grant>,
@@ -47,7 +49,18 @@ impl Calls {
         recipient: Recipient,
         has_place: bool,
     ) -> OpId {
-        OpId(self.open.insert(Call { block, is_write, has_place, recipient, grant: None }) as u64)
+        OpId(self.open.insert(Call {
+            block,
+            is_write,
+            discards: None,
+            has_place,
+            recipient,
+            grant: None,
+        }) as u64)
+    }
+
+    pub fn note_discard(&mut self, op: OpId, volume: VolumeId) {
+        self.open[op.0 as usize].discards = Some(volume);
     }
 
     pub fn note_grant(&mut self, op: OpId, grant: Grant) {
@@ -68,7 +81,8 @@ impl Calls {
         outcome: Outcome<onecopy_pool::Page>,
         (common, closed): (&Common, bool),
     ) {
-        let Call { block, is_write, has_place, recipient, grant } = self.open.remove(op.0 as usize);
+        let Call { block, is_write, discards, has_place, recipient, grant } =
+            self.open.remove(op.0 as usize);
         let is_missed = is_write && !recipient.is_unwanted();
         self.failed_writes += u64::from(is_missed && matches!(outcome, Outcome::Failed(_)));
         if has_place {
@@ -79,7 +93,8 @@ impl Calls {
         {
             mailbox.leave_update(*update);
         }
-        let result = result_of(outcome, block, closed).map_err(|error| explain(error, common));
+        let result =
+            result_of(outcome, block, closed).map_err(|error| explain(error, discards, common));
         match &recipient.to {
             Destination::Mailbox(mailbox) if grant.is_some() && !is_write => {
                 let completion = Completion { tag: recipient.tag, result };
@@ -101,8 +116,14 @@ impl Calls {
     }
 }
 
-fn explain(error: Error, common: &Common) -> Error {
+fn explain(error: Error, discards: Option<VolumeId>, common: &Common) -> Error {
     match error {
+        Error::Failed { block, cause: Failure::DiskFull } if let Some(volume) = discards => {
+            let catalog = common.catalog.lock();
+            let oldest = catalog.volumes().snapshots_of(volume).first();
+            let oldest = oldest.and_then(|it| catalog.volumes().name_of(it.id));
+            oldest.map_or(error, |oldest| Error::NoRoomToKeep { block, oldest })
+        }
         Error::Failed { cause: Failure::Unavailable, .. } => match &common.refusals.lock().last {
             Some((server, why)) => Error::Refused(format!("cannot use server {server}: {why}")),
             None => error,

@@ -172,6 +172,7 @@ impl Volume {
 
     pub(super) async fn discard_all(&self, blocks: Range<u64>) -> Result<()> {
         self.hub().check_origin()?;
+        self.refuse_snapshot()?;
         if blocks.end > BlockAddr::MAX_BLOCKS {
             return Err(self.out_of_range(blocks.end - 1));
         } else if blocks.is_empty() {

@@ -4,6 +4,7 @@ mod asynchronous;
 mod blocking;
 mod calls;
 mod settle;
+mod snapshot;
 mod update;
 
 use std::num::NonZeroU8;
@@ -25,6 +26,7 @@ use crate::{Client, Error, Page, Recording, Request, Response, Result, WriteOpti
 /// An array of blocks, read and written through its client's cache. Clones are cheap.
 ///
 /// Each block is linearizable: a read returns the latest write that was acknowledged to any node.
+/// One that was opened as `VOLUME@NAME` is a snapshot. It can only be read, and is never cached.
 #[derive(Clone, Debug)]
 pub struct Volume {
     client: Client,
@@ -34,6 +36,7 @@ pub struct Volume {
     recording: Option<Recording>,
     limit: Limit,
     files: NonZeroU8,
+    origin: Option<snapshot::Origin>,
 }
 
 /// A request after the steps that need no lock.
@@ -47,7 +50,7 @@ impl Volume {
     pub(crate) fn new(client: Client, id: VolumeId, name: &str) -> Self {
         let watch = client.0.hub.common.catalog.lock().watch(id);
         let (limit, files) = (Limit::default(), NonZeroU8::MIN);
-        Self { client, id, name: name.into(), watch, recording: None, limit, files }
+        Self { client, id, name: name.into(), watch, recording: None, limit, files, origin: None }
     }
 
     /// The same volume, for a caller whose `files` take its stripes of 16 blocks in turn.
@@ -131,7 +134,9 @@ impl Volume {
         let hub = self.hub();
         let (mut taken, recipient) = (0, Recipient::of_prefetch().by(self.deadline()));
         let mut unsent = LaneSet::default();
-        for addr in blocks.into_iter().map_while(|block| self.addr(block)) {
+        for addr in
+            blocks.into_iter().map_while(|block| self.addr(block).filter(|_| !self.is_snapshot()))
+        {
             let start = || hub.prefetch((&self.watch, addr), recipient.clone());
             let Some(lane) = (!hub.is_inherited()).then(start).flatten() else { break };
             unsent |= lane;
@@ -221,6 +226,9 @@ impl Volume {
     }
 
     fn validate<'a>(&self, request: Request<'a>) -> Result<(BlockAddr, Operation<&'a Block>)> {
+        if let Some(origin) = self.origin {
+            return self.validate_at(origin, request);
+        }
         let discard = |if_version| Operation::Write {
             page: None,
             if_version,

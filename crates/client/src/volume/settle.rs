@@ -38,7 +38,7 @@ impl Volume {
     }
 
     pub(crate) fn prepare_settle(&self, block: u64) -> Prepared<'static> {
-        match (self.hub().check_origin(), self.addr(block)) {
+        match (self.hub().check_origin().and_then(|()| self.refuse_snapshot()), self.addr(block)) {
             (Ok(()), Some(addr)) => Prepared::ForRuntime(addr, Operation::Settle),
             (Ok(()), None) => Prepared::Done(Err(self.out_of_range(block))),
             (Err(error), _) => Prepared::Done(Err(error)),

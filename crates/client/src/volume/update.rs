@@ -101,6 +101,7 @@ impl Volume {
     ) -> Result<Updated<T>> {
         let hub = self.hub();
         hub.check_origin()?;
+        self.refuse_snapshot()?;
         let addr = self.addr(block).ok_or_else(|| self.out_of_range(block))?;
         let deadline = self.deadline().unwrap_or_else(|| clock::now() + hub.common.timeout);
         self.record(Request::Read(block));

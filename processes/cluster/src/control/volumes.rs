@@ -1,7 +1,7 @@
 //! An operator's calls that read and change volumes.
 
 use onecopy_map_rules::{
-    Action, Order, Outcome, Refusal, VolumeEdit, VolumeRef, check_volume_name,
+    Action, Order, Outcome, Refusal, SnapshotEdit, VolumeEdit, VolumeRef, check_volume_name,
 };
 use onecopy_os::random;
 use onecopy_wire::attachment::Attachment;
@@ -196,6 +196,15 @@ impl Control {
         };
         let action = Action::Volume { volume: volume.into(), edit };
         as_volume(self.order_with::<ControlError>(order, &action, || Ok(action.clone()))?)
+    }
+
+    /// Changes a volume's snapshots.
+    pub fn edit_snapshots(
+        &self,
+        volume: impl Into<VolumeRef>,
+        edit: SnapshotEdit,
+    ) -> Result<Volume, ControlError> {
+        as_volume(self.order(Action::Snapshot { volume: volume.into(), edit })?)
     }
 
     fn edit(&self, volume: impl Into<VolumeRef>, edit: VolumeEdit) -> Result<Volume, ControlError> {

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use onecopy_cluster::Address;
-use onecopy_map_rules::stored::{ClusterMap, Member, ServerInfo, ShardEntry, Volume};
+use onecopy_map_rules::stored::{ClusterMap, Member, ServerInfo, ShardEntry, Snapshot, Volume};
 use onecopy_map_rules::{Doubt, Stranded};
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::version::ClusterVersion;
@@ -121,6 +121,8 @@ pub enum MapEdit {
     Awaited(ServerId, Option<Doubt>),
     /// Since version 7.
     Stranded(VolumeId, Option<Stranded>),
+    /// Since version 7.
+    Snapshot(VolumeId, VolumeId, Option<Snapshot>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -310,8 +310,12 @@ mod tests {
             importing: false,
             attachment: None,
         };
-        survey.known.volumes =
-            Some(Volumes { revision, last_id: id, by_id: [(id, volume)].into() });
+        survey.known.volumes = Some(Volumes {
+            revision,
+            last_id: id,
+            by_id: [(id, volume)].into(),
+            ..Volumes::default()
+        });
         let marks = survey.known.epochs.iter_mut().chain(&mut survey.mark);
         marks.for_each(|mark| mark.epoch.last_volume = id);
         survey.shards.values_mut().for_each(|copy| copy.ends = [(id, 600)].into());

@@ -11,9 +11,10 @@ use onecopy_net::LinkId;
 use onecopy_os::{clock, work};
 use onecopy_wire::Time;
 use onecopy_wire::inspect::{
-    Answer, AsideQuery, FRAME_PAGE, PAGE, Query, Scope, ServerStatus, lanes,
+    Answer, AsideQuery, CUT_TOGETHER, FRAME_PAGE, PAGE, Query, Scope, ServerStatus, lanes,
 };
 use onecopy_wire::proof::Attestation;
+use onecopy_wire::snapshot::Fold;
 
 use super::Front;
 use super::relay::NoTunnel;
@@ -70,6 +71,7 @@ impl Front {
             | Query::PastEnd { shard, .. }
             | Query::Stored { shard, .. }
             | Query::Damaged { shard, .. }
+            | Query::Fold(Fold { shard, .. })
             | Query::Checksums(shard, _)
             | Query::Kept(shard, ..)
             | Query::Replaced(shard, _)
@@ -161,6 +163,12 @@ impl Front {
             }
             Query::Checksums(..) if !may_inspect() => {
                 Err("only an administrator may read checksums".into())
+            }
+            Query::Cut(..) | Query::Fold(_) if !may_inspect() => {
+                Err("only an administrator may take or delete snapshots".into())
+            }
+            Query::Cut(snapshots, _) if snapshots.len() > CUT_TOGETHER => {
+                Err(format!("{CUT_TOGETHER} snapshots at most can share a moment"))
             }
             Query::ClearSuspect if !may_inspect() => {
                 Err("only an administrator may clear a suspect disk".into())

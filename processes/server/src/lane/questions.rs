@@ -52,7 +52,7 @@ impl Lane {
                 return self.to_front.answer(number, Answer::Status(status.into()));
             }
             _ => {
-                let answer = machine.apply(|server, io| server.inspect(io, &query));
+                let answer = machine.apply(|server, io| server.on_query(io, &query));
                 return self.to_front.answer(number, answer);
             }
         };

@@ -183,7 +183,7 @@ impl Coordinators {
 
     /// Lets a volume grow, though no order could.
     pub fn forget_shrink(&mut self, id: VolumeId) {
-        let Volumes { revision, last_id, ref by_id } = self.map().volumes;
+        let Volumes { revision, last_id, ref by_id, .. } = self.map().volumes;
         let changed = vec![Volume { shrinking: false, ..by_id[&id].clone() }];
         self.state.edit(MapEdit::Volumes { revision, last_id, changed, removed: Vec::new() });
     }

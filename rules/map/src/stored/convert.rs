@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use onecopy_wire::{attachment, former, ids, map};
+use onecopy_wire::{attachment, former, ids, map, snapshot};
 
 use super::{
-    Attachment, ClusterMap, Former, GivenUp, Member, ServerInfo, Servers, ShardEntry, Standing,
-    Volume, Volumes,
+    Attachment, ClusterMap, Former, GivenUp, Member, ServerInfo, Servers, ShardEntry, Snapshot,
+    SnapshotState, Snapshots, Standing, Volume, Volumes,
 };
 
 pub fn store_all<'a, K: Copy + Ord, V, S: From<&'a V>>(all: &'a BTreeMap<K, V>) -> BTreeMap<K, S> {
@@ -116,7 +116,45 @@ impl From<&map::Volumes> for Volumes {
 
 impl From<Volumes> for map::Volumes {
     fn from(it: Volumes) -> Self {
-        Self { revision: it.revision, last_id: it.last_id, by_id: load_all(it.by_id) }
+        let (by_id, snapshots) = (load_all(it.by_id), Default::default());
+        Self { revision: it.revision, last_id: it.last_id, by_id, snapshots }
+    }
+}
+
+impl Snapshots {
+    pub fn of(volumes: Option<&map::Volumes>) -> Self {
+        let lists = volumes.into_iter().flat_map(|it| &it.snapshots.0);
+        Self(lists.map(|(&id, all)| (id, all.iter().map(Into::into).collect())).collect())
+    }
+
+    /// Gives them back to the volumes that they were stored beside.
+    pub fn join(self, volumes: &mut map::Volumes) {
+        let load = |all: Vec<Snapshot>| all.into_iter().map(Into::into).collect();
+        volumes.snapshots.0 = self.0.into_iter().map(|(id, all)| (id, load(all))).collect();
+    }
+}
+
+impl From<&snapshot::Snapshot> for Snapshot {
+    fn from(it: &snapshot::Snapshot) -> Self {
+        let state = match it.state {
+            snapshot::SnapshotState::Taking => SnapshotState::Taking,
+            snapshot::SnapshotState::Named => SnapshotState::Named,
+            snapshot::SnapshotState::Doubtful => SnapshotState::Doubtful,
+            snapshot::SnapshotState::Deleted => SnapshotState::Deleted,
+        };
+        Self { id: it.id, name: it.name.clone(), blocks: it.blocks, taken_at: it.taken_at, state }
+    }
+}
+
+impl From<Snapshot> for snapshot::Snapshot {
+    fn from(Snapshot { id, name, blocks, taken_at, state }: Snapshot) -> Self {
+        let state = match state {
+            SnapshotState::Taking => snapshot::SnapshotState::Taking,
+            SnapshotState::Named => snapshot::SnapshotState::Named,
+            SnapshotState::Doubtful => snapshot::SnapshotState::Doubtful,
+            SnapshotState::Deleted => snapshot::SnapshotState::Deleted,
+        };
+        Self { id, name, blocks, taken_at, state }
     }
 }
 

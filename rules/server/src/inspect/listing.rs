@@ -21,7 +21,7 @@ impl Server {
         blocks: Range<u64>,
         after: Option<BlockAddr>,
     ) -> Option<Answer> {
-        self.host.volumes.by_id.get(&volume)?;
+        self.host.volumes.origin(volume)?;
         self.primary(shard).filter(|it| it.duty(io.now) == Duty::Serving)?;
         Some(page_of(walk(io.disk, shard, volume, blocks, after)))
     }
@@ -51,7 +51,7 @@ fn page_of(blocks: impl Iterator<Item = Stored>) -> Answer {
 }
 
 /// The blocks in a range that a shard has a version of: region by region, and each in order.
-fn walk(
+pub(crate) fn walk(
     disk: &dyn Disk,
     shard: ShardId,
     volume: VolumeId,

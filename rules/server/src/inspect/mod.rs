@@ -2,6 +2,8 @@
 
 pub(crate) mod listing;
 pub(crate) mod queries;
+mod snapshots;
 mod volumes;
 
+pub(crate) use self::listing::walk;
 pub(crate) use self::volumes::VolumeCounters;

@@ -25,12 +25,14 @@ const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
 /// shards' holdings.
 const HOLDINGS: u64 = 1 << 32;
 
+pub(super) fn not_ready(shard: ShardId) -> Answer {
+    Answer::Unavailable(format!("shard {shard} is not ready; try again"))
+}
+
 impl Server {
     /// Answers a tool. The caller fills in what the status says of the process, and passes
     /// a question for a node on to its [`Self::connection_of`] and [`Query::Kept`] to its store.
     pub fn inspect(&self, io: &ServerIo<'_>, query: &Query) -> Answer {
-        let not_ready =
-            |shard| Answer::Unavailable(format!("shard {shard} is not ready; try again"));
         match *query {
             Query::Status => Answer::Status(Box::new(self.status(io))),
             Query::Ram(ref scope) => Answer::Frames(self.ram_page(io, scope)),
@@ -38,6 +40,9 @@ impl Server {
                 Answer::Unavailable(format!("node {node} is not connected to this server"))
             }
             Query::ClearSuspect => Answer::Unavailable("only the store counts failed reads".into()),
+            Query::Cut(..) | Query::Fold(_) => {
+                Answer::Unavailable("that is no mere question".into())
+            }
             Query::Revoke(..) | Query::Tunnel(_) => {
                 Answer::Unavailable("only a process has connections".into())
             }
@@ -210,7 +215,7 @@ impl Server {
     }
 
     fn version(&self, io: &ServerIo<'_>, addr: BlockAddr) -> Option<Version> {
-        let primary = self.primary_of(addr)?;
+        let primary = self.primary(self.host.volumes.shard_of(addr, self.host.shard_count))?;
         let version = io.disk.version(primary.shard, addr);
         // The disk forgets a deleted volume before every node has heard of it.
         let exists = !self.host.volumes.is_deleted(addr.volume());

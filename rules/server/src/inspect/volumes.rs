@@ -30,8 +30,9 @@ impl VolumeCounters {
     }
 
     pub fn follow(&mut self, volumes: &Volumes) {
-        self.by_id.retain(|id, _| volumes.by_id.contains_key(id));
-        volumes.by_id.keys().for_each(|&id| _ = self.by_id.entry(id).or_default());
+        self.by_id.retain(|&id, _| volumes.origin(id).is_some());
+        let snapshots = volumes.snapshots.0.values().flatten().map(|it| &it.id);
+        volumes.by_id.keys().chain(snapshots).for_each(|&id| _ = self.by_id.entry(id).or_default());
     }
 
     pub fn count(&mut self, addr: BlockAddr, add: impl FnOnce(&mut Calls)) {

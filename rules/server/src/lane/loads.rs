@@ -37,7 +37,7 @@ impl Shards {
         {
             let supply = cx.supply_of(id, loaded, is_confirmed);
             if to != cx.host.me.server {
-                cx.tell_partner(id, to, &PeerMessage::Supply(addr, version, supply));
+                cx.tell_partner(id, to, &PeerMessage::supply(id, (addr, version), supply));
             } else if let Some(shard) = self.by_id.get_mut(&id) {
                 shard.on_supply(cx, to, (addr, version), supply);
             }
@@ -217,6 +217,7 @@ impl Shard {
             Purpose::Read | Purpose::Reload | Purpose::Warm => {
                 primary.directory.on_loaded(cx, &primary.log, load, bytes)
             }
+            Purpose::Snapshot => primary.on_snapshot_load(cx, load, bytes),
             Purpose::Resync(attempt) => primary.log.on_copy_loaded(cx, attempt, load, bytes),
             Purpose::Scrub(batch) => primary.on_scrubbed(cx, batch, load, bytes),
             Purpose::Compare(_)

@@ -8,6 +8,8 @@ use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Version};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
     Read,
+    /// To keep it for a snapshot, or to read or fold one. That earns it no place on flash.
+    Snapshot,
     /// To put it in RAM.
     Reload,
     /// The same, for a block that RAM held before this term.

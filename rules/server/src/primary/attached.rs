@@ -45,6 +45,7 @@ impl Primary {
             Action::Scan
             | Action::Borrow { .. }
             | Action::Glance
+            | Action::ReadAt(_)
             | Action::Check
             | Action::Claim
             | Action::Settle => true,

@@ -39,11 +39,15 @@ impl Primary {
             self.commit_block(cx, addr);
         }
         self.log.note_committed(cx);
+        self.forget_committed_keeps();
     }
 
     /// Commits the block's writes in order, as far as they can.
     pub(super) fn commit_block(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
-        while self.log.can_commit(cx, addr) && self.directory.allows_commit(addr) {
+        while self.log.can_commit(cx, addr)
+            && !self.awaits_keep(addr)
+            && self.directory.allows_commit(addr)
+        {
             let readers = self.directory.drop_old_copy(cx, addr);
             let write = self.log.commit(cx, addr);
             cx.host.review_due |= !self.hand_over.allows_writes();

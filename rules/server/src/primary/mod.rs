@@ -3,6 +3,8 @@
 //! - the replicated [`log`], which makes writes safe and holds the lease;
 //! - the [`directory`] of the cache, which reads the log;
 //! - nodes' [`writes`], which wait for a place in the log and then for their [`commit`].
+//!
+//! Its [`snapshots`] are writes of its own, in the same log.
 
 mod attached;
 mod commit;
@@ -11,6 +13,7 @@ mod hand_over;
 mod log;
 mod repair;
 mod requests;
+mod snapshots;
 mod writes;
 
 use onecopy_wire::inspect::Duty;
@@ -25,6 +28,7 @@ pub(crate) use self::directory::{Hedges, Holdings};
 use self::hand_over::HandOver;
 use self::log::Log;
 use self::repair::check::Check;
+use self::snapshots::Snapshots;
 use self::writes::Writes;
 use crate::cache::WarmList;
 use crate::lane::host::Cx;
@@ -40,6 +44,7 @@ pub(super) struct Primary {
     pub log: Log,
     pub directory: Directory,
     writes: Writes,
+    snapshots: Snapshots,
     hand_over: HandOver,
     check: Check,
 }
@@ -56,8 +61,17 @@ impl Primary {
         let writes = Writes::new(previous_term.old_receipts, inherited, cx.now);
         let log = Log::new(cx, entry, previous_term, unmirrored);
         let (directory, check) = (Directory::new(entry, warm), Check::new(entry, log.end()));
-        let hand_over = HandOver::default();
-        Self { shard: entry.shard, began: cx.now, log, directory, writes, hand_over, check }
+        let (snapshots, hand_over) = Default::default();
+        Self {
+            shard: entry.shard,
+            began: cx.now,
+            log,
+            directory,
+            writes,
+            snapshots,
+            hand_over,
+            check,
+        }
     }
 
     pub fn reported_role(&self) -> ReportedRole {
@@ -83,6 +97,7 @@ impl Primary {
         self.log.is_settled(cx)
             && self.directory.is_settled()
             && self.writes.is_settled()
+            && self.snapshots.is_settled()
             && self.hand_over.is_idle()
     }
 
@@ -92,6 +107,7 @@ impl Primary {
             self.end_session(cx, node);
         }
         self.tick_writes(cx);
+        self.snapshots.expire_holds(cx.now);
         self.directory.sweep(cx.now);
         self.commit_safe(cx);
         self.log.advance_resyncs(cx);
@@ -133,7 +149,9 @@ impl Primary {
         self.directory.close(cx);
         let mut previous_term = self.log.close(cx);
         previous_term.old_receipts = self.writes.old_receipts();
-        for caller in self.directory.readers().chain(self.writes.callers()) {
+        for caller in
+            self.directory.readers().chain(self.writes.callers()).chain(self.snapshots.readers())
+        {
             cx.reply(caller, None, Reply::NotPrimary(*entry));
         }
         previous_term

@@ -34,6 +34,10 @@ impl Primary {
         if !self.log.may_answer(cx.now, caller.sender.listed) || !self.log.has_stored_term() {
             return cx.turn_away(caller, Reply::Busy);
         }
+        // Neither the volume's present size nor its attachment concerns a snapshot.
+        if let Action::ReadAt(read) = request.action {
+            return self.read_at(cx, caller, read, request.volumes_revision);
+        }
         let refusal = refusal(cx, &request).or_else(|| self.admit_attached(cx, caller, &request));
         match (request.action, refusal) {
             // Not even a receipt answers a write that has to wait.
@@ -67,7 +71,7 @@ impl Primary {
             (Action::Scan | Action::Glance, None) => {
                 self.directory.read(cx, &self.log, caller, Use::Scan)
             }
-            (Action::Borrow { .. }, None) => unreachable!("the lane answers it"),
+            (Action::Borrow { .. } | Action::ReadAt(_), None) => unreachable!("it has its answer"),
             (Action::Check, None) => directory::check(cx, caller),
             (Action::Claim, None) => self.directory.claim(cx, &self.log, caller),
             (Action::Reclaim { version, checksum }, None) => {

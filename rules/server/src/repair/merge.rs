@@ -149,8 +149,7 @@ impl Merge {
 }
 
 fn is_wanted(cx: &Cx<'_>, entry: &ShardEntry, addr: BlockAddr, version: Version) -> bool {
-    addr.shard(cx.host.shard_count) == entry.shard
-        && cx.disk.version(entry.shard, addr) < version
+    cx.disk.version(entry.shard, addr) < version
         && version < entry.start
         && !is_deleted(&cx.host.volumes, addr)
 }

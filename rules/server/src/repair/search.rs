@@ -205,7 +205,7 @@ impl Repairs {
                     cx.tell_partner(
                         entry.shard,
                         sender,
-                        &PeerMessage::Supply(addr, version, Supply::Disputed),
+                        &PeerMessage::supply(entry.shard, (addr, version), Supply::Disputed),
                     );
                 }
                 None
@@ -330,7 +330,7 @@ impl Search {
             sources.filter(|&id| cx.host.live_partner(entry.shard, id).is_some()).collect();
         (self.rounds, self.deadline) = (self.rounds + 1, Some(cx.now + ROUND_TIMEOUT));
         for &source in &self.asked {
-            cx.tell_partner(entry.shard, source, &PeerMessage::Want(wanted.0, wanted.1));
+            cx.tell_partner(entry.shard, source, &PeerMessage::want(entry.shard, wanted));
         }
         // Its own disk may have the version from before an undone write.
         if cx.replaced(entry, wanted).is_some() {

@@ -19,19 +19,19 @@ impl Cx<'_> {
         } else if self.has_missed(entry, (addr, version))
             || self.will_miss(entry, to, (addr, version))
         {
-            let missed = PeerMessage::Supply(addr, version, Supply::Missed);
+            let missed = PeerMessage::supply(entry.shard, (addr, version), Supply::Missed);
             return self.tell_partner(entry.shard, to, &missed);
         } else if self.disk.version(entry.shard, addr) != version || self.is_ahead_of(entry) {
             return self.tell_partner(
                 entry.shard,
                 to,
-                &PeerMessage::Supply(addr, version, Supply::Nothing),
+                &PeerMessage::supply(entry.shard, (addr, version), Supply::Nothing),
             );
         } else if condition.is_disputed() {
             return self.tell_partner(
                 entry.shard,
                 to,
-                &PeerMessage::Supply(addr, version, Supply::Disputed),
+                &PeerMessage::supply(entry.shard, (addr, version), Supply::Disputed),
             );
         } else {
             Purpose::Supply { to, is_confirmed: !condition.is_unconfirmed }

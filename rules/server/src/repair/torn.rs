@@ -80,6 +80,10 @@ impl Unmirrored {
         // Past this, a write with no barriers after it was never acknowledged.
         let mirrored = partner.unwrap_or(known.max(entry.loss_accepted_below));
         let Some(unreadable) = self.unreadable(cx, entry, mirrored) else { return false };
+        // Only the list of snapshots tells a keep from another write.
+        if !unreadable.is_empty() && cx.host.volumes.revision < entry.generation {
+            return false;
+        }
         let torn = undoable(cx, entry, unreadable, mirrored);
         if torn.is_empty() || mirrored < known && Guard::UndoSparesAcknowledged.holds() {
             return true;
@@ -181,12 +185,28 @@ pub(crate) fn undoable(
     mut torn: Vec<Torn>,
     mirrored: Version,
 ) -> Vec<Torn> {
+    let keeps =
+        Vec::from_iter(torn.iter().copied().filter(|it| !relatives(cx, it.addr).is_empty()));
+    for later in if keeps.is_empty() { Vec::new() } else { unwitnessed(cx, entry) } {
+        let follows = |it: &Torn| {
+            mirrored < it.version
+                && it.version < later.version
+                && relatives(cx, it.addr).contains(&later.addr)
+        };
+        if keeps.iter().any(follows) && torn.iter().all(|it| it.version != later.version) {
+            torn.push(later);
+        }
+    }
     torn.sort_by_key(|it| Reverse(it.version));
     let mut undone_to = BTreeMap::new();
     torn.retain(|it| {
+        let left =
+            |addr| undone_to.get(addr).copied().unwrap_or(cx.disk.version(entry.shard, *addr));
+        let is_followed = relatives(cx, it.addr).iter().any(|addr| left(addr) > it.version);
         let version = undone_to.entry(it.addr).or_insert(cx.disk.version(entry.shard, it.addr));
         let is_undone = it.version > mirrored
             && it.version == *version
+            && !is_followed
             && (it.replaced <= mirrored || cx.replaced(entry, (it.addr, it.replaced)).is_some())
             && Guard::TornWriteUndone.holds();
         if is_undone {
@@ -195,6 +215,17 @@ pub(crate) fn undoable(
         is_undone
     });
     torn
+}
+
+/// For a block that was kept for a snapshot, its places in the volume and in every snapshot of that.
+/// A keep is undone only with their later writes, or the snapshot would read one of those.
+fn relatives(cx: &Cx<'_>, kept: BlockAddr) -> Vec<BlockAddr> {
+    let volumes = &cx.host.volumes;
+    let of = volumes.snapshot(kept.volume()).filter(|_| Guard::UndoFollowsKeep.holds());
+    let ids = of.into_iter().flat_map(|(volume, _)| {
+        volumes.snapshots_of(volume.id).iter().map(|it| it.id).chain([volume.id])
+    });
+    ids.map(|id| BlockAddr::new(id, kept.block())).collect()
 }
 
 /// Returns the last record id. A crash at any step leaves a retry told "outcome unknown" at worst.

@@ -63,11 +63,13 @@ impl Shards {
             PeerMessage::Merge(shard, revision, step) => {
                 self.on_merge(cx, sender, shard, revision, step);
             }
-            PeerMessage::Want(addr, version) => {
-                cx.on_want(&self.elsewhere(addr), sender.server, (addr, version));
+            PeerMessage::Want(addr, version, shard) => {
+                if let Some(entry) = self.entry(shard.0.unwrap_or(self.id_of(addr))) {
+                    cx.on_want(&entry, sender.server, (addr, version));
+                }
             }
-            PeerMessage::Supply(addr, version, supply) => {
-                if let Some(shard) = self.of(addr) {
+            PeerMessage::Supply(addr, version, supply, shard) => {
+                if let Some(shard) = self.by_id.get_mut(&shard.0.unwrap_or(self.id_of(addr))) {
                     shard.on_supply(cx, sender.server, (addr, version), supply);
                 }
             }

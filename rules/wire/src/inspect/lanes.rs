@@ -60,6 +60,7 @@ fn add(mut sum: Answer, more: Answer) -> Answer {
             sum.extend(more);
             AsideCopy::cut_to_page(sum);
         }
+        (Answer::Cuts(sum), Answer::Cuts(more)) => sum.extend(more),
         (Answer::LastHeard(sum), Answer::LastHeard(more)) => {
             *sum = sum.iter().copied().chain(more).min()
         }

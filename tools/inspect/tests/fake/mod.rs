@@ -276,7 +276,11 @@ impl World {
             Query::Tunnel(_) => unreachable!("only a node asks for one"),
             Query::ClearSuspect => Answer::Cleared { was_suspect: false },
             Query::PastEnd { .. } | Query::Stored { .. } => unreachable!("a scan lists no volume"),
-            Query::Kept(..) | Query::Aside(_) | Query::Replaced(..) => {
+            Query::Kept(..)
+            | Query::Cut(..)
+            | Query::Fold(_)
+            | Query::Aside(_)
+            | Query::Replaced(..) => {
                 unreachable!("a scan reads no block")
             }
         }

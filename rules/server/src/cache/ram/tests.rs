@@ -82,7 +82,7 @@ pub fn volumes(ram_limit: Option<Share>) -> Volumes {
         importing: false,
         attachment: None,
     };
-    Volumes { revision: 1, last_id: VOLUME, by_id: [(VOLUME, volume)].into() }
+    Volumes { revision: 1, last_id: VOLUME, by_id: [(VOLUME, volume)].into(), ..Volumes::default() }
 }
 
 /// The shards are dealt round the lanes.

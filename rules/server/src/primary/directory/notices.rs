@@ -131,8 +131,10 @@ impl Directory {
         let is_holder = |it: &Holding| it.node == caller.sender.node;
         let is_check =
             matches!(action, Action::Check | Action::Glance) && Guard::CheckFreesNoGrant.holds();
-        let keeps_frame =
-            matches!(action, Action::Settle | Action::Turn { .. } | Action::Confirm(_));
+        let keeps_frame = matches!(
+            action,
+            Action::Settle | Action::Turn { .. } | Action::Confirm(_) | Action::ReadAt(_)
+        );
         let is_hint = matches!(action, Action::Fetch { .. } | Action::Stage { .. } | Action::Warm)
             && Guard::HintFreesNoGrant.holds();
         let frees = !(is_check || is_hint || keeps_frame)

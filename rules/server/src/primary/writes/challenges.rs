@@ -27,7 +27,7 @@ enum Standing {
     InLine,
     /// Since then.
     Challenged(Time),
-    /// It waits only for the writes ahead of it.
+    /// It waits only for the writes ahead of it, or for the bytes that a snapshot is to keep.
     Wanted,
 }
 
@@ -134,7 +134,7 @@ impl Primary {
         if write.content.is_some() || Guard::DiscardIsRival.holds() {
             self.writes.arrivals.note_write(arrival, sender.conn, addr, cx.host.stored_shards);
         }
-        if !is_suspect && !is_behind {
+        if !is_suspect && !is_behind && !self.lacks_old_bytes(cx, addr) {
             return Some(arrival);
         }
         self.hold(cx, caller, (request, write), arrival, |primary, cx, held| {
@@ -145,6 +145,7 @@ impl Primary {
             if write.if_version.is_none() {
                 primary.directory.expect_write(cx, addr);
             }
+            primary.awaits_old_bytes(cx, addr);
         });
         None
     }
@@ -277,10 +278,26 @@ impl Primary {
         }
     }
 
+    /// Answers the block's held writes, of which none can be ordered. Those in line stay.
+    pub(in crate::primary) fn refuse_held(
+        &mut self,
+        cx: &mut Cx<'_>,
+        addr: BlockAddr,
+        with: Reply<'_>,
+    ) {
+        while let Some(held) =
+            self.writes.held.first_of(addr).and_then(|at| self.writes.held.0.remove(at))
+        {
+            cx.turn_away(held.caller, with);
+        }
+        self.note_write_ended(cx, addr);
+    }
+
     /// Orders the block's held writes, as far as they are wanted.
-    fn release_held(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
+    pub(in crate::primary) fn release_held(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
         while let Some(at) = self.writes.held.first_of(addr)
             && self.writes.held.0[at].standing == Standing::Wanted
+            && !self.awaits_old_bytes(cx, addr)
         {
             self.admit_held(cx, at);
         }

@@ -1,0 +1,139 @@
+//! The list of each volume's snapshots. Primaries keep blocks by it, so each change is a new
+//! generation, and no later primary serves without it.
+
+mod cutting;
+
+use onecopy_protocol::guard::Guard;
+use onecopy_wire::VolumeId;
+use onecopy_wire::map::{MapUpdate, Volume, Volumes};
+use onecopy_wire::snapshot::{Snapshot, SnapshotState};
+use onecopy_wire::version::ClusterVersion;
+use serde::{Deserialize, Serialize};
+
+pub use self::cutting::{Cutting, Progress};
+use super::volumes::{self, check_volume_name};
+use super::{MapState, Refusal, VolumeRef};
+
+/// A change to one volume's snapshots.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SnapshotEdit {
+    /// Lists one of this name as being taken, unless another is.
+    Begin(String),
+    /// Every shard has committed its cut, in the term that held the writes for it.
+    Name(VolumeId),
+    /// Ends its use, in whichever state it is.
+    Delete(VolumeId),
+    /// The same, unless it has been named.
+    GiveUp(VolumeId),
+    /// Every shard has handed over what older snapshots need of this deleted one.
+    Drop(VolumeId),
+}
+
+impl MapState {
+    pub(super) fn edit_snapshots(
+        &mut self,
+        volume: &VolumeRef,
+        edit: &SnapshotEdit,
+        unix_seconds: u64,
+    ) -> Result<Volume, Refusal> {
+        if self.map.version < ClusterVersion(7) {
+            return Err(Refusal::SnapshotsNeedUpgrade);
+        }
+        let volumes = &mut self.map.volumes;
+        let volume = volumes::whole(volumes::find(volumes, volume)?)?;
+        let mut all = volumes.snapshots_of(volume.id).to_vec();
+        let state_of = |id| all.iter().find(|it| it.id == id).map(|it| it.state);
+        match *edit {
+            SnapshotEdit::Begin(ref name) => {
+                all.push(begin(volumes, (&volume, &all), name, unix_seconds)?);
+            }
+            SnapshotEdit::Name(id) if state_of(id) == Some(SnapshotState::Taking) => {
+                all.last_mut().expect("it was just found").state = SnapshotState::Named;
+            }
+            SnapshotEdit::Name(_) => return Err(Refusal::SnapshotGivenUp(volume.name)),
+            SnapshotEdit::GiveUp(id) if state_of(id) != Some(SnapshotState::Taking) => {}
+            SnapshotEdit::Delete(id) | SnapshotEdit::GiveUp(id) => {
+                let named = all.iter_mut().filter(|it| it.id == id);
+                named.for_each(|it| it.state = SnapshotState::Deleted);
+            }
+            SnapshotEdit::Drop(id) => all.retain(|it| it.id != id || it.is_live()),
+        }
+        set(volumes, volume.id, all);
+        volumes.revision += 1;
+        self.begin_generation();
+        Ok(volume)
+    }
+
+    /// A snapshot has the size that its volume had at the cut, which may be yet to come.
+    pub(super) fn give_up_snapshot_of(&mut self, volume: VolumeId) {
+        let mut all = self.map.volumes.snapshots_of(volume).to_vec();
+        if Guard::ResizeEndsTaking.holds() && give_up(&mut all) {
+            set(&mut self.map.volumes, volume, all);
+            self.begin_generation();
+        }
+    }
+
+    /// A merge may bring a write without the block that was kept for it.
+    pub(super) fn doubt_snapshots(&mut self, update: &mut MapUpdate) {
+        if Guard::LossDoubtsSnapshots.holds() && doubt_all(&mut self.map.volumes) {
+            self.map.volumes.revision += 1;
+            self.begin_generation();
+            update.volumes = Some(self.map.volumes.clone());
+        }
+    }
+
+    fn begin_generation(&mut self) {
+        if Guard::PrimaryKnowsSnapshots.holds() {
+            self.raise_generation();
+        }
+    }
+}
+
+/// Says whether that has changed any.
+pub(super) fn doubt_all(volumes: &mut Volumes) -> bool {
+    let before = volumes.snapshots.0.clone();
+    for (&volume, all) in &before {
+        let mut all = all.clone();
+        give_up(&mut all);
+        let named = all.iter_mut().filter(|it| it.state == SnapshotState::Named);
+        named.for_each(|it| it.state = SnapshotState::Doubtful);
+        set(volumes, volume, all);
+    }
+    volumes.snapshots.0 != before
+}
+
+/// A read looks only at its own snapshot and at later ones, so none needs a deleted one that is oldest.
+pub(super) fn set(volumes: &mut Volumes, volume: VolumeId, mut all: Vec<Snapshot>) {
+    assert!(all.is_sorted_by(|older, newer| older.id < newer.id), "snapshots keep their order");
+    all.drain(..all.iter().take_while(|it| !it.is_live()).count());
+    match all.is_empty() {
+        true => volumes.snapshots.0.remove(&volume),
+        false => volumes.snapshots.0.insert(volume, all),
+    };
+}
+
+/// Says whether one was being taken.
+fn give_up(all: &mut [Snapshot]) -> bool {
+    let taking = all.last_mut().filter(|it| it.state == SnapshotState::Taking);
+    taking.map(|it| it.state = SnapshotState::Deleted).is_some()
+}
+
+fn begin(
+    volumes: &mut Volumes,
+    (volume, others): (&Volume, &[Snapshot]),
+    name: &str,
+    taken_at: u64,
+) -> Result<Snapshot, Refusal> {
+    check_volume_name(name).map_err(|_| Refusal::BadSnapshotName(name.to_owned()))?;
+    if others.last().is_some_and(|it| it.state == SnapshotState::Taking) {
+        return Err(Refusal::SnapshotUnderWay(volume.name.clone()));
+    } else if others.iter().any(|it| it.name == name && it.is_live()) {
+        return Err(Refusal::SnapshotExists(format!("{}@{name}", volume.name)));
+    } else if volume.blocks > Snapshot::MAX_BLOCKS {
+        return Err(Refusal::TooLargeForSnapshots(volume.name.clone()));
+    }
+    volumes::check_room(volumes)?;
+    volumes.last_id = volumes::next_id(volumes)?;
+    let (id, name, blocks) = (volumes.last_id, name.to_owned(), volume.blocks);
+    Ok(Snapshot { id, name, blocks, taken_at, state: SnapshotState::Taking })
+}

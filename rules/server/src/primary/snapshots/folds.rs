@@ -1,0 +1,97 @@
+//! Empties a deleted snapshot, a page at a time, as a tool asks.
+//!
+//! A block that the next older snapshot reads through it is written there. Each block is discarded
+//! once that one finds it earlier. So a fold needs room for a page at most, and on a full disk it
+//! still frees all that no snapshot needs.
+
+use onecopy_protocol::guard::Guard;
+use onecopy_wire::snapshot::{Fold, Folded, Snapshot};
+use onecopy_wire::{BlockAddr, VolumeId};
+
+use super::{Refused, Stored};
+use crate::disk;
+use crate::inspect::walk;
+use crate::lane::host::Cx;
+use crate::primary::Primary;
+
+/// The blocks of a step. They share a commit with callers' writes.
+const PAGE: usize = 64;
+
+/// What a block of the deleted snapshot is to the next older one.
+enum Need {
+    /// That one would read it, and is to get it at this place.
+    HandOver(BlockAddr),
+    /// What that one reads instead has yet to commit.
+    Pending,
+    None,
+}
+
+impl Primary {
+    /// `None` while it cannot.
+    pub fn fold(&mut self, cx: &mut Cx<'_>, fold: Fold) -> Option<Folded> {
+        let Fold { snapshot, after, .. } = fold;
+        let volumes = &cx.host.volumes;
+        let is_informed = fold.term <= self.log.term() && fold.volumes_revision <= volumes.revision;
+        let is_live = volumes.snapshot(snapshot).is_some_and(|(_, it)| it.is_live());
+        if !is_informed || is_live || !self.log.is_open() {
+            return None;
+        }
+        // The disk lists only what has committed.
+        let is_its = |addr: BlockAddr| addr.volume() == snapshot;
+        let mut loads = self.snapshots.loads.iter().filter(|(_, it)| it.is_for_fold);
+        if self.log.is_writing_any(is_its) || loads.any(|(&(addr, _), _)| is_its(addr)) {
+            return Some(Folded::Working);
+        }
+        let blocks = walk(cx.disk, self.shard, snapshot, 0..Snapshot::MAX_BLOCKS, after);
+        let page = Vec::from_iter(blocks.take(PAGE));
+        let left = Vec::from_iter(page.iter().filter_map(|&it| self.fold_block(cx, it).err()));
+        Some(match left.contains(&Refused::ForNow) {
+            true => Folded::Working,
+            false => Folded::Passed {
+                last: page.get(PAGE - 1).map(|it| it.addr),
+                lacked_room: !left.is_empty(),
+            },
+        })
+    }
+
+    /// Takes the block's next step. It succeeds once the block is not needed.
+    fn fold_block(&mut self, cx: &mut Cx<'_>, block: disk::Stored) -> Result<(), Refused> {
+        match self.need(cx, block.addr) {
+            Need::HandOver(place) if block.discarded => self.write_own(cx, place, Stored::Zeros)?,
+            Need::HandOver(place) => {
+                self.check_room(cx, place, true)?;
+                self.load_for_snapshot(cx, block.addr).is_for_fold = true;
+            }
+            Need::Pending => {}
+            Need::None if block.discarded => return Ok(()),
+            Need::None => return self.write_own(cx, block.addr, Stored::Zeros),
+        }
+        Err(Refused::ForNow)
+    }
+
+    /// The older snapshot may have been deleted meanwhile. If there is no room, the next step finds out.
+    pub(super) fn on_fold_load(&mut self, cx: &mut Cx<'_>, addr: BlockAddr, found: Stored<'_>) {
+        if let Need::HandOver(place) = self.need(cx, addr) {
+            let _ = self.write_own(cx, place, found);
+        }
+    }
+
+    fn need(&self, cx: &Cx<'_>, addr: BlockAddr) -> Need {
+        let Some(older) = since_next_older(cx, addr.volume()) else { return Need::None };
+        let looked_at = if Guard::FoldSkipsShadowed.holds() { older } else { &older[..1] };
+        match self.first_kept(cx, looked_at, addr.block()) {
+            Some(earlier) if self.log.is_writing(earlier) => Need::Pending,
+            None if Guard::FoldHandsOver.holds() => {
+                Need::HandOver(BlockAddr::new(older[0].id, addr.block()))
+            }
+            _ => Need::None,
+        }
+    }
+}
+
+/// The last live snapshot before this one, and the deleted ones between the two.
+fn since_next_older<'a>(cx: &'a Cx<'_>, snapshot: VolumeId) -> Option<&'a [Snapshot]> {
+    let all = cx.host.volumes.snapshots_of(cx.host.volumes.snapshot(snapshot)?.0.id);
+    let before = &all[..all.partition_point(|it| it.id < snapshot)];
+    Some(&before[before.iter().rposition(Snapshot::is_live)?..])
+}

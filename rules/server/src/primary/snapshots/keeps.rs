@@ -1,0 +1,117 @@
+//! Keeps a block for the newest snapshot, just before its first write after that one's cut.
+//!
+//! The write is held while the old bytes are read. Both then go to the disks together. A keep that
+//! its write does not follow is still right, as the block has not changed since the cut.
+
+use onecopy_protocol::guard::Guard;
+use onecopy_wire::session::Reply;
+use onecopy_wire::{BlockAddr, Version};
+
+use super::{Own, Refused, Stored};
+use crate::admission::Place;
+use crate::lane::host::Cx;
+use crate::primary::Primary;
+use crate::repair::search::Wanted;
+
+/// One that is in the log.
+pub(super) struct Keep {
+    version: Version,
+    _places: Option<[Place; 2]>,
+}
+
+impl Primary {
+    /// Whether a write of the block must wait for a read of the disk.
+    #[inline]
+    pub(in crate::primary) fn lacks_old_bytes(&self, cx: &Cx<'_>, addr: BlockAddr) -> bool {
+        self.due_keep(cx, addr).is_some() && self.in_memory(self.old_version(cx, addr)).is_none()
+    }
+
+    /// The same, and it sees to that read.
+    pub(in crate::primary) fn awaits_old_bytes(
+        &mut self,
+        cx: &mut Cx<'_>,
+        addr: BlockAddr,
+    ) -> bool {
+        let lacks = self.lacks_old_bytes(cx, addr);
+        if lacks {
+            self.load_for_snapshot(cx, addr).is_for_keep = true;
+        }
+        lacks
+    }
+
+    /// Call it before a node's write is ordered. Gives that write's reply, if it must not be.
+    #[inline]
+    pub(in crate::primary) fn keep(
+        &mut self,
+        cx: &mut Cx<'_>,
+        addr: BlockAddr,
+    ) -> Option<Reply<'static>> {
+        let place = self.due_keep(cx, addr)?;
+        let old = self.in_memory(self.old_version(cx, addr)).ok_or(Refused::ForNow);
+        let write = old.and_then(|old| self.own_write(cx, place, old));
+        write.map(|it| self.order_keep(cx, addr, it)).err().map(Refused::reply)
+    }
+
+    /// The read for a held write has ended. Without a result, other holders have yet to answer.
+    pub(super) fn on_old_bytes(
+        &mut self,
+        cx: &mut Cx<'_>,
+        loaded: Wanted,
+        old: Option<Stored<'_>>,
+    ) {
+        let (addr, version) = loaded;
+        let due = self.due_keep(cx, addr).filter(|_| self.old_version(cx, addr) == version);
+        if let Some(place) = due.filter(|_| self.writes.holds(addr)) {
+            match old.ok_or(Refused::ForNow).and_then(|old| self.own_write(cx, place, old)) {
+                Ok(write) => self.order_keep(cx, addr, write),
+                Err(refused) => return self.refuse_held(cx, addr, refused.reply()),
+            }
+        }
+        self.release_held(cx, addr);
+    }
+
+    /// Whether the block's writes must not commit yet, as the only disk may have spoiled its keep.
+    #[inline]
+    pub(in crate::primary) fn awaits_keep(&self, addr: BlockAddr) -> bool {
+        let keep = self.snapshots.keeps.get(&addr);
+        keep.is_some_and(|it| self.log.uncommitted(it.version).is_some())
+    }
+
+    /// Call it after commits.
+    #[inline]
+    pub(in crate::primary) fn forget_committed_keeps(&mut self) {
+        if !self.snapshots.keeps.is_empty() {
+            self.snapshots.keeps.retain(|_, it| self.log.uncommitted(it.version).is_some());
+        }
+    }
+
+    fn order_keep(&mut self, cx: &mut Cx<'_>, addr: BlockAddr, write: Own) {
+        let places =
+            write.block.is_some().then(|| cx.host.admission.places_for_block(addr.volume()));
+        let version = self.order_own(cx, write);
+        self.snapshots.keeps.insert(addr, Keep { version, _places: places });
+    }
+
+    /// Where the block has to be kept before it changes, if anywhere.
+    #[inline]
+    fn due_keep(&self, cx: &Cx<'_>, addr: BlockAddr) -> Option<BlockAddr> {
+        let all = cx.host.volumes.snapshots_of(addr.volume());
+        let mut live = all.iter().rev().filter(|it| it.is_live());
+        let (newest, cut) = live.find_map(|it| Some((it, self.cut_of(cx, it.id)?)))?;
+        let (last, place) =
+            (self.log.last_version(cx, addr), BlockAddr::new(newest.id, addr.block()));
+        let is_due = last < cut
+            && all.iter().rev().any(|it| addr.block() < it.blocks)
+            && self.log.last_version(cx, place) == Version::ZERO
+            && (last != Version::ZERO || Guard::KeepOfUnwritten.holds())
+            && Guard::KeepBeforeWrite.holds();
+        is_due.then_some(place)
+    }
+
+    fn old_version(&self, cx: &Cx<'_>, addr: BlockAddr) -> Version {
+        match Guard::KeepTakesLastOrdered.holds() {
+            true => self.log.last_version(cx, addr),
+            false => cx.disk.version(self.shard, addr),
+        }
+    }
+}

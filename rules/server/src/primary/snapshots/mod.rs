@@ -1,0 +1,185 @@
+//! A shard's part of its volumes' snapshots. All that it stores of them is ordinary writes.
+//!
+//! - A [cut](cuts) is a marker's version. The snapshot has the writes before it.
+//! - A block's first write after the newest cut follows a [keep](keeps) of its old bytes.
+//! - A [read](reads) takes the first keep from its snapshot on, or else the volume's block.
+//! - A deleted snapshot is [folded](folds) into the next older one.
+//!
+//! Its state is [`Snapshots`], and none of that outlasts the term. Nothing here is ever cached.
+
+mod cuts;
+mod folds;
+mod keeps;
+mod reads;
+
+use onecopy_wire::peer::Record;
+use onecopy_wire::receipts::{Fingerprint, WriteId};
+use onecopy_wire::session::{Failure, Reply};
+use onecopy_wire::snapshot::Snapshot;
+use onecopy_wire::{BlockAddr, Content, NodeId, Version, VolumeId};
+use rustc_hash::FxHashMap;
+
+use self::cuts::Hold;
+use self::keeps::Keep;
+use crate::disk::Intact;
+use crate::lane::host::Cx;
+use crate::lane::purpose::{Load, Purpose};
+use crate::primary::Primary;
+use crate::repair::search::{Bytes, LoadFailure, Wanted};
+use crate::sessions::Caller;
+
+/// The writer in the receipts of a primary's own writes. It never retries one.
+const PRIMARY: NodeId = NodeId(0);
+
+#[derive(Default)]
+pub(super) struct Snapshots {
+    holds: Vec<Hold>,
+    /// The latest of each of the volumes' blocks, until it has committed.
+    keeps: FxHashMap<BlockAddr, Keep>,
+    loads: FxHashMap<Wanted, Waiting>,
+}
+
+/// What a load is for.
+#[derive(Default)]
+struct Waiting {
+    /// Each with its snapshot's cut.
+    readers: Vec<(Caller, Version)>,
+    is_for_keep: bool,
+    is_for_fold: bool,
+}
+
+/// What a version of a block holds.
+#[derive(Clone, Copy)]
+enum Stored<'a> {
+    Bytes(Content<'a>),
+    Zeros,
+    Lost,
+}
+
+impl<'a> Stored<'a> {
+    fn of(content: Option<Content<'a>>) -> Self {
+        content.map_or(Self::Zeros, Self::Bytes)
+    }
+}
+
+impl Snapshots {
+    pub fn readers(&self) -> impl Iterator<Item = Caller> {
+        self.loads.values().flat_map(|it| &it.readers).map(|&(caller, _)| caller)
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.holds.is_empty() && self.loads.is_empty()
+    }
+}
+
+impl Primary {
+    pub fn on_snapshot_load(&mut self, cx: &mut Cx<'_>, load: Load, bytes: Bytes<'_>) {
+        let Load { addr, version, .. } = load;
+        let Some(waiting) = self.snapshots.loads.remove(&(addr, version)) else { return };
+        let found = match bytes {
+            Ok(content) => Some(Stored::of(content)),
+            Err(LoadFailure::NoCopy) if self.log.is_current(cx, addr, version) => {
+                Some(Stored::Lost)
+            }
+            Err(_) => None,
+        };
+        for (caller, cut) in waiting.readers {
+            reads::answer(cx, caller, cut, found);
+        }
+        if waiting.is_for_keep {
+            self.on_old_bytes(cx, (addr, version), found);
+        }
+        if let Some(found) = found.filter(|_| waiting.is_for_fold) {
+            self.on_fold_load(cx, addr, found);
+        }
+    }
+
+    /// Reads the block's published version, unless that is under way.
+    fn load_for_snapshot(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) -> &mut Waiting {
+        let (shard, term, version) =
+            (self.shard, self.log.term(), cx.disk.version(self.shard, addr));
+        self.snapshots.loads.entry((addr, version)).or_insert_with(|| {
+            cx.load(Load { shard, addr, version, term, purpose: Purpose::Snapshot });
+            Waiting::default()
+        })
+    }
+
+    /// What a version holds, if that takes no read of the disk.
+    fn in_memory(&self, version: Version) -> Option<Stored<'_>> {
+        if version == Version::ZERO {
+            return Some(Stored::Zeros);
+        }
+        Some(match self.log.uncommitted(version)?.record() {
+            Record::Write { content, .. } => Stored::of(content),
+            _ => Stored::Lost,
+        })
+    }
+
+    /// The version of a snapshot's marker, committed or not.
+    fn cut_of(&self, cx: &Cx<'_>, snapshot: VolumeId) -> Option<Version> {
+        let cut = self.log.last_version(cx, Snapshot::marker(snapshot, self.shard));
+        (cut != Version::ZERO).then_some(cut)
+    }
+
+    /// Where the first of `snapshots` that has kept the block has it.
+    fn first_kept(&self, cx: &Cx<'_>, snapshots: &[Snapshot], block: u64) -> Option<BlockAddr> {
+        let mut places = snapshots.iter().map(|it| BlockAddr::new(it.id, block));
+        places.find(|&it| self.log.last_version(cx, it) != Version::ZERO)
+    }
+
+    /// Asks for room, and copies the bytes, which may lie in the log.
+    fn own_write(&self, cx: &mut Cx<'_>, addr: BlockAddr, it: Stored<'_>) -> Result<Own, Refused> {
+        self.check_room(cx, addr, matches!(it, Stored::Bytes(_)))?;
+        let block = match it {
+            Stored::Bytes(content) => Some(cx.disk.take_in(content).ok_or(Refused::ForNow)?),
+            Stored::Zeros | Stored::Lost => None,
+        };
+        Ok(Own { addr, block, is_lost: matches!(it, Stored::Lost) })
+    }
+
+    fn check_room(&self, cx: &Cx<'_>, addr: BlockAddr, has_bytes: bool) -> Result<(), Refused> {
+        if let Some(failure) = self.log.refusal(cx, addr, has_bytes) {
+            return Err(Refused::ForGood(failure));
+        }
+        let has_room = !self.log.is_full() && (!has_bytes || self.log.has_room_for_block(cx));
+        (has_room && self.takes_writes(cx)).then_some(()).ok_or(Refused::ForNow)
+    }
+
+    fn order_own(&mut self, cx: &mut Cx<'_>, Own { addr, block, is_lost }: Own) -> Version {
+        let (number, fingerprint) = (self.log.end().0, Fingerprint::default());
+        let id = WriteId { node: PRIMARY, number, confirmed_below: number, fingerprint };
+        self.append(cx, addr, id, block, is_lost)
+    }
+
+    fn write_own(
+        &mut self,
+        cx: &mut Cx<'_>,
+        addr: BlockAddr,
+        it: Stored<'_>,
+    ) -> Result<(), Refused> {
+        self.own_write(cx, addr, it).map(|write| _ = self.order_own(cx, write))
+    }
+}
+
+/// A write of the primary's own, for which there is room.
+struct Own {
+    addr: BlockAddr,
+    block: Option<Intact>,
+    is_lost: bool,
+}
+
+/// Why such a write is not ordered.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Refused {
+    ForNow,
+    ForGood(Failure),
+}
+
+impl Refused {
+    fn reply(self) -> Reply<'static> {
+        match self {
+            Self::ForNow => Reply::Busy,
+            Self::ForGood(failure) => Reply::Failed(failure),
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! A volume's snapshots: their lines in the map, where their blocks lie, and how a tool takes one.
+//!
+//! A snapshot has an id of the same kind as a volume's. Under it lie the blocks that were kept for
+//! it, each in the shard of its volume's block, and in every shard a marker whose version is the cut.
+
+use serde::{Deserialize, Serialize};
+
+use crate::map::{Volume, Volumes};
+use crate::{BlockAddr, ShardId, Term, VolumeId};
+
+/// A volume as it was at one moment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// A later snapshot has a higher one.
+    pub id: VolumeId,
+    /// What follows the `@`.
+    pub name: String,
+    /// The volume's size at that moment.
+    pub blocks: u64,
+    /// When it was begun, in Unix seconds. For display only.
+    pub taken_at: u64,
+    /// How far it has come.
+    pub state: SnapshotState,
+}
+
+/// The steps of a snapshot's life. It never goes back to an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SnapshotState {
+    /// Some shards may have its cut. Only a volume's newest is ever in this state.
+    Taking,
+    /// Every shard has a cut of the same moment.
+    Named,
+    /// Writes have been lost since, so it may have blocks of other moments.
+    Doubtful,
+    /// It is listed only until the older snapshots have taken over the blocks that they need.
+    Deleted,
+}
+
+impl Snapshot {
+    /// The most blocks that its volume can have. The markers lie past them.
+    pub const MAX_BLOCKS: u64 = BlockAddr::MAX_BLOCKS - (1 << u32::BITS);
+
+    /// Where the snapshot with this id has its marker in a shard.
+    pub const fn marker(id: VolumeId, shard: ShardId) -> BlockAddr {
+        BlockAddr::new(id, Self::MAX_BLOCKS + shard.0 as u64)
+    }
+
+    /// Whether blocks are kept for it.
+    pub fn is_live(&self) -> bool {
+        self.state != SnapshotState::Deleted
+    }
+
+    /// Whether users can open it.
+    pub fn is_readable(&self) -> bool {
+        matches!(self.state, SnapshotState::Named | SnapshotState::Doubtful)
+    }
+}
+
+impl Volumes {
+    /// A volume's snapshots, oldest first.
+    #[inline]
+    pub fn snapshots_of(&self, volume: VolumeId) -> &[Snapshot] {
+        self.snapshots.0.get(&volume).map_or(&[], Vec::as_slice)
+    }
+
+    /// The snapshot with this id, and its volume.
+    pub fn snapshot(&self, id: VolumeId) -> Option<(&Volume, &Snapshot)> {
+        self.snapshots.0.iter().find_map(|(volume, all)| {
+            let at = all.binary_search_by_key(&id, |it| it.id).ok()?;
+            Some((self.by_id.get(volume)?, &all[at]))
+        })
+    }
+
+    /// The snapshot called `VOLUME@NAME`, unless it has been deleted.
+    pub fn snapshot_named(&self, name: &str) -> Option<(&Volume, &Snapshot)> {
+        let (volume, name) = name.split_once('@')?;
+        let volume = self.named(volume)?;
+        let all = self.snapshots_of(volume.id);
+        Some((volume, all.iter().find(|it| it.name == name && it.is_live())?))
+    }
+
+    /// The volume itself, or the one that a snapshot is of.
+    pub fn origin(&self, id: VolumeId) -> Option<&Volume> {
+        self.by_id.get(&id).or_else(|| Some(self.snapshot(id)?.0))
+    }
+
+    /// The size of a volume, or of a snapshot that can be read.
+    pub fn blocks_of(&self, id: VolumeId) -> Option<u64> {
+        let of_snapshot = || Some(self.snapshot(id).filter(|it| it.1.is_readable())?.1.blocks);
+        self.by_id.get(&id).map(|it| it.blocks).or_else(of_snapshot)
+    }
+
+    /// What users call a volume or a snapshot.
+    pub fn name_of(&self, id: VolumeId) -> Option<String> {
+        let of_snapshot = || self.snapshot(id).map(|(of, it)| format!("{}@{}", of.name, it.name));
+        self.by_id.get(&id).map(|it| it.name.clone()).or_else(of_snapshot)
+    }
+
+    /// The shard that stores a volume's block, a kept one or a marker, in a cluster of `shards`.
+    pub fn shard_of(&self, addr: BlockAddr, shards: usize) -> ShardId {
+        let Some((volume, _)) = self.snapshot(addr.volume()) else { return addr.shard(shards) };
+        match addr.block().checked_sub(Snapshot::MAX_BLOCKS) {
+            Some(shard) => ShardId((shard % shards as u64) as u32),
+            None => BlockAddr::new(volume.id, addr.block()).shard(shards),
+        }
+    }
+}
+
+/// A step of taking snapshots at one moment, for every shard that a server leads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CutStep {
+    /// Changes nothing.
+    Look,
+    /// Turn their volumes' writes away for a moment. A tool uses each number once.
+    Hold(u64),
+    /// Where that hold has lasted, order the markers and end it.
+    Cut(u64),
+    /// End that hold.
+    Release(u64),
+}
+
+/// How far a shard has come with the snapshots that are being taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CutState {
+    /// A disk cannot take the markers.
+    NoRoom,
+    /// It has no marker, and holds no write for this tool.
+    Ready,
+    /// This very step has begun the hold.
+    Held,
+    /// This very step has ordered the markers.
+    Ordered,
+    /// Some of the markers, or of the writes before them, have yet to commit.
+    Committing,
+    /// They have all committed.
+    Committed,
+}
+
+/// A shard that the server leads in an open term, and whose primary knows of the snapshots.
+pub type CutRow = (ShardId, Term, CutState);
+
+/// Asks a primary for the next step in handing a deleted snapshot's blocks over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fold {
+    /// The shard.
+    pub shard: ShardId,
+    /// Its term in a map that shows the deletion. No later term keeps a block for the snapshot.
+    pub term: Term,
+    /// The revision of the volumes in that map.
+    pub volumes_revision: u64,
+    /// The snapshot.
+    pub snapshot: VolumeId,
+    /// The last block that is known to be done with.
+    pub after: Option<BlockAddr>,
+}
+
+/// The answer to a [`Fold`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Folded {
+    /// The step is under way. Ask the same again.
+    Working,
+    /// The blocks up to `last` have been passed, or all of them.
+    Passed {
+        /// Where to go on, if more may follow.
+        last: Option<BlockAddr>,
+        /// Some of them are still needed, as a disk has no room to hand them over.
+        lacked_room: bool,
+    },
+}
