@@ -55,7 +55,7 @@ A sound pair makes no read more. A failover with writes under way takes one more
 - **A rewritten block first counted against the disk like a spoiled one.** A disk that lost half of its writes then passed for failing by chance, and never got down to the quarter that ends that. Now it only makes the disk suspect.
 - **Rule 48 was thought to undo any such write.** It did not if the write lay over an undone one, since the store listed several versions as the one before. The simulator showed it with two writes of one block, a takeover and a power cut. A missing version now stands for all that is kept under it.
 - **The simulator's made-up bytes could not be lost,** as they equalled the page that a lost write leaves.
-- A mirror that took over first read back writes below the floor too. Those are on both disks, and writing one again risks a good copy.
+- A mirror that took over first read back writes below the floor too. Those are on both disks, and writing one again risks a good copy. It [does so again](the-seal-beside-the-witness.md), now that the other may not have sealed them.
 - The script's fault spoils one block of each call, and neighbours share a call. So a lasting fault lets some writes through, and they read right.
 
 ## Left

@@ -78,7 +78,7 @@ pub fn apply(
         if !surveys.iter().any(shows) {
             return Err(ServerError::NotSurveyed(data.into()));
         }
-        if last_commit::is_in_doubt(&directories)? {
+        if last_commit::looks_torn(&directories)? {
             open_store(file, id, &directories, false)?.close()?;
         }
         let origin: Origin = (found.history, found.epoch, found.mark);
@@ -167,7 +167,7 @@ fn read(file: &ClusterFile, id: ServerId, dirs: &Directories) -> Result<Survey, 
         known = known.lasting();
     }
     // Until a plan is applied the coordinators may come back, and they can tell a tear from rot.
-    let mut store = open_store(file, id, dirs, last_commit::is_in_doubt(dirs)?)?;
+    let mut store = open_store(file, id, dirs, last_commit::looks_torn(dirs)?)?;
     let mut held = store.shards_with_blocks();
     held.extend(store.shards());
     let mut shards = BTreeMap::from_iter(held.into_iter().map(|it| (it, copy_of(&store, it))));
@@ -199,7 +199,8 @@ fn read(file: &ClusterFile, id: ServerId, dirs: &Directories) -> Result<Survey, 
     })
 }
 
-/// It keeps a last commit that is in doubt, since a plan undoes what is torn in it.
+/// It keeps a last commit of 0.4.0 that looks torn, since a plan undoes what is torn in it. No later
+/// release has acknowledged a write of such a commit, and the plan sets a new floor.
 fn open_store(
     file: &ClusterFile,
     id: ServerId,
@@ -209,7 +210,8 @@ fn open_store(
     let mut options = tier_options(file, id, dirs)?;
     // Moving blocks between the tiers finds damage, and the next survey would then differ.
     options.flash_blocks = options.flash_blocks.and(Some(usize::MAX));
-    options.flash.is_last_commit_flushed = last_commit::is_in_doubt(dirs)?;
+    options.flash.is_last_commit_flushed =
+        last_commit::is_of_0_4(dirs)? && last_commit::looks_torn(dirs)?;
     (options.flash.is_read_only, options.disk.is_read_only) = (is_read_only, is_read_only);
     Ok(Tiers::open(dirs.data.path(), options)?)
 }

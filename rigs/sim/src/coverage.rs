@@ -25,11 +25,13 @@ pub enum Path {
     FavouredBlock,
     /// A node said hello through a relay.
     RelayedLink,
+    /// A start kept a last commit that looked torn, as the floor covered it.
+    TornLookingCommitKept,
 }
 
 impl Path {
     /// Every one.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::NewEpoch,
         Self::ProposalOfOldEpoch,
         Self::PeerOfOtherEpoch,
@@ -39,6 +41,7 @@ impl Path {
         Self::UnwantedTurn,
         Self::FavouredBlock,
         Self::RelayedLink,
+        Self::TornLookingCommitKept,
     ];
 }
 

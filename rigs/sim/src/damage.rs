@@ -1,12 +1,13 @@
 //! The ways in which a disk spoils what it holds.
 
-use onecopy_server_rules::disk::DiskHealth;
-use onecopy_server_rules::disk::ShardState;
+use onecopy_server_rules::disk::{DiskHealth, ShardState, surely_flushed};
 use onecopy_wire::block::mix;
+use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Version};
 
 use crate::Sim;
 use crate::check::Verdict;
+use crate::coverage::Path;
 use crate::dice::Dice;
 use crate::model::disk::LOST;
 use crate::model::image::{Cell, Harm};
@@ -38,8 +39,11 @@ pub enum Wear {
     Tear,
     /// The same, and so are the writes before it in its commit.
     TearAll,
-    /// The power fails, and a block of the unsealed commit is wrong, so the next start drops it all.
+    /// The power fails, and the next start drops the unsealed commit, whatever the floor. So it goes if
+    /// both its heads are lost, or in release 0.5.0 if one of its blocks is wrong.
     SpoilUnsealed,
+    /// The power fails, and the last block of the unsealed commit is wrong. The next start asks the floor.
+    RotUnsealed,
     /// The power fails, and the store loses these blocks of its index, so no shard is complete.
     LoseIndex(u8),
     /// The same, but it takes its shards for complete.
@@ -117,6 +121,7 @@ impl Sim {
             Wear::Tear => self.tear(at, 1),
             Wear::TearAll => self.tear(at, usize::MAX),
             Wear::SpoilUnsealed => self.swap_disk(at, self.servers[at].disk.sealed_image()),
+            Wear::RotUnsealed => self.rot_unsealed(at),
             Wear::LoseIndex(percent) => self.lose_index(at, chance(percent), true),
             Wear::LoseIndexUnnoticed(percent) => self.lose_index(at, chance(percent), false),
             Wear::Cleared => self.clear_suspect(at),
@@ -241,6 +246,37 @@ impl Sim {
         } else if !last.is_empty() {
             self.servers[at].disk.torn = last;
         }
+    }
+
+    fn rot_unsealed(&mut self, at: usize) {
+        let disk = &mut self.servers[at].disk;
+        let last = disk.last_writes.last().copied().filter(|_| !disk.is_sealed());
+        // No later record lands, as its commit would be the seal.
+        disk.looks_torn |= last.is_some();
+        disk.crash(0);
+        self.stop(Host::Server(at), false);
+        if let Some((shard, torn)) = last {
+            self.harm(at, torn.addr, Harm::Rotted);
+            self.servers[at].disk.torn.push((shard, torn));
+        }
+    }
+
+    /// A server that starts keeps a last commit that looks torn, or leaves it out.
+    pub(crate) fn judge_last_commit(&mut self, at: usize) {
+        let disk = &self.servers[at].disk;
+        let is_proven = |(shard, version): (ShardId, Version)| {
+            let entry = self.map().shards[shard.0 as usize];
+            let entry = ShardEntry { floor: self.world.witnesses.floor(&entry), ..entry };
+            version <= surely_flushed(&entry, ServerId(at as u32))
+        };
+        if disk.looks_torn && !disk.is_sealed() {
+            let is_kept = disk.unsealed_writes().any(is_proven);
+            if !self.world.coverage.note(Path::TornLookingCommitKept, is_kept) {
+                self.swap_disk(at, disk.sealed_image());
+            }
+        }
+        self.servers[at].disk.looks_torn = false;
+        self.servers[at].disk.finish_seal();
     }
 
     fn lose_index(&mut self, at: usize, chance: f64, is_noticed: bool) {

@@ -405,6 +405,9 @@ impl Sim {
         if host == Host::Coordinators && !self.world.machine(host).powered {
             self.world.begin_epoch();
         }
+        if let Host::Server(at) = host {
+            self.judge_last_commit(at);
+        }
         self.world.boot(host);
         match host {
             Host::Server(server) => self.servers[server].start(&mut self.world),

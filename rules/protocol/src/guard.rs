@@ -36,6 +36,20 @@ pub enum Guard {
     CommitAfterOwnDisk,
     /// A record counts as stored only once its commit is sealed.
     RecordsAwaitSeal,
+    /// 7: a mirror reports a write as durable at its seal, and not at its flush.
+    MirrorReportsSealApart,
+    /// 7: a commit waits for the seals, though its note did not.
+    CommitAfterEverySeal,
+    /// 18: a note waits until every in-sync disk has flushed.
+    NoteAfterEveryFlush,
+    /// 18: and until a lone disk has given the write back.
+    NoteAfterReadBack,
+    /// 18: before version 7 it waits for the seals.
+    EarlyNoteAwaitsVersion,
+    /// 18: a start keeps a last commit that looks torn, if the floor covers one of its writes.
+    StartKeepsWitnessedCommit,
+    /// 18: and drops any other.
+    StartDropsUnwitnessedCommit,
     /// 8: a retry is looked up in the receipts.
     RetryAppliesOnce,
     /// 8: a first attempt is not.

@@ -8,13 +8,27 @@ mod repair;
 pub use blocks::*;
 pub use health::*;
 pub use intact::{Buffer, Intact};
-use onecopy_wire::{ShardId, Version};
+use onecopy_protocol::guard::Guard;
+use onecopy_wire::map::ShardEntry;
+use onecopy_wire::{ServerId, ShardId, Version};
 pub use repair::*;
 
 /// A whole store. No method blocks or fails; results come later, as events.
 pub trait Disk: DiskBlocks + DiskRepair + DiskHealth {}
 
 impl<T: DiskBlocks + DiskRepair + DiskHealth> Disk for T {}
+
+/// The position up to which a server is known to have flushed a shard's writes. A start keeps a commit
+/// with one of those though it looks torn, or it would be behind the floor.
+///
+/// `entry` must have a majority's answer as its floor. No note leaves before every disk in sync has flushed.
+pub fn surely_flushed(entry: &ShardEntry, server: ServerId) -> Version {
+    if !Guard::StartDropsUnwitnessedCommit.holds() {
+        return Version(u64::MAX);
+    }
+    let has_proof = entry.has_in_sync(server) && Guard::StartKeepsWitnessedCommit.holds();
+    if has_proof { entry.floor } else { Version::ZERO }
+}
 
 impl dyn Disk + '_ {
     /// The position up to which it has every write and has seen each commit, if its copy is complete.

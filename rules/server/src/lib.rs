@@ -88,6 +88,7 @@ impl Server {
     pub fn on_map(&mut self, io: &mut ServerIo<'_>, update: MapUpdate) {
         self.handle(io, |shards, cx| {
             cx.host.revoked.extend(update.revoked);
+            cx.host.version = cx.host.version.max(update.version.unwrap_or_default());
             if let Some(volumes) = update.volumes {
                 cx.adopt_volumes(volumes);
             }

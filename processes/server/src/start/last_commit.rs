@@ -1,14 +1,15 @@
 //! Tells a last commit that the disk has spoiled from one that a crash tore.
 //!
-//! Release 0.4.0 acknowledged a pair's writes before their seal, so nothing in its store tells the two
-//! apart. But a coordinator witnessed each write first, and only once the disks in sync had flushed it.
+//! Nothing in the store does. But a write is witnessed only once the disks in sync have flushed it, and
+//! a disk that then dropped it would be behind the floor. Release 0.4.0 even acknowledged it unsealed.
 
 use std::os::fd::BorrowedFd;
 use std::thread;
 use std::time::Duration;
 
 use onecopy_cluster::{ControlError, MapLink};
-use onecopy_store::{Label, Store};
+use onecopy_server_rules::disk::surely_flushed;
+use onecopy_store::Store;
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{ServerId, ShardId, Version};
@@ -31,25 +32,22 @@ pub fn is_flushed(
     link: impl Fn() -> MapLink,
     stop: BorrowedFd<'_>,
 ) -> Result<Option<bool>, ServerError> {
-    let writes = first_writes_in_doubt(directories)?;
+    let writes = Store::first_writes_in_doubt(directories.data.path())?;
     if writes.is_empty() {
         return Ok(Some(false));
     }
-    let label = Store::label_in(directories.data.path())?.unwrap_or_default();
     while !is_readable(stop)? {
         // Other coordinators may answer each try.
         let link = link();
         let witnesses = link.control().with_timeout(ASK_TIMEOUT);
         match link.first_map(ASK_TIMEOUT).and_then(|_| witnesses.witnessed_map()) {
             Ok(map) => {
-                return Ok(Some(must_keep(id, label, &writes, &map)));
+                return Ok(Some(must_keep(id, is_of_0_4(directories)?, &writes, &map)));
             }
             Err(ControlError::SetBack) => return Err(ServerError::MapLost),
             Err(ControlError::OtherHistory) => return Err(ServerError::OtherHistory),
             Err(error) => {
-                tracing::warn!(
-                    "waiting to learn whether the last commit was acknowledged: {error}"
-                );
+                tracing::warn!("waiting to learn whether the last commit was witnessed: {error}");
             }
         }
         thread::sleep(10 * STOP_CHECK);
@@ -57,34 +55,37 @@ pub fn is_flushed(
     Ok(None)
 }
 
-/// Whether the store's last commit looks torn, and 0.4.0 may have acknowledged it.
-pub fn is_in_doubt(directories: &Directories) -> Result<bool, ServerError> {
-    let label = Store::label_in(directories.data.path())?.unwrap_or_default();
-    Ok(!labels::seals_first(label) && !first_writes_in_doubt(directories)?.is_empty())
+/// Whether the store's last commit looks torn. To open it is then to judge that for good.
+pub fn looks_torn(directories: &Directories) -> Result<bool, ServerError> {
+    Ok(!Store::first_writes_in_doubt(directories.data.path())?.is_empty())
 }
 
-fn first_writes_in_doubt(
-    directories: &Directories,
-) -> Result<Vec<(ShardId, Version)>, ServerError> {
-    Ok(match directories.version() < SEALS_FIRST {
-        true => Store::first_writes_in_doubt(directories.data.path())?,
-        false => Vec::new(),
-    })
+/// Whether the store was last opened by a release that acknowledged a write before its seal.
+pub fn is_of_0_4(directories: &Directories) -> Result<bool, ServerError> {
+    let label = Store::label_in(directories.data.path())?.unwrap_or_default();
+    Ok(directories.version() < SEALS_FIRST && !labels::seals_first(label))
 }
 
 /// The floor of a shard that has gone on without this disk proves no flush here. But if 0.4.0 wrote the
 /// commit, it may have a block's only good copy. A tear that is kept loses nothing, unless a pair goes on from it.
-fn must_keep(id: ServerId, label: Label, writes: &[(ShardId, Version)], map: &ClusterMap) -> bool {
+fn must_keep(
+    id: ServerId,
+    is_of_0_4: bool,
+    writes: &[(ShardId, Version)],
+    map: &ClusterMap,
+) -> bool {
     let known =
         || writes.iter().filter_map(|&(shard, at)| Some((map.shards.get(shard.0 as usize)?, at)));
     let is_in_a_pair = known().any(|(it, _)| it.has_in_sync(id) && it.mirror.is_some());
-    let needs_proof = is_in_a_pair || labels::seals_first(label);
-    known().any(|(it, version)| it.floor >= version && (it.has_in_sync(id) || !needs_proof))
+    let needs_proof = is_in_a_pair || !is_of_0_4;
+    known()
+        .any(|(it, version)| version <= if needs_proof { surely_flushed(it, id) } else { it.floor })
 }
 
 #[cfg(test)]
 mod tests {
     use onecopy_cluster::{DataDir, Role};
+    use onecopy_store::Label;
     use onecopy_wire::ClusterId;
     use onecopy_wire::map::ShardEntry;
 
@@ -98,7 +99,8 @@ mod tests {
         let map = ClusterMap { shards: vec![entry], ..ClusterMap::default() };
         let dir = DataDir::open(&temporary, ClusterId(1), Role::Server(id)).unwrap();
         let own = labels::renew(&dir, ClusterId(1), id).unwrap();
-        let keeps = |label| must_keep(id, label, &[(shard, Version(5))], &map);
+        let keeps =
+            |label| must_keep(id, !labels::seals_first(label), &[(shard, Version(5))], &map);
         assert!(keeps(Label { start: 7, ..own }) && !keeps(own));
     }
 }

@@ -65,6 +65,8 @@ pub struct SimDisk {
     pub new_blocks: BTreeSet<BlockAddr>,
     /// The writes with bytes that the latest sync ended with.
     pub last_writes: Vec<(ShardId, Torn)>,
+    /// A block of its unsealed commits is wrong, so they stay in doubt until the next start.
+    pub looks_torn: bool,
     /// What the store reports as torn.
     pub torn: Vec<(ShardId, Torn)>,
     /// Writes that are being undone, each with the record that makes the note of that durable.
@@ -223,7 +225,10 @@ impl SimDisk {
         let unnoted = std::mem::take(&mut self.unnoted);
         let failed_reads = std::mem::take(&mut self.failed_reads);
         let given_up = std::mem::take(&mut self.given_up);
+        self.unsealed.retain(|_| self.looks_torn);
         *self = Self {
+            looks_torn: self.looks_torn,
+            unsealed: std::mem::take(&mut self.unsealed),
             new_blocks: std::mem::take(&mut self.new_blocks),
             keeps_barriers: self.keeps_barriers,
             full,

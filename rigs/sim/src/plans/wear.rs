@@ -30,16 +30,17 @@ pub fn draw(sim: &Sim, dice: &mut Dice, at: usize) -> (Vec<Fault>, Vec<Fault>) {
     (vec![Fault::Wear(at, wear)], Vec::from_iter(end.map(|end| Fault::Wear(at, end))))
 }
 
-/// The servers lose their power, and one that was writing is torn. Another may drop its last commit.
+/// The servers lose their power, and one that was writing is torn. Another may have spoiled its last commit.
 pub fn tear(sim: &Sim, dice: &mut Dice) -> (Vec<Fault>, Vec<Fault>) {
     let servers = 0..sim.servers.len();
     let writing = Vec::from_iter(servers.clone().filter(|&at| sim.servers[at].disk.unsynced() > 0));
     let torn = (!writing.is_empty()).then(|| dice.pick(&writing));
     let may_drop = |&at: &usize| !sim.servers[at].disk.is_sealed() && sim.can_spare_disk(at);
     let spoiled = servers.clone().find(may_drop);
+    let spoilage = dice.pick(&[Wear::SpoilUnsealed, Wear::RotUnsealed]);
     let cut = |at| match torn == Some(at) {
         true => Fault::Wear(at, Wear::Tear),
-        false if spoiled == Some(at) => Fault::Wear(at, Wear::SpoilUnsealed),
+        false if spoiled == Some(at) => Fault::Wear(at, spoilage),
         false => Fault::PowerCut(Host::Server(at)),
     };
     servers.map(|at| (cut(at), restart(at))).unzip()

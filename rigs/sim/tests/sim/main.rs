@@ -16,6 +16,8 @@ mod compression;
 mod damage;
 mod disks;
 #[cfg(debug_assertions)]
+mod early_notes;
+#[cfg(debug_assertions)]
 mod fast_fence;
 #[cfg(debug_assertions)]
 mod files;

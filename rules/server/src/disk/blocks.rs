@@ -18,10 +18,19 @@ pub struct RecordId(pub u64);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Synced {
     /// A crash keeps these. But if a block of the last commit is spoiled too, a start takes that
-    /// commit for torn, and drops all of it.
+    /// commit for torn, and drops all of it unless it is [known to be flushed](super::surely_flushed).
     pub flushed: RecordId,
     /// A later commit has sealed these, so damage to one block costs only that block.
     pub durable: RecordId,
+}
+
+/// One of those two.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Stage {
+    /// Enough for a note.
+    Flushed,
+    /// Needed for an acknowledgement.
+    Sealed,
 }
 
 /// What a store keeps for a shard besides its blocks. The default is that of an empty disk.

@@ -13,6 +13,7 @@ use onecopy_wire::inspect::Counters;
 use onecopy_wire::lanes::{LaneTable, ServerLane};
 use onecopy_wire::map::{ClusterMap, ShardEntry, Volumes};
 use onecopy_wire::peer::PeerMessage;
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{BlockAddr, LaneId, Member, Serial, ServerId, ShardId, Time, Token};
 
 use crate::admission::Admission;
@@ -56,6 +57,8 @@ pub(crate) struct Host {
     pub shard_count: usize,
     /// How many of them this lane has, in any role.
     pub stored_shards: usize,
+    /// The cluster's. The server's directories have it too by then.
+    pub version: ClusterVersion,
     pub volumes: Volumes,
     /// The revocations that the map has. The process may know of more.
     pub revoked: BTreeSet<Serial>,
@@ -119,6 +122,7 @@ impl Host {
             awaited: BTreeSet::new(),
             shard_count: map.shards.len(),
             stored_shards: 0,
+            version: map.version,
             volumes: map.volumes.clone(),
             revoked: map.revoked.clone(),
             presence: Presence::new(&map.servers),

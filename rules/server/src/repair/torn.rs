@@ -50,8 +50,7 @@ impl Unmirrored {
 
     /// For a server that goes on alone without a restart, and so has the bytes of the writes under way.
     pub fn in_memory(cx: &mut Cx<'_>, entry: &ShardEntry, under_way: &[Given]) -> Option<Self> {
-        // Those up to the floor are on the other disk too.
-        let under_way = &under_way[under_way.partition_point(|it| it.0.1 <= entry.floor)..];
+        // Those up to the floor too, as the other disk may not have sealed them.
         let is_needed = !under_way.is_empty() && Guard::InheritedIsReadBack.holds();
         let read_back = is_needed.then(|| cx.read_back(entry.shard, under_way))?;
         Some(Self { read_back, ..Self::default() })

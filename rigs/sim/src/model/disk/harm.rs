@@ -51,6 +51,7 @@ impl SimDisk {
 
     /// Leaves a stopped server's blocks as the store's format 1 has them.
     pub fn keep_only_crcs(&mut self) {
+        self.finish_seal();
         for it in self.durable.replaced_mut() {
             it.cell.condition.is_unconfirmed = it.cell.stamp.is_some() && !it.cell.is_barred();
         }

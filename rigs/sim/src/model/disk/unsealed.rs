@@ -1,9 +1,11 @@
-//! The last commits, until another seals them. A start drops all of them if one of their blocks is spoiled.
+//! The last commits, until another seals them. If one of their blocks is spoiled, a start drops all
+//! of them, unless the floor covers one of their writes.
 
 use std::collections::BTreeMap;
 
 use onecopy_server_rules::disk::{RecordId, ShardState, Synced};
-use onecopy_wire::{BlockAddr, ShardId};
+use onecopy_wire::peer::Record;
+use onecopy_wire::{BlockAddr, ShardId, Version};
 
 use super::SimDisk;
 use crate::model::image::{Cell, Image, Replaced};
@@ -14,6 +16,7 @@ pub struct Unsealed {
     after: RecordId,
     shards: BTreeMap<ShardId, (ShardState, Vec<Replaced>)>,
     cells: BTreeMap<(ShardId, BlockAddr), Cell>,
+    writes: Vec<(ShardId, Version)>,
 }
 
 impl SimDisk {
@@ -26,6 +29,9 @@ impl SimDisk {
             shard.or_insert_with(|| (image.state.clone(), image.replaced.clone()));
             if let Some((addr, _)) = staged.block {
                 before.cells.entry((staged.shard, addr)).or_insert(image.cell(addr));
+            }
+            if let Record::Write { version, .. } | Record::Lost { version, .. } = staged.record {
+                before.writes.push((staged.shard, version));
             }
         }
         self.unsealed.push_back(before);
@@ -48,6 +54,11 @@ impl SimDisk {
     pub fn synced(&self) -> Synced {
         let flushed = self.record_id_after(0);
         Synced { flushed, durable: self.unsealed.front().map_or(flushed, |it| it.after) }
+    }
+
+    /// The writes of the unsealed commits.
+    pub fn unsealed_writes(&self) -> impl Iterator<Item = (ShardId, Version)> {
+        self.unsealed.iter().flat_map(|it| it.writes.iter().copied())
     }
 
     /// The block as it would be without the unsealed commit.

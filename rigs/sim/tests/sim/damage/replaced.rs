@@ -2,6 +2,7 @@
 
 use onecopy_node_rules::OpId;
 use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::HEARTBEAT;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Wear::{self, *};
 use onecopy_sim::{Config, Done, Host, Load, Op, Promise, Sim, Verdict, ensure, ms};
@@ -15,10 +16,16 @@ use crate::script::*;
 const WRITER: Host = Host::Node(0);
 const WRITE: Op = Op::Write(Placement::Uncached);
 
+/// Waits until the mirror has heard of the commit, or it would mend the block from memory as it takes over.
+fn save(sim: &mut Sim) -> Verdict<Version> {
+    let version = sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.run_for(2 * HEARTBEAT).map(|()| version)
+}
+
 /// The mirror takes over without the block's later writes. Their writers can reach nobody.
 pub fn after_a_takeover(config: Config) -> Verdict<(Sim, Version, OpId)> {
     let mut sim = Sim::healthy(config)?;
-    let version = sim.write(0, BLOCK, Placement::Uncached)?;
+    let version = save(&mut sim)?;
     sim.inject(&[Cut(S0, S1)])?;
     let write = sim.call(0, BLOCK, WRITE)?;
     sim.run_for(ms(20))?;
@@ -56,7 +63,7 @@ fn the_old_primary_supplies_the_version_that_its_write_replaced() {
     for wear in [Rot(100), BadSectors(100)] {
         needs(Guard::ReplacedIsSupplied, Promise::Progress, || {
             let mut sim = Sim::healthy(config())?;
-            let version = sim.write(0, BLOCK, Placement::Uncached)?;
+            let version = save(&mut sim)?;
             sim.inject(&[Wear(1, wear), Cut(S0, S1)])?;
             sim.call(0, BLOCK, WRITE)?;
             sim.run_for(ms(20))?;
@@ -91,7 +98,7 @@ fn the_mirror_supplies_the_version_that_a_write_replaced_which_the_primary_never
 fn of_several_undone_writes_the_version_before_the_first_comes_back() -> Verdict {
     let mut sim = Sim::healthy(Config { nodes: 4, ..config() })?;
     sim.write(0, BLOCK, Placement::Uncached)?;
-    let version = sim.write(0, BLOCK, Placement::Uncached)?;
+    let version = save(&mut sim)?;
     sim.inject(&[Wear(1, Rot(100)), Cut(S0, S1)])?;
     for node in [0, 2, 3] {
         sim.call(node, BLOCK, WRITE)?;

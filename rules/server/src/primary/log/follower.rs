@@ -11,6 +11,7 @@ use onecopy_wire::{Member, ServerId, ShardId, Time, Version};
 
 use super::resync::Resync;
 use super::{Log, Phase};
+use crate::disk::Stage;
 use crate::health::Part;
 use crate::lane::host::Cx;
 use crate::replication::partner::ReportedRoles;
@@ -31,6 +32,8 @@ pub(super) struct Follower {
     pub sync_state: SyncState,
     /// It holds every write up to here.
     pub durable: Version,
+    /// It has flushed those up to here, and may have yet to seal them.
+    flushed: Version,
     /// The end of its last lease, and the roster revision that it had then.
     pub lease: (Time, u64),
     /// It has refused a record or ceased to follow, and needs a resync.
@@ -41,8 +44,24 @@ pub(super) struct Follower {
 
 impl Follower {
     pub fn new(member: Member, durable: Version, sync_state: SyncState) -> Self {
-        let lease = (Time::ZERO, 0);
-        Self { member, sync_state, durable, lease, has_diverged: false, needs_resend: false }
+        let (flushed, lease) = (Version::ZERO, (Time::ZERO, 0));
+        Self {
+            member,
+            sync_state,
+            durable,
+            flushed,
+            lease,
+            has_diverged: false,
+            needs_resend: false,
+        }
+    }
+
+    /// How far its disk has come. Outside the map, its start could not [prove](crate::disk::surely_flushed) a flush.
+    pub fn reached(&self, stage: Stage) -> Version {
+        match stage {
+            Stage::Flushed if self.is_in_sync() => self.flushed.max(self.durable),
+            Stage::Flushed | Stage::Sealed => self.durable,
+        }
     }
 
     pub fn may_be_in_map(&self) -> bool {
@@ -172,7 +191,10 @@ impl Log {
                 follower.durable = follower.durable.max(position);
                 return true;
             }
-            ToPrimary::Flushed(_) => {}
+            ToPrimary::Flushed(position) => {
+                follower.flushed = follower.flushed.max(position);
+                return true;
+            }
             ToPrimary::Diverged => (follower.has_diverged, cx.host.review_due) = (true, true),
             ToPrimary::Resend => (follower.needs_resend, cx.host.review_due) = (true, true),
             ToPrimary::Sync(attempt, reply) => self.on_sync_reply(cx, attempt, reply),

@@ -1,21 +1,22 @@
 //! A write that no other disk has commits only once this one has given it back.
 //!
 //! Until then it does not count as stored, so no floor covers it, and a restart may undo it. Its
-//! bytes stay in the log, from which it is written again, or sent to a mirror that returns.
+//! bytes stay in the log, from which it is written again, or sent to a mirror that returns. One whose
+//! mirror goes after its note has left is under the floor, and is not acknowledged any sooner.
 
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::Version;
 
 use super::follower::Follower;
 use super::{Log, Pending};
-use crate::disk::{Given, RecordId};
+use crate::disk::{Given, RecordId, Stage};
 use crate::lane::host::Cx;
 
 /// What is known of a pending write's bytes on this disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum OwnCopy {
     Unread,
-    /// It has come back, if this is still its state when the record id is durable.
+    /// It has come back, if this is still its state when the record id is flushed.
     ReadBy(RecordId),
     Spoiled,
 }
@@ -40,9 +41,10 @@ impl Log {
     }
 
     /// Whether some disk can be counted on for its bytes, once all that are awaited have stored it.
-    pub(super) fn has_good_copy(&self, cx: &Cx<'_>, write: &Pending) -> bool {
+    pub(super) fn has_good_copy(&self, cx: &Cx<'_>, stage: Stage, write: &Pending) -> bool {
         let is_back = match write.own_copy {
-            OwnCopy::ReadBy(record_id) => cx.is_durable(record_id),
+            _ if stage == Stage::Flushed && !Guard::NoteAfterReadBack.holds() => true,
+            OwnCopy::ReadBy(record_id) => cx.has_reached(stage, record_id),
             OwnCopy::Unread => !Guard::WritesUnderWayAreReadBack.holds(),
             OwnCopy::Spoiled => false,
         };

@@ -1,17 +1,25 @@
 //! When a write is safe: stored on every disk that it must be on, witnessed, and under a lease.
+//!
+//! The disks seal it while the coordinators witness it, so it waits for two flushes in a row.
 
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::{BlockAddr, Version};
 
 use super::follower::Follower;
 use super::{Log, Pending, Phase};
-use crate::disk::RecordId;
+use crate::disk::{RecordId, Stage};
 use crate::lane::host::Cx;
 
 impl Log {
-    /// Has the last record that waits for no disk witnessed, and returns its version.
+    /// Has all witnessed that may be. Returns the version of the last record that waits for no disk.
     pub fn witness_stored(&mut self, cx: &mut Cx<'_>) -> Option<Version> {
-        self.last_stored(cx).inspect(|&position| self.note_stored(cx, position))
+        let stored = self.last_at(cx, Stage::Sealed);
+        // A start keeps a commit only for its writes, so a term's opening waits for its seal.
+        let is_early = self.is_open() && cx.notes_early();
+        if let Some(position) = if is_early { self.last_at(cx, Stage::Flushed) } else { stored } {
+            self.note_stored(cx, position);
+        }
+        stored
     }
 
     /// Opens the term if its opening record has become safe. Says whether it did.
@@ -56,34 +64,38 @@ impl Log {
     }
 
     fn is_safe(&self, cx: &Cx<'_>, record_id: RecordId, version: Version) -> bool {
+        let stage =
+            if Guard::CommitAfterEverySeal.holds() { Stage::Sealed } else { Stage::Flushed };
         !matches!(self.phase, Phase::Behind(_))
-            && self.is_stored(cx, record_id, version)
             && self.is_witnessed(version)
+            && self.is_at(cx, stage, record_id, version)
             && self.is_leased(cx.now)
     }
 
-    /// The last record that waits for no disk.
-    fn last_stored(&self, cx: &Cx<'_>) -> Option<Version> {
+    /// The last record that every disk has brought so far, with all before it.
+    fn last_at(&self, cx: &Cx<'_>, stage: Stage) -> Option<Version> {
         let opening = match self.phase {
             Phase::Opening(record_id) => Some((record_id, self.start)),
             _ => None,
         };
         let records =
             opening.into_iter().chain(self.pending.iter().map(|it| (it.record_id, it.version)));
-        let stored =
-            records.take_while(|&(record_id, version)| self.is_stored(cx, record_id, version));
-        stored.last().map(|(_, version)| version)
+        let there = records.take_while(|&(id, version)| self.is_at(cx, stage, id, version));
+        there.last().map(|(_, version)| version)
     }
 
-    fn is_stored(&self, cx: &Cx<'_>, record_id: RecordId, version: Version) -> bool {
+    fn is_at(&self, cx: &Cx<'_>, stage: Stage, record_id: RecordId, version: Version) -> bool {
         let is_excused =
             |it: &Follower| it.member.server != self.partner && !Guard::CommitAfterNewcomer.holds();
         let is_mirrored = self
             .followers
             .iter()
-            .all(|it| it.durable >= version || !it.is_awaited() || is_excused(it));
-        let is_here = cx.is_durable(record_id)
-            && self.pending.get(version).is_none_or(|write| self.has_good_copy(cx, write));
+            .all(|it| it.reached(stage) >= version || !it.is_awaited() || is_excused(it));
+        let is_here = cx.has_reached(stage, record_id)
+            && self.pending.get(version).is_none_or(|write| self.has_good_copy(cx, stage, write));
+        if stage == Stage::Flushed && !Guard::NoteAfterEveryFlush.holds() {
+            return is_here || is_mirrored;
+        }
         (is_here || !Guard::CommitAfterOwnDisk.holds())
             && (is_mirrored || !Guard::CommitAfterMirror.holds())
     }

@@ -17,7 +17,7 @@ use crate::repair::torn::Unmirrored;
 use crate::replication::fence::NodeReports;
 
 pub(super) struct Witnessing {
-    /// Every disk that takes the shard's writes holds this. A position past it could lock one out.
+    /// Every disk that takes the shard's writes has flushed this. A position past it could lock one out.
     stored: Version,
     /// The highest position in a note that a majority has answered.
     witnessed: Version,
