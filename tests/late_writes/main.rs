@@ -5,6 +5,7 @@ mod common;
 #[path = "../common/detour.rs"]
 mod detour;
 mod gateways;
+mod kept_frames;
 mod nodes;
 
 use common::TestCluster;

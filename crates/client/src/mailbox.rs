@@ -1,7 +1,7 @@
 //! Where completions wait for their caller.
 //!
 //! The runtime shares a mailbox with the caller. One who gives up marks it and drops its share, and
-//! the results are dropped with the runtime's. So cancelling takes no lock.
+//! the results are dropped with the runtime's. So cancelling a read takes no lock.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;

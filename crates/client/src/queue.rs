@@ -223,7 +223,7 @@ impl Drop for Queue {
             return;
         }
         match self.client.is_background_thread() {
-            true => self.mailbox.abandon(),
+            true => self.hub().abandon(&self.mailbox, LaneSet::first(self.hub().shares.count())),
             false => self.finish_writes(),
         }
     }

@@ -123,6 +123,18 @@ impl Callers {
 impl Sim {
     /// Starts a call at a running node.
     pub fn call(&mut self, node: usize, addr: BlockAddr, op: Op) -> Verdict<OpId> {
+        let short = self.short_timeout();
+        self.call_within(node, addr, op, short)
+    }
+
+    /// The same, perhaps with a timeout of its own.
+    pub fn call_within(
+        &mut self,
+        node: usize,
+        addr: BlockAddr,
+        op: Op,
+        short: Option<Duration>,
+    ) -> Verdict<OpId> {
         let id = OpId(self.callers.calls());
         let (stamp, if_version, placement) = match op {
             Op::Read | Op::Scan | Op::Claim | Op::Settle | Op::Update(_) => {
@@ -135,7 +147,6 @@ impl Sim {
         let floor = self.world.history.latest(addr);
         let place = (addr, self.map().locate(addr).shard);
         let reliance = self.callers.late.begin((node, id), place, stamp);
-        let short = self.short_timeout();
         let timeout = short.unwrap_or(self.world.config.node.timeout);
         let deadline = self.world.clock(Host::Node(node)) + timeout;
         self.callers.ends.push(None);

@@ -27,11 +27,13 @@ pub enum Path {
     RelayedLink,
     /// A start kept a last commit that looked torn, as the floor covered it.
     TornLookingCommitKept,
+    /// A node kept a block's frame under its own write.
+    KeptFrame,
 }
 
 impl Path {
     /// Every one.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::NewEpoch,
         Self::ProposalOfOldEpoch,
         Self::PeerOfOtherEpoch,
@@ -42,6 +44,7 @@ impl Path {
         Self::FavouredBlock,
         Self::RelayedLink,
         Self::TornLookingCommitKept,
+        Self::KeptFrame,
     ];
 }
 

@@ -29,6 +29,7 @@ pub use coverage::{Coverage, Path};
 pub use damage::Wear;
 pub use dice::{ms, us};
 pub use faults::Fault;
+pub use model::node_wires::GATEWAY;
 pub use model::witnesses::Ailment;
 pub use plans::{Plan, Totals, run_seed, run_seed_in_one_lane, run_seed_unbatched, scale};
 pub use sim::Sim;

@@ -59,18 +59,7 @@ impl<F: Frames + ?Sized> Node<F> {
             return None;
         }
         let id = self.send_action(io, server, addr, Action::Borrow { ticket, is_check: false });
-        let (sent, ticket, is_reclaim, is_fetch, flow) = (io.now, Some(ticket), false, false, None);
-        Some(InFlight {
-            id,
-            server,
-            sent,
-            covers,
-            is_reclaim,
-            is_fetch,
-            is_of_snapshot: false,
-            flow,
-            ticket,
-        })
+        Some(InFlight { ticket: Some(ticket), ..InFlight::new(id, server, io.now, covers) })
     }
 
     /// Call it at each tick.

@@ -229,6 +229,7 @@ impl<F: Frames + ?Sized> Node<F> {
             let hits = self.frames.take_recent_hits(addr);
             return io.net.send(server, &ToServer::Lend { addr, token, hits, bytes });
         }
+        self.note_recall(addr);
         let removed = Guard::RecallHidesFrame.holds().then(|| self.revoke_frame(io, addr));
         let hits = removed.flatten().map_or(0, |(_, _, hits)| hits);
         let bytes = bytes.filter(|_| demand == Demand::Surrender);

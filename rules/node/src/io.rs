@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::session::{Failure, Placement, SnapshotRead, Source, ToServer};
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{Time, Version};
 
 use super::{Grant, Update, Way};
@@ -112,6 +113,10 @@ pub trait NodeNet<P> {
     fn is_backed_up(&self, server: ServerLane) -> bool;
     /// Whether the caller of a write has gone. Asked before each send of it, and for each challenge.
     fn is_abandoned(&self, op: OpId) -> bool;
+    /// Whether the caller of a write can go without [`super::Node::note_abandoned`] being called.
+    fn is_tied(&self, op: OpId) -> bool;
+    /// What the connection to a server speaks.
+    fn version(&self, server: ServerLane) -> ClusterVersion;
     /// A number from outside the node's memory, so that a restored node does not repeat it.
     fn nonce(&self) -> u32;
     /// Whether nobody waits for a turn any more.

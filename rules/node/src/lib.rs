@@ -22,6 +22,7 @@ mod handshakes;
 mod idle;
 mod io;
 mod lanes;
+mod late_recall;
 mod lines;
 mod link_table;
 mod links;
@@ -62,6 +63,7 @@ use self::borrowing::HotBlocks;
 use self::deadlines::Deadlines;
 use self::fairness::Fairness;
 use self::idle::IdleWork;
+use self::late_recall::LateRecall;
 use self::lines::Lines;
 use self::link_table::LinkTable;
 use self::links::Link;
@@ -124,6 +126,7 @@ pub struct Node<F: Frames + ?Sized> {
     /// The shards that await receipts or refuse writes.
     blocked: FxHashSet<ShardId>,
     hot: HotBlocks,
+    late_recall: LateRecall,
     lines: Lines<F::Page>,
     fairness: Fairness,
     ahead: Ahead<F::Page>,
@@ -174,6 +177,7 @@ impl<F: Frames + ?Sized> Node<F> {
             has_unsent: false,
             blocked: FxHashSet::default(),
             hot: HotBlocks::default(),
+            late_recall: LateRecall::default(),
             lines: Lines::default(),
             fairness: Fairness::default(),
             ahead: Ahead::default(),

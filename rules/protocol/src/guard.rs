@@ -18,6 +18,14 @@ pub enum Guard {
     ReleaseNeverShed,
     /// 4: a writer hides its own frame first.
     WriterHidesFrame,
+    /// 60: a frame ends, and none is made, under a write whose caller has gone or run out of time.
+    OrphanHidesFrame,
+    /// 60: a write keeps no frame if its caller can go unnoticed.
+    TiedWriterHidesFrame,
+    /// 60: nor on a connection to a server that would free the grant.
+    KeptFrameNeedsVersion,
+    /// 60: a retry gets no grant while a later write is under way, as its node may have forgotten that.
+    RetryIsNotRegranted,
     /// 4: a check, which may cross a grant on its way, leaves that grant standing.
     CheckFreesNoGrant,
     /// 5: a recall hides the frame.

@@ -3,8 +3,7 @@
 use std::thread;
 use std::time::Duration;
 
-use onecopy_node_rules::Emptying;
-use onecopy_node_rules::Operation;
+use onecopy_node_rules::{Emptying, Node, Operation};
 use onecopy_os::clock;
 use onecopy_wire::{Block, BlockAddr};
 
@@ -15,6 +14,7 @@ use super::lanes::Progress;
 use crate::Driver;
 use crate::admission::{Admission, Pending, Remainder, Verdict, convert, is_write, needs_size};
 use crate::catalog::Watch;
+use crate::mailbox::Mailbox;
 use crate::recipient::Recipient;
 use crate::runtime::Job;
 
@@ -56,6 +56,18 @@ impl Hub {
     pub fn leave(&self, lane: usize, job: Job) {
         self.lanes[lane].runtime.leave(job);
         self.send(LaneSet::of(lane));
+    }
+
+    /// Gives up the calls of a mailbox, which may have writes in these lanes. No hit passes one of
+    /// those once this has returned.
+    pub fn abandon(&self, mailbox: &Mailbox, written: LaneSet) {
+        mailbox.abandon();
+        for lane in written.iter().filter(|_| !self.is_inherited()) {
+            self.with_lane(lane, |runtime| {
+                runtime.drive(Node::note_abandoned);
+                runtime.flush();
+            });
+        }
     }
 
     /// Queues the rest of a long call.
@@ -161,7 +173,7 @@ impl Hub {
         }
     }
 
-    /// A read is left for the lane's next round. A write hides its frame before this returns.
+    /// A read is left for the lane's next round. A write has reached its node when this returns.
     fn start(
         &self,
         lane: usize,

@@ -67,6 +67,10 @@ impl Calls {
         self.open[op.0 as usize].grant = Some(grant);
     }
 
+    pub fn is_tied(&self, op: OpId) -> bool {
+        self.open[op.0 as usize].recipient.tied_to.is_some()
+    }
+
     pub fn has_hung_up(&self, op: OpId) -> bool {
         self.open[op.0 as usize].recipient.tied_to.as_deref().is_some_and(has_hung_up)
     }

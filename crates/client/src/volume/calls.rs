@@ -7,6 +7,7 @@ use std::mem;
 use std::ops::Range;
 use std::task::Poll;
 
+use onecopy_node_rules::Operation;
 use onecopy_wire::session::Placement;
 use onecopy_wire::{BlockAddr, Version};
 
@@ -31,11 +32,13 @@ pub(super) struct Outstanding<'a> {
     hub: &'a Hub,
     mailbox: Option<Mailbox>,
     count: usize,
+    /// The lanes in which it may have kept frames under writes.
+    written: LaneSet,
 }
 
 impl<'a> Outstanding<'a> {
     pub fn new(hub: &'a Hub) -> Self {
-        Self { hub, mailbox: Some(Mailbox::spare()), count: 0 }
+        Self { hub, mailbox: Some(Mailbox::spare()), count: 0, written: LaneSet::default() }
     }
 
     pub fn mailbox(&self) -> &Mailbox {
@@ -63,7 +66,7 @@ impl Drop for Outstanding<'_> {
     fn drop(&mut self) {
         match self.mailbox.take() {
             Some(mailbox) if self.count == 0 && !self.hub.is_inherited() => mailbox.recycle(),
-            mailbox => mailbox.iter().for_each(Mailbox::abandon),
+            mailbox => mailbox.iter().for_each(|it| self.hub.abandon(it, self.written)),
         }
     }
 }
@@ -85,7 +88,11 @@ impl Volume {
         let submit = if is_alone { Self::submit_alone } else { Self::submit };
         for (tag, request) in (0..).zip(requests) {
             let is_full = outstanding.count == hub.room.max_in_flight;
-            match prepare(request) {
+            let prepared = prepare(request);
+            if let Prepared::ForRuntime(addr, Operation::Write { .. }) = prepared {
+                outstanding.written.insert(hub.shares.index_of(addr));
+            }
+            match prepared {
                 Prepared::Done(result) => finish(Completion { tag, result }.into()),
                 Prepared::ForRuntime(addr, operation) if is_full && excess == Excess::Copied => {
                     rest.push((tag, addr, operation));

@@ -12,7 +12,7 @@ pub mod lane;
 pub mod links;
 pub mod network;
 pub mod node;
-mod node_wires;
+pub mod node_wires;
 mod notes;
 pub mod process;
 pub mod server;

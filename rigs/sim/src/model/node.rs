@@ -19,7 +19,7 @@ use onecopy_wire::{BlockAddr, Bytes, NodeId, Time};
 
 use super::engine::Engine;
 use super::network::{End, Packet, decode};
-use super::node_wires::{Connection, NodeWires, Outputs, Probe};
+use super::node_wires::{Connection, GATEWAY, NodeWires, Outputs, Probe};
 use crate::config::NodeLanes;
 use crate::stamp::Stamp;
 use crate::timeline::Host;
@@ -113,8 +113,11 @@ impl NodeHost {
         self.running.iter().flat_map(|it| &it.lanes).flat_map(|lane| lane.node.resting_leases())
     }
 
-    pub fn abandon(&mut self, writes: Vec<OpId>, turns: Vec<OpId>) {
+    pub fn abandon(&mut self, world: &mut World, writes: Vec<OpId>, turns: Vec<OpId>) {
         (self.outputs.abandoned, self.outputs.unwanted) = (writes, turns);
+        if self.host != Host::Node(GATEWAY) {
+            self.drive_all(world, Node::note_abandoned);
+        }
     }
 
     pub fn take_completed(&mut self) -> Vec<(OpId, Outcome<Page>)> {

@@ -11,7 +11,8 @@ use onecopy_pool::Page;
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_wire::frame::Caller;
 use onecopy_wire::lanes::{Route, ServerLane};
-use onecopy_wire::session::{Notice, Reason, ToServer};
+use onecopy_wire::session::{Action, Notice, Reason, Request, ToServer, Write};
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{Bytes, NodeId, NodeLane, Time};
 
 use super::engine::Engine;
@@ -22,6 +23,8 @@ use crate::stamp::Stamp;
 use crate::timeline::Host;
 use crate::world::World;
 
+/// The node that is not told when its writes' callers leave, as a gateway's clients may just hang up.
+pub const GATEWAY: usize = 2;
 /// Here a held message holds up those behind it, so it cannot wait as long as it may.
 const LAZIEST_SEND: Duration = ms(3);
 
@@ -85,6 +88,17 @@ impl NodeWires<'_> {
                 let dirty = Notice { bytes: Some(Bytes(&Stamp::DIRTY.block())), ..notice };
                 return self.world.send_after(hold, end, &ToServer::Notice(dirty));
             }
+        }
+        if let ToServer::Request(request @ Request { action: Action::Write(write), .. }) = *message
+            && self.world.coverage.note(Path::KeptFrame, write.keeps_frame.0)
+            && self.version(server) < ClusterVersion(7)
+        {
+            let action = Action::Write(Write { keeps_frame: Default::default(), ..write });
+            return self.world.send_after(
+                hold,
+                end,
+                &ToServer::Request(Request { action, ..request }),
+            );
         }
         self.world.send_after(hold, end, message);
     }
@@ -167,6 +181,15 @@ impl NodeNet<Page> for NodeWires<'_> {
 
     fn is_abandoned(&self, op: OpId) -> bool {
         self.outputs.abandoned.contains(&op)
+    }
+
+    fn is_tied(&self, _: OpId) -> bool {
+        self.host == Host::Node(GATEWAY)
+    }
+
+    /// Servers are taken for old ones if the cluster starts in an old version.
+    fn version(&self, _: ServerLane) -> ClusterVersion {
+        self.world.config.version
     }
 
     fn is_unwanted(&self, op: OpId) -> bool {

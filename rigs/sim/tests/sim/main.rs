@@ -30,6 +30,8 @@ mod hot_rows;
 #[cfg(debug_assertions)]
 mod lanes;
 #[cfg(debug_assertions)]
+mod late_recall;
+#[cfg(debug_assertions)]
 mod late_writes;
 #[cfg(debug_assertions)]
 mod majority;

@@ -1,6 +1,6 @@
 //! Nodes that are cut from a server. With no failure excused, no call may fail or wait for over 5 s.
 
-use onecopy_node_rules::AttachmentState;
+use onecopy_node_rules::{AttachmentState, Resting};
 use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::{Fresh, NotLate, Progress};
@@ -55,6 +55,17 @@ fn any_cut_from_a_primary_costs_any_node_under_two_seconds_and_moves_no_shard() 
         };
         needs(Guard::CutNodeIsRelayed, Progress, || for_each_timing(TIMINGS, scenario));
     }
+}
+
+#[test]
+fn a_resting_node_that_dies_with_its_relay_is_unlisted() -> Verdict {
+    let mut config = config();
+    config.node.resting = Resting { above_links: 0, after: ms(0) };
+    let mut sim = relayed(config)?;
+    sim.run_for(ms(3000))?;
+    assert_eq!(sim.frames_of(N0)?.iter().filter(|it| !it.readable).count(), 1, "it rests");
+    sim.inject(&[PowerCut(S2), Crash(N0)])?;
+    sim.finish()
 }
 
 #[test]

@@ -46,7 +46,7 @@ impl Primary {
     pub(super) fn commit_block(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
         while self.log.can_commit(cx, addr)
             && !self.awaits_keep(addr)
-            && self.directory.allows_commit(addr)
+            && self.directory.clear_for_commit(cx, addr)
         {
             let readers = self.directory.drop_old_copy(cx, addr);
             let write = self.log.commit(cx, addr);

@@ -21,6 +21,8 @@ pub(crate) struct Holding {
     pub(super) contention: Contention,
     /// Set while the block was read ahead, and has had no reader.
     pub(super) fetched_from: Option<Source>,
+    /// Its node reads it under a write of its own, so no write recalls it until that is safe.
+    pub(super) is_kept: bool,
 }
 
 const _: () = assert!(size_of::<Option<Holding>>() == 48);

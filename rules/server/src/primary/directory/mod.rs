@@ -1,8 +1,8 @@
 //! The directory of the cache: where each block's one copy is, and how a read or a write moves it.
 //!
 //! - A block has one copy at most: in a node, in storage RAM, or staged beside that.
-//! - A copy is of the committed version. None is made while its block has an uncommitted write, and
-//!   no write commits while a node has one.
+//! - A copy is of the committed version. No write commits while a node has one. None is made while
+//!   its block has an uncommitted write, except for a writer that keeps its frame.
 //! - A grant belongs to a session, whose lease ends no later than the primary's own.
 //!
 //! It reads the [log](super::log), which it cannot change. Where it frees a grant it says so, and the

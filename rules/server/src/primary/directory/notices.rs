@@ -129,6 +129,13 @@ impl Directory {
         self.warming.note_request(caller.addr);
         // A node never asks for a block whose grant it still uses. But a check may cross a grant.
         let is_holder = |it: &Holding| it.node == caller.sender.node;
+        if let Action::Write(write) = action
+            && write.keeps_frame.0
+        {
+            let holding = self.holdings.get_mut(caller.addr).filter(|it| is_holder(it));
+            holding.into_iter().for_each(|it| it.is_kept = true);
+            return false;
+        }
         let is_check =
             matches!(action, Action::Check | Action::Glance) && Guard::CheckFreesNoGrant.holds();
         let keeps_frame = matches!(

@@ -101,8 +101,9 @@ impl Directory {
         let lease = self.renew(cx, log, sender)?;
         cx.make_way(addr);
         let (token, contention) = (cx.host.next_token(), Contention::default());
-        let node = sender.node;
-        let holding = Holding { addr, node, token, version, checksum, contention, fetched_from };
+        let (node, is_kept) = (sender.node, false);
+        let holding =
+            Holding { addr, node, token, version, checksum, contention, fetched_from, is_kept };
         self.holdings.insert(holding, sender.account);
         let is_proven = fetched_from.is_none() && cx.host.ram.note_grant(addr);
         Some(LeasedGrant { token, lease, is_proven })

@@ -12,11 +12,15 @@ use crate::sessions::Caller;
 impl Directory {
     /// A write of the block has been ordered, or is about to be.
     pub fn expect_write(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
-        self.recall(cx, addr, Demand::Drop);
+        if self.holdings.get(addr).is_some_and(|it| !it.is_kept) {
+            self.recall(cx, addr, Demand::Drop);
+        }
     }
 
-    /// Whether a write that is safe may commit, as no node can read the block any more.
-    pub fn allows_commit(&self, addr: BlockAddr) -> bool {
+    /// A write is safe. Says whether it may commit, as no node can read the block any more.
+    /// Otherwise the holder has now been recalled.
+    pub fn clear_for_commit(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) -> bool {
+        self.recall(cx, addr, Demand::Drop);
         self.holdings.get(addr).is_none() || !Guard::CommitAfterRecall.holds()
     }
 
@@ -30,14 +34,17 @@ impl Directory {
     }
 
     /// Puts a write that has just committed where its writer asked, or in RAM if it is shared.
+    /// A writer that `keeps_frame` gets it even under later writes, unless one is about to commit.
     pub fn place(
         &mut self,
         cx: &mut Cx<'_>,
         log: &Log,
-        (writer, placement): (Caller, Placement),
+        (writer, placement, keeps_frame): (Caller, Placement, bool),
         (found, readership): (Found<'_>, Option<Readership>),
     ) -> Option<LeasedGrant> {
-        if !log.may_cache(cx.now) || log.is_writing(found.addr) {
+        let stays = keeps_frame && placement == Placement::Keep && readership.is_none();
+        let is_overtaken = log.is_writing(found.addr) && (!stays || log.can_commit(cx, found.addr));
+        if !log.may_cache(cx.now) || is_overtaken {
             return None;
         }
         if placement == Placement::Evict {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use onecopy_wire::session::{Placement, Reply};
+use onecopy_wire::session::{Placement, Reply, Write};
 use onecopy_wire::{LogicalTime, Time, Version};
 
 use crate::admission::Place;
@@ -19,6 +19,8 @@ pub(super) struct Writer {
     /// Of the attempt that was ordered.
     pub arrival: LogicalTime,
     placement: Placement,
+    /// Its node reads the block meanwhile, and knows of each later write that it has sent.
+    pub keeps_frame: bool,
     /// When all its disks were first found to have it.
     pub stored: Option<Time>,
     /// Conditional writes that lost to this one, and may be told so once it commits.
@@ -36,7 +38,7 @@ impl Writers {
         &mut self,
         version: Version,
         (caller, arrival): (Caller, LogicalTime),
-        placement: Placement,
+        write: &Write<'_>,
         places: Option<[Place; 2]>,
     ) {
         assert!(self.0.back().is_none_or(|it| it.version < version), "versions rise");
@@ -45,7 +47,8 @@ impl Writers {
             version,
             caller,
             arrival,
-            placement,
+            placement: write.placement,
+            keeps_frame: write.keeps_frame.0,
             stored,
             conflicts,
             _places: places,
@@ -84,7 +87,9 @@ impl Primary {
     ) {
         let super::Writes { writers, held, turns, .. } = &mut self.writes;
         let writer = writers.place_of(version).and_then(|at| writers.0.remove(at));
-        let Some(Writer { caller, placement, stored, conflicts, .. }) = writer else { return };
+        let Some(Writer { caller, placement, keeps_frame, stored, conflicts, .. }) = writer else {
+            return;
+        };
         assert_eq!(caller.addr, addr, "a writer waits for its own block");
         let stored = stored.unwrap_or(cx.now);
         cx.host.counters.count_write(stored - caller.arrived, cx.now - stored);
@@ -94,7 +99,7 @@ impl Primary {
             // The node whose turn is next would have to fetch it from this one, and recall it.
             let readers = readers.or(turns.bars(caller.sender.conn, addr).then(Default::default));
             let found = Found { addr, version, content };
-            self.directory.place(cx, &self.log, (caller, placement), (found, readers))
+            self.directory.place(cx, &self.log, (caller, placement, keeps_frame), (found, readers))
         });
         cx.reply(caller, grant, Reply::Written(version));
         conflicts.into_iter().for_each(|loser| cx.reply(loser, None, Reply::Conflict(version)));
