@@ -95,7 +95,7 @@ fn larkspur_accounts_for_every_access_and_cleans_up() {
 }
 
 #[test]
-fn a_write_waits_for_slowed_flushes_on_the_disks_and_at_the_witness() {
+fn a_write_waits_for_a_slowed_flush_and_its_seal() {
     let sync_latency = Some(Duration::from_millis(20));
     let cluster = TestCluster::with(&Spec { ram: Some(1 << 20), sync_latency, ..Spec::default() });
     let trace = cluster.dir().join("writes.csv");
@@ -103,7 +103,7 @@ fn a_write_waits_for_slowed_flushes_on_the_disks_and_at_the_witness() {
     let report = cluster.onecopy("bench --depth 1 --trace").arg(trace).json();
     let [disks, witness, transit] = ["disks", "witness", "transit"]
         .map(|stage| number(&report, &format!("/write_stages_us/{stage}")));
-    assert!(disks >= 20_000.0 && witness >= 20_000.0 && transit > 0.0, "{report:#}");
+    assert!(disks >= 40_000.0 && transit > 0.0, "{report:#}");
     let whole = number(&report, "/latency_us/write/mean");
     assert!((disks + witness + transit - whole).abs() < 1.0, "{report:#}");
 }
