@@ -545,3 +545,66 @@ fn a_new_connection_gets_the_size_of_a_resize_that_its_gateway_has_missed() {
     assert_eq!(client.option(7, &[0; 6])[0].1[2..10], size);
     client.write(2 * SIZE - 3, b"end");
 }
+
+/// Not a whole number of blocks, so that neighbours share one.
+const LONG: usize = MIB + 1000;
+
+/// Sends long writes side by side, which other threads than the connection's carry out.
+fn send_long_writes(client: &mut NbdClient, bytes: &[u8]) {
+    for (offset, part) in (0..).step_by(LONG).zip(bytes.chunks(LONG)) {
+        client.send(WRITE, 0, offset, part.len(), part);
+    }
+}
+
+#[test]
+fn long_requests_in_flight_together_outlast_a_failover() {
+    let (mut cluster, gateway) = start();
+    let (mut client, mut bytes) = (gateway.connect(), vec![0; 12 * LONG]);
+    for round in 0..3 {
+        StdRng::seed_from_u64(round).fill(&mut bytes[..]);
+        send_long_writes(&mut client, &bytes);
+        if round == 1 {
+            cluster.kill(server(0));
+        }
+        bytes.chunks(LONG).for_each(|_| assert_eq!(client.reply().0, 0));
+        (0..bytes.len()).step_by(LONG).for_each(|at| client.send(READ, 0, at as u64, LONG, &[]));
+        for _ in bytes.chunks(LONG) {
+            let (error, offset) = client.reply();
+            assert_eq!(error, 0);
+            assert!(client.take(LONG) == bytes[offset as usize..][..LONG], "round {round}");
+        }
+    }
+}
+
+#[test]
+fn long_writes_before_disc_are_carried_out_though_their_client_has_gone() {
+    let (cluster, gateway) = start_exclusive();
+    let [mut leaving, mut later] = [gateway.connect(), gateway.connect()];
+    let bytes = vec![1; 12 * LONG];
+    cluster.freeze_together([0, 1].map(server)).unwrap();
+    (0..8).for_each(|_| leaving.send(READ, 0, 16 * MIB as u64, LONG, &[]));
+    send_long_writes(&mut leaving, &bytes);
+    leaving.send(DISCONNECT, 0, 0, 0, &[]);
+    drop(leaving);
+    later.send(READ, 0, 0, bytes.len(), &[]);
+    [0, 1].into_iter().for_each(|id| cluster.thaw(server(id)).unwrap());
+    assert_eq!(later.reply(), (0, 0));
+    assert!(later.take(bytes.len()) == bytes);
+}
+
+#[test]
+fn long_writes_of_a_client_that_has_hung_up_never_overwrite_later_ones() {
+    let (cluster, gateway) = start();
+    let [mut leaving, mut later] = [gateway.connect(), gateway.connect()];
+    let [old, new] = [1, 2].map(|byte| vec![byte; 24 * LONG]);
+    cluster.freeze_together([0, 1].map(server)).unwrap();
+    send_long_writes(&mut leaving, &old);
+    drop(leaving);
+    // Backwards, so that they meet the writes that had yet to start.
+    for at in (0..new.len()).step_by(LONG).rev() {
+        later.send(WRITE, 0, at as u64, LONG, &new[..LONG]);
+    }
+    [0, 1].into_iter().for_each(|id| cluster.thaw(server(id)).unwrap());
+    new.chunks(LONG).for_each(|_| assert_eq!(later.reply().0, 0));
+    assert!(gateway.connect().read(0, new.len()) == new);
+}

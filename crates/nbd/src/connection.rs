@@ -1,7 +1,9 @@
-//! One client's connection. One thread takes it from request to storage to reply.
+//! One client's connection. One thread takes it from request to storage to reply, with help for
+//! long requests.
 
 use std::io::{self, ErrorKind};
 use std::net::Shutdown;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -15,11 +17,14 @@ use rustix::net::sockopt::set_socket_send_buffer_size;
 use crate::Gateway;
 use crate::handshake::{self, Export};
 use crate::inbound::Inbound;
+use crate::job::Order;
 use crate::jobs::Jobs;
 use crate::line::{Member, Place};
 use crate::message::{Command, Errno};
-use crate::outbound::{MAX_REQUESTS, Outbound};
+use crate::outbound::{Body, MAX_REQUESTS, Outbound};
+use crate::runs::Runs;
 use crate::tenancy::{Parting, Tenancy};
+use crate::workers::Workers;
 
 /// How long a client may be silent in its handshake.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
@@ -31,7 +36,10 @@ struct Connection {
     is_read_only: bool,
     has_status: bool,
     inbound: Inbound,
+    runs: Runs,
     jobs: Jobs,
+    /// From the first request that needs them.
+    workers: Option<Workers>,
     outbound: Outbound,
     /// The client has sent its last request.
     is_ending: bool,
@@ -78,9 +86,10 @@ impl Connection {
         let Some(agreed) = handshake::negotiate(&stream, &export)? else { return Ok(None) };
         stream.set_nonblocking(true)?;
         set_socket_send_buffer_size(&stream, SEND_BUFFER)?;
-        let tie = place.as_ref().map_or(&stream, |it| &it.member.life);
         Ok(Some(Self {
-            jobs: Jobs::new(gateway, tie.try_clone()?.into()).map_err(io::Error::other)?,
+            runs: Runs::new(gateway.cache_bytes),
+            jobs: Jobs::new(gateway, tie(&place, &stream))?,
+            workers: None,
             stream,
             size,
             is_read_only: export.read_only,
@@ -103,6 +112,7 @@ impl Connection {
             return Err(io::Error::other(error));
         }
         let ending = self.run(gateway);
+        self.workers = None;
         // A client that a stop has cut off may close its other connections, and come back.
         let has_written = self.has_written && !gateway.is_stopping.load(SeqCst);
         let has_left = ending.as_ref().map_or_else(is_hang_up, |&it| it);
@@ -114,7 +124,7 @@ impl Connection {
     fn run(&mut self, gateway: &Gateway) -> io::Result<bool> {
         let mut last_work = clock::now();
         while !self.is_done() {
-            let mut progressed = self.receive()? | self.jobs.advance(&mut self.outbound);
+            let mut progressed = self.receive(gateway)? | self.advance()?;
             if gateway.is_stopping.load(SeqCst) {
                 break;
             }
@@ -132,8 +142,12 @@ impl Connection {
     fn is_done(&self) -> bool {
         self.is_ending
             && match self.has_hung_up {
-                true => self.jobs.writes() == 0,
-                false => self.jobs.is_empty() && self.outbound.is_empty(),
+                true => writes(&self.jobs, &self.workers) == 0,
+                false => {
+                    self.jobs.is_empty()
+                        && self.workers.as_ref().is_none_or(Workers::is_empty)
+                        && self.outbound.is_empty()
+                }
             }
     }
 
@@ -141,6 +155,7 @@ impl Connection {
     fn outlast_client(&mut self) -> io::Result<()> {
         self.has_hung_up = true;
         self.jobs.abandon_reads();
+        self.workers.iter().for_each(Workers::abandon_reads);
         // One that has only stopped reading must count as gone for the others too.
         let _ = self.stream.shutdown(Shutdown::Both);
         let goes_on = self.place.is_some()
@@ -153,7 +168,7 @@ impl Connection {
     }
 
     /// Like the other steps, returns whether it got anywhere.
-    fn receive(&mut self) -> io::Result<bool> {
+    fn receive(&mut self, gateway: &Gateway) -> io::Result<bool> {
         let mut progressed = false;
         if self.wants_bytes()
             && let Some(count) = unless_blocked(self.inbound.fill(&self.stream))?
@@ -168,7 +183,7 @@ impl Connection {
                 // Reads that nobody awaits take no room, and those that have some keep no write out.
                 true => {
                     !it.command.writes()
-                        || self.outbound.admit(it, self.jobs.writes() < MAX_REQUESTS)
+                        || self.outbound.admit(it, writes(&self.jobs, &self.workers) < MAX_REQUESTS)
                 }
                 false => self.outbound.admit(it, false),
             })?
@@ -180,14 +195,43 @@ impl Connection {
                 }
                 _ if self.has_hung_up && !header.command.writes() => {}
                 Ok(_) if self.is_read_only && header.command.writes() => {
-                    self.outbound.push(&header, Err(Errno::Forbidden));
+                    self.outbound.push((header, Err(Errno::Forbidden)));
                 }
                 Ok(_) if header.command == Command::Status && !self.has_status => {
-                    self.outbound.push(&header, Err(Errno::Invalid));
+                    self.outbound.push((header, Err(Errno::Invalid)));
                 }
-                Ok(range) if !range.is_empty() => self.jobs.add(header, range, payload),
-                nothing_to_do => self.outbound.push(&header, nothing_to_do.map(|_| Vec::new())),
+                Ok(range) if !range.is_empty() => {
+                    let is_in_long_run = self.runs.extend(header.command, &range);
+                    self.start(Order { header, range, payload, is_in_long_run }, gateway)?;
+                }
+                nothing_to_do => {
+                    self.outbound.push((header, nothing_to_do.map(|_| Body::Bytes(Vec::new()))))
+                }
             }
+            progressed = true;
+        }
+        Ok(progressed)
+    }
+
+    fn start(&mut self, order: Order, gateway: &Gateway) -> io::Result<()> {
+        // With one request at a time, nothing would overlap.
+        if !Workers::want(&order.header, gateway) || self.outbound.has_one_request() {
+            self.jobs.add(order);
+            return Ok(());
+        }
+        let start = || Workers::start(gateway, tie(&self.place, &self.stream));
+        let workers = self.workers.take().map_or_else(start, Ok)?;
+        self.workers.insert(workers).add(order);
+        Ok(())
+    }
+
+    fn advance(&mut self) -> io::Result<bool> {
+        let mut progressed = self.jobs.advance();
+        self.jobs.replies().for_each(|reply| self.outbound.push(reply));
+        while let Some(workers) = &mut self.workers
+            && let Some(reply) = workers.next_reply()?
+        {
+            self.outbound.push(reply);
             progressed = true;
         }
         Ok(progressed)
@@ -215,10 +259,12 @@ impl Connection {
         // A hang-up is reported whatever the interest.
         let socket = (!self.has_hung_up).then(|| PollFd::new(&self.stream, interest));
         let ahead = self.ahead.as_ref().map(|it| PollFd::new(&it.life, PollFlags::empty()));
-        let storage = self.jobs.descriptor().map_err(io::Error::other)?;
-        let storage = storage.map(|queue| PollFd::from_borrowed_fd(queue, PollFlags::IN));
-        let mut sources: Vec<_> = [socket, ahead, storage].into_iter().flatten().collect();
+        let storage = self.jobs.descriptor()?;
+        let [storage, worked] = [storage, self.workers.as_ref().map(Workers::descriptor)]
+            .map(|source| source.map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN)));
+        let mut sources: Vec<_> = [socket, ahead, storage, worked].into_iter().flatten().collect();
         unless_blocked(poll(&mut sources, None).map_err(Into::into))?;
+        self.workers.iter().for_each(Workers::note_wake_up);
         if !self.has_hung_up && sources[0].revents().intersects(PollFlags::HUP | PollFlags::ERR) {
             self.outlast_client()?;
         }
@@ -231,6 +277,15 @@ impl Drop for Connection {
     fn drop(&mut self) {
         let _ = self.stream.shutdown(Shutdown::Both);
     }
+}
+
+/// The socket whose hang-up ends a connection's writes.
+fn tie<'a>(place: &'a Option<Place>, stream: &'a UnixStream) -> BorrowedFd<'a> {
+    place.as_ref().map_or(stream, |it| &it.member.life).as_fd()
+}
+
+fn writes(jobs: &Jobs, workers: &Option<Workers>) -> usize {
+    jobs.writes() + workers.as_ref().map_or(0, Workers::writes)
 }
 
 fn is_hang_up(error: &io::Error) -> bool {

@@ -10,6 +10,15 @@ use crate::message::{Errno, Header};
 use crate::outbound::Excerpt;
 use crate::thin::Visits;
 
+/// A request as it arrives.
+pub struct Order {
+    pub header: Header,
+    /// The bytes of the volume that it is about, of which there are some.
+    pub range: Range<u64>,
+    pub payload: Vec<u8>,
+    pub is_in_long_run: bool,
+}
+
 /// One request.
 pub struct Job {
     pub header: Header,

@@ -8,8 +8,8 @@
 //! own shards every time, as it skips the blocks that it finds to be zeros.
 
 use std::collections::VecDeque;
-use std::ops::Range;
-use std::os::fd::{BorrowedFd, OwnedFd};
+use std::io;
+use std::os::fd::BorrowedFd;
 use std::time::{Duration, Instant};
 
 use onecopy_client::{
@@ -20,13 +20,13 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use slab::Slab;
 
 use crate::Gateway;
-use crate::job::{Job, Piece};
-use crate::message::{Command, Header, extent};
-use crate::outbound::Outbound;
-use crate::runs::Runs;
+use crate::job::{Job, Order, Piece};
+use crate::message::{Command, extent};
+use crate::outbound::{Body, Reply};
+use crate::runs::Bypass;
 use crate::thin::Thin;
 
-/// The most pieces of one connection that are under way, apart from as many of abandoned reads.
+/// The most pieces of one thread that are under way, apart from as many of abandoned reads.
 const DEPTH: usize = 256;
 /// Why the queue is never full.
 const ONE_AT_A_TIME: &str = "a piece has one operation at a time";
@@ -39,13 +39,13 @@ struct Patches {
     applied: usize,
 }
 
-/// The requests of one connection that have no answer yet.
+/// The requests of one of a connection's threads that have no answer yet.
 pub struct Jobs {
     volume: Volume,
     timeout: Option<Duration>,
     queue: Queue,
     thin: Thin,
-    runs: Runs,
+    bypass: Bypass,
     jobs: Slab<Job>,
     /// Jobs with pieces to start. They take turns, so a large one does not hold up small ones.
     turns: VecDeque<usize>,
@@ -53,30 +53,31 @@ pub struct Jobs {
     patches: FxHashMap<u64, Patches>,
     settled: FxHashSet<ShardId>,
     wants_reads: bool,
+    replies: Vec<Reply>,
 }
 
 impl Jobs {
     /// Nothing more is written once `socket` has been hung up.
-    pub fn new(gateway: &Gateway, socket: OwnedFd) -> Result<Self, Error> {
-        let mut queue = gateway.volume.client().queue(2 * DEPTH)?;
-        queue.tie_to(socket);
+    pub fn new(gateway: &Gateway, socket: BorrowedFd<'_>) -> io::Result<Self> {
+        let mut queue = gateway.volume.client().queue(2 * DEPTH).map_err(io::Error::other)?;
+        queue.tie_to(socket.try_clone_to_owned()?);
         Ok(Self {
             volume: gateway.volume.clone(),
             timeout: gateway.timeout,
             queue,
             thin: Thin::new(gateway.listings.clone()),
-            runs: Runs::new(gateway.cache_bytes),
+            bypass: Bypass::default(),
             jobs: Slab::new(),
             turns: VecDeque::new(),
             pieces: Slab::new(),
             patches: FxHashMap::default(),
             settled: FxHashSet::default(),
             wants_reads: true,
+            replies: Vec::new(),
         })
     }
 
-    /// Takes on a request for `range`, which is not empty.
-    pub fn add(&mut self, header: Header, range: Range<u64>, payload: Vec<u8>) {
+    pub fn add(&mut self, Order { header, range, payload, is_in_long_run }: Order) {
         let blocks = range.start / BLOCK_SIZE as u64..range.end.div_ceil(BLOCK_SIZE as u64);
         let read = if header.command == Command::Read { blocks.end - blocks.start } else { 0 };
         let looked_at = if header.command == Command::Write { 0..0 } else { blocks };
@@ -89,7 +90,7 @@ impl Jobs {
             data: payload,
             pages: vec![None; read as usize],
             unsettled,
-            is_in_long_run: self.runs.extend(header.command, &range),
+            is_in_long_run,
             unstarted: range,
             visits: None,
             running: 0,
@@ -112,37 +113,42 @@ impl Jobs {
         self.jobs.is_empty()
     }
 
+    /// Those of the requests that have ended since the last call.
+    pub fn replies(&mut self) -> impl Iterator<Item = Reply> {
+        self.replies.drain(..)
+    }
+
     /// Becomes readable when [`Self::advance`] has more to do.
-    pub fn descriptor(&mut self) -> Result<Option<BorrowedFd<'_>>, Error> {
-        (!self.is_empty()).then(|| self.queue.descriptor()).transpose()
+    pub fn descriptor(&mut self) -> io::Result<Option<BorrowedFd<'_>>> {
+        (!self.is_empty()).then(|| self.queue.descriptor().map_err(io::Error::other)).transpose()
     }
 
     /// Does what can be done without waiting, and returns whether there was anything.
-    pub fn advance(&mut self, replies: &mut Outbound) -> bool {
+    pub fn advance(&mut self) -> bool {
         let mut progressed = false;
         while self.pieces.len() < if self.wants_reads { DEPTH } else { 2 * DEPTH }
             && let Some(job) = self.turns.pop_front()
         {
             if self.wants_reads || self.jobs[job].header.command.writes() {
-                self.start_piece(job, replies);
+                self.start_piece(job);
             }
             progressed = true;
         }
         while self.queue.in_flight() > 0
             && let Some(completion) = self.queue.poll()
         {
-            self.complete(completion, replies);
+            self.complete(completion);
             progressed = true;
         }
         progressed
     }
 
-    fn start_piece(&mut self, key: usize, replies: &mut Outbound) {
+    fn start_piece(&mut self, key: usize) {
         let job = &mut self.jobs[key];
         if job.header.command == Command::Status && job.unsettled.is_empty() {
             let (length, may_hold_data) = self.thin.first_run(&job.unstarted);
-            return replies
-                .push(&self.jobs.remove(key).header, Ok(extent(length as u32, may_hold_data)));
+            let body = Body::Bytes(extent(length as u32, may_hold_data));
+            return self.replies.push((self.jobs.remove(key).header, Ok(body)));
         }
         let (command, (piece, has_more)) = (job.header.command, job.cut_piece(key));
         if has_more {
@@ -156,8 +162,8 @@ impl Jobs {
         }
         let request = match command {
             Command::Read => match self.volume.cached(block) {
-                Some(page) => return self.deliver(tag, page, replies),
-                None => self.runs.read(block, job.is_in_long_run),
+                Some(page) => return self.deliver(tag, page),
+                None => self.bypass.read(block, job.is_in_long_run),
             },
             _ if in_data.len() < BLOCK_SIZE => {
                 let waiting = &mut self.patches.entry(block).or_default().pieces;
@@ -170,7 +176,7 @@ impl Jobs {
             Command::Write => Request::Write(
                 block,
                 &job.data[in_data],
-                Runs::placement(job.is_in_long_run).into(),
+                Bypass::placement(job.is_in_long_run).into(),
             ),
             // A discard is a durable write, so look first: clearing a thin volume must not fill it.
             _ => Request::Scan(block),
@@ -178,40 +184,38 @@ impl Jobs {
         submit(&mut self.queue, volume, tag, request);
     }
 
-    fn complete(&mut self, Completion { tag, result }: Completion, replies: &mut Outbound) {
+    fn complete(&mut self, Completion { tag, result }: Completion) {
         let tag = tag as usize;
         let piece = &self.pieces[tag];
         if let Some(shard) = piece.settles {
             if result.is_ok() {
                 self.note_settled(piece.job, shard);
             }
-            return self.finish(tag, result.as_ref().err(), replies);
+            return self.finish(tag, result.as_ref().err());
         }
         let is_read = self.jobs[piece.job].header.command == Command::Read;
         match result {
-            Ok(Response::Read(page)) if is_read => self.deliver(tag, page, replies),
+            Ok(Response::Read(page)) if is_read => self.deliver(tag, page),
             _ if !is_read && piece.in_block.len() < BLOCK_SIZE => {
-                self.continue_patch(piece.block, result, replies);
+                self.continue_patch(piece.block, result);
             }
             Ok(Response::Read(page)) if *page != ZERO_BLOCK => {
                 submit(&mut self.queue, &self.volume, tag, Request::Discard(piece.block));
             }
-            Err(Error::Failed { cause: Failure::Corrupt, .. }) if !is_read => {
-                self.clear_lost(tag, replies)
-            }
-            _ => self.finish(tag, result.as_ref().err(), replies),
+            Err(Error::Failed { cause: Failure::Corrupt, .. }) if !is_read => self.clear_lost(tag),
+            _ => self.finish(tag, result.as_ref().err()),
         }
     }
 
     /// Only an exclusive gateway may discard a lost block. Zeros are written, and a trim is a hint.
-    fn clear_lost(&mut self, tag: usize, replies: &mut Outbound) {
+    fn clear_lost(&mut self, tag: usize) {
         let piece = &mut self.pieces[tag];
         let request = match self.jobs[piece.job].header.command {
             Command::WriteZeroes => {
                 Request::Write(piece.block, &ZERO_BLOCK, Placement::Uncached.into())
             }
             _ if std::mem::replace(&mut piece.is_lost, true) => {
-                return self.finish(tag, None, replies);
+                return self.finish(tag, None);
             }
             _ => Request::Discard(piece.block),
         };
@@ -230,16 +234,16 @@ impl Jobs {
         }
     }
 
-    fn deliver(&mut self, tag: usize, page: Page, replies: &mut Outbound) {
-        self.runs.note_source(page.source());
+    fn deliver(&mut self, tag: usize, page: Page) {
+        self.bypass.note_source(page.source());
         let Piece { job, block, in_block, .. } = &self.pieces[tag];
         let Job { header, pages, .. } = &mut self.jobs[*job];
         pages[(block - header.offset / BLOCK_SIZE as u64) as usize] =
             Some((page, in_block.clone()));
-        self.finish(tag, None, replies);
+        self.finish(tag, None);
     }
 
-    fn continue_patch(&mut self, block: u64, result: Result<Response, Error>, out: &mut Outbound) {
+    fn continue_patch(&mut self, block: u64, result: Result<Response, Error>) {
         let mut patches = self.patches.remove(&block).expect("a patch is under way");
         let ended = match &result {
             Ok(Response::Read(page)) => return self.write_patched(block, page, patches.pieces),
@@ -248,7 +252,7 @@ impl Jobs {
             Err(_) => patches.pieces.len(),
         };
         for tag in patches.pieces.drain(..ended) {
-            self.finish(tag, result.as_ref().err(), out);
+            self.finish(tag, result.as_ref().err());
         }
         if let Some(&first) = patches.pieces.first() {
             submit(&mut self.queue, &self.volume, first, Request::Read(block));
@@ -271,7 +275,7 @@ impl Jobs {
     }
 
     /// Ends a piece, and answers its job if it was the last.
-    fn finish(&mut self, tag: usize, error: Option<&Error>, replies: &mut Outbound) {
+    fn finish(&mut self, tag: usize, error: Option<&Error>) {
         let key = self.pieces.remove(tag).job;
         let job = &mut self.jobs[key];
         job.running -= 1;
@@ -287,11 +291,7 @@ impl Jobs {
         }
         if job.running == 0 && job.unstarted.is_empty() {
             let Job { header, pages, error, .. } = self.jobs.remove(key);
-            let pages = pages.into_iter().map(|it| it.expect("every piece was delivered"));
-            match error {
-                None if header.command == Command::Read => replies.push_pages(&header, pages),
-                _ => replies.push(&header, error.map_or(Ok(Vec::new()), Err)),
-            }
+            self.replies.push((header, error.map_or(Ok(Body::Pages(pages)), Err)));
         }
     }
 }

@@ -16,9 +16,11 @@ mod listings;
 mod message;
 mod note;
 mod outbound;
+mod post;
 mod runs;
 mod tenancy;
 mod thin;
+mod workers;
 
 /// What reads a client's bytes, for the fuzzer.
 #[doc(hidden)]
@@ -45,6 +47,7 @@ use signal_hook::iterator::Signals;
 use self::line::Line;
 use self::listings::Listings;
 use self::tenancy::Tenancy;
+use self::workers::Workers;
 
 /// The most connections at once. Further ones are closed at once.
 const MAX_CONNECTIONS: usize = 64;
@@ -124,6 +127,8 @@ struct Gateway {
     timeout: Option<Duration>,
     /// How long a connection polls after any work.
     spin: Duration,
+    /// How many threads carry out one connection's long requests.
+    workers: usize,
     /// It has these two only if it is exclusive.
     tenancy: Option<Tenancy>,
     line: Option<Arc<Line>>,
@@ -158,6 +163,7 @@ pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Re
         cache_bytes: options.cache,
         timeout: options.timeout,
         spin: file.poll,
+        workers: Workers::count(),
         tenancy,
         line,
         is_stopping: AtomicBool::new(false),

@@ -27,6 +27,15 @@ pub struct Outbound {
 /// A page, and which of its bytes were asked for.
 pub type Excerpt = (Page, Range<usize>);
 
+/// A request, and its answer.
+pub type Reply = (Header, Result<Body, Errno>);
+
+pub enum Body {
+    Bytes(Vec<u8>),
+    /// All that a read covers, which stay pinned until they are sent. Other requests have none.
+    Pages(Vec<Option<Excerpt>>),
+}
+
 enum Part {
     Head(ReplyHead),
     Bytes(Vec<u8>),
@@ -63,15 +72,24 @@ impl Outbound {
         fits
     }
 
-    /// Answers an admitted request.
-    pub fn push(&mut self, request: &Header, result: Result<Vec<u8>, Errno>) {
-        let length = result.as_ref().map(Vec::len).map_err(|&errno| errno);
-        self.push_parts(request, length, result.map(Part::Bytes));
+    /// Whether just one request is between its arrival and the end of its reply.
+    pub fn has_one_request(&self) -> bool {
+        self.requests == 1
     }
 
-    /// Answers an admitted read from the pages that it covers, which stay pinned until they are sent.
-    pub fn push_pages(&mut self, request: &Header, pages: impl Iterator<Item = Excerpt>) {
-        self.push_parts(request, Ok(request.length as usize), pages.map(Part::Page));
+    /// Answers an admitted request.
+    pub fn push(&mut self, (request, result): Reply) {
+        match result {
+            Ok(Body::Bytes(bytes)) => {
+                self.push_parts(&request, Ok(bytes.len()), [Part::Bytes(bytes)])
+            }
+            Ok(Body::Pages(pages)) => {
+                let length = if pages.is_empty() { 0 } else { request.length as usize };
+                let pages = pages.into_iter().map(|it| it.expect("every piece was delivered"));
+                self.push_parts(&request, Ok(length), pages.map(Part::Page));
+            }
+            Err(errno) => self.push_parts(&request, Err(errno), []),
+        }
     }
 
     fn push_parts(

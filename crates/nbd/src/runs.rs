@@ -14,13 +14,18 @@ pub struct Runs {
     cache_bytes: u64,
     read: Range<u64>,
     written: Range<u64>,
-    /// Such blocks still go through the cache, as that is their way into storage RAM.
-    reads_from_flash: bool,
+}
+
+/// How the blocks of such a run are read and written.
+#[derive(Default)]
+pub struct Bypass {
+    /// Blocks from flash still go through the cache, as that is their way into storage RAM.
+    reads_from_ram: bool,
 }
 
 impl Runs {
     pub fn new(cache_bytes: u64) -> Self {
-        Self { cache_bytes, read: 0..0, written: 0..0, reads_from_flash: true }
+        Self { cache_bytes, read: 0..0, written: 0..0 }
     }
 
     /// Notes a request, and tells whether it continues a run that has outgrown the cache.
@@ -33,15 +38,17 @@ impl Runs {
         *run = if run.end == bytes.start { run.start..bytes.end } else { bytes.clone() };
         bytes.start - run.start > self.cache_bytes
     }
+}
 
+impl Bypass {
     pub fn note_source(&mut self, source: Source) {
         if matches!(source, Source::Ram | Source::Flash) {
-            self.reads_from_flash = source == Source::Flash;
+            self.reads_from_ram = source == Source::Ram;
         }
     }
 
     pub fn read(&self, block: u64, is_in_long_run: bool) -> Request<'static> {
-        match is_in_long_run && !self.reads_from_flash {
+        match is_in_long_run && self.reads_from_ram {
             true => Request::Scan(block),
             false => Request::Read(block),
         }
