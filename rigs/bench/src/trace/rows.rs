@@ -24,6 +24,7 @@ pub struct Row {
 pub fn read_rows(bytes: impl Read) -> Result<Vec<Row>, TraceError> {
     let mut input = BufReader::new(DecodeReaderBytesBuilder::new().strip_bom(true).build(bytes));
     let (mut rows, mut buffer, mut columns) = (Vec::new(), Vec::new(), None);
+    let mut separators = SEPARATORS.to_vec();
     for number in 1.. {
         buffer.clear();
         if input.by_ref().take(MAX_LINE_BYTES as u64).read_until(b'\n', &mut buffer)? == 0 {
@@ -33,7 +34,7 @@ pub fn read_rows(bytes: impl Read) -> Result<Vec<Row>, TraceError> {
         let line = Line { number, text: text.trim_end_matches(['\r', '\n']) };
         if buffer.len() == MAX_LINE_BYTES {
             return Err(line.expected("a short line that ends in LF or CRLF", line.text));
-        } else if line.is_blank() {
+        } else if line.is_blank() || line.is_comment() {
             continue;
         } else if rows.len() == MAX_ACCESSES {
             return Err(
@@ -41,8 +42,10 @@ pub fn read_rows(bytes: impl Read) -> Result<Vec<Row>, TraceError> {
             );
         } else if let Some(columns) = &mut columns {
             rows.push(line.row(columns)?);
+        } else if let Some(separator) = line.named_separator() {
+            separators = vec![separator];
         } else {
-            let found = SEPARATORS.into_iter().find_map(|separator| line.columns(separator));
+            let found = separators.iter().copied().find_map(|separator| line.columns(separator));
             columns =
                 Some(found.ok_or_else(|| line.expected("the header node,op,block", line.text))?);
         }
@@ -99,6 +102,17 @@ impl Line<'_> {
     /// As a spreadsheet saves an empty row, too.
     fn is_blank(&self) -> bool {
         self.text.chars().all(|c| c.is_whitespace() || c == '"' || SEPARATORS.contains(&c))
+    }
+
+    /// A spreadsheet puts quotes around one that has its separator in it.
+    fn is_comment(&self) -> bool {
+        self.text.trim_start().trim_start_matches('"').starts_with('#')
+    }
+
+    /// As in Excel's first line `sep=;`.
+    fn named_separator(&self) -> Option<char> {
+        let (key, value) = self.text.trim_matches('"').split_once('=')?;
+        value.parse().ok().filter(|it: &char| it.is_ascii() && key.eq_ignore_ascii_case("sep"))
     }
 
     /// `None` unless it is a header that names each column once.
