@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Error, Result, ensure};
-use onecopy_cluster::{Address, ClusterFile, LANES_IN_CLUSTER};
+use onecopy_cluster::{Address, ClusterFile, CrowdedDomain, LANES_IN_CLUSTER};
 
 use crate::global::Global;
 use crate::host::{self, COORDINATOR_PORT, Host, SERVER_PORT};
@@ -75,6 +75,9 @@ pub fn run(options: Options, global: &Global) -> Result<()> {
              a packet. To stay within {LANES_IN_CLUSTER}, stripe some disks together.",
             file.servers.len()
         ));
+    }
+    if let Some(crowded) = file.crowded_domain() {
+        remark(format!("warning: {crowded}; {}", CrowdedDomain::REMEDY));
     }
     global.print(&file, next_steps(&file, path))
 }

@@ -108,6 +108,29 @@ fn five_hosts_get_five_coordinators_and_no_rack_of_three_has_a_majority() {
 }
 
 #[test]
+fn two_sites_get_a_warning_unless_a_coordinator_is_outside_both() {
+    for (flags, is_crowded) in [("", true), ("--coordinators a,c,elsewhere", false)] {
+        let dir = scratch();
+        let line = format!("init a=east b=east c=west d=west {flags}");
+        let output = Onecopy::new(&line).cluster(&dir.path().join("cluster.toml")).output();
+        let remarks = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "{remarks}");
+        assert_eq!(remarks.contains("\"east\" has 2 of the coordinators"), is_crowded, "{remarks}");
+    }
+}
+
+#[test]
+fn it_writes_no_key_for_tuning_or_trials() {
+    let dir = scratch();
+    let path = dir.path().join("cluster.toml");
+    Onecopy::new("init a b c").cluster(&path).ok();
+    let text = fs::read_to_string(&path).unwrap();
+    for key in ["trial", "latency", "poll", "sharing", "population", "read_ahead", "fence"] {
+        assert!(!text.contains(key), "{text}");
+    }
+}
+
+#[test]
 fn a_list_never_splits_a_rack() {
     let dir = scratch();
     let (list, path) = (dir.path().join("hosts"), dir.path().join("cluster.toml"));

@@ -201,8 +201,9 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
             ("changed", control.set_victim_cache(&control.volume(&name)?, on)?)
         }
         Command::RamLimit { name, limit } => {
-            let servers = file.as_of(&control.map()?).servers.len() as u64;
-            let limit = limit.share_of(file.ram.saturating_mul(servers));
+            let servers = file.as_of(&control.map()?).servers;
+            let all = servers.iter().map(|it| file.ram_of(it)).fold(0, u64::saturating_add);
+            let limit = limit.share_of(all);
             let limit = (limit != Share::WHOLE).then_some(limit);
             ("changed", control.set_ram_limit(&control.volume(&name)?, limit)?)
         }

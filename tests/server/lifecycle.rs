@@ -92,6 +92,21 @@ fn a_port_in_use_or_too_much_ram_is_named() {
     assert!(failure(&file).contains("lower `ram`"));
 }
 
+#[test]
+fn a_server_may_have_its_own_ram() {
+    let (dir, spec) = (scratch(), Spec { ram: Some(8 << 20), ..SMALL });
+    let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &spec).unwrap();
+    let text =
+        cluster.file().to_toml().replacen("[[server]]\n", "[[server]]\nram = \"16 MiB\"\n", 1);
+    cluster.set_file(ClusterFile::parse(&text).unwrap()).unwrap();
+    cluster.start_all().unwrap();
+    let sizes = || {
+        let servers = onecopy_inspect::status(cluster.file()).servers;
+        Vec::from_iter(servers.iter().take(2).map(|it| it.ram_capacity))
+    };
+    eventually("each has its own size", || sizes() == [2048, 1024]);
+}
+
 /// The limit stands in mock files of both versions, which only the server's mount namespace has.
 #[test]
 fn it_refuses_more_ram_than_its_cgroup_allows() {

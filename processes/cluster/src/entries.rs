@@ -4,6 +4,7 @@ use onecopy_wire::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::Address;
+use crate::units::own_size_text;
 
 /// A coordinator's entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,12 +32,15 @@ pub struct ServerEntry {
     pub metrics: Option<Address>,
     /// Its lanes, in place of the file's setting.
     pub threads: Option<u32>,
+    /// Its cache RAM in bytes, in place of the file's setting.
+    #[serde(default, with = "own_size_text", skip_serializing_if = "Option::is_none")]
+    pub ram: Option<u64>,
 }
 
 impl ServerEntry {
     /// One with nothing optional.
     pub fn new(id: ServerId, address: Address) -> Self {
-        Self { id, address, domain: None, metrics: None, threads: None }
+        Self { id, address, domain: None, metrics: None, threads: None, ram: None }
     }
 
     /// Its section of a cluster file.

@@ -17,6 +17,9 @@ use crate::{
     Address, CREDENTIALS_DIR, CoordinatorEntry, FileError, Role, ServerEntry, replace_file,
 };
 
+const TUNING_KEYS: [&str; 7] =
+    ["flash_latency", "disk_latency", "poll", "sharing", "population", "read_ahead", "fence"];
+
 /// Everything that the processes of a cluster are told.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -200,9 +203,15 @@ impl ClusterFile {
         Ok(file)
     }
 
-    /// The file's text, with every setting spelt out.
+    /// The file's text. Only a trial's spells out the tuning keys that have their defaults.
     pub fn to_toml(&self) -> String {
-        toml::to_string(self).expect("every field has a TOML form")
+        let text_of = |file: &Self| toml::to_string(file).expect("every field has a TOML form");
+        let defaults = text_of(&Self::new([], []));
+        let is_noise = |line: &str| {
+            line.split_once(" = ").is_some_and(|(key, _)| TUNING_KEYS.contains(&key))
+                && defaults.split_inclusive('\n').any(|it| it == line)
+        };
+        text_of(self).split_inclusive('\n').filter(|it| self.trial || !is_noise(it)).collect()
     }
 
     /// Validates it, then replaces the file at `path` in one durable step. Credentials beside it
@@ -261,6 +270,11 @@ impl ClusterFile {
     /// The entry of server `id`.
     pub fn server(&self, id: ServerId) -> Result<&ServerEntry, FileError> {
         self.servers.iter().find(|entry| entry.id == id).ok_or(FileError::NoSuchServer(id))
+    }
+
+    /// A server's cache RAM, in bytes.
+    pub fn ram_of(&self, server: &ServerEntry) -> u64 {
+        server.ram.unwrap_or(self.ram)
     }
 
     /// The entry of coordinator `id`.

@@ -8,6 +8,7 @@ mod address;
 mod connection;
 mod control;
 mod credentials;
+mod crowding;
 mod data_dir;
 mod detours;
 mod entries;
@@ -33,6 +34,7 @@ pub use onecopy_map_rules::{Holding, LossReport, Refusal, Source, Succession, ch
 pub use self::address::Address;
 pub use self::control::{Control, ControlError};
 pub use self::credentials::CREDENTIALS_DIR;
+pub use self::crowding::CrowdedDomain;
 pub use self::data_dir::{DataDir, DataDirError, Role, check_version, replace_file};
 pub use self::entries::{CoordinatorEntry, ServerEntry};
 pub use self::file::ClusterFile;

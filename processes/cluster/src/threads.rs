@@ -26,7 +26,7 @@ impl ClusterFile {
         let most = most
             .min(cores / on_host.count().max(1))
             .min(LANES_IN_CLUSTER / self.servers.len().max(1))
-            .min((self.ram / LEAST_LANE_RAM) as usize);
+            .min((self.ram_of(server) / LEAST_LANE_RAM) as usize);
         // Further lanes would leave the busiest with as many shards.
         SHARDS_LED.div_ceil(SHARDS_LED.div_ceil(most.max(1)))
     }

@@ -94,6 +94,9 @@ macro_rules! as_text {
 }
 
 as_text!(size_text: u64, super::parse_size, super::format_size);
+as_text!(own_size_text: Option<u64>, |text| super::parse_size(text).map(Some), |size: Option<u64>| {
+    super::format_size(size.expect("a missing size is skipped"))
+});
 as_text!(time_text: std::time::Duration, super::parse_time, |time| {
     humantime::format_duration(time).to_string()
 });

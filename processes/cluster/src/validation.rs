@@ -77,7 +77,8 @@ impl ClusterFile {
         }
         let flash_cache = (self.flash_cache > 0).then_some(("flash_cache", self.flash_cache));
         let sizes = [("ram", self.ram), ("resync_rate", self.resync_rate)];
-        for (key, bytes) in sizes.into_iter().chain(flash_cache) {
+        let own = self.servers.iter().filter_map(|it| Some(("ram", it.ram?)));
+        for (key, bytes) in sizes.into_iter().chain(flash_cache).chain(own) {
             if bytes < BLOCK_SIZE as u64 {
                 return Err(FileError::UnderOneBlock { key, bytes });
             }

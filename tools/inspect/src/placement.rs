@@ -1,6 +1,6 @@
 //! Where the map and the cluster file disagree, and copies that would fail together.
 
-use onecopy_cluster::ClusterFile;
+use onecopy_cluster::{ClusterFile, CrowdedDomain};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{ServerId, ShardId};
 use serde::Serialize;
@@ -16,6 +16,8 @@ pub struct Placement {
     pub relocated: Vec<ServerId>,
     /// The shards whose two servers are on one host or in one domain, by the cluster file or by the map.
     pub same_domain: Vec<ShardId>,
+    /// A domain that has too many of the coordinators, by the cluster file.
+    pub crowded_domain: Option<CrowdedDomain>,
 }
 
 impl Placement {
@@ -29,6 +31,7 @@ impl Placement {
         Self {
             relocated: file.relocated(map).map(|entry| entry.id).collect(),
             same_domain: same.map(|entry| entry.shard).collect(),
+            crowded_domain: file.crowded_domain(),
         }
     }
 }
@@ -47,5 +50,10 @@ pub(crate) fn warnings(Status { placement, .. }: &Status) -> impl Iterator<Item 
         cause: format!("{names}: the cluster file gives another address or domain than the map"),
         remedy: "if this cluster file is right, run `onecopy update-servers`; if not, correct it",
     });
-    same.into_iter().chain(differs)
+    let crowded = placement.crowded_domain.as_ref().map(|it| Warning {
+        code: "coordinators-crowded",
+        cause: it.to_string(),
+        remedy: CrowdedDomain::REMEDY,
+    });
+    same.into_iter().chain(differs).chain(crowded)
 }

@@ -73,8 +73,8 @@ pub fn start(
     let own_address = file.server(id)?.address.as_str();
     let search = Search::start(own_address, me, &credential)?;
     let count = count_lanes(file, id, open_files)?;
-    let need = Need { ram: file.ram, lanes: count };
-    let no_memory = |cause| ServerError::Ram { bytes: file.ram, lanes: count, cause };
+    let need = Need { ram: file.ram_of(file.server(id)?), lanes: count };
+    let no_memory = |cause| ServerError::Ram { bytes: need.ram, lanes: count, cause };
     let most_nodes = need.check().map_err(io::Error::other).map_err(no_memory)?;
     let (ram_pool, arenas) = arena::allocate(need, memory::available_bytes).map_err(no_memory)?;
     let (mailboxes, parts) = prepare_lanes(file, me, arenas)?;
