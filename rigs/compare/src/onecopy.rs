@@ -41,7 +41,7 @@ pub struct Layout {
 /// A cluster that `onecopy up` runs.
 pub struct Cluster {
     pub file: PathBuf,
-    binary: PathBuf,
+    pub binary: PathBuf,
     up: Process,
     _dir: TempDir,
 }
@@ -197,6 +197,11 @@ impl Cluster {
 
     pub fn status(&self) -> Result<Report> {
         Report::of(spawn_tied(self.command(&[], "status"))?.wait_with_output()?)
+    }
+
+    /// Runs one, whatever it finds. It is incomplete while nodes come and go.
+    pub fn audit(&self) -> Result<()> {
+        Ok(spawn_tied(self.command(&[], "audit"))?.wait_with_output().map(drop)?)
     }
 
     /// Its process, which stays this cluster's child until `up` sees it end.

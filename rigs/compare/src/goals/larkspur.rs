@@ -91,6 +91,15 @@ impl<'a> Site<'a> {
         Self::of_twelfth_with(setting, setting.ram_or(80 << 20))
     }
 
+    /// Larkspur's data for so much RAM would take 200 GiB, so the data here fits in half of that RAM.
+    pub fn of_full_twelfth(setting: &'a Setting) -> Result<Self> {
+        let ram = setting.ram_or(8 << 30);
+        let mut site = Self::of_twelfth_with(setting, ram)?;
+        let workload = setting.options.workload.as_deref().unwrap_or("ram-hits");
+        site.load = format!("--workload {workload} --size {}B", ram * site.servers as u64 / 2);
+        Ok(site)
+    }
+
     fn of_twelfth_with(setting: &'a Setting, ram: u64) -> Result<Self> {
         network::isolate()?;
         let mut site = Self::new(setting, setting.nodes_or(4), 3, ram);
@@ -220,13 +229,8 @@ pub fn twelfth(setting: &Setting) -> Result<Contest<'_>> {
     Ok(Site::of_twelfth(setting)?.beside_bare_write())
 }
 
-/// Larkspur's data for so much RAM would take 200 GiB, so the data here fits in half of that RAM.
 pub fn full_twelfth(setting: &Setting) -> Result<Contest<'_>> {
-    let ram = setting.ram_or(8 << 30);
-    let mut site = Site::of_twelfth_with(setting, ram)?;
-    let workload = setting.options.workload.as_deref().unwrap_or("ram-hits");
-    site.load = format!("--workload {workload} --size {}B", ram * site.servers as u64 / 2);
-    Ok(site.beside_bare_write())
+    Ok(Site::of_full_twelfth(setting)?.beside_bare_write())
 }
 
 pub fn mirror_down(setting: &Setting) -> Result<Contest<'_>> {

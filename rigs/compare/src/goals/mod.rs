@@ -6,6 +6,7 @@ mod interrupts;
 mod larkspur;
 mod network;
 mod table;
+mod watched;
 mod writes;
 
 use std::path::PathBuf;
@@ -74,6 +75,8 @@ enum Goal {
     Twelfth,
     /// The twelfth with 8 GiB of RAM in each server, under `ram-hits`. Its data takes 24 GiB
     FullTwelfth,
+    /// That, alone and beside `top`, a scrape each second and audits
+    Watched,
     /// The twelfth with a server stopped
     MirrorDown,
     /// The twelfth with the leading coordinator killed, frozen or slowed
@@ -204,6 +207,7 @@ fn contest(setting: &Setting) -> Result<Contest<'_>> {
         Goal::Third => larkspur::third(setting),
         Goal::Twelfth => larkspur::twelfth(setting),
         Goal::FullTwelfth => larkspur::full_twelfth(setting),
+        Goal::Watched => watched::watched(setting),
         Goal::MirrorDown => larkspur::mirror_down(setting),
         Goal::Coordinator => faults::sick_coordinator(setting),
         Goal::OneWrite => writes::one_write(setting),
