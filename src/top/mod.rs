@@ -39,11 +39,12 @@ pub fn run(global: &Global) -> Result<()> {
 fn watch(file: ClusterFile) -> Receiver<(Instant, Status)> {
     let (sender, statuses) = mpsc::sync_channel(1);
     thread::spawn(move || {
+        let watch = onecopy_inspect::Watch::default();
         thread::sleep(REFRESH);
         loop {
             // Those that answer do so at once, however long the others are waited for.
             let asked = Instant::now();
-            if sender.send((asked, onecopy_inspect::status(&file))).is_err() {
+            if sender.send((asked, watch.status(&file))).is_err() {
                 return;
             }
             thread::sleep(REFRESH.saturating_sub(asked.elapsed()));

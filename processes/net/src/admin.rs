@@ -84,6 +84,11 @@ impl ServerClient {
         self.connection.version()
     }
 
+    /// Whether neither side is known to have hung up. This one does so after an error.
+    pub fn is_open(&self) -> bool {
+        !self.connection.ends_within(Duration::ZERO)
+    }
+
     /// Sends a query and waits for its answer.
     pub fn ask(&mut self, query: &Query) -> Result<Answer, NetError> {
         self.send(query)?;

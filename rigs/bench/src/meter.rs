@@ -9,25 +9,25 @@ use std::thread;
 use std::time::Duration;
 
 use onecopy_cluster::ClusterFile;
-use onecopy_inspect::ServerReport;
+use onecopy_inspect::{ServerReport, Watch};
 use onecopy_launch::{Usage, UsageMeter};
 use onecopy_wire::ServerId;
 use onecopy_wire::inspect::Counters;
 
 const PERIOD: Duration = Duration::from_secs(1);
 
-pub(crate) struct Meter<'a> {
-    cluster: &'a ClusterFile,
+pub(crate) struct Meter {
+    watch: Watch,
     /// The first and the last reading of each process.
     readings: HashMap<(ServerId, u32), [ServerReport; 2]>,
     /// With its first and last reading, if the cluster is on this machine.
     local: Option<(UsageMeter, [Usage; 2])>,
 }
 
-impl<'a> Meter<'a> {
+impl Meter {
     /// Reads on a thread of its own, as a silent server makes a reading slow.
     pub fn during<R>(
-        cluster: &'a ClusterFile,
+        cluster: &ClusterFile,
         local: Option<UsageMeter>,
         work: impl FnOnce() -> R,
     ) -> (Self, R) {
@@ -35,27 +35,27 @@ impl<'a> Meter<'a> {
             let first = meter.read();
             (meter, [first; 2])
         });
-        let mut meter = Self { cluster, readings: HashMap::new(), local };
-        meter.read();
+        let mut meter = Self { watch: Watch::default(), readings: HashMap::new(), local };
+        meter.read(meter.watch.status(cluster).servers);
         let result = thread::scope(|scope| {
             let ((_working, done), meter) = (channel::<()>(), &mut meter);
             scope.spawn(move || {
                 meter.local.iter().for_each(|(local, _)| local.keep_off_nodes());
                 while done.recv_timeout(PERIOD) == Err(RecvTimeoutError::Timeout) {
-                    meter.read();
+                    meter.read(meter.watch.servers(cluster));
                 }
             });
             work()
         });
-        meter.read();
+        meter.read(meter.watch.status(cluster).servers);
         (meter, result)
     }
 
-    fn read(&mut self) {
+    fn read(&mut self, servers: Vec<ServerReport>) {
         if let Some((meter, [_, last])) = &mut self.local {
             *last = meter.read();
         }
-        for server in onecopy_inspect::status(self.cluster).servers {
+        for server in servers {
             let Some(pid) = server.pid else { continue };
             let first = || [server.clone(), server.clone()];
             self.readings.entry((server.id, pid)).or_insert_with(first)[1] = server.clone();

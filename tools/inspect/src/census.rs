@@ -17,6 +17,7 @@ use crate::damage::is_sound;
 pub use crate::dialling::dial;
 use crate::findings::Cache;
 use crate::parallel;
+use crate::watch::Watch;
 
 /// Why a server gave no answer.
 #[derive(Debug, thiserror::Error)]
@@ -69,8 +70,12 @@ pub fn resize(map: &mut ClusterMap, shards: u32) {
 
 impl Census {
     pub fn take(file: &ClusterFile, patience: Duration) -> Self {
+        Self::take_by(&Watch::default(), file, patience)
+    }
+
+    pub fn take_by(watch: &Watch, file: &ClusterFile, patience: Duration) -> Self {
         let ask = |entry: &ServerEntry| {
-            let mut client = dial(file, entry, patience)?;
+            let mut client = watch.connect(file, entry, patience)?;
             match client.ask(&Query::Status)? {
                 Answer::Status(status) => match status.refused_map {
                     Some(why) => Err(Silence::OtherHistory(why)),

@@ -7,13 +7,14 @@ use onecopy_wire::inspect::{Answer, ChecksumPage, Query};
 use onecopy_wire::{BlockAddr, ServerId, ShardId};
 
 use crate::census::Silence;
+use crate::watch::Borrowed;
 
 /// A server, and why it gave no answer.
 pub type Missed = (ServerId, Silence);
 
 /// The regions in which one version of a block has two checksums. No write on its way explains that.
 pub fn differing_regions(
-    links: &mut [(ServerId, ServerClient); 2],
+    links: &mut [(ServerId, Borrowed<'_>); 2],
     shard: ShardId,
 ) -> Result<BTreeSet<usize>, Missed> {
     let (mut regions, mut next) = (BTreeSet::new(), Some(Default::default()));

@@ -37,6 +37,7 @@ mod trial;
 mod upgrade;
 mod walk;
 mod warnings;
+mod watch;
 mod words;
 
 pub use self::audit::{Audit, audit};
@@ -60,4 +61,5 @@ pub use self::status::{Resync, Shards, Status, Verdict, status};
 pub use self::suspect::clear_suspect;
 pub use self::upgrade::{Release, Upgrade};
 pub use self::warnings::Warning;
+pub use self::watch::Watch;
 pub use self::words::{count, name_some};

@@ -12,11 +12,12 @@ use rustc_hash::FxHashSet;
 use serde::Serialize;
 
 use crate::allowance::{Allowances, Strays};
-use crate::census::{Census, Silence, dial};
+use crate::census::{Census, Silence};
 use crate::contents::{Missed, differing_regions};
 use crate::findings::{Cache, Count, DirectoryPage, Scan, Suspicion};
 use crate::parallel;
 use crate::plan::{Plan, Reach};
+use crate::watch::{Borrowed, Watch};
 use crate::words::name_some;
 
 /// A stream asks for one page at a time, so a few pairs of servers get several each.
@@ -45,6 +46,7 @@ impl Unreachable {
 
 pub struct Scanner<'a> {
     file: &'a ClusterFile,
+    watch: Watch,
     pub census: Census,
     /// Who failed to answer. They are not asked again.
     missed: BTreeMap<Cache, String>,
@@ -54,9 +56,11 @@ pub struct Scanner<'a> {
 
 impl<'a> Scanner<'a> {
     pub fn new(file: &'a ClusterFile) -> Self {
-        let census = Census::take(file, DEFAULT_TIMEOUT);
+        let watch = Watch::default();
+        let census = Census::take_by(&watch, file, DEFAULT_TIMEOUT);
         Self {
             file,
+            watch,
             missed: silent_in(&census).collect(),
             census,
             allowances: Allowances::default(),
@@ -66,7 +70,7 @@ impl<'a> Scanner<'a> {
 
     /// Takes another census. The servers that do not answer it count as unreachable.
     pub fn recount(&mut self) -> Census {
-        let census = Census::take(self.file, DEFAULT_TIMEOUT);
+        let census = Census::take_by(&self.watch, self.file, DEFAULT_TIMEOUT);
         self.missed.extend(silent_in(&census));
         census
     }
@@ -172,7 +176,7 @@ impl<'a> Scanner<'a> {
     /// that has never asked for a block, as it can hold none.
     pub fn unreachable(&self) -> Vec<Unreachable> {
         let any_node = self.missed.keys().any(|cache| matches!(cache, Cache::Node(_)));
-        let now = any_node.then(|| Census::take(self.file, DEFAULT_TIMEOUT));
+        let now = any_node.then(|| Census::take_by(&self.watch, self.file, DEFAULT_TIMEOUT));
         let name = |cache: &Cache| match cache {
             Cache::Ram(server) => Some(format!("server {server}")),
             Cache::Node(node) => {
@@ -327,9 +331,9 @@ impl<'a> Scanner<'a> {
         pairs.into_iter().filter_map(both).collect()
     }
 
-    fn dial(&self, server: ServerId) -> Result<ServerClient, Silence> {
+    fn dial(&self, server: ServerId) -> Result<Borrowed<'_>, Silence> {
         let entry = self.file.server(server).map_err(|it| Silence::Declined(it.to_string()))?;
-        Ok(dial(self.file, entry, DEFAULT_TIMEOUT)?)
+        Ok(self.watch.connect(self.file, entry, DEFAULT_TIMEOUT)?)
     }
 }
 

@@ -18,6 +18,7 @@ use crate::placement::Placement;
 use crate::server_report::{ServerReport, ServerState};
 use crate::upgrade::Upgrade;
 use crate::warnings::{Warning, warnings};
+use crate::watch::Watch;
 use crate::words::printable;
 
 /// Longer than partners wait for each other, so a server that misses it has failed.
@@ -123,19 +124,26 @@ pub struct Resync {
 /// Asks every server and coordinator at once. Takes a second or two if some are silent, or if a
 /// mirrored shard does not serve.
 pub fn status(file: &ClusterFile) -> Status {
-    let started = Instant::now();
-    loop {
-        let status = look(file);
-        if !status.may_be_handing_over() || started.elapsed() >= HAND_OVER {
-            return status;
+    Watch::default().status(file)
+}
+
+impl Watch {
+    /// As [`status()`].
+    pub fn status(&self, file: &ClusterFile) -> Status {
+        let started = Instant::now();
+        loop {
+            let status = look(self, file);
+            if !status.may_be_handing_over() || started.elapsed() >= HAND_OVER {
+                return status;
+            }
+            thread::sleep(POLL);
         }
-        thread::sleep(POLL);
     }
 }
 
-fn look(file: &ClusterFile) -> Status {
+fn look(watch: &Watch, file: &ClusterFile) -> Status {
     thread::scope(|scope| {
-        let census = scope.spawn(|| Census::take(file, ANSWER_TIMEOUT));
+        let census = scope.spawn(|| Census::take_by(watch, file, ANSWER_TIMEOUT));
         let control = Control::new(file).with_timeout(ANSWER_TIMEOUT);
         let coordinators = control.coordinators();
         let map = coordinators.iter().any(|it| it.leader).then(|| control.map().ok()).flatten();
@@ -143,12 +151,12 @@ fn look(file: &ClusterFile) -> Status {
         let Some(current) = map.as_ref().map(|map| file.as_of(map)) else {
             let told = census.with_revocations(file);
             if told.revoked != file.revoked {
-                census = Census::take(&told, ANSWER_TIMEOUT);
+                census = Census::take_by(watch, &told, ANSWER_TIMEOUT);
             }
             return Status::of(&told, catch_up(&told, census, &[]), coordinators, None);
         };
         if (&current.servers, &current.revoked) != (&file.servers, &file.revoked) {
-            census = Census::take(&current, ANSWER_TIMEOUT);
+            census = Census::take_by(watch, &current, ANSWER_TIMEOUT);
         }
         let entries = map.as_ref().map_or(&[][..], |map| &map.shards);
         let upgrade =

@@ -3,8 +3,10 @@
 mod fake;
 
 use fake::{COMMITTED, Fake, Place, block};
+use onecopy_cluster::Role;
 use onecopy_inspect::{
-    Audit, Holder, ServerState, Tier, Verdict, audit, last_copies, locate, lost_blocks, status,
+    Audit, Holder, ServerState, Tier, Verdict, Watch, audit, last_copies, locate, lost_blocks,
+    status,
 };
 use onecopy_wire::{NodeId, ServerId, ShardId, Version};
 
@@ -217,4 +219,24 @@ fn status_waits_for_the_end_of_a_hand_over() {
     fake.change(|world| world.stopped_statuses = 2);
     let status = status(&fake.file);
     assert!(status.healthy && status.shards.not_serving.is_empty(), "{:?}", status.warnings);
+}
+
+#[test]
+fn a_long_audit_dials_no_more_than_it_asks_at_once() {
+    let fake = Fake::start(3, 2, 60_000);
+    assert!(audit(&fake.file).is_clean());
+    // Its widest step compares the disks of 3 pairs, in 4 streams each.
+    assert!(fake.change(|world| world.dials) <= 24);
+}
+
+#[test]
+fn a_watch_dials_once_and_believes_no_server_that_has_been_revoked_since() {
+    let (mut fake, watch) = (Fake::start(3, 1, 0), Watch::default());
+    let answering = |fake: &Fake| watch.servers(&fake.file).iter().flat_map(|it| it.pid).count();
+    assert_eq!([(); 3].map(|()| answering(&fake)), [3; 3]);
+    assert_eq!(fake.change(|world| world.dials), 3);
+
+    let credential = fake.file.credential_of(Role::Server(ServerId(1))).unwrap();
+    fake.file.revoked.insert(credential.serial());
+    assert_eq!(answering(&fake), 2);
 }

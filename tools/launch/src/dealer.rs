@@ -9,7 +9,8 @@ use std::time::Duration;
 use std::{io, thread};
 
 use onecopy_cluster::ClusterFile;
-use onecopy_inspect::{Status, status};
+use onecopy_inspect::Watch;
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 
 use crate::{UsageMeter, cores};
 
@@ -38,16 +39,24 @@ impl Dealer {
     /// Deals again whenever that pays. It asks the servers nothing while half the cores are idle.
     pub fn follow_load(mut self, file: &ClusterFile) -> ! {
         let mut meter = UsageMeter::new(&Vec::from_iter(self.deal.keys().copied()), &[]);
-        let (mut usage, mut totals) = (meter.read(), Reads::new());
+        let (mut usage, mut totals, watch) = (meter.read(), Reads::new(), Watch::default());
         loop {
             thread::sleep(PERIOD);
             let earlier = std::mem::replace(&mut usage, meter.read());
             let busy_cores = (usage - earlier).servers / PERIOD.as_secs_f64();
             if 2.0 * busy_cores > self.cores.len() as f64 {
-                let rises = read_totals(&status(file)).into_iter().map(|(process, total)| {
-                    (process, total.saturating_sub(totals.insert(process, total).unwrap_or(0)))
-                });
-                self.review(rises.collect());
+                // An ended child's id may be another process's by now.
+                self.deal.retain(|&process, _| is_child(process));
+                let mut rises = Reads::from_iter(self.deal.keys().map(|&process| (process, 0)));
+                rises.extend(watch.servers(file).iter().filter_map(|server| {
+                    let (process, total) =
+                        (server.pid?, server.lanes.iter().map(|it| it.reads).sum());
+                    Some((
+                        process,
+                        u64::saturating_sub(total, totals.insert(process, total).unwrap_or(0)),
+                    ))
+                }));
+                self.review(rises);
             }
         }
     }
@@ -79,19 +88,16 @@ impl Dealer {
     }
 }
 
-/// Of the processes that have just answered, so none of the ids is a dead one's.
-fn read_totals(status: &Status) -> Reads {
-    let servers =
-        status.servers.iter().map(|it| (it.pid, it.lanes.iter().map(|it| it.reads).sum()));
-    let coordinators = status.coordinators.iter().map(|it| (it.pid, 0));
-    servers.chain(coordinators).filter_map(|(process, reads)| Some((process?, reads))).collect()
+/// Whether it is this process's child, and has not ended.
+fn is_child(process: u32) -> bool {
+    let only_look = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    Pid::from_raw(process as i32)
+        .is_some_and(|id| matches!(waitid(WaitId::Pid(id), only_look), Ok(None)))
 }
 
 #[cfg(test)]
 mod tests {
     use std::process::{Command, Stdio};
-
-    use rustix::process::Pid;
 
     use super::*;
     use crate::{Process, spawn_tied};
@@ -100,6 +106,15 @@ mod tests {
         let mut cat = Command::new("cat");
         cat.stdin(Stdio::piped());
         Process(spawn_tied(cat).unwrap())
+    }
+
+    #[test]
+    fn only_a_running_child_is_dealt() {
+        let child = idler();
+        let id = child.0.id();
+        assert!(is_child(id) && !is_child(std::process::id()));
+        drop(child);
+        assert!(!is_child(id));
     }
 
     #[test]

@@ -11,7 +11,7 @@ impl Report {
     pub(crate) fn new(
         settings: Settings,
         tally: &Tally,
-        meter: &Meter<'_>,
+        meter: &Meter,
         faults: &Faults,
         audit: Option<Audit>,
     ) -> Self {
@@ -94,7 +94,7 @@ impl Report {
     }
 }
 
-fn write_stages(meter: &Meter<'_>, whole: Latency) -> WriteStages {
+fn write_stages(meter: &Meter, whole: Latency) -> WriteStages {
     let mean = |nanos: u64| share(nanos, meter.count(|it| it.writes)) / 1e3;
     let disks = mean(meter.count(|it| it.write_nanos_on_disks.0));
     let witness = mean(meter.count(|it| it.write_nanos_at_witness.0));

@@ -55,6 +55,8 @@ pub struct World {
     pub damaged: BTreeMap<(ServerId, BlockAddr), bool>,
     /// Blocks that move to their other place, under a new token, after every question.
     pub restless: Vec<BlockAddr>,
+    /// How many connections the servers have accepted.
+    pub dials: usize,
     nodes: u64,
     tokens: u64,
 }
@@ -116,6 +118,7 @@ impl Fake {
                 for socket in listener.incoming().flatten() {
                     let stream = Stream::accept(socket, credential.as_ref().unwrap()).unwrap();
                     let world = world.clone();
+                    world.lock().unwrap().dials += 1;
                     thread::spawn(move || serve(stream, server, &world));
                 }
             });
