@@ -6,10 +6,11 @@ use onecopy_wire::session::{Demand, Notice, Reason, ToServer};
 use onecopy_wire::{Block, BlockAddr, Bytes, Time, Token, UNREAD, checksum};
 
 use super::{Frame, Frames, Grant, Io, Node, NodeIo};
-use onecopy_protocol::copies::{CopyEvent, scan_slots};
+use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::known_map::has_victim_cache;
 use onecopy_protocol::settings::Population;
+use onecopy_protocol::slices::scan_slots;
 
 type Removed<F> = Option<(Frame, Option<<F as Frames>::Page>, u8)>;
 

@@ -1,6 +1,5 @@
 //! The record of when each cached copy was readable, from which a checker proves that no two overlap.
 
-use onecopy_wire::inspect::FRAME_PAGE;
 use onecopy_wire::{BlockAddr, Member, ShardId, Term, Time, Token, Version};
 use serde::{Deserialize, Serialize};
 
@@ -43,22 +42,4 @@ pub enum CopyEvent {
     /// answers no read once every node has moved on, whatever its lease says. Its process is named so
     /// that a checker can tell whose record it lacks.
     Accepts(ShardId, Term, Option<Member>),
-}
-
-/// One page of a scan over `count` slots, and the next page's cursor.
-pub fn scan_slots<Row>(
-    from: u64,
-    count: usize,
-    mut row: impl FnMut(usize) -> Option<Row>,
-) -> (Vec<Row>, Option<u64>) {
-    const SLOTS: usize = 16_384;
-
-    let mut rows = Vec::new();
-    for (looked_at, slot) in (from as usize..count).enumerate() {
-        if rows.len() == FRAME_PAGE || looked_at == SLOTS {
-            return (rows, Some(slot as u64));
-        }
-        rows.extend(row(slot));
-    }
-    (rows, None)
 }

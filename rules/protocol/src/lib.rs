@@ -13,5 +13,6 @@ pub mod known_map;
 pub mod meter;
 pub mod places;
 pub mod settings;
+pub mod slices;
 pub mod timing;
 pub mod versions;

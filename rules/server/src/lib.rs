@@ -134,7 +134,8 @@ impl Server {
         }
     }
 
-    /// Lets time pass. Call it every [`onecopy_protocol::timing::TICK`].
+    /// Lets time pass. Call it every [`onecopy_protocol::timing::TICK`], and then
+    /// [`Self::continue_census`].
     pub fn tick(&mut self, io: &mut ServerIo<'_>) {
         self.handle(io, |shards, cx| {
             cx.host.tick(cx.now);
@@ -152,7 +153,7 @@ impl Server {
             shards.tend_repairs(cx);
             shards.tick_primaries(cx);
             shards.plan_background(cx);
-            shards.take_census(cx);
+            shards.pace_census(cx);
             shards.close_silent_holders(cx);
             cx.forget_severed();
             shards.forget_departed_nodes(cx);

@@ -10,6 +10,8 @@ use onecopy_cluster::Control;
 use onecopy_net::Poller;
 use onecopy_node_rules::Node;
 use onecopy_os::clock;
+use onecopy_os::spin;
+use onecopy_protocol::slices::Slices;
 use onecopy_wire::map::MapUpdate;
 use onecopy_wire::session::ToServer;
 
@@ -78,9 +80,14 @@ fn do_chore(hub: &Hub, chore: Chore) {
 fn answer(hub: &Hub, question: Question) -> ToServer<'static> {
     match question {
         Question::Inspect(id, scope) => {
-            let page = hub.shares.inspect(&scope, |lane, scope| {
-                let inspect = |it: &mut Runtime| it.drive(|node, io| node.inspect(io.now, scope));
-                hub.with_lane(lane, inspect).unwrap_or_default()
+            let page = Slices::frames(scope, |slice| {
+                // Or this thread would have the lane again before its callers.
+                spin::let_others_work();
+                hub.shares.inspect(&slice, |lane, scope| {
+                    let inspect =
+                        |it: &mut Runtime| it.drive(|node, io| node.inspect(io.now, scope));
+                    hub.with_lane(lane, inspect).unwrap_or_default()
+                })
             });
             ToServer::Inspected(id, page)
         }

@@ -2,11 +2,13 @@
 
 use onecopy_net::LinkId;
 use onecopy_os::clock;
+use onecopy_protocol::slices::Slices;
 use onecopy_wire::inspect::{Answer, Query, ServerStatus};
 use onecopy_wire::session::ToNode;
 use onecopy_wire::version::{Build, Party};
 
 use super::Lane;
+use crate::connection_limits::MAX_TOOLS;
 use crate::mail::Question;
 use crate::rights;
 
@@ -35,10 +37,7 @@ impl Lane {
                 let answer = machine.store.answer_aside(query, number);
                 return answer.into_iter().for_each(|it| self.to_front.answer(number, it));
             }
-            Query::Checksums(shard, from) => {
-                let page = machine.store.checksums(shard, from);
-                return self.to_front.answer(number, Answer::Checksums(page));
-            }
+            _ if Slices::suit(&query) => return self.begin_page(number, query),
             Query::Revoke(..) => {
                 machine.net.links.dismiss_revoked();
                 return self.to_front.answer(number, Answer::Revoked);
@@ -58,6 +57,31 @@ impl Lane {
         };
         machine.net.links.send(node, &question);
         self.relays.begin(number, node, clock::now());
+    }
+
+    fn begin_page(&mut self, number: u64, query: Query) {
+        // Each tool has one question open, so only those of tools that have gone can pile up.
+        while self.upkeep.pages.len() >= MAX_TOOLS {
+            self.continue_page();
+        }
+        self.upkeep.pages.push_back((number, Slices::of(query)));
+        self.upkeep.due = self.upkeep.due.min(clock::now());
+    }
+
+    /// Answers a slice of the oldest page, and says whether there is one.
+    pub(super) fn continue_page(&mut self) -> bool {
+        let Some((number, slices)) = self.upkeep.pages.front_mut() else { return false };
+        let page = slices.step(|query| match query {
+            Query::Checksums(shard, from) => {
+                Answer::Checksums(self.machine.store.checksums(shard, from))
+            }
+            _ => self.machine.apply(|server, io| server.inspect(io, &query)),
+        });
+        if let Some(page) = page {
+            self.to_front.answer(*number, page);
+            self.upkeep.pages.pop_front();
+        }
+        true
     }
 
     pub fn status(&mut self) -> ServerStatus {

@@ -125,6 +125,7 @@ impl Lane {
         at.disk.check_bookkeeping(at.world.timeline.now());
         self.server.note_disk(at.disk.queueing(self.id), None);
         self.drive(at, Server::tick);
+        while self.server.continue_census() {}
         let Shared { host, me, ref table, .. } = *at.shared;
         let hello = |route| PartnerHello { member: me, table: table.clone(), lane: self.id, route };
         self.links.redial(at.world, host, me.server, hello);

@@ -1,9 +1,9 @@
-//! Answers tools' questions, a short page at a time.
+//! Answers tools' questions, a [slice](onecopy_protocol::slices) or a short page at a time.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use onecopy_protocol::copies::scan_slots;
+use onecopy_protocol::slices::{SLICE, scan_slots};
 use onecopy_protocol::timing::DISK_PATIENCE;
 use onecopy_wire::activity::Activity;
 use onecopy_wire::inspect::{
@@ -288,17 +288,18 @@ impl Server {
     }
 
     fn holdings_page(&self, from: u64) -> (Vec<DirectoryRow>, Option<u64>) {
-        let parts =
-            self.shards.by_id.values().flat_map(|it| (0..Holdings::PARTS).map(move |p| (it, p)));
-        let mut rows = Vec::new();
-        for (cursor, (shard, part)) in (HOLDINGS..).zip(parts).skip((from - HOLDINGS) as usize) {
-            if rows.len() >= PAGE / 2 {
-                return (rows, Some(cursor));
-            }
-            if let Some(primary) = shard.primary() {
-                rows.extend(primary.directory.holdings().part(part).map(|holding| holding.row()));
-            }
+        let (passed, mut rows) = ((from - HOLDINGS) as usize, Vec::new());
+        let Some(shard) = self.shards.by_id.values().nth(passed / Holdings::PARTS) else {
+            return (rows, None);
+        };
+        let mut parts = passed % Holdings::PARTS..Holdings::PARTS;
+        let count = parts.len();
+        while rows.len() < SLICE
+            && let Some(part) = parts.next()
+        {
+            let holdings = shard.primary().map(|it| it.directory.holdings().part(part));
+            rows.extend(holdings.into_iter().flatten().map(|holding| holding.row()));
         }
-        (rows, None)
+        (rows, Some(from + (count - parts.len()) as u64))
     }
 }

@@ -20,6 +20,10 @@ impl Ram {
         self.policy.bequest(addr)
     }
 
+    pub fn prefetch_bequest(&self, addr: BlockAddr) {
+        self.policy.prefetch(addr);
+    }
+
     pub fn inherit(&mut self, addr: BlockAddr, reads: u8) {
         self.policy.inherit(addr, reads);
     }
