@@ -93,6 +93,9 @@ class Stage:
             "fence": choose(["fast", "fast", "fast", "timed"]),
             "sharing": choose(["adaptive"] * 4 + ["move", "borrow", "flash", "ram"]),
             "shards": choose(["default", "default", "default", "32", "32", "1024"]),
+            # The servers that are failed then gather for others, or are the second.
+            "gather_above": choose(["default", "default", "0"]),
+            "gather_group": choose(["2", "4"]),
         }
         self.settings |= dict(pair.split("=") for pair in os.environ.get("SET", "").split(",") if pair)
         data = disk if self.settings["medium"] == "disk" else home

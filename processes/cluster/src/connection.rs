@@ -162,7 +162,7 @@ fn take_welcome(
 }
 
 /// Says hello. The welcome comes next.
-pub(crate) fn dial(
+fn dial(
     credential: &Credential,
     to: &CoordinatorEntry,
     purpose: Purpose,
@@ -171,6 +171,20 @@ pub(crate) fn dial(
     let whom = (to.address.resolve().map_err(NetError::from)?, Holder::Coordinator(to.id));
     let connection = Connection::dial(whom, credential, DIAL_PATIENCE, deadline)?;
     connection.send(&handshake::plain_hello(credential, Caller { coordinator: to.id, purpose }))?;
+    Ok(connection)
+}
+
+/// Opens a further connection beside a link. The roster goes by the link's welcome, as only the link
+/// is told what changes.
+pub(crate) fn dial_aside(
+    credential: &Credential,
+    to: &CoordinatorEntry,
+    purpose: Purpose,
+    deadline: Instant,
+) -> Result<Connection, Failure> {
+    let connection = dial(credential, to, purpose, deadline)?;
+    let welcome: Welcome = receive(&connection, None, deadline, drop)?;
+    connection.agree_with(welcome.build)?;
     Ok(connection)
 }
 

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use onecopy_auth::{Encryption, TokenDigest};
 use onecopy_os::random;
-use onecopy_protocol::settings::{Fence, Population, ReadAhead, ServerSettings, Sharing};
+use onecopy_protocol::settings::{
+    Fence, Gathering, Population, ReadAhead, ServerSettings, Sharing,
+};
 use onecopy_wire::map::{ClusterMap, Servers};
 use onecopy_wire::{BLOCK_SIZE, ClusterId, Serial, ServerId};
 use serde::{Deserialize, Serialize};
@@ -101,6 +103,13 @@ pub struct ClusterFile {
     /// How often every stored block is read and compared. Zero is never.
     #[serde(default = "default_scrub_period", with = "time_text")]
     pub scrub_period: Duration,
+    /// With more servers than this, their notes go through gatherers. See [`Self::gathering`].
+    // A lower one puts gatherers into a small cluster, for a trial. Off, as they gain nothing there,
+    // and each write takes two more hops. Raise it if the coordinators' network has room for every
+    // server's notes. See journal/gatherers.md.
+    pub gather_above: Option<u32>,
+    /// The most servers in a gatherer's group.
+    pub gather_group: Option<u32>,
     /// The coordinators.
     #[serde(default, rename = "coordinator")]
     pub coordinators: Vec<CoordinatorEntry>,
@@ -174,6 +183,8 @@ impl ClusterFile {
             resync_rate: default_resync_rate(),
             remirror_after: default_remirror_after(),
             scrub_period: default_scrub_period(),
+            gather_above: None,
+            gather_group: None,
             coordinators: (0..).zip(coordinators).map(coordinator).collect(),
             servers: (0..).zip(servers).map(server).collect(),
             revoked: BTreeSet::new(),
@@ -295,6 +306,13 @@ impl ClusterFile {
             scrub_period: self.scrub_period,
             ..ServerSettings::default()
         }
+    }
+
+    /// When its servers have gatherers.
+    pub fn gathering(&self) -> Gathering {
+        let (usual, count) = (Gathering::default(), |it: u32| it as usize);
+        let above = self.gather_above.map_or(usual.above, count);
+        Gathering { above, group: self.gather_group.map_or(usual.group, count) }
     }
 
     pub(crate) fn failure_domains(&self) -> Result<Vec<(ServerId, String)>, FileError> {

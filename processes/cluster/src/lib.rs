@@ -5,6 +5,7 @@
 //! committed parts of the map ever come out of this crate, and no call waits without a limit.
 
 mod address;
+pub mod bundles;
 mod connection;
 mod control;
 mod credentials;

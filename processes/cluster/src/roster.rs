@@ -188,8 +188,15 @@ impl Roster {
     /// A process that has followed the map has been told of revocations, and may reach only one
     /// coordinator now.
     fn trusts(&self, state: &State, report: &Report) -> bool {
-        let is_accused = state.reports.values().any(|it| it.revoked.contains(&report.pass.serial));
-        self.is_vouched_for(state, report) || state.confirmed.is_some() && !is_accused
+        self.is_vouched_for(state, report)
+            || state.confirmed.is_some() && !state.accuses(report.pass.serial)
+    }
+
+    /// The same for one that is reached through a gatherer, and so may have made no report.
+    pub fn trusts_pass(&self, pass: &Pass) -> bool {
+        let state = self.state.lock();
+        let report = state.reports.values().find(|it| it.pass == *pass);
+        report.map_or(!state.accuses(pass.serial), |it| self.trusts(&state, it))
     }
 
     /// Whether it has answered, with a credential that is not known to be revoked.
@@ -212,6 +219,10 @@ impl Roster {
 }
 
 impl State {
+    fn accuses(&self, serial: Serial) -> bool {
+        self.reports.values().any(|it| it.revoked.contains(&serial))
+    }
+
     fn may_be_next(&self, set: &VoterSet) -> bool {
         set.generation > self.newest.generation && set.could_follow_a_change()
     }

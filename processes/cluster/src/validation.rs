@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use onecopy_map_rules::PlacementError;
+use onecopy_protocol::settings::Gathering;
 use onecopy_wire::{BLOCK_SIZE, ServerId};
 
 use crate::{Address, ClusterFile, MAX_THREADS};
@@ -48,6 +49,8 @@ pub enum FileError {
     HastyRemirror,
     #[error("`sync_latency` only slows writes down; remove it, or set `trial = true`")]
     SlowSyncs,
+    #[error("`gather_group` is {0}, and must be from 1 to {most}", most = Gathering::LARGEST_GROUP)]
+    GroupSize(usize),
     #[error("{0:?} is not UTF-8, so a cluster file cannot name it; choose another directory")]
     NotText(PathBuf),
     #[error("`shards` is {wanted}, and these servers can start with {most} at most; lower it")]
@@ -92,6 +95,9 @@ impl ClusterFile {
         }
         if !self.sync_latency.is_zero() && !self.is_trial() {
             return Err(FileError::SlowSyncs);
+        }
+        if !(1..=Gathering::LARGEST_GROUP).contains(&self.gathering().group) {
+            return Err(FileError::GroupSize(self.gathering().group));
         }
         Ok(onecopy_map_rules::check_servers(&self.failure_domains()?)?)
     }

@@ -2,7 +2,7 @@
 
 use futures_util::FutureExt;
 use onecopy_auth::{AuthError, Holder};
-use onecopy_cluster::messages::{Answer, Call, MAX_REQUEST};
+use onecopy_cluster::messages::{Answer, Call, MAX_REQUEST, Purpose};
 use onecopy_map_rules::space::Outlook;
 use onecopy_map_rules::{Action, Order, Refusal};
 use onecopy_protocol::guard::Guard;
@@ -15,7 +15,7 @@ use crate::framed::{Ended, Framed, unless_displaced};
 use crate::ledger::Ledger;
 use crate::node::Node;
 use crate::permits::Permit;
-use crate::{builds, deciding, floors, rights, signs_of_life, succession, tunnels};
+use crate::{builds, bundles, deciding, floors, rights, signs_of_life, succession, tunnels};
 
 const OWN_CONNECTION: &str = "it needs its own connection";
 
@@ -31,6 +31,9 @@ pub async fn serve(
         if let Call::Tunnel(leader) = call {
             let (_socket, permit) = another_place(&framed.peer().holder)?;
             return unless_displaced(Some(&permit), tunnels::serve(node, framed, leader)).await?;
+        }
+        if let Call::Gather = call {
+            return bundles::serve(node, framed).await;
         }
         let answer = answer(node, call).await.unwrap_or_else(|reason| {
             tunnels::offer(node, framed).map_or(Answer::TryAgain(reason), Answer::Follows)
@@ -60,6 +63,7 @@ fn check(holder: &Holder, call: &Call) -> Result<(), AuthError> {
         }
         Call::ChangeVoters(_) | Call::Refuse(_) => rights::check_admin(holder),
         Call::Builds => holder.check_inspector(),
+        Call::Gather => rights::check_purpose(holder, Purpose::Notes),
         _ => Ok(()),
     }
 }
@@ -118,7 +122,7 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
             read(node, |it| Answer::OutdatedClients(it.state.has_outdated_clients(id))).await
         }
         Call::HighestId => read(node, |ledger| Answer::HighestId(ledger.highest_id)).await,
-        Call::Tunnel(_) => Err(OWN_CONNECTION.into()),
+        Call::Tunnel(_) | Call::Gather => Err(OWN_CONNECTION.into()),
         Call::ChangeVoters(next) => succession::change(node, next).await,
         // Without a reign the map may not be formed yet.
         Call::Execute(_) if node.reign.borrow().is_none() => Err(node.why_not_leading()),

@@ -9,6 +9,7 @@
 
 mod answering;
 mod builds;
+mod bundles;
 mod calls;
 mod changes;
 mod command;

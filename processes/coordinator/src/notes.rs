@@ -5,13 +5,44 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use onecopy_map_rules::witness::{Arrival, Taken, Unapplied, View};
 use onecopy_protocol::guard::Guard;
-use onecopy_wire::ServerId;
+use onecopy_protocol::timing::HEARTBEAT;
 use onecopy_wire::history::MapMark;
 use onecopy_wire::notes::{Giver, MAX_NOTED, Note, Promise};
+use onecopy_wire::{ServerId, Time};
 
 use crate::framed::Ended;
 use crate::leading;
 use crate::node::Node;
+
+/// The notes to take again once their terms are applied, until a request for a lease repeats them.
+/// Each has a `T`, which says where its answer goes.
+pub struct Early<T>(Vec<(Time, T, Arrival)>);
+
+impl<T> Default for Early<T> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
+
+impl<T> Early<T> {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Keeps those of `taken` that have come before their terms.
+    pub fn keep(&mut self, node: &Node, now: Time, taken: impl Iterator<Item = (T, Arrival)>) {
+        let ledger = node.machine.ledger.borrow();
+        let early = taken.filter(|(_, it)| it.is_early(ledger.state.map()));
+        self.0.extend(early.map(|(from, it)| (now + HEARTBEAT, from, it)));
+    }
+
+    pub fn take_timely(&mut self, node: &Node, now: Time) -> Vec<(T, Arrival)> {
+        let ledger = node.machine.ledger.borrow();
+        self.0.retain(|&(until, ..)| now < until);
+        let timely = self.0.extract_if(.., |(.., it)| !it.is_early(ledger.state.map()));
+        timely.map(|(_, from, it)| (from, it)).collect()
+    }
+}
 
 pub fn arrival(sender: ServerId, seen: MapMark, note: Note) -> Result<Arrival, Ended> {
     if note.shards.len() > MAX_NOTED {
@@ -68,7 +99,7 @@ fn raise(node: &Node, arrivals: &[&Arrival]) -> Option<Vec<Option<Taken>>> {
     let epoch = Some(ledger.epoch).filter(|_| !leading::is_epoch_due(node, &ledger));
     let view = View { history, epoch, state: &ledger.state, unapplied };
     let take = |arrival: &&Arrival| {
-        // Its partner may have passed it on, so its heartbeats may not come here.
+        // Another server may have passed it on, so its heartbeats may not come here.
         let author = arrival.note.author.server;
         if view.is_meant_by(arrival) && ledger.state.map().servers.by_id.contains_key(&author) {
             node.heartbeats.note(author);

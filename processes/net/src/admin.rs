@@ -112,6 +112,17 @@ impl ServerClient {
     }
 }
 
+/// A server's connection to the gatherer in `server`, which it asks to be its own relay. Since version 7.
+pub fn dial_gatherer(
+    address: &str,
+    server: ServerId,
+    credential: &Credential,
+    timeout: Duration,
+) -> Result<Connection, NetError> {
+    let connection = dial(address, server, Caller::Relay(server), credential, timeout)?;
+    connection.enter_tunnel(Holder::Server(server), Instant::now() + timeout)
+}
+
 /// Whether another process of `me`'s server answers at `host:port`. It learns of this one.
 pub fn runs_at(address: &str, me: Member, credential: &Credential, timeout: Duration) -> bool {
     // Only a process that has shown the server's credential gets as far as refusing.

@@ -57,7 +57,7 @@ impl Connection {
         Ok(connection)
     }
 
-    /// Takes over one that has shaken hands.
+    /// Takes over one that has shaken hands, or does so in [`Self::receive_now`].
     pub fn of(socket: TcpStream, framer: Framer) -> Self {
         Self { socket, framer: Mutex::new(framer), unsent: Mutex::default() }
     }
@@ -128,7 +128,7 @@ impl Connection {
             Err(Errno::AGAIN) => {}
             Err(errno) => return Err(errno.into()),
         }
-        self.queue(Vec::new());
+        self.queue(framer.pending());
         std::iter::from_fn(|| framer.next_body(limit).transpose()).collect()
     }
 

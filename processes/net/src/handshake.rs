@@ -97,6 +97,9 @@ pub(crate) fn caller_of(
             Err(holder.may_not(format!("being server {}", it.member.server)).into())
         }
         (caller @ (Caller::Relay(_) | Caller::Probe(_)), Holder::Node(..)) => Ok(caller),
+        (Caller::Relay(to), Holder::Server(_)) if own.holder() == Holder::Server(to) => {
+            Ok(Caller::Relay(to))
+        }
         // The server lets it only list its own volumes.
         (Caller::Admin, Holder::Node(..)) => Ok(Caller::Admin),
         // A server asks itself for its metrics.

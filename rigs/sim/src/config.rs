@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use onecopy_node_rules::{NodeSettings, Resting};
-use onecopy_protocol::settings::{Fence, Population, ServerSettings, Sharing};
+use onecopy_protocol::settings::{Fence, Gathering, Population, ServerSettings, Sharing};
 use onecopy_wire::block::STRIPE_BLOCKS;
 use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{BlockAddr, ServerId, Version, VolumeId};
@@ -79,6 +79,8 @@ pub struct Config {
     pub version: ClusterVersion,
     /// The typical time to or from the coordinators.
     pub map_delay: Duration,
+    /// See [`Gathering`].
+    pub gathering: Gathering,
     /// Each message costs a coordinator time, and the others wait for it.
     pub busy_coordinators: bool,
     /// The chance that a proposal or its answer is lost, or that it or an update is seconds late.
@@ -139,6 +141,7 @@ impl Default for Config {
             awaits_heirs: true,
             version: ClusterVersion::NEWEST,
             map_delay: ms(2),
+            gathering: Gathering::default(),
             busy_coordinators: false,
             map_mishaps: 0.0,
             dirty_evictions: 0.0,

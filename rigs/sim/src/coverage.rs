@@ -29,11 +29,13 @@ pub enum Path {
     TornLookingCommitKept,
     /// A node kept a block's frame under its own write.
     KeptFrame,
+    /// An answer to a note came through a gatherer.
+    GatheredNote,
 }
 
 impl Path {
     /// Every one.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::NewEpoch,
         Self::ProposalOfOldEpoch,
         Self::PeerOfOtherEpoch,
@@ -45,6 +47,7 @@ impl Path {
         Self::RelayedLink,
         Self::TornLookingCommitKept,
         Self::KeptFrame,
+        Self::GatheredNote,
     ];
 }
 

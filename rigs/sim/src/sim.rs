@@ -182,8 +182,8 @@ impl Sim {
                 let update = self.world.decide(from, &proposals);
                 self.publish(update)
             }
-            Event::Note(from, giver, note, kind) => {
-                self.world.take_note(from, giver, &note, kind);
+            Event::Notes(giver, bundle, parcels) => {
+                self.world.take_notes(giver, bundle, parcels);
                 self.world.copy_positions();
                 Ok(())
             }

@@ -6,7 +6,7 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
-use onecopy_map_rules::witness::{Arrival, NoteKind};
+use onecopy_map_rules::witness::{NoteKind, Way};
 use onecopy_node_rules::OpId;
 use onecopy_server_rules::disk::{RecordId, Synced};
 use onecopy_wire::BlockAddr;
@@ -19,6 +19,7 @@ use onecopy_wire::{LaneId, ServerId, Time};
 use slab::Slab;
 
 use crate::faults::Fault;
+use crate::model::gatherer::{Gathered, Parcel};
 use crate::model::network::End;
 
 /// A machine with one process on it.
@@ -66,7 +67,8 @@ pub enum Input {
     Sealed(RecordId),
     /// An update, from a leader of this epoch.
     Map(Epoch, Rc<MapUpdate>),
-    Promise(NoteKind, Rc<Promise>),
+    Promise((Way, NoteKind), Rc<Promise>),
+    Gathered(Gathered),
     Lane(LaneId, LaneInput),
     /// A caller starts a random operation.
     Call,
@@ -105,8 +107,8 @@ pub enum Event {
     Propose(Process, Vec<Proposal>),
     /// A lane's evidence reaches their leader.
     Report(Process, Box<Report>),
-    /// A server's note reaches one of them.
-    Note(Process, usize, Rc<Arrival>, NoteKind),
+    /// Notes reach one of them, perhaps in the bundle that a gatherer sent at this time.
+    Notes(usize, Option<(Process, Time)>, Vec<Parcel>),
     /// That one's flush with this number has ended.
     Flushed(usize, u64),
     /// A burst of calls begins, if the load with this number still runs.

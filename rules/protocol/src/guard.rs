@@ -86,7 +86,7 @@ pub enum Guard {
     PrimaryNeedsLease,
     /// 11: it also needs a lease from a majority of the coordinators.
     PrimaryNeedsMajority,
-    /// 11: its partner passes that lease on, in case only the partner reaches them.
+    /// 11: before version 7 its partner passes that lease on, in case only the partner reaches them.
     PartnerPassesLease,
     /// 11: a coordinator gives that lease only once it has caught up.
     GiverHasCaughtUp,
@@ -194,7 +194,7 @@ pub enum Guard {
     CandidateAsksMajority,
     /// 18: a position from before an accepted loss counts for nothing.
     LossVoidsPositions,
-    /// 18: a primary that cannot reach the witness tells it by way of its partner.
+    /// 18: before version 7, a primary that cannot reach the witness tells it by way of its partner.
     PartnerRelaysNote,
     /// 18: a coordinator flushes a position that only a request for a lease has brought.
     LostNoteIsFlushed,
@@ -439,6 +439,10 @@ pub enum Guard {
     LanesShareDiskHealth,
     /// 57: while the coordinators' links have a queue, a server has one note of each kind under way.
     QueueHoldsNotes,
+    /// 103: a server whose notes go unanswered also uses its next way.
+    SilentWayIsPassed,
+    /// 103: after its own way, those are its partners.
+    PartnerGathers,
     /// 58: a lane refuses a process of a partner while any lane hears another.
     LanesKeepOnePartner,
     /// 59: every lane rereads its blocks once the disk has shown damage to any of them.

@@ -94,6 +94,26 @@ pub enum Fence {
     Fast,
 }
 
+/// When servers send their notes through gatherers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Gathering {
+    /// In a cluster of more servers than this.
+    pub above: usize,
+    /// The most servers for which one gathers.
+    pub group: usize,
+}
+
+impl Gathering {
+    /// The most that `group` may be.
+    pub const LARGEST_GROUP: usize = 64;
+}
+
+impl Default for Gathering {
+    fn default() -> Self {
+        Self { above: 40, group: 32 }
+    }
+}
+
 /// A server's settings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ServerSettings {

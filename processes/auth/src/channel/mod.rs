@@ -78,6 +78,11 @@ impl Channel {
         Self::new(Handshake::accept(credential.accepting(remote)), credential, None)
     }
 
+    /// The same, for one that comes through a relay.
+    pub fn accept_relayed(credential: &Credential) -> Self {
+        Self::accept(credential, Ipv4Addr::UNSPECIFIED.into())
+    }
+
     /// Whether a caller's first bytes say that it is no database node. Anyone can send that.
     pub fn claims_urgency(first_bytes: &[u8]) -> bool {
         first_bytes.windows(crate::tls::URGENT.len()).any(|it| it == crate::tls::URGENT)

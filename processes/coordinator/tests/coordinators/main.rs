@@ -4,6 +4,7 @@ mod bad_input;
 mod calls;
 mod changes;
 mod faults;
+mod gatherers;
 mod harness;
 mod links;
 mod recovery;

@@ -57,7 +57,7 @@ fn a_server_gets_a_lease_for_its_own_shards_alone() {
     let term_of = |it: &ShardEntry| ShardNote { shard: it.shard, term: it.term, position: None };
     let server = Watcher::new(&cluster.file, Interest::Server(ServerId(0)));
     let (sender, promises) = std::sync::mpsc::channel();
-    server.link.on_promise(move |promise| _ = sender.send(promise));
+    server.link.on_promise(move |promise, _| _ = sender.send(promise));
     let promise = eventually("a promise", || {
         let author = Member { server: ServerId(0), incarnation: Incarnation(1) };
         let (epoch, shards) = (server.link.mark().epoch, shards.iter().map(term_of).collect());

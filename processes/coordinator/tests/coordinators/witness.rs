@@ -34,7 +34,7 @@ pub struct Primary {
 impl Primary {
     pub fn take_over(cluster: &Cluster) -> Self {
         let server = Watcher::new(&cluster.file, Interest::Everything);
-        server.link.on_promise(drop);
+        server.link.on_promise(|_, _| {});
         let entry = server.swap(takeover(&server.first_entry(ShardId(0)), 1));
         let poller = Poller::new(Duration::ZERO).unwrap();
         let reader = Arc::new(NoteReader { poller: poller.waker(), first_key: 0 });
@@ -93,7 +93,7 @@ fn a_position_outlasts_a_crash_of_all_and_then_a_change_of_the_set() {
     // A lone primary has no witness until its partner has spoken.
     let (entry, partner) = (primary.entry, primary.entry.home[1]);
     let Watcher { link, .. } = Watcher::of(partner, &cluster.file, Interest::Everything);
-    link.on_promise(drop);
+    link.on_promise(|_, _| {});
     let author = onecopy_wire::Member { server: partner, ..entry.primary.unwrap() };
     link.ask_lease(Note { author, shards: vec![], ..note_of(&link, &entry, now(), Version::ZERO) });
     assert_eq!(primary.note(Version::ZERO), primary.entry.start);

@@ -23,6 +23,7 @@ impl Front {
     pub(super) fn on_hello(&mut self, link: LinkId, caller: Caller) {
         match caller {
             Caller::Admin => self.admit_tool(link),
+            Caller::Relay(_) if self.is_server(link) => self.admit_member(link),
             Caller::Relay(to) => self.open_tunnel(link, self.relay.address_of(to)),
             Caller::Probe(route) => self.answer_probe(link, route),
             Caller::Server(copy) if copy.member.server == self.process.me.server => {
@@ -60,6 +61,19 @@ impl Front {
         let welcome = || self.links.open_tunnel(link, self.process.me);
         if let Err(refusal) = to.and_then(|to| self.relay.open((pass, to), welcome)) {
             self.refuse(link, &refusal);
+        }
+    }
+
+    fn is_server(&self, link: LinkId) -> bool {
+        self.links.peer(link).is_some_and(|it| matches!(it.holder, Holder::Server(_)))
+    }
+
+    /// A server wants its notes gathered.
+    fn admit_member(&mut self, link: LinkId) {
+        if let Some(socket) = self.links.open_tunnel(link, self.process.me)
+            && let Err(error) = self.process.map_link.gather_for(socket)
+        {
+            self.process.complaints.log(format_args!("cannot gather notes: {error}"));
         }
     }
 

@@ -26,6 +26,8 @@ use crate::node_process::NodeProcess;
 use crate::party::Party;
 
 pub const SETTLE_PATIENCE: Duration = Duration::from_secs(90);
+/// The settings that are numbers.
+const COUNTS: [&str; 4] = ["threads", "shards", "gather_above", "gather_group"];
 
 /// The cluster to start.
 pub struct Setup {
@@ -56,7 +58,7 @@ impl Setup {
         for setting in &self.settings {
             let (key, value) = setting.split_once('=').context("write --set like sharing=move")?;
             let (key, value) = (key.trim(), value.trim());
-            let count = value.parse::<u32>().ok().filter(|_| ["threads", "shards"].contains(&key));
+            let count = value.parse::<u32>().ok().filter(|_| COUNTS.contains(&key));
             table.insert(key.into(), count.map_or(value.into(), Into::into));
         }
         let mut file: ClusterFile =

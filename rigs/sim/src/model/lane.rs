@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_map_rules::runs::Reach;
-use onecopy_map_rules::witness::{NoteKind, Outbox};
+use onecopy_map_rules::witness::{Groups, Outbox};
 use onecopy_server_rules::{Arena, LaneReport, Lies, Ruling, Server, ServerIo, Signer};
 use onecopy_wire::frame::{Caller, Greeting, PartnerHello};
 use onecopy_wire::lanes::{LaneTable, ServerLane};
+use onecopy_wire::map::MapUpdate;
 use onecopy_wire::proof::Proof;
 use onecopy_wire::session::ToServer;
 use onecopy_wire::version::Build;
@@ -37,6 +38,14 @@ pub struct Shared {
     /// Its lanes hear nothing of each other.
     pub is_muted: bool,
     pub outbox: Outbox,
+    pub groups: Groups,
+}
+
+impl Shared {
+    pub fn learn_ways(&mut self, world: &World, update: &MapUpdate) {
+        self.groups.learn(update);
+        self.outbox.set_ways(world.clock(self.host), self.groups.ways());
+    }
 }
 
 /// All that a lane acts on.
@@ -270,7 +279,7 @@ impl Surroundings<'_> {
         let net = &mut ServerWires { world: self.world, shared: self.shared, lane, links };
         let result = event(&mut ServerIo { now, net, disk: self.disk });
         if let Some(due) = self.shared.outbox.take_due(now, 0..WITNESSES as u32) {
-            self.world.send_notes((self.shared.host, self.shared.me.server), NoteKind::Write, due);
+            self.world.send_notes((self.shared.host, self.shared.me.server), due);
         }
         result
     }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_map_rules::link::Proposals;
-use onecopy_map_rules::witness::NoteKind;
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_server_rules::{ConnId, CopyObserver, LaneReport, ServerNet};
 use onecopy_wire::frame::{Caller, PartnerHello};
@@ -264,8 +263,9 @@ impl ServerNet for ServerWires<'_> {
     }
 
     fn ask_lease(&mut self, note: Note) {
+        self.shared.outbox.review_ways(note.asked);
         if let Some(due) = self.shared.outbox.pass_lease(note, 0..WITNESSES as u32) {
-            self.world.send_notes((self.shared.host, self.shared.me.server), NoteKind::Lease, due);
+            self.world.send_notes((self.shared.host, self.shared.me.server), due);
         }
     }
 

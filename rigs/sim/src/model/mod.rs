@@ -6,6 +6,7 @@ pub mod coordinators;
 mod credentials;
 pub mod disk;
 pub mod engine;
+pub mod gatherer;
 pub mod image;
 mod judge;
 pub mod lane;

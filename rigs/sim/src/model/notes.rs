@@ -3,24 +3,41 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use onecopy_map_rules::witness::{Arrival, Batch, NoteKind, Taken, View};
+use onecopy_map_rules::witness::{Arrival, Batch, NoteKind, Taken, Target, View, Way};
 use onecopy_wire::history::MapMark;
-use onecopy_wire::notes::{Giver, Note};
-use onecopy_wire::{ServerId, Version};
+use onecopy_wire::notes::Giver;
+use onecopy_wire::{ServerId, Time, Version};
 
+use super::gatherer::{Gathered, Parcel};
 use super::witnesses::{Ailment, HISTORY, Machine, SLOW_FLUSH};
 use crate::timeline::{Event, Host, Input, Process};
 use crate::world::World;
 
+/// Where an answer goes.
+#[derive(Clone, Copy)]
+pub struct Asker {
+    author: Process,
+    /// The note's gatherer, and when that sent it.
+    bundle: Option<(Process, Time)>,
+}
+
 impl World {
-    pub fn send_notes(&mut self, from: (Host, ServerId), kind: NoteKind, batch: Batch) {
-        for mut note in batch.notes {
+    pub fn send_notes(&mut self, (host, sender): (Host, ServerId), batch: Batch) {
+        let Some(author) = self.process(host) else { return };
+        for note in batch.notes {
+            self.machine_mut(host).sent += 1;
+            let seen = MapMark { history: HISTORY, epoch: note.epoch, ..MapMark::default() };
+            let mut arrival = Rc::new(Arrival { sender, seen, note });
+            let has_lease = batch.to.iter().any(|it| it.kind == NoteKind::Lease);
             // No position overtakes its own note.
-            if kind == NoteKind::Lease && !self.detour(from.0).is_zero() {
-                let parts = note.shards.iter_mut();
+            if has_lease && !self.detour(host).is_zero() {
+                let parts = Rc::get_mut(&mut arrival).expect("it is new").note.shards.iter_mut();
                 parts.for_each(|it| it.position = it.position.and(Some(Version::ZERO)));
             }
-            self.carry_note(from, (note, kind), &batch.to);
+            for &Target { coordinator, way, kind } in &batch.to {
+                let parcel = Parcel { author, kind, arrival: Rc::clone(&arrival) };
+                self.carry_note(way, coordinator as usize, parcel);
+            }
         }
     }
 
@@ -32,34 +49,62 @@ impl World {
         self.coordinators.detours.get(&host).copied().unwrap_or_default()
     }
 
-    fn carry_note(
-        &mut self,
-        (host, sender): (Host, ServerId),
-        (note, kind): (Note, NoteKind),
-        to: &[u32],
-    ) {
-        let detour = if kind == NoteKind::Write { self.detour(host) } else { Duration::ZERO };
-        self.machine_mut(host).sent += 1;
-        // A note travels on a connection, so it reaches no process that starts after its sending.
-        let is_cut = self.network.is_cut(host, Host::Coordinators) || !self.has_majority();
-        let Some(process) = self.process(host).filter(|_| !is_cut) else { return };
-        let seen = MapMark { history: HISTORY, epoch: note.epoch, ..MapMark::default() };
-        let arrival = Rc::new(Arrival { sender, seen, note });
-        for at in to.iter().map(|&it| it as usize) {
-            if !self.mishap() {
-                let delay =
-                    self.note_delay() + detour + self.work_at(at, (host, kind), &arrival.note);
-                self.timeline.after(delay, Event::Note(process, at, arrival.clone(), kind));
+    /// A note travels on a connection, so it reaches no process that starts after its sending.
+    fn reaches_witness(&mut self, from: Host) -> bool {
+        !self.network.is_cut(from, Host::Coordinators) && self.has_majority() && !self.mishap()
+    }
+
+    fn carry_note(&mut self, way: Way, at: usize, parcel: Parcel) {
+        let Parcel { author: Process { host, .. }, kind, .. } = parcel;
+        if let Way::Through(gatherer) = way {
+            if let Some(gatherer) = self.process(gatherer.into()) {
+                self.pass_between(host, gatherer, Input::Gathered(Gathered::Parcel(at, parcel)));
             }
+        } else if self.reaches_witness(host) {
+            let detour = if kind == NoteKind::Write { self.detour(host) } else { Duration::ZERO };
+            let delay =
+                self.note_delay() + detour + self.work_at(at, (host, kind), &parcel.arrival.note);
+            self.timeline.after(delay, Event::Notes(at, None, vec![parcel]));
         }
     }
 
-    pub fn take_note(&mut self, from: Process, at: usize, arrival: &Arrival, kind: NoteKind) {
+    /// Between a server and its gatherer.
+    pub fn pass_between(&mut self, from: Host, to: Process, input: Input) {
+        if !self.network.is_cut(from, to.host) {
+            let delay = self.dice.around(self.config.network_delay);
+            self.timeline.after(delay, Event::Input(to, input));
+        }
+    }
+
+    pub fn send_bundle(&mut self, host: Host, at: usize, (sent, parcels): (Time, Vec<Parcel>)) {
+        if let Some(gatherer) = self.process(host).filter(|_| self.reaches_witness(host)) {
+            let notes = Vec::from_iter(parcels.iter().map(|it| &it.arrival.note));
+            let delay = self.note_delay() + self.work_at(at, (host, NoteKind::Lease), &notes);
+            self.timeline.after(delay, Event::Notes(at, Some((gatherer, sent)), parcels));
+        }
+    }
+
+    pub fn take_notes(&mut self, at: usize, bundle: Option<(Process, Time)>, parcels: Vec<Parcel>) {
+        for Parcel { author, kind, arrival } in parcels {
+            self.take_note(Asker { author, bundle }, at, &arrival, kind);
+        }
+        // A quick flush's answer stands for the receipt.
+        let machine = &mut self.witnesses.0[at];
+        let is_quick = !machine.waiting.is_empty() && machine.ailment.is_none();
+        let receipt = bundle.filter(|_| machine.hears() && !is_quick);
+        machine.unbundled.extend(receipt.map(|it| (it, None)));
+        self.return_bundles(at);
+    }
+
+    fn take_note(&mut self, asker: Asker, at: usize, arrival: &Arrival, kind: NoteKind) {
+        let from = asker.author;
         // Only its notes say in whose name a clone runs.
         if from.host == Host::Clone && self.reaches_map(Host::Clone) {
             self.coordinators.stop_awaiting(arrival.sender);
         }
-        let is_open = self.has_majority() && !self.coordinators.is_barred(from.host);
+        // What bars a process is the end of its link, which a tunnel does without.
+        let caller = asker.bundle.map_or(from, |(gatherer, _)| gatherer);
+        let is_open = self.has_majority() && !self.coordinators.is_barred(caller.host);
         let (giver, machine) = (self.witnesses.giver(at), &mut self.witnesses.0[at]);
         if !is_open || !machine.hears() {
             return;
@@ -72,13 +117,13 @@ impl World {
         };
         let Some(taken) = machine.witness.take(&view, arrival) else { return };
         if kind == NoteKind::Write && !machine.witness.has_flushed(&taken) {
-            machine.waiting.push((from, taken, giver));
+            machine.waiting.push((asker, taken, giver));
             return self.begin_flush(at);
         }
         if kind == NoteKind::Lease && machine.witness.is_flush_overdue(self.timeline.now()) {
             self.begin_flush(at);
         }
-        self.answer_note((from, taken, giver), kind);
+        self.answer_note((asker, taken, giver), kind);
     }
 
     fn begin_flush(&mut self, at: usize) {
@@ -112,17 +157,36 @@ impl World {
         machine.finish_flush();
         let done = machine.waiting.extract_if(.., |(_, it, _)| machine.witness.has_flushed(it));
         Vec::from_iter(done).into_iter().for_each(|it| self.answer_note(it, NoteKind::Write));
+        self.return_bundles(at);
         if !self.witnesses.0[at].waiting.is_empty() {
             self.begin_flush(at);
         }
     }
 
-    fn answer_note(&mut self, (to, taken, giver): (Process, Taken, Giver), kind: NoteKind) {
-        let at = giver.id as usize;
+    fn answer_note(&mut self, (asker, taken, giver): (Asker, Taken, Giver), kind: NoteKind) {
+        let (at, to) = (giver.id as usize, asker.author);
         let promise = self.witnesses.0[at].witness.promise(taken, giver);
-        if self.would_hear_map(to.host) {
+        if let Some(bundle) = asker.bundle {
+            self.witnesses.0[at].unbundled.push((bundle, Some((to, kind, promise))));
+        } else if self.would_hear_map(to.host) {
             let delay = self.note_delay() + self.work_at(at, (to.host, kind), &promise);
-            self.timeline.after(delay, Event::Input(to, Input::Promise(kind, promise.into())));
+            let answer = Input::Promise((Way::Direct, kind), promise.into());
+            self.timeline.after(delay, Event::Input(to, answer));
+        }
+    }
+
+    /// Each gatherer gets its answers as one.
+    fn return_bundles(&mut self, at: usize) {
+        while let Some(&((to, sent), _)) = self.witnesses.0[at].unbundled.last() {
+            let own = self.witnesses.0[at].unbundled.extract_if(.., |((it, _), _)| *it == to);
+            let answers = Vec::from_iter(own.filter_map(|(_, answer)| answer));
+            if self.would_hear_map(to.host) {
+                let promises = Vec::from_iter(answers.iter().map(|it| &it.2));
+                let delay =
+                    self.note_delay() + self.work_at(at, (to.host, NoteKind::Lease), &promises);
+                let answers = Input::Gathered(Gathered::Answers(at, sent, answers));
+                self.timeline.after(delay, Event::Input(to, answers));
+            }
         }
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 
 use onecopy_map_rules::runs::{Reach, Run};
+use onecopy_map_rules::witness::{Groups, Outbox};
 use onecopy_protocol::timing::TICK;
 use onecopy_server_rules::{Arena, RamPool, Server, lane_for};
 use onecopy_wire::frame::{Caller, Greeting, Hello, PartnerHello};
@@ -12,6 +13,7 @@ use onecopy_wire::lanes::{LaneTable, Route};
 use onecopy_wire::{BLOCK_SIZE, LaneId};
 
 use super::disk::SimDisk;
+use super::gatherer::{Gathered, Gatherer};
 use super::lane::{Lane, Shared, Surroundings};
 use super::network::{End, Packet, decode};
 use super::tunnels::Tunnels;
@@ -27,6 +29,7 @@ pub struct ServerProcess {
     ram_pool: RamPool,
     lanes: Vec<Lane>,
     tunnels: Tunnels,
+    gatherer: Gatherer,
 }
 
 impl ServerProcess {
@@ -43,15 +46,29 @@ impl ServerProcess {
         let allocate = |bytes| Ok::<Arena, Infallible>(Box::new(vec![0; bytes]));
         let Ok((mut ram_pool, arenas)) = RamPool::new(world.config.ram_blocks, count, allocate);
         let (ids, reports) = (table.lanes(), BTreeMap::new());
+        let (outbox, groups) = (Outbox::default(), Groups::new(me.server, world.config.gathering));
         let mut shared =
-            Shared { host, me, table, reach, reports, is_muted: false, outbox: Default::default() };
+            Shared { host, me, table, reach, reports, is_muted: false, outbox, groups };
+        shared.learn_ways(world, &world.coordinators.first_map(host).clone().into());
         let at = &mut Surroundings { world, disk, shared: &mut shared };
         let mut lanes = Vec::from_iter(ids.zip(arenas).map(|(id, it)| Lane::start(at, id, it)));
         lanes.iter().for_each(|lane| lane.server.claim_ram(&mut ram_pool));
         for lane in &mut lanes {
             lane.drive(at, |server, io| server.take_first_ram(io, &mut ram_pool));
         }
-        Self { run, shared, ram_pool, lanes, tunnels: Tunnels::default() }
+        Self {
+            run,
+            shared,
+            ram_pool,
+            lanes,
+            tunnels: Tunnels::default(),
+            gatherer: Gatherer::default(),
+        }
+    }
+
+    pub fn gather(&mut self, world: &mut World, input: Gathered) {
+        let Shared { host, me, ref groups, .. } = self.shared;
+        self.gatherer.on_input(world, (host, me.server), groups.count(), input);
     }
 
     pub fn run(&self) -> Run {
@@ -65,6 +82,7 @@ impl ServerProcess {
     /// Goes on running on `host`, where every connection that it had is reset.
     pub fn resume_on(&mut self, world: &mut World, disk: &mut SimDisk, host: Host) {
         (self.shared.host, self.tunnels) = (host, Tunnels::default());
+        self.gatherer = Gatherer::default();
         let at = &mut Surroundings { world, disk, shared: &mut self.shared };
         for lane in &mut self.lanes {
             for (end, role) in lane.links.lose_all() {

@@ -192,10 +192,14 @@ impl ServerHost {
                 self.process.as_mut().expect("it runs").tell(world, &mut self.disk, lane, input);
                 self.disk.spare = None;
             }
-            Input::Map(_, update) => self.tell_lanes(world, &LaneInput::Map(update)),
-            Input::Promise(kind, promise) => {
+            Input::Map(_, update) => {
+                self.process.as_mut().expect("it runs").shared.learn_ways(world, &update);
+                self.tell_lanes(world, &LaneInput::Map(update));
+            }
+            Input::Gathered(it) => self.process.as_mut().expect("it runs").gather(world, it),
+            Input::Promise(how, promise) => {
                 let shared = &mut self.process.as_mut().expect("it runs").shared;
-                shared.outbox.note_answer(world.clock(shared.host), kind, &promise);
+                shared.outbox.note_answer(world.clock(shared.host), how, &promise);
                 self.tell_lanes(world, &LaneInput::Promise(promise));
             }
             Input::Tick => {

@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use onecopy_map_rules::MapState;
 use onecopy_map_rules::witness::{Flush, Positions, Taken, Witness, floor_of};
-use onecopy_wire::Version;
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::notes::Giver;
+use onecopy_wire::{Time, Version};
 
 use super::card;
+use super::gatherer::Answer;
+use super::notes::Asker;
 use crate::dice::ms;
 use crate::timeline::Process;
 
@@ -60,7 +62,9 @@ pub(super) struct Machine {
     /// How many have begun.
     pub flushes: u64,
     /// The answers that wait for that flush or the next.
-    pub waiting: Vec<(Process, Taken, Giver)>,
+    pub waiting: Vec<(Asker, Taken, Giver)>,
+    /// What it has for gatherers at this moment: the bundles that it has read, and any answer to each.
+    pub unbundled: Vec<((Process, Time), Option<Answer>)>,
     /// What it sends and what it takes share one queue.
     pub link: card::Lane,
     starts: u64,

@@ -18,6 +18,7 @@ use std::ops::Add;
 use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
+use onecopy_protocol::settings::Gathering;
 use onecopy_wire::session::Placement;
 use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{BlockAddr, Time, Version};
@@ -79,6 +80,9 @@ impl Plan {
     /// Seeds from here on have a disk that fails its reads.
     pub const FIRST_WITH_FAILING_DISKS: u64 = 10_000_000_000;
 
+    /// Added to any of those, it gives the same plan with gatherers for small groups.
+    pub const WITH_GATHERERS: u64 = 100_000_000_000;
+
     /// The `index`th seed of a search through every plan. The first series has four times its share.
     pub fn seed_of_any(index: u64) -> u64 {
         const LATER: [u64; 8] = [
@@ -92,14 +96,17 @@ impl Plan {
             Plan::FIRST_WITH_FAILING_DISKS,
         ];
         let places = 4 + LATER.len() as u64;
-        match (index / places, index % places) {
-            (round, place @ ..4) => 4 * round + place,
-            (round, place) => LATER[place as usize - 4] + round,
-        }
+        let gathered = Self::WITH_GATHERERS * u64::from(index / places % 3 == 2);
+        gathered
+            + match (index / places, index % places) {
+                (round, place @ ..4) => 4 * round + place,
+                (round, place) => LATER[place as usize - 4] + round,
+            }
     }
 
     /// The plan that a seed follows.
     pub fn of(seed: u64) -> Self {
+        let seed = seed % Self::WITH_GATHERERS;
         match seed % 10 {
             _ if seed >= Self::FIRST_WITH_FAILING_DISKS => Self::FailingDisks,
             _ if seed >= Self::FIRST_WITH_RELAYS => Self::Relays,
@@ -200,12 +207,16 @@ fn run(
     adjust: impl FnOnce(Config) -> Config,
     add_load: impl FnOnce(Load) -> Load,
 ) -> Verdict<Totals> {
+    let (has_gatherers, seed) = (seed >= Plan::WITH_GATHERERS, seed % Plan::WITH_GATHERERS);
     let dice = &mut Dice::new(seed);
     // A fifth are in an upgrade, which some finalize on the way.
     let version =
         if (seed / 20) % 5 == 4 { ClusterVersion::OLDEST } else { ClusterVersion::NEWEST };
     let mut config = adjust(Config { trace, version, ..Config::draw(dice) });
     config.seal_delay = config.sync_delay;
+    if has_gatherers {
+        config.gathering = Gathering { above: 0, group: Dice::new(!seed).pick(&[1, 2, 3, 8]) };
+    }
     if Plan::of(seed) == Plan::Attachments {
         config.engines = dice.pick(&[1, 2, 2, 3]);
         config.nodes = config.nodes.max(config.engines);

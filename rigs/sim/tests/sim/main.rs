@@ -22,6 +22,7 @@ mod fast_fence;
 #[cfg(debug_assertions)]
 mod files;
 mod flat_cost;
+mod gatherers;
 mod guards;
 #[cfg(debug_assertions)]
 mod healing;

@@ -7,6 +7,7 @@ use onecopy_sim::{Config, Done, Fault, Host, Op, Sim, Verdict, ensure, ms};
 use onecopy_wire::ServerId;
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::session::{Placement, Source};
+use onecopy_wire::version::ClusterVersion;
 
 use crate::guards::needs;
 use crate::script::*;
@@ -158,15 +159,17 @@ fn a_pair_that_is_cut_off_with_its_node_answers_nothing_once_both_are_declared_l
 
 #[test]
 fn a_primary_that_is_cut_from_the_coordinators_alone_keeps_its_lease_without_a_gap() {
-    needs(Guard::PartnerPassesLease, Progress, || {
-        let mut sim = Sim::healthy(config())?;
+    let scenario = |version| {
+        let mut sim = Sim::healthy(Config { version: ClusterVersion(version), ..config() })?;
         sim.write(0, BLOCK, Placement::Keep)?;
         sim.inject(&apart(&[S0], &[Host::Coordinators]))?;
         let has_lapsed = sim.run_until(ms(5000), |sim| sim.duty(0) != Duty::Serving)?;
         ensure(!has_lapsed, Progress, || "its lease lapsed".into())?;
         sim.write(1, BLOCK, Placement::Keep)?;
         sim.finish()
-    });
+    };
+    needs(Guard::PartnerPassesLease, Progress, || scenario(6));
+    needs(Guard::PartnerGathers, Progress, || scenario(7));
 }
 
 #[test]

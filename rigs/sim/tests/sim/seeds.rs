@@ -141,6 +141,12 @@ fn random_runs_in_which_the_detectors_lie_keep_every_promise() {
     run_all((Plan::FIRST_WITH_LIES..Plan::FIRST_WITH_LIES + 1000).into_par_iter());
 }
 
+#[test]
+fn random_runs_with_gatherers_keep_every_promise() {
+    let seeds = (0..1200).map(|it| Plan::seed_of_any(it) % Plan::WITH_GATHERERS);
+    run_all(Vec::from_iter(seeds).into_par_iter().map(|seed| Plan::WITH_GATHERERS + seed));
+}
+
 fn with_failing_disks() -> std::ops::Range<u64> {
     Plan::FIRST_WITH_FAILING_DISKS..Plan::FIRST_WITH_FAILING_DISKS + 300
 }

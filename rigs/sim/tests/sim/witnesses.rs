@@ -8,6 +8,7 @@ use onecopy_wire::gaps::Gaps;
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::session::Failure;
 use onecopy_wire::session::Placement::Uncached;
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{BlockAddr, ServerId};
 
 use crate::guards::needs;
@@ -69,18 +70,21 @@ fn the_coordinators_expose_it_when_the_third_server_falls_silent() {
 
 #[test]
 fn a_lone_primary_acknowledges_nothing_while_no_witness_is_in_reach() {
-    let scenario = |config| {
+    let scenario = |config, cut: &[Host]| {
         let (mut sim, addr) = written(config, &[Crash(S1)])?;
         sim.excuse(&OUTAGE);
-        sim.inject(&[Cut(S0, Host::Coordinators)])?;
+        sim.inject(&Vec::from_iter(cut.iter().map(|&it| Cut(it, Host::Coordinators))))?;
         sim.perform(0, addr, Op::Write(Uncached))?;
         sim.inject(&NODES_DIE)?;
         sim.inject(&[OldDisk(0), Rejoin(Host::Coordinators), Start(S0), Start(Host::Node(1))])?;
         sim.read(1, addr)?;
         sim.finish()
     };
-    needs(Guard::CommitIsWitnessed, Fresh, || scenario(config()));
-    needs(Guard::CommitIsWitnessed, Fresh, || scenario(three_servers()));
+    needs(Guard::CommitIsWitnessed, Fresh, || scenario(config(), &[S0]));
+    let before_gatherers = || Config { version: ClusterVersion(6), ..three_servers() };
+    needs(Guard::CommitIsWitnessed, Fresh, || scenario(before_gatherers(), &[S0]));
+    // Server 2 takes the note, and cannot pass it on.
+    needs(Guard::CommitIsWitnessed, Fresh, || scenario(three_servers(), &[S0, S2]));
 }
 
 #[test]
@@ -140,10 +144,13 @@ fn a_busy_pair_that_goes_back_by_a_moment_serves_nothing_old_until_the_loss_is_a
 
 #[test]
 fn a_pair_has_its_witness_while_only_the_mirror_reaches_it() {
-    needs(Guard::PartnerRelaysNote, Progress, || {
-        let cut = [Cut(S0, Host::Coordinators), Cut(Host::Coordinators, S0)];
-        loses_its_last_write(config(), &cut, &[OldDisk(1), Rejoin(S0), Start(S1)])
-    });
+    for (guard, version) in [(Guard::PartnerRelaysNote, 6), (Guard::PartnerGathers, 7)] {
+        needs(guard, Progress, || {
+            let cut = [Cut(S0, Host::Coordinators), Cut(Host::Coordinators, S0)];
+            let config = Config { version: ClusterVersion(version), ..config() };
+            loses_its_last_write(config, &cut, &[OldDisk(1), Rejoin(S0), Start(S1)])
+        });
+    }
 }
 
 #[test]

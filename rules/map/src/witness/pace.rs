@@ -10,20 +10,18 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use onecopy_protocol::guard::Guard;
 use onecopy_protocol::timing::{HEARTBEAT, LEASE, TICK};
 use onecopy_wire::notes::{Note, Promise};
 use onecopy_wire::{Member, Time};
+use serde::{Deserialize, Serialize};
+
+use super::queue::{LONGEST_HOLD, Queue};
 
 /// With no queue, a note waits no longer for the answer to the one before.
 const SHORTEST_HOLD: Duration = Duration::from_millis(5);
-/// So a lease is still renewed in time behind a queue of 600 ms.
-const LONGEST_HOLD: Duration = Duration::from_millis(400);
-/// Two round trips that differ by less than this share show a longer way. A queue grows and shrinks.
-const STEADY: u32 = 32;
 
 /// Each travels on its own connections, and has its own note under way.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum NoteKind {
     /// It has all the server's shards, and is answered at once.
     Lease,
@@ -45,12 +43,7 @@ pub(super) struct Pace {
 struct Coordinator {
     /// When the last request for a lease was made that it has answered.
     leased: Time,
-    last_trip: Duration,
-    /// The shorter of the last two. A queue delays every answer, and a lost packet only one.
-    trip: Duration,
-    best_trip: Option<Duration>,
-    /// How long a note should wait for its answer to the one before.
-    hold: Duration,
+    queue: Queue,
     /// By kind, the last note that it was sent, until it answers that.
     owed: [Option<Owed>; 2],
 }
@@ -73,14 +66,14 @@ impl Pace {
     ) -> Option<Vec<u32>> {
         let (at, majority, all) = (kind as usize, self.majority(), self.ranked(connected));
         let (quickest, rest) = all.split_at(majority.min(all.len()));
-        let hold = quickest.iter().map(|(_, it)| it.hold).fold(SHORTEST_HOLD, Duration::max);
+        let hold = quickest.iter().map(|(_, it)| it.queue.hold).fold(SHORTEST_HOLD, Duration::max);
         let is_answered = all.iter().filter(|(_, it)| it.owed[at].is_none()).count() >= majority;
         if !is_answered && now < self.last_sent[at] + hold {
             return None;
         }
         // The majority's answers do not pace a slower one, and that is often the leader.
         let is_spared = |it: &Coordinator| {
-            it.hold > HEARTBEAT && it.owed[at].is_some_and(|owed| now < owed.sent + LEASE)
+            it.queue.hold > HEARTBEAT && it.owed[at].is_some_and(|owed| now < owed.sent + LEASE)
         };
         let chosen = quickest.iter().chain(rest.iter().filter(|(_, it)| !is_spared(it)));
         let chosen = Vec::from_iter(chosen.map(|&(id, _)| id));
@@ -104,7 +97,7 @@ impl Pace {
             return None;
         }
         let (all, majority) = (self.ranked(connected), self.majority());
-        let trip = all.iter().take(majority).map(|(_, it)| it.trip).max()?;
+        let trip = all.iter().take(majority).map(|(_, it)| it.queue.trip).max()?;
         let wait = (TICK + trip * 2) * (1 << count);
         let free = all.iter().filter(|(_, it)| it.owed[at].is_none()).count();
         if free >= majority || wait > LONGEST_HOLD || now < last + wait {
@@ -122,11 +115,17 @@ impl Pace {
         giver.owed[kind as usize].take_if(is_last);
         if kind == NoteKind::Lease && promise.asked > giver.leased {
             giver.leased = promise.asked;
-            giver.note_trip(now - promise.asked);
+            giver.queue.note_trip(now - promise.asked);
         }
     }
 
-    fn majority(&self) -> usize {
+    /// How long a majority takes to answer a request for a lease.
+    pub fn trip(&self) -> Duration {
+        let all = self.ranked(self.coordinators.keys().copied());
+        all.iter().take(self.majority()).map(|(_, it)| it.queue.trip).max().unwrap_or_default()
+    }
+
+    pub fn majority(&self) -> usize {
         self.voters / 2 + 1
     }
 
@@ -134,19 +133,7 @@ impl Pace {
     fn ranked(&self, ids: impl Iterator<Item = u32>) -> Vec<(u32, Coordinator)> {
         let known = |id| (id, self.coordinators.get(&id).copied().unwrap_or_default());
         let mut all = Vec::from_iter(ids.map(known));
-        all.sort_by_key(|(_, it)| (Reverse(it.leased), it.hold));
+        all.sort_by_key(|(_, it)| (Reverse(it.leased), it.queue.hold));
         all
-    }
-}
-
-impl Coordinator {
-    fn note_trip(&mut self, trip: Duration) {
-        let best = *self.best_trip.insert(self.best_trip.map_or(trip, |it| it.min(trip)));
-        let last = std::mem::replace(&mut self.last_trip, trip);
-        let is_steady = last.abs_diff(trip) < trip / STEADY || !Guard::QueueHoldsNotes.holds();
-        self.trip = last.min(trip);
-        let queue = if is_steady { Duration::ZERO } else { self.trip.saturating_sub(best) };
-        // Twice that, so that the answer as a rule comes first.
-        self.hold = LONGEST_HOLD.min(queue * 2);
     }
 }

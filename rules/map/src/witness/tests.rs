@@ -1,7 +1,11 @@
+use std::collections::BTreeSet;
+
+use onecopy_protocol::settings::Gathering;
 use onecopy_protocol::timing::LEASE;
 use onecopy_wire::history::{Epoch, HistoryId, MapMark};
-use onecopy_wire::map::ClusterMap;
+use onecopy_wire::map::{ClusterMap, MapUpdate, ServerInfo, Servers, Standing};
 use onecopy_wire::notes::{Giver, Note, Promise, ShardNote};
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{Incarnation, Member, ServerId, ShardId, Term, Time};
 
 use super::*;
@@ -176,6 +180,10 @@ fn ms(time: u64) -> u64 {
     time * 1_000_000
 }
 
+fn ids(batch: &Batch) -> Vec<u32> {
+    batch.to.iter().map(|it| it.coordinator).collect()
+}
+
 impl Paced {
     fn new() -> Self {
         let mut paced = Self(Set::in_terms([1; 3]), Outbox::default());
@@ -185,13 +193,12 @@ impl Paced {
 
     /// Who is asked. The first few answer, after these round `trips`.
     fn lease(&mut self, now: u64, trips: &[u64]) -> Vec<u32> {
-        let Some(Batch { notes, mut to }) = self.1.pass_lease(note(1, 0, ms(now)), 0..3) else {
-            return Vec::new();
-        };
+        let Some(batch) = self.1.pass_lease(note(1, 0, ms(now)), 0..3) else { return Vec::new() };
+        let (mut to, notes) = (ids(&batch), batch.notes);
         for (id, trip) in (0..).zip(trips).filter(|(id, _)| to.contains(id)) {
             self.1.note_answer(
                 Time(ms(now + trip)),
-                NoteKind::Lease,
+                (Way::Direct, NoteKind::Lease),
                 &self.0.answer(id, &notes[0]),
             );
         }
@@ -212,9 +219,9 @@ fn notes_gather_behind_an_unanswered_one_and_keep_the_earliest_time() {
     outbox.add(note(1, 7, 1));
     let first = due(&mut outbox, 1).expect("nothing holds the first").remove(0);
     [note(1, 8, 3), note(1, 9, 2)].into_iter().for_each(|it| outbox.add(it));
-    outbox.note_answer(Time(4), NoteKind::Write, &set.answer(0, &first));
+    outbox.note_answer(Time(4), (Way::Direct, NoteKind::Write), &set.answer(0, &first));
     assert!(due(&mut outbox, 4).is_none());
-    outbox.note_answer(Time(5), NoteKind::Write, &set.answer(2, &first));
+    outbox.note_answer(Time(5), (Way::Direct, NoteKind::Write), &set.answer(2, &first));
     assert_eq!(due(&mut outbox, 5).expect("a majority has answered"), [note(1, 9, 2)]);
     outbox.add(note(1, 10, 6));
     assert!(due(&mut outbox, 6).is_none() && due(&mut outbox, ms(6)).is_some());
@@ -247,8 +254,12 @@ fn behind_a_queue_one_note_of_each_kind_is_under_way() {
 fn an_unanswered_note_is_repeated_ever_more_seldom_and_not_behind_a_queue() {
     let repeats = |paced: &mut Paced| {
         let first = paced.write(1000).unwrap().notes.remove(0);
-        paced.1.note_answer(Time(ms(1001)), NoteKind::Write, &paced.0.answer(1, &first));
-        let due = |at| Some((at, paced.1.take_due(Time(ms(at)), 0..3)?.to));
+        paced.1.note_answer(
+            Time(ms(1001)),
+            (Way::Direct, NoteKind::Write),
+            &paced.0.answer(1, &first),
+        );
+        let due = |at| Some((at, ids(&paced.1.take_due(Time(ms(at)), 0..3)?)));
         Vec::from_iter((1001..4000).filter_map(due))
     };
     let [mut calm, mut queued] = [Paced::new(), Paced::new()];
@@ -278,6 +289,113 @@ fn a_late_coordinator_gets_one_note_at_a_time_until_the_majority_needs_it() {
     // The second has died, and the third answers.
     paced.lease(700, &[1]);
     assert_eq!(paced.lease(1750, &[1]), [0, 1, 2]);
-    paced.1.note_answer(Time(ms(1950)), NoteKind::Lease, &paced.0.answer(2, &note(1, 0, ms(1750))));
-    assert!([2000, 2400].iter().all(|&at| paced.write(at).unwrap().to.contains(&2)));
+    paced.1.note_answer(
+        Time(ms(1950)),
+        (Way::Direct, NoteKind::Lease),
+        &paced.0.answer(2, &note(1, 0, ms(1750))),
+    );
+    assert!([2000, 2400].iter().all(|&at| ids(&paced.write(at).unwrap()).contains(&2)));
+}
+
+fn groups_of(me: u32, servers: u32, absent: &[u32]) -> Groups {
+    let info = |id| ServerInfo {
+        domain: Some(format!("rack{}", id % 2)),
+        standing: Standing::absent_if(absent.contains(&id)),
+        ..ServerInfo::default()
+    };
+    let by_id = (0..servers).map(|id| (ServerId(id), info(id))).collect();
+    let pair =
+        |other| ShardEntry::unformed(ShardId(other), [me, (me + other) % servers].map(ServerId));
+    let mut groups = Groups::new(ServerId(me), Gathering::default());
+    groups.learn(&MapUpdate {
+        shards: (1..=3).map(pair).collect(),
+        servers: Some(Servers { revision: 0, by_id }),
+        version: Some(ClusterVersion::NEWEST),
+        ..MapUpdate::default()
+    });
+    groups
+}
+
+fn through(id: u32) -> Way {
+    Way::Through(ServerId(id))
+}
+
+#[test]
+fn groups_are_cut_by_domain_and_an_absent_gatherer_moves_nobody() {
+    assert_eq!([40, 41, 750].map(|it| groups_of(0, it, &[]).count()), [0, 2, 24]);
+    assert_eq!(groups_of(9, 36, &[]).ways(), [Way::Direct, through(10), through(11), through(12)]);
+    assert_eq!(groups_of(9, 64, &[]).ways()[..3], [through(1), through(63), Way::Direct]);
+    assert_eq!(groups_of(9, 64, &[0, 1]).ways()[..2], [through(3), through(63)]);
+}
+
+/// The ways of a request to each coordinator, as these answer on the ways of which `works` holds.
+fn ask(paced: &mut Paced, now: u64, works: impl Fn(Target) -> bool) -> Vec<Target> {
+    paced.1.review_ways(Time(ms(now)));
+    let Batch { notes, to } = paced.1.pass_lease(note(1, 0, ms(now)), 0..3).unwrap();
+    for &Target { coordinator, way, kind } in to.iter().filter(|&&it| works(it)) {
+        let promise = paced.0.answer(coordinator, &notes[0]);
+        paced.1.note_answer(Time(ms(now + 1)), (way, kind), &promise);
+    }
+    to
+}
+
+#[test]
+fn a_server_adds_a_way_for_the_silent_coordinators_and_returns_to_the_first_that_works() {
+    let mut paced = Paced::new();
+    paced.1.set_ways(Time(ms(150)), groups_of(9, 64, &[]).ways());
+    let counts = |paced: &mut Paced, times: std::ops::Range<u64>, works: fn(Target) -> bool| {
+        Vec::from_iter(times.map(|at| ask(paced, at * 100, works).len()))
+    };
+    // The direct way serves on until the gatherer has answered. A new way's first request goes twice,
+    // so that its positions are flushed.
+    assert_eq!(counts(&mut paced, 2..5, |_| true), [12, 3, 3]);
+    let but_first = |it: Target| it.coordinator == 0 || it.way == Way::Direct;
+    assert_eq!(counts(&mut paced, 5..14, but_first), [3, 3, 7, 5, 5, 9, 7, 7, 7]);
+    assert_eq!(counts(&mut paced, 14..17, |_| true), [7, 3, 3]);
+}
+
+#[test]
+fn while_nobody_answers_it_tries_two_partners_at_a_time_and_rests_between() {
+    let (mut paced, mut tried) = (Paced::new(), BTreeSet::new());
+    let mut rests = 0;
+    paced.1.set_ways(Time(ms(150)), groups_of(9, 36, &[]).ways());
+    for at in 2..40 {
+        let ways =
+            BTreeSet::from_iter(ask(&mut paced, at * 100, |_| false).iter().map(|it| it.way));
+        assert!(ways.len() <= 3 && ways.contains(&Way::Direct));
+        rests += usize::from(ways.len() == 1);
+        tried.extend(ways);
+    }
+    assert!(tried.len() == 4 && rests > 20, "{tried:?}, {rests}");
+}
+
+#[test]
+fn the_gatherers_of_any_cluster_send_a_coordinator_three_thousand_bundles_a_second_at_most() {
+    let in_a_second = |groups: usize, kind| {
+        let mut bundler = Bundler::default();
+        let sent = (1..=100_000).map(|step| Time(step * 10_000)).filter(|&now| {
+            bundler.note_answer(Time(now.0 - 1));
+            bundler.add((), kind);
+            now >= bundler.deadline(groups) && !bundler.take(now).is_empty()
+        });
+        sent.count() * groups
+    };
+    assert!(
+        [2, 24, 300].iter().all(|&it| (2900..=3000).contains(&in_a_second(it, NoteKind::Write)))
+    );
+    assert_eq!(in_a_second(24, NoteKind::Lease), 24 * 40);
+}
+
+#[test]
+fn a_third_bundle_waits_for_the_answer_to_the_first() {
+    let mut bundler = Bundler::default();
+    for at in [1000, 1010] {
+        bundler.add((), NoteKind::Write);
+        assert!(bundler.deadline(2) <= Time(ms(at)));
+        bundler.take(Time(ms(at)));
+    }
+    bundler.add((), NoteKind::Write);
+    assert_eq!(bundler.deadline(2), Time(ms(1410)));
+    bundler.note_answer(Time(ms(1000)));
+    assert!(bundler.deadline(2) < Time(ms(1011)));
 }

@@ -14,7 +14,7 @@ use crate::MapState;
 
 /// A note, as it reaches a coordinator.
 pub struct Arrival {
-    /// Its author, or a partner that passes it on.
+    /// Its author, or before version 7 a partner that passes it on. A gatherer is no sender.
     pub sender: ServerId,
     /// How far that one has seen the map.
     pub seen: MapMark,

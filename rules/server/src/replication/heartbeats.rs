@@ -3,6 +3,7 @@
 //! Both list only what has changed on their link. A heartbeat asks again for each lease that the
 //! last one got, and its answer gives those again unless it withdraws them.
 
+use onecopy_map_rules::witness::FIRST_WITH_GATHERERS;
 use onecopy_protocol::health::{HEARTBEAT, LATE, SUSPECT};
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::peer::{Beat, Leased, PeerMessage, ShardBeat};
@@ -157,7 +158,9 @@ impl Shards {
             };
         }
         let standing = held.iter().map(|(&shard, &term)| (shard, term, from_majority.standing));
-        self.on_passed_leases(cx, asked, standing.chain(from_majority.others));
+        if cx.host.version < FIRST_WITH_GATHERERS {
+            self.on_passed_leases(cx, asked, standing.chain(from_majority.others));
+        }
         for (id, &term) in &held {
             if let Some(primary) = self.by_id.get_quietly(id).and_then(|it| it.led(sender, term)) {
                 primary.on_leased(cx, sender, asked, roster_revision);

@@ -1,7 +1,8 @@
 //! Gets the lease that every primary needs from a majority of the coordinators.
 //!
 //! One lane asks for the whole process, and for every shard that it has. So a primary's partner
-//! holds the same lease, and passes on what is left of it in its answer to each heartbeat.
+//! holds the same lease, and passes on what is left of it in its answer to each heartbeat. From
+//! version 7 on a primary takes none that way, as the partner can carry its own requests.
 //!
 //! Most promises cover all of a lane's shards, and are counted once for all of them.
 

@@ -56,7 +56,7 @@ fn writes_of_many_servers() {
 
 fn connect(file: &ClusterFile, id: ServerId) -> (ServerId, MapLink) {
     let link = start_link(file, Interest::Server(id), drop);
-    link.on_promise(drop);
+    link.on_promise(|_, _| {});
     link.first_map(EVENTUALLY).unwrap();
     (id, link)
 }

@@ -1,0 +1,66 @@
+# Gatherers
+
+## The problem
+
+Every server's notes crossed every coordinator's link: 41 packets a second for each idle server, and 3.2 to 4.5 for each write. At 750 servers that is 30,000 a second before any write.
+[Pacing](bugs/1204-late-notes-multiplied.md) made a full link slow instead of fatal, but 150 servers on 2,400 packets a second still had calls of 19 s and three new leaders.
+
+A cost that is wholly flat cannot be had. If the coordinators alone are to expose two old disks, they must hear something of every commit. So their bytes still grow, and only their packets need not.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Witnesses dealt over the servers | Flat, but servers that are set back together would be served, where today they are refused |
+| More groups of coordinators | Recovery, epochs and restores multiply. Separate clusters give the same with no code |
+| Batching at a fixed rate | At 3.3 writes a second a server has nothing to batch |
+| Gossip | In the model, a lease without positions serves old blocks |
+| **Bundles, by groups cut from the sorted list** | Chosen. A domain may have one server or 500, so a group is no domain |
+
+A trial with fixed gatherers, plain TCP and no fallback came first. These are its single runs, with 48 servers, 480 reads a second, and a limit on each coordinator's packets.
+
+| packets/s | writes/s | 0.5.0: a write's median | paced | and gathered |
+|--:|--:|---|---|---|
+| no limit | 158 | 0.8 ms | 0.8 ms | 1.0 ms |
+| 2,160 | 158 | 904 ms | 110 ms | 1.1 ms |
+| 2,160 | 960 | 3.8 s | 1.4 s | 1.9 ms |
+| 1,200 | 158 | 20 s | 2.4 s | 1.3 ms |
+
+With five gatherers, its leader had 2,157, 2,142 and 2,080 packets a second for 12, 48 and 150 servers at 3,000 writes a second. But a fixed gap of 5 ms between bundles added 4 ms to each write.
+
+A model of the witness held with a gatherer that only carries. It broke when one answered for the coordinators, kept an answer for later, or put its own time on a note.
+
+## How a gatherer is kept from forging
+
+| option | verdict |
+|---|---|
+| Trust it, as a partner was | One stolen key would speak for 32 servers' shards |
+| Sign each note and answer | Tens of microseconds each, for three answers to every note |
+| A MAC, with a key from the server's own link | A server that is cut off gets no key from a coordinator that restarts. Replays and revocations would need code of their own |
+| **TLS from end to end, inside the bundles** | Chosen. Relays do the same, and identity, revocation, order and versions come with it. A note is sealed once for each coordinator, and a new way takes two more round trips |
+
+So a gatherer cannot even read a note, and the rule that it never answers, keeps, dates or merges one needs no guard.
+
+## Only as much as the coordinators need
+
+The gap between a gatherer's bundles is the number of groups over 3,000 a second: 0.7 ms for two groups, and 8 ms for the 24 of 750 servers. A note that comes after the gap leaves at once.
+So the packets for writes are the same in any cluster, and no second level of gatherers was built.
+
+That made gathering cheap enough to begin above 40 servers, where the design had 48. Larkspur's 36 stay direct, and the 48 of 1204's script are gathered.
+
+## The ways
+
+In version 7 a partner is one more gatherer. That replaces two detours: the partner's own lease, passed on in its heartbeats, and its relay of notes. In the model the first served old blocks to a pair that was restored with its memory.
+Their code stays until servers of version 6 need not be met. The price is that a cut primary's writes wait about 300 ms once, and that a partner can no longer bring back a lease which its primary has given up.
+
+## Wrong guesses
+
+- **That a server may keep every way that it has tried.** When the coordinators' links are full, no way works. Each server then sent its notes on all of them, and 150 servers failed 303 calls. Now it rests on its first way between rounds.
+- **That the servers' own pace would suit bundles.** It learns of a queue from two late answers, and by then a gatherer had sent hundreds. In the simulator, calls took 2.2 s on links that carry the same load in time with two bundles under way.
+- **That 250 ms of silence is always the way's fault.** Behind a queue a server asks less often, so the last round trip counts twice.
+- **That heartbeats could stay as they were.** With 150 idle servers they were most of a coordinator's 1,420 packets a second. An answered note now stands for one.
+
+## Left
+
+- A gatherer that is slow, but carries a lease in time, passes for a queue. Its group's writes are then slow, and it is kept.
+- The simulator has no handshakes in its tunnels.
