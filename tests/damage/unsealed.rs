@@ -71,7 +71,7 @@ fn spoil_between_flush_and_seal(cluster: &TestCluster, block: u64) -> Option<[Ve
         let dir = scratch();
         fs::write(dir.path().join("blocks"), disk).unwrap();
         damage_blocks(dir.path(), |it| it == addr).unwrap();
-        let looks_torn = !Store::first_writes_in_doubt(dir.path()).unwrap().is_empty();
+        let looks_torn = !Store::commits_in_doubt(dir.path()).unwrap().is_empty();
         looks_torn.then(|| fs::read(dir.path().join("blocks")).unwrap())
     });
     Some([first?, second?])

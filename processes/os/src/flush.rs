@@ -8,6 +8,8 @@ use std::{io, thread};
 
 use rustix::thread::set_current_timer_slack;
 
+pub use crate::overlap::Overlap;
+
 static LEAST: OnceLock<Duration> = OnceLock::new();
 
 /// Has each later flush of this process take at least so long. Zero changes nothing.

@@ -13,6 +13,7 @@ pub mod fork;
 pub mod heap;
 mod lease_clock;
 mod peer;
+mod overlap;
 pub mod random;
 pub mod reserve;
 pub mod slots;

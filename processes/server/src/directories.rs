@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread;
 
 use onecopy_cluster::{ClusterFile, DataDir, DataDirError, Gone, HostNotes, Role};
-use onecopy_store::{Tiers, Watch};
+use onecopy_store::{Tiers, Upgrade, Watch};
 use onecopy_wire::ServerId;
 use onecopy_wire::history::{HistoryId, MapMark};
 use onecopy_wire::version::ClusterVersion;
@@ -23,6 +23,7 @@ pub struct Directories {
     pub notes: HostNotes,
     gone: OnceLock<Gone>,
     stores: Mutex<Vec<Watch>>,
+    upgrade: OnceLock<Upgrade>,
 }
 
 impl Directories {
@@ -33,8 +34,8 @@ impl Directories {
         let has_disk = file.flash_cache > 0 || disk.exists();
         let disk = has_disk.then(|| DataDir::open(disk, file.id, role)).transpose()?;
         let notes = HostNotes::new(file, role);
-        let all =
-            Arc::new(Self { data, disk, notes, gone: OnceLock::new(), stores: Mutex::default() });
+        let (gone, stores, upgrade) = Default::default();
+        let all = Arc::new(Self { data, disk, notes, gone, stores, upgrade });
         let watched = Arc::downgrade(&all);
         thread::Builder::new().name("directories".into()).spawn(move || {
             while watched
@@ -58,6 +59,7 @@ impl Directories {
             self.data.fill_reserve();
         }
         *self.stores.lock() = store.watches();
+        self.upgrade.get_or_init(|| store.upgrade()).to(self.version());
         Ok(self.check()?)
     }
 
@@ -93,7 +95,9 @@ impl Directories {
     }
 
     pub fn raise_version(&self, version: ClusterVersion) -> Result<(), DataDirError> {
-        self.each().try_for_each(|dir| dir.raise_version(version))
+        self.each().try_for_each(|dir| dir.raise_version(version))?;
+        self.upgrade.get().inspect(|store| store.to(version));
+        Ok(())
     }
 
     /// What the last check found missing. It never blocks.

@@ -210,8 +210,9 @@ fn open_store(
     let mut options = tier_options(file, id, dirs)?;
     // Moving blocks between the tiers finds damage, and the next survey would then differ.
     options.flash_blocks = options.flash_blocks.and(Some(usize::MAX));
-    options.flash.is_last_commit_flushed =
-        last_commit::is_of_0_4(dirs)? && last_commit::looks_torn(dirs)?;
+    if last_commit::is_of_0_4(dirs)? && last_commit::looks_torn(dirs)? {
+        options.flash.flushed_commit = u64::MAX;
+    }
     (options.flash.is_read_only, options.disk.is_read_only) = (is_read_only, is_read_only);
     Ok(Tiers::open(dirs.data.path(), options)?)
 }

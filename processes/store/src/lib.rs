@@ -4,6 +4,7 @@
 //! in memory is the journal replayed. `docs/disk-format.md` has the layout. It keeps these true:
 //!
 //! - Nothing that a restart may need is overwritten, so a torn commit leaves the one before it whole.
+//! - Several commits may be at the device. Each counts as durable only with all before it.
 //! - Only a commit that is not known to be durable can be taken for torn. Any other damage to a block
 //!   makes it read as damaged.
 //! - A block's version stays readable until the write that replaced it is known to have committed.
@@ -42,6 +43,7 @@ mod sync;
 #[cfg(test)]
 mod tests;
 mod tiers;
+mod upgrade;
 mod watch;
 mod workers;
 
@@ -51,6 +53,8 @@ pub use damage::{
 pub use error::StoreError;
 pub use format::Label;
 pub use reads::FinishedRead;
+pub use recovery::CommitInDoubt;
 pub use store::{Store, StoreOptions};
 pub use tiers::{DISK_DIR, Health, TierOptions, Tiers};
+pub use upgrade::Upgrade;
 pub use watch::Watch;

@@ -23,26 +23,28 @@ const SEALS_FIRST: ClusterVersion = ClusterVersion(6);
 /// Enough for a dial and a confirmed map on the slowest link that makes a majority.
 const ASK_TIMEOUT: Duration = Duration::from_secs(6);
 
-/// Whether the store's last commit looks torn, and was witnessed. `None` if the server was stopped
-/// while it waited to know. The answer is acted on for good, so it comes only from coordinators whose
-/// map `link` has taken.
-pub fn is_flushed(
+/// Of the commits that the store would drop, the last that was witnessed, or zero. `None` if the server
+/// was stopped while it waited to know. The answer is acted on for good, so it comes only from
+/// coordinators whose map `link` has taken.
+pub fn last_flushed(
     id: ServerId,
     directories: &Directories,
     link: impl Fn() -> MapLink,
     stop: BorrowedFd<'_>,
-) -> Result<Option<bool>, ServerError> {
-    let writes = Store::first_writes_in_doubt(directories.data.path())?;
-    if writes.is_empty() {
-        return Ok(Some(false));
+) -> Result<Option<u64>, ServerError> {
+    let commits = Store::commits_in_doubt(directories.data.path())?;
+    if commits.is_empty() {
+        return Ok(Some(0));
     }
+    let is_old = is_of_0_4(directories)?;
     while !is_readable(stop)? {
         // Other coordinators may answer each try.
         let link = link();
         let witnesses = link.control().with_timeout(ASK_TIMEOUT);
         match link.first_map(ASK_TIMEOUT).and_then(|_| witnesses.witnessed_map()) {
             Ok(map) => {
-                return Ok(Some(must_keep(id, is_of_0_4(directories)?, &writes, &map)));
+                let last = commits.iter().rfind(|it| must_keep(id, is_old, &it.first_writes, &map));
+                return Ok(Some(last.map_or(0, |it| it.number)));
             }
             Err(ControlError::SetBack) => return Err(ServerError::MapLost),
             Err(ControlError::OtherHistory) => return Err(ServerError::OtherHistory),
@@ -57,7 +59,7 @@ pub fn is_flushed(
 
 /// Whether the store's last commit looks torn. To open it is then to judge that for good.
 pub fn looks_torn(directories: &Directories) -> Result<bool, ServerError> {
-    Ok(!Store::first_writes_in_doubt(directories.data.path())?.is_empty())
+    Ok(!Store::commits_in_doubt(directories.data.path())?.is_empty())
 }
 
 /// Whether the store was last opened by a release that acknowledged a write before its seal.

@@ -84,12 +84,12 @@ pub fn start(
     restore::note_undone_as_torn(file, id, &map_ancestry.directories)?;
     let (interest, seen) = (Interest::Server(id), map_ancestry.seen);
     let link = || MapLink::resume(file, credential.clone(), interest, seen, None, |_, _| {});
-    let Some(is_flushed) = last_commit::is_flushed(id, &map_ancestry.directories, link, stop)?
+    let Some(flushed) = last_commit::last_flushed(id, &map_ancestry.directories, link, stop)?
     else {
         return Ok(None);
     };
     let mut options = tier_options(file, id, &map_ancestry.directories)?;
-    options.flash.is_last_commit_flushed = is_flushed;
+    options.flash.flushed_commit = flushed;
     let closed_files = orderly_stop::take(&map_ancestry.directories);
     let mut store = Tiers::open(map_ancestry.directories.data.path(), options)?;
     // The start mends what it finds, so nothing later would show that the disk has changed since.

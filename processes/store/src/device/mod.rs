@@ -91,6 +91,12 @@ pub trait Device: Send + Sync {
     fn write(&self, writes: &[Write]) -> io::Result<()>;
 
     fn sync(&self) -> io::Result<()>;
+
+    /// Writes and syncs. It fails if any of these may be lost, whatever other threads sync meanwhile.
+    fn commit(&self, writes: &[Write]) -> io::Result<()> {
+        self.write(writes)?;
+        self.sync()
+    }
 }
 
 pub fn load(device: &dyn Device, slot: Slot) -> io::Result<Box<Buffer>> {

@@ -8,6 +8,8 @@ use crate::device::{Buffer, Slot};
 pub const HEAD_MAGIC: [u8; 8] = *b"1copyHED";
 /// Commits write this many heads in turn, so that several can be in flight.
 pub const RING: usize = 8;
+/// The most commits that are at the device together. Since version 7.
+pub const MOST_IN_FLIGHT: usize = RING / 2;
 /// The heads' first copies begin the file, and their second ones end this many slots.
 pub const SMALLEST_FILE: Slot = 256;
 const SECOND_COPIES: Slot = SMALLEST_FILE - RING as Slot;
@@ -70,6 +72,11 @@ impl Head {
 
     pub fn slots(&self) -> Copies {
         head_slots(self.commit)
+    }
+
+    /// The last commit that may begin while this one is the last that is durable.
+    pub fn horizon(&self) -> u64 {
+        self.commit + u64::from(self.in_flight)
     }
 
     /// Returns its checksum.

@@ -8,7 +8,7 @@ mod place;
 mod state;
 
 pub use entry::{Entry, Stamp, StampKind, decode, whole_entries};
-pub use head::{HEAD_MAGIC, Head, Label, RING, SMALLEST_FILE, head_slots, is_head_slot};
+pub use head::{HEAD_MAGIC, Head, Label, MOST_IN_FLIGHT, RING, SMALLEST_FILE, head_slots, is_head_slot};
 use onecopy_wire::block::STRIPE_BLOCKS;
 use onecopy_wire::{BLOCK_SIZE, checksum};
 pub use page::{EARLIER, Lead, PAGE_MAGIC, PAGES_AHEAD, Page, PageRef, Position};

@@ -28,6 +28,8 @@ pub struct WrittenPage {
 #[derive(Default)]
 pub struct Attempt {
     missing: VecDeque<WrittenPage>,
+    /// How many of those it began with.
+    taken_over: usize,
     has_given_up: bool,
     pub fallback: Option<Fallback>,
     has_seen_head: bool,
@@ -44,8 +46,7 @@ impl Attempt {
             if before == 0 {
                 break;
             }
-            device.write(&writes)?;
-            device.sync()?;
+            device.commit(&writes)?;
             let mut tried = 0..count;
             self.missing.retain(|it| tried.next().is_none() || !is_there(device, it.place));
             if self.missing.len() == before {
@@ -115,9 +116,15 @@ impl ReadBack {
         self.reads_heads = true;
     }
 
+    /// Whether the next commit goes on from what the last one found, and so must wait for that.
+    pub fn needs_turns(&self) -> bool {
+        self.reads_heads || self.is_missing_pages()
+    }
+
     pub fn begin(&self) -> Attempt {
         Attempt {
             missing: self.missing.clone(),
+            taken_over: self.missing.len(),
             has_given_up: self.given_up.is_some(),
             fallback: self.reads_heads.then(|| self.fallback.clone()),
             has_seen_head: false,
@@ -129,7 +136,10 @@ impl ReadBack {
     pub fn finish(&mut self, attempt: Attempt, first: u64) {
         self.failed_reads += attempt.failed_reads;
         let works = attempt.has_seen_head && self.has_seen_head;
-        (self.missing, self.has_seen_head) = (attempt.missing, attempt.has_seen_head);
+        self.has_seen_head = attempt.has_seen_head;
+        // Commits that were beside it may have added some.
+        self.missing.drain(..attempt.taken_over);
+        self.missing.extend(attempt.missing);
         attempt.fallback.into_iter().for_each(|fallback| self.fallback = fallback);
         self.missing.retain(|page| page.number >= first);
         self.attempts = if self.missing.is_empty() { 0 } else { self.attempts.saturating_add(1) };

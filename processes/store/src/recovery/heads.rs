@@ -7,7 +7,7 @@ use super::misreads::confirm_lost;
 use crate::device::{Buffer, Device, READ_ATTEMPTS, Slot, load, read_any};
 use crate::error::Unusable;
 use crate::format::{
-    FORMAT_VERSION, HEAD_MAGIC, Head, PageRef, RING, claimed_format, head_slots, verified_checksum,
+    FORMAT_VERSION, HEAD_MAGIC, Head, MOST_IN_FLIGHT, PageRef, RING, claimed_format, head_slots, verified_checksum,
 };
 use crate::journal::Group;
 use crate::migrate::format1;
@@ -26,8 +26,8 @@ pub struct Heads {
     pub damaged: u64,
     /// Whether the newest is.
     pub is_format_2: bool,
-    /// See [`crate::StoreOptions::is_last_commit_flushed`].
-    pub is_newest_flushed: bool,
+    /// See [`crate::StoreOptions::flushed_commit`].
+    pub flushed_commit: u64,
 }
 
 impl Heads {
@@ -37,14 +37,14 @@ impl Heads {
 
     /// Whether more heads after the newest are gone than a crash can have torn.
     pub fn may_lack_commits(&self) -> bool {
-        let Head { commit, in_flight, .. } = *self.newest();
-        (commit + 1..=commit + 1 + u64::from(in_flight)).all(|later| self.is_gone(later))
+        (self.newest().commit + 1..=self.newest().horizon() + 1).all(|later| self.is_gone(later))
     }
 
-    /// Whether the last start may have been cut short while it filled the ring.
+    /// Whether the last start may have been cut short while it filled the ring. Only its first
+    /// heads allow more in flight than a commit's can.
     pub fn may_be_unsettled(&self) -> bool {
-        let reaches_newest = |it: &Head| self.newest().commit - it.commit <= it.in_flight.into();
-        self.all.iter().any(|it| it.in_flight > 1 && reaches_newest(it))
+        let is_of_start = |it: &&Head| usize::from(it.in_flight) > MOST_IN_FLIGHT;
+        self.all.iter().filter(is_of_start).any(|it| self.newest().commit <= it.horizon())
     }
 
     /// Whether a head after the newest may have been durable, and is gone.
@@ -131,7 +131,7 @@ pub fn read(device: &dyn Device) -> Result<Found, Unusable> {
         claimed_format(bytes, HEAD_MAGIC) == Some(2)
             && Head::decode(bytes).is_some_and(|it| (it.store, it.commit) == (store, all[0].commit))
     });
-    Ok(Found::Current(Heads { all, damaged, is_format_2, is_newest_flushed: false }))
+    Ok(Found::Current(Heads { all, damaged, is_format_2, flushed_commit: 0 }))
 }
 
 /// A disk that fails most reads of a good slot is not fit to start on.

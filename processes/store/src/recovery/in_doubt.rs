@@ -1,5 +1,7 @@
 //! Finds the last commit that a crash left whole.
 
+use std::collections::BTreeMap;
+
 use onecopy_wire::{BlockAddr, ShardId, Version};
 
 use super::LeftOut;
@@ -27,17 +29,17 @@ impl InDoubt {
     }
 
     /// `None` if one is missing from its slot. Otherwise those that cannot be read, which is no sign
-    /// of a tear. They stay, as damaged blocks. So do the missing ones of a commit that `was_flushed`.
+    /// of a tear. They stay, as damaged blocks. So do missing ones among the first `flushed`.
     pub fn check(
         self,
         device: &dyn Device,
-        was_flushed: bool,
+        flushed: usize,
     ) -> Option<Vec<(BlockAddr, Version)>> {
         let mut unreadable = Vec::new();
-        for (addr, version, Location { slot, sum }) in self.0 {
+        for (at, (addr, version, Location { slot, sum })) in self.0.into_iter().enumerate() {
             match read_any(device, &[slot], |bytes| sum.matches(&bytes.0).then_some(())) {
                 Ok(Some(())) => {}
-                Ok(None) if !was_flushed => return None,
+                Ok(None) if at >= flushed => return None,
                 Ok(None) | Err(_) => unreadable.push((addr, version)),
             }
         }
@@ -56,6 +58,54 @@ pub struct Verdict {
     pub is_sure: bool,
     /// The pages for which later commits were taken for torn.
     pub wrong_pages: Vec<PageRef>,
+    /// Those commits.
+    pub dropped: Vec<CommitInDoubt>,
+}
+
+/// A commit that a start would leave out, as it or one before it looks torn.
+#[derive(Debug, PartialEq, Eq)]
+pub struct CommitInDoubt {
+    /// For [`crate::StoreOptions::flushed_commit`].
+    pub number: u64,
+    /// Its first write of each shard.
+    pub first_writes: Vec<(ShardId, Version)>,
+}
+
+/// What a head adds to the part of the journal that is known to be durable.
+#[derive(Default)]
+struct Unsealed {
+    blocks: InDoubt,
+    writes: Vec<(ShardId, Version)>,
+    has_pages: bool,
+    wrong_pages: Vec<PageRef>,
+}
+
+impl Unsealed {
+    fn read(device: &dyn Device, heads: &Heads, head: &Head) -> Result<Self, Unusable> {
+        let mut found = Self::default();
+        let mut note = |bytes: &[u8]| {
+            decode(bytes, &mut |entry| {
+                found.blocks.note(&entry);
+                if let Entry::Block { shard, place, write: Some(_), .. } = entry {
+                    found.writes.push((shard.id(), place.version));
+                }
+            })
+        };
+        match (Reader { device, head }).read_surviving(heads.newest().durable, &mut note) {
+            // The wrong copy shows the tear, and the ring shows that no seal has followed.
+            Err(Unusable::Unreadable { has_wrong_copy: true }) if !heads.lacks_next() => Ok(found),
+            read => read.map(|it| Self { has_pages: it.lost == 0, wrong_pages: it.wrong, ..found }),
+        }
+    }
+}
+
+/// Takes the writes that each head has, the newest head first. The last one is kept.
+fn dropped_commits(heads: &[(u64, Vec<(ShardId, Version)>)]) -> Vec<CommitInDoubt> {
+    let pairs = heads.array_windows().rev().map(|[(number, writes), (_, before)]| {
+        let own = writes.iter().skip(before.len()).rev().copied();
+        CommitInDoubt { number: *number, first_writes: Vec::from_iter(BTreeMap::from_iter(own)) }
+    });
+    pairs.collect()
 }
 
 /// Format 2 acknowledged a commit before its seal, so what looks torn there may have rotted since.
@@ -67,15 +117,14 @@ pub fn check_last_commit(device: &dyn Device, heads: &Heads) -> Result<(), Unusa
     if is_bad { Err(Unusable::BadLastCommit) } else { Ok(()) }
 }
 
-/// For each shard, the first write of a last commit that looks torn. Only reads.
-pub fn first_writes_in_doubt(
-    device: &dyn Device,
-    heads: Found,
-) -> Result<Vec<(ShardId, Version)>, Unusable> {
-    let Found::Current(heads) = heads else { return Ok(Vec::new()) };
-    let Verdict { head, left_out, .. } = last_whole_commit(device, &heads)?;
-    let looks_torn = head.commit != heads.newest().commit && !heads.is_format_2;
-    Ok(left_out.firsts().filter(|_| looks_torn).collect())
+/// The oldest first. Only reads.
+pub fn commits_in_doubt(device: &dyn Device, heads: Found) -> Result<Vec<CommitInDoubt>, Unusable> {
+    match heads {
+        Found::Current(heads) if !heads.is_format_2 => {
+            Ok(last_whole_commit(device, &heads)?.dropped)
+        }
+        _ => Ok(Vec::new()),
+    }
 }
 
 /// The newest head says how far the journal was durable. Any commit after that may be torn, and
@@ -84,35 +133,29 @@ pub fn last_whole_commit(device: &dyn Device, heads: &Heads) -> Result<Verdict, 
     let durable = heads.newest().durable;
     let candidates =
         heads.all.iter().filter(|it| (it.start.offset..=it.end.offset).contains(&durable));
-    let (mut left_out, mut wrong_pages) = (LeftOut::default(), Vec::new());
+    let flushed = candidates.clone().find(|it| it.commit <= heads.flushed_commit);
+    let flushed = flushed.map(|head| Unsealed::read(device, heads, head)).transpose()?;
+    let flushed = flushed.map_or(0, |it| it.blocks.0.len());
+    let (mut left_out, mut wrong_pages, mut tried) = (LeftOut::default(), Vec::new(), Vec::new());
     for head in candidates {
-        let mut blocks = InDoubt::default();
-        let mut note = |bytes: &[u8]| {
-            decode(bytes, &mut |entry| {
-                blocks.note(&entry);
-                left_out.note(&entry);
-            })
-        };
-        let has_pages = match (Reader { device, head }).read_surviving(durable, &mut note) {
-            // The wrong copy shows the tear, and the ring shows that no seal has followed.
-            Err(Unusable::Unreadable { has_wrong_copy: true }) if !heads.lacks_next() => false,
-            read => {
-                let pages = read?;
-                wrong_pages.extend(pages.wrong);
-                pages.lost == 0
-            }
-        };
-        if has_pages && let Some(unreadable) = blocks.check(device, heads.is_newest_flushed) {
+        let found = Unsealed::read(device, heads, head)?;
+        found.writes.iter().for_each(|&write| left_out.note(write));
+        wrong_pages.extend(found.wrong_pages);
+        tried.push((head.commit, found.writes));
+        if found.has_pages
+            && let Some(unreadable) = found.blocks.check(device, flushed)
+        {
             return Ok(Verdict {
                 head: head.clone(),
                 unreadable,
                 left_out,
                 is_sure: !heads.may_lack_commits(),
                 wrong_pages,
+                dropped: dropped_commits(&tried),
             });
         }
         tracing::info!(head.commit, "leaving out a commit that a crash tore");
     }
-    let (head, unreadable) = (heads.newest().clone(), Vec::new());
-    Ok(Verdict { head, unreadable, left_out, is_sure: false, wrong_pages })
+    let (head, unreadable, dropped) = (heads.newest().clone(), Vec::new(), Vec::new());
+    Ok(Verdict { head, unreadable, left_out, is_sure: false, wrong_pages, dropped })
 }

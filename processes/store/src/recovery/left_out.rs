@@ -13,12 +13,10 @@ use crate::format::Entry;
 pub struct LeftOut(BTreeMap<ShardId, RangeInclusive<Version>>);
 
 impl LeftOut {
-    /// Takes an entry of a commit that is in doubt.
-    pub(super) fn note(&mut self, entry: &Entry) {
-        if let Entry::Block { shard, place, write: Some(_), .. } = *entry {
-            let writes = self.0.entry(shard.id()).or_insert(place.version..=place.version);
-            *writes = place.version.min(*writes.start())..=place.version.max(*writes.end());
-        }
+    /// Takes a write of a commit that is in doubt.
+    pub(super) fn note(&mut self, (shard, version): (ShardId, Version)) {
+        let writes = self.0.entry(shard).or_insert(version..=version);
+        *writes = version.min(*writes.start())..=version.max(*writes.end());
     }
 
     /// Keeps those past each shard's position, as the rest are of commits that were whole.
@@ -36,10 +34,6 @@ impl LeftOut {
     /// The last of them, if the shard has not moved since.
     pub fn after(&self, shard: ShardId, position: Version) -> Option<Version> {
         self.0.get(&shard).filter(|it| *it.start() == position.next()).map(|it| *it.end())
-    }
-
-    pub(super) fn firsts(&self) -> impl Iterator<Item = (ShardId, Version)> {
-        self.0.iter().map(|(&shard, writes)| (shard, *writes.start()))
     }
 
     pub fn entries(&self) -> impl Iterator<Item = Entry> {

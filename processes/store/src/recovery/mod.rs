@@ -14,7 +14,7 @@ use std::io;
 use onecopy_wire::Version;
 
 pub use heads::{Found, Heads, read as read_heads};
-pub use in_doubt::{InDoubt, first_writes_in_doubt};
+pub use in_doubt::{CommitInDoubt, InDoubt, commits_in_doubt};
 use in_doubt::{Verdict, check_last_commit, last_whole_commit};
 pub use left_out::LeftOut;
 pub use replay::replay;
@@ -79,8 +79,7 @@ pub fn open(device: &dyn Device, options: StoreOptions) -> Result<Opened, Unusab
     let mut found = match read_heads(device)? {
         Found::Current(heads) => {
             check_last_commit(device, &heads)?;
-            let is_newest_flushed = options.is_last_commit_flushed;
-            let heads = Heads { is_newest_flushed, ..heads };
+            let heads = Heads { flushed_commit: options.flushed_commit, ..heads };
             let found = Recovered::read(device, &heads)?;
             // The slots of an older head's pages may hold blocks by now.
             heads.confirm_newest(device)?;
@@ -113,7 +112,7 @@ pub fn open(device: &dyn Device, options: StoreOptions) -> Result<Opened, Unusab
     head.label = label;
     back_next_writes(device, &head)?;
     let heads = heads::settle(device, &mut head, next_commit)?;
-    let journal = Journal::new(Chain::new(head, pages), heads, !device.is_memory());
+    let journal = Journal::new(Chain::new(head, pages), heads, device.is_memory());
     let mut space = Space::of(device, used)?;
     space.secure_journal(device)?;
     Ok(Opened { catalog, left_out, journal, space, mended: damaged_heads, has_found_damage })
@@ -152,7 +151,7 @@ impl Recovered {
 
     /// Only reads.
     pub fn read(device: &dyn Device, heads: &Heads) -> Result<Self, Unusable> {
-        let Verdict { head, unreadable, mut left_out, is_sure, wrong_pages } =
+        let Verdict { head, unreadable, mut left_out, is_sure, wrong_pages, .. } =
             last_whole_commit(device, heads)?;
         let reader = Reader { device, head: &head };
         let (catalog, pages) = match replay(decode, &unreadable, |visit| reader.read_all(visit)) {

@@ -9,7 +9,7 @@ use crate::journal::Commit;
 use crate::scrub::Check;
 use crate::space::Resize;
 
-/// At most one of each kind is under way.
+/// Only commits are under way several at a time.
 pub enum Job {
     Commit(Box<Commit>),
     Resize(Resize),

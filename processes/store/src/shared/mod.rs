@@ -13,6 +13,8 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use crossbeam_utils::CachePadded;
+#[cfg(test)]
+pub use jobs::Done;
 pub use jobs::Job;
 use onecopy_wire::ShardId;
 pub use state::{News, RETRY_PAUSE, SEAL_DELAY, State, Task};
@@ -22,7 +24,7 @@ use crate::fault;
 use crate::lanes::{MAX_LANES, Wakeup};
 use crate::sync::atomic::AtomicBool;
 use crate::sync::atomic::Ordering::Relaxed;
-use crate::sync::{Condvar, Mutex, MutexGuard};
+use crate::sync::{Condvar, Mutex, MutexGuard, thread};
 
 /// About 20 µs in all. The lock is held for far less, and a sleep on it would take longer.
 const TRIES_BEFORE_SLEEP: usize = if cfg!(feature = "shuttle") { 0 } else { 256 };
@@ -54,7 +56,7 @@ pub struct Shared {
     pub is_nearly_full: Flag,
     pub has_room: Flag,
     state: CachePadded<Mutex<State>>,
-    /// For the writer, and for lanes that block to open or close the store.
+    /// For lanes that block to open or close the store.
     changed: Condvar,
     wakeups: [OnceLock<Arc<Wakeup>>; MAX_LANES],
 }
@@ -94,10 +96,11 @@ impl Shared {
         self.is_full.set(state.is_full());
         self.is_nearly_full.set(state.space.is_nearly_full());
         self.has_room.set(state.has_room());
-        let (lanes, wakes_sleepers) = state.take_wakeups();
+        let (lanes, writer, wakes_sleepers) = state.take_wakeups();
         let warning = state.warning.take();
         drop(state);
         warning.inspect(|warning| tracing::warn!(path = %self.path.display(), "{warning}"));
+        writer.inspect(|writer| writer.unpark());
         if wakes_sleepers {
             self.changed.notify_all();
         }
@@ -114,23 +117,35 @@ impl Shared {
         }
     }
 
-    /// The writer's next job, or `None` once the store is dropped.
-    pub fn wait_for_job(&self) -> Option<Job> {
-        let mut state = self.lock();
-        while !state.is_dropped {
-            if let Some(job) = state.take_job() {
-                return Some(job);
+    /// Does jobs on this thread until the store is dropped.
+    pub fn serve_as_writer(&self) {
+        let (me, mut done, mut has_slept) = (thread::current(), None, false);
+        loop {
+            let next = self.with(|state| {
+                let place = state.sleeping_writers.iter().position(|it| it.id() == me.id());
+                match place {
+                    Some(at) => drop(state.sleeping_writers.remove(at)),
+                    None => state.waking_writers -= usize::from(has_slept),
+                }
+                done.take().into_iter().for_each(|done| state.finish(done));
+                let job = (!state.is_dropped).then(|| state.take_job())?;
+                state.sleeping_writers.extend(job.is_none().then(|| me.clone()));
+                Some(job)
+            });
+            let Some(job) = next else { return };
+            has_slept = job.is_none();
+            match job {
+                Some(job) => done = Some(job.run(self)),
+                None => thread::park(),
             }
-            state.is_writer_asleep = true;
-            state = self.changed.wait(state).expect(POISONED);
         }
-        None
     }
 
-    /// Ends the writer, even after a panic under the lock.
+    /// Ends the writers, even after a panic under the lock.
     pub fn stop(&self) {
-        self.state.lock().unwrap_or_else(|poisoned| poisoned.into_inner()).is_dropped = true;
-        self.changed.notify_all();
+        let mut state = self.state.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
+        state.is_dropped = true;
+        state.sleeping_writers.iter().for_each(|writer| writer.unpark());
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {

@@ -24,7 +24,7 @@ pub use blocks::{Amendment, Filling};
 pub use disk::listed;
 use onecopy_os::random;
 use onecopy_server_rules::disk::{Intact, RecordId, ShardState};
-use onecopy_wire::{ShardId, Time, Version, VolumeId};
+use onecopy_wire::{ShardId, Time, VolumeId};
 use read_backs::ReadBacks;
 use releases::Releases;
 use slots::Slots;
@@ -39,7 +39,7 @@ use crate::format::{Entry, Head, Label, Position, RING, SMALLEST_FILE};
 use crate::lanes::Wakeup;
 use crate::migrate;
 use crate::reads::{FinishedRead, Reads, SlowTier};
-use crate::recovery::{self, Found, Opened};
+use crate::recovery::{self, CommitInDoubt, Found, Opened};
 use crate::scrub::Scrub;
 use crate::shared::{Shared, State};
 use crate::watch::Watch;
@@ -56,9 +56,9 @@ pub struct StoreOptions {
     pub scrub_period: Duration,
     /// Replaces the label that it has.
     pub label: Option<Label>,
-    /// One of [`Store::first_writes_in_doubt`] is known to have been flushed, and so is all of its
-    /// commit. A wrong block there is then damage, and no tear.
-    pub is_last_commit_flushed: bool,
+    /// This one of [`Store::commits_in_doubt`] is known to have been flushed, and so are all before it.
+    /// A wrong block in them is then damage, and no tear. Zero is none.
+    pub flushed_commit: u64,
     /// A migration may overwrite the slots of blocks that fail their CRC. [`Store::open`] takes this
     /// from the operator's file.
     pub accepts_damage: bool,
@@ -74,7 +74,7 @@ impl Default for StoreOptions {
             queue_depth: 128,
             scrub_period,
             label: None,
-            is_last_commit_flushed: false,
+            flushed_commit: 0,
             accepts_damage: false,
             is_read_only: false,
         }
@@ -168,10 +168,10 @@ impl Store {
         Self::inspect(dir, |_, heads| Ok(matches!(heads, Found::Format1(_))))
     }
 
-    /// For each shard, the first write that opening the store in `dir` would leave out, as its commit
-    /// looks torn. It blocks, and changes nothing.
-    pub fn first_writes_in_doubt(dir: &Path) -> Result<Vec<(ShardId, Version)>, StoreError> {
-        Self::inspect(dir, recovery::first_writes_in_doubt).map(Option::unwrap_or_default)
+    /// The commits that opening the store in `dir` would leave out, the oldest first. It blocks, and
+    /// changes nothing.
+    pub fn commits_in_doubt(dir: &Path) -> Result<Vec<CommitInDoubt>, StoreError> {
+        Self::inspect(dir, recovery::commits_in_doubt).map(Option::unwrap_or_default)
     }
 
     /// Fails if an earlier release's store in `dir` would be refused. It blocks, and changes nothing.
@@ -310,7 +310,7 @@ impl Store {
         }
         self.shared.with(|state| {
             state.close_group();
-            if state.journal.is_unsealed() {
+            while state.journal.is_unsealed() {
                 state.close_group();
             }
             state.growth.retry_at = Time::ZERO;

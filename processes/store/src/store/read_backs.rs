@@ -48,7 +48,7 @@ impl Store {
         }
         let slots = Vec::from_iter(blocks.iter().map(|it| it.write.0));
         let commit = self.change(|state, lane| {
-            blocks.into_iter().for_each(|block| state.journal.read_block_back(block));
+            state.journal.read_earlier_back(blocks);
             state.add_entry(lane, &idle_entry(shard))
         });
         // That commit may write them again, so no other block may take one first.

@@ -170,16 +170,19 @@ fn a_wrong_block_costs_no_other_of_an_unsealed_commit_that_is_known_to_be_flushe
     (0..2).for_each(|_| driver.write(0..20));
     let in_doubt = |image: &Image| {
         let medium = Medium::of(image.clone());
-        crate::recovery::first_writes_in_doubt(&*medium, crate::recovery::read_heads(&*medium)?)
+        let heads = crate::recovery::read_heads(&*medium).unwrap();
+        let commits = crate::recovery::commits_in_doubt(&*medium, heads).unwrap();
+        Vec::from_iter(commits.into_iter().flat_map(|it| it.first_writes))
     };
-    assert_eq!(in_doubt(&medium.image().unsealed()).unwrap(), []);
+    assert_eq!(in_doubt(&medium.image().unsealed()), []);
     for spoil in SPOILS {
         let mut image = medium.image().unsealed();
         let slot = image.slots_of(Target::Block(addr))[0];
         spoil(&mut image, slot, &mut rng);
         let first = (block(0).shard(SHARDS), driver.model.blocks[&block(0)].0);
-        assert!(image.unreadable.contains(&slot) || in_doubt(&image).unwrap().contains(&first));
-        let options = crate::StoreOptions { is_last_commit_flushed: true, ..Default::default() };
+        assert!(image.unreadable.contains(&slot) || in_doubt(&image).contains(&first));
+        let flushed_commit = image.newest_head().commit;
+        let options = crate::StoreOptions { flushed_commit, ..Default::default() };
         let store = Medium::of(image).open_with(options).unwrap();
         assert_eq!(Driver::new(store, driver.model.clone()).damaged_blocks(), [addr]);
     }

@@ -19,7 +19,9 @@ pub fn block(number: u64) -> BlockAddr {
 
 /// The store in `dir` by itself, even if it is one of two tiers.
 pub fn open_flash(dir: &Path, options: StoreOptions) -> Tiers {
-    Tiers::of(Store::open(dir, options).unwrap())
+    let tiers = Tiers::of(Store::open(dir, options).unwrap());
+    tiers.upgrade().to(onecopy_wire::version::ClusterVersion::NEWEST);
+    tiers
 }
 
 pub struct Driver {

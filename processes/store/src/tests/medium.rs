@@ -75,6 +75,13 @@ impl Image {
         self
     }
 
+    /// Makes these durable, and no others.
+    pub fn flush(&mut self, writes: Vec<Write>) {
+        self.unsynced.retain(|(slot, _)| writes.iter().all(|it| it.0 != *slot));
+        self.durable.extend(writes);
+        self.synced_slots = self.slots;
+    }
+
     /// After a power cut. Each unsynced write keeps each sector with the chance that `kept` gives.
     pub fn cut(&self, rng: &mut impl Rng, mut kept: impl FnMut(usize) -> f64) -> Self {
         let mut durable = self.durable.clone();
@@ -142,11 +149,12 @@ pub struct Medium {
     /// Holding the lock hangs the device.
     pub state: Mutex<State>,
     pub threaded: bool,
+    pub is_version_6: bool,
 }
 
 impl Medium {
     pub fn of(image: Image) -> Arc<Self> {
-        Arc::new(Self { state: Mutex::new(State { image, ..State::default() }), threaded: false })
+        Arc::new(Self { state: Mutex::new(State { image, ..State::default() }), ..Self::default() })
     }
 
     pub fn image(&self) -> Image {
@@ -164,7 +172,12 @@ impl Medium {
 
     pub fn open_with(self: &Arc<Self>, options: StoreOptions) -> Result<Tiers, StoreError> {
         let path = std::path::Path::new("/nonexistent/blocks");
-        Store::on(self.clone(), path.into(), options).map(Tiers::of).map_err(|why| why.at(path))
+        let store = Store::on(self.clone(), path.into(), options).map_err(|why| why.at(path))?;
+        let tiers = Tiers::of(store);
+        if !self.is_version_6 {
+            tiers.upgrade().to(onecopy_wire::version::ClusterVersion::NEWEST);
+        }
+        Ok(tiers)
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod crash;
 mod driver;
+mod flight_rig;
 mod keeping;
 mod lane_rig;
 mod medium;
@@ -18,6 +19,7 @@ mod damage;
 mod faults;
 mod files;
 mod golden;
+mod in_flight;
 #[cfg(feature = "shuttle")]
 mod interleavings;
 mod lanes;

@@ -35,7 +35,7 @@ use self::share::{Cache, Share};
 use crate::device::FILE_NAME;
 use crate::reads::Owner;
 use crate::sync::thread;
-use crate::{FinishedRead, Store, StoreError, StoreOptions, Watch};
+use crate::{FinishedRead, Store, StoreError, StoreOptions, Upgrade, Watch};
 
 /// The directory of the disk tier, inside a server's data directory.
 pub const DISK_DIR: &str = "disk";
@@ -254,6 +254,11 @@ impl Tiers {
     /// One for each tier. Call it once, before the first poll. Blocks.
     pub fn watches(&self) -> Vec<Watch> {
         self.stores().map(Store::watch).collect()
+    }
+
+    /// Until that is used, it stores only what version 6 recovers.
+    pub fn upgrade(&self) -> Upgrade {
+        Upgrade(self.stores().map(|it| Arc::downgrade(&it.shared)).collect())
     }
 
     /// Gives a little of flash's reserve to the files beside it. Call it before the first poll. Blocks.

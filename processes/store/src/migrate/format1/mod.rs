@@ -63,7 +63,7 @@ impl Heads {
             other => other?,
         };
         let slots = blocks.slots().collect();
-        match blocks.check(device, false).as_deref() {
+        match blocks.check(device, 0).as_deref() {
             Some([]) => Ok(slots),
             Some(_) => Err(Unusable::Unreadable { has_wrong_copy: false }),
             None => Err(Unusable::BadLastCommit),
