@@ -127,6 +127,7 @@ impl Catalog {
             Entry::Stamp(kind, stamp) => drop(self.facts.stamps.insert(kind, stamp)),
             Entry::Salvaged(is_salvaged) => self.facts.is_salvaged = is_salvaged,
             Entry::Rereading(is_needed) => self.facts.needs_rereading = is_needed,
+            Entry::Padding(_) => {}
             Entry::Barriers => self.facts.has_barriers = true,
             Entry::LeftOut { shard, from, to } => {
                 self.facts.left_out.insert(shard.id(), Version(from)..=Version(to));

@@ -93,8 +93,9 @@ pub trait Device: Send + Sync {
     fn sync(&self) -> io::Result<()>;
 
     /// Writes and syncs. It fails if any of these may be lost, whatever other threads sync meanwhile.
-    fn commit(&self, writes: &[Write]) -> io::Result<()> {
-        self.write(writes)?;
+    /// Of a short head it need write only that part of the slot.
+    fn commit(&self, writes: &[Write], heads: &[Write]) -> io::Result<()> {
+        self.write(&[writes, heads].concat())?;
         self.sync()
     }
 }

@@ -145,6 +145,8 @@ pub enum Entry {
         shard: ShardKey,
         addr: u64,
     },
+    /// Zeros that fill a page, so that the next heads can be short. Since version 7.
+    Padding(Vec<u8>),
 }
 
 impl Entry {
@@ -201,6 +203,7 @@ impl Entry {
             | Self::Salvaged(_)
             | Self::Rereading(_)
             | Self::LeftOut { .. }
+            | Self::Padding(_)
             | Self::Barriers => None,
         }
     }

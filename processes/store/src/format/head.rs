@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Copies, Lead, Position, payload, unwrap, wrap};
+use super::{
+    Copies, Lead, Position, SHORT_HEAD_FORMAT, SHORT_TAIL, WHOLE_SLOT_FORMAT, payload, unwrap, wrap,
+};
 use crate::device::{Buffer, Slot};
 
 pub const HEAD_MAGIC: [u8; 8] = *b"1copyHED";
@@ -81,7 +83,15 @@ impl Head {
 
     /// Returns its checksum.
     pub fn encode(&self, into: &mut Buffer) -> u64 {
-        wrap(into, HEAD_MAGIC, self, &self.tail)
+        wrap(into, (HEAD_MAGIC, WHOLE_SLOT_FORMAT), self, &self.tail)
+    }
+
+    /// The same, as a short head if it fits in one.
+    pub fn encode_shortest(&self, into: &mut Buffer) -> u64 {
+        match self.tail.len() <= SHORT_TAIL {
+            true => wrap(into, (HEAD_MAGIC, SHORT_HEAD_FORMAT), self, &self.tail),
+            false => self.encode(into),
+        }
     }
 
     pub fn decode(from: &Buffer) -> Option<Self> {
@@ -89,6 +99,7 @@ impl Head {
         let is_sound = head.commit < u64::MAX / 2
             && [head.start.offset, head.durable, head.end.offset, u64::MAX / 2].is_sorted()
             && usize::from(head.lead.first_entry) <= head.end.within_page();
-        is_sound.then(|| Self { tail: payload(from)[..head.end.within_page()].to_vec(), ..head })
+        let tail = payload(from).get(..head.end.within_page())?.to_vec();
+        is_sound.then_some(Self { tail, ..head })
     }
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Copies, PAGE_BYTES, unwrap, wrap};
+use super::{Copies, PAGE_BYTES, WHOLE_SLOT_FORMAT, unwrap, wrap};
 use crate::device::{Buffer, Slot};
 
 pub const PAGE_MAGIC: [u8; 8] = *b"1copyJNL";
@@ -61,7 +61,7 @@ pub struct Page {
 impl Page {
     /// Returns its checksum.
     pub fn encode(&self, bytes: &[u8], into: &mut Buffer) -> u64 {
-        wrap(into, PAGE_MAGIC, self, bytes)
+        wrap(into, (PAGE_MAGIC, WHOLE_SLOT_FORMAT), self, bytes)
     }
 
     /// With its checksum.

@@ -156,6 +156,10 @@ impl Compaction {
             }
             self.compacted_bytes = journal.closed_bytes();
         }
+        // It would make the compaction longer than the room that is kept for it.
+        if matches!(self.stage, Stage::Resting) {
+            journal.pad(space);
+        }
         if matches!(self.stage, Stage::Repeating(..)) && self.can_add(journal, space) {
             let least = if self.damaged.is_some() { MENDING_STEP_BYTES } else { STEP_BYTES };
             let step_bytes = self.step_bytes + PACE * journal.change_bytes() + least;

@@ -27,7 +27,7 @@ pub fn read_back(device: &dyn Device, blocks: &mut [NewBlock]) -> io::Result<()>
     let mut spoiled = read(device, blocks.iter_mut().collect(), ReadBack::Intact);
     for _ in 0..REWRITES {
         if !spoiled.is_empty() {
-            device.commit(&Vec::from_iter(spoiled.iter().map(|it| it.write.clone())))?;
+            device.commit(&Vec::from_iter(spoiled.iter().map(|it| it.write.clone())), &[])?;
             spoiled = read(device, spoiled, ReadBack::Rewritten);
         }
     }

@@ -46,7 +46,7 @@ impl Attempt {
             if before == 0 {
                 break;
             }
-            device.commit(&writes)?;
+            device.commit(&writes, &[])?;
             let mut tried = 0..count;
             self.missing.retain(|it| tried.next().is_none() || !is_there(device, it.place));
             if self.missing.len() == before {

@@ -7,7 +7,8 @@ use super::misreads::confirm_lost;
 use crate::device::{Buffer, Device, READ_ATTEMPTS, Slot, load, read_any};
 use crate::error::Unusable;
 use crate::format::{
-    FORMAT_VERSION, HEAD_MAGIC, Head, MOST_IN_FLIGHT, PageRef, RING, claimed_format, head_slots, verified_checksum,
+    FORMAT_VERSION, HEAD_MAGIC, Head, MOST_IN_FLIGHT, PageRef, RING, claimed_format, head_slots,
+    verified_checksum,
 };
 use crate::journal::Group;
 use crate::migrate::format1;

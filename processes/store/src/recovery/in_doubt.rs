@@ -30,11 +30,7 @@ impl InDoubt {
 
     /// `None` if one is missing from its slot. Otherwise those that cannot be read, which is no sign
     /// of a tear. They stay, as damaged blocks. So do missing ones among the first `flushed`.
-    pub fn check(
-        self,
-        device: &dyn Device,
-        flushed: usize,
-    ) -> Option<Vec<(BlockAddr, Version)>> {
+    pub fn check(self, device: &dyn Device, flushed: usize) -> Option<Vec<(BlockAddr, Version)>> {
         let mut unreadable = Vec::new();
         for (at, (addr, version, Location { slot, sum })) in self.0.into_iter().enumerate() {
             match read_any(device, &[slot], |bytes| sum.matches(&bytes.0).then_some(())) {
@@ -62,7 +58,7 @@ pub struct Verdict {
     pub dropped: Vec<CommitInDoubt>,
 }
 
-/// A commit that a start would leave out, as it or one before it looks torn.
+/// A commit with writes that a start would leave out, as it or one before it looks torn.
 #[derive(Debug, PartialEq, Eq)]
 pub struct CommitInDoubt {
     /// For [`crate::StoreOptions::flushed_commit`].
@@ -105,7 +101,7 @@ fn dropped_commits(heads: &[(u64, Vec<(ShardId, Version)>)]) -> Vec<CommitInDoub
         let own = writes.iter().skip(before.len()).rev().copied();
         CommitInDoubt { number: *number, first_writes: Vec::from_iter(BTreeMap::from_iter(own)) }
     });
-    pairs.collect()
+    pairs.filter(|it| !it.first_writes.is_empty()).collect()
 }
 
 /// Format 2 acknowledged a commit before its seal, so what looks torn there may have rotted since.

@@ -118,18 +118,15 @@ impl Shared {
     }
 
     /// Does jobs on this thread until the store is dropped.
-    pub fn serve_as_writer(&self) {
+    pub fn serve_as_writer(&self, number: usize) {
         let (me, mut done, mut has_slept) = (thread::current(), None, false);
         loop {
             let next = self.with(|state| {
-                let place = state.sleeping_writers.iter().position(|it| it.id() == me.id());
-                match place {
-                    Some(at) => drop(state.sleeping_writers.remove(at)),
-                    None => state.waking_writers -= usize::from(has_slept),
-                }
+                let was_woken = state.sleeping_writers[number].take().is_none() && has_slept;
+                state.waking_writers -= usize::from(was_woken);
                 done.take().into_iter().for_each(|done| state.finish(done));
                 let job = (!state.is_dropped).then(|| state.take_job())?;
-                state.sleeping_writers.extend(job.is_none().then(|| me.clone()));
+                state.sleeping_writers[number] = job.is_none().then(|| me.clone());
                 Some(job)
             });
             let Some(job) = next else { return };
@@ -145,7 +142,7 @@ impl Shared {
     pub fn stop(&self) {
         let mut state = self.state.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
         state.is_dropped = true;
-        state.sleeping_writers.iter().for_each(|writer| writer.unpark());
+        state.sleeping_writers.iter().flatten().for_each(|writer| writer.unpark());
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {

@@ -31,7 +31,10 @@ fn damaged_blocks(image: Image, model: &Model) -> usize {
 
 /// The ways in which a slot goes bad.
 pub const SPOILS: [fn(&mut Image, Slot, &mut SmallRng); 5] = [
-    |image, slot, rng| image.bytes(slot).0[rng.random_range(16..8192)] ^= 1,
+    |image, slot, rng| {
+        let bytes = image.bytes(slot);
+        bytes.0[rng.random_range(16..crate::format::length_of(bytes))] ^= 1;
+    },
     |image, slot, rng| image.bytes(slot).0[rng.random_range(0..16)] ^= 1 << rng.random_range(0..8),
     |image, slot, rng| rng.fill_bytes(&mut image.bytes(slot).0),
     |image, slot, _| image.bytes(slot).0.fill(0),

@@ -38,7 +38,7 @@ fn a_file_that_cannot_be_used_is_named_and_left_alone() {
         let sum = onecopy_wire::checksum(&head[..8184]).0;
         head[8184..].copy_from_slice(&sum.to_le_bytes());
         file.write_all_at(&head, 0).unwrap();
-        assert!(refusal().contains("has disk format 9, and this build reads formats up to 4"));
+        assert!(refusal().contains("has disk format 9, and this build reads formats up to 5"));
         for garbage in [&[][..], b"hello", &[0; 100_000], &[0xff; 100_000]] {
             fs::write(&path, garbage).unwrap();
             assert!(refusal().contains("is damaged") && refusal().contains("leave it as it is"));

@@ -62,7 +62,8 @@ impl Rig {
             (self.prepare)(&copy);
             copy.take_steps();
             let outcome = commit.run(&*copy);
-            commit.lasted = Duration::from_millis(1) * if commit.is_alone { 1 } else { self.slowdown };
+            commit.lasted =
+                Duration::from_millis(1) * if commit.is_alone { 1 } else { self.slowdown };
             let steps = copy.take_steps().into_iter().chain([copy.image()]);
             let writes = Vec::from_iter(steps.flat_map(|it| it.unsynced).skip(before));
             let others = self.flights.iter().flat_map(|it| &it.writes);
@@ -110,7 +111,8 @@ impl Rig {
 
     /// What a power cut alone may leave.
     pub fn flushed(&self) -> Allowed {
-        let (mut allowed, flushed) = (Allowed::of(&self.driver), self.driver.store.synced().flushed);
+        let (mut allowed, flushed) =
+            (Allowed::of(&self.driver), self.driver.store.synced().flushed);
         let count = self.driver.in_doubt.iter().take_while(|it| it.0 <= flushed).count();
         allowed.in_doubt.drain(..count).for_each(|change| allowed.durable.apply(change));
         allowed

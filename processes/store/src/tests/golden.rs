@@ -8,7 +8,7 @@ use onecopy_wire::receipts::WriteId;
 use onecopy_wire::{NodeId, ServerId, ShardId, Term, Version, VolumeId, checksum};
 
 use super::driver::{Driver, block};
-use super::medium::{Image, Medium};
+use super::medium::Medium;
 use super::model::{Change, SHARDS, bytes};
 use crate::device::Buffer;
 use crate::format::{
@@ -16,10 +16,9 @@ use crate::format::{
 };
 use crate::store::Filling;
 
-/// With every kind of entry and of place, and several pages.
-#[test]
-fn a_known_history_gives_known_bytes() {
-    let medium = Medium::of(Image::default());
+/// The checksum of a file with every kind of entry and of place, and several pages.
+fn known_history(is_version_6: bool) -> u64 {
+    let medium = std::sync::Arc::new(Medium { is_version_6, ..Medium::default() });
     let mut driver = Driver::on(&medium);
     driver.write(0..1);
     driver.change(Change::Drop(VolumeId(1)));
@@ -37,8 +36,15 @@ fn a_known_history_gives_known_bytes() {
     store.flash.set_stamp(StampKind::Round, Stamp { rounds: 3, salt: 4, has_ended: true });
     store.close().unwrap();
     let image: Vec<u8> = medium.image().durable.values().flat_map(|buffer| buffer.0).collect();
+    checksum(&image).0
+}
+
+#[test]
+fn a_known_history_gives_known_bytes() {
     let hint = "if older files no longer open, raise FORMAT_VERSION and update docs/disk-format.md";
-    assert_eq!(checksum(&image).0, 0x6e12eb9cc954f66e, "{hint}");
+    assert_eq!(known_history(true), 0x6e12eb9cc954f66e, "{hint}");
+    assert_eq!(known_history(false), 0x673d530a79ad1e30, "{hint}");
+    assert_eq!(postcard::to_stdvec(&Entry::Padding(vec![0; 2])).unwrap(), [17, 2, 0, 0]);
     assert_eq!(postcard::to_stdvec(&Entry::Salvaged(true)).unwrap(), [5, 1]);
     assert_eq!(postcard::to_stdvec(&Entry::Rereading(true)).unwrap(), [7, 1]);
     assert_eq!(postcard::to_stdvec(&Entry::Barriers).unwrap(), [10]);

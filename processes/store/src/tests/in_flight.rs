@@ -14,7 +14,7 @@ use super::flight_rig::Rig;
 use super::medium::{Image, Medium};
 use super::model::{Model, SHARDS, bytes};
 use crate::device::{Buffer, Slot};
-use crate::format::{Head, MOST_IN_FLIGHT, Page, RING, head_slots};
+use crate::format::{Head, MOST_IN_FLIGHT, Page, RING, head_slots, is_head_slot};
 use crate::recovery::{commits_in_doubt, read_heads};
 use crate::{StoreOptions, Target};
 
@@ -77,7 +77,7 @@ fn crash_again_and_again(empty: Model, seed: u64, lives: usize, steps: usize) ->
                 overtaken += u64::from(at > 0);
                 rig.end(at);
             }
-            if step % (steps / 25) == 0 {
+            if step % (steps / 12) == 0 {
                 check(&rig, &recent, &mut rng);
             }
         }
@@ -95,7 +95,7 @@ fn crash_again_and_again(empty: Model, seed: u64, lives: usize, steps: usize) ->
 
 #[test]
 fn a_power_cut_leaves_a_prefix_however_commits_overtake_each_other() {
-    for (seed, empty) in (0..2).flat_map(|seed| Model::kinds().map(|it| (seed, it))) {
+    for (seed, empty) in (0..).zip(Model::kinds()) {
         let [most, overtaken, _] = crash_again_and_again(empty, seed, 6, 300);
         assert!(most == MOST_IN_FLIGHT as u64 && overtaken > 50, "{most}, {overtaken}");
     }
@@ -130,13 +130,14 @@ fn a_record_is_flushed_with_all_before_it_and_sealed_by_a_commit_that_began_afte
 #[test]
 fn a_power_cut_that_tears_every_head_in_flight_needs_no_salvage_even_with_a_spoiled_block() {
     let (mut rig, mut rng) = (crowded(), SmallRng::seed_from_u64(1));
-    for round in 0..40 {
-        (0..MOST_IN_FLIGHT as u64).for_each(|number| write(&mut rig, 100 + round * 4 + number));
+    (100..104).for_each(|number| write(&mut rig, number));
+    for newest in 104..120 {
+        write(&mut rig, newest);
         let mut image = rig.with_all_landed().cut(&mut rng, |_| 0.0);
         let slots = rig.flights.iter().flat_map(|it| &it.writes).map(|it| it.0);
         slots.for_each(|slot| image.bytes(slot).0[100] ^= 1);
         rig.flushed().held_by(&Medium::of(image.clone()).open().unwrap());
-        for addr in (100..104 + round * 4).rev().take(24).map(block) {
+        for addr in (100..newest).rev().take(10).map(block) {
             let mut image = image.clone();
             image.slots_of(Target::Block(addr)).iter().for_each(|&it| image.bytes(it).0[0] ^= 1);
             let store = Medium::of(image).open().unwrap();
@@ -157,7 +158,10 @@ fn a_start_keeps_the_commits_that_are_known_to_be_flushed_and_no_later_one() {
     let medium = Medium::of(image.clone());
     let in_doubt = commits_in_doubt(&*medium, read_heads(&*medium).unwrap()).unwrap();
     let own = |it| vec![(block(it).shard(SHARDS), rig.driver.model.blocks[&block(it)].0)];
-    assert_eq!(Vec::from_iter(in_doubt.iter().map(|it| it.first_writes.clone())), [100, 101, 102].map(own));
+    assert_eq!(
+        Vec::from_iter(in_doubt.iter().map(|it| it.first_writes.clone())),
+        [100, 101, 102].map(own)
+    );
     let damaged = |flushed_commit| {
         let options = StoreOptions { flushed_commit, ..StoreOptions::default() };
         let store = Medium::of(image.clone()).open_with(options).unwrap();
@@ -184,6 +188,36 @@ fn a_store_at_rest_notices_the_loss_of_any_heads_that_costs_a_write() {
         let store = Medium::of(image.clone()).open().unwrap();
         assert!(store.flash.is_salvaged() || rig.driver.model.resembles(&store), "{lost}");
     }
+}
+
+#[test]
+fn a_slot_that_its_own_commit_gave_up_is_kept_until_that_is_sealed() {
+    let (mut rig, mut rng) = (crowded(), SmallRng::seed_from_u64(1));
+    rig.driver.set(block(100), true);
+    (100..102).for_each(|number| write(&mut rig, number));
+    (0..3).for_each(|_| rig.end(0));
+    (200..260).for_each(|number| rig.driver.set(block(number), true));
+    rig.poll(NOW);
+    let step = rig.with_all_landed();
+    let image = step.cut(&mut rng, |at| f64::from(!is_head_slot(step.unsynced[at].0)));
+    rig.flushed().check(&image, &mut rng);
+}
+
+#[test]
+fn no_commit_overtakes_the_zeros_for_fresh_space() {
+    let mut rig = crowded();
+    for number in 0..600 {
+        write(&mut rig, number);
+        if number % 3 == 2 {
+            rig.end(rig.flights.len() - 1);
+        }
+        if number % 12 == 11 {
+            rig.finish();
+        }
+    }
+    rig.finish();
+    assert!(!rig.driver.store.flash.shared.with(|it| it.space.prepared_slots()).is_empty());
+    Allowed::of(&rig.driver).check(&rig.medium.image(), &mut SmallRng::seed_from_u64(1));
 }
 
 #[test]

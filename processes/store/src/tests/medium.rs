@@ -11,7 +11,7 @@ use rand::rngs::SmallRng;
 
 use crate::damage::slots_of;
 use crate::device::{Bounds, Buffer, Device, Slot, Write, byte_offset};
-use crate::format::{Head, SMALLEST_FILE, is_head_slot};
+use crate::format::{Head, SMALLEST_FILE, is_head_slot, length_of};
 use crate::recovery::{Found, Recovered, read_heads};
 use crate::store::empty_file;
 use crate::{Store, StoreError, StoreOptions, Target, Tiers};
@@ -48,6 +48,11 @@ impl Image {
 
     pub fn bytes(&mut self, slot: Slot) -> &mut Buffer {
         Arc::make_mut(self.durable.entry(slot).or_insert_with(|| Arc::new(Buffer::ZERO)))
+    }
+
+    fn cached(&self, slot: Slot) -> Buffer {
+        let unsynced = self.unsynced.iter().rfind(|write| write.0 == slot).map(|write| &write.1);
+        unsynced.or(self.durable.get(&slot)).map_or(Buffer::ZERO, |buffer| Buffer(buffer.0))
     }
 
     pub fn slots_of(&self, target: Target) -> Vec<Slot> {
@@ -242,8 +247,7 @@ impl Device for Medium {
         if slot >= image.slots {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        let cached = image.unsynced.iter().rfind(|write| write.0 == slot).map(|write| &write.1);
-        into.0 = cached.or(image.durable.get(&slot)).map_or(Buffer::ZERO.0, |buffer| buffer.0);
+        *into = image.cached(slot);
         into.0[100] ^= u8::from(is_misread);
         if let Some((at, value)) = stuck_bit.filter(|_| !is_head_slot(slot)) {
             into.0[at] = into.0[at] & !1 | u8::from(value);
@@ -271,6 +275,16 @@ impl Device for Medium {
         state.calls += 1;
         state.note_step();
         Ok(())
+    }
+
+    fn commit(&self, writes: &[Write], heads: &[Write]) -> io::Result<()> {
+        let with_the_rest = heads.iter().map(|(slot, head)| {
+            let (mut bytes, length) = (self.state.lock().image.cached(*slot), length_of(head));
+            bytes.0[..length].copy_from_slice(&head.0[..length]);
+            (*slot, Arc::new(bytes))
+        });
+        self.write(&Vec::from_iter(writes.iter().cloned().chain(with_the_rest)))?;
+        self.sync()
     }
 
     fn sync(&self) -> io::Result<()> {

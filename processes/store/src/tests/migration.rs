@@ -17,7 +17,7 @@ use super::sample::{self, KILLED_CHANGES, TIERS_CHANGES};
 use super::tier_rig::Rig;
 use crate::device::{FILE_NAME, Slot};
 use crate::format::{
-    FORMAT_VERSION, HEAD_MAGIC, Head, PAGE_MAGIC, RING, claimed_format, is_head_slot,
+    HEAD_MAGIC, Head, PAGE_MAGIC, RING, WHOLE_SLOT_FORMAT, claimed_format, is_head_slot,
 };
 use crate::migrate::ACCEPT_DAMAGE;
 use crate::{DISK_DIR, StoreError, StoreOptions, Target, TierOptions, Tiers};
@@ -41,7 +41,7 @@ fn written_last(image: &Image) -> Slot {
 fn is_refused_as_newer(image: &Image) -> bool {
     [0, 1]
         .iter()
-        .any(|slot| claimed_format(&image.durable[slot], HEAD_MAGIC) == Some(FORMAT_VERSION))
+        .any(|slot| claimed_format(&image.durable[slot], HEAD_MAGIC) == Some(WHOLE_SLOT_FORMAT))
 }
 
 #[test]

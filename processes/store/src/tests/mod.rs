@@ -32,6 +32,7 @@ mod read_back;
 mod replaced;
 mod salvage;
 mod scrub;
+mod short_heads;
 mod slow_tier;
 mod space;
 mod tier_damage;

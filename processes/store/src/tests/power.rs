@@ -53,8 +53,10 @@ fn crash_from(empty: Model, seed: u64, blocks: u64, lives: usize, steps: usize) 
     let mut rng = SmallRng::seed_from_u64(seed);
     let mut allowed = Allowed { durable: empty, in_doubt: Vec::new() };
     let (mut image, mut counter) = (Image::default(), 0);
-    for _ in 0..lives {
-        let medium = Medium::of(image);
+    for life in 0..lives {
+        // The upgrade is finalized in the middle.
+        let medium = Arc::new(Medium { is_version_6: life < lives / 2, ..Medium::default() });
+        medium.state.lock().image = image;
         medium.take_steps();
         let store = medium.open().unwrap();
         medium.take_steps().iter().for_each(|step| allowed.check(step, &mut rng));
@@ -97,7 +99,7 @@ fn about_to_compact(empty: &Model, short_by: Option<u64>) -> (Arc<Medium>, Drive
         driver.wait();
         driver.commit();
         let before = std::mem::replace(&mut end, medium.image().newest_head().end.offset);
-        if count > 0 && end - before > 4096 {
+        if count > 0 && end - before > 8192 {
             return (medium, driver, count);
         }
     }
@@ -163,8 +165,7 @@ fn a_head_without_its_block_does_not_show_the_slots_last_tenant() {
     assert_eq!(store.version(block(1).shard(SHARDS), block(1)), Version::ZERO);
 }
 
-/// The store commits one group at a time, so this sends the writes of several together, and has
-/// their heads say so.
+/// More than a store has in flight. It sends the writes of six together, and has their heads say so.
 #[test]
 fn a_power_cut_leaves_a_prefix_of_several_commits_in_flight() {
     let (medium, mut rng) = (Medium::of(Image::default()), SmallRng::seed_from_u64(1));

@@ -1,0 +1,31 @@
+# Heads of 4 KiB
+
+## The problem
+
+A lone write of 8 KiB put 11.6 times that on disks. Each of two servers wrote the block, two heads for its commit and two for its seal, which is ten slots, and the witnesses wrote the rest.
+A head is mostly zeros, but it carries the journal's last page until that is full, so it can need all of its slot.
+
+## Options
+
+| option | bytes for a byte | |
+|---|--:|---|
+| No seal | 7.5, measured | It loses [saved writes](a-pair-does-not-wait-for-the-seal.md). |
+| One head for a commit, or for a seal | | The model found it silently old at three or four faults. |
+| A short head while the last page fits in one | 9.6, derived | It fits for half of each page. |
+| The first half of the page in the slot's second half, written once for each page | 7.7, derived | Rot there would outlast the commits that should mend it, and spoil heads that had just been written. |
+| Pages of 4 KiB | 7.6, derived | Every offset in a journal would change its page, so each store would need a rewrite. |
+| **A short head, and padding to the page's end once it would not fit** | see below | Chosen. Pages, offsets and slots stay, and old and new heads mix in one ring. |
+
+The trial timed one commit alone at 95 µs, and at 92 with short heads. So this saves wear and bandwidth, and little time.
+
+## What padding costs
+
+Under small commits the journal grows twice as fast, so twice as many pages are written and read back, and compactions come twice as often. We first kept padding out of a compaction's trigger.
+That broke the bound on the journal's length, and would have saved some 150 bytes for a write, so it went again.
+
+A large commit is not padded, as its long head is a small part of it. Nor is any during a compaction or on a full disk, since the room that is kept for a compaction does not count padding.
+
+## Wrong guesses
+
+- The tests' fault injector passed over writes of under 8 KiB, so it would have spared every head without a word. It now takes half slots too.
+- A test found the start of a compaction by a jump of 4 KiB in the journal, which padding also makes.
