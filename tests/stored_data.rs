@@ -12,11 +12,13 @@ use std::path::Path;
 use std::process::Command;
 
 use common::{
-    BINARY, Onecopy, TestCluster, assert_holds, files, restore_coordinators, scratch, server,
+    BINARY, Onecopy, TestCluster, assert_holds, eventually, files, fill, restore_coordinators,
+    scratch, server,
 };
-use onecopy_client::{Client, Options, Volume};
+use onecopy_client::{Client, Options, Placement, Volume};
 use onecopy_cluster::Control;
 use onecopy_launch::{LocalCluster, Role, Spec};
+use onecopy_store::{Target, offsets_of};
 use onecopy_wire::crc32c;
 use tempfile::TempDir;
 
@@ -144,6 +146,27 @@ fn the_log_of_a_build_between_releases_is_refused_unchanged() {
         start.cluster(cluster.file_path()).fails("export its volumes");
         assert!(fs::read(data.join("map.log")).unwrap() == log);
     }
+}
+
+#[test]
+fn a_running_store_takes_its_new_format_only_when_the_upgrade_is_finalized() {
+    let dir = unpack("5f34b55b");
+    put_back_host_notes(dir.path());
+    let cluster = LocalCluster::start(Path::new(BINARY), dir.path(), &common::in_lanes()).unwrap();
+    let formats_after_writes = || {
+        fill(&open(&cluster, "db"), WRITTEN, 0, Placement::Uncached);
+        let format = |id| {
+            let data = cluster.data_dir(server(id));
+            let head = offsets_of(data, Target::Head(0)).unwrap()[0];
+            fs::read(data.join("blocks")).unwrap()[head as usize + 12]
+        };
+        [0, 1].map(format)
+    };
+    assert_eq!(formats_after_writes(), [4, 4]);
+    let finalize = || Onecopy::new("upgrade finalize").cluster(cluster.file_path()).output();
+    eventually("nothing holds it back", || finalize().status.success());
+    eventually("both write short heads", || formats_after_writes() == [5, 5]);
+    assert_whole(&cluster);
 }
 
 fn unpack(archive: &str) -> TempDir {

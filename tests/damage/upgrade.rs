@@ -67,7 +67,7 @@ fn spoiled_and_unsealed() -> TempDir {
     for (id, block) in [(0, 15), (1, 14)] {
         let data = dir.path().join(format!("server-{id}"));
         replace(&data, &pattern(block, 1), &pattern(block, 2));
-        assert_ne!(onecopy_store::Store::first_writes_in_doubt(&data).unwrap(), []);
+        assert_ne!(onecopy_store::Store::commits_in_doubt(&data).unwrap(), []);
     }
     dir
 }
