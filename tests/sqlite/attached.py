@@ -44,6 +44,10 @@ def attached_first() -> None:
             assert answer(db, sql) == REFUSED, (uri, sql)
         assert answer(db, "SELECT * FROM t") == []
         db.execute("DETACH vacuum_log")
+        # Only the temporary file that a stopped VACUUM leaves under this name is allowed.
+        db.execute(f"ATTACH '{uri}' AS vacuum_db")
+        assert answer(db, "SELECT * FROM transfers") == REFUSED, uri
+        db.execute("DETACH vacuum_db")
 
 
 def locked_first() -> None:

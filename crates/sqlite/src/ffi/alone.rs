@@ -4,11 +4,22 @@
 //! keep a transaction that has lost its lock from going on in the other.
 
 use std::ffi::{CStr, c_int};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use libsqlite3_sys::*;
 
 use super::{has_word, running_statements, schemas};
 use crate::error::{Error, Result};
+
+/// All databases in memory have an empty path at one address. A temporary file's is its own.
+static NAME_OF_MEMORY: AtomicUsize = AtomicUsize::new(0);
+
+pub unsafe fn learn_name_of_memory(db: *mut sqlite3) {
+    if !db.is_null() {
+        NAME_OF_MEMORY.store(sqlite3_db_filename(db, c"main".as_ptr()).addr(), Relaxed);
+    }
+}
 
 /// Nothing can be attached while this lasts.
 pub struct Alone {
@@ -41,7 +52,14 @@ impl Drop for Alone {
 unsafe fn is_private(db: *mut sqlite3, name: &CStr) -> bool {
     let path = sqlite3_db_filename(db, name.as_ptr());
     let is_file = path.as_ref().is_some_and(|&first| first != 0);
+    // One that is stopped early leaves its file attached. Later releases of SQLite number that.
+    let is_left_over = |suffix: &[u8]| {
+        (suffix == b"db" || suffix.len() == 16)
+            && !is_file
+            && path.addr() != NAME_OF_MEMORY.load(Relaxed)
+    };
     is_file && sqlite3_uri_boolean(path, c"immutable".as_ptr(), 0) != 0
-        || name.to_bytes().starts_with(b"vacuum_")
-            && running_statements(db).any(|it| has_word(it, "vacuum"))
+        || name.to_bytes().strip_prefix(b"vacuum_").is_some_and(|suffix| {
+            is_left_over(suffix) || running_statements(db).any(|it| has_word(it, "vacuum"))
+        })
 }

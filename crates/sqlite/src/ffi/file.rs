@@ -241,6 +241,7 @@ unsafe fn raise_lock(file: *mut sqlite3_file, level: c_int) -> c_int {
         let handle = handle(file);
         // A dump begins no write, though it may spill an earlier one.
         handle.is_dumping = false;
+        stranded::mark_programs_handles(handle.database.connection());
         handle.last_writer = sole_writer(handle.database.connection()).map(Box::from);
     }
     let locked = with(file, |it, _| match it.lock.acquire(level) {

@@ -10,6 +10,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use libsqlite3_sys::*;
 
+use super::alone;
+
 static IS_NORMAL: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
@@ -40,6 +42,7 @@ pub unsafe fn ask() -> c_int {
         SQLITE_OK => sqlite3_exec(db, pragma, Some(hear), ptr::null_mut(), ptr::null_mut()),
         failure => failure,
     };
+    alone::learn_name_of_memory(db);
     sqlite3_close(db);
     IS_ASKING.set(false);
     code

@@ -21,19 +21,39 @@ pub const END: c_int = IS_REFUSING + 1;
 /// The texts of the open cursors that are known to read no table, and so to end no transaction.
 /// Call it as the lock is taken.
 pub unsafe fn tableless_cursors(db: *mut sqlite3) -> Vec<Box<[u8]>> {
-    let has_only_main = || {
-        sqlite3_db_readonly(db, c"temp".as_ptr()) < 0
-            && schemas::attached(db).is_ok_and(|it| it.is_empty())
-    };
     let earlier = running_statements(db).filter(|&it| sqlite3_data_count(it) > 0);
-    earlier.filter(|_| has_only_main()).map(|it| text_of(it).into()).collect()
+    earlier.filter(|_| has_only_main(db)).map(|it| text_of(it).into()).collect()
+}
+
+unsafe fn has_only_main(db: *mut sqlite3) -> bool {
+    sqlite3_db_readonly(db, c"temp".as_ptr()) < 0
+        && schemas::attached(db).is_ok_and(|it| it.is_empty())
+}
+
+/// Call it as a write begins. With no cursor, no virtual table has a blob handle yet, so those that
+/// are open are the program's. The mark is a count of no runs, which a later handle at the same
+/// address would not have.
+pub unsafe fn mark_programs_handles(db: *mut sqlite3) {
+    let is_handle = |it: &*mut sqlite3_stmt| text_of(*it).is_empty();
+    let mut others = running_statements(db).filter(|it| !is_handle(it));
+    let is_sole =
+        others.next().is_none_or(|it| sqlite3_stmt_readonly(it) == 0) && others.next().is_none();
+    for handle in running_statements(db).filter(|it| is_sole && is_handle(it) && has_only_main(db))
+    {
+        sqlite3_stmt_status(handle, SQLITE_STMTSTATUS_RUN, 1);
+    }
+}
+
+unsafe fn is_programs_handle(statement: *mut sqlite3_stmt) -> bool {
+    text_of(statement).is_empty() && sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_RUN, 0) == 0
 }
 
 /// Call it as a rollback ends. Says whether to fail its unlock: SQLite tells nobody, but then refuses
 /// every page until the read transaction has ended, which is at once unless it is left over.
 pub unsafe fn note_rollback(database: &SharedDatabase, tableless: &[Box<[u8]>]) -> bool {
     let db = database.connection();
-    let matters = |&it: &_| !tableless.iter().any(|text| **text == *text_of(it));
+    let matters =
+        |&it: &_| !is_programs_handle(it) && !tableless.iter().any(|text| **text == *text_of(it));
     let (handles, statements): (Vec<_>, Vec<_>) =
         running_statements(db).filter(matters).partition(|&it| text_of(it).is_empty());
     if handles.is_empty() {
@@ -56,7 +76,9 @@ pub unsafe fn note_rollback(database: &SharedDatabase, tableless: &[Box<[u8]>]) 
     };
     // A write that has given a row may be failing in its reset, which no call of the profiler follows.
     let is_reset = |&it: &_| sqlite3_stmt_readonly(it) == 0 && sqlite3_data_count(it) > 0;
-    let may_be_left_over = statements.iter().any(is_reset) || !statements.iter().any(ends_it);
+    let has_owner =
+        statements.iter().any(ends_it) || running_statements(db).any(|it| is_programs_handle(it));
+    let may_be_left_over = statements.iter().any(is_reset) || !has_owner;
     // Private pages and prepared pragmas would answer with no call here. Expiry would end a cursor.
     sqlite3_db_release_memory(db);
     if may_be_left_over || statements.len() <= 1 {
