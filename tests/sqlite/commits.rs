@@ -16,12 +16,12 @@ use onecopy_wire::version::Build;
 use onecopy_wire::{BlockAddr, Content, NodeId};
 use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 
-use crate::bank;
 use crate::common::{PATIENCE, TestCluster, server};
 use crate::detour::Detour;
 use crate::raw_node::RawNode;
 use crate::shell::{Shell, library, signal};
 use crate::wire::Wire;
+use crate::{bank, small_accounts};
 
 /// A process that deletes every account.
 fn committer(cluster_file: &Path, moment: &str) -> Process {
@@ -47,7 +47,11 @@ fn python_with(script: &str, cluster_file: &Path, argument: &str) -> Command {
 
 /// It stops `moment` its journal is deleted.
 fn stopped_committer(cluster: &TestCluster, moment: &str) -> Process {
-    once_stopped(committer(cluster.file_path(), moment))
+    stopped_committer_on(cluster.file_path(), moment)
+}
+
+pub fn stopped_committer_on(cluster_file: &Path, moment: &str) -> Process {
+    once_stopped(committer(cluster_file, moment))
 }
 
 fn once_stopped(python: Process) -> Process {
@@ -56,11 +60,11 @@ fn once_stopped(python: Process) -> Process {
     python
 }
 
-fn wake(committer: &Process) {
+pub fn wake(committer: &Process) {
     signal(committer.0.id() as i32, Signal::CONT);
 }
 
-fn answer_of(mut committer: Process) -> String {
+pub fn answer_of(mut committer: Process) -> String {
     let mut said = String::new();
     committer.0.stdout.take().unwrap().read_to_string(&mut said).unwrap();
     said
@@ -189,11 +193,11 @@ fn displace_receipts(cluster: &TestCluster) {
 /// has forgotten its receipts. `meanwhile` follows that. Gives whether it committed, and what
 /// `hear` gets from it.
 fn commit_in_doubt(
+    (cluster, mut other): (TestCluster, Shell),
     cut: fn(&Detour),
     meanwhile: fn(&TestCluster),
     hear: fn(Process) -> String,
 ) -> (bool, String) {
-    let (cluster, mut other) = bank("");
     let detour = Detour::new(&cluster);
     let mut committer = committer(&detour.file, "asks");
     committer.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
@@ -213,9 +217,9 @@ fn until_the_commit_is_cut(mut attempt: impl FnMut() -> bool) {
     assert!((0..TRIES).any(|_| attempt()), "a renewal came first in each of {TRIES} tries");
 }
 
-fn assert_lost_answer_is_learnt(meanwhile: fn(&TestCluster)) {
+fn assert_lost_answer_is_learnt(accounts: fn() -> (TestCluster, Shell), meanwhile: fn(&TestCluster)) {
     until_the_commit_is_cut(|| {
-        let (has_committed, said) = commit_in_doubt(Detour::lose_answers, meanwhile, answer_of);
+        let (has_committed, said) = commit_in_doubt(accounts(), Detour::lose_answers, meanwhile, answer_of);
         assert_eq!(said == "committed\n", has_committed, "the answer is untrue: {said}");
         has_committed
     });
@@ -285,19 +289,19 @@ fn die_in_a_transaction(cluster: &TestCluster) {
 #[test]
 #[ignore = "needs sqlite3 and python3"]
 fn a_commit_whose_answer_and_receipt_are_lost_stands_though_a_later_writer_died() {
-    assert_lost_answer_is_learnt(die_in_a_transaction);
+    assert_lost_answer_is_learnt(|| bank(""), die_in_a_transaction);
 }
 
 #[test]
 #[ignore = "needs sqlite3 and python3"]
 fn a_commit_whose_answer_and_receipt_are_lost_stands_though_two_later_writers_died() {
-    assert_lost_answer_is_learnt(|cluster| (0..2).for_each(|_| die_in_a_transaction(cluster)));
+    assert_lost_answer_is_learnt(|| bank(""), |cluster| (0..2).for_each(|_| die_in_a_transaction(cluster)));
 }
 
 #[test]
 #[ignore = "needs sqlite3 and python3"]
 fn a_commit_that_never_arrived_fails_though_its_journal_is_gone() {
-    let (has_committed, said) = commit_in_doubt(Detour::hold, |_| (), answer_of);
+    let (has_committed, said) = commit_in_doubt(bank(""), Detour::hold, |_| (), answer_of);
     assert_eq!((has_committed, &*said), (false, "disk I/O error\n"));
 }
 
@@ -305,7 +309,22 @@ fn a_commit_that_never_arrived_fails_though_its_journal_is_gone() {
 #[ignore = "needs sqlite3 and python3"]
 fn a_commit_that_never_arrived_fails_though_two_later_writers_died() {
     let two_die = |cluster: &TestCluster| (0..2).for_each(|_| die_in_a_transaction(cluster));
-    let (has_committed, said) = commit_in_doubt(Detour::hold, two_die, answer_of);
+    let (has_committed, said) = commit_in_doubt(bank(""), Detour::hold, two_die, answer_of);
+    assert_eq!((has_committed, &*said), (false, "disk I/O error\n"));
+}
+
+/// Its writer is ousted either way, as it keeps the lock until its blocks are in place.
+#[test]
+#[ignore = "needs sqlite3 and python3"]
+fn a_commit_that_stored_no_journal_also_learns_that_it_stands() {
+    assert_lost_answer_is_learnt(small_accounts, die_in_a_transaction);
+}
+
+#[test]
+#[ignore = "needs sqlite3 and python3"]
+fn or_that_it_never_arrived() {
+    let (has_committed, said) =
+        commit_in_doubt(small_accounts(), Detour::hold, die_in_a_transaction, answer_of);
     assert_eq!((has_committed, &*said), (false, "disk I/O error\n"));
 }
 
@@ -324,7 +343,7 @@ fn a_commit_whose_outcome_is_forgotten_gives_no_result() {
         log + &answer_of(committer)
     };
     // Otherwise a renewal of the lock was held first, and the commit was never sent.
-    let mut tries = (0..3).map(|_| commit_in_doubt(Detour::hold, forget, hear).1);
+    let mut tries = (0..3).map(|_| commit_in_doubt(bank(""), Detour::hold, forget, hear).1);
     let said = tries.find(|said| !said.contains("another took its lock")).unwrap();
     assert!(said.ends_with("end this process, and look at the database\n"), "{said}");
 }
@@ -352,9 +371,9 @@ fn a_lone_writers_commit_writes_the_control_block_six_times() {
 
 const JOURNAL_LENGTH: usize = 1;
 /// Seven numbers for the files, a count and the holder's id come first.
-const FIRST_BEAT: usize = 9;
+pub const FIRST_BEAT: usize = 9;
 
-fn number_in(control: &[u8], place: usize) -> u64 {
+pub fn number_in(control: &[u8], place: usize) -> u64 {
     let bytes = control[16..].split_inclusive(|&byte| byte < 128).nth(place).unwrap();
     bytes.iter().rev().fold(0, |number, byte| number << 7 | u64::from(byte & 127))
 }

@@ -22,6 +22,7 @@ mod manual;
 #[allow(dead_code, reason = "these tests use a part of it")]
 mod raw_node;
 mod read_only;
+mod redo;
 mod releases;
 mod shell;
 mod snapshots;
@@ -56,6 +57,13 @@ fn bank_of(size: &str, setup: &str) -> (TestCluster, Shell) {
          INSERT INTO accounts SELECT value, 100, randomblob(900) FROM generate_series(1, {ACCOUNTS});"
     ));
     assert_eq!(said, "");
+    (cluster, shell)
+}
+
+/// So few accounts that deleting them all stores no journal. They lie in several shards.
+fn small_accounts() -> (TestCluster, Shell) {
+    let (cluster, mut shell) = bank("");
+    assert_eq!(shell.run("DELETE FROM accounts WHERE id > 400; VACUUM;"), "");
     (cluster, shell)
 }
 

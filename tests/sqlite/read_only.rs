@@ -180,10 +180,8 @@ fn two_read_at_once_beside_a_journal_that_cannot_be_rolled_back() {
     assert_eq!(said, "0");
 }
 
-/// The lock can be written, so SQLite begins the rollback.
-fn fail_on_a_disk_that_the_lock_is_not_on() -> (TestCluster, Shell) {
-    let (cluster, mut shell) = bank("");
-    assert_eq!(shell.run(SPILL), "");
+/// Gives its server.
+pub fn fill_a_disk_that_the_lock_is_not_on(cluster: &TestCluster) -> u32 {
     cluster.onecopy("volume create probe --size 1GiB").ok();
     let map = Control::new(cluster.file()).map().unwrap();
     let lock = map.locate(BlockAddr::new(map.volumes.named("db").unwrap().id, 0));
@@ -194,6 +192,14 @@ fn fail_on_a_disk_that_the_lock_is_not_on() -> (TestCluster, Shell) {
     eventually("the disk is full", || {
         (0..64).any(|stripe| volume.write(stripe * 16, &[1; BLOCK_SIZE]).is_err())
     });
+    other
+}
+
+/// The lock can be written, so SQLite begins the rollback.
+fn fail_on_a_disk_that_the_lock_is_not_on() -> (TestCluster, Shell) {
+    let (cluster, mut shell) = bank("");
+    assert_eq!(shell.run(SPILL), "");
+    fill_a_disk_that_the_lock_is_not_on(&cluster);
     let said = shell.run("UPDATE accounts SET balance = 1;");
     assert!(said.contains("full") && said.contains("Close this connection"), "{said}");
     // The failure inside a transaction has ended the connection, which neither commits nor answers.

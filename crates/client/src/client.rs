@@ -17,6 +17,7 @@ use onecopy_os::thread::{self, Thread};
 use onecopy_pool::{Budget, Page, Pool, Reader, Striped};
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::NodeId;
+use onecopy_wire::version::ClusterVersion;
 
 use crate::hub::{Hub, background};
 use crate::lanes::Site;
@@ -126,6 +127,12 @@ impl Client {
     #[doc(hidden)]
     pub fn with_coordinators(&self, file: &ClusterFile) -> ClusterFile {
         self.0.control.follow(file)
+    }
+
+    /// The cluster's version, as the node last heard. It rises when an upgrade is finalized.
+    #[doc(hidden)]
+    pub fn cluster_version(&self) -> ClusterVersion {
+        self.0.hub.common.cluster_version()
     }
 
     /// What `where` and `audit` call this node.

@@ -63,6 +63,7 @@ impl Site<'_> {
             (count, volumes),
             background,
         );
+        common.note_version(map.version);
         let common = Arc::new(common);
         let poller = Poller::new(Duration::ZERO).map_err(Error::system("make a poller"))?;
         let lane = |(lane, frames)| {

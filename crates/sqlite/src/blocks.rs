@@ -1,8 +1,8 @@
 //! Reads and writes of many blocks at once.
 //!
 //! Every write names the version that it replaces, learnt while the lock was surely held. Whoever
-//! breaks the lock rolls the journal back, which gives each page that matters a new version. So a
-//! write that a frozen process sends later finds a conflict.
+//! breaks the lock rolls the journal back or puts the last commit in place, which gives each page
+//! that matters a new version. So a write that a frozen process sends later finds a conflict.
 
 use std::collections::VecDeque;
 use std::iter::from_fn;
@@ -23,6 +23,9 @@ use crate::lock::HEARTBEAT;
 pub const BLOCK: u64 = BLOCK_SIZE as u64;
 const MAX_VERSIONS: usize = 4096;
 const FIRST_WINDOW: usize = 16;
+
+/// A block of the volume, its new bytes, and where they are cached.
+pub type Write<'a> = (u64, &'a Block, Placement);
 
 /// Has no more in flight than the link carries in about a heartbeat, as the lock's renewal waits behind it.
 struct Window<'a> {
@@ -88,9 +91,8 @@ impl Versions {
     pub fn write(
         &mut self,
         volume: &Volume,
-        writes: Vec<(u64, &Block)>,
-        placement: Placement,
-        confirm: impl Fn() -> Result<()>,
+        writes: Vec<Write>,
+        mut confirm: impl FnMut() -> Result<()>,
     ) -> Result<()> {
         if writes.is_empty() {
             return Ok(());
@@ -102,13 +104,13 @@ impl Versions {
                 && window.has_room()
                 && let Some(index) = unsent.pop_front()
             {
-                let (block, bytes) = writes[index];
+                let (block, bytes, placement) = writes[index];
                 let if_version = Some(self.0.get(&block).copied().unwrap_or_default());
                 let write = Request::Write(block, bytes, WriteOptions { placement, if_version });
                 outcome = confirm().and_then(|()| window.submit(index, write));
             }
             let Some((index, result)) = window.wait() else { break };
-            let (block, _) = writes[index];
+            let (block, ..) = writes[index];
             match result {
                 Ok(written) => self.learn(block, written.version()),
                 Err(onecopy_client::Error::Conflict { current }) => {

@@ -4,16 +4,20 @@ use std::num::NonZeroU8;
 
 use onecopy_client::{BLOCK_SIZE, Block, Volume};
 use onecopy_wire::block::STRIPE_BLOCKS;
+use onecopy_wire::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
 use crate::ring::Ring;
 
 pub const CONTROL_BLOCK: u64 = 0;
-/// So many fit, however large their beats and the lengths grow.
+/// So many fit, even with beats that take centuries to reach.
 pub const MAX_HOLDERS: usize = 350;
 const MAGIC: &[u8; 15] = b"onecopy sqlite\n";
 const LAYOUT: u8 = 2;
+/// The same, with [`Files::redo`]. Earlier releases would pass over that, so they must refuse it.
+const REDO_LAYOUT: u8 = 3;
+pub const REDO_SINCE: ClusterVersion = ClusterVersion(7);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum File {
@@ -73,12 +77,21 @@ pub struct Claim {
     pub level: Level,
 }
 
-/// The writers whose lock was broken before they had emptied their journal.
+/// The writers whose lock was broken while they may have been committing.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Ousted {
     pub count: u64,
-    /// The [`Holder::id`] of the latest. Blocks 2 to 15 keep those before it.
+    /// The [`Files::attempt`] of the latest. Blocks 2 to 15 keep those before it.
     pub last: u64,
+}
+
+/// A commit whose blocks may not be in place. Its writer has the exclusive lock, or nobody has any.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unplaced {
+    /// Of its group in the ring.
+    pub position: u64,
+    /// The writer knows of nobody else, and keeps its lock for its next transaction.
+    pub is_kept: bool,
 }
 
 /// What only the holder of a write lock changes.
@@ -88,14 +101,23 @@ pub struct Files {
     lengths: [u64; 2],
     /// The database's greatest length so far. No snapshot has a block beyond it.
     pub longest: u64,
-    /// How many journals have been emptied.
+    /// How many journals have been emptied, or have stayed in memory until their commit.
     pub journals: u64,
     pub ring: Ring,
+    /// It follows the claim.
+    #[serde(skip)]
+    pub redo: Option<Unplaced>,
 }
 
 impl Files {
     pub fn length(&self, file: File) -> u64 {
         self.lengths[file as usize]
+    }
+
+    /// Names the commit that a writer would make next. With no stored journal, only the count tells
+    /// that from the one that it has made.
+    pub fn attempt(&self, writer: u64) -> u64 {
+        if self.length(File::Journal) > 0 { writer } else { writer.wrapping_add(self.journals) }
     }
 
     pub fn set_length(&mut self, file: File, length: u64) {
@@ -115,6 +137,9 @@ pub struct Control {
     /// Since version 6. It follows the rest, where earlier releases write zeros and read nothing.
     #[serde(skip)]
     pub claim: Option<Claim>,
+    /// Whether it has [`REDO_LAYOUT`].
+    #[serde(skip)]
+    pub allows_redo: bool,
 }
 
 impl Control {
@@ -125,9 +150,12 @@ impl Control {
     pub fn decode(block: &Block) -> Result<Self> {
         match block.strip_prefix(MAGIC) {
             Some([1, body @ ..]) => Self::decode_layout_1(body).map_err(|_| Error::Foreign),
-            Some([LAYOUT, body @ ..]) => postcard::from_bytes(body)
-                .map(|(rest, claim)| Self { claim, ..rest })
-                .map_err(|_| Error::Foreign),
+            Some(&[layout @ (LAYOUT | REDO_LAYOUT), ref body @ ..]) => {
+                let (rest, claim, redo): (Self, _, _) =
+                    postcard::from_bytes(body).map_err(|_| Error::Foreign)?;
+                let (files, allows_redo) = (Files { redo, ..rest.files }, layout == REDO_LAYOUT);
+                Ok(Self { files, claim, allows_redo, ..rest })
+            }
             Some([later, ..]) => Err(Error::LaterLayout(*later)),
             _ if block.iter().all(|&byte| byte == 0) => Ok(Self::default()),
             _ => Err(Error::Foreign),
@@ -144,14 +172,15 @@ impl Control {
             files: Files { longest: files.length(File::Database), ..files },
             holders,
             ousted,
-            claim: None,
+            ..Self::default()
         })
     }
 
     /// An earlier release may have let more than [`MAX_HOLDERS`] in.
     pub fn encode(&self) -> Result<Block> {
         let mut block = [0; BLOCK_SIZE];
-        postcard::to_slice(&(MAGIC, LAYOUT, self, self.claim), &mut block)
+        let layout = if self.allows_redo { REDO_LAYOUT } else { LAYOUT };
+        postcard::to_slice(&(MAGIC, layout, self, self.claim, self.files.redo), &mut block)
             .map_err(|_| Error::Busy)?;
         Ok(block)
     }

@@ -1,4 +1,4 @@
-//! A loadable SQLite VFS that keeps a database and its rollback journal on a volume.
+//! A loadable SQLite VFS that keeps a database and what makes its commits atomic on a volume.
 //!
 //! It keeps these true:
 //! - SQLite's locks hold across nodes. One that goes silent is broken, and its holder can then
@@ -18,6 +18,7 @@ mod error;
 mod ffi;
 mod lock;
 mod originals;
+mod redo;
 mod ring;
 mod snapshot;
 mod spool;

@@ -5,10 +5,11 @@
 //! head before it overwrites any of them. The ring is the far end of the journal's stripes, so it
 //! takes no room from either file.
 
-use onecopy_client::{BLOCK_SIZE, Block};
+use onecopy_client::{BLOCK_SIZE, Block, Placement};
 use onecopy_wire::block::STRIPE_BLOCKS;
 use serde::{Deserialize, Serialize};
 
+use crate::blocks::Write;
 use crate::control::File;
 
 const MAX_BLOCKS: u64 = (256 << 20) / BLOCK_SIZE as u64;
@@ -49,6 +50,14 @@ impl Ring {
     /// The volume's block for a position.
     pub fn block(&self, position: u64) -> u64 {
         File::Journal.block(self.end - self.blocks() + position % self.blocks())
+    }
+
+    /// The writes that append a group.
+    pub fn writes<'a>(
+        self,
+        group: impl IntoIterator<Item = &'a Block>,
+    ) -> impl Iterator<Item = Write<'a>> {
+        (self.head..).zip(group).map(move |(at, it)| (self.block(at), it, Placement::Uncached))
     }
 
     /// The tail leaves room for the next group, which is written before it is published.

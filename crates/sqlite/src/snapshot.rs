@@ -5,6 +5,7 @@
 //! needs the database's size at most, however much is written.
 
 use std::ops::Deref;
+use std::sync::Arc;
 
 use onecopy_client::{BLOCK_SIZE, Block, Page, Version, Volume};
 use rustc_hash::FxHashMap;
@@ -13,6 +14,7 @@ use crate::blocks::{self, BLOCK};
 use crate::control::{Control, File, Files, Level};
 use crate::error::{Error, Result};
 use crate::originals::Originals;
+use crate::redo::Redo;
 use crate::ring::{self, Ring};
 use crate::spool::Spool;
 
@@ -22,6 +24,8 @@ const BATCH: u64 = 256;
 /// A block as a transaction sees it.
 pub enum Stored {
     Current(Page),
+    /// From the connection's last commit.
+    Unplaced(Arc<Block>),
     Copied(Box<Block>),
 }
 
@@ -31,6 +35,7 @@ impl Deref for Stored {
     fn deref(&self) -> &Block {
         match self {
             Self::Current(page) => page,
+            Self::Unplaced(block) => block,
             Self::Copied(block) => block,
         }
     }
@@ -52,14 +57,16 @@ pub struct Snapshot {
 
 impl Snapshot {
     /// From a moment at which the database held no uncommitted change.
-    pub fn at(volume: &Volume, files: Files) -> Self {
+    pub fn at(volume: &Volume, files: Files, redo: Option<&Redo>) -> Self {
+        assert_eq!(redo.is_some(), files.redo.is_some(), "a snapshot lacks the last commit");
+        let unplaced = redo.into_iter().flat_map(|it| &it.blocks);
         Self {
             volume: volume.clone(),
             length: files.length(File::Database),
             journals: files.journals,
             position: files.ring.head,
             quiet: None,
-            copies: Spool::default(),
+            copies: Spool::of(unplaced.map(|(&index, block)| (index, &**block))),
         }
     }
 
@@ -67,7 +74,14 @@ impl Snapshot {
     pub fn latest(volume: &Volume) -> Result<Self> {
         loop {
             let (files, quiet) = look(volume, journal_version(volume)?)?;
-            let mut snapshot = Self { quiet, ..Self::at(volume, files) };
+            let redo = files.redo.map(|it| Redo::read(volume, files.ring, it.position));
+            let redo = redo.transpose()?;
+            if let Some(redo) = &redo
+                && redo.position < Control::read(volume)?.files.ring.tail
+            {
+                continue;
+            }
+            let mut snapshot = Self { quiet, ..Self::at(volume, files, redo.as_ref()) };
             if files.length(File::Journal) == 0 {
                 return Ok(snapshot);
             }

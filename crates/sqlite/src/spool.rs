@@ -21,6 +21,12 @@ pub struct Spool {
 }
 
 impl Spool {
+    /// These are too few to need a file.
+    pub fn of<'a>(blocks: impl Iterator<Item = (u64, &'a Block)>) -> Self {
+        let in_memory = blocks.map(|(index, block)| (index, Box::new(*block))).collect();
+        Self { in_memory, ..Self::default() }
+    }
+
     pub fn count(&self) -> u64 {
         (self.in_memory.len() + self.offsets.len()) as u64
     }

@@ -121,6 +121,7 @@ impl Hub {
 
     pub fn on_map(&self, update: &MapUpdate) {
         update.volumes.iter().for_each(|volumes| self.common.merge_volumes(volumes));
+        update.version.into_iter().for_each(|version| self.common.note_version(version));
         self.each_lane(|runtime| runtime.on_map(update.clone())).for_each(drop);
         self.admit(|_| {});
         self.send_all();

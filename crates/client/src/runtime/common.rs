@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
 use std::time::Duration;
 
 use onecopy_auth::Credential;
@@ -15,6 +15,7 @@ use onecopy_os::{LeaseClock, clock};
 use onecopy_wire::inspect::Scope;
 use onecopy_wire::lanes::{LaneTable, ServerLane};
 use onecopy_wire::map::Volumes;
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{NodeId, ServerId, Time};
 use rustc_hash::FxHashSet;
 
@@ -69,6 +70,7 @@ pub(crate) struct Common {
     pub catalog: Mutex<Catalog>,
     /// The catalog's. It rises before the handles see a new size, so no request has an older one.
     volumes_revision: AtomicU64,
+    cluster_version: AtomicU16,
     pub(super) refusals: Mutex<Refusals>,
     /// The dials of all lanes' links.
     pub(super) dials: Mutex<FxHashSet<(ServerLane, u64)>>,
@@ -102,6 +104,7 @@ impl Common {
             has_heard_of_loss: false.into(),
             volumes_revision: volumes.revision.into(),
             catalog: Mutex::new(Catalog::new(volumes)),
+            cluster_version: 0.into(),
             refusals: Mutex::default(),
             dials: Mutex::default(),
             attachment: Mutex::new(vec![None; lanes]),
@@ -116,6 +119,14 @@ impl Common {
         let mut catalog = self.catalog.lock();
         self.volumes_revision.fetch_max(heard.revision, SeqCst);
         catalog.merge(heard);
+    }
+
+    pub fn note_version(&self, heard: ClusterVersion) {
+        self.cluster_version.fetch_max(heard.0, SeqCst);
+    }
+
+    pub fn cluster_version(&self) -> ClusterVersion {
+        ClusterVersion(self.cluster_version.load(SeqCst))
     }
 
     pub(super) fn note_loss(&self) {

@@ -4,7 +4,7 @@ use std::ffi::{c_int, c_void};
 use std::{mem, ptr, slice};
 
 use libsqlite3_sys::*;
-use onecopy_client::{BLOCK_SIZE, Page};
+use onecopy_client::BLOCK_SIZE;
 use onecopy_os::thread::without_cancellation;
 
 use super::alone::Alone;
@@ -18,13 +18,14 @@ use super::{
 use crate::control::{File, Level};
 use crate::database::Database;
 use crate::error::{Error, Result};
+use crate::snapshot::Stored;
 
 pub struct Handle {
     _registration: Option<Registration>,
     database: SharedDatabase,
     file: File,
     /// The pages that SQLite is reading in place.
-    pinned: Vec<Page>,
+    pinned: Vec<Stored>,
     /// It lasts as long as the lock.
     alone: Option<Alone>,
     is_dumping: bool,
@@ -198,8 +199,12 @@ unsafe extern "C" fn truncate(file: *mut sqlite3_file, length: i64) -> c_int {
 /// In a commit, the journal waits for the database's sync, to share its round trips with the ring.
 unsafe extern "C" fn sync(file: *mut sqlite3_file, _: c_int) -> c_int {
     let may_commit = sqlite3_get_autocommit(handle(file).database.connection()) != 0;
-    let waits = may_commit && handle(file).file == File::Journal;
-    code(change(file, |it, _| if waits { Ok(()) } else { it.sync() }), SQLITE_IOERR_FSYNC)
+    let synced = change(file, |it, file| match file {
+        File::Database => it.sync_to_commit(),
+        File::Journal if may_commit => Ok(()),
+        File::Journal => it.sync(),
+    });
+    code(synced, SQLITE_IOERR_FSYNC)
 }
 
 unsafe extern "C" fn size(file: *mut sqlite3_file, length: *mut i64) -> c_int {
@@ -339,7 +344,7 @@ unsafe extern "C" fn fetch(
     *at = ptr::null_mut();
     let page = handle(file).read(|it| it.pin(offset as u64, size as usize));
     let pinned = &mut handle(file).pinned;
-    let lend = |page: Page| {
+    let lend = |page: Stored| {
         *at = page[offset as usize % BLOCK_SIZE..].as_ptr().cast_mut().cast();
         pinned.push(page);
     };

@@ -22,7 +22,7 @@ use entry::LockEntry;
 use reads::Cause;
 
 pub const HEARTBEAT: Duration = Duration::from_millis(250);
-/// A shared lock is kept this long after a transaction, so that a run of them takes it once.
+/// A lock is kept this long after a transaction, so that a run of them takes it once.
 const LINGER: Duration = Duration::from_millis(2);
 /// Such a reader looks this often for a writer that waits.
 const COURTESY: Duration = Duration::from_millis(5);
@@ -252,7 +252,10 @@ impl State {
         if same.iter().any(|it| !last.blockers.contains(it)) {
             last.alive = last.looked;
         }
-        let stands = same.iter().any(|it| it.blocks(level)) && looked - last.alive < SIGN_OF_LIFE;
+        // After its commit, a holder may be gone at any moment.
+        let stands = self.lock_entry.files().redo.is_none()
+            && same.iter().any(|it| it.blocks(level))
+            && looked - last.alive < SIGN_OF_LIFE;
         self.refusal = stands.then_some(Refusal { blockers: same, looked, ..last });
         stands
     }
@@ -299,7 +302,8 @@ fn keep(state: &Mutex<State>, changed: &Condvar) {
             Use::Locked { .. } | Use::Lingering(_) => {
                 if let Some(snapshot) = state.snapshot() {
                     drop(snapshot.follow());
-                } else if clock::now() - state.lock_entry.written > HEARTBEAT
+                } else if (clock::now() - state.lock_entry.written > HEARTBEAT
+                    || state.lock_entry.has_stale_surplus())
                     && state.lock_entry.renew().is_err_and(|it| it.is_disk_full())
                 {
                     drop(state.confirm_or_take_snapshot());

@@ -17,18 +17,22 @@ pub(super) enum Cause {
 
 impl Lock {
     pub fn read(&self, file: File, index: u64) -> Result<Stored> {
-        if self.state().snapshot().is_none() {
-            let page = match file {
-                File::Database => self.volume.read(file.block(index))?,
-                File::Journal => self.volume.scan(file.block(index))?,
+        let mut state = self.state();
+        if state.snapshot().is_none() {
+            let unplaced = state.lock_entry.unplaced().and_then(|it| it.blocks.get(&index));
+            let unplaced = unplaced.cloned();
+            drop(state);
+            let stored = match (file, unplaced) {
+                (File::Database, Some(block)) => Stored::Unplaced(block),
+                (File::Database, None) => Stored::Current(self.volume.read(file.block(index))?),
+                (File::Journal, _) => Stored::Current(self.volume.scan(file.block(index))?),
             };
-            let mut state = self.state();
+            state = self.state();
             state.confirm_or_take_snapshot()?;
             if state.snapshot.is_none() {
-                return Ok(Stored::Current(page));
+                return Ok(stored);
             }
         }
-        let mut state = self.state();
         state.snapshot().filter(|_| file == File::Database).ok_or(Error::LockLost)?.read(index)
     }
 
@@ -118,7 +122,7 @@ impl State {
             && self.lock_entry.mine().is_none()
             && let Some(files) = self.lock_entry.last_sound
         {
-            self.snapshot = Some((Snapshot::at(&self.lock_entry.volume, files), Cause::LockLost));
+            self.snapshot = Some((self.lock_entry.snapshot_at(files), Cause::LockLost));
         }
         self.snapshot.as_mut().map(|it| &mut it.0)
     }
@@ -140,7 +144,7 @@ impl State {
             && self.lock_entry.mine().is_some_and(|it| it.level == Level::Shared)
             && let Some(files) = self.lock_entry.last_sound
         {
-            self.snapshot = Some((Snapshot::at(&self.lock_entry.volume, files), cause));
+            self.snapshot = Some((self.lock_entry.snapshot_at(files), cause));
             // An entry that stays is broken in time.
             drop(self.lock_entry.lower(false));
         }

@@ -1,12 +1,14 @@
 //! The database and its journal as two files of bytes, on one volume's blocks.
 
+mod redo;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use onecopy_client::{BLOCK_SIZE, Block, Client, ClusterFile, Failure, Page, Placement, Volume};
+use onecopy_client::{BLOCK_SIZE, Block, Client, ClusterFile, Failure, Placement, Volume};
 
-use crate::blocks::{self, BLOCK, Versions, pieces};
+use crate::blocks::{self, BLOCK, Versions, Write, pieces};
 use crate::control::{File, Files};
 use crate::error::{Error, Result};
 use crate::lock::Lock;
@@ -43,6 +45,8 @@ pub struct Database {
     volume: Volume,
     /// By [`File`].
     unsent: [Option<Unsent>; 2],
+    /// Those writes, if only their commit is left.
+    prepared: Option<redo::Prepared>,
     versions: Versions,
     /// The block last copied from in this transaction, as SQLite reads some in small pieces.
     last_read: Option<(u64, Stored)>,
@@ -66,6 +70,7 @@ impl Database {
             lock,
             volume,
             unsent,
+            prepared: None,
             versions,
             last_read,
             stage,
@@ -123,7 +128,7 @@ impl Database {
     }
 
     /// The block that has a page of the database, unless the page is being written or is an old one.
-    pub fn pin(&self, offset: u64, size: usize) -> Result<Option<Page>> {
+    pub fn pin(&self, offset: u64, size: usize) -> Result<Option<Stored>> {
         let (file, index) = (File::Database, offset / BLOCK);
         if offset % BLOCK + size as u64 > BLOCK
             || offset + size as u64 > self.length(file)
@@ -131,10 +136,7 @@ impl Database {
         {
             return Ok(None);
         }
-        Ok(match self.lock.read(file, index)? {
-            Stored::Current(page) => Some(page),
-            Stored::Copied(_) => None,
-        })
+        Ok(Some(self.lock.read(file, index)?).filter(|it| !matches!(it, Stored::Copied(_))))
     }
 
     /// Takes care of the writes by which other journal modes would escape the fence.
@@ -170,7 +172,7 @@ impl Database {
 
     fn buffer(&mut self, file: File, offset: u64, bytes: &[u8]) -> Result<()> {
         self.lock.lock_entry().refuse_reader()?;
-        self.stage = Stage::Changed;
+        (self.stage, self.prepared) = (Stage::Changed, None);
         // Half, so that a page of several blocks still fits the group.
         let batch = self.ring().largest_group() as usize / 2;
         if self.unsent(file).is_some_and(|it| it.blocks.len() > batch) {
@@ -203,11 +205,9 @@ impl Database {
         if self.unsent.iter().all(Option::is_none) {
             return Ok(());
         }
-        self.last_read = None;
+        (self.last_read, self.prepared) = (None, None);
         let (ring, group) = self.prepare_group()?;
-        let saves = (ring.head..)
-            .zip(group.iter().flatten())
-            .map(|(position, it)| (ring.block(position), it));
+        let saves = ring.writes(group.iter().flatten());
         // A reader that has begun since the first gap lacks the journal's new pages.
         let ring = group.as_ref().map_or(ring.with_gap(), |it| ring.appended(it.len()));
         self.send(File::Journal, saves.collect(), ring)?;
@@ -222,9 +222,7 @@ impl Database {
         if self.lock.lock_entry().is_recovering() {
             return Ok((files.ring, Some(Vec::new())));
         }
-        let unsent = self.unsent(File::Database).into_iter().flat_map(|it| it.blocks.keys());
-        let indexes = Vec::from_iter(unsent.copied().filter(|it| it * BLOCK < files.longest));
-        let ring = self.ring();
+        let (ring, indexes) = (self.ring(), self.overwritten(files));
         let has_room = ring.has_room(indexes.len(), self.length(File::Journal));
         let (ring, group) = match has_room.then(|| self.read_group(&indexes)) {
             Some(Ok(group)) => (ring, Some(group)),
@@ -237,20 +235,35 @@ impl Database {
     }
 
     fn read_group(&mut self, indexes: &[u64]) -> Result<Vec<Block>> {
-        let blocks = indexes.iter().map(|&it| File::Database.block(it));
+        let list = (!indexes.is_empty()).then(|| ring::encode_list(indexes));
+        Ok(list.into_iter().chain(self.read_committed(indexes)?).collect())
+    }
+
+    /// The indexes of the unsent blocks that some snapshot may have.
+    fn overwritten(&self, files: Files) -> Vec<u64> {
+        let unsent = self.unsent(File::Database).into_iter().flat_map(|it| it.blocks.keys());
+        unsent.copied().filter(|it| it * BLOCK < files.longest).collect()
+    }
+
+    /// What those blocks replace.
+    fn read_committed(&mut self, indexes: &[u64]) -> Result<Vec<Block>> {
+        let last = self.lock.lock_entry().unplaced().cloned();
+        let unplaced = |index: &u64| last.as_ref()?.blocks.get(index).map(|it| **it);
+        let placed = indexes.iter().filter(|it| unplaced(it).is_none());
+        let blocks = placed.map(|&it| File::Database.block(it));
         let pages = blocks::scan(&self.volume, blocks.clone())?;
         blocks.zip(&pages).for_each(|(block, page)| self.versions.learn(block, page.version()));
-        let list = (!indexes.is_empty()).then(|| ring::encode_list(indexes));
-        Ok(list.into_iter().chain(pages.iter().map(|page| **page)).collect())
+        let mut pages = pages.iter().map(|page| **page);
+        Ok(indexes.iter().filter_map(|it| unplaced(it).or_else(|| pages.next())).collect())
     }
 
     /// Writes a file's unsent blocks and `saves`, and then publishes its length and the `ring`.
-    fn send(&mut self, file: File, saves: Vec<(u64, &Block)>, ring: Ring) -> Result<()> {
+    fn send(&mut self, file: File, saves: Vec<Write>, ring: Ring) -> Result<()> {
         let length = self.length(file);
         let unsent = self.unsent[file as usize].iter().flat_map(|it| &it.blocks);
-        let writes = unsent.map(|(&index, bytes)| (file.block(index), &**bytes)).chain(saves);
         let placement = if file == File::Journal { Placement::Uncached } else { Placement::Keep };
-        self.versions.write(&self.volume, writes.collect(), placement, || self.lock.confirm())?;
+        let writes = unsent.map(|(&index, bytes)| (file.block(index), &**bytes, placement));
+        self.versions.write(&self.volume, writes.chain(saves).collect(), || self.lock.confirm())?;
         self.lock.lock_entry().publish(|files| {
             files.set_length(file, length);
             files.ring = ring;
@@ -288,9 +301,11 @@ impl Database {
     }
 
     fn copy_the_spilt(&mut self) -> Result<()> {
-        if self.view.is_none() && self.lock.lock_entry().owns_journal() {
-            let files = self.lock.lock_entry().files();
-            let mut view = Snapshot::at(&self.volume, files);
+        let lock_entry = self.lock.lock_entry();
+        if self.view.is_none() && lock_entry.owns_journal() {
+            let files = lock_entry.files();
+            let mut view = lock_entry.snapshot_at(files);
+            drop(lock_entry);
             let copy =
                 |&index| view.advance(files, [(index, &*self.lock.read(File::Database, index)?)]);
             self.spilt.iter().try_for_each(copy)?;
@@ -310,6 +325,9 @@ impl Database {
 
     /// Emptying the journal is what commits a transaction.
     pub fn truncate(&mut self, file: File, length: u64) -> Result<()> {
+        if (file, length) == (File::Journal, 0) && self.commit_prepared()? {
+            return Ok(());
+        }
         if file == File::Journal && self.unsent(File::Database).is_some() {
             self.sync()?;
         }
@@ -341,7 +359,7 @@ impl Database {
     /// Ends a transaction. Whatever is still unsent was given up.
     pub fn unlock(&mut self, keep_shared: bool) {
         (self.unsent, self.last_read, self.stage) = ([None, None], None, Stage::Unchanged);
-        (self.declared_length, self.spilt, self.view) = Default::default();
+        (self.declared_length, self.spilt, self.view, self.prepared) = Default::default();
         // SQLite would report an error as a failed commit. An entry that stays is lowered by the
         // next change of the lock, or broken in time.
         drop(self.lock.release(keep_shared));

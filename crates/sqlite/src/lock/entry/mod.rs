@@ -3,6 +3,9 @@
 //! A holder trusts its entry for a while after writing it. Others remove an entry only after they
 //! have watched it stay the same for longer than that.
 
+mod redo;
+
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
@@ -13,8 +16,11 @@ use rustc_hash::FxHashMap;
 
 use super::turns::Turns;
 use super::{HEARTBEAT, SIGN_OF_LIFE, Step, ousted};
-use crate::control::{CONTROL_BLOCK, Claim, Control, File, Files, Holder, Level, MAX_HOLDERS};
+use crate::control::{
+    CONTROL_BLOCK, Claim, Control, File, Files, Holder, Level, MAX_HOLDERS, REDO_SINCE,
+};
 use crate::error::{Error, Result, say};
+use crate::redo::Redo;
 
 const TRUST: Duration = Duration::from_millis(2400);
 const SILENCE: Duration = Duration::from_secs(3);
@@ -25,15 +31,15 @@ const LONGEST_LOOK: Duration = HEARTBEAT;
 const RETRY: Duration = Duration::from_millis(100);
 
 pub struct LockEntry {
-    pub(super) volume: Volume,
+    volume: Volume,
     id: u64,
     beat: u64,
     control: Control,
     version: Version,
     /// When the control block was last known to be as `control` says.
-    pub(super) seen: Time,
+    pub(in crate::lock) seen: Time,
     /// When the last successful write of it began.
-    pub(super) written: Time,
+    pub(in crate::lock) written: Time,
     /// It has seen no other holder since then.
     alone_since: Time,
     lease_clock: LeaseClock,
@@ -41,7 +47,12 @@ pub struct LockEntry {
     /// For how long each holder's beat has been watched.
     silences: FxHashMap<(u64, u64), Duration>,
     /// The files when the entry was last seen to stand, unless the database was being changed.
-    pub(super) last_sound: Option<Files>,
+    pub(in crate::lock) last_sound: Option<Files>,
+    /// Its last commit that stored no journal.
+    redo: Option<Arc<Redo>>,
+    /// The position of the last such commit that it has put in place.
+    placed: Option<u64>,
+    surplus: Option<redo::Surplus>,
 }
 
 impl LockEntry {
@@ -60,6 +71,9 @@ impl LockEntry {
             turns: Turns::default(),
             silences,
             last_sound: None,
+            redo: None,
+            placed: None,
+            surplus: None,
         };
         lock_entry.refresh()?;
         Ok(lock_entry)
@@ -69,7 +83,17 @@ impl LockEntry {
         self.control.files
     }
 
+    /// The lock as SQLite holds it.
     pub fn mine(&self) -> Option<Holder> {
+        self.stored().map(|stored| match self.surplus {
+            Some(redo::Surplus { level, .. }) if stored.level == Level::Exclusive => {
+                Holder { level, owns_journal: level > Level::Shared, ..stored }
+            }
+            _ => stored,
+        })
+    }
+
+    fn stored(&self) -> Option<Holder> {
         self.control.holders.iter().find(|holder| holder.id == self.id).copied()
     }
 
@@ -125,7 +149,7 @@ impl LockEntry {
     }
 
     /// [`Self::confirm`] would not tell, as an unlock that timed out may have lowered the entry.
-    pub(super) fn surely_holds(&mut self, level: Level) -> bool {
+    pub(in crate::lock) fn surely_holds(&mut self, level: Level) -> bool {
         self.is_trusted() && self.mine().is_some_and(|it| it.level == level)
     }
 
@@ -135,7 +159,7 @@ impl LockEntry {
             self.written = Time::ZERO;
             self.lease_clock.accept(jump);
         }
-        self.mine().is_some() && self.lease_clock.now() - self.written < TRUST
+        self.stored().is_some() && self.lease_clock.now() - self.written < TRUST
     }
 
     pub fn renew(&mut self) -> Result<()> {
@@ -164,7 +188,7 @@ impl LockEntry {
     }
 
     /// Only then may a writer skip steps between its transactions, as those are the others' chances.
-    pub(super) fn is_alone(&self) -> bool {
+    pub(in crate::lock) fn is_alone(&self) -> bool {
         self.others().next().is_none() && clock::now() - self.alone_since > SIGN_OF_LIFE
     }
 
@@ -191,7 +215,7 @@ impl LockEntry {
     }
 
     /// Takes `level` unless it is blocked. Returns the holders that are in the way.
-    pub(super) fn raise(&mut self, Step { level, is_first }: Step) -> Result<Vec<Holder>> {
+    pub(in crate::lock) fn raise(&mut self, Step { level, is_first }: Step) -> Result<Vec<Holder>> {
         if self.volume.client().is_read_only() {
             return Err(Error::ReadOnly);
         }
@@ -201,14 +225,16 @@ impl LockEntry {
                 return Err(Error::LockLost);
             }
             let blockers = self.blockers(level);
-            if blockers.is_empty() {
+            if blockers.is_empty() && self.files().redo.is_some() && !self.is_exclusive() {
+                self.succeed_writer()?;
+            } else if blockers.is_empty() {
                 // SQLite would take a journal that it found under a reserved lock for a live writer's.
                 let may_be_hot = is_first && self.files().length(File::Journal) > 0;
                 let level = if may_be_hot { Level::Shared } else { level };
                 let owns_journal =
                     level == Level::Reserved || level > Level::Reserved && self.owns_journal();
                 let entry = Holder { id: self.id, beat: 0, level, owns_journal };
-                if self.swap(Some(entry), self.files())? {
+                if self.raise_unseen(level) || self.swap(Some(entry), self.files())? {
                     self.turns = Turns::default();
                     return Ok(blockers);
                 }
@@ -221,7 +247,7 @@ impl LockEntry {
         }
     }
 
-    pub(super) fn has_hot_journal(&self) -> bool {
+    pub(in crate::lock) fn has_hot_journal(&self) -> bool {
         self.control.has_hot_journal()
     }
 
@@ -244,32 +270,49 @@ impl LockEntry {
     pub fn lower(&mut self, keep_shared: bool) -> Result<()> {
         while let Some(mine) = self.mine() {
             let entry = keep_shared.then_some(mine.as_reader());
-            if entry == Some(mine) && self.is_trusted() || self.swap(entry, self.files())? {
+            if entry == Some(mine) && self.is_trusted() {
                 break;
+            }
+            match self.swap(entry, self.files()) {
+                Ok(false) => {}
+                Err(error) if !keep_shared && !error.is_outage() && self.files().redo.is_some() => {
+                    return self.abandon();
+                }
+                done => return done.map(drop),
             }
         }
         Ok(())
     }
 
     /// Call it after a refusal. Says whether it has claimed the next turn.
-    pub(super) fn claim_if_passed_over(&mut self, level: Level) -> Result<bool> {
+    pub(in crate::lock) fn claim_if_passed_over(&mut self, level: Level) -> Result<bool> {
         let claim = Some(Claim { id: self.id, level });
         while self.turns.is_passed_over(self.files()) && self.control.claim.is_none() {
-            if self.swap_with(self.mine(), self.files(), claim)? {
+            if self.swap_with(self.stored(), self.files(), claim)? {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    /// Says whether it won. If not, the control block has been read again.
-    fn swap(&mut self, entry: Option<Holder>, files: Files) -> Result<bool> {
+    /// Says whether it won. If not, the control block may have been read again.
+    fn swap(&mut self, entry: Option<Holder>, mut files: Files) -> Result<bool> {
+        if let Some(unplaced) = files.redo.take_if(|_| self.is_exclusive())
+            && self.placed != Some(unplaced.position)
+        {
+            return self.place(unplaced.position).map(|()| false);
+        }
         let [before, after] = [self.mine(), entry].map(|it| it.map(|it| it.level));
         let is_spent = |claim: &Claim| match claim.id == self.id {
             true => after >= Some(claim.level),
             false => after == Some(Level::Reserved) && before < after,
         };
-        self.swap_with(entry, files, self.control.claim.filter(|it| !is_spent(it)))
+        let has_won =
+            self.swap_with(entry, files, self.control.claim.filter(|it| !is_spent(it)))?;
+        if has_won && self.surplus.take().is_some() && self.is_exclusive() {
+            self.last_sound = None;
+        }
+        Ok(has_won)
     }
 
     fn swap_with(
@@ -284,13 +327,18 @@ impl LockEntry {
         if let Some(writer) = self.control.holders.iter().find(is_dead_writer) {
             // What that writer has left on its way must end before its journal is rolled back.
             self.volume.settle()?;
-            if self.files().length(File::Journal) > 0 {
-                ousted = ousted::add(&self.volume, ousted, writer.id)?;
+            let may_commit = self.control.allows_redo && writer.level == Level::Exclusive;
+            if may_commit || self.files().length(File::Journal) > 0 {
+                ousted = ousted::add(&self.volume, ousted, self.files().attempt(writer.id))?;
             }
         }
         let entry = entry.map(|entry| Holder { beat: self.beat, ..entry });
-        let mut next =
-            Control { files, holders: self.others().chain(entry).collect(), ousted, claim };
+        // No other holder is left then, which might be of a release that would refuse the layout.
+        let allows_redo = self.control.allows_redo
+            || entry.is_some_and(|it| it.level == Level::Exclusive)
+                && self.volume.client().cluster_version() >= REDO_SINCE;
+        let holders = self.others().chain(entry).collect();
+        let mut next = Control { files, holders, ousted, claim, allows_redo };
         // A writer that never had the exclusive lock leaves nothing to roll back.
         let is_harmless = |it: &Holder| it.owns_journal && it.level < Level::Exclusive;
         if next.has_hot_journal() && self.control.holders.iter().any(is_harmless) {
@@ -304,25 +352,26 @@ impl LockEntry {
         let (volume, began) = (patient.as_ref().unwrap_or(&self.volume), clock::now());
         match volume.write_with(CONTROL_BLOCK, &next.encode()?, options) {
             Ok(version) => {
-                if let Some(entry) = entry {
-                    let is_sound = entry.level < Level::Exclusive && !next.has_hot_journal();
+                (self.control, self.version) = (next, version);
+                if let Some(mine) = self.mine() {
+                    let is_sound = mine.level < Level::Exclusive && !self.has_hot_journal();
                     self.last_sound = is_sound.then_some(files);
                 }
-                (self.control, self.version) = (next, version);
                 self.written = began;
                 self.note_look(began);
                 Ok(true)
             }
             Err(onecopy_client::Error::Conflict { .. }) => self.refresh().map(|()| false),
             Err(error) if empties_journal && error.is_outcome_unknown() => {
+                let attempt = self.files().attempt(self.id);
                 // This read is final. Only the beat tells, as a later writer may have changed the files.
                 insist(|| self.refresh_through(patient.as_ref()))?;
-                if self.mine().is_some() {
-                    return Ok(self.mine() == entry);
+                if self.stored().is_some() {
+                    return Ok(self.stored() == entry);
                 }
                 let volume = patient.as_ref().unwrap_or(&self.volume);
                 let is_ousted =
-                    insist(|| ousted::includes(volume, self.id, ousted, self.control.ousted))?;
+                    insist(|| ousted::includes(volume, attempt, ousted, self.control.ousted))?;
                 Ok(!is_ousted.unwrap_or_else(|| never_answer()))
             }
             Err(error) => {
