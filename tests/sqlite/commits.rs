@@ -29,7 +29,7 @@ fn committer(cluster_file: &Path, moment: &str) -> Process {
 }
 
 /// It has seen no other connection for a while.
-fn lone_committer(cluster_file: &Path, moment: &str) -> Process {
+pub fn lone_committer(cluster_file: &Path, moment: &str) -> Process {
     Process(python(cluster_file, moment).env("ALONE", "").spawn().unwrap())
 }
 
@@ -47,14 +47,10 @@ fn python_with(script: &str, cluster_file: &Path, argument: &str) -> Command {
 
 /// It stops `moment` its journal is deleted.
 fn stopped_committer(cluster: &TestCluster, moment: &str) -> Process {
-    stopped_committer_on(cluster.file_path(), moment)
+    once_stopped(committer(cluster.file_path(), moment))
 }
 
-pub fn stopped_committer_on(cluster_file: &Path, moment: &str) -> Process {
-    once_stopped(committer(cluster_file, moment))
-}
-
-fn once_stopped(python: Process) -> Process {
+pub fn once_stopped(python: Process) -> Process {
     let status = waitpid(Some(Pid::from_child(&python.0)), WaitOptions::UNTRACED);
     assert!(status.unwrap().unwrap().1.stopped());
     python
@@ -189,15 +185,21 @@ fn displace_receipts(cluster: &TestCluster) {
     });
 }
 
+/// What makes the accounts, and what deletes them.
+type Stage = (fn() -> (TestCluster, Shell), fn(&Path, &str) -> Process);
+const WITH_JOURNAL: Stage = (|| bank(""), committer);
+const WITHOUT_JOURNAL: Stage = (small_accounts, lone_committer);
+
 /// Cuts a committer off with `cut` as it empties its journal, until its lock is broken and the shard
 /// has forgotten its receipts. `meanwhile` follows that. Gives whether it committed, and what
 /// `hear` gets from it.
 fn commit_in_doubt(
-    (cluster, mut other): (TestCluster, Shell),
+    (accounts, committer): Stage,
     cut: fn(&Detour),
     meanwhile: fn(&TestCluster),
     hear: fn(Process) -> String,
 ) -> (bool, String) {
+    let (cluster, mut other) = accounts();
     let detour = Detour::new(&cluster);
     let mut committer = committer(&detour.file, "asks");
     committer.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
@@ -217,9 +219,10 @@ fn until_the_commit_is_cut(mut attempt: impl FnMut() -> bool) {
     assert!((0..TRIES).any(|_| attempt()), "a renewal came first in each of {TRIES} tries");
 }
 
-fn assert_lost_answer_is_learnt(accounts: fn() -> (TestCluster, Shell), meanwhile: fn(&TestCluster)) {
+fn assert_lost_answer_is_learnt(stage: Stage, meanwhile: fn(&TestCluster)) {
     until_the_commit_is_cut(|| {
-        let (has_committed, said) = commit_in_doubt(accounts(), Detour::lose_answers, meanwhile, answer_of);
+        let (has_committed, said) =
+            commit_in_doubt(stage, Detour::lose_answers, meanwhile, answer_of);
         assert_eq!(said == "committed\n", has_committed, "the answer is untrue: {said}");
         has_committed
     });
@@ -289,19 +292,21 @@ fn die_in_a_transaction(cluster: &TestCluster) {
 #[test]
 #[ignore = "needs sqlite3 and python3"]
 fn a_commit_whose_answer_and_receipt_are_lost_stands_though_a_later_writer_died() {
-    assert_lost_answer_is_learnt(|| bank(""), die_in_a_transaction);
+    assert_lost_answer_is_learnt(WITH_JOURNAL, die_in_a_transaction);
 }
 
 #[test]
 #[ignore = "needs sqlite3 and python3"]
 fn a_commit_whose_answer_and_receipt_are_lost_stands_though_two_later_writers_died() {
-    assert_lost_answer_is_learnt(|| bank(""), |cluster| (0..2).for_each(|_| die_in_a_transaction(cluster)));
+    assert_lost_answer_is_learnt(WITH_JOURNAL, |cluster| {
+        (0..2).for_each(|_| die_in_a_transaction(cluster))
+    });
 }
 
 #[test]
 #[ignore = "needs sqlite3 and python3"]
 fn a_commit_that_never_arrived_fails_though_its_journal_is_gone() {
-    let (has_committed, said) = commit_in_doubt(bank(""), Detour::hold, |_| (), answer_of);
+    let (has_committed, said) = commit_in_doubt(WITH_JOURNAL, Detour::hold, |_| (), answer_of);
     assert_eq!((has_committed, &*said), (false, "disk I/O error\n"));
 }
 
@@ -309,7 +314,7 @@ fn a_commit_that_never_arrived_fails_though_its_journal_is_gone() {
 #[ignore = "needs sqlite3 and python3"]
 fn a_commit_that_never_arrived_fails_though_two_later_writers_died() {
     let two_die = |cluster: &TestCluster| (0..2).for_each(|_| die_in_a_transaction(cluster));
-    let (has_committed, said) = commit_in_doubt(bank(""), Detour::hold, two_die, answer_of);
+    let (has_committed, said) = commit_in_doubt(WITH_JOURNAL, Detour::hold, two_die, answer_of);
     assert_eq!((has_committed, &*said), (false, "disk I/O error\n"));
 }
 
@@ -317,14 +322,14 @@ fn a_commit_that_never_arrived_fails_though_two_later_writers_died() {
 #[test]
 #[ignore = "needs sqlite3 and python3"]
 fn a_commit_that_stored_no_journal_also_learns_that_it_stands() {
-    assert_lost_answer_is_learnt(small_accounts, die_in_a_transaction);
+    assert_lost_answer_is_learnt(WITHOUT_JOURNAL, die_in_a_transaction);
 }
 
 #[test]
 #[ignore = "needs sqlite3 and python3"]
 fn or_that_it_never_arrived() {
     let (has_committed, said) =
-        commit_in_doubt(small_accounts(), Detour::hold, die_in_a_transaction, answer_of);
+        commit_in_doubt(WITHOUT_JOURNAL, Detour::hold, die_in_a_transaction, answer_of);
     assert_eq!((has_committed, &*said), (false, "disk I/O error\n"));
 }
 
@@ -343,7 +348,7 @@ fn a_commit_whose_outcome_is_forgotten_gives_no_result() {
         log + &answer_of(committer)
     };
     // Otherwise a renewal of the lock was held first, and the commit was never sent.
-    let mut tries = (0..3).map(|_| commit_in_doubt(bank(""), Detour::hold, forget, hear).1);
+    let mut tries = (0..3).map(|_| commit_in_doubt(WITH_JOURNAL, Detour::hold, forget, hear).1);
     let said = tries.find(|said| !said.contains("another took its lock")).unwrap();
     assert!(said.ends_with("end this process, and look at the database\n"), "{said}");
 }

@@ -1,23 +1,22 @@
-//! Small commits, whose blocks go in place after `COMMIT` has been decided.
+//! A lone writer's small commits, whose blocks go in place after `COMMIT` has been decided.
 
 use std::process::Command;
 use std::time::Instant;
 use std::{fs, thread};
 
 use onecopy_launch::Spec;
-use rustix::process::Signal;
 
-use crate::commits::{FIRST_BEAT, answer_of, number_in, stopped_committer_on, wake};
+use crate::commits::{FIRST_BEAT, answer_of, lone_committer, number_in, once_stopped, wake};
 use crate::common::{PATIENCE, TestCluster, eventually, scratch, server};
 use crate::detour::Detour;
 use crate::read_only::{fill_a_disk_that_the_lock_is_not_on, read_only, run_as_reader};
-use crate::shell::{Shell, signal};
+use crate::shell::Shell;
 use crate::{bank, small_accounts};
 
 const COUNT: &str = "SELECT count(*) FROM accounts; PRAGMA integrity_check;";
 
-fn layout(cluster: &TestCluster, volume: &str) -> u8 {
-    cluster.client(0).volume(volume).unwrap().scan(0).unwrap()[b"onecopy sqlite\n".len()]
+fn layout(cluster: &TestCluster) -> u8 {
+    cluster.client(0).volume("db").unwrap().scan(0).unwrap()[b"onecopy sqlite\n".len()]
 }
 
 /// Renewals add some, and so does a pause between two commits.
@@ -52,7 +51,7 @@ fn one_stands_if_its_writer_dies_at_once_and_not_if_it_dies_just_before() {
         for (moment, expected) in [("before", "400\nok"), ("after", "0\nok")] {
             scope.spawn(move || {
                 let (cluster, mut other) = small_accounts();
-                drop(stopped_committer_on(cluster.file_path(), moment));
+                drop(once_stopped(lone_committer(cluster.file_path(), moment)));
                 let mut reader = read_only(&cluster);
                 assert_eq!(reader.run(&format!("BEGIN; {COUNT}")), expected);
                 assert_eq!(other.run(COUNT), expected);
@@ -68,11 +67,12 @@ fn one_stands_if_its_writer_dies_at_once_and_not_if_it_dies_just_before() {
 fn an_ousted_writer_puts_nothing_over_a_later_commit() {
     let (cluster, mut other) = small_accounts();
     let detour = Detour::new(&cluster);
-    let committer = stopped_committer_on(&detour.file, "after");
+    let committer = once_stopped(lone_committer(&detour.file, "long after"));
     detour.hold();
     wake(&committer);
     detour.await_blocks(1);
-    let refill = "INSERT INTO accounts SELECT value, 1, randomblob(900) FROM generate_series(1, 9);";
+    let refill =
+        "INSERT INTO accounts SELECT value, 1, randomblob(900) FROM generate_series(1, 9);";
     assert_eq!(other.run(refill), "");
     detour.release();
     assert_eq!(answer_of(committer), "committed\n");
@@ -83,14 +83,16 @@ fn an_ousted_writer_puts_nothing_over_a_later_commit() {
 #[ignore = "needs sqlite3 and python3"]
 fn one_that_finds_no_room_in_place_is_read_all_the_same() {
     let (cluster, mut other) = small_accounts();
-    let committer = stopped_committer_on(cluster.file_path(), "after");
+    let committer = once_stopped(lone_committer(cluster.file_path(), "long after"));
     let full = fill_a_disk_that_the_lock_is_not_on(&cluster);
     wake(&committer);
     assert_eq!(answer_of(committer), "committed\n");
     assert_eq!(other.run(COUNT), "0\nok");
     assert_eq!(Shell::open(cluster.file_path()).run(COUNT), "0\nok");
     fs::remove_file(cluster.data_dir(server(full)).join("fault")).unwrap();
-    eventually("it writes again", || other.run("INSERT INTO accounts VALUES (1, 2, 3);").is_empty());
+    eventually("it writes again", || {
+        other.run("INSERT INTO accounts VALUES (1, 2, 3);").is_empty()
+    });
     assert_eq!(Shell::open(cluster.file_path()).run(COUNT), "1\nok");
 }
 
@@ -109,18 +111,25 @@ fn a_run_of_them_loses_nothing_and_shows_no_mixture_wherever_its_writer_stops() 
 fn the_layout_stays_as_0_5_0_knows_it_until_the_upgrade_is_finalized() {
     let (dir, mut tar) = (scratch(), Command::new("tar"));
     let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/0.5.0.tar.gz");
-    assert!(tar.current_dir(&dir).args(["--no-same-owner", "-xf", archive]).status().unwrap().success());
+    assert!(
+        tar.current_dir(&dir).args(["--no-same-owner", "-xf", archive]).status().unwrap().success()
+    );
     let cluster = TestCluster::in_dir(dir, &Spec::default());
-    cluster.onecopy("volume create app --size 1GiB").ok();
-    let mut shell = Shell::try_open(cluster.file_path(), "app").0;
-    let insert = "INSERT INTO t VALUES (1);";
-    assert_eq!(shell.run(&format!("CREATE TABLE t (a); {}", insert.repeat(9))), "");
-    assert_eq!(layout(&cluster, "app"), 2);
+    cluster.onecopy("volume delete db --yes").ok();
+    cluster.onecopy("volume create db --size 1GiB").ok();
+    let mut shell = Shell::open(cluster.file_path());
+    assert_eq!(shell.run("CREATE TABLE accounts (id);"), "");
+    let mut layout_in_a_commit = || {
+        assert_eq!(shell.run("INSERT INTO accounts VALUES (1);"), "");
+        let committer = once_stopped(lone_committer(cluster.file_path(), "long after"));
+        let found = layout(&cluster);
+        wake(&committer);
+        assert_eq!(answer_of(committer), "committed\n");
+        assert_eq!(shell.run(COUNT), "0\nok");
+        assert_eq!(layout(&cluster), 2);
+        found
+    };
+    assert_eq!(layout_in_a_commit(), 2);
     eventually("it is finalized", || cluster.onecopy("upgrade finalize").output().status.success());
-    eventually("the connection has heard", || {
-        shell.run(insert).is_empty() && layout(&cluster, "app") == 3
-    });
-    signal(shell.pid(), Signal::KILL);
-    let count = "SELECT count(*) > 9 FROM t; PRAGMA integrity_check;";
-    assert_eq!(Shell::try_open(cluster.file_path(), "app").0.run(count), "1\nok");
+    eventually("the new layout is used", || layout_in_a_commit() == 3);
 }

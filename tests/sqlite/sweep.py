@@ -40,6 +40,8 @@ DEBIT, CREDIT = (
     f"UPDATE accounts SET balance = balance {it}" for it in ["- 50 WHERE rowid = 1", "+ 50 WHERE rowid = 2"]
 )
 SPILL = "PRAGMA cache_size = 1; UPDATE bulk SET a = zeroblob(90000)"
+# The connection first waits until it takes itself for the only one.
+ALONE = "/* alone */"
 SAVEPOINT = "SAVEPOINT s; CREATE TABLE undone (a); ROLLBACK TO s; RELEASE s"
 
 
@@ -60,6 +62,9 @@ TRANSACTIONS = [
     "INSERT INTO boxes VALUES (2, 3, 4, 'two')",
     "INSERT INTO words VALUES ('two')",
     f"PRAGMA journal_mode = TRUNCATE; BEGIN; PRAGMA user_version = 9; {DEBIT}; ROLLBACK",
+    # These store no journal.
+    *(f"{ALONE}; PRAGMA journal_mode = {mode}; BEGIN; {DEBIT}; {CREDIT}" for mode in ["DELETE", "TRUNCATE", "PERSIST"]),
+    f"{ALONE}; INSERT INTO words VALUES ('two')",
 ]
 QUERIES = [
     "SELECT * FROM accounts",
@@ -144,6 +149,7 @@ class Trial:
             fill(connect(uri)).close()
             db = connect(f"{uri}&cluster=app.toml")
             db.execute("PRAGMA secure_delete = OFF").fetchall()
+            time.sleep(self.transaction.startswith(ALONE))
             here.watcher = self.call
             error = run(db, self.transaction)
         finally:

@@ -11,11 +11,11 @@ use crate::error::{Error, Result};
 use crate::ring::Ring;
 
 pub const CONTROL_BLOCK: u64 = 0;
-/// So many fit, even with beats that take centuries to reach.
+/// So many fit, however large their beats and the lengths grow.
 pub const MAX_HOLDERS: usize = 350;
 const MAGIC: &[u8; 15] = b"onecopy sqlite\n";
 const LAYOUT: u8 = 2;
-/// The same, with [`Files::redo`]. Earlier releases would pass over that, so they must refuse it.
+/// The same, while there is a [`Files::redo`]. Earlier releases would pass over that, so they must refuse it.
 const REDO_LAYOUT: u8 = 3;
 pub const REDO_SINCE: ClusterVersion = ClusterVersion(7);
 
@@ -77,21 +77,12 @@ pub struct Claim {
     pub level: Level,
 }
 
-/// The writers whose lock was broken while they may have been committing.
+/// The writers whose lock was broken before they had emptied their journal, or put a commit in place.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Ousted {
     pub count: u64,
-    /// The [`Files::attempt`] of the latest. Blocks 2 to 15 keep those before it.
+    /// The [`Files::record_of`] of the latest. Blocks 2 to 15 keep those before it.
     pub last: u64,
-}
-
-/// A commit whose blocks may not be in place. Its writer has the exclusive lock, or nobody has any.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Unplaced {
-    /// Of its group in the ring.
-    pub position: u64,
-    /// The writer knows of nobody else, and keeps its lock for its next transaction.
-    pub is_kept: bool,
 }
 
 /// What only the holder of a write lock changes.
@@ -104,9 +95,10 @@ pub struct Files {
     /// How many journals have been emptied, or have stayed in memory until their commit.
     pub journals: u64,
     pub ring: Ring,
-    /// It follows the claim.
+    /// Where the ring has a commit whose blocks may not be in place. Its writer has the exclusive
+    /// lock, or nobody has any. It is stored after the claim.
     #[serde(skip)]
-    pub redo: Option<Unplaced>,
+    pub redo: Option<u64>,
 }
 
 impl Files {
@@ -114,10 +106,13 @@ impl Files {
         self.lengths[file as usize]
     }
 
-    /// Names the commit that a writer would make next. With no stored journal, only the count tells
-    /// that from the one that it has made.
-    pub fn attempt(&self, writer: u64) -> u64 {
-        if self.length(File::Journal) > 0 { writer } else { writer.wrapping_add(self.journals) }
+    /// What is recorded of a writer that is ousted now: that its journal was not emptied, or which
+    /// of its commits stands.
+    pub fn record_of(&self, writer: u64) -> Option<u64> {
+        match self.redo {
+            Some(_) => Some(writer.wrapping_add(self.journals)),
+            None => (self.length(File::Journal) > 0).then_some(writer),
+        }
     }
 
     pub fn set_length(&mut self, file: File, length: u64) {
@@ -137,9 +132,6 @@ pub struct Control {
     /// Since version 6. It follows the rest, where earlier releases write zeros and read nothing.
     #[serde(skip)]
     pub claim: Option<Claim>,
-    /// Whether it has [`REDO_LAYOUT`].
-    #[serde(skip)]
-    pub allows_redo: bool,
 }
 
 impl Control {
@@ -150,11 +142,10 @@ impl Control {
     pub fn decode(block: &Block) -> Result<Self> {
         match block.strip_prefix(MAGIC) {
             Some([1, body @ ..]) => Self::decode_layout_1(body).map_err(|_| Error::Foreign),
-            Some(&[layout @ (LAYOUT | REDO_LAYOUT), ref body @ ..]) => {
+            Some([LAYOUT | REDO_LAYOUT, body @ ..]) => {
                 let (rest, claim, redo): (Self, _, _) =
                     postcard::from_bytes(body).map_err(|_| Error::Foreign)?;
-                let (files, allows_redo) = (Files { redo, ..rest.files }, layout == REDO_LAYOUT);
-                Ok(Self { files, claim, allows_redo, ..rest })
+                Ok(Self { files: Files { redo, ..rest.files }, claim, ..rest })
             }
             Some([later, ..]) => Err(Error::LaterLayout(*later)),
             _ if block.iter().all(|&byte| byte == 0) => Ok(Self::default()),
@@ -172,14 +163,14 @@ impl Control {
             files: Files { longest: files.length(File::Database), ..files },
             holders,
             ousted,
-            ..Self::default()
+            claim: None,
         })
     }
 
     /// An earlier release may have let more than [`MAX_HOLDERS`] in.
     pub fn encode(&self) -> Result<Block> {
         let mut block = [0; BLOCK_SIZE];
-        let layout = if self.allows_redo { REDO_LAYOUT } else { LAYOUT };
+        let layout = if self.files.redo.is_some() { REDO_LAYOUT } else { LAYOUT };
         postcard::to_slice(&(MAGIC, layout, self, self.claim, self.files.redo), &mut block)
             .map_err(|_| Error::Busy)?;
         Ok(block)

@@ -74,7 +74,7 @@ impl Snapshot {
     pub fn latest(volume: &Volume) -> Result<Self> {
         loop {
             let (files, quiet) = look(volume, journal_version(volume)?)?;
-            let redo = files.redo.map(|it| Redo::read(volume, files.ring, it.position));
+            let redo = files.redo.map(|it| Redo::read(volume, files.ring, it));
             let redo = redo.transpose()?;
             if let Some(redo) = &redo
                 && redo.position < Control::read(volume)?.files.ring.tail

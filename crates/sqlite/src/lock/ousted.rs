@@ -1,7 +1,7 @@
 //! The writers that were ousted before the one that the control block names.
 //!
-//! A committer whose answer was lost has committed unless it is among them. Each is a count and an
-//! [attempt](crate::control::Files::attempt), in a ring of blocks. One is put there before the control block drops it.
+//! A committer whose answer was lost learns the outcome from them. Each is a count and a
+//! [record](crate::control::Files::record_of), in a ring of blocks. One is put there before the control block drops it.
 
 use std::ops::Range;
 

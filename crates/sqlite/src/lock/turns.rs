@@ -23,8 +23,8 @@ impl Turns {
         let (began, journals) = *self.refused.get_or_insert((clock::now(), files.journals));
         // For the other half it stays to watch.
         files.journals > journals && clock::now() - began > HOLDER_WAIT / 2
-            // That writer would leave no gap.
-            || files.redo.is_some_and(|it| it.is_kept)
+            // That writer keeps its lock until it learns of another connection.
+            || files.redo.is_some()
     }
 
     /// A claimant counts as a writer for a while, as it may be asleep in its busy timeout.

@@ -16,9 +16,7 @@ use rustc_hash::FxHashMap;
 
 use super::turns::Turns;
 use super::{HEARTBEAT, SIGN_OF_LIFE, Step, ousted};
-use crate::control::{
-    CONTROL_BLOCK, Claim, Control, File, Files, Holder, Level, MAX_HOLDERS, REDO_SINCE,
-};
+use crate::control::{CONTROL_BLOCK, Claim, Control, File, Files, Holder, Level, MAX_HOLDERS};
 use crate::error::{Error, Result, say};
 use crate::redo::Redo;
 
@@ -297,10 +295,10 @@ impl LockEntry {
 
     /// Says whether it won. If not, the control block may have been read again.
     fn swap(&mut self, entry: Option<Holder>, mut files: Files) -> Result<bool> {
-        if let Some(unplaced) = files.redo.take_if(|_| self.is_exclusive())
-            && self.placed != Some(unplaced.position)
+        if let Some(position) = files.redo.take_if(|_| self.is_exclusive())
+            && self.placed != Some(position)
         {
-            return self.place(unplaced.position).map(|()| false);
+            return self.place(position).map(|()| false);
         }
         let [before, after] = [self.mine(), entry].map(|it| it.map(|it| it.level));
         let is_spent = |claim: &Claim| match claim.id == self.id {
@@ -327,18 +325,13 @@ impl LockEntry {
         if let Some(writer) = self.control.holders.iter().find(is_dead_writer) {
             // What that writer has left on its way must end before its journal is rolled back.
             self.volume.settle()?;
-            let may_commit = self.control.allows_redo && writer.level == Level::Exclusive;
-            if may_commit || self.files().length(File::Journal) > 0 {
-                ousted = ousted::add(&self.volume, ousted, self.files().attempt(writer.id))?;
+            if let Some(record) = self.files().record_of(writer.id) {
+                ousted = ousted::add(&self.volume, ousted, record)?;
             }
         }
         let entry = entry.map(|entry| Holder { beat: self.beat, ..entry });
-        // No other holder is left then, which might be of a release that would refuse the layout.
-        let allows_redo = self.control.allows_redo
-            || entry.is_some_and(|it| it.level == Level::Exclusive)
-                && self.volume.client().cluster_version() >= REDO_SINCE;
-        let holders = self.others().chain(entry).collect();
-        let mut next = Control { files, holders, ousted, claim, allows_redo };
+        let mut next =
+            Control { files, holders: self.others().chain(entry).collect(), ousted, claim };
         // A writer that never had the exclusive lock leaves nothing to roll back.
         let is_harmless = |it: &Holder| it.owns_journal && it.level < Level::Exclusive;
         if next.has_hot_journal() && self.control.holders.iter().any(is_harmless) {
@@ -363,16 +356,17 @@ impl LockEntry {
             }
             Err(onecopy_client::Error::Conflict { .. }) => self.refresh().map(|()| false),
             Err(error) if empties_journal && error.is_outcome_unknown() => {
-                let attempt = self.files().attempt(self.id);
                 // This read is final. Only the beat tells, as a later writer may have changed the files.
                 insist(|| self.refresh_through(patient.as_ref()))?;
                 if self.stored().is_some() {
                     return Ok(self.stored() == entry);
                 }
                 let volume = patient.as_ref().unwrap_or(&self.volume);
-                let is_ousted =
-                    insist(|| ousted::includes(volume, attempt, ousted, self.control.ousted))?;
-                Ok(!is_ousted.unwrap_or_else(|| never_answer()))
+                // A commit with no journal is recorded if it stands, and any other if it does not.
+                let record = files.record_of(self.id).unwrap_or(self.id);
+                let is_recorded =
+                    insist(|| ousted::includes(volume, record, ousted, self.control.ousted))?;
+                Ok(is_recorded.unwrap_or_else(|| never_answer()) == files.redo.is_some())
             }
             Err(error) => {
                 // The files may have changed, and only another write can tell.

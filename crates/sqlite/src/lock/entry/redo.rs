@@ -1,7 +1,7 @@
 //! The exclusive lock after a [`Redo`]'s commit.
 //!
 //! The entry stays exclusive until those blocks are in place, whatever SQLite has unlocked. So no
-//! other holder ever reads around them, and a lone writer's next transaction needs no write to lock.
+//! other holder ever reads around them, and the writer's next transaction needs no write to lock.
 //! Whoever finds them without their writer takes that lock first, and finishes the work.
 
 use std::sync::Arc;
@@ -12,13 +12,13 @@ use onecopy_wire::Time;
 
 use super::LockEntry;
 use crate::blocks::Versions;
-use crate::control::{File, Files, Holder, Level, Unplaced};
+use crate::control::{File, Files, Holder, Level, REDO_SINCE};
 use crate::error::{Error, Result};
-use crate::lock::{HEARTBEAT, LINGER};
+use crate::lock::HEARTBEAT;
 use crate::redo::Redo;
 use crate::snapshot::Snapshot;
 
-/// A lone writer's next transaction has this long to come to its commit.
+/// The next transaction has this long to come to its commit.
 const KEEP: Duration = Duration::from_millis(20);
 
 /// An entry is exclusive, though SQLite has only this level.
@@ -29,10 +29,16 @@ pub(super) struct Surplus {
 }
 
 impl LockEntry {
-    /// Whether the transaction may commit without storing its journal.
+    /// Whether the transaction may commit without storing its journal. Among others it could not keep
+    /// its lock, so it would gain little, and they may be of a release that would refuse the layout.
     pub fn may_commit_redo(&self) -> bool {
-        self.control.allows_redo
-            && self.mine().is_some_and(|it| it.level == Level::Exclusive && it.owns_journal)
+        self.is_alone()
+            && self.volume.client().cluster_version() >= REDO_SINCE
+            && self.writes_without_journal()
+    }
+
+    fn writes_without_journal(&self) -> bool {
+        self.mine().is_some_and(|it| it.level == Level::Exclusive && it.owns_journal)
             && self.files().length(File::Journal) == 0
     }
 
@@ -40,13 +46,15 @@ impl LockEntry {
     pub fn commit_redo(&mut self, redo: &Arc<Redo>, change: impl Fn(&mut Files)) -> Result<()> {
         loop {
             let (mine, mut files) = (self.mine().ok_or(Error::LockLost)?, self.files());
-            assert!(self.may_commit_redo(), "the transaction has its lock, and no stored journal");
-            let is_kept = self.is_alone();
+            assert!(
+                self.writes_without_journal(),
+                "the transaction has its lock, and no stored journal"
+            );
             change(&mut files);
             files.journals += 1;
-            files.redo = Some(Unplaced { position: redo.position, is_kept });
+            files.redo = Some(redo.position);
             if self.swap_with(Some(mine), files, self.control.claim)? {
-                let until = clock::now() + if is_kept { KEEP } else { LINGER };
+                let until = clock::now() + KEEP;
                 self.surplus = Some(Surplus { level: Level::Shared, until });
                 (self.redo, self.last_sound) = (Some(Arc::clone(redo)), Some(files));
                 return Ok(());
@@ -60,7 +68,7 @@ impl LockEntry {
     }
 
     fn redo_of(&self, files: Files) -> Option<&Arc<Redo>> {
-        files.redo.and_then(|named| self.redo.as_ref().filter(|it| it.position == named.position))
+        self.redo.as_ref().filter(|it| files.redo == Some(it.position))
     }
 
     /// From a moment at which this connection held its lock, and the files had no uncommitted change.
@@ -79,7 +87,7 @@ impl LockEntry {
 
     /// Takes a level out of the surplus, and says whether it could.
     pub(super) fn raise_unseen(&mut self, level: Level) -> bool {
-        let is_kept = self.is_exclusive() && self.files().redo.is_some_and(|it| it.is_kept);
+        let is_kept = self.is_exclusive() && self.is_alone();
         let Some(surplus) = self.surplus.filter(|_| is_kept && self.is_trusted()) else {
             return false;
         };
@@ -119,6 +127,7 @@ impl LockEntry {
 
     /// Takes the lock of a writer that has died with its blocks out of place.
     pub(super) fn succeed_writer(&mut self) -> Result<()> {
+        self.surplus = None;
         let entry = Holder { id: self.id, beat: 0, level: Level::Exclusive, owns_journal: false };
         self.swap(Some(entry), self.files()).map(drop)
     }
