@@ -16,8 +16,10 @@ const STANDBY: u16 = FIRST + 1;
 /// For the rebuild and the start together.
 const LONGEST_TAKEOVER: Duration = Duration::from_secs(10);
 
-/// Each ends the instance, and leaves a directory for the next. It says how long the rebuild took.
-const LOSSES: [fn(&mut Site, Instance) -> Duration; 5] = [
+/// It ends the instance, and leaves a directory for the next. It says how long the rebuild took.
+type Loss = fn(&mut Site, Instance) -> Duration;
+
+const LOSSES: [Loss; 5] = [
     deleted_while_it_runs,
     with_a_killed_server,
     with_a_frozen_server,
@@ -91,12 +93,24 @@ fn only_frozen(site: &mut Site, mut postgres: Instance) -> Duration {
 #[ignore = "needs PostgreSQL"]
 fn no_acknowledged_commit_is_lost_with_the_host() {
     let rounds = env::var("POSTGRES_ROUNDS").map_or(LOSSES.len(), |it| it.parse().unwrap());
+    lose_hosts(LOSSES.iter().cycle().take(rounds), "");
+}
+
+/// Recovery then builds on the pages that the volume has, each of which is old or new as a whole.
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn nor_without_full_page_writes() {
+    lose_hosts(LOSSES.iter().step_by(3), "full_page_writes = off");
+}
+
+fn lose_hosts(losses: impl Iterator<Item = &'static Loss>, more: &str) {
     let mut site = Site::new("8GiB");
-    let mut postgres = site.set_up(&format!("{SETTINGS}\nwal_retrieve_retry_interval = 100ms"));
+    let mut postgres =
+        site.set_up(&format!("{SETTINGS}\nwal_retrieve_retry_interval = 100ms\n{more}"));
     site.sh("pgbench --initialize --quiet db");
     site.back_up_for_a_volume("-R --create-slot --slot standby");
     let _standby = Instance::start(&site, STANDBY);
-    for lose in LOSSES.iter().cycle().take(rounds) {
+    for lose in losses {
         let load = Load::start(&site);
         load.advance(&site);
         let rebuilding = lose(&mut site, postgres);

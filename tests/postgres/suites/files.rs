@@ -74,6 +74,9 @@ suite! {
         t038_save_logical_slots_shutdown t040_standby_failover_slots_sync t055_cascade_reconnect
         t060_multixact_crashed_updater
     ]
+    no_full_pages on LostWithoutFullPages [
+        t008_fsm_truncation t009_twophase t015_promotion_pages t036_truncated_dropped
+    ]
 }
 
 // Left out:

@@ -21,6 +21,8 @@ enum Hosts {
     Kept,
     /// A node that was down starts from its volume and its settings alone.
     Lost,
+    /// The same, and the WAL has no images of pages that recovery could start from.
+    LostWithoutFullPages,
 }
 
 /// `suite` is a directory of PostgreSQL's `src`, and `test` is the stem of a file in its `t`.
@@ -39,13 +41,16 @@ fn assert_passes(suite: &str, test: &str, hosts: Hosts) {
     site.copy(Path::new(module), "perl");
     omit_passages(&site.path(&format!("suite/t/{test}.pl")));
     site.sh("initdb --no-sync --auth trust --no-locale template");
+    if hosts == Hosts::LostWithoutFullPages {
+        site.sh("echo full_page_writes = off >>template/postgresql.conf");
+    }
 
     let mut perl = site.command(&format!("timeout {LIMIT} perl -MOnVolumes t/{test}.pl"));
     perl.current_dir(site.path("suite")).envs(PATHS.map(|(name, path)| (name, site.path(path))));
     perl.envs([("enable_injection_points", "no"), ("with_icu", "no"), ("TAR", "tar")]);
     perl.env("PG_TEST_TIMEOUT_DEFAULT", PATIENCE.as_secs().to_string());
     perl.env("VOLUMES", make_volumes(&site).join(" "));
-    perl.envs((hosts == Hosts::Lost).then_some(("LOSE_HOSTS", "1")));
+    perl.envs((hosts != Hosts::Kept).then_some(("LOSE_HOSTS", "1")));
     let output = File::create(site.path("logs/output")).unwrap();
     let status = perl.stdout(output.try_clone().unwrap()).stderr(output).status().unwrap();
 
@@ -55,7 +60,7 @@ fn assert_passes(suite: &str, test: &str, hosts: Hosts) {
     let [starts, rebuilds] = ["# started on", "# rebuilt"].map(|it| steps.matches(it).count());
     println!("{checks} checks, {starts} starts, {rebuilds} rebuilds");
     assert!(
-        checks > 0 && starts > 0 && (rebuilds > 0) == (hosts == Hosts::Lost),
+        checks > 0 && starts > 0 && (rebuilds > 0) == (hosts != Hosts::Kept),
         "it tried nothing"
     );
 }
