@@ -4,6 +4,7 @@
   local     tables on the local disk, with direct I/O
   buffered  the same through the operating system's cache
   on, off   on a volume, with the victim cache on or off
+  lean      as `on`, without full-page writes
 
 A read of any disk takes at least 250 us. With --sync-us all data is on tmpfs, and each flush takes that long.
 All have 32 MB of shared_buffers and data checksums. Of the cores that it may use, the first half runs two storage servers,
@@ -56,6 +57,13 @@ def run(*command: object, text: str | None = None) -> str:
     return done.stdout
 
 
+def busy_seconds() -> float:
+    """Of the cores that PostgreSQL and pgbench have."""
+    rows = (line.split() for line in Path("/proc/stat").read_text().splitlines())
+    own = (row for row in rows if row[0].removeprefix("cpu") in DATABASE.split(","))
+    return sum(int(ticks) for row in own for ticks in row[1:4] + row[6:8]) / os.sysconf("SC_CLK_TCK")
+
+
 @contextlib.contextmanager
 def cluster(ram_mib: int, sync_us: int) -> Iterator[None]:
     threads = min(4, max(1, len(CORES) // 8))
@@ -75,14 +83,15 @@ def cluster(ram_mib: int, sync_us: int) -> Iterator[None]:
 class Instance:
     def __init__(self, name: str, options: argparse.Namespace, cleanup: contextlib.ExitStack) -> None:
         self.name, self.directory, self.seconds = name, Path(name).absolute(), options.seconds
-        self.is_on_volume = name in ("on", "off")
+        self.is_on_volume = name in ("on", "off", "lean")
         run("initdb", "--data-checksums", "--auth=peer", "--no-sync", "--locale=C", name)
         settings = f"""listen_addresses='' unix_socket_directories='{self.directory}' shared_buffers=32MB
             max_connections={max(options.clients) + 20} max_wal_size=512MB autovacuum=off effective_io_concurrency=32
             max_parallel_workers_per_gather=0 max_parallel_maintenance_workers=0"""
         if self.is_on_volume:
             run("onecopy", "volume", "create", name, "--size", "100GiB")
-            run("onecopy", "volume", "victim-cache", name, name)
+            run("onecopy", "volume", "victim-cache", name, "off" if name == "off" else "on")
+            settings += " full_page_writes=off" * (name == "lean")
             settings += f" shared_preload_libraries=onecopy onecopy.volume='{name}'"
             settings += f" onecopy.cluster='{os.environ['ONECOPY_CLUSTER']}'"
         elif name == "local":
@@ -103,17 +112,19 @@ class Instance:
         return [int(rows.get(name, 0)) for name in READS]
 
     def pgbench(self, clients: int, script: str) -> tuple[float, str]:
-        """Transactions a second, and a note on who answered."""
+        """Transactions a second, and a note on their CPU time and on who answered."""
         self.sql("CHECKPOINT")
         threads, before = min(clients, max(2, len(CORES) // 8)), self.reads()
         line = f"-n -M prepared {SCRIPTS[script]} -c {clients} -j {threads} -T {self.seconds} postgres"
         commit = "PGOPTIONS=--synchronous_commit=" + ("local" if script == "tpcb-local" else "on")
+        busy = busy_seconds()
         found = re.search(r"tps = ([\d.]+)", run("env", commit, "pgbench", "-h", self.directory, *line.split()))
         if not found:
             sys.exit(f"{clients} clients took the whole run to connect; raise --seconds")
+        cpu = f"{1e6 * (busy_seconds() - busy) / self.seconds / float(found[1]):.0f} us of CPU"
         reads = [now - then for now, then in zip(self.reads(), before)]
-        note = f"{sum(reads) / self.seconds:.0f} pages/s, {reads[0] / sum(reads):.0%} from RAM" if any(reads) else ""
-        return float(found[1]), note
+        note = f", {sum(reads) / self.seconds:.0f} pages/s, {reads[0] / sum(reads):.0%} from RAM" if any(reads) else ""
+        return float(found[1]), cpu + note
 
     def bulk(self, preparation: str, statements: str) -> tuple[float, str]:
         """How often it could run in a minute."""
@@ -159,7 +170,7 @@ def compare(instances: list[Instance], options: argparse.Namespace) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--arms", nargs="+", choices=["local", "buffered", "on", "off"], default=["local", "on", "off"])
+    parser.add_argument("--arms", nargs="+", choices=["local", "buffered", "on", "off", "lean"], default=["local", "on", "off"])
     parser.add_argument("--clients", nargs="+", type=int, default=[1, 8, 64, 200, 1000])
     parser.add_argument("--only", default="", help="a pattern for the workloads' names: select, tpcb, tpcb-local, ranges or bulk")
     parser.add_argument("--ram", type=int, default=200, help="all storage RAM, in percent of one instance's data")
