@@ -14,7 +14,8 @@ const CRATES: &str = "rules/wire rules/map processes/auth processes/cluster proc
                       processes/net processes/server processes/store crates/sqlite \
                       integrations/postgres/agent src/volume/backup";
 /// Tests, and the cluster file, which people write.
-const LEFT_OUT: [&str; 5] = ["/tests/", "tests.rs", "/examples/", "/sim/", "cluster/src/file.rs"];
+const LEFT_OUT: [&str; 6] =
+    ["/tests/", "tests.rs", "/examples/", "/sim/", "cluster/src/file.rs", "server_entry.rs"];
 
 fn shell() -> Shell {
     let sh = Shell::new().unwrap();

@@ -1,22 +1,10 @@
-//! The cluster file's section for each process.
+//! The cluster file's section for a storage server.
 
 use onecopy_wire::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::Address;
 use crate::units::own_size_text;
-
-/// A coordinator's entry.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct CoordinatorEntry {
-    /// Its `--id`.
-    pub id: u32,
-    /// Where to dial it.
-    pub address: Address,
-    /// Where it serves `/metrics`, `/livez` and `/readyz`, if it does.
-    pub metrics: Option<Address>,
-}
 
 /// A storage server's entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
