@@ -141,10 +141,11 @@ fn delete(file: &ClusterFile, name: &Name, is_agreed: bool, global: &Global) -> 
     let deletion = Snapshots::new(file, PATIENCE).delete(volume, snapshot.id).with_context(|| {
         format!("the deletion of {full_name} has not finished; `onecopy snapshot list` shows what is left")
     })?;
-    if deletion == Deletion::AwaitsRoom {
+    if deletion == Deletion::Unfinished {
         remark(
-            "all that no snapshot needs is free, but a disk has no room to hand the rest over to an \
-             older one; it is listed as deleted until the volume's next `onecopy snapshot delete`",
+            "all that no snapshot needs is free, but some blocks that an older one needs are lost, or \
+             a disk has no room to move them; it stays listed as deleted until the volume's next \
+             `onecopy snapshot delete` can finish; see `onecopy status`",
         );
     }
     let deleted = Snapshot { state: SnapshotState::Deleted, ..snapshot.clone() };

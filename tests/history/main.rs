@@ -23,6 +23,8 @@ mod pauses;
 mod random_restores;
 mod relays;
 mod restored;
+#[cfg(debug_assertions)]
+mod snapshots;
 mod strays;
 #[cfg(debug_assertions)]
 mod upgrades;

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use onecopy_node_rules::{OpId, Operation, Outcome};
 use onecopy_pool::Page;
-use onecopy_wire::session::{Failure, Placement, Reason, Source};
-use onecopy_wire::{BlockAddr, Time, Version};
+use onecopy_wire::session::{Failure, Placement, Reason, SnapshotRead, Source};
+use onecopy_wire::{BlockAddr, Time, Version, VolumeId};
 pub use updates::{Ending, Function};
 
 use self::runs::Runs;
@@ -33,6 +33,8 @@ pub enum Op {
     Read,
     /// Reads, and leaves the copy where it is.
     Scan,
+    /// Reads what the snapshot with this id has of it. Not for an engine.
+    ReadAt(VolumeId),
     /// Takes a grant without the bytes. Only for an engine.
     Claim,
     /// Settles the block's shard.
@@ -115,6 +117,10 @@ impl Callers {
         self.open.values().map(|call| call.addr)
     }
 
+    pub fn open_snapshot_reads(&self) -> usize {
+        self.open.values().filter(|call| matches!(call.op, Op::ReadAt(_))).count()
+    }
+
     pub fn is_loaded(&self) -> bool {
         self.load.is_some()
     }
@@ -137,7 +143,7 @@ impl Sim {
     ) -> Verdict<OpId> {
         let id = OpId(self.callers.calls());
         let (stamp, if_version, placement) = match op {
-            Op::Read | Op::Scan | Op::Claim | Op::Settle | Op::Update(_) => {
+            Op::Read | Op::Scan | Op::ReadAt(_) | Op::Claim | Op::Settle | Op::Update(_) => {
                 (None, None, Placement::Keep)
             }
             Op::Write(placement) => (Some(Stamp(id.0 + 1)), None, placement),
@@ -177,6 +183,9 @@ impl Sim {
         self.nodes[node].drive(&mut self.world, addr, |node, io| {
             let operation = match (op, stamp) {
                 (Op::Scan, _) => Operation::Scan,
+                (Op::ReadAt(snapshot), _) => {
+                    Operation::ReadAt(SnapshotRead { snapshot, is_salvage: false })
+                }
                 (Op::Claim, _) => Operation::Claim,
                 (Op::Settle, _) => Operation::Settle,
                 (Op::Update(_), _) => Operation::Turn { last_try: None },
@@ -334,6 +343,22 @@ impl Sim {
         };
         self.world.trace(Host::Node(node), format_args!("ends {} {:?} {done:?}", id.0, call.addr));
         self.callers.ends[id.0 as usize] = Some(done);
+        if let Op::ReadAt(snapshot) = call.op {
+            let is_explained = self.check_snapshot_read((snapshot, call.addr), &outcome)?;
+            let is_excused = matches!(done, Done::Failed(it) if self.callers.excused.contains(&it) || call.is_hurried && it == Failure::Unavailable);
+            return ensure(is_explained || is_excused, Promise::Progress, || {
+                format!("n{node}'s {call:?} ends with {done:?}")
+            });
+        }
+        if let Done::Read(version, _) | Done::Written(version) = done {
+            let is_own = call.stamp.is_some() && version > Version::ZERO;
+            let now = self.now();
+            self.operators.pictures.note_seen(
+                (call.addr, version),
+                is_own.then_some(call.began),
+                now,
+            );
+        }
         self.check_access(node, call.addr, call.started, done)?;
         if let Some(engine) = self.nodes[node].engine_mut() {
             let stamp = match &outcome {

@@ -49,6 +49,8 @@ pub struct Config {
     pub first_version: Version,
     /// For each volume, whether its victim cache is on.
     pub volumes: Vec<bool>,
+    /// The size of each. The default is too large for snapshots.
+    pub volume_blocks: u64,
     /// Frames in each node.
     pub cache_blocks: usize,
     /// Slots in each server.
@@ -126,6 +128,7 @@ impl Default for Config {
             homes: vec![[ServerId(0), ServerId(1)]],
             first_version: Version::ZERO,
             volumes: vec![true],
+            volume_blocks: BlockAddr::MAX_BLOCKS,
             cache_blocks: 4,
             ram_blocks: 8,
             server: ServerSettings::default(),

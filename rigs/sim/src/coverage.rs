@@ -31,11 +31,15 @@ pub enum Path {
     KeptFrame,
     /// An answer to a note came through a gatherer.
     GatheredNote,
+    /// A snapshot was named.
+    NamedSnapshot,
+    /// One was folded into an older one.
+    FoldedSnapshot,
 }
 
 impl Path {
     /// Every one.
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 14] = [
         Self::NewEpoch,
         Self::ProposalOfOldEpoch,
         Self::PeerOfOtherEpoch,
@@ -48,6 +52,8 @@ impl Path {
         Self::TornLookingCommitKept,
         Self::KeptFrame,
         Self::GatheredNote,
+        Self::NamedSnapshot,
+        Self::FoldedSnapshot,
     ];
 }
 

@@ -17,6 +17,7 @@ mod model;
 mod plans;
 mod shrinks;
 mod sim;
+mod snapshots;
 mod stamp;
 mod timeline;
 mod trace;

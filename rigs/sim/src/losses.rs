@@ -95,6 +95,7 @@ impl Sim {
         let losses = successions.iter().filter(|it| !it.is_whole());
         let shards = Vec::from_iter(losses.clone().map(|it| it.shard));
         shards.iter().for_each(|&shard| self.note_writes_in_doubt(shard));
+        self.operators.pictures.losses += usize::from(!shards.is_empty());
         let mut kept: BTreeMap<BlockAddr, Version> = BTreeMap::new();
         let mut good = Vec::new();
         for &Succession { shard, heir, .. } in losses {

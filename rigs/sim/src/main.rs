@@ -21,6 +21,9 @@ enum Command {
         /// Runs consecutive seeds instead, from this one on.
         #[arg(long)]
         from: Option<u64>,
+        /// Gives every seed snapshots.
+        #[arg(long, conflicts_with = "from")]
+        snapshots: bool,
     },
     /// Runs one seed and prints every step.
     Replay {
@@ -46,7 +49,13 @@ enum Command {
 
 fn main() -> Result<()> {
     let totals = match Command::parse() {
-        Command::Search { count, from } => search(from, count)?,
+        Command::Search { count, snapshots: true, .. } => {
+            search(count, |index| Plan::WITH_SNAPSHOTS + Plan::seed_without_snapshots(index))?
+        }
+        Command::Search { count, from: Some(it), .. } => {
+            search(count, |index| it.saturating_add(index))?
+        }
+        Command::Search { count, .. } => search(count, Plan::seed_of_any)?,
         Command::Replay { seed, one_lane: true } => run_seed_in_one_lane(seed, true)?,
         Command::Replay { seed, .. } => run_seed(seed, true)?,
         Command::Scale { nodes, servers, lanes } => {
@@ -68,7 +77,7 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-fn search(from: Option<u64>, count: u64) -> Result<Totals> {
+fn search(count: u64, seed_at: impl Fn(u64) -> u64 + Copy + Send + Sync) -> Result<Totals> {
     let failures = AtomicU64::new(0);
     let run = |seed| {
         run_seed(seed, false).unwrap_or_else(|violation| {
@@ -77,7 +86,6 @@ fn search(from: Option<u64>, count: u64) -> Result<Totals> {
             Totals::default()
         })
     };
-    let seed_at = |index| from.map_or(Plan::seed_of_any(index), |it| it.saturating_add(index));
     let mut plans = BTreeMap::<Plan, u64>::new();
     (0..count).for_each(|index| *plans.entry(Plan::of(seed_at(index))).or_default() += 1);
     println!("plans: {plans:?}");

@@ -77,7 +77,7 @@ impl Sim {
             return Ok(());
         }
         self.check_cut_off()?;
-        self.edit_first_volume(VolumeEdit::Resize(BlockAddr::MAX_BLOCKS))
+        self.edit_first_volume(VolumeEdit::Resize(self.world.config.volume_blocks))
     }
 
     /// Gives the volume its size back at once, so that a run can end with a read of every block.
@@ -87,7 +87,7 @@ impl Sim {
         }
         self.world.coordinators.forget_shrink(VOLUME);
         self.edit_first_volume(VolumeEdit::FinishShrink)?;
-        self.edit_first_volume(VolumeEdit::Resize(BlockAddr::MAX_BLOCKS))
+        self.edit_first_volume(VolumeEdit::Resize(self.world.config.volume_blocks))
     }
 
     pub(crate) fn edit_first_volume(&mut self, edit: VolumeEdit) -> Verdict {

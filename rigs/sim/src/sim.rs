@@ -17,6 +17,7 @@ use crate::faults::Fault;
 use crate::model::node::NodeHost;
 use crate::model::server::ServerHost;
 use crate::shrinks::Sweep;
+use crate::snapshots::Operators;
 use crate::timeline::{Event, Host, Input};
 use crate::world::World;
 
@@ -37,6 +38,7 @@ pub struct Sim {
     pub(crate) last_started: Option<u64>,
     pub(crate) last_detached: Option<u64>,
     pub(crate) sweep: Sweep,
+    pub(crate) operators: Operators,
     pub(crate) steps: u64,
     pub(crate) faults: u64,
 }
@@ -57,6 +59,7 @@ impl Sim {
             last_started: None,
             last_detached: None,
             sweep: Sweep::default(),
+            operators: Operators::default(),
             steps: 0,
             faults: 0,
         };
@@ -207,6 +210,7 @@ impl Sim {
                 self.on_burst(load_number);
                 Ok(())
             }
+            Event::Operator => self.on_operator(),
             Event::Inject(fault) => self.apply(fault),
         }
     }

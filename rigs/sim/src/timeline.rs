@@ -113,6 +113,8 @@ pub enum Event {
     Flushed(usize, u64),
     /// A burst of calls begins, if the load with this number still runs.
     Burst(u32),
+    /// The operators who work on snapshots take a step.
+    Operator,
     Inject(Fault),
 }
 

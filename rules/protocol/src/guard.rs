@@ -495,14 +495,16 @@ pub enum Guard {
     CutNeedsHold,
     /// 91: a snapshot is named only once every marker has committed.
     NameAwaitsCuts,
-    /// 91: a resize gives up the snapshot that is being taken.
-    ResizeEndsTaking,
     /// 92: a block's first write after a cut follows a keep.
     KeepBeforeWrite,
     /// 92: an unwritten block is kept too.
     KeepOfUnwritten,
     /// 92: a keep has the bytes of the block's last ordered write, committed or not.
     KeepTakesLastOrdered,
+    /// 92: a block is kept as lost only once every holder has refused it, or been given up.
+    KeepAwaitsHolders,
+    /// 46: a resync sends an uncommitted write whose bytes are lost as missing, not as a discard.
+    LostWriteIsCopiedAsMissing,
     /// 93: a torn keep is undone only with every later write of its block.
     UndoFollowsKeep,
     /// 94: a deleted snapshot hands over the blocks that an older one reads through it.

@@ -63,7 +63,7 @@ impl Volumes {
         self.snapshots.0.get(&volume).map_or(&[], Vec::as_slice)
     }
 
-    /// The snapshot with this id, and its volume.
+    /// The snapshot with this id, and its volume. It looks through every volume that has any.
     pub fn snapshot(&self, id: VolumeId) -> Option<(&Volume, &Snapshot)> {
         self.snapshots.0.iter().find_map(|(volume, all)| {
             let at = all.binary_search_by_key(&id, |it| it.id).ok()?;
@@ -98,7 +98,8 @@ impl Volumes {
 
     /// The shard that stores a volume's block, a kept one or a marker, in a cluster of `shards`.
     pub fn shard_of(&self, addr: BlockAddr, shards: usize) -> ShardId {
-        let Some((volume, _)) = self.snapshot(addr.volume()) else { return addr.shard(shards) };
+        let volume = self.origin(addr.volume()).filter(|it| it.id != addr.volume());
+        let Some(volume) = volume else { return addr.shard(shards) };
         match addr.block().checked_sub(Snapshot::MAX_BLOCKS) {
             Some(shard) => ShardId((shard % shards as u64) as u32),
             None => BlockAddr::new(volume.id, addr.block()).shard(shards),
@@ -163,7 +164,7 @@ pub enum Folded {
     Passed {
         /// Where to go on, if more may follow.
         last: Option<BlockAddr>,
-        /// Some of them are still needed, as a disk has no room to hand them over.
-        lacked_room: bool,
+        /// Some of them are still needed, and cannot be read or find no room.
+        has_left_some: bool,
     },
 }

@@ -27,9 +27,10 @@ impl Volume {
     }
 
     /// For each shard that stores some of `blocks`, one of those. See [`crate::Queue::settle`].
+    /// A snapshot has none, as no write can change it.
     pub fn one_block_per_shard(&self, blocks: Range<u64>) -> BTreeMap<ShardId, u64> {
-        let (shards, mut found) = (self.client.0.shards, BTreeMap::new());
-        let mut block = blocks.start;
+        let shards = if self.is_snapshot() { 0 } else { self.client.0.shards };
+        let (mut found, mut block) = (BTreeMap::new(), blocks.start);
         while block < blocks.end.min(BlockAddr::MAX_BLOCKS) && found.len() < shards {
             found.entry(BlockAddr::new(self.id, block).shard(shards)).or_insert(block);
             block = (block + 1).next_multiple_of(STRIPE_BLOCKS);

@@ -7,6 +7,7 @@ pub(crate) mod elsewhere;
 pub(crate) mod gateways;
 mod nbd;
 mod order;
+mod snapshots;
 pub(crate) mod succession;
 pub(crate) mod tally;
 
@@ -25,6 +26,7 @@ use onecopy_client::{Options, Volume};
 
 pub use self::callers::*;
 pub(crate) use self::crowd::Crowd;
+pub use self::snapshots::Chain;
 use crate::cli::Cli;
 use crate::network::Network;
 use crate::party::{GATEWAYS, Party};
@@ -40,7 +42,7 @@ pub type Record = values::Record<Party>;
 pub enum Mix {
     /// Reads and writes through NBD and the library, with `where` and `audit` beside them
     Light,
-    /// Also a crowd on one block, writers that die or hang up, and writes in a known order
+    /// Also a crowd on one block, writers that die or hang up, writes in a known order, and snapshots
     Full,
     /// Also short deadlines, queues, updates, read-ahead and blocks that compress
     Busy,
@@ -66,6 +68,7 @@ impl MixedLoad {
             load.crowd = Some(Crowd::gather(&mut load, &sockets));
             succession::start(&mut load, stage, &sockets[0])?;
             order::start(&mut load, &stage.network)?;
+            snapshots::start(&mut load, &stage.cli)?;
         }
         if mix >= Mix::Busy {
             busy::start(&mut load, &stage.network)?;

@@ -23,6 +23,8 @@ pub struct Harmed {
     /// A fault took the last good copy of the shard's servers. One that has left the shard may
     /// already have been told that its own is not needed.
     doomed: FxHashSet<(BlockAddr, Version)>,
+    /// A read of a good copy has failed.
+    misread: FxHashSet<(BlockAddr, Version)>,
     /// Some copy has had only the CRC of format 1.
     converted: FxHashSet<(BlockAddr, Version)>,
 }
@@ -101,6 +103,21 @@ impl Sim {
         self.harmed.touched.iter().any(|it| it.0 == addr)
     }
 
+    /// The same of a block with this number in any volume or snapshot. Once the cluster
+    /// `has_healed`, only harm counts that may have left no good copy.
+    pub(crate) fn was_harmed_anywhere(&self, block: u64, has_healed: bool) -> bool {
+        let Harmed { touched, doomed, misread, converted } = &self.harmed;
+        // A volume's block that every holder fails to read may be overwritten.
+        let is_of_volume = |addr: BlockAddr| self.map().volumes.by_id.contains_key(&addr.volume());
+        let counts = |it: &(_, _)| {
+            !has_healed
+                || doomed.contains(it)
+                || converted.contains(it)
+                || misread.contains(it) && is_of_volume(it.0)
+        };
+        touched.iter().any(|it| it.0.block() == block && counts(it))
+    }
+
     /// Whether a fault took the last good copy of the block's present version, or left one of
     /// format 1 that nothing can vouch for.
     pub(crate) fn is_doomed(&self, addr: BlockAddr) -> bool {
@@ -163,6 +180,7 @@ impl Sim {
 
     /// Judges the good copies that a server has just overwritten or freed.
     pub(crate) fn check_good_copies(&mut self, at: usize) -> Verdict {
+        self.harmed.misread.extend(&self.servers[at].disk.failed_reads);
         self.harmed.touched.extend(self.servers[at].disk.failed_reads.drain(..));
         self.check_undecided(at)?;
         self.check_doomed_writes(at)?;

@@ -10,6 +10,7 @@ pub mod good_copies;
 pub mod history;
 pub mod late;
 pub mod order;
+pub mod snapshots;
 
 /// What a check defends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +29,8 @@ pub enum Promise {
     OneCopy,
     /// Once an attachment has started, no other node reads, writes or trusts its buffers.
     Exclusive,
+    /// A snapshot is of one moment, and never changes.
+    OneMoment,
     /// The directory, the counters and the copy events agree with the frames and slots.
     Counted,
     /// Operations succeed in time, and the cluster heals.

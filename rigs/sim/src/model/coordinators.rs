@@ -16,7 +16,7 @@ use onecopy_wire::map::{
     Change, ClusterMap, MapUpdate, Proposal, ServerInfo, Servers, ShardEntry, Volume, Volumes,
 };
 use onecopy_wire::version::ClusterVersion;
-use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Time, Version, VolumeId};
+use onecopy_wire::{ServerId, ShardId, Term, Time, Version, VolumeId};
 
 use crate::config::Config;
 use crate::coverage::Path;
@@ -138,7 +138,7 @@ impl Coordinators {
             applied: 0,
         };
         for (id, &cached) in (1..).zip(&config.volumes) {
-            let (name, blocks) = (format!("v{id}"), BlockAddr::MAX_BLOCKS);
+            let (name, blocks) = (format!("v{id}"), config.volume_blocks);
             coordinators.execute(Action::CreateCompressedVolume { name, blocks, importing: false });
             coordinators.execute(volume_action(id, VolumeEdit::VictimCache(cached)));
         }

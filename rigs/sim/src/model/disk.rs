@@ -17,7 +17,7 @@ use std::ops::RangeInclusive;
 use onecopy_server_rules::disk::{Condition, DiskBlocks, ReadBack, RecordId, Torn};
 use onecopy_wire::lanes::LaneTable;
 use onecopy_wire::peer::Record;
-use onecopy_wire::{BlockAddr, Checksum, Content, LaneId, ShardId, Version};
+use onecopy_wire::{BlockAddr, Checksum, Content, LaneId, ShardId, Version, VolumeId};
 use rustc_hash::FxHashMap;
 
 pub use self::read_backs::LOST;
@@ -125,7 +125,7 @@ pub struct SimDisk {
     /// The tags of reads that the host has yet to schedule.
     pub new_reads: Vec<(LaneId, u64)>,
     /// The writes staged since their shard's history was last replaced.
-    applied: FxHashMap<(ShardId, Stamp), Version>,
+    applied: FxHashMap<(ShardId, VolumeId, Stamp), Version>,
     /// The first misuse, for the host to report.
     pub verdict: Option<Verdict>,
 }
@@ -149,6 +149,13 @@ impl SimDisk {
     /// Whether a resync has staged something that is not durable yet.
     pub fn is_resyncing(&self) -> bool {
         self.unsynced.iter().any(|staged| !matches!(staged.record, Record::Write { .. }))
+    }
+
+    /// Each of a shard's blocks as it was last staged, published or not.
+    pub fn last_staged(&self, shard: ShardId) -> BTreeMap<BlockAddr, Cell> {
+        let mut cells = self.visible.shard(shard).blocks().clone();
+        cells.extend(self.unpublished.values().filter(|it| it.0 == shard).map(|it| (it.1, it.2)));
+        cells
     }
 
     pub fn unpublished(&self) -> usize {
@@ -218,7 +225,7 @@ impl SimDisk {
         self.tear_what_is_left_to_undo();
         let durable = std::mem::take(&mut self.durable);
         let mut applied = std::mem::take(&mut self.applied);
-        applied.retain(|&(shard, _), version| {
+        applied.retain(|&(shard, ..), version| {
             durable.shard(shard).state.complete_position().is_some_and(|held| *version <= held)
         });
         let (full, unreliability, torn) = (self.full, self.unreliability, self.torn.clone());
@@ -274,7 +281,7 @@ impl SimDisk {
             // A write that is undone may be applied again.
             let old = self.visible.shard(shard).cell(addr);
             if let Some(stamp) = old.stamp.filter(|_| cell.version < old.version) {
-                self.applied.remove(&(shard, stamp));
+                self.applied.remove(&(shard, addr.volume(), stamp));
                 // A missing version has the stamp of another version than its own.
                 self.applied.retain(|key, version| (key.0, *version) != (shard, old.version));
             }
@@ -342,8 +349,14 @@ impl SimDisk {
         }
     }
 
-    fn note_applied(&mut self, shard: ShardId, Cell { version, stamp, .. }: Cell) {
-        let earlier = stamp.and_then(|stamp| self.applied.insert((shard, stamp), version));
+    /// A snapshot keeps the same bytes under an id of its own.
+    fn note_applied(
+        &mut self,
+        shard: ShardId,
+        volume: VolumeId,
+        Cell { version, stamp, .. }: Cell,
+    ) {
+        let earlier = stamp.and_then(|stamp| self.applied.insert((shard, volume, stamp), version));
         self.judge(ensure(earlier.is_none(), Promise::Once, || {
             format!("{stamp:?} is applied at {earlier:?} and again at {version:?}")
         }));

@@ -10,6 +10,7 @@ use onecopy_server_rules::{Arena, RamPool, Server, lane_for};
 use onecopy_wire::frame::{Caller, Greeting, Hello, PartnerHello};
 use onecopy_wire::inspect::{Answer, Query, lanes};
 use onecopy_wire::lanes::{LaneTable, Route};
+use onecopy_wire::snapshot::Fold;
 use onecopy_wire::{BLOCK_SIZE, LaneId};
 
 use super::disk::SimDisk;
@@ -189,6 +190,10 @@ impl ServerProcess {
         }
     }
 
+    pub fn has_paused_lane(&self) -> bool {
+        self.lanes.iter().any(|lane| lane.backlog.is_some())
+    }
+
     pub fn light_callers(&self, now: onecopy_wire::Time) -> usize {
         self.lanes.iter().map(|lane| lane.server.light_callers(now).count()).sum()
     }
@@ -197,16 +202,16 @@ impl ServerProcess {
     pub fn ask(&mut self, world: &mut World, disk: &mut SimDisk, query: &Query) -> Answer {
         self.lanes[0].note_reach(&mut self.shared, Reach::Others);
         let only = match *query {
-            Query::Digests(shard) | Query::Damaged { shard, .. } => {
-                Some(self.shared.table.lane_of(shard))
-            }
+            Query::Digests(shard)
+            | Query::Damaged { shard, .. }
+            | Query::Fold(Fold { shard, .. }) => Some(self.shared.table.lane_of(shard)),
             _ => None,
         };
         let (ids, mut answers) = (self.shared.table.lanes(), BTreeMap::new());
         let at = &mut Surroundings { world, disk, shared: &mut self.shared };
         for (id, lane) in ids.zip(&mut self.lanes).filter(|it| only.is_none_or(|id| id == it.0)) {
             let part = lanes::part_of(query, id.0.into());
-            let answer = at.io(id, &mut lane.links, |io| lane.server.inspect(io, &part));
+            let answer = at.io(id, &mut lane.links, |io| lane.server.on_query(io, &part));
             answers.insert(id.0.into(), answer);
         }
         lanes::merge(query, answers, self.lanes.len())

@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use onecopy_protocol::settings::Gathering;
 use onecopy_wire::session::Placement;
+use onecopy_wire::snapshot::Snapshot;
 use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{BlockAddr, Time, Version};
 
@@ -83,8 +84,19 @@ impl Plan {
     /// Added to any of those, it gives the same plan with gatherers for small groups.
     pub const WITH_GATHERERS: u64 = 100_000_000_000;
 
-    /// The `index`th seed of a search through every plan. The first series has four times its share.
+    /// Added to any of all those, it gives the same plan, in which operators also take, read and delete snapshots.
+    pub const WITH_SNAPSHOTS: u64 = 2 * Self::WITH_GATHERERS;
+
+    /// The `index`th seed of a search through every plan. One in seven has snapshots.
     pub fn seed_of_any(index: u64) -> u64 {
+        match (index / 7, index % 7) {
+            (round, 6) => Self::WITH_SNAPSHOTS + Self::seed_without_snapshots(round),
+            (round, place) => Self::seed_without_snapshots(6 * round + place),
+        }
+    }
+
+    /// The same of those that have none. The first series has four times its share.
+    pub fn seed_without_snapshots(index: u64) -> u64 {
         const LATER: [u64; 8] = [
             Plan::FIRST_WITH_ENGINES,
             Plan::FIRST_WITH_MOVES,
@@ -207,6 +219,7 @@ fn run(
     adjust: impl FnOnce(Config) -> Config,
     add_load: impl FnOnce(Load) -> Load,
 ) -> Verdict<Totals> {
+    let (has_snapshots, seed) = (seed >= Plan::WITH_SNAPSHOTS, seed % Plan::WITH_SNAPSHOTS);
     let (has_gatherers, seed) = (seed >= Plan::WITH_GATHERERS, seed % Plan::WITH_GATHERERS);
     let dice = &mut Dice::new(seed);
     // A fifth are in an upgrade, which some finalize on the way.
@@ -227,6 +240,9 @@ fn run(
     if (seed / 20) % 4 == 3 {
         config.first_version = LAST_TERM_OF_FORMAT_1;
     }
+    if has_snapshots {
+        config.volume_blocks = Snapshot::MAX_BLOCKS;
+    }
     let upgrade = (config.version < ClusterVersion::NEWEST)
         .then(|| Dice::new(seed ^ 1 << 55).up_to(ms(30_000)));
     let load = add_load(Load::draw(dice, &config));
@@ -237,6 +253,9 @@ fn run(
         let mut sim = Sim::boot(config.clone())?;
         if let Some(delay) = upgrade {
             sim.inject_after(delay, Fault::Finalize);
+        }
+        if has_snapshots {
+            sim.work_on_snapshots(dice.any_scale(ms(5)..=ms(100)));
         }
         match Plan::of(seed) {
             Plan::Quiet => quiet(&mut sim, &load)?,
@@ -306,12 +325,14 @@ impl Sim {
         self.run_for(ms(500))?;
         self.await_lasting_health()?;
         self.set_load(None);
+        self.operators.stop();
         self.await_idle()?;
         self.await_health()?;
         self.excuse(&[]);
         ensure(self.ruined.is_empty(), Promise::Saved, || {
             format!("shards {:?} went on from a lost disk without an operator", self.ruined)
         })?;
+        self.finish_snapshots()?;
         // All are judged at one moment, as a repair may end while another is rewritten.
         let lost = self.lost_blocks();
         for &addr in &lost {

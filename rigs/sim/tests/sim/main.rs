@@ -63,6 +63,8 @@ mod scrub;
 mod seals;
 mod seeds;
 #[cfg(debug_assertions)]
+mod snapshots;
+#[cfg(debug_assertions)]
 mod versions;
 #[cfg(debug_assertions)]
 mod warming;

@@ -92,9 +92,14 @@ fn run_all(seeds: impl ParallelIterator<Item = u64>) -> Totals {
     seeds.map(run).reduce(Totals::default, |sum, totals| sum + totals)
 }
 
+/// Of every plan.
+fn with_snapshots(count: u64) -> impl ParallelIterator<Item = u64> {
+    (0..count).into_par_iter().map(|it| Plan::WITH_SNAPSHOTS + Plan::seed_without_snapshots(it))
+}
+
 #[test]
 fn random_runs_keep_every_promise() {
-    let coverage = run_all((0..3000).into_par_iter()).coverage;
+    let coverage = run_all((0..3000).into_par_iter().chain(with_snapshots(1200))).coverage;
     assert!(Path::ALL.iter().all(|&path| coverage.count(path) > 0), "{coverage}");
 }
 
@@ -143,7 +148,7 @@ fn random_runs_in_which_the_detectors_lie_keep_every_promise() {
 
 #[test]
 fn random_runs_with_gatherers_keep_every_promise() {
-    let seeds = (0..1200).map(|it| Plan::seed_of_any(it) % Plan::WITH_GATHERERS);
+    let seeds = (0..1200).map(|it| Plan::seed_without_snapshots(it) % Plan::WITH_GATHERERS);
     run_all(Vec::from_iter(seeds).into_par_iter().map(|seed| Plan::WITH_GATHERERS + seed));
 }
 

@@ -67,7 +67,7 @@ impl MapState {
     /// A snapshot has the size that its volume had at the cut, which may be yet to come.
     pub(super) fn give_up_snapshot_of(&mut self, volume: VolumeId) {
         let mut all = self.map.volumes.snapshots_of(volume).to_vec();
-        if Guard::ResizeEndsTaking.holds() && give_up(&mut all) {
+        if give_up(&mut all) {
             set(&mut self.map.volumes, volume, all);
             self.begin_generation();
         }

@@ -17,7 +17,7 @@ use onecopy_wire::{BlockAddr, ServerId, ShardId, VolumeId};
 use super::{ANSWER_TIMEOUT, POLL, RETRY, SnapshotError, Snapshots};
 use crate::parallel;
 
-/// How often a shard is walked while its disks are full. Each walk frees what it can.
+/// How often a shard is walked while blocks are left. Each walk frees what it can.
 const WALKS: usize = 3;
 
 /// How far a deletion has got. Either way the snapshot can no longer be opened.
@@ -25,15 +25,15 @@ const WALKS: usize = 3;
 pub enum Deletion {
     /// Nothing is left of it.
     Whole,
-    /// It still has the blocks that an older snapshot needs, as a disk has no room to move them.
-    AwaitsRoom,
+    /// It still has blocks that an older snapshot needs, as they are lost or a disk is full.
+    Unfinished,
 }
 
 /// A walk through one shard.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Walk {
     after: Option<BlockAddr>,
-    lacked_room: bool,
+    has_left_some: bool,
     is_done: bool,
 }
 
@@ -43,8 +43,8 @@ impl Snapshots {
         self.control.edit_snapshots(volume, SnapshotEdit::Delete(snapshot))?;
         let (volumes, mut deletion) = (self.control.volumes()?, Deletion::Whole);
         for deleted in volumes.snapshots_of(volume.id).iter().filter(|it| !it.is_live()) {
-            if self.fold(deleted.id)? == Deletion::AwaitsRoom {
-                deletion = Deletion::AwaitsRoom;
+            if self.fold(deleted.id)? == Deletion::Unfinished {
+                deletion = Deletion::Unfinished;
             }
         }
         Ok(deletion)
@@ -64,10 +64,10 @@ impl Snapshots {
             // A primary hears by a heartbeat that its mirror has room again.
             thread::sleep(2 * HEARTBEAT);
         }
-        Ok(Deletion::AwaitsRoom)
+        Ok(Deletion::Unfinished)
     }
 
-    /// Follows each shard to its next primary. Gives those that lacked room.
+    /// Follows each shard to its next primary. Gives those in which some blocks are left.
     fn walk_all(
         &self,
         snapshot: VolumeId,
@@ -100,7 +100,7 @@ impl Snapshots {
                 Some((&shard, _)) => return Err(SnapshotError::Unready(shard)),
             }
         }
-        Ok(walks.into_iter().filter(|it| it.1.lacked_room).map(|it| it.0).collect())
+        Ok(walks.into_iter().filter(|it| it.1.has_left_some).map(|it| it.0).collect())
     }
 }
 
@@ -118,9 +118,9 @@ impl Walk {
             let fold = Fold { shard, term, volumes_revision, snapshot, after: self.after };
             match link.ask(&Query::Fold(fold)) {
                 Ok(Answer::Folded(Folded::Working)) => thread::sleep(POLL),
-                Ok(Answer::Folded(Folded::Passed { last, lacked_room })) => {
-                    let lacked_room = self.lacked_room || lacked_room;
-                    *self = Self { after: last, lacked_room, is_done: last.is_none() };
+                Ok(Answer::Folded(Folded::Passed { last, has_left_some })) => {
+                    let has_left_some = self.has_left_some || has_left_some;
+                    *self = Self { after: last, has_left_some, is_done: last.is_none() };
                     progressed = Instant::now();
                 }
                 _ => return,

@@ -49,7 +49,7 @@ impl DiskBlocks for SimDisk {
                 let cell = Cell::of(version, content);
                 let damaged = || format!("{version:?} is stored damaged");
                 self.judge(ensure(cell.is_good(), Promise::Saved, damaged));
-                self.note_applied(shard, cell);
+                self.note_applied(shard, addr.volume(), cell);
                 (Record::Write { addr, version, id, content: None }, Some((addr, cell)))
             }
             Record::Copy { addr, version, content } => {
@@ -61,7 +61,7 @@ impl DiskBlocks for SimDisk {
                 (Record::Lost { addr, version, id }, Some((addr, cell)))
             }
             Record::State { position, term, complete, receipts } => {
-                self.applied.retain(|&(of, _), _| complete || of != shard);
+                self.applied.retain(|&(of, ..), _| complete || of != shard);
                 (Record::State { position, term, complete, receipts }, None)
             }
         };

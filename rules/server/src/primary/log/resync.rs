@@ -106,7 +106,10 @@ impl Log {
         self.followers.push(Follower::new(newcomer, position, SyncState::Copying(resync)));
         self.tell(cx, to, ToMirror::SyncBegin { entry: *entry, attempt, position, receipts });
         for write in self.last_pending().take(in_flight as usize) {
-            self.send_copy(cx, to, write.addr, write.version, write.content());
+            match write.is_lost && Guard::LostWriteIsCopiedAsMissing.holds() {
+                true => self.tell(cx, to, ToMirror::SyncMissing(write.addr, write.version)),
+                false => self.send_copy(cx, to, write.addr, write.version, write.content()),
+            }
         }
     }
 

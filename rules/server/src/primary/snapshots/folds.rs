@@ -2,9 +2,10 @@
 //!
 //! A block that the next older snapshot reads through it is written there. Each block is discarded
 //! once that one finds it earlier. So a fold needs room for a page at most, and on a full disk it
-//! still frees all that no snapshot needs.
+//! still frees all that no snapshot needs. A needed block that cannot be read stays, as it may yet be.
 
 use onecopy_protocol::guard::Guard;
+use onecopy_wire::session::Failure;
 use onecopy_wire::snapshot::{Fold, Folded, Snapshot};
 use onecopy_wire::{BlockAddr, VolumeId};
 
@@ -49,7 +50,7 @@ impl Primary {
             true => Folded::Working,
             false => Folded::Passed {
                 last: page.get(PAGE - 1).map(|it| it.addr),
-                lacked_room: !left.is_empty(),
+                has_left_some: !left.is_empty(),
             },
         })
     }
@@ -58,6 +59,9 @@ impl Primary {
     fn fold_block(&mut self, cx: &mut Cx<'_>, block: disk::Stored) -> Result<(), Refused> {
         match self.need(cx, block.addr) {
             Need::HandOver(place) if block.discarded => self.write_own(cx, place, Stored::Zeros)?,
+            Need::HandOver(_) if self.is_listed_as_lost(cx, block.addr) => {
+                return Err(Refused::ForGood(Failure::Corrupt));
+            }
             Need::HandOver(place) => {
                 self.check_room(cx, place, true)?;
                 self.load_for_snapshot(cx, block.addr).is_for_fold = true;

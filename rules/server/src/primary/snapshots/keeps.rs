@@ -60,6 +60,7 @@ impl Primary {
         old: Option<Stored<'_>>,
     ) {
         let (addr, version) = loaded;
+        let old = old.filter(|it| !matches!(it, Stored::Lost) || self.is_past_hope(cx, addr));
         let due = self.due_keep(cx, addr).filter(|_| self.old_version(cx, addr) == version);
         if let Some(place) = due.filter(|_| self.writes.holds(addr)) {
             match old.ok_or(Refused::ForNow).and_then(|old| self.own_write(cx, place, old)) {
@@ -83,6 +84,13 @@ impl Primary {
         if !self.snapshots.keeps.is_empty() {
             self.snapshots.keeps.retain(|_, it| self.log.uncommitted(it.version).is_some());
         }
+    }
+
+    /// The write would destroy the last copy that a disk which is away, or fails all reads, has.
+    fn is_past_hope(&self, cx: &Cx<'_>, addr: BlockAddr) -> bool {
+        let partner = cx.host.partners.of(self.shard, self.log.partner());
+        let may_heal = !cx.conduct().keeps_lead || partner.fails_reads && self.log.has_mirror(cx);
+        self.is_listed_as_lost(cx, addr) && !may_heal || !Guard::KeepAwaitsHolders.holds()
     }
 
     fn order_keep(&mut self, cx: &mut Cx<'_>, addr: BlockAddr, write: Own) {

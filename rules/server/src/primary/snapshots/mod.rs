@@ -89,9 +89,14 @@ impl Primary {
         if waiting.is_for_keep {
             self.on_old_bytes(cx, (addr, version), found);
         }
-        if let Some(found) = found.filter(|_| waiting.is_for_fold) {
-            self.on_fold_load(cx, addr, found);
+        if let (true, Ok(content)) = (waiting.is_for_fold, bytes) {
+            self.on_fold_load(cx, addr, Stored::of(content));
         }
+    }
+
+    /// Whether every holder has refused the block, or has been given up.
+    fn is_listed_as_lost(&self, cx: &Cx<'_>, addr: BlockAddr) -> bool {
+        cx.disk.condition(self.shard, addr).flaw.is_some_and(|it| it.is_lost)
     }
 
     /// Reads the block's published version, unless that is under way.

@@ -1,0 +1,177 @@
+//! Snapshots of two volumes at one moment, under a writer whose every write follows the one before.
+//!
+//! So a right pair of snapshots has exactly the first so many writes.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use onecopy_client::{BLOCK_SIZE, Client, Error, Failure, Options, Placement, Volume};
+use onecopy_cluster::{ClusterFile, Control};
+use onecopy_inspect::Snapshots;
+use rand::{random_bool, random_range};
+
+use super::MixedLoad;
+use super::callers::open_with;
+use super::tally::count;
+use crate::cli::Cli;
+use crate::party::Party::Library;
+
+/// How many pairs are kept at once.
+const KEPT: usize = 4;
+
+/// Numbered writes that go round two volumes' blocks.
+pub struct Chain {
+    volumes: [Volume; 2],
+    /// How many have been acknowledged.
+    written: AtomicU64,
+}
+
+impl Chain {
+    /// The volumes' names.
+    pub const VOLUMES: [&str; 2] = ["chain-a", "chain-b"];
+    /// Of each volume. It is prime, and neighbours in time are stripes apart.
+    const BLOCKS: u64 = 251;
+
+    /// Makes the volumes.
+    pub fn new(cli: &Cli) -> Result<Self> {
+        for name in Self::VOLUMES {
+            cli.ok(&format!("volume create {name} --size {}KiB", Self::BLOCKS * 8))?;
+        }
+        let first = open_with(
+            &cli.file,
+            Self::VOLUMES[0],
+            Options { cache: 1 << 20, ..Options::default() },
+        )?;
+        let second = first.client().volume(Self::VOLUMES[1])?;
+        Ok(Self { volumes: [first, second], written: AtomicU64::new(0) })
+    }
+
+    /// The node that writes.
+    pub fn client(&self) -> &Client {
+        self.volumes[0].client()
+    }
+
+    /// How many writes have been acknowledged.
+    pub fn written(&self) -> u64 {
+        self.written.load(SeqCst)
+    }
+
+    /// Makes the next write. One that fails is made again by the next call.
+    pub fn write(&self) -> onecopy_client::Result<()> {
+        let number = self.written() + 1;
+        let (volume, block) = Self::place(number);
+        let placement =
+            [Placement::Keep, Placement::Evict, Placement::Uncached][random_range(0..3)];
+        self.volumes[volume].write_with(block, &Self::bytes(number), placement)?;
+        self.written.store(number, SeqCst);
+        Ok(())
+    }
+
+    /// Reads both volumes' snapshots of this name in full. Gives how many writes they have, or
+    /// `None` if some read went unanswered.
+    pub fn moment_of(client: &Client, name: &str) -> Result<Option<u64>> {
+        let mut found = Vec::new();
+        for volume in Self::VOLUMES {
+            match client
+                .volume(&format!("{volume}@{name}"))
+                .and_then(|it| it.read_many(0..Self::BLOCKS))
+            {
+                Ok(pages) => found.push(pages),
+                Err(Error::Failed { cause: Failure::Unavailable, .. }) => return Ok(None),
+                Err(Error::Coordinators(_) | Error::Refused(_)) => return Ok(None),
+                Err(error) => bail!("{volume}@{name}: {error}"),
+            }
+        }
+        let number_in =
+            |page: &[u8]| u64::from_le_bytes(*page.first_chunk().expect("it is a block"));
+        let last = found.iter().flatten().map(|it| number_in(&it[..])).max().unwrap_or(0);
+        for back in 0..2 * Self::BLOCKS {
+            let (volume, block) = Self::place(last + 2 * Self::BLOCKS - back);
+            let (page, expected) = (&found[volume][block as usize], last.saturating_sub(back));
+            ensure!(
+                page[..] == Self::bytes(expected),
+                "the snapshots {name} have write {last}, and write {} in place of {expected}",
+                number_in(&page[..])
+            );
+        }
+        Ok(Some(last))
+    }
+
+    fn place(number: u64) -> (usize, u64) {
+        (number as usize % 2, number / 2 * 37 % Self::BLOCKS)
+    }
+
+    fn bytes(number: u64) -> Vec<u8> {
+        number.to_le_bytes().repeat(BLOCK_SIZE / 8)
+    }
+}
+
+/// A pair that was taken, the writes that it must have, and those that it has been seen to have.
+struct Pair {
+    name: String,
+    least: u64,
+    seen: Option<u64>,
+}
+
+pub fn start(load: &mut MixedLoad, cli: &Cli) -> Result<()> {
+    let chain = Arc::new(Chain::new(cli)?);
+    let writer = Arc::clone(&chain);
+    load.repeat(Library, move |_| {
+        writer.write().ok();
+        sleep(Duration::from_millis(5));
+    });
+    let (file, mut pairs) = (cli.file.clone(), Vec::new());
+    load.repeat(Library, move |caller| {
+        // A fault may stop any of an operator's commands, and so does a version before 7.
+        take_or_delete(&file, &chain, &mut pairs).ok();
+        caller.attempt(|_| check_one(&chain, &mut pairs));
+        sleep(Duration::from_millis(500));
+    });
+    Ok(())
+}
+
+fn take_or_delete(file: &Path, chain: &Chain, pairs: &mut Vec<Pair>) -> Result<()> {
+    let file = ClusterFile::load(file)?;
+    let (tool, volumes) =
+        (Snapshots::new(&file, Duration::from_secs(10)), Control::new(&file).volumes()?);
+    let both = Chain::VOLUMES.map(|name| volumes.named(name).expect("nobody deletes it").clone());
+    if pairs.len() < KEPT && (pairs.is_empty() || random_bool(0.7)) {
+        let (name, least) = (format!("after-{}", volumes.revision), chain.written());
+        tool.take(&both.map(|it| (it, name.clone())))?;
+        count("pairs of snapshots taken", 1);
+        pairs.push(Pair { name, least, seen: None });
+        return Ok(());
+    }
+    pairs.remove(random_range(0..pairs.len()));
+    // So it also deletes what a failed command has left.
+    for volume in &both {
+        let all = volumes.snapshots_of(volume.id).iter();
+        for unwanted in all.filter(|it| pairs.iter().all(|pair| pair.name != it.name)) {
+            tool.delete(volume, unwanted.id)?;
+            count("snapshots deleted", 1);
+        }
+    }
+    Ok(())
+}
+
+fn check_one(chain: &Chain, pairs: &mut [Pair]) -> Result<()> {
+    let Some(Pair { name, least, seen }) = pairs.get_mut(random_range(0..pairs.len().max(1)))
+    else {
+        return Ok(());
+    };
+    if let Some(last) = Chain::moment_of(chain.client(), name)? {
+        ensure!(
+            last >= *least,
+            "the snapshots {name} end at write {last}, and were begun after {least}"
+        );
+        let before = *seen.get_or_insert(last);
+        ensure!(last == before, "the snapshots {name} ended at write {before}, and now at {last}");
+        count("pairs of snapshots read in full", 1);
+    }
+    Ok(())
+}

@@ -1,0 +1,153 @@
+//! A snapshot reads as its volume was at its cuts, and those are of one moment.
+//!
+//! What each primary's disk held when it ordered the marker is taken as a claim. Reads are tested
+//! against that, and the claim against the times at which callers began and ended their writes.
+
+use std::collections::BTreeMap;
+
+use onecopy_node_rules::Outcome;
+use onecopy_pool::Page;
+use onecopy_wire::session::Failure;
+use onecopy_wire::snapshot::{Snapshot, SnapshotState};
+use onecopy_wire::{BlockAddr, ShardId, Time, Version, VolumeId};
+
+use super::{Promise, Verdict, ensure};
+use crate::Sim;
+use crate::stamp::Stamp;
+
+/// A volume at a snapshot's cuts.
+#[derive(Default)]
+struct Picture {
+    cuts: BTreeMap<ShardId, Version>,
+    /// A missing version has no stamp, until a caller has seen one.
+    blocks: BTreeMap<BlockAddr, (Version, Option<Stamp>)>,
+}
+
+/// Snapshots that were named together.
+struct Moment {
+    /// By their volumes.
+    snapshots: BTreeMap<VolumeId, VolumeId>,
+    began: Time,
+    /// How many losses had been accepted by then.
+    losses: usize,
+}
+
+/// A version that a caller has been shown.
+struct Sighting {
+    addr: BlockAddr,
+    version: Version,
+    /// When its own write was called, if this is that one's answer.
+    called: Option<Time>,
+    at: Time,
+    losses: usize,
+}
+
+#[derive(Default)]
+pub struct Pictures {
+    by_snapshot: BTreeMap<VolumeId, Picture>,
+    moments: Vec<Moment>,
+    sightings: Vec<Sighting>,
+    /// How many losses have been accepted.
+    pub losses: usize,
+}
+
+impl Pictures {
+    pub fn note_seen(
+        &mut self,
+        (addr, version): (BlockAddr, Version),
+        called: Option<Time>,
+        at: Time,
+    ) {
+        self.sightings.push(Sighting { addr, version, called, at, losses: self.losses });
+    }
+}
+
+impl Sim {
+    /// The server has just ordered the snapshot's marker.
+    pub(crate) fn note_cut(&mut self, id: VolumeId, at: usize, shard: ShardId) {
+        let volume = self.map().volumes.origin(id).map(|it| it.id);
+        let cells = self.servers[at].disk.last_staged(shard);
+        let picture = self.operators.pictures.by_snapshot.entry(id).or_default();
+        let cut = cells[&Snapshot::marker(id, shard)].version;
+        // Of two primaries that both answer, only the later term's marker can commit.
+        if picture.cuts.get(&shard).is_some_and(|&other| other > cut) {
+            return;
+        }
+        picture.cuts.insert(shard, cut);
+        picture.blocks.retain(|addr, _| addr.shard(self.world.config.homes.len()) != shard);
+        for (addr, cell) in cells.into_iter().filter(|it| Some(it.0.volume()) == volume) {
+            let stamp = (!cell.is_missing()).then(|| cell.stamp.unwrap_or(Stamp::ZEROS));
+            picture.blocks.insert(addr, (cell.version, stamp));
+        }
+    }
+
+    pub(crate) fn note_named(&mut self, ids: &[VolumeId], began: Time) -> Verdict {
+        let with_volume = |&id| Some((self.map().volumes.origin(id)?.id, id));
+        let (snapshots, pictures) =
+            (ids.iter().filter_map(with_volume).collect(), &mut self.operators.pictures);
+        pictures.moments.push(Moment { snapshots, began, losses: pictures.losses });
+        self.check_moment(self.operators.pictures.moments.last().expect("it was just added"))
+    }
+
+    /// Some writes before a cut are answered only after the snapshot has been named.
+    pub(crate) fn check_moments(&self) -> Verdict {
+        self.operators.pictures.moments.iter().try_for_each(|it| self.check_moment(it))
+    }
+
+    fn check_moment(&self, Moment { snapshots, began, losses }: &Moment) -> Verdict {
+        let Pictures { by_snapshot, sightings, .. } = &self.operators.pictures;
+        let is_before_cut = |it: &Sighting| {
+            let picture = by_snapshot.get(snapshots.get(&it.addr.volume())?)?;
+            let cut = picture.cuts.get(&self.map().locate(it.addr).shard);
+            (it.losses == *losses).then_some(cut.is_some_and(|&cut| it.version < cut))
+        };
+        let inside = sightings.iter().filter(|it| is_before_cut(it) == Some(true));
+        let last_call = inside.filter_map(|it| it.called).fold(*began, Time::max);
+        let missing =
+            sightings.iter().find(|it| it.at < last_call && is_before_cut(it) == Some(false));
+        missing.map_or(Ok(()), |Sighting { addr, version, at, .. }| {
+            Err(Promise::OneMoment.broken(format!(
+                "{snapshots:?}, begun at {began:?}, have a write called at {last_call:?}, and lack \
+                 {addr:?} {version:?}, which was seen at {at:?}"
+            )))
+        })
+    }
+
+    /// Says whether the outcome needs no fault to explain it.
+    pub(crate) fn check_snapshot_read(
+        &mut self,
+        (id, addr): (VolumeId, BlockAddr),
+        outcome: &Outcome<Page>,
+    ) -> Verdict<bool> {
+        let state = self.map().volumes.snapshot(id).map(|(_, it)| it.state);
+        let page = match outcome {
+            Outcome::Read { page, .. } => page,
+            Outcome::Failed(Failure::UnknownVolume) => {
+                return Ok(state.is_none_or(|it| it == SnapshotState::Deleted));
+            }
+            Outcome::Failed(Failure::Doubtful) => return Ok(state != Some(SnapshotState::Named)),
+            Outcome::Failed(Failure::Corrupt) => {
+                let may_be_lost = state != Some(SnapshotState::Named)
+                    || self.was_harmed_anywhere(addr.block(), self.operators.has_healed);
+                let lost = || {
+                    format!(
+                        "snapshot {id} has lost {addr:?}, though no fault took its last good copy"
+                    )
+                };
+                return ensure(may_be_lost, Promise::OneMoment, lost).map(|()| true);
+            }
+            _ => return Ok(false),
+        };
+        let picture = self.operators.pictures.by_snapshot.entry(id).or_default();
+        let (version, stamp) =
+            picture.blocks.entry(addr).or_insert((Version::ZERO, Some(Stamp::ZEROS)));
+        let found = Stamp::of(page);
+        *stamp = stamp.or(self.world.history.stamp_at(addr, *version)).or(found);
+        ensure(found.is_some() && found == *stamp, Promise::OneMoment, || {
+            format!(
+                "snapshot {id} was cut with {addr:?} {version:?} {stamp:?}, and reads {found:?}"
+            )
+        })
+        .map(|()| true)
+    }
+}

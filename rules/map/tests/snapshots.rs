@@ -1,0 +1,112 @@
+//! A snapshot's life in the map, and the steps by which a tool cuts one.
+
+use onecopy_map_rules::{
+    Action, Cutting, MapState, Order, Progress, Refusal, SnapshotEdit, VolumeEdit, VolumeRef,
+    initial_map, stored,
+};
+use onecopy_wire::map::{ClusterMap, ShardEntry};
+use onecopy_wire::snapshot::{CutState, CutStep, SnapshotState};
+use onecopy_wire::version::ClusterVersion;
+use onecopy_wire::{ServerId, ShardId, Term, VolumeId};
+
+const VOLUME: VolumeId = VolumeId(1);
+
+fn with_volume(version: ClusterVersion) -> MapState {
+    let map = initial_map(&[(ServerId(0), 0), (ServerId(1), 1)]).unwrap();
+    let mut state = MapState::new(ClusterMap { version, ..map });
+    order(&mut state, Action::CreateVolume { name: "v".into(), blocks: 8, importing: false })
+        .unwrap();
+    state
+}
+
+/// By way of the edits that a log would hold.
+fn order(state: &mut MapState, action: Action) -> Result<(), Refusal> {
+    let order = Order { id: state.map().volumes.revision, basis: state.basis(&action), action };
+    let (edits, mut outcomes) = state.decide(&[], &[order], None, 0);
+    edits.into_iter().for_each(|edit| state.edit(edit));
+    outcomes.remove(0).map(drop)
+}
+
+fn volume() -> VolumeRef {
+    VolumeRef { id: VOLUME, name: "v".into() }
+}
+
+fn edit(state: &mut MapState, edit: SnapshotEdit) -> Result<(), Refusal> {
+    order(state, Action::Snapshot { volume: volume(), edit })
+}
+
+fn begin(state: &mut MapState, name: &str) -> Result<VolumeId, Refusal> {
+    edit(state, SnapshotEdit::Begin(name.into())).map(|()| state.map().volumes.last_id)
+}
+
+fn take(state: &mut MapState, name: &str) -> Result<VolumeId, Refusal> {
+    begin(state, name).and_then(|id| edit(state, SnapshotEdit::Name(id)).map(|()| id))
+}
+
+fn states(state: &MapState) -> Vec<SnapshotState> {
+    state.map().volumes.snapshots_of(VOLUME).iter().map(|it| it.state).collect()
+}
+
+#[test]
+fn none_is_taken_before_the_upgrade_is_finalized() {
+    assert_eq!(take(&mut with_volume(ClusterVersion(6)), "a"), Err(Refusal::SnapshotsNeedUpgrade));
+}
+
+#[test]
+fn a_resize_gives_up_the_one_that_is_being_taken() {
+    let mut state = with_volume(ClusterVersion::NEWEST);
+    take(&mut state, "a").unwrap();
+    let id = begin(&mut state, "b").unwrap();
+    assert_eq!(begin(&mut state, "c"), Err(Refusal::SnapshotUnderWay("v".into())));
+    order(&mut state, Action::Volume { volume: volume(), edit: VolumeEdit::Resize(9) }).unwrap();
+    assert_eq!(edit(&mut state, SnapshotEdit::Name(id)), Err(Refusal::SnapshotGivenUp("v".into())));
+    assert_eq!(states(&state), [SnapshotState::Named, SnapshotState::Deleted]);
+}
+
+#[test]
+fn a_deleted_one_stays_only_behind_a_live_one_and_its_blocks_go_only_with_it() {
+    let mut state = with_volume(ClusterVersion::NEWEST);
+    let [a, b, c] = ["a", "b", "c"].map(|name| take(&mut state, name).unwrap());
+    for harmless in [SnapshotEdit::Drop(b), SnapshotEdit::GiveUp(c), SnapshotEdit::Delete(b)] {
+        edit(&mut state, harmless).unwrap();
+        assert!([a, b, c].iter().all(|&id| !state.map().volumes.is_deleted(id)));
+    }
+    edit(&mut state, SnapshotEdit::Delete(a)).unwrap();
+    assert_eq!([a, b, c].map(|id| state.map().volumes.is_deleted(id)), [true, true, false]);
+}
+
+#[test]
+fn they_count_as_volumes_and_outlast_the_stored_map() {
+    let mut state = with_volume(ClusterVersion::NEWEST);
+    (1..100).for_each(|it| _ = take(&mut state, &it.to_string()).unwrap());
+    let mut loaded = MapState::new(stored::ClusterMap::from(state.map()).into());
+    state.edits_beyond_map().for_each(|edit| loaded.edit(edit));
+    assert!(loaded == state);
+
+    let mut map = state.map().clone();
+    let one = map.volumes.by_id[&VOLUME].clone();
+    map.volumes.by_id.extend((101..=4096).map(|id| (VolumeId(id), one.clone())));
+    assert_eq!(begin(&mut MapState::new(map), "more"), Err(Refusal::TooManyVolumes));
+}
+
+#[test]
+fn a_cut_counts_only_if_it_commits_in_the_term_that_held() {
+    let entry = |term| {
+        [ShardEntry { term: Term(term), ..ShardEntry::unformed(ShardId(0), Default::default()) }]
+    };
+    let run = |steps: &[(u64, CutState)]| {
+        let mut cutting = Cutting::default();
+        let mut answer = |&(term, state)| {
+            cutting.on_answers(&entry(term), &[(ShardId(0), Term(term), state)], 7)
+        };
+        (steps.iter().map(&mut answer).fold(Progress::Next, |_, last| last), cutting.step())
+    };
+    let [ready, held, ordered] =
+        [CutState::Ready, CutState::Held, CutState::Ordered].map(|it| (1, it));
+    let failed = (Progress::Failed(ShardId(0)), CutStep::Look);
+    assert_eq!(run(&[ready, ready]), (Progress::Next, CutStep::Release(7)));
+    assert_eq!(run(&[ready, held, ready]), failed);
+    assert_eq!(run(&[ready, held, (2, CutState::Ordered)]), failed);
+    assert_eq!(run(&[ready, held, ordered, (2, CutState::Committed)]), failed);
+    assert_eq!(run(&[ready, held, ordered, (1, CutState::Committed)]).0, Progress::Done);
+}

@@ -1,0 +1,84 @@
+//! Snapshots through a loss and a restore.
+
+use std::fs;
+
+use onecopy_client::Placement;
+use onecopy_inspect::status;
+
+use crate::backups::{backup, lose_coordinators, restore_despite, restore_from};
+use crate::common::{TestCluster, eventually, fill, let_disks_note_their_commits, server};
+use crate::{BLOCKS, COORDINATORS, copy, expect, filled, kill_all, supervise, write};
+
+fn states(cluster: &TestCluster) -> Vec<String> {
+    let rows = cluster.onecopy("snapshot list").json();
+    let row = |it: &serde_json::Value| format!("{} {}", it["name"], it["state"]).replace('"', "");
+    rows.as_array().unwrap().iter().map(row).collect()
+}
+
+/// The coordinators' backup shows v@1 and v@2. Then v@2 is deleted, and v@3 taken.
+fn with_outdated_backup() -> TestCluster {
+    let mut cluster = filled(TestCluster::start(2));
+    cluster.onecopy("snapshot create v@1").ok();
+    cluster.onecopy("snapshot create v@2").ok();
+    kill_all(&mut cluster);
+    copy(cluster.data_dir(COORDINATORS[0]), &backup(&cluster));
+    supervise(&mut cluster);
+    write(&cluster, "v", 3);
+    cluster.onecopy("snapshot delete v@2 --yes").ok();
+    cluster.onecopy("snapshot create v@3").ok();
+    write(&cluster, "v", 4);
+    cluster.settle();
+    lose_coordinators(&mut cluster);
+    cluster
+}
+
+#[test]
+fn a_restore_keeps_the_snapshots_that_the_servers_knew_of() {
+    let mut cluster = with_outdated_backup();
+    let backup = backup(&cluster);
+    restore_from(&mut cluster, &backup);
+    assert_eq!(states(&cluster), ["v@1 ready", "v@3 ready"]);
+    [("v@1", 1), ("v@3", 3), ("v", 4)]
+        .into_iter()
+        .for_each(|(name, round)| expect(&cluster, name, round));
+}
+
+#[test]
+fn without_their_records_it_doubts_the_backups_and_makes_no_volume_of_a_later_one() {
+    let mut cluster = with_outdated_backup();
+    (0..2).for_each(|id| fs::remove_file(cluster.data_dir(server(id)).join("map.known")).unwrap());
+    let backup = backup(&cluster);
+    let said = restore_despite(&mut cluster, &backup, "kept no map.known");
+    assert!(said.contains("other moments: v@1"), "{said}");
+    // The backup may not know that its last entry, which named the second, had committed.
+    let states = states(&cluster);
+    assert!(states[0] == "v@1 doubtful" && !states.concat().contains("ready"), "{states:?}");
+    assert_eq!(cluster.onecopy("volume list").json().as_array().unwrap().len(), 1);
+    expect(&cluster, "v", 4);
+}
+
+#[test]
+fn an_accepted_loss_leaves_only_a_salvage_of_earlier_snapshots() {
+    let mut cluster = filled(TestCluster::start(2));
+    cluster.onecopy("snapshot create v@before").ok();
+    let_disks_note_their_commits();
+    cluster.kill(server(1));
+    fill(&cluster.client(0).volume("v").unwrap(), BLOCKS, 2, Placement::Uncached);
+    cluster.kill(server(0));
+    cluster.restart(server(1)).unwrap();
+    let declare = || cluster.onecopy("declare-lost 0 --accept-data-loss --yes").output();
+    eventually("the loss is accepted", || declare().status.success());
+    eventually("it serves", || status(cluster.file()).shards.not_serving.is_empty());
+
+    assert_eq!(states(&cluster), ["v@before doubtful"]);
+    cluster.onecopy("read v@before 0").fails("--salvage");
+    let image = cluster.dir().join("image");
+    cluster.onecopy("volume export v@before").arg(&image).fails("--salvage");
+    cluster.onecopy("volume export --salvage v@before").arg(&image).fails("no single moment");
+    cluster.onecopy("volume import saved").arg(&image).ok();
+    expect(&cluster, "saved", 1);
+    cluster.onecopy("snapshot create v@after").ok();
+    write(&cluster, "v", 3);
+    cluster.onecopy("snapshot delete v@before --yes").ok();
+    expect(&cluster, "v@after", 1);
+}
