@@ -15,4 +15,5 @@ pub mod places;
 pub mod settings;
 pub mod slices;
 pub mod timing;
+pub mod trial;
 pub mod versions;
