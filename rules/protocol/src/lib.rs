@@ -15,5 +15,4 @@ pub mod places;
 pub mod settings;
 pub mod slices;
 pub mod timing;
-pub mod trial;
 pub mod versions;

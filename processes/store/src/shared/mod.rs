@@ -100,7 +100,7 @@ impl Shared {
         let warning = state.warning.take();
         drop(state);
         warning.inspect(|warning| tracing::warn!(path = %self.path.display(), "{warning}"));
-        writer.inspect(|writer| { writer.unpark(); WAKES.fetch_add(1, Relaxed); });
+        writer.inspect(|writer| writer.unpark());
         if wakes_sleepers {
             self.changed.notify_all();
         }
@@ -121,7 +121,6 @@ impl Shared {
     pub fn serve_as_writer(&self, number: usize) {
         let (me, mut done, mut has_slept) = (thread::current(), None, false);
         loop {
- let wakes = WAKES.load(Relaxed);
             let next = self.with(|state| {
                 let was_woken = state.sleeping_writers[number].take().is_none() && has_slept;
                 state.waking_writers -= usize::from(was_woken);
@@ -134,7 +133,7 @@ impl Shared {
             has_slept = job.is_none();
             match job {
                 Some(job) => done = Some(job.run(self)),
-                None => { if onecopy_protocol::trial::S.wspin && number == 0 { onecopy_os::spin::until(std::time::Duration::from_micros(1000), || (WAKES.load(Relaxed) != wakes).then_some(())); } thread::park() }
+                None => thread::park(),
             }
         }
     }
@@ -156,4 +155,3 @@ impl Shared {
         self.state.lock().expect(POISONED)
     }
 }
-static WAKES: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);

@@ -68,7 +68,7 @@ impl Pace {
         let (quickest, rest) = all.split_at(majority.min(all.len()));
         let hold = quickest.iter().map(|(_, it)| it.queue.hold).fold(SHORTEST_HOLD, Duration::max);
         let is_answered = all.iter().filter(|(_, it)| it.owed[at].is_none()).count() >= majority;
-        if !(onecopy_protocol::trial::S.nohold && kind == NoteKind::Write) && !is_answered && now < self.last_sent[at] + hold {
+        if !is_answered && now < self.last_sent[at] + hold {
             return None;
         }
         // The majority's answers do not pace a slower one, and that is often the leader.

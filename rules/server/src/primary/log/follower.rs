@@ -185,16 +185,13 @@ impl Log {
 
     /// Says whether the follower has stored more.
     pub fn on_message(&mut self, cx: &mut Cx<'_>, from: ServerId, message: ToPrimary) -> bool {
-let shard = self.shard.0.into();
         let follower = self.follower(from).expect("only followers are heard");
         match message {
             ToPrimary::Durable(position) => {
-onecopy_protocol::trial::event(b'E', shard, position.0);
                 follower.durable = follower.durable.max(position);
                 return true;
             }
             ToPrimary::Flushed(position) => {
-onecopy_protocol::trial::event(b'F', shard, position.0);
                 follower.flushed = follower.flushed.max(position);
                 return true;
             }

@@ -212,7 +212,6 @@ impl Log {
     ) {
         assert!(self.is_open() && self.yielded().is_none(), "only a serving term orders writes");
         let version = self.pending.next_version();
-onecopy_protocol::trial::event(b'A', self.shard.0.into(), version.0);
         let (record_id, own_copy) = (RecordId::default(), OwnCopy::Unread);
         let mut write = Pending { addr, version, id, record_id, own_copy, block, is_lost };
         self.tell_all(cx, &self.appending(write.after(), write.record()));

@@ -19,9 +19,7 @@ impl Log {
         if let Some(position) = if is_early { self.last_at(cx, Stage::Flushed) } else { stored } {
             self.note_stored(cx, position);
         }
-if let Some(it) = stored {onecopy_protocol::trial::event(b'T', self.shard.0.into(), it.0);
-}
- stored
+        stored
     }
 
     /// Opens the term if its opening record has become safe. Says whether it did.
@@ -53,7 +51,6 @@ if let Some(it) = stored {onecopy_protocol::trial::event(b'T', self.shard.0.into
     pub fn commit(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) -> Pending {
         assert!(self.is_open() && self.can_commit(cx, addr), "an open term commits what is safe");
         let write = self.pending.take_first(addr);
-onecopy_protocol::trial::event(b'C', self.shard.0.into(), write.version.0);
         cx.publish(write.record_id, addr);
         self.may_relieve |= write.block.is_none();
         write

@@ -47,7 +47,6 @@ impl Log {
         assert!(self.witnessing.floor.is_some(), "a term stores nothing before it has its floor");
         if position > self.witnessing.stored && Guard::CommitIsWitnessed.holds() {
             self.witnessing.stored = position;
-onecopy_protocol::trial::event(b'D', self.shard.0.into(), position.0);
             cx.host.notes_due.push(self.shard);
         }
     }
@@ -73,7 +72,6 @@ onecopy_protocol::trial::event(b'D', self.shard.0.into(), position.0);
             self.check_inheritance(floor);
         } else if self.witnessing.witnessed < position && position <= self.witnessing.stored {
             self.witnessing.witnessed = position;
-onecopy_protocol::trial::event(b'W', self.shard.0.into(), position.0);
         } else {
             return false;
         }
