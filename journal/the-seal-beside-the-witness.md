@@ -63,3 +63,20 @@ One option was to let a server that is out of sync keep such a commit too. Then 
 - After a power cut that tore a commit, a server asks the coordinators before it opens its store. It needs them for its map anyway.
 - A note may still be on its way when a start asks, or have reached only a coordinator that does not answer. If every disk of the shard has then spoiled that commit, or lost both its heads, the shard refuses until `accept-loss`. No acknowledged write is lost.
 - A write can now be under the floor a flush sooner. If its only disk then spoils it, the block is lost though nobody was told of the write. So it would have been a moment later.
+
+## What it gains
+
+One `quick` build on 32 idle cores of an AMD EPYC, with a switch for the early note, and runs of 2 s in turn. It had [several commits in flight](commits-in-flight.md), one note under way, and a trace of the hops. Times are µs.
+
+| | the note waits for the seals | it does not |
+|---|--:|--:|
+| `one-write`, flushes of 500: p50 | 2,210, 2,222, 2,132 | 1,638, 1,651, 1,578 |
+| `twelfth`, flushes of 500: a write's p50 | 3,064, 3,111, 3,029 | 2,542, 2,621, 2,449 |
+| its p99 | 4,121, 4,309, 4,149 | 3,783, 3,996, 3,559 |
+| a hit's p50 | 65, 59, 57 | 62, 72, 52 |
+| a hit's p99 | 248, 288, 224 | 290, 279, 211 |
+| `twelfth`, flushes of 20: a write's p50 | 839, 861, 817 | 746, 780, 684 |
+| a hit's p50 | 67, 64, 56 | 61, 66, 54 |
+
+So a write is one flush shorter, and a hit moves only within the noise. Under load with flushes of 500 µs, a note then still waited 490 µs for the answer to the one before, and 410 for a coordinator's flush to end.
+[The hops](a-writes-hops.md) are the rest.
