@@ -11,7 +11,9 @@ use onecopy_launch::{Role, Spec};
 use onecopy_wire::version::ClusterVersion;
 
 use crate::backups::{apply, backup, lose_coordinators, plan, restore_from};
-use crate::common::{BINARY, Onecopy, TestCluster, eventually, files, fill, scratch, server};
+use crate::common::{
+    BINARY, Onecopy, TestCluster, eventually, files, fill, pattern, scratch, server,
+};
 use crate::{
     BLOCKS, COORDINATORS, copy, expect, expect_exit, filled, kill_all, supervise, swap_disk, write,
 };
@@ -199,4 +201,23 @@ fn no_backup_of_the_coordinators_undoes_a_finalize() {
     restore_from(&mut cluster, &backup);
     assert_eq!(Control::new(cluster.file()).map().unwrap().version, PAIR.version);
     expect(&cluster, "v", 2);
+}
+
+/// With a real earlier release, it also shows that no snapshot is taken before the finalize.
+#[test]
+#[ignore = "needs `cargo xtask next`"]
+fn the_old_releases_library_goes_on_writing_a_volume_that_has_snapshots() {
+    let cluster = upgraded(filled(start_old(2)));
+    if PAIR.is_invented {
+        // That one serves no earlier library once it is finalized.
+        cluster.onecopy("snapshot create v@early").ok();
+    } else {
+        cluster.onecopy("snapshot create v@early").fails("need cluster version 7");
+        finalize(&cluster);
+    }
+    cluster.onecopy("snapshot create v@a").ok();
+    let by_the_old = |line| Onecopy::of(&PAIR.old, line).cluster(cluster.file_path());
+    by_the_old("write v 7").stdin(&pattern(7, 2)).ok();
+    assert!(by_the_old("read v 7").bytes() == pattern(7, 2));
+    expect(&cluster, "v@a", 1);
 }

@@ -26,6 +26,7 @@ mod regression;
 mod releases;
 mod second_instance;
 mod site;
+mod snapshots;
 mod space;
 mod standbys;
 mod suites;

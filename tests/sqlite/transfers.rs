@@ -152,3 +152,31 @@ fn transfers_conserve_the_total_while_eviction_notices_are_lost_and_late() {
     assert!(refused.map(|count| count.as_u64().unwrap()).sum::<u64>() > 0, "{status}");
     cluster.onecopy("audit").ok();
 }
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_snapshot_of_the_volume_under_transfers_is_a_sound_database_with_every_earlier_one() {
+    let (mut cluster, mut shell) = bank("");
+    let (file, mut before_each) = (cluster.file_path().to_owned(), Vec::new());
+    check_transfers(&mut shell, &file, |load| {
+        for turn in 0..3 {
+            load.await_transfers();
+            before_each.push(load.acknowledged.lock().unwrap().clone());
+            if turn == 2 {
+                cluster.kill(server(0));
+            }
+            cluster.onecopy(&format!("snapshot create db@{turn}")).ok();
+        }
+    });
+    for (turn, before) in before_each.iter().enumerate() {
+        let image = cluster.dir().join(format!("image-{turn}"));
+        cluster.onecopy(&format!("volume export db@{turn}")).arg(&image).ok();
+        cluster.onecopy(&format!("volume import copy-{turn}")).arg(&image).ok();
+        let (mut copy, said) = Shell::try_open(&file, &format!("copy-{turn}"));
+        assert_eq!(said, "");
+        assert_sound(&mut copy);
+        let stored = copy.run("SELECT id FROM transfers ORDER BY id;");
+        let stored: Vec<u64> = stored.lines().map(|id| id.parse().unwrap()).collect();
+        assert!(before.iter().all(|id| stored.binary_search(id).is_ok()), "db@{turn}");
+    }
+}
