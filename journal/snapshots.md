@@ -1,0 +1,63 @@
+# A snapshot keeps each old block by an ordinary write
+
+**Problem.** A volume in use could not be exported at all, since an export fails if anything writes meanwhile. So every backup or staging copy meant stopping the database, and at 30 TB for days.
+Whatever gave a snapshot had to leave the RAM hit and the miss alone, and to be covered by mirrors, resyncs, moves, repair and the scrub without a second version of each.
+
+## Where the old blocks go
+
+| option | what speaks for it | why it lost or won |
+|---|---|---|
+| A chain of layers: writes go to the top one, and a read takes the newest version in the stack | No copy on a write | Every miss walks the chain, in nine places. Deleting the oldest always needs a merge, which is a second replication protocol, as its copies have no position. The live volume depends on the chain, so a restore without it gives fragments. A commit of the coordinators lies inside the hold. Only read, not built |
+| Extend the store's replaced versions | The old slot is still there | They are in no digest, no resync sends them, and each release scans them. Only read |
+| **A hidden id that gets each old block just before its first overwrite** | The store, the mirror, the witness and old libraries do not change | It won. It costs a read and a second block for each first write |
+| The same, and each disk hands the old slot over | No read and no second block | It needs a new record in the store and both tiers. Not built: the copy is near enough to its goal, see below |
+
+Before any code, a random model of the winner ran 50,000 seeds (8 million checks) with failovers, torn writes, stale lists, deposed primaries, abandoned tries and folds.
+Without each of nine clauses it failed within 221 seeds. Those clauses are now guards, or tests of the map's rules.
+
+## Choices on the way
+
+**One moment.** Cutting each shard by itself gives a snapshot that can have a write and lack one acknowledged before it. So all primaries hold the volume's writes first, in memory, and order their markers at the release.
+A marker ordered at the hold failed in the model: a deposed primary still answers a tool, and only a commit shows that it was the one to hold. A round that only looks comes before, so that a primary which lags costs no hold.
+The tool's steps are a state machine, `Cutting`, which the simulator runs too.
+
+**The marker's address.** Every block number is a volume's to use. A second id for each snapshot would halve the 16 million. So the markers take the top 2^32 numbers, and a volume over 8,160 TiB gets no snapshot.
+
+**The write that waits for its old bytes** joins the held writes, which already keep a block's order, count for settles and end with their connection.
+The keep is ordered as the read ends, and the write right behind it, so they share their flushes. Since a keep is right without its write, each asks for its own room.
+The old bytes never come from storage RAM, though that would save the read: a node that may write the volume could then choose what its snapshot holds.
+
+**Reading.** With the snapshot's id as the address, a node would need the list of snapshots to find the shard, in its queues, lanes and deadlines, and the list changes under them.
+So a read is a new request for the volume's block, and routing, credit and rights are as they were. The handle keeps the snapshot's id for its cache, where it never finds anything, so a local hit gains no branch.
+
+**Deleting.** The first design copied a deleted snapshot's blocks to the older one, and dropped its id at the end. That needs as much room again, just when an operator deletes to get some.
+A reserve for folds would have to hold on both disks, while a primary knows its mirror's only by heartbeat. Now each block is discarded as soon as the older snapshot finds it elsewhere, so a full disk first frees what nobody needs.
+The primary keeps no state for a fold. The tool has the cursor, and asks for 64 blocks at a time on each server, which is also the pacing. The price is that an interrupted deletion waits for the next command.
+
+**Deleting a volume that has snapshots** is refused. Taking them along would let one mistyped command destroy what was kept against such commands.
+
+## Wrong guesses
+
+- *"No copy" from a search means that the block is lost.* It also means that the only other holder is away. A write then kept the block as lost, and the returning mirror's good copy was overwritten. A scenario found it. The write now waits.
+- *A block that is listed as lost can be handed over as lost.* Both disks may only be failing for a while. In one seed of 3,000, deleting one snapshot so cost another a block. A fold now leaves such a block, with its bytes.
+  An overwrite must go through in the end, as it is the cure for a lost block. So a block that both disks fail to read, though neither counts as failing, can still be lost to its snapshots.
+- *A write whose bytes are lost already worked,* as imports use it. A resync [made zeros of it](bugs/1460-a-resync-made-zeros-of-a-lost-block.md). The trial had proposed a discard at a second address as the flag.
+  The record won all the same, as `status` and `lost-blocks` then show what a snapshot lacks.
+- *Nothing settles a snapshot.* The NBD gateway settles each shard before its first read.
+
+## What other systems got wrong
+
+| failure | test in `tests/snapshots` |
+|---|---|
+| Holes go missing after a truncation and a regrowth; a resize breaks a snapshot | `a_snapshot_keeps_its_size_its_blocks_and_its_holes_…` |
+| A snapshot races with writes; volumes are only loosely aligned | `snapshots_of_two_volumes_under_writes_…` |
+| Deleting needs space | `a_full_disk_refuses_…`, `a_deletion_that_can_free_nothing_…` |
+| Snapshots are not rebuilt, or not checked | `a_snapshot_outlasts_every_disk_…`, `the_scrub_mends_a_kept_block_…` |
+| Collection frees what another needs | `no_order_of_deletions_…` |
+| A deletion stalls unseen | `an_interrupted_deletion_shows_what_is_left_…` |
+| A hidden chain grows | `snapshots_that_come_and_go_…` |
+| Half a snapshot is taken for whole | `a_snapshot_whose_command_was_killed_…` |
+
+## What can follow
+
+A block's changes since a snapshot are its versions above the cut, so an increment needs only a listing that shows discards, and the cuts. A rollback writes those blocks forward. A thin clone reads its unwritten blocks as a snapshot's reader does.
