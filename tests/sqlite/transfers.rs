@@ -157,9 +157,10 @@ fn transfers_conserve_the_total_while_eviction_notices_are_lost_and_late() {
 #[ignore = "needs sqlite3"]
 fn a_snapshot_of_the_volume_under_transfers_is_a_sound_database_with_every_earlier_one() {
     let (mut cluster, mut shell) = bank("");
+    let count = env::var("SQLITE_SNAPSHOTS").map_or(3, |it| it.parse().unwrap());
     let (file, mut before_each) = (cluster.file_path().to_owned(), Vec::new());
     check_transfers(&mut shell, &file, |load| {
-        for turn in 0..3 {
+        for turn in 0..count {
             load.await_transfers();
             before_each.push(load.acknowledged.lock().unwrap().clone());
             if turn == 2 {
@@ -172,11 +173,13 @@ fn a_snapshot_of_the_volume_under_transfers_is_a_sound_database_with_every_earli
         let image = cluster.dir().join(format!("image-{turn}"));
         cluster.onecopy(&format!("volume export db@{turn}")).arg(&image).ok();
         cluster.onecopy(&format!("volume import copy-{turn}")).arg(&image).ok();
-        let (mut copy, said) = Shell::try_open(&file, &format!("copy-{turn}"));
-        assert_eq!(said, "");
-        assert_sound(&mut copy);
-        let stored = copy.run("SELECT id FROM transfers ORDER BY id;");
-        let stored: Vec<u64> = stored.lines().map(|id| id.parse().unwrap()).collect();
-        assert!(before.iter().all(|id| stored.binary_search(id).is_ok()), "db@{turn}");
+        for name in [format!("copy-{turn}"), format!("db@{turn}")] {
+            let (mut reader, said) = Shell::try_open(&file, &name);
+            assert_eq!(said, "");
+            assert_sound(&mut reader);
+            let stored = reader.run("SELECT id FROM transfers ORDER BY id;");
+            let stored: Vec<u64> = stored.lines().map(|id| id.parse().unwrap()).collect();
+            assert!(before.iter().all(|id| stored.binary_search(id).is_ok()), "{name}");
+        }
     }
 }

@@ -4,9 +4,9 @@ use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::OneMoment;
 use onecopy_sim::{Config, Done, Host, Op, Plan, Sim, Verdict, ensure, ms};
-use onecopy_wire::inspect::Duty;
+use onecopy_wire::inspect::{Answer, Duty, Query};
 use onecopy_wire::session::{Failure, Placement, Source};
-use onecopy_wire::snapshot::{CutStep, Snapshot};
+use onecopy_wire::snapshot::{CutStep, Fold, Snapshot};
 use onecopy_wire::{BlockAddr, VolumeId};
 
 use crate::guards::{needs, some_seed_needs};
@@ -211,6 +211,20 @@ fn neither_a_write_nor_a_deletion_gives_a_block_up_while_both_disks_fail_all_rea
         assert!(matches!(sim.read_snapshot(1, older, number)?, Done::Read(..)));
     }
     Ok(())
+}
+
+#[test]
+fn a_fold_of_anything_but_a_deleted_snapshot_is_refused() -> Verdict {
+    let mut sim = start(config())?;
+    let snapshot = take(&mut sim)?;
+    sim.write(0, BLOCK, Placement::Uncached)?;
+    let (entry, volumes_revision) = (sim.map().shards[0], sim.map().volumes.revision);
+    for snapshot in [VOLUME, snapshot, VolumeId(u32::MAX)] {
+        let fold =
+            Fold { shard: entry.shard, term: entry.term, volumes_revision, snapshot, after: None };
+        assert!(matches!(sim.ask(0, &Query::Fold(fold)), Some(Answer::Unavailable(_))));
+    }
+    sim.finish()
 }
 
 #[test]

@@ -214,7 +214,7 @@ impl LockEntry {
 
     /// Takes `level` unless it is blocked. Returns the holders that are in the way.
     pub(in crate::lock) fn raise(&mut self, Step { level, is_first }: Step) -> Result<Vec<Holder>> {
-        if self.volume.client().is_read_only() {
+        if self.volume.is_read_only() {
             return Err(Error::ReadOnly);
         }
         let mut is_fresh = false;

@@ -33,10 +33,13 @@ impl Primary {
         let Fold { snapshot, after, .. } = fold;
         let volumes = &cx.host.volumes;
         let is_informed = fold.term <= self.log.term() && fold.volumes_revision <= volumes.revision;
-        let is_live = volumes.snapshot(snapshot).is_some_and(|(_, it)| it.is_live());
-        if !is_informed || is_live || !self.log.is_open() {
+        if !is_informed || !self.log.is_open() {
             return None;
+        } else if volumes.is_deleted(snapshot) {
+            return Some(Folded::Passed { last: None, has_left_some: false });
         }
+        // Any other id has blocks that somebody needs.
+        volumes.snapshot(snapshot).filter(|(_, it)| !it.is_live())?;
         // The disk lists only what has committed.
         let is_its = |addr: BlockAddr| addr.volume() == snapshot;
         let mut loads = self.snapshots.loads.iter().filter(|(_, it)| it.is_for_fold);
