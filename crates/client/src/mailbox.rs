@@ -43,17 +43,6 @@ struct Contents {
     refuses_takes: bool,
 }
 
-impl Contents {
-    fn pop(&mut self) -> Option<Delivery> {
-        let first = self.completions.pop_front();
-        // The ring starts over, or it would go through all the memory that a burst once needed.
-        if self.completions.is_empty() && onecopy_wire::sw(b'b') {
-            self.completions.clear();
-        }
-        first
-    }
-}
-
 #[derive(Default)]
 struct Shared {
     contents: Mutex<Contents>,
@@ -133,7 +122,7 @@ impl Mailbox {
     pub fn take(&self) -> Option<Delivery> {
         let mut contents = self.0.contents.lock();
         contents.waker = None;
-        contents.pop()
+        contents.completions.pop_front()
     }
 
     /// Hands over the completions that are there, and tells how many.
@@ -144,7 +133,7 @@ impl Mailbox {
     /// The next completion, or else `waker` is woken when there is one.
     pub fn poll(&self, waker: &Waker) -> Poll<Delivery> {
         let mut contents = self.0.contents.lock();
-        let completion = contents.pop();
+        let completion = contents.completions.pop_front();
         if completion.is_none() {
             contents.waker = Some(waker.clone());
         }

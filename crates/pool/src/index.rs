@@ -1,9 +1,8 @@
 //! Finds a block's frame: a fixed array of buckets, chained through the buffers' headers.
 
+use std::iter;
 use std::sync::Arc;
-use std::{iter, slice};
 
-use onecopy_policy::prefetch::prefetch;
 use onecopy_wire::BlockAddr;
 use onecopy_wire::block::mix;
 
@@ -26,10 +25,6 @@ impl Index {
     #[inline]
     fn bucket(&self, addr: BlockAddr) -> &Link {
         &self.buckets[((u128::from(mix(addr.0)) * self.buckets.len() as u128) >> 64) as usize]
-    }
-
-    pub(crate) fn prefetch(&self, addr: BlockAddr) {
-        prefetch(slice::from_ref(self.bucket(addr)), 0);
     }
 
     /// The link that points to the block's header, and that header.

@@ -1,10 +1,9 @@
 //! The owner's and the readers' views of the pool.
 
 use std::sync::Arc;
-use std::{io, iter, slice};
+use std::{io, iter};
 
 use onecopy_node_rules::{Frame, Frames};
-use onecopy_policy::prefetch::prefetch;
 use onecopy_policy::{FramePolicy, FrameQueue};
 use onecopy_protocol::copies::LeaseKey;
 use onecopy_wire::{Block, BlockAddr, ShardId, Time, Version};
@@ -141,16 +140,6 @@ impl Frames for Pool {
 
     fn slots(&self) -> usize {
         self.frames.capacity()
-    }
-
-    fn foresee_install(&self, addr: BlockAddr) {
-        self.index().prefetch(addr);
-        let heads = [FrameQueue::Probation, FrameQueue::Main].map(|it| self.policy.head(it));
-        for Entry { frame, page, .. } in heads.iter().flatten().map(|&it| &self.frames[it as usize])
-        {
-            self.index().prefetch(frame.addr);
-            prefetch(slice::from_ref(page.header()), 0);
-        }
     }
 
     fn install(&mut self, frame: Frame, page: Page) {

@@ -61,9 +61,6 @@ pub trait Frames {
     /// A block to remove because another lane has taken its room.
     fn surplus(&mut self) -> Option<BlockAddr>;
 
-    /// Starts to bring what an install and its eviction will touch into the processor's cache.
-    fn foresee_install(&self, _: BlockAddr) {}
-
     /// Adds a frame. There is room, and the block has none.
     fn install(&mut self, frame: Frame, page: Self::Page);
 

@@ -39,20 +39,6 @@ impl LateRecall {
         }
     }
 
-    fn earn(&mut self, addr: BlockAddr, reads: u8) {
-        if self.hot.len() >= MOST_HOT {
-            self.hot.clear();
-        }
-        let credit = self.hot.entry(addr).or_default();
-        *credit = credit.saturating_add(reads).min(16);
-    }
-
-    fn spend(&mut self, addr: BlockAddr) -> bool {
-        let credit = self.hot.get(&addr).copied().unwrap_or(0);
-        self.cool(addr);
-        credit >= 3
-    }
-
     fn cool(&mut self, addr: BlockAddr) {
         match self.hot.get_mut(&addr) {
             Some(left @ 2..) => *left -= 1,
@@ -89,16 +75,9 @@ impl<F: Frames + ?Sized> Node<F> {
         at: usize,
     ) -> bool {
         let write = &queue.waiters[at];
-        let is_hot = match onecopy_wire::sw(b's') {
-            true => write.may_keep_frame() && self.late_recall.spend(addr),
-            false => self.late_recall.hot.contains_key(&addr),
-        };
         let keeps = write.may_keep_frame()
             && write.write.is_none()
-            && (is_hot && !onecopy_wire::sw(b'n')
-                || onecopy_wire::sw(b'k')
-                    && !self.frames.are_engines()
-                    && self.frames.capacity() > 0)
+            && self.late_recall.hot.contains_key(&addr)
             && !self.lines.has(addr)
             && !self.fairness.has(addr)
             && (!io.net.is_tied(write.op) || !Guard::TiedWriterHidesFrame.holds())
@@ -125,10 +104,7 @@ impl<F: Frames + ?Sized> Node<F> {
             && !self.frames.are_engines()
             && self.frames.capacity() > 0
         {
-            match onecopy_wire::sw(b's') {
-                true => self.late_recall.earn(addr, 1),
-                false => self.late_recall.heat(addr),
-            }
+            self.late_recall.heat(addr);
             self.answer_under_writes(io, addr, queue);
         }
     }
@@ -137,7 +113,6 @@ impl<F: Frames + ?Sized> Node<F> {
     pub(super) fn note_recall(&mut self, addr: BlockAddr) {
         if self.queues.get(&addr).is_some_and(Queue::keeps_frame) {
             match self.frames.take_recent_hits(addr) {
-                hits if onecopy_wire::sw(b's') => self.late_recall.earn(addr, hits),
                 0 => self.late_recall.cool(addr),
                 _ => self.late_recall.heat(addr),
             }
