@@ -144,3 +144,12 @@ fn a_pool_without_frames_still_lends_pages() {
 fn an_impossible_size_is_an_error() {
     assert!(Pool::new(usize::MAX, 1).is_err());
 }
+
+#[test]
+fn the_buffer_that_was_freed_last_is_filled_next_even_after_a_burst() {
+    let mut pool = Pool::new(16, 1).unwrap();
+    drop(Vec::from_iter((0..64).map(|_| pool.page(&[1; BLOCK_SIZE]))));
+    let mut fill = || pool.page(&[2; BLOCK_SIZE]).as_ptr();
+    let first = fill();
+    assert!((0..100).all(|_| fill() == first));
+}

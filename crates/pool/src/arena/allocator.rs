@@ -82,10 +82,26 @@ impl Allocator {
 
     /// Copies `bytes` into a free buffer.
     pub(crate) fn page(&mut self, bytes: &Block) -> Page {
-        let header = self.take_from(self.lane).unwrap_or_else(|| self.take_elsewhere());
+        let header = self.take_own().unwrap_or_else(|| self.take_elsewhere());
         self.stock().holders.fetch_add(1, Relaxed);
         // SAFETY: the buffer is free and on no list, and now has a hold on this lane's stock.
         unsafe { Page::fill(header, self.lane, bytes) }
+    }
+
+    /// Takes the buffer that was freed last. Those freed with it come next, and then the older ones.
+    fn take_own(&self) -> Option<NonNull<Header>> {
+        let Stock { freed, ready, .. } = self.stock();
+        let Some(first) = freed.get().and_then(|_| freed.take()) else {
+            return self.take_from(self.lane);
+        };
+        // SAFETY: a list holds only this arena's headers.
+        let rest = unsafe { first.as_ref() }.next.get();
+        if let Some(last) = iter::successors(rest, |it| it.next.get()).last() {
+            // SAFETY: as above.
+            last.next.set(ready.take().map(|it| unsafe { it.as_ref() }));
+            ready.set(rest);
+        }
+        Some(first)
     }
 
     /// Its own stock is empty. Lanes that took each other's few spares would do so for ever, so
