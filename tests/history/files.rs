@@ -1,7 +1,7 @@
 //! Files that go away under a running process.
 
 use std::fs;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,10 +16,17 @@ use crate::{
     BLOCKS, COORDINATORS, copy, expect, expect_exit, expect_warning, filled, supervise, write,
 };
 
+/// The process may make a file there meanwhile, and then this goes on, as an operator would.
+fn delete(dir: &Path) {
+    while let Err(error) = fs::remove_dir_all(dir) {
+        assert_eq!(error.kind(), ErrorKind::DirectoryNotEmpty, "{error}");
+    }
+}
+
 #[test]
 fn a_server_leaves_under_load_however_its_files_go_and_no_write_is_lost() {
     let accidents: [fn(&Path); 6] = [
-        |dir| fs::remove_dir_all(dir).unwrap(),
+        delete,
         |dir| fs::rename(dir, dir.with_extension("moved")).unwrap(),
         |dir| fs::remove_file(dir.join("map.seen")).unwrap(),
         |dir| fs::remove_dir_all(dir.join("disk")).unwrap(),
@@ -83,7 +90,7 @@ fn a_last_copy_that_was_deleted_is_given_to_the_partner_before_its_server_stops(
     let mut cluster = filled(TestCluster::start(2));
     cluster.kill(server(1));
     write(&cluster, "v", 2);
-    [0, 1].into_iter().for_each(|id| fs::remove_dir_all(cluster.data_dir(server(id))).unwrap());
+    [0, 1].into_iter().for_each(|id| delete(cluster.data_dir(server(id))));
     expect_warning(&cluster, "files-gone", "was deleted");
     cluster.onecopy("ok-to-stop 0").fails("do not stop");
     expect(&cluster, "v", 2);
@@ -99,7 +106,7 @@ fn two_partners_that_both_lose_their_files_are_replaced_in_turn() {
     let mut cluster = filled(TestCluster::start(2));
     // Neither may get its shards to the other first.
     cluster.freeze_together(COORDINATORS).unwrap();
-    [0, 1].into_iter().for_each(|id| fs::remove_dir_all(cluster.data_dir(server(id))).unwrap());
+    [0, 1].into_iter().for_each(|id| delete(cluster.data_dir(server(id))));
     expect_warning(&cluster, "files-gone", "servers 0");
     COORDINATORS.into_iter().for_each(|role| cluster.thaw(role).unwrap());
     assert!(!status(cluster.file()).healthy);
@@ -122,7 +129,7 @@ fn status_says_when_one_of_two_partners_without_files_holds_no_last_copy() {
     });
     // Neither may get its shards to the other first.
     cluster.freeze_together(COORDINATORS).unwrap();
-    [0, 1].into_iter().for_each(|id| fs::remove_dir_all(cluster.data_dir(server(id))).unwrap());
+    [0, 1].into_iter().for_each(|id| delete(cluster.data_dir(server(id))));
     expect_warning(&cluster, "partners-files-gone", "not yet known");
     COORDINATORS.into_iter().for_each(|role| cluster.thaw(role).unwrap());
     expect_warning(&cluster, "partners-files-gone", "each holds a last copy");
@@ -138,7 +145,7 @@ fn status_says_when_one_of_two_partners_without_files_holds_no_last_copy() {
 #[test]
 fn the_map_outlives_the_deletion_of_every_coordinators_directory() {
     let mut cluster = filled(TestCluster::start(2));
-    COORDINATORS.iter().for_each(|&role| fs::remove_dir_all(cluster.data_dir(role)).unwrap());
+    COORDINATORS.iter().for_each(|&role| delete(cluster.data_dir(role)));
     COORDINATORS.iter().for_each(|&role| expect_exit(&mut cluster, role, "its map is saved"));
     supervise(&mut cluster);
     expect(&cluster, "v", 1);
