@@ -36,6 +36,21 @@ The primary keeps no state for a fold. The tool has the cursor, and asks for 64 
 
 **Deleting a volume that has snapshots** is refused. Taking them along would let one mistyped command destroy what was kept against such commands.
 
+## Figures
+
+`cargo test --test snapshots -- --ignored --nocapture --test-threads 1` prints them: three servers as processes, a flush of 500 µs, a flash read of 250 µs. Two volumes take turns, one with no snapshot and one with 100.
+These are medians of three runs of a development build, on three cores of a machine that seven others compiled on. So only the ratios say much.
+
+| µs, without / with snapshots | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| RAM hit | 37 / 38 | 30 / 30 | 31 / 31 |
+| flash read | 426 / 426 | 393 / 400 | 365 / 362 |
+| a block's first write | 4,693 / 6,102 | 2,809 / 3,293 | 2,145 / 2,527 |
+| a later write | 4,595 / 4,499 | 2,335 / 2,349 | 2,079 / 2,094 |
+
+Under four writers, `snapshot create` took 51 to 55 ms, and at most 71. The slowest write meanwhile took 19 to 26 ms, and 19 to 23 ms beside `volume list`, so that machine cannot show the goal of 20.
+Deleting a snapshot of 128 MiB took 1.4 s, and no write meanwhile over 16 ms.
+
 ## Wrong guesses
 
 - *"No copy" from a search means that the block is lost.* It also means that the only other holder is away. A write then kept the block as lost, and the returning mirror's good copy was overwritten. A scenario found it. The write now waits.

@@ -501,3 +501,46 @@ fn recover_brings_back_the_versions_before_writes_that_a_lone_survivor_had_lost(
         await_repairs(&mut cluster);
     }
 }
+
+#[test]
+fn writes_whose_keeps_only_one_disk_had_and_has_lost_are_undone_with_them() {
+    let (mut cluster, keeps) = staged(|| {
+        let mut cluster = pair(None);
+        cluster.onecopy("snapshot create db@a").ok();
+        let map = Control::new(cluster.file()).map().unwrap();
+        let volume = map.volumes.named("db").unwrap().id;
+        let is_led = |&block: &u64| map.locate(BlockAddr::new(volume, block)).home[0].0 == KEEPER;
+        let (blocks, before) =
+            (Vec::from_iter(written().filter(is_led)), slots(&cluster, KEEPER, 0));
+        let options = Options { cache: 0, timeout: Duration::from_secs(2), ..Options::default() };
+        let writer = Client::connect(cluster.file(), options).unwrap().volume("db").unwrap();
+        eventually("the writer is connected", || writer.read_many(written()).is_ok());
+        let coordinators = freeze_coordinators(&mut cluster);
+        cluster.kill(server(HEIR));
+        let page = pattern(0, 1);
+        writer
+            .write_many(blocks.iter().map(|&it| (it, &page[..])), Placement::Uncached)
+            .unwrap_err();
+        drop(writer);
+        cluster.terminate(server(KEEPER)).unwrap();
+        coordinators.iter().for_each(|&role| cluster.restart(role).unwrap());
+        let mut keeps = slots(&cluster, KEEPER, 0);
+        keeps.retain(|it| !before.contains(it));
+        (!keeps.is_empty()).then_some((cluster, keeps))
+    });
+    // More would make the disk suspect.
+    for (_, path, at) in &keeps[..keeps.len().min(4)] {
+        File::options().write(true).open(path).unwrap().write_all_at(b"?", *at).unwrap();
+    }
+    cluster.restart(server(KEEPER)).unwrap();
+    eventually("the keeper serves alone", || {
+        cluster.onecopy(&format!("declare-lost {HEIR} --yes")).output();
+        cluster.onecopy("status").json()["verdict"] == "degraded"
+    });
+    let log = fs::read_to_string(cluster.log_path(server(KEEPER))).unwrap();
+    assert!(log.contains("undoing an unacknowledged write"), "no keep was torn");
+    let client = cluster.client(0);
+    assert_holds(&client.volume("db@a").unwrap(), BLOCKS, 0);
+    fill(&client.volume("db").unwrap(), BLOCKS, 2, Placement::Uncached);
+    assert_holds(&client.volume("db@a").unwrap(), BLOCKS, 0);
+}
