@@ -9,7 +9,7 @@ Shares of two nodes' samples at `--rate 500k`, with [late recall](late-recall.md
 
 | | share | |
 |---|--:|---|
-| the kernel | 50 to 55% | Its two copies are 8 of those points. The bare messages have the same |
+| the kernel | 50 to 55% | Its two copies are 8 of those points. The bare messages cost little else |
 | our copies | 8 to 10 | One into a page for each read, and one out of a cold page for each eviction and write |
 | the load generator and its checks | 15 to 17 | No part of the product, and the bare messages have none |
 | the node's rules | 6 to 8 | No function has over 2.2, and that one is mostly misses of the processor's cache |
@@ -17,7 +17,7 @@ Shares of two nodes' samples at `--rate 500k`, with [late recall](late-recall.md
 | the pool and its policy | 3 to 4 | |
 | checksums, and the clock | 2 to 3 | |
 
-So the product's own code is under a third, or 7.5 µs. With none of it, a node would still be two thirds busy. Each read takes about 60 KB through the processor's cache, so whatever was not touched in the last 20 reads is cold.
+So the product's own code is under a third, or 7.5 µs. With none of it, a node would still be two thirds busy. We estimate that each read takes 60 KB through the processor's cache, so whatever was not touched in the last 20 reads is cold.
 
 ## What was tried
 
