@@ -24,13 +24,13 @@ b702717a traces each stage in every process. These are medians of the first of t
 | sealed on both disks | 423 | 294 | 1,277 |
 | the way from the caller and back, mean | 98 | 90 | 190 |
 
-No stage of the log or the mirror computes for long: from the mirror's report to the note, and from the last answer to the commit, each takes under 10 µs. The time is in six messages and three hand-overs between threads.
+No stage of the log or the mirror computes for long: it takes under 10 µs from the mirror's report until a note is due, and as little from the last answer to the commit. The time is in six messages and three hand-overs between threads.
 On this virtual machine a thread that sleeps takes 55 to 115 µs to run again, and a sleep of 20 µs lasts 55 to 75.
 
 ## The roofline
 
 A bare write is two messages and a flush, between threads that all poll: 134 to 141 µs here. A write needs six messages and two flushes in a row, so about 2.5 bare ones with no wake-up, encryption or queue.
-Alone with flushes of 500 µs, the two flushes take 1,100, and the hops 500 more. Five of those hops end at a thread that has gone to sleep, as each of six lanes sees only some of the writes.
+Alone with flushes of 500 µs, the two flushes take 1,100, and the hops 500 more. We take most of that for wake-ups, as each of six lanes sees only some of the writes.
 
 ## Options
 
