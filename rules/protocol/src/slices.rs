@@ -35,12 +35,11 @@ impl Slices {
     pub fn step(&mut self, answer: impl FnOnce(Query) -> Answer) -> Option<Answer> {
         let slice = answer(self.next_slice());
         self.done += 1;
-        let goes_on = self.advance(&slice);
         let sum = match self.sum.take() {
             Some(sum) => join(sum, slice),
             None => slice,
         };
-        if !goes_on {
+        if !self.advance(&sum) {
             return Some(sum);
         }
         self.sum = Some(sum);
@@ -76,10 +75,10 @@ impl Slices {
         }
     }
 
-    /// Moves the query's cursor past a slice, and says whether the page has more.
-    fn advance(&mut self, slice: &Answer) -> bool {
+    /// Moves the query's cursor past what is answered, and says whether the page has more.
+    fn advance(&mut self, sum: &Answer) -> bool {
         let covered = self.done * SLICE;
-        match (&mut self.query, slice) {
+        match (&mut self.query, sum) {
             (_, Answer::Unavailable(_)) => false,
             (
                 Query::Ram(Scope::Blocks(all))
@@ -90,8 +89,9 @@ impl Slices {
             (Query::Ram(Scope::Page(from)), Answer::Frames(page)) => {
                 page.next.map(|next| *from = next).is_some() && covered < FRAME_PAGE
             }
-            (Query::Directory(Scope::Page(from)), Answer::Directory { next, .. }) => {
-                next.map(|next| *from = next).is_some() && covered < FRAME_PAGE
+            // A slice of a large directory's grants has more rows than others.
+            (Query::Directory(Scope::Page(from)), Answer::Directory { rows, next }) => {
+                next.map(|next| *from = next).is_some() && covered.max(rows.len()) < PAGE
             }
             (Query::Checksums(_, from), Answer::Checksums(page)) => {
                 page.next.map(|next| *from = next).is_some() && covered < PAGE
@@ -148,12 +148,12 @@ mod tests {
 
     #[test]
     fn pages_of_slices_list_each_slot_once_and_are_full() {
-        let is_used = |slot: &usize| slot % 3 == 0 && !(600..3000).contains(slot);
+        let is_used = |slot: &usize| slot.is_multiple_of(3) && !(600..3000).contains(slot);
         let row =
             |slot| DirectoryRow { addr: BlockAddr(slot as u64), token: Token(0), holder: None };
         let slice = |query| {
             let Query::Directory(Scope::Page(from)) = query else { panic!("{query:?}") };
-            let (rows, next) = scan_slots(from, 4000, |slot| Some(slot).filter(is_used).map(row));
+            let (rows, next) = scan_slots(from, 9000, |slot| Some(slot).filter(is_used).map(row));
             assert!(rows.len() <= SLICE);
             Answer::Directory { rows, next }
         };
@@ -164,8 +164,15 @@ mod tests {
             pages.push(rows);
             cursor = next;
         }
-        assert_eq!(pages[0].len(), FRAME_PAGE);
-        assert_eq!(pages.concat(), Vec::from_iter((0..4000).filter(is_used).map(row)));
+        assert!(pages.len() > 1 && pages[0].len() > PAGE - 10 * SLICE && pages[0].len() <= PAGE);
+        assert_eq!(pages.concat(), Vec::from_iter((0..9000).filter(is_used).map(row)));
+    }
+
+    #[test]
+    fn a_page_ends_with_the_slice_that_fills_it() {
+        let row = DirectoryRow { addr: BlockAddr(0), token: Token(0), holder: None };
+        let slice = || Answer::Directory { rows: vec![row; PAGE], next: Some(1) };
+        assert_eq!(Slices::of(Query::Directory(Scope::Page(0))).finish(|_| slice()), slice());
     }
 
     #[test]
