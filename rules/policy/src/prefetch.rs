@@ -1,4 +1,4 @@
-//! The one `unsafe` of this crate: a hint to the processor.
+//! The only `unsafe` of this crate: hints to the processor.
 
 /// Starts to bring an item into the processor's cache, without waiting for it. An index out of range
 /// stands for the first item, since a branch here would often be mispredicted.
@@ -9,5 +9,16 @@ pub fn prefetch<T>(items: &[T], index: usize) {
     // SAFETY: the instruction has no effect that a program can see, whatever the address.
     unsafe {
         std::arch::x86_64::_mm_prefetch(_item.cast(), std::arch::x86_64::_MM_HINT_T0);
+    }
+}
+
+/// As [`prefetch`], but leaves the first level of the cache to what is wanted sooner.
+#[inline(always)]
+pub fn prefetch_far<T>(_item: &T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: the instruction has no effect that a program can see.
+    unsafe {
+        let item = std::ptr::from_ref(_item).cast();
+        std::arch::x86_64::_mm_prefetch(item, std::arch::x86_64::_MM_HINT_T1);
     }
 }

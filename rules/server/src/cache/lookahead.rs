@@ -9,7 +9,7 @@ use crate::Server;
 
 impl Server {
     /// Messages about these blocks are about to be handled.
-    pub fn look_ahead(&self, blocks: &[BlockAddr]) {
+    pub fn look_ahead(&mut self, blocks: &[BlockAddr]) {
         let ram = &self.host.ram;
         let holdings = |addr| Some(self.primary_of(addr)?.directory.holdings());
         for &addr in blocks {
@@ -20,8 +20,6 @@ impl Server {
             ram.prefetch_slot(addr);
             holdings(addr).inspect(|it| it.prefetch_slot(addr));
         }
-        for &addr in blocks {
-            ram.prefetch_bytes(addr);
-        }
+        self.host.ram.prefetch_bytes(blocks);
     }
 }

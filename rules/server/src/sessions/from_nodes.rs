@@ -58,6 +58,7 @@ impl Server {
     /// A node sent a message.
     pub fn on_node_message(&mut self, io: &mut ServerIo<'_>, conn: ConnId, message: ToServer<'_>) {
         self.handle(io, |shards, cx| {
+            cx.host.ram.fetch_ahead();
             let asks = match &message {
                 ToServer::Request(request) => Some(request.addr.volume()),
                 ToServer::Attend(attend) => Some(attend.volume),

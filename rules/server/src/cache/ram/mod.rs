@@ -6,6 +6,7 @@ mod codec;
 mod compression;
 #[cfg(test)]
 mod compression_tests;
+mod fetch_ahead;
 mod frames;
 mod history;
 mod memory;
@@ -30,6 +31,7 @@ use onecopy_wire::{
 
 use self::classes::{Cell, Classes, MAX_RATIO};
 pub use self::compression::ram_bytes;
+use self::fetch_ahead::FetchAhead;
 use self::frames::{Frames, Usage};
 use self::memory::Memory;
 pub use self::pool::RamPool;
@@ -102,6 +104,7 @@ pub(crate) struct Ram {
     sweep: Sweep<ShardId>,
     shard_count: usize,
     policy: RamPolicy,
+    ahead: FetchAhead,
     pub hottest: Hottest,
     pub(super) staged: AheadBuffer<Staged>,
 }
@@ -126,6 +129,7 @@ impl Ram {
             sweep: Sweep::new(capacity),
             shard_count,
             policy: RamPolicy::new(capacity),
+            ahead: FetchAhead::default(),
             hottest: Hottest::default(),
             staged: AheadBuffer::default(),
         };
@@ -182,6 +186,11 @@ impl Ram {
     }
 
     pub fn find(&self, addr: BlockAddr) -> Option<(u32, Resident)> {
+        self.fetch_ahead();
+        self.look_up(addr)
+    }
+
+    fn look_up(&self, addr: BlockAddr) -> Option<(u32, Resident)> {
         let is_copy = |it: &Resident| it.addr == addr && !self.is_void(it);
         self.index
             .candidates(addr)
@@ -197,21 +206,36 @@ impl Ram {
         self.index.prefetch_first_candidate(addr, &self.slots);
     }
 
-    /// Only the start of each 4 KiB, which is where the processor's own prefetcher stops.
-    pub fn prefetch_bytes(&self, addr: BlockAddr) {
+    /// At first only the start of each 4 KiB, which is where the processor's own prefetcher stops.
+    pub fn prefetch_bytes(&mut self, batch: &[BlockAddr]) {
         let fetch = |(frame, at)| prefetch(self.frames.memory.block(frame), at);
-        match self.find(addr).map(|(slot, _)| self.slots[slot as usize].place) {
-            Some(Place::Plain(frame)) => [(frame, 0), (frame, 4096)].into_iter().for_each(fetch),
-            Some(Place::Compressed(cell)) => self.classes.starts(cell).for_each(fetch),
-            None => {}
+        self.ahead.begin_batch();
+        for &addr in batch {
+            match self.look_up(addr).map(|(slot, _)| self.slots[slot as usize].place) {
+                Some(Place::Plain(frame)) => {
+                    [(frame, 0), (frame, 4096)].into_iter().for_each(fetch);
+                    self.ahead.push(frame);
+                }
+                Some(Place::Compressed(cell)) => self.classes.starts(cell).for_each(fetch),
+                None => {}
+            }
         }
+    }
+
+    /// Prefetches a little more of that batch.
+    #[inline]
+    pub fn fetch_ahead(&self) {
+        self.ahead.advance(&self.frames.memory);
     }
 
     /// The bytes of a slot that has just been opened. They outlast the removal of its copy, until
     /// the next insert.
     pub fn content(&self, slot: u32, resident: Resident) -> Content<'_> {
         let block = match self.slots[slot as usize].place {
-            Place::Plain(frame) => self.frames.memory.block(frame),
+            Place::Plain(frame) => {
+                self.ahead.pass(frame);
+                self.frames.memory.block(frame)
+            }
             Place::Compressed(_) => {
                 assert_eq!(self.expanded_from, Some(resident.token), "it has been expanded");
                 &self.expanded
@@ -222,6 +246,7 @@ impl Ram {
 
     /// Tells the policy of a read by a node that would like to keep the block.
     pub fn note_read(&mut self, addr: BlockAddr, is_hit: bool) {
+        self.fetch_ahead();
         let lookup = match is_hit {
             true => Lookup::Hit,
             false if self.quotas.is_nearly_spent(addr) => Lookup::Limited,
@@ -255,6 +280,7 @@ impl Ram {
         it: Resident,
         bytes: &Block,
     ) -> bool {
+        self.fetch_ahead();
         let rank = self.policy.offer(it.addr);
         let Some(slot) = self.make_room(net, it.addr, rank) else { return false };
         let Resident { addr, token, version, .. } = it;
@@ -264,6 +290,7 @@ impl Ram {
     }
 
     pub fn remove(&mut self, net: &mut dyn CopyObserver, slot: u32) {
+        self.fetch_ahead();
         let Slot { resident, place } = &mut self.slots[slot as usize];
         let Resident { addr, token, .. } = resident.take().expect("it is in use");
         if Guard::HotBlockGoesWithCopy.holds() {
@@ -354,6 +381,7 @@ impl Ram {
     }
 
     fn occupy(&mut self, slot: u32, it: Resident, rank: Rank, bytes: &Block) {
+        self.fetch_ahead();
         let may_shrink = !codec::looks_random(bytes) && self.quotas.compresses(it.addr);
         let frame =
             self.frames.take(if may_shrink { Usage::Queued(slot) } else { Usage::Plain(slot) });

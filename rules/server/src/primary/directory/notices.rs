@@ -60,6 +60,7 @@ impl Directory {
     /// Gives what a holder has sent back to the block's readers, or to RAM.
     pub fn land(&mut self, cx: &mut Cx<'_>, log: &Log, returned: Returned, notice: Notice<'_>) {
         let (Returned { holding, populates, is_overtaken }, addr) = (returned, notice.addr);
+        cx.host.ram.fetch_ahead();
         let bytes = notice.bytes.filter(|_| populates || notice.reason != Reason::Scanned);
         match bytes.map(|bytes| holding.verify(addr, bytes)) {
             Some(Some(found)) => {
