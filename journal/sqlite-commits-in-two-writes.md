@@ -26,7 +26,7 @@ Any other change of its entry first puts them in place. That one rule covers an 
 
 | option | against |
 |---|---|
-| Every small commit, in a layout that stays | It was built, and passed all but one of SQLite's tests, which reads the layout's number. Beside other connections it saves one write of seven. One insert by a new library would have locked every older program out for good. |
+| Every small commit, in a layout that stays | It was built (047be84e), and passed all but one of SQLite's tests, which reads the layout's number. Beside other connections it saves one write of seven. One insert by a new library would have locked every older program out for good. |
 | The changed bytes in the control block, for one write | On paper. A row that grows by a byte often has its page compacted, so the change does not fit, and a second mechanism would be needed. |
 | A log that outlives the lock, as in WAL mode | On paper. Every reader would read around it, and each snapshot would begin by copying it. |
 | The new pages as a hot journal, which any release would "roll back" | On paper. It needs no new layout, but a run of commits must append, and an older successor does not record which append stands. |
