@@ -41,7 +41,7 @@ A model ran one shard with three writes, every subset of the sectors in flight, 
 | A lone disk has flushed only once it has read the write back. | `NoteAfterReadBack` | The floor covers a spoiled write, which no restart can then undo. |
 | No note leaves early before version 7. | `EarlyNoteAwaitsVersion` | Back on 0.5.0, one rotten block stops the shard. |
 
-The scenarios are in the simulator's `early_notes.rs`, and each ends in a power cut. Its storms now also spoil a block of an unsealed commit, and the next start asks the floor by the servers' own rule.
+The scenarios are in the simulator's `early_notes.rs`, and each ends in a power cut. Its storms now also spoil a block of an unsealed commit, and the next start asks the floor by the servers' own rule. A quarter of the random runs have four commits in flight.
 `a_witnessed_commit_that_looks_torn_on_both_disks_costs_only_its_block_even_after_a_survey` does so on real processes.
 
 No format changed. The start's question was there already for the stores of 0.4.0, and asks only coordinators whose map the directory accepts.

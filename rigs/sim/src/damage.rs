@@ -252,7 +252,9 @@ impl Sim {
         let disk = &mut self.servers[at].disk;
         let last = disk.last_writes.last().copied().filter(|_| !disk.is_sealed());
         // No later record lands, as its commit would be the seal.
-        disk.looks_torn |= last.is_some();
+        if last.is_some() {
+            disk.doubt_last_commit();
+        }
         disk.crash(0);
         self.stop(Host::Server(at), false);
         if let Some((shard, torn)) = last {

@@ -65,7 +65,7 @@ pub struct SimDisk {
     pub new_blocks: BTreeSet<BlockAddr>,
     /// The writes with bytes that the latest sync ended with.
     pub last_writes: Vec<(ShardId, Torn)>,
-    /// A block of its unsealed commits is wrong, so they stay in doubt until the next start.
+    /// A block of its last commit is wrong, so that stays in doubt until the next start.
     pub looks_torn: bool,
     /// What the store reports as torn.
     pub torn: Vec<(ShardId, Torn)>,

@@ -227,6 +227,9 @@ fn run(
         if (seed / 20) % 5 == 4 { ClusterVersion::OLDEST } else { ClusterVersion::NEWEST };
     let mut config = adjust(Config { trace, version, ..Config::draw(dice) });
     config.seal_delay = config.sync_delay;
+    if config.version == ClusterVersion::NEWEST {
+        config.commits_in_flight = Dice::new(seed ^ 1 << 47).pick(&[1, 1, 1, 4]);
+    }
     if has_gatherers {
         config.gathering = Gathering { above: 0, group: Dice::new(!seed).pick(&[1, 2, 3, 8]) };
     }

@@ -1,5 +1,5 @@
-//! The last commits, until another seals them. If one of their blocks is spoiled, a start drops all
-//! of them, unless the floor covers one of their writes.
+//! The last commits, until another seals them. A start drops one that has a spoiled block, unless the
+//! floor covers one of its writes.
 
 use std::collections::BTreeMap;
 
@@ -45,6 +45,12 @@ impl SimDisk {
     /// Seals the commits up to the one that ends with `record_id`.
     pub fn seal(&mut self, record_id: RecordId) {
         self.unsealed.retain(|it| it.after >= record_id);
+    }
+
+    /// Those before it are whole, so a start keeps them whatever the floor.
+    pub fn doubt_last_commit(&mut self) {
+        self.unsealed.drain(..self.unsealed.len() - 1);
+        self.looks_torn = true;
     }
 
     pub fn is_sealed(&self) -> bool {
