@@ -33,21 +33,17 @@ pub struct Flights {
     allowed: u64,
     /// The last commit that its head shows as durable. No start takes that for torn.
     pub sealed: u64,
-    /// The same, once all that have begun are durable.
-    pub sealing: u64,
 }
 
 impl Flights {
     /// After `head`, which is durable.
     pub fn new(head: &Head) -> Self {
-        let sealed = head.commit.saturating_sub(1);
         Self {
             all: VecDeque::new(),
             durable: head.commit,
             durable_end: head.end.offset,
             allowed: head.horizon(),
-            sealed,
-            sealing: sealed,
+            sealed: head.commit.saturating_sub(1),
         }
     }
 
@@ -77,7 +73,7 @@ impl Flights {
     pub fn begin(&mut self, commit: &mut Commit) {
         assert!(self.has_place() && commit.head.commit == self.next(), "commits begin in turn");
         (commit.head.durable, commit.seals) = (self.durable_end, self.durable);
-        (commit.is_alone, self.sealing) = (self.is_empty(), self.durable);
+        commit.is_alone = self.is_empty();
         self.all.push_back(Flight { stage: Stage::Running, bars_later: commit.group.has_zeros });
     }
 

@@ -128,6 +128,21 @@ fn a_record_is_flushed_with_all_before_it_and_sealed_by_a_commit_that_began_afte
 }
 
 #[test]
+fn a_seal_waits_for_a_change_or_for_an_idle_device() {
+    let mut rig = crowded();
+    rig.finish();
+    (0..2).for_each(|number| write(&mut rig, number));
+    let before = rig.driver.store.durable().0;
+    rig.end(0);
+    assert_eq!(rig.flights.len(), 1);
+    write(&mut rig, 2);
+    (0..2).for_each(|_| rig.end(0));
+    assert_eq!((rig.driver.store.durable().0 - before, rig.flights.len()), (1, 1));
+    rig.end(0);
+    assert_eq!((rig.driver.store.durable().0 - before, rig.flights.len()), (3, 0));
+}
+
+#[test]
 fn a_power_cut_that_tears_every_head_in_flight_needs_no_salvage_even_with_a_spoiled_block() {
     let (mut rig, mut rng) = (crowded(), SmallRng::seed_from_u64(1));
     (100..104).for_each(|number| write(&mut rig, number));
