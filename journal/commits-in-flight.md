@@ -50,6 +50,42 @@ At rest it then notices any loss of heads that costs a write, as before. For 30 
 
 0.5.0 would recover these commits, but would take such heads for those of an interrupted start, and overlook damage to the ring. So nothing overlaps before version 7.
 
+The first eight answers, and the empty commits at rest, were each taken out in turn. The random cuts noticed three. They missed even the zeros that the first trial had died of, as their store never outgrew its first 2 MiB.
+So the other six have tests of their own, and now each of the nine fails a test.
+
+## What it gains
+
+One `quick` build with switches, on 32 idle cores of an AMD EPYC: `goal twelfth` for 2 s, the variants in turn. One note was under way at a time, and each commit got a seal of its own at once. Times are µs.
+
+| flushes | overlap | a write's p50 | its p99 | mean until sealed | a hit's p50 | CPU for a read |
+|---|---|--:|--:|--:|--:|--:|
+| 500 µs; floor 622 to 627 | never | 2,566, 2,595, 2,652 | 3,594, 3,647, 3,721 | 1,620, 1,623, 1,648 | 47, 52, 57 | 111, 115, 121 |
+| | by the rule | 2,437, 2,433, 2,533 | 3,500, 3,453, 3,643 | 1,462, 1,458, 1,494 | 55, 55, 64 | 127, 127, 137 |
+| 20 µs; floor 124 to 147 | never | 661, 721, 735 | 1,330, 1,465, 1,616 | 422, 432, 466 | 53, 67, 69 | 149, 157, 160 |
+| | by the rule | 700, 674, 1,112 | 1,391, 1,497, 6,545 | 445, 429, 918 | 58, 57, 88 | 155, 152, 178 |
+| | always | 758, 702, 730 | 1,609, 1,404, 1,483 | 469, 446, 454 | 65, 52, 58 | 162, 149, 154 |
+| | by the rule, and a writer polls | 673, 651, 779 | 1,490, 1,523, 5,149 | 382, 365, 528 | 60, 56, 74 | 198, 193, 208 |
+| the shared disk; floor 381 to 437 | never | 2,970, 2,693, 2,140 | 5,001, 4,588, 3,582 | 2,144, 1,982, 1,571 | 68, 56, 48 | 135, 121, 119 |
+| | by the rule | 2,734, 3,164, 2,875 | 4,665, 5,263, 5,448 | 2,017, 2,323, 2,114 | 51, 58, 53 | 123, 126, 123 |
+| | always | 2,836, 2,753, 2,812 | 5,366, 4,858, 4,985 | 1,971, 1,946, 2,015 | 60, 52, 62 | 136, 127, 138 |
+
+The host withheld CPU during the third round with short flushes. A writer that polls takes 60 µs off the disks' part for two cores, and the witness then takes most of that back, so it stays out.
+
+## Seals took half of the places
+
+That gain of 160 µs cost a tenth more CPU, and hits were slower. A server at this load wants 1.6 commits in flight for its writes, and as many again for their seals.
+A model of the queue, with random arrivals, commits of 570 µs and a witness of 780, gave:
+
+| an empty commit begins | mean until flushed | until sealed | a write's p50 | commits for a write on a disk |
+|---|--:|--:|--:|--:|
+| with one place in all | 940 | 1,510 | 1,744 | 0.62 |
+| whenever one of four places is free | 646 | 1,238 | 1,379 | 1.59 |
+| beside one commit at most | 610 | 1,293 | 1,350 | 1.43 |
+| **only on an idle device** | 595 | 1,382 | 1,395 | 1.17 |
+| at once, with eight places and a larger ring | 572 | 1,142 | 1,350 | 1.99 |
+
+The witness begins at the flush and takes longer than a seal, so a late seal costs next to nothing. Waiting for an idle device saves a quarter of the commits, and needs the least state.
+
 ## The hand-over
 
 The writer that has ended a commit takes the next under the same hold of the lock. Of the sleeping writers, the lowest is woken, so a store that never overlaps uses one thread and one AIO context.

@@ -14,9 +14,17 @@ A head is mostly zeros, but it carries the journal's last page until that is ful
 | A short head while the last page fits in one | 9.6, derived | It fits for half of each page. |
 | The first half of the page in the slot's second half, written once for each page | 7.7, derived | Rot there would outlast the commits that should mend it, and spoil heads that had just been written. |
 | Pages of 4 KiB | 7.6, derived | Every offset in a journal would change its page, so each store would need a rewrite. |
-| **A short head, and padding to the page's end once it would not fit** | see below | Chosen. Pages, offsets and slots stay, and old and new heads mix in one ring. |
+| **A short head, and padding to the page's end once it would not fit** | 7.6, measured | Chosen. Pages, offsets and slots stay, and old and new heads mix in one ring. |
 
-The trial timed one commit alone at 95 µs, and at 92 with short heads. So this saves wear and bandwidth, and little time.
+The trial timed one commit alone at 95 µs, and at 92 with short heads. So this saves wear and bandwidth, and no time.
+`goal one-write` on a real disk agreed, with one `quick` build on 32 idle cores, in turn:
+
+| heads | bytes for a byte | a write's p50, µs | mean until sealed |
+|---|--:|--:|--:|
+| long | 11.6, 11.6, 11.6 | 996, 1,035, 1,067 | 746, 765, 772 |
+| short | 7.6, 7.6, 7.6 | 1,116, 1,064, 1,065 | 791, 753, 749 |
+
+A write that nothing follows within 100 ms also pays for the commit that frees what it replaced, and for that one's seal.
 
 ## What padding costs
 
