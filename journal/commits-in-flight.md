@@ -89,3 +89,9 @@ The witness begins at the flush and takes longer than a seal, so a late seal cos
 ## The hand-over
 
 The writer that has ended a commit takes the next under the same hold of the lock. Of the sleeping writers, the lowest is woken, so a store that never overlaps uses one thread and one AIO context.
+
+## The CPU of a commit
+
+On tmpfs the lanes commit by themselves. In a profile of `goal peak` on four cores, with long heads, the store's own code took a tenth of the lanes' time, reads included. Its `pwrite` calls took a twentieth, and `fdatasync` nothing.
+No function of a commit reached half a percent, while the sockets took nearly a quarter. [Short heads](short-heads.md) take two fifths off the bytes of those calls, and we left the rest.
+Mapping the heads into memory would save four calls for a write, but only on tmpfs, where nobody keeps data.
