@@ -58,11 +58,3 @@ pub use store::{Store, StoreOptions};
 pub use tiers::{DISK_DIR, Health, TierOptions, Tiers};
 pub use upgrade::Upgrade;
 pub use watch::Watch;
-
-/// Switches for timing and for mutations, from the environment.
-fn tried(name: &str) -> bool {
-    static ALL: std::sync::LazyLock<Vec<String>> = std::sync::LazyLock::new(|| {
-        std::env::var("STORE_TRY").unwrap_or_default().split(',').map(String::from).collect()
-    });
-    ALL.iter().any(|it| it == name)
-}

@@ -29,7 +29,6 @@ pub struct Flights {
     /// The last commit that is durable with all before it, and the journal's end after it.
     pub durable: u64,
     durable_end: u64,
-    begun_end: u64,
     /// The last commit that its head allows to begin.
     allowed: u64,
     /// The last commit that its head shows as durable. No start takes that for torn.
@@ -43,7 +42,6 @@ impl Flights {
             all: VecDeque::new(),
             durable: head.commit,
             durable_end: head.end.offset,
-            begun_end: head.end.offset,
             allowed: head.horizon(),
             sealed: head.commit.saturating_sub(1),
         }
@@ -68,16 +66,15 @@ impl Flights {
     /// Whether another may begin. Its head must leave alone the one that a start may fall back to.
     pub fn has_place(&self) -> bool {
         self.next() <= self.allowed
-            && (self.next() < self.sealed + RING as u64 || crate::tried("ring"))
+            && self.next() < self.sealed + RING as u64
             && !self.all.iter().any(|it| it.bars_later)
     }
 
     pub fn begin(&mut self, commit: &mut Commit) {
         assert!(self.has_place() && commit.head.commit == self.next(), "commits begin in turn");
-        (commit.head.durable, commit.seals) = (if crate::tried("claim") { self.begun_end } else { self.durable_end }, self.durable);
-        self.begun_end = commit.head.end.offset;
+        (commit.head.durable, commit.seals) = (self.durable_end, self.durable);
         commit.is_alone = self.is_empty();
-        self.all.push_back(Flight { stage: Stage::Running, bars_later: commit.group.has_zeros && !crate::tried("zeros") });
+        self.all.push_back(Flight { stage: Stage::Running, bars_later: commit.group.has_zeros });
     }
 
     pub fn refuse(&mut self, commit: Box<Commit>) {
@@ -105,7 +102,7 @@ impl Flights {
         let Stage::Ended(commit, place) = flight.stage else { unreachable!("it has ended") };
         let head = &commit.head;
         (self.durable, self.durable_end) = (head.commit, head.end.offset);
-        (self.allowed, self.sealed) = (head.horizon(), if crate::tried("naive") { head.commit - 1 } else { commit.seals });
+        (self.allowed, self.sealed) = (head.horizon(), commit.seals);
         Some((commit, place))
     }
 

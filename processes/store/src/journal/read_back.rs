@@ -138,7 +138,7 @@ impl ReadBack {
         let works = attempt.has_seen_head && self.has_seen_head;
         self.has_seen_head = attempt.has_seen_head;
         // Commits that were beside it may have added some.
-        self.missing.drain(..if crate::tried("missing") { self.missing.len() } else { attempt.taken_over });
+        self.missing.drain(..attempt.taken_over);
         self.missing.extend(attempt.missing);
         attempt.fallback.into_iter().for_each(|fallback| self.fallback = fallback);
         self.missing.retain(|page| page.number >= first);

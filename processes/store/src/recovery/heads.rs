@@ -38,7 +38,7 @@ impl Heads {
 
     /// Whether more heads after the newest are gone than a crash can have torn.
     pub fn may_lack_commits(&self) -> bool {
-        (self.newest().commit + 1..=if crate::tried("horizon") { self.newest().commit + 2 } else { self.newest().horizon() + 1 }).all(|later| self.is_gone(later))
+        (self.newest().commit + 1..=self.newest().horizon() + 1).all(|later| self.is_gone(later))
     }
 
     /// Whether the last start may have been cut short while it filled the ring. Only its first

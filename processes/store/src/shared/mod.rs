@@ -58,8 +58,6 @@ pub struct Shared {
     state: CachePadded<Mutex<State>>,
     /// For lanes that block to open or close the store.
     changed: Condvar,
-    polls: std::sync::atomic::AtomicU64,
-    wakes: std::sync::atomic::AtomicU64,
     wakeups: [OnceLock<Arc<Wakeup>>; MAX_LANES],
 }
 
@@ -74,8 +72,6 @@ impl Shared {
             has_room: Flag::default(),
             state: Mutex::new(state).into(),
             changed: Condvar::new(),
-            polls: Default::default(),
-            wakes: Default::default(),
             wakeups: [const { OnceLock::new() }; MAX_LANES],
         }
     }
@@ -104,10 +100,7 @@ impl Shared {
         let warning = state.warning.take();
         drop(state);
         warning.inspect(|warning| tracing::warn!(path = %self.path.display(), "{warning}"));
-        writer.inspect(|writer| {
-            writer.unpark();
-            self.wakes.fetch_add(1, Relaxed);
-        });
+        writer.inspect(|writer| writer.unpark());
         if wakes_sleepers {
             self.changed.notify_all();
         }
@@ -140,18 +133,7 @@ impl Shared {
             has_slept = job.is_none();
             match job {
                 Some(job) => done = Some(job.run(self)),
-                None => {
-                    let until = std::time::Instant::now() + std::time::Duration::from_micros(1000);
-                    let is_first = crate::tried("poll") && self.polls.fetch_add(1, Relaxed) == 0;
-                    let seen = self.wakes.load(Relaxed);
-                    while is_first && self.wakes.load(Relaxed) == seen && std::time::Instant::now() < until {
-                        std::hint::spin_loop();
-                    }
-                    if crate::tried("poll") {
-                        self.polls.fetch_sub(1, Relaxed);
-                    }
-                    thread::park();
-                }
+                None => thread::park(),
             }
         }
     }
