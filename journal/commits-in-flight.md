@@ -55,7 +55,7 @@ So the other six have tests of their own, and now each of the nine fails a test.
 
 ## What it gains
 
-One `quick` build with switches, on 32 idle cores of an AMD EPYC: `goal twelfth` for 2 s, the variants in turn. One note was under way at a time, and each commit got a seal of its own at once. Times are µs.
+One `quick` build with the switches of commit ab179290, on 32 idle cores of an AMD EPYC: `goal twelfth` for 2 s, the variants in turn. One note was under way at a time, and each commit got a seal of its own at once. Times are µs.
 
 | flushes | overlap | a write's p50 | its p99 | mean until sealed | a hit's p50 | CPU for a read |
 |---|---|--:|--:|--:|--:|--:|
