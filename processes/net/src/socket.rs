@@ -2,6 +2,7 @@
 
 use std::ffi::c_int;
 use std::io;
+use std::mem::MaybeUninit;
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::time::Duration;
@@ -35,6 +36,9 @@ const FIXABLE_BYTES: usize = 256 << 10;
 /// From Linux 6.15. Without them, a lost packet that no other follows costs 200 ms.
 const TCP_RTO_MIN_US: (c_int, c_int) = (libc::IPPROTO_TCP, 45);
 const TCP_DELACK_MAX_US: (c_int, c_int) = (libc::IPPROTO_TCP, 46);
+/// From Linux 5.14. It says which buffers keep their size, and this is the bit of the receiving one.
+const SO_BUF_LOCK: (c_int, c_int) = (libc::SOL_SOCKET, 72);
+const RECEIVE_BUFFER: c_int = 2;
 /// The kernel takes no less than two of its ticks, of which it has 100 to 1,000 a second.
 const SHORT_TIMERS: [c_int; 2] = [5_000, 20_000];
 
@@ -89,10 +93,10 @@ pub fn tune(socket: &impl AsFd, address: SocketAddr) -> io::Result<()> {
     Ok(())
 }
 
-/// Makes room for twice [`WINDOW_BYTES`]. A low-water mark does that past the limit on
+/// Makes room for a window of so many `bytes`. A low-water mark does that past the limit on
 /// `SO_RCVBUF`, and the room outlasts it. No memory is taken until bytes wait.
-pub(crate) fn widen_receive_buffer(socket: &impl AsFd) {
-    for bytes in [2 * WINDOW_BYTES as c_int, 1] {
+pub(crate) fn widen_receive_buffer(socket: &impl AsFd, bytes: usize) {
+    for bytes in [bytes as c_int, 1] {
         set_option(socket, (libc::SOL_SOCKET, libc::SO_RCVLOWAT), bytes);
     }
 }
@@ -103,38 +107,73 @@ pub(crate) fn hold_window(socket: &impl AsFd, bytes: usize) {
     set_option(socket, (libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP), bytes as c_int);
 }
 
+/// The shortest that the kernel has lately measured, so no queue counts.
+pub(crate) fn round_trip(socket: &impl AsFd) -> Duration {
+    let mut info = MaybeUninit::<libc::tcp_info>::zeroed();
+    let (socket, mut size) = (socket.as_fd().as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+    let value = info.as_mut_ptr().cast();
+    // SAFETY: the descriptor is open, `value` has room for `size` bytes, and any bytes are valid.
+    let info = unsafe {
+        libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, value, &raw mut size);
+        info.assume_init()
+    };
+    Duration::from_micros(info.tcpi_min_rtt.into())
+}
+
 /// How much the kernel may hold for one socket, as a cgroup counts that against the process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Room(usize);
+pub struct Room {
+    part: usize,
+    /// So much more is for the bytes that it receives.
+    lent: usize,
+}
 
 impl Room {
     /// For each end of a relayed connection.
-    pub const OF_TUNNEL: Self = Self(2 * LEAST_BYTES);
+    pub const OF_TUNNEL: Self = Self { part: 2 * LEAST_BYTES, lent: 0 };
 
     /// An equal part, in steps that are seldom crossed.
     pub(crate) fn for_one_of(callers: usize) -> Self {
-        Self((SHARED_BYTES / callers.next_power_of_two()).max(LEAST_BYTES))
+        Self { part: (SHARED_BYTES / callers.next_power_of_two()).max(LEAST_BYTES), lent: 0 }
+    }
+
+    pub(crate) fn with(self, lent: usize) -> Self {
+        Self { lent, ..self }
+    }
+
+    pub(crate) fn lent(self) -> usize {
+        self.lent
     }
 
     pub(crate) fn bytes(self) -> usize {
-        self.0
+        self.part + self.lent
     }
 
     /// Whether its buffer is to be fixed. A larger one is held by its window, as hosts may not
     /// let a process ask for it.
     pub(crate) fn is_tight(self) -> bool {
-        self.0 <= FIXABLE_BYTES
+        self.part <= FIXABLE_BYTES
     }
 
-    /// Bounds what a socket has received, and to a quarter as much what waits to be sent.
+    /// Bounds what a socket has received, and to a quarter of its part what waits to be sent.
     pub fn apply(self, socket: &impl AsFd, fixes_buffer: bool) {
-        let unsent = UNSENT_BYTES.min(self.0 / 4);
+        let unsent = UNSENT_BYTES.min(self.part / 4);
         set_option(socket, (libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT), unsent as c_int);
-        hold_window(socket, self.0);
         if fixes_buffer {
-            // The kernel doubles it.
-            set_option(socket, (libc::SOL_SOCKET, libc::SO_RCVBUF), self.0 as c_int / 2);
+            fix_receive_buffer(socket, self.bytes());
         }
+        hold_window(socket, self.bytes());
+    }
+}
+
+/// Before Linux 5.14, it gets no more than the host's limit on `SO_RCVBUF`.
+fn fix_receive_buffer(socket: &impl AsFd, bytes: usize) {
+    // The kernel doubles it.
+    let ask = |bytes| set_option(socket, (libc::SOL_SOCKET, libc::SO_RCVBUF), bytes as c_int / 2);
+    ask(bytes);
+    if bytes > FIXABLE_BYTES && set_option(socket, SO_BUF_LOCK, 0) {
+        widen_receive_buffer(socket, bytes / 2);
+        set_option(socket, SO_BUF_LOCK, RECEIVE_BUFFER);
     }
 }
 
@@ -213,6 +252,20 @@ fn open(address: SocketAddr) -> io::Result<OwnedFd> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_fixed_buffer_is_widened_past_the_hosts_limit_and_narrowed_again() {
+        let limit = |name| std::fs::read_to_string(format!("/proc/sys/net/{name}")).unwrap();
+        let last = |name| limit(name).split_whitespace().last().unwrap().parse::<usize>().unwrap();
+        let wide = (3 * last("core/rmem_max")).min(last("ipv4/tcp_rmem"));
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        for bytes in [LEAST_BYTES, wide, LEAST_BYTES] {
+            fix_receive_buffer(&socket, bytes);
+            let size = sockopt::socket_recv_buffer_size(&socket).unwrap();
+            assert!((bytes * 3 / 4..=bytes).contains(&size), "{size} for {bytes}");
+        }
+    }
 
     /// The list of allowed controls is the whole host's, so a route's lock stands in for it.
     #[test]

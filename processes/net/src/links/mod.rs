@@ -19,6 +19,7 @@ mod send;
 mod shares;
 mod tcp;
 mod versions;
+mod windows;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};

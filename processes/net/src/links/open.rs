@@ -13,7 +13,6 @@ use super::budget::Accounts;
 use super::link::{Link, Phase};
 use super::tcp::Tcp;
 use super::{HANDSHAKE_TIMEOUT, LinkEvent, LinkId, Links};
-use crate::socket::Room;
 use crate::{NetError, handshake};
 
 /// How often open links are checked.
@@ -194,14 +193,8 @@ impl<T: Copy> Links<T> {
             return;
         }
         self.next_check = now + CHECK_GAP;
-        let room = Room::for_one_of(self.accounts.callers());
-        for (_, link) in &mut self.table.0 {
-            link.sent_lately /= 2;
-            if let Some(socket) = &mut link.socket {
-                link.account.inspect(|_| socket.allot(room));
-                socket.tend();
-            }
-        }
+        self.table.0.iter_mut().for_each(|(_, link)| link.sent_lately /= 2);
+        self.tend_windows();
         self.dismiss_revoked();
         self.dismiss_outdated();
         self.follow_own_rights();

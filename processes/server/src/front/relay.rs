@@ -13,7 +13,7 @@ use onecopy_net::{HANDSHAKE_TIMEOUT, socket};
 use onecopy_protocol::places::gives_way;
 use onecopy_wire::ServerId;
 use onecopy_wire::map::Servers;
-use tokio::io::{AsyncWriteExt, BufReader, copy_buf};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::runtime::{Builder, Runtime};
@@ -22,7 +22,7 @@ use tokio::time::timeout;
 
 use crate::connection_limits::Full;
 
-/// Each direction of a tunnel has one.
+/// The most that one direction of a tunnel holds.
 const BUFFER_BYTES: usize = 32 << 10;
 /// How long one direction goes on after the other has ended, for a last word.
 const LINGER: Duration = HANDSHAKE_TIMEOUT;
@@ -143,6 +143,20 @@ async fn dial(address: String) -> io::Result<TcpStream> {
 }
 
 async fn pass(from: ReadHalf<'_>, mut to: WriteHalf<'_>) -> io::Result<()> {
-    let passed = copy_buf(&mut BufReader::with_capacity(BUFFER_BYTES, from), &mut to).await;
+    let passed = copy(from, &mut to).await;
     passed.and(to.shutdown().await)
+}
+
+/// It has a buffer only while bytes wait. A crowd's probes open hundreds of tunnels to a slow server.
+async fn copy(from: ReadHalf<'_>, to: &mut WriteHalf<'_>) -> io::Result<()> {
+    loop {
+        from.readable().await?;
+        let mut bytes = Vec::with_capacity(BUFFER_BYTES);
+        match from.try_read_buf(&mut bytes) {
+            Ok(0) => return Ok(()),
+            Ok(_) => to.write_all(&bytes).await?,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            Err(error) => return Err(error),
+        }
+    }
 }
