@@ -18,6 +18,7 @@ use crate::Error;
 use crate::image::Image;
 use crate::log_file::{self, Found};
 use crate::sync_times::SyncTimes;
+use crate::watermarks::Watermarks;
 use crate::witness::{self, SharedWitness, Writer, host_notes};
 
 const RESCUED: &str = "map";
@@ -74,12 +75,13 @@ impl Directory {
     }
 
     /// Reads the positions, and starts their writer. That changes nothing until recovery ends.
-    pub fn start_witness(&self) -> Result<Arc<Writer>, Error> {
+    pub fn start_witness(&self, watermarks: Watermarks) -> Result<Arc<Writer>, Error> {
         let own = witness::file::read(&self.data.path().join(witness::file::NAME))?;
         let cursor = own.cursor;
-        let witness = Arc::new(SharedWitness::new(own, self.hosts_positions(), self.remembered()));
+        let witness =
+            SharedWitness::new(own, self.hosts_positions(), self.remembered(), watermarks);
         Ok(Writer::start(
-            witness,
+            Arc::new(witness),
             cursor,
             self.data.clone(),
             self.notes.clone(),

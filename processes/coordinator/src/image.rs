@@ -86,10 +86,19 @@ impl Image {
         // Raft may commit entries after the one that ends the set, but they never take effect.
         let ends_set = |(_, it): &(u64, &Stamped)| it.command.ends_set();
         let committed = || self.commands(self.committed);
-        let last = committed().find(ends_set).or_else(|| committed().next_back());
+        Some(self.mark_of(history, committed().find(ends_set).or_else(|| committed().next_back())))
+    }
+
+    /// Its last point, committed or not. None until it is founded.
+    pub fn tip(&self) -> Option<MapMark> {
+        Some(self.mark_of(self.founding()?.0, self.commands(u64::MAX).next_back()))
+    }
+
+    /// Of that entry, or else of the snapshot.
+    fn mark_of(&self, history: HistoryId, entry: Option<(u64, &Stamped)>) -> MapMark {
         let MapMark { position, author, .. } = self.snapshot.mark();
-        let (position, author) = last.map_or((position, author), |(at, it)| (at, it.author));
-        Some(MapMark { position, author, ..MapMark::start_of(history) })
+        let (position, author) = entry.map_or((position, author), |(at, it)| (at, it.author));
+        MapMark { position, author, ..MapMark::start_of(history) }
     }
 
     /// Whether it descends from `mark`, so that nothing is lost if it replaces the image at `mark`.

@@ -1,8 +1,8 @@
 //! A coordinator: one of three or five processes that hold the cluster map, on Raft.
 //!
 //! Only committed state leaves a coordinator, and an answer to an operator includes every change
-//! that was acknowledged before the call. A coordinator never trusts its own disk after a restart:
-//! it neither votes nor acknowledges until it has caught up with the others (see `recovery`).
+//! that was acknowledged before the call. A coordinator takes no disk on trust after a restart:
+//! it neither votes nor acknowledges until it has all that it may have promised (see `recovery`).
 //! Only the leader runs the map's rules, and the log holds their results (see `deciding`).
 //! When the set of coordinators changes, the old and the new never both commit (see `succession`).
 //! Writes are witnessed outside Raft, by each coordinator for itself (see `note_lanes` and `witness`).
@@ -57,13 +57,16 @@ mod sync_times;
 mod threads;
 mod tunnels;
 mod vetting;
+mod watermarks;
 mod witness;
 
 use std::path::Path;
 use std::sync::Arc;
 
-use onecopy_cluster::{ClusterFile, Role};
+use onecopy_cluster::{Address, ClusterFile, Role};
 use onecopy_net::socket::{ClosedPort, raise_open_files_limit};
+use onecopy_os::Segment;
+use onecopy_wire::crc32c;
 
 use self::directory::Directory;
 pub use self::error::Error;
@@ -73,6 +76,7 @@ use self::node::Node;
 use self::sim::host;
 use self::store::Store;
 use self::threads::Threads;
+use self::watermarks::Watermarks;
 
 /// Runs coordinator `id` on the directory `data`, until SIGINT or SIGTERM.
 pub fn run(file: &ClusterFile, id: u32, data: &Path) -> Result<(), Error> {
@@ -89,7 +93,9 @@ pub fn run(file: &ClusterFile, id: u32, data: &Path) -> Result<(), Error> {
     let writer = log_file::start_writer(directory.data.clone(), directory.sync_times.clone())?;
     let mut store = Store::new(found, &consensus::voters(file), writer)?;
     (store.remembered, store.set_began) = (directory.remembered(), directory.set_began());
-    let positions = directory.start_witness()?;
+    let segment = claim_segment(file, id, address);
+    store.watermarks = segment.clone().map(|it| Watermarks::new(it)).unwrap_or_default();
+    let positions = directory.start_witness(store.watermarks.clone())?;
     store.witness = Arc::clone(&positions.witness);
     directory.note_running();
     directory.earlier_run().map(|why| store.earlier_run.set(why));
@@ -107,6 +113,19 @@ pub fn run(file: &ClusterFile, id: u32, data: &Path) -> Result<(), Error> {
     };
     let result = serve_generations();
     threads.shut_down();
+    segment.inspect(|it| it.remove());
     directory.data.check().map_err(|gone| directory.rescue(gone, &store.image()))?;
     result
+}
+
+/// The memory for its watermarks. A copy of the cluster at other addresses has its own.
+fn claim_segment(file: &ClusterFile, id: u32, address: &Address) -> Option<Arc<Segment>> {
+    let key = crc32c(format!("{} {} {id} {address}", watermarks::FORMAT, file.id).as_bytes());
+    let warn = |cause: &_| {
+        tracing::warn!(
+            "it has no System V segment ({cause}), so if it is killed while another coordinator \
+             is down, it may have to wait for that one"
+        );
+    };
+    Segment::claim(key).inspect_err(warn).ok().map(Arc::new)
 }

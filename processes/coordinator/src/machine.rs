@@ -102,6 +102,7 @@ impl RaftStateMachine<Types> for Machine {
             self.ledger.send_if_modified(|ledger| {
                 let known = ledger.state.map().revoked.len();
                 applied = ledger.apply(entry.log_id, command);
+                ledger.history.inspect(|_| self.store.watermarks.note_applied(ledger.mark()));
                 if ledger.state.map().revoked.len() > known {
                     self.credential.note_revoked(&ledger.state.map().revoked);
                 }

@@ -103,6 +103,7 @@ impl Node {
             0 => host::random(),
             later => store.founders.own_run(later),
         };
+        let vetted = Arc::new(Vetted::new(store.watermarks.clone()));
         Self {
             file: Arc::new(file),
             voter_set,
@@ -125,7 +126,7 @@ impl Node {
             lead_moved: Mutex::new(tokio::time::Instant::now()),
             proposals: Proposals::default(),
             runs: Runs::default(),
-            vetted: Arc::default(),
+            vetted,
             shutdown_images: ShutdownImages::default(),
             refusers: Refusers::default(),
             linked: Linked::default(),

@@ -92,6 +92,8 @@ impl ShutdownImages {
 /// Call it once Raft's tasks have been dropped. If it fails, the next process recovers as after a crash.
 pub async fn leave(node: &Node) {
     let store = &node.machine.store;
+    // Its next process may start from the image on another host, with only the keepers to tell.
+    store.watermarks.end();
     let snapshot = store.image().snapshot.applied;
     let image = store.whole_after(snapshot).filter(|_| node.raft().is_ok()).map(|it| it.clone());
     let Some(mut image) = image else { return };

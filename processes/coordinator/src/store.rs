@@ -25,6 +25,7 @@ use crate::founders::Founders;
 use crate::image::{Edit, Image, highest_version, stamped};
 use crate::ledger::Ledger;
 use crate::log_file::{Change, Done, Found, encode_edit};
+use crate::watermarks::{Extent, Watermarks};
 use crate::witness::SharedWitness;
 
 type Editor<'a> = RwLockWriteGuard<'a, Image>;
@@ -44,6 +45,7 @@ pub struct Store {
     pub set_began: Option<MapMark>,
     pub founders: Arc<Founders>,
     pub witness: Arc<SharedWitness>,
+    pub watermarks: Watermarks,
     /// The id that Raft votes under.
     pub voter: Option<u32>,
     credential: Option<Credential>,
@@ -88,6 +90,7 @@ impl Store {
             set_began: None,
             founders,
             witness: Arc::default(),
+            watermarks: Watermarks::default(),
             voter,
             credential: None,
             campaign,
@@ -177,14 +180,17 @@ impl Store {
     /// Only one thread makes changes at a time, so they reach the writer in their order.
     async fn change(&self, make: impl FnOnce(Editor<'_>) -> Change, done: Done) -> io::Result<()> {
         let slot = self.writer.reserve().await.map_err(|_| writer_stopped())?;
-        let image = self.image.write();
-        let unfinished = Arc::clone(&self.unfinished);
+        let (unfinished, watermarks) = (Arc::clone(&self.unfinished), self.watermarks.clone());
         unfinished.lock().push_back(Instant::now());
+        let change = make(self.image.write());
+        // Nothing is promised on a note.
+        let extent = (!matches!(change, Change::Note(_))).then(|| Extent::of(&self.image()));
         let done: Done = Box::new(move |result| {
             unfinished.lock().pop_front();
+            extent.filter(|_| result.is_ok()).into_iter().for_each(|it| watermarks.note_stored(it));
             done(result);
         });
-        slot.send((make(image), done));
+        slot.send((change, done));
         Ok(())
     }
 

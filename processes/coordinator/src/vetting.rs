@@ -18,6 +18,7 @@ use crate::lineage::Relatives;
 use crate::node::Node;
 use crate::peers::Sender;
 use crate::recovery::{self, Progress};
+use crate::watermarks::{Marks, Watermarks};
 
 /// The processes that have answered at the coordinators' addresses. Coordinators tell each other.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -28,6 +29,19 @@ pub struct Sightings {
 }
 
 impl Sightings {
+    /// Whether `run` is the only process of coordinator `id` that is not known to be replaced.
+    pub fn stands_alone(&self, id: u32, run: u64) -> bool {
+        self.standing.iter().filter(|&(_, &of)| of == id).map(|(&it, _)| it).eq([run])
+    }
+
+    pub fn replaced(&self) -> impl Iterator<Item = u64> {
+        self.replaced.iter().copied()
+    }
+
+    pub fn replaced_since(&self, earlier: &Self) -> impl Iterator<Item = u64> {
+        self.replaced().filter(|it| !earlier.replaced.contains(it))
+    }
+
     /// Whether `run` has answered at its address, and none but `founders` at any voter's.
     pub fn shows_only(&self, founders: &BTreeSet<u64>, voters: &BTreeSet<u32>, run: u64) -> bool {
         let is_expected = |(run, id)| founders.contains(run) || !voters.contains(id);
@@ -43,9 +57,27 @@ pub struct Vetted {
     found: Mutex<BTreeMap<u32, u64>>,
     sightings: watch::Sender<Sightings>,
     pub relatives: Relatives,
+    watermarks: Watermarks,
 }
 
 impl Vetted {
+    pub fn new(watermarks: Watermarks) -> Self {
+        Self { watermarks, ..Self::default() }
+    }
+
+    /// Starts this process's watermarks, with what it has seen so far.
+    pub fn begin_watermarks(&self, marks: Marks) {
+        self.watermarks.begin(marks);
+        self.change(|_| {});
+    }
+
+    fn change(&self, make: impl FnOnce(&mut Sightings)) {
+        self.sightings.send_modify(|it| {
+            make(it);
+            self.watermarks.note_sightings(it);
+        });
+    }
+
     pub fn sightings(&self) -> Sightings {
         self.sightings.borrow().clone()
     }
@@ -54,7 +86,7 @@ impl Vetted {
     /// `before` it was asked, so a late answer from a dead process cannot shut its successor out.
     pub fn note(&self, id: u32, run: u64, before: &Sightings, told: &Sightings) {
         let earlier = before.standing.iter().filter(|&(&it, &of)| of == id && it != run);
-        self.sightings.send_modify(|Sightings { standing, replaced }| {
+        self.change(|Sightings { standing, replaced }| {
             replaced.extend(&told.replaced);
             if !replaced.contains(&run) {
                 self.found.lock().insert(id, run);
@@ -74,7 +106,7 @@ impl Vetted {
     }
 
     pub fn dismiss(&self, run: u64) {
-        self.sightings.send_modify(|it| _ = it.replaced.insert(run));
+        self.change(|it| _ = it.replaced.insert(run));
     }
 
     pub fn is_replaced(&self, run: u64) -> bool {

@@ -210,6 +210,16 @@ pub enum Guard {
     RecoveryAsksTwice,
     /// 19: the image that one leaves as it stops serves only its very next process.
     ShutdownImageServesOnce,
+    /// 19: a coordinator votes on its own disk only by the watermarks of its killed process.
+    OnlyWatermarksVouch,
+    /// 19: that disk must have every vote, entry and position that they show.
+    DiskCoversWatermarks,
+    /// 19: they show the entries that it applied before its own disk had them.
+    WatermarksHaveApplied,
+    /// 19: half of the voters must have seen no other process in its place since.
+    ResumerFollowsDirectly,
+    /// 19: none of those may be a process that the killed one refused.
+    ResumerKeepsItsFellows,
     /// 34: a set does not start on disks from before a change that one of its hosts remembers.
     EndedSetStaysEnded,
     /// 19: a set of coordinators applies nothing after the entry that names the next.

@@ -2,12 +2,14 @@
 //!
 //! Its disk may be old or empty, and it cannot tell. So it may have forgotten a vote that it gave
 //! or an entry that it acknowledged, and Raft is safe only if nobody does. It therefore replaces
-//! what it has with an image that covers all that it can have promised, from one of four sources:
+//! what it has with an image that covers all that it can have promised, from one of five sources:
 //!
 //! - **A leader** that has just committed an entry without it. That entry follows all that the
 //!   coordinator acknowledged, and its holders refuse any candidate that it voted for.
 //! - **Its own last process**, if that stopped in good order and left its image with others (see
 //!   `shutdown images`), when no leader can commit without it.
+//! - **Its own disk**, if its last process was killed and the kernel vouches for that disk (see
+//!   `resumption`), when too few are left for a leader.
 //! - **Its own memory**, if a new set was handed to this very process, and to a majority of those
 //!   that answer (see `founders`).
 //! - **The most advanced log of all**, with the highest vote of all, failing those. That takes an
@@ -20,6 +22,7 @@
 //! that votes, of its last process, or of all the others. A new set finds its own in the map.
 
 mod progress;
+mod resumption;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -34,6 +37,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub use self::progress::Progress;
 use self::progress::{are_founders, check_memories, check_set, was_handed_over};
+use self::resumption::Resumption;
 use crate::command::Command;
 use crate::consensus::Vote;
 use crate::floors::{self, Report};
@@ -44,6 +48,7 @@ use crate::lineage::{Lineage, UNRELATED};
 use crate::node::Node;
 use crate::obstacle::Obstacle;
 use crate::peers::{Peer, REPLACED, Request, rejected};
+use crate::watermarks::Marks;
 use crate::witness::Testimony;
 use crate::{shutdown_images, succession};
 
@@ -82,6 +87,7 @@ pub async fn recover(node: &Node) -> Image {
         vetted_by: Vec::new(),
         lineage: Lineage::default(),
         testimonies: Vec::new(),
+        resumption: Resumption::of(node),
         started,
     };
     let mut pause = FIRST_PAUSE;
@@ -89,6 +95,9 @@ pub async fn recover(node: &Node) -> Image {
     loop {
         let obstacle = match recovery.attempt().await {
             Ok(image) => {
+                let (lineage, generation) = (recovery.lineage.clone(), node.voter_set.generation);
+                let cold_start = node.cold_start.get().copied();
+                node.vetted.begin_watermarks(Marks::of(node.run, generation, lineage, cold_start));
                 recovery.take_positions_over(&image).await;
                 node.vetted.relatives.lineage.get_or_init(|| recovery.lineage);
                 return image;
@@ -123,6 +132,7 @@ struct Recovery<'a> {
     lineage: Lineage,
     /// What this attempt has been told of the positions.
     testimonies: Vec<Testimony>,
+    resumption: Option<Resumption>,
     started: Instant,
 }
 
@@ -133,6 +143,7 @@ impl Recovery<'_> {
         let mut answers = self.ask_everyone(&own).await;
         self.check_voters(&own.voters)?;
         self.choose_lineage(&mut answers);
+        self.resumption.iter_mut().for_each(|it| it.note(self.node, &answers));
         let mut without_leader = None;
         if answers.iter().flatten().filter(|it| it.voting).count() > own.voters.len() / 2 {
             match self.leaders_image(&answers).await {
@@ -141,9 +152,8 @@ impl Recovery<'_> {
                 Err(obstacle) => without_leader = Some(obstacle),
             }
         }
-        let voting = self.peers.iter_mut().zip(&answers);
-        let voting = voting.filter(|(_, answer)| answer.as_ref().is_ok_and(|it| it.voting));
-        if let Some(shutdown_image) = shutdown_images::withdraw(voting.map(|(peer, _)| peer)).await
+        if let Some(shutdown_image) =
+            shutdown_images::withdraw(voting(&mut self.peers, &answers)).await
         {
             check_descent(self.node, &shutdown_image.image)?;
             shutdown_image.cold_start.map(|index| self.node.cold_start.set(index));
@@ -160,6 +170,12 @@ impl Recovery<'_> {
         let mut failures = answers.iter().filter_map(|answer| answer.as_ref().err());
         if let Some(parted) = failures.find(|why| why.has_parted()) {
             return Err(parted.clone());
+        }
+        if answers.iter().any(Result::is_err)
+            && let Some(resumption) = &self.resumption
+            && resumption.attempt(self.node, &own, voting(&mut self.peers, &answers)).await
+        {
+            return Ok(self.node.machine.store.image().clone());
         }
         if answers.iter().any(Result::is_err) && are_founders(&own, answers.iter().flatten()) {
             let image = self.node.machine.store.image().clone();
@@ -364,6 +380,15 @@ impl Recovery<'_> {
         image.vote = Vote::new(highest.term, highest.node_id);
         Ok(image)
     }
+}
+
+/// Those of `peers` that have answered as voters.
+fn voting<'a>(
+    peers: &'a mut [Peer],
+    answers: &[Result<Progress, Obstacle>],
+) -> impl Iterator<Item = &'a mut Peer> {
+    let all = peers.iter_mut().zip(answers);
+    all.filter(|(_, answer)| answer.as_ref().is_ok_and(|it| it.voting)).map(|(peer, _)| peer)
 }
 
 /// Whether `image` may replace the node's own.

@@ -2,10 +2,12 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use onecopy_cluster::ClusterFile;
 use onecopy_wire::history::MapMark;
+use rand::Rng;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
@@ -15,9 +17,12 @@ use super::world::with;
 use crate::log_file::{self, Change, Done, Found};
 use crate::node::Node;
 use crate::store::Store;
+use crate::watermarks::{Watermarks, Words};
 use crate::witness::file::{Contents, Cursor};
 use crate::witness::{self, SharedWitness};
 use crate::{Error, consensus, leading, shutdown_images};
+
+const KERNEL_WORDS: usize = 2048;
 
 /// The files of a directory.
 #[derive(Clone, Default)]
@@ -39,6 +44,8 @@ pub struct Machine {
     /// Its host's copy of the positions.
     pub witnessed: Vec<u8>,
     pub set_began: Option<MapMark>,
+    /// What its kernel keeps for the next process.
+    pub kernel: Option<Words>,
     /// Earlier states of the disk.
     pub backups: Vec<Disk>,
     /// Its disk was set back, and it has not voted since.
@@ -66,6 +73,7 @@ impl Machine {
             remembered: None,
             witnessed: Vec::new(),
             set_began: None,
+            kernel: None,
             backups: Vec::new(),
             has_forgotten: false,
             is_retired: false,
@@ -121,10 +129,13 @@ pub fn start(id: u32) {
     }
 }
 
+/// A power cut, unless the world's crashes are kills.
 pub fn crash(id: u32) {
     scheduler::end(|owner| owner.machine() == Some(id));
     with(|world| {
+        let is_kill = world.kills > 0.0 && world.rng.random_bool(world.kills);
         let machine = world.machine(id);
+        machine.kernel.take_if(|_| !is_kill);
         (machine.is_running, machine.frozen, machine.node) = (false, false, None);
     });
 }
@@ -159,7 +170,11 @@ async fn process(id: u32) -> Result<std::convert::Infallible, Error> {
     let own = with(|world| world.machines[&id].read_positions());
     let hosts = with(|world| witness::file::parse(&world.machines[&id].witnessed).unwrap());
     let cursor = own.cursor;
-    store.witness = Arc::new(SharedWitness::new(own, hosts, store.remembered));
+    let zeros = || Arc::new(Vec::from_iter((0..KERNEL_WORDS).map(|_| AtomicU64::new(0)))) as Words;
+    let kernel = with(|world| world.machine(id).kernel.get_or_insert_with(zeros).clone());
+    store.watermarks = Watermarks::new(kernel);
+    let witness = SharedWitness::new(own, hosts, store.remembered, store.watermarks.clone());
+    store.witness = Arc::new(witness);
     scheduler::spawn(Owner::Process(id), flush_positions(id, store.witness.clone(), cursor));
     let (plays, has_run) = with(|world| (world.machines[&id].plays, world.machines[&id].has_run));
     has_run.then(|| store.earlier_run.set("its host remembers".into()));

@@ -7,6 +7,7 @@ mod decisions;
 mod faults;
 mod histories;
 pub mod host;
+mod kills;
 mod leases;
 mod machine;
 mod minority;
@@ -444,11 +445,12 @@ fn a_late_request_of_the_stopped_process_does_not_void_its_deposit() {
     assert_eq!(play(restarts::bare_majority_of_later_set, 386, None).err(), None);
 }
 
-// A known issue: nothing tells its disk from one that was set back, so it waits for the dead one.
 #[test]
-#[should_panic(expected = "no progress")]
 fn one_that_crashed_makes_a_majority_again_on_its_own_disk() {
-    play(restarts::crash_in_bare_majority, 0, None).unwrap();
+    always(|| async {
+        kills::kill(1.0);
+        restarts::crash_in_bare_majority().await;
+    });
 }
 
 #[test]
@@ -541,6 +543,19 @@ fn each_guard_of_a_lone_primarys_lease_is_missed_when_it_is_off() {
     needs(Guard::GiversKnowEachOther, "leased after its end", leases::replaced_giver);
     needs(Guard::GiversKnowEachOther, "leased after its end", leases::forgotten_giver);
 }
+
+/// Each case holds on every seed, and ends in that failure without the guard.
+macro_rules! cases {
+    ($($test:ident: $case:ident, $guard:ident, $failure:literal;)*) => {$(
+        #[test]
+        fn $test() {
+            always($case);
+            #[cfg(debug_assertions)]
+            super::needs(super::Guard::$guard, $failure, $case);
+        }
+    )*};
+}
+use cases;
 
 /// Finds a seed that ends in `failure` without the guard.
 #[cfg(debug_assertions)]

@@ -27,7 +27,7 @@ use super::leases::{first_shard, now, take_over};
 use super::restarts::{await_vote, calm, cut, disk, expect, restart_on};
 use super::scheduler::{self, Owner};
 use super::world::with;
-use super::{HEALING, always, any_size, faults, machine, operators, repeat, start};
+use super::{HEALING, always, any_size, faults, kills, machine, operators, repeat, start};
 use crate::notes;
 use crate::witness::file::Cursor;
 
@@ -114,7 +114,12 @@ async fn write(entry: ShardEntry, ids: &[u32]) -> Version {
 /// One term follows another through a storm. Each note misses some coordinators, and deposed
 /// primaries go on writing.
 async fn storm() {
-    start(any_size()).await;
+    writes_through(async |_| faults::storm().await).await;
+}
+
+async fn writes_through(faults: impl AsyncFn(u32) + 'static) {
+    let size = any_size();
+    start(size).await;
     if with(|world| world.rng.random_bool(0.5)) {
         repeat(Duration::from_secs(20), operators::change_coordinators);
     }
@@ -122,7 +127,7 @@ async fn storm() {
         (Rc::new(Cell::new(Version::ZERO)), Rc::new(Cell::new(take_over().await)));
     let watched = Rc::clone(&written);
     repeat(HEARTBEAT, async move || check_majorities(watched.get()));
-    let mut storm = scheduler::spawn(Owner::Harness, faults::storm());
+    let mut storm = scheduler::spawn(Owner::Harness, async move { faults(size).await });
     while storm.try_recv().is_err() {
         latest.set(succeed(everyone).await);
         expect(latest.get().floor >= written.get(), "lost: a new primary is not told of a write");
@@ -244,6 +249,32 @@ async fn orderly_stop_beside_a_dead_witness() {
     machine::crash(other);
     machine::stop(one).await;
     restart_on(one, None);
+    expect_floor(written, &[leader, one]).await;
+}
+
+/// Only its positions are set back while it is down. With the latest it goes on.
+async fn kill_onto_old_positions() {
+    kills::kill(1.0);
+    let ([leader, one, other], entry) = open().await;
+    let positions = disk(one).unwrap().positions;
+    let written = write(entry, &[one, other]).await;
+    [one, other].into_iter().for_each(machine::crash);
+    let latest = disk(one);
+    with(|world| world.machine(one).witnessed.clear());
+    restart_on(one, latest.clone().map(|it| machine::Disk { positions, ..it }));
+    if timeout(HEALING, await_vote(one)).await.is_err() {
+        restart_on(one, latest);
+        machine::start(other);
+    }
+    expect_floor(written, &[leader, one]).await;
+}
+
+async fn kill_beside_a_dead_witness() {
+    kills::kill(1.0);
+    let ([leader, one, other], entry) = open().await;
+    let written = write(entry, &[one, other]).await;
+    machine::crash(other);
+    restart_on(one, disk(one));
     expect_floor(written, &[leader, one]).await;
 }
 
@@ -419,6 +450,12 @@ fn no_witnessed_write_is_forgotten_in_a_storm() {
     super::needs(super::Guard::RecoveryMergesPositions, "lost", storm);
 }
 
+#[test]
+fn nor_is_one_forgotten_by_a_witness_that_is_killed() {
+    always(kill_beside_a_dead_witness);
+    always(|| writes_through(kills::kills_beside_the_dead));
+}
+
 /// The leader would in time read the write from the third witness, which must not be what saves it.
 #[test]
 fn replaced_processes_witness_nothing() {
@@ -432,24 +469,13 @@ fn replaced_processes_witness_nothing() {
     }
 }
 
-/// Each case holds on every seed, and ends in that failure without the guard.
-macro_rules! cases {
-    ($($test:ident: $case:ident, $guard:ident, $failure:literal;)*) => {$(
-        #[test]
-        fn $test() {
-            always($case);
-            #[cfg(debug_assertions)]
-            super::needs(super::Guard::$guard, $failure, $case);
-        }
-    )*};
-}
-
-cases! {
+super::cases! {
     a_restarted_witness_catches_up: restart_on_an_old_disk, RecoveryMergesPositions, "lost";
     an_answer_outlasts_a_power_cut: power_cut_after_the_answer, AnswerFollowsFlush, "lost";
     it_flushes_before_it_votes: one_disk_after_the_other, RecoveryFlushesPositions, "lost";
     a_restart_voids_an_open_answer: restart_between_two_answers, GiversKnowEachOther, "lost";
     a_stop_passes_positions_on: orderly_stop_beside_a_dead_witness, ShutdownImageHasPositions, "lost";
+    a_kill_vouches_for_no_old_positions: kill_onto_old_positions, DiskCoversWatermarks, "lost";
     the_next_set_inherits: writes_while_the_set_changes, NextSetInheritsPositions, "lost";
     a_closed_set_witnesses_nothing: writes_while_the_set_changes, ClosedSetTakesNoNote, "lost";
     a_laggard_is_not_read: laggard_of_a_closed_set, ClosedVotersAreRead, "lost";

@@ -35,6 +35,8 @@ pub struct World {
     pub firewall_resets: u32,
     /// The longest usual delay of a message or a write, and how often one takes far longer.
     pub pace: (Duration, f64),
+    /// The share of crashes that leave the kernel running.
+    pub kills: f64,
     /// Whether a run goes on after a request has crossed between sets, to show what comes of it.
     pub may_cross: bool,
     /// Whether the machines may be of more than one history.
@@ -75,6 +77,7 @@ impl World {
             machines: BTreeMap::new(),
             cuts: Vec::new(),
             firewall_resets: 0,
+            kills: 0.0,
             may_cross: false,
             may_part: false,
             routes: BTreeMap::new(),

@@ -18,6 +18,7 @@ pub use self::writer::{Writer, host_notes};
 use crate::Error;
 use crate::image::Image;
 use crate::node::fatal;
+use crate::watermarks::Watermarks;
 
 /// It lasts as long as the process.
 #[derive(Default)]
@@ -29,6 +30,7 @@ pub struct SharedWitness {
     remembered: Option<(MapMark, Positions)>,
     /// The history in which its host shows it to have had a file that is gone.
     lost: Mutex<Option<HistoryId>>,
+    watermarks: Watermarks,
 }
 
 /// The flushes that are asked of the writer's own thread.
@@ -49,13 +51,19 @@ pub struct Testimony {
 
 impl SharedWitness {
     /// From its `file`, and from its host's copy of that and `mark` of the last commit.
-    pub fn new(file: Contents, hosts: Contents, mark: Option<MapMark>) -> Self {
+    pub fn new(
+        file: Contents,
+        hosts: Contents,
+        mark: Option<MapMark>,
+        watermarks: Watermarks,
+    ) -> Self {
         // After a reboot the copy may show no more than that there was a file.
         let lost = mark.filter(|_| hosts.is_whole && !file.is_whole).map(|it| it.history);
         Self {
             witness: Mutex::new(witness::Witness::new(file.history, file.positions)),
             remembered: mark.filter(|it| it.history == hosts.history).zip(Some(hosts.positions)),
             lost: Mutex::new(lost),
+            watermarks,
             ..Self::default()
         }
     }
@@ -139,7 +147,10 @@ impl SharedWitness {
 
     /// For the writer, once that is durable. It wakes only those that have asked for a flush.
     pub fn finish(&self, requests: u64, flush: Option<(Flush, Write)>) {
-        flush.into_iter().for_each(|(flush, _)| self.lock().finish_flush(flush));
+        if let Some((flush, _)) = flush {
+            self.watermarks.note_flushed(&flush.positions);
+            self.lock().finish_flush(flush);
+        }
         self.requests
             .send_if_modified(|it| std::mem::replace(&mut it.served, requests) != requests);
     }

@@ -1,6 +1,7 @@
 //! Coordinators that come back with an old, empty or damaged disk.
 
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
 use onecopy_cluster::{ControlError, CoordinatorState, Interest};
@@ -77,12 +78,14 @@ fn without_the_guard_an_acknowledged_change_is_lost() {
 }
 
 #[test]
-fn a_restarted_coordinator_gives_a_lone_leader_no_majority() {
+fn a_coordinator_that_restarts_on_an_old_disk_gives_a_lone_leader_no_majority() {
     let mut cluster = Cluster::running(3, 2);
     let [_, restarted, frozen] = cluster.settle()[..] else { unreachable!() };
     cluster.freeze(frozen);
+    let old = fs::read(cluster.log(restarted)).unwrap();
     cluster.control.create_volume("acknowledged", 1).unwrap();
     cluster.kill(restarted);
+    fs::write(cluster.log(restarted), old).unwrap();
     cluster.start(restarted);
     assert_unavailable(&cluster);
     cluster.thaw(frozen);
@@ -100,6 +103,45 @@ fn one_that_stops_in_good_order_gives_a_lone_leader_its_majority_back() {
     cluster.wipe(restarted);
     cluster.start(restarted);
     cluster.control.create_volume("since", 1).unwrap();
+    assert_eq!(cluster.volume_names(), ["before", "since"]);
+}
+
+#[test]
+fn so_does_one_that_is_killed_however_often() {
+    let mut cluster = Cluster::running(3, 2);
+    let [leader, follower, dead] = cluster.settle()[..] else { unreachable!() };
+    cluster.kill(dead);
+    cluster.control.create_volume("v0", 1).unwrap();
+    for (id, name) in [(follower, "v1"), (leader, "v2"), (follower, "v3")] {
+        cluster.kill(id);
+        cluster.start(id);
+        cluster.control.create_volume(name, 1).unwrap();
+    }
+    assert_eq!(cluster.volume_names(), ["v0", "v1", "v2", "v3"]);
+}
+
+#[test]
+fn of_two_copies_of_a_killed_ones_directory_only_the_first_to_run_is_vouched_for() {
+    let mut cluster = Cluster::running(3, 2);
+    let [leader, id, dead] = cluster.settle()[..] else { unreachable!() };
+    cluster.kill(dead);
+    cluster.control.create_volume("before", 1).unwrap();
+    cluster.kill(id);
+    let dir = cluster.log(id).parent().unwrap().to_owned();
+    let original = dir.with_extension("original");
+    fs::rename(&dir, &original).unwrap();
+    assert!(Command::new("cp").arg("-a").args([&original, &dir]).status().unwrap().success());
+    cluster.start(id);
+    cluster.control.create_volume("since", 1).unwrap();
+
+    cluster.kill(id);
+    cluster.wipe(id);
+    fs::rename(&original, &dir).unwrap();
+    cluster.start(id);
+    await_problem(&cluster, id, &format!("coordinator {dead} at"));
+    assert_unavailable(&cluster);
+    cluster.kill(leader);
+    [leader, dead].into_iter().for_each(|id| cluster.start(id));
     assert_eq!(cluster.volume_names(), ["before", "since"]);
 }
 
