@@ -2,7 +2,7 @@
 
 use std::process::Command;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use onecopy_auth::Encryption;
 use onecopy_client::Placement;
@@ -12,7 +12,7 @@ use onecopy_net::socket::raise_open_files_limit;
 use onecopy_wire::frame::framed;
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::session::{self, Action, Request, ToServer, Write};
-use onecopy_wire::{BlockAddr, Content, LogicalTime, ServerId, ZERO_BLOCK};
+use onecopy_wire::{BlockAddr, Bytes, Content, LogicalTime, ServerId, ZERO_BLOCK};
 
 use crate::common::process::{own_memory_kib, own_peak_memory_kib};
 use crate::common::{TestCluster, assert_holds, fill, server};
@@ -91,7 +91,27 @@ impl Crowd {
         }
     }
 
+    /// A few send so much that they are lent room. Then none reads, and those few go on sending.
+    fn fill_the_loan(&mut self) {
+        let block = framed(&ToServer::Echo(Duration::ZERO, Duration::ZERO, Bytes(&ZERO_BLOCK)));
+        let (blocks, began) = (block.repeat(16), Instant::now());
+        while began.elapsed() < Duration::from_secs(2) {
+            self.wires[..2].iter().for_each(|it| it.stream.send(&blocks).unwrap());
+        }
+        self.burst(1024, |_| Action::Scan);
+        for wire in &self.wires[..2] {
+            (0..1024).all(|_| wire.stream.send_at_once(&block));
+        }
+        let fullest = self.each_sockets_kib().into_iter().max().unwrap();
+        println!("the fullest socket holds {fullest} KiB");
+        assert!(fullest > 128, "no socket was lent room");
+    }
+
     fn kernel_kib(&self) -> u64 {
+        self.each_sockets_kib().iter().sum()
+    }
+
+    fn each_sockets_kib(&self) -> Vec<u64> {
         let address = self.file.servers[0].address.as_str();
         let sockets = Command::new("ss").args(["-tmnH", "src", address]).output().unwrap();
         let sockets = String::from_utf8(sockets.stdout).unwrap();
@@ -102,7 +122,7 @@ impl Crowd {
                 fields.filter_map(|it| it.strip_prefix(['r', 'f', 'w'])?.parse::<u64>().ok());
             Some(held.sum::<u64>() / 1024 + SOCKET_KIB)
         };
-        sockets.lines().filter_map(kib).sum()
+        sockets.lines().filter_map(kib).collect()
     }
 
     #[track_caller]
@@ -150,6 +170,10 @@ fn holds_whatever_they_do(nodes: u64, encryption: Encryption) {
     crowd.burst(1024, |_| Action::Scan);
     crowd.burst(32, |number| write(number, LogicalTime(u64::MAX)));
     crowd.assert_within_bound("read no answer");
+    crowd.connect(nodes);
+    crowd.fill_the_loan();
+    crowd.burst(32, |number| write(number, LogicalTime(u64::MAX)));
+    crowd.assert_within_bound("read no answer, after some have filled what the lane lends");
 }
 
 #[test]

@@ -13,12 +13,14 @@ use onecopy_cluster::messages::{
     Answer, FromLink, KEEPALIVE, MAX_PROPOSALS, MAX_REQUEST, MAX_SERVER_REQUEST, MapMark, ToLink,
 };
 use onecopy_map_rules::MapEdit;
+use onecopy_map_rules::link::Lists;
 use onecopy_map_rules::runs::Run;
 use onecopy_wire::health::Report;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{Change, MapUpdate, Proposal, ShardEntry};
 use onecopy_wire::notes::Note;
 use onecopy_wire::space::SpaceReport;
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{ServerId, ShardId, Version};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -37,8 +39,10 @@ const IN_FLIGHT: usize = 32;
 const MAX_CALLS: usize = 4;
 /// Between a leader's tries to be confirmed for a watch.
 const PAUSE: Duration = Duration::from_millis(100);
-/// A node hears of a floor this often, if it has risen by [`FLOOR_STEP`]. Its retries then reach
-/// back no further than a shard's receipts, however long it has been idle.
+/// From this version on, a link takes edits of the lists, and primaries tell nodes their floors.
+const FLAT_COSTS: ClusterVersion = ClusterVersion(7);
+/// Before it, a node hears of a floor this often, if it has risen by [`FLOOR_STEP`]. Its retries then
+/// reach back no further than a shard's receipts, however long it has been idle.
 const FLOOR_PERIOD: Duration = Duration::from_millis(500);
 const FLOOR_STEP: u64 = 256;
 /// How long `status` tells of a server that refused the map. One that is restarted asks again.
@@ -102,6 +106,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
         node,
         framed,
         watch: None,
+        lists: None,
         server_lock: ServerLock::default(),
         introduced: None,
         running: None,
@@ -192,8 +197,9 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                     }
                 }
             }
-            () = sleep_until(link.floors_told + FLOOR_PERIOD),
-                if matches!(link.watch, Some((Interest::Everything, _))) => link.push_floors().await?,
+            () = sleep_until(link.floors_told + FLOOR_PERIOD), if link.needs_floors() => {
+                link.push_floors().await?;
+            }
             () = &mut quiet => {
                 if link.last_sent.elapsed() >= KEEPALIVE {
                     link.keep_alive().await?;
@@ -237,6 +243,8 @@ struct Link<'a> {
     framed: &'a mut Framed,
     /// What it wants, and how far it has been told.
     watch: Option<(Interest, Option<MapMark>)>,
+    /// Those that it has, once this watch has told it anything.
+    lists: Option<Lists>,
     server_lock: ServerLock,
     /// The server's process, until its watch shows that it is of our history.
     introduced: Option<Run>,
@@ -371,8 +379,14 @@ impl Link<'_> {
             set_back::check_memory(&ledger.borrow(), run.member.server, seen)?;
             self.server_lock.seek(self.node, self.framed, run).await?;
         }
-        self.watch = Some((interest, seen.filter(|_| has_map)));
+        (self.watch, self.lists) = (Some((interest, seen.filter(|_| has_map))), None);
         self.push(BTreeSet::new()).await
+    }
+
+    fn needs_floors(&self) -> bool {
+        matches!(self.watch, Some((Interest::Everything, _)))
+            && self.framed.version().min(self.node.machine.ledger.borrow().state.map().version)
+                < FLAT_COSTS
     }
 
     async fn push_floors(&mut self) -> Result<(), Ended> {
@@ -391,7 +405,7 @@ impl Link<'_> {
     /// Sends what has changed, and the entries of `asked` whether they have or not.
     async fn push(&mut self, mut asked: BTreeSet<ShardId>) -> Result<(), Ended> {
         let Some((interest, since)) = &mut self.watch else { return Ok(()) };
-        let (mark, update) = {
+        let (mark, mut update, known) = {
             let ledger = self.node.machine.ledger.borrow();
             let mut update = ledger.changes(*since, *interest);
             for entry in &update.shards {
@@ -399,13 +413,19 @@ impl Link<'_> {
             }
             let shards = &ledger.state.map().shards;
             update.shards.extend(asked.iter().filter_map(|shard| shards.get(shard.0 as usize)));
-            (ledger.mark(), update)
+            let mut lists = self.node.lists.lock();
+            lists.follow(ledger.state.map());
+            (ledger.mark(), update, self.lists.replace(lists.clone()))
         };
         let knows_epoch = since.replace(mark).is_some_and(|known| known.epoch == mark.epoch);
         if update == MapUpdate::default() && knows_epoch {
             return Ok(());
         }
-        self.send(ToLink::Update(mark, update)).await
+        let known = known.filter(|_| self.framed.version() >= FLAT_COSTS);
+        match known.and_then(|it| it.shorten(&mut update)) {
+            Some(basis) => self.send(ToLink::Edit(mark, update, basis)).await,
+            None => self.send(ToLink::Update(mark, update)).await,
+        }
     }
 
     async fn send(&mut self, message: ToLink) -> Result<(), Ended> {

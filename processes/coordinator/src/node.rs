@@ -10,6 +10,7 @@ use onecopy_auth::Credential;
 use onecopy_cluster::messages::{FOLLOWS, Reign};
 use onecopy_cluster::{ClusterFile, CoordinatorEntry, CoordinatorState, VoterSet};
 use onecopy_map_rules::health::Judge;
+use onecopy_map_rules::link::Lists;
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::Time;
 use openraft::alias::SerdeInstantOf;
@@ -70,6 +71,8 @@ pub struct Node {
     pub shutdown_images: ShutdownImages,
     pub refusers: Refusers,
     pub linked: Linked,
+    /// The last that any link was sent, for all of them to share.
+    pub lists: Mutex<Lists>,
     pub heartbeats: Heartbeats,
     pub judge: Mutex<Judge>,
     pub disks: Disks,
@@ -130,6 +133,7 @@ impl Node {
             shutdown_images: ShutdownImages::default(),
             refusers: Refusers::default(),
             linked: Linked::default(),
+            lists: Mutex::default(),
             heartbeats: Heartbeats::default(),
             judge: Mutex::default(),
             disks: Disks::default(),

@@ -72,6 +72,8 @@ pub enum Guard {
     ReceiptFollowsAttempt,
     /// 8: a node sends no write whose receipt would displace one that it may still need.
     WritesFitReceipts,
+    /// 8: a primary that may forget receipts tells its nodes how far the shard has got.
+    PrimaryTellsFloor,
     /// 9: shipped bytes are checked against the checksum of their grant.
     ShippedBytesChecked,
     /// 75: a block that was compressed in RAM is checked against its writer's checksum.

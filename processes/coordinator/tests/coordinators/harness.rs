@@ -8,13 +8,14 @@ use std::time::{Duration, Instant};
 use std::{env, fs, io, thread};
 
 use onecopy_auth::{Credential, Holder, Stream};
-use onecopy_cluster::messages::{Caller, FromLink, Purpose};
+use onecopy_cluster::messages::{Caller, FromLink, Purpose, Reply, ToLink};
 use onecopy_cluster::{
     Address, ClusterFile, Control, CoordinatorEntry, CoordinatorState, Interest, MapLink, Role,
 };
 use onecopy_launch::{Process, spawn_tied};
 use onecopy_net::handshake::plain_hello;
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ShardEntry};
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{Incarnation, Member, ServerId, ShardId, Version, frame};
 use parking_lot::{Condvar, Mutex};
 use rustix::process::{
@@ -202,6 +203,54 @@ pub fn hear_out(
     stream.send(&std::mem::take(&mut bytes)).unwrap();
     while stream.receive(&mut bytes, deadline).is_ok() {}
     String::from_utf8_lossy(&bytes).into()
+}
+
+/// A node's link to coordinator 0, of a library that speaks no later version than this.
+pub struct Wire {
+    stream: Stream,
+    version: ClusterVersion,
+    unread: Vec<u8>,
+}
+
+impl Wire {
+    /// Returns once it has the first map.
+    pub fn watch(cluster: &Cluster, version: ClusterVersion) -> Self {
+        let socket = TcpStream::connect(&cluster.file.coordinators[0].address).unwrap();
+        let (own, deadline) =
+            (credential_of(&cluster.file, ServerId(0)), Instant::now() + EVENTUALLY);
+        let stream = Stream::dial(socket, &own, Holder::Coordinator(0), deadline).unwrap();
+        let mut hello = plain_hello(&own, Caller { coordinator: 0, purpose: Purpose::Link });
+        hello.build.newest = version;
+        let interest = Interest::Everything;
+        let watch = FromLink::Watch { interest, seen: None, told: None, has_map: false };
+        stream.send(&[frame::framed(&hello), frame::framed(&watch)].concat()).unwrap();
+        let mut wire = Self { stream, version, unread: Vec::new() };
+        let _welcome = wire.next_frame();
+        wire.next_update();
+        wire
+    }
+
+    /// With its length in bytes.
+    pub fn next_update(&mut self) -> (MapUpdate, usize) {
+        loop {
+            let body = self.next_frame();
+            if let Reply::Message(ToLink::Update(_, it) | ToLink::Edit(_, it, _)) =
+                self.version.decode(&body).unwrap()
+            {
+                return (it, body.len());
+            }
+        }
+    }
+
+    fn next_frame(&mut self) -> Vec<u8> {
+        loop {
+            if let Some(body) = frame::body(&self.unread, usize::MAX).unwrap().map(Vec::from) {
+                self.unread.drain(..frame::PREFIX + body.len());
+                return body;
+            }
+            self.stream.receive(&mut self.unread, Instant::now() + EVENTUALLY).unwrap();
+        }
+    }
 }
 
 /// A link with the credential of the server of interest, or else of the first.

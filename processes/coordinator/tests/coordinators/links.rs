@@ -7,9 +7,12 @@ use std::time::Duration;
 use onecopy_cluster::messages::{FromLink, MAX_PROPOSALS, Purpose};
 use onecopy_cluster::{Interest, Role};
 use onecopy_wire::map::{Change, Proposal};
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{ServerId, ShardId, Version};
 
-use crate::harness::{Cluster, EVENTUALLY, Watcher, eventually, hear_out, start_link, takeover};
+use crate::harness::{
+    Cluster, EVENTUALLY, Watcher, Wire, eventually, hear_out, start_link, takeover,
+};
 
 #[test]
 fn a_change_reaches_only_those_interested_and_only_as_a_delta() {
@@ -44,19 +47,41 @@ fn a_proposal_that_changes_nothing_is_still_answered() {
     assert_eq!((entry.shard, entry.revision, entry.floor), (ShardId(3), 0, Version(9)));
 }
 
-/// Its retries would otherwise reach back past the receipts that the shard has kept.
+/// Its retries would otherwise reach back past the receipts that the shard has kept. A later library
+/// hears of floors from the primaries.
 #[test]
-fn an_idle_node_hears_of_a_floor_that_has_risen_far() {
+fn only_an_older_idle_node_hears_of_a_floor_that_has_risen_far() {
     let cluster = Cluster::running(1, 2);
-    let node = Watcher::new(&cluster.file, Interest::Everything);
+    let [mut older, mut newer] = [6, 7].map(|it| Wire::watch(&cluster, ClusterVersion(it)));
     let server = Watcher::new(&cluster.file, Interest::Server(ServerId(0)));
     for floor in [Version(500), Version(1000)] {
         let report = Proposal { shard: ShardId(3), revision: 0, change: Change::Floor(floor) };
-        eventually("the node hears of it", || {
+        eventually("an answer", || {
             server.propose(&[report]);
-            node.updates().pop().filter(|it| it.shards.iter().map(|it| it.floor).eq([floor]))
+            server.updates().pop().filter(|it| it.shards.iter().any(|it| it.floor == floor))
         });
+        assert!(older.next_update().0.shards.iter().map(|it| it.floor).eq([floor]));
     }
+    cluster.control.create_volume("marker", 1).unwrap();
+    assert_eq!(newer.next_update().0.shards, []);
+}
+
+#[test]
+fn a_volume_costs_a_link_the_same_among_many_unless_its_library_is_older() {
+    let cluster = Cluster::running(1, 2);
+    let node = Watcher::new(&cluster.file, Interest::Everything);
+    let mut wires = [6, 7].map(|it| Wire::watch(&cluster, ClusterVersion(it)));
+    let costs = Vec::from_iter((100..200).map(|number| {
+        cluster.control.create_volume(&format!("v{number}"), 1).unwrap();
+        wires.each_mut().map(|it| it.next_update().1)
+    }));
+    let ([_, first], [older, newer]) = (costs[0], costs[99]);
+    println!("the first volume cost {first} bytes, and the last {newer}, or {older} in version 6");
+    assert!(newer <= first + 4 && older > 10 * newer);
+
+    cluster.control.delete_volume(node.map().volumes.named("v100").unwrap().id).unwrap();
+    let volumes = cluster.control.volumes().unwrap();
+    eventually("the whole list", || (node.map().volumes == volumes).then_some(()));
 }
 
 #[test]

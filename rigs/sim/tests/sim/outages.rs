@@ -301,25 +301,53 @@ fn an_idle_nodes_write_survives_a_failover_just_after_a_burst_of_writers() {
     assert_ne!(scenario().unwrap(), Done::Failed(Failure::OutcomeUnknown), "a failover showed");
 }
 
+/// The crowd leaves so many receipts that the shard forgets some, long after this node last wrote.
+#[test]
+fn an_idle_nodes_write_survives_a_failover_after_its_shard_has_forgotten_receipts() {
+    const WRITERS: usize = 33;
+    let scenario = || -> Verdict<Done> {
+        let mut sim = Sim::healthy(Config { nodes: WRITERS + 2, inspections: 0.0, ..config() })?;
+        sim.excuse(&OUTAGE);
+        let (idle, write) = (WRITERS + 1, Op::Write(Placement::Uncached));
+        sim.write(idle, BLOCK, Placement::Uncached)?;
+        for node in 1..=WRITERS {
+            leave_receipts(&mut sim, node)?;
+            sim.inject(&[Crash(Host::Node(node)), Thaw(N0)])?;
+        }
+        sim.inject(&[Cut(Host::Node(idle), S0), Cut(Host::Node(idle), Host::Coordinators)])?;
+        let write = sim.call(idle, BLOCK, write)?;
+        sim.inject(&[Crash(S0)])?;
+        sim.wait(write)
+    };
+    assert!(matches!(scenario().unwrap(), Done::Written(_)), "a failover showed");
+    let unguarded = Guard::PrimaryTellsFloor.without(scenario);
+    assert_eq!(unguarded.unwrap(), Done::Failed(Failure::OutcomeUnknown));
+}
+
+fn queue_writes(sim: &mut Sim, node: usize, count: u64) -> Verdict<Vec<OpId>> {
+    let write = Op::Write(Placement::Uncached);
+    (0..count).map(|number| sim.call(node, block(number % 16), write)).collect()
+}
+
+/// Its first write waits for the lease of node 0, which is frozen, so it confirms none of the later ones.
+fn leave_receipts(sim: &mut Sim, node: usize) -> Verdict {
+    sim.write(0, block(16), Placement::Keep)?;
+    sim.inject(&[Freeze(N0)])?;
+    let slow = sim.call(node, block(16), Op::Write(Placement::Uncached))?;
+    queue_writes(sim, node, 1000)?;
+    sim.wait(slow).map(drop)
+}
+
 /// How many tenths of a second 4,096 writes take, after `gone` nodes have left receipts and `then` has happened.
 fn deep_writers_wait(gone: usize, then: impl Fn(&mut Sim) -> Verdict) -> Verdict<u32> {
     let mut sim = Sim::healthy(Config { nodes: GONE + 1, inspections: 0.0, ..config() })?;
     sim.excuse(&OUTAGE);
-    let write = Op::Write(Placement::Uncached);
-    let queue = |sim: &mut Sim, node, count: u64| -> Verdict<Vec<_>> {
-        (0..count).map(|number| sim.call(node, block(number % 16), write)).collect()
-    };
     for node in 1..=gone {
-        // Its first write waits for a lease, so it confirms none of the later ones.
-        sim.write(0, block(16), Placement::Keep)?;
-        sim.inject(&[Freeze(N0)])?;
-        let slow = sim.call(node, block(16), write)?;
-        queue(&mut sim, node, 1000)?;
-        sim.wait(slow)?;
+        leave_receipts(&mut sim, node)?;
         sim.inject(&[Close(node), Thaw(N0)])?;
     }
     then(&mut sim)?;
-    let calls = queue(&mut sim, 0, 4096)?;
+    let calls = queue_writes(&mut sim, 0, 4096)?;
     tenths_until_done(&mut sim, &calls)
 }
 

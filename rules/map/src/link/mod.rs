@@ -1,6 +1,7 @@
 //! What a server's link to the coordinators decides. The process adds the threads and the sockets.
 
 mod hearing;
+mod lists;
 mod proposals;
 mod space;
 mod stranded;
@@ -8,6 +9,7 @@ mod stranded;
 use std::time::Duration;
 
 pub use self::hearing::LastAnswers;
+pub use self::lists::{Basis, Lists, OtherBasis};
 pub use self::proposals::Proposals;
 pub use self::space::SpaceReporter;
 pub use self::stranded::Stranded;

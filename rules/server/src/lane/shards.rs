@@ -70,8 +70,13 @@ impl Shards {
     }
 
     pub fn tick_primaries(&mut self, cx: &mut Cx<'_>) {
-        self.by_id
-            .for_each_active(|shard| shard.primary_mut().into_iter().for_each(|it| it.tick(cx)));
+        self.by_id.for_each_active(|shard| {
+            let entry = shard.entry;
+            if let Some(primary) = shard.primary_mut() {
+                primary.tick(cx);
+                primary.tell_floor(cx, &entry);
+            }
+        });
         cx.host.ram_walk.advance(&cx.host.ram);
         let favoured = cx.disk.take_favoured();
         if !favoured.is_empty() {

@@ -149,6 +149,9 @@ impl Shards {
             ToServer::Report { shard, term, seen, .. } => {
                 if let Some(shard) = self.by_id.get_mut(&shard) {
                     shard.on_node_report(cx, sender.node, term, seen);
+                    shard
+                        .primary()
+                        .inspect(|it| it.tell_floor_to(cx, &shard.entry, sender.conn, seen));
                 }
             }
             ToServer::Present(call) | ToServer::Sibling(call) => {

@@ -483,6 +483,10 @@ impl Cx<'_> {
         }
     }
 
+    pub fn tell_every_node(&mut self, message: &ToNode<'_>) {
+        self.host.nodes.connections.keys().for_each(|&conn| self.net.to_node(conn, message));
+    }
+
     /// Nodes would take slow hits for a narrow link, and have their evictions reloaded from flash.
     /// A tick comes sooner than they decide that.
     pub fn tell_of_saturation(&mut self) {

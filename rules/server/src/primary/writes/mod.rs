@@ -8,6 +8,7 @@
 
 mod arrivals;
 mod challenges;
+mod floors;
 mod ordering;
 mod predecessors;
 mod retries;
@@ -35,6 +36,8 @@ pub(super) struct Writes {
     turns: Turns,
     settles: Settles,
     ages: Ages,
+    /// The last floor that all nodes were told.
+    told_floor: Version,
     writers: Writers,
 }
 
