@@ -73,7 +73,7 @@ The budget is a loop's own now, so the counters that lanes shared are gone, with
 
 ## Costs
 
-- Beside 128 others, a node sends only [about two blocks in a round trip](bugs/1271-idle-nodes-narrow-a-far-writers-window.md) to each lane, however idle the others are.
+- Beside 128 others, a node sent only about two blocks in a round trip to each lane, until lanes [lent room by need](bugs/1271-idle-nodes-narrow-a-far-writers-window.md).
 - A lane of many shards forgets writes sooner, so a node that has not heard from it for some ten thousand writes is challenged.
 - A server under a limit that covers only its first nodes refuses further ones.
 

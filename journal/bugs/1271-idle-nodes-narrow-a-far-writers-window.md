@@ -1,10 +1,10 @@
-# 1271: idle nodes narrow a far writer's window
+# 1271: idle nodes narrowed a far writer's window
 
-It is open. It is the price of [the bound on memory](../one-bound-on-memory.md), and 0.5.0 does not have it.
+It was the price of [the bound on memory](../one-bound-on-memory.md). No release had it.
 
 **Found by** trying that bound on a long link.
 
-**How it shows.** Two servers have one lane each, and 140 nodes that read four blocks a second. A far node keeps 512 writes in flight. These are single runs of debug builds.
+**How it showed.** Two servers have one lane each, and 140 nodes that read four blocks a second. A far node keeps 512 writes in flight. These are single runs of debug builds.
 
 | round trip | build | writes a second | longest write |
 |--:|---|--:|--:|
@@ -12,16 +12,24 @@ It is open. It is the price of [the bound on memory](../one-bound-on-memory.md),
 | 50 ms | with it | **77** | 6.9 s |
 | 200 ms | with it | **21** | 25 s |
 
-No call failed, but a longer queue would have timed out. Reads are not slowed.
+**Cause.** A lane's sockets shared 8 MiB in equal parts, whether they used them or not. From 129 connections on, a part is 32 KiB, and the kernel offers about half of that as the window. So two blocks arrived in a round trip.
 
-**Cause.** A lane's sockets share 8 MiB in equal parts, whether they use them or not. From 129 connections on, a part is 32 KiB, and the kernel offers about half of that as the window. So two blocks arrive in a round trip.
+**Fix.** The equal parts stay, and a lane lends 4 MiB more. Four times a second, a socket that has received much asks for eight times its bytes in flight, which are its rate times its shortest round trip.
+A window that limits its sender so grows fourfold at each look. Small wants are met whole, and the large ones share the rest.
 
-## Ways out, none tried
+- Room that unread bytes fill is not lent again. Otherwise nodes could take the loan in turn, and each leave it full.
+- A quiet socket keeps its loan until another needs it, as TCP cannot take back a window that it has offered.
+- `SO_RCVBUF` stops at 416 KiB on a usual host. So the buffer is unlocked, widened by a low-water mark, and locked again, which needs Linux 5.14.
 
-| option | doubt |
+@FIGURES@
+
+| what lost, on reading | why |
 |---|---|
-| Deal the room by what each connection has lately received | TCP cannot take back a window that it has offered. A node that has paused would send into a buffer that has shrunk, and lose packets at the start of each burst. |
+| Deal by the bytes that each has lately received | 300 near nodes that write 50 blocks a second would take the loan from a far one, and need none of it. |
 | Keep a few wide places for the farthest connections | It helps a few nodes, and not a far site. |
 | Widen all sockets by the memory that the server has to spare | The manual's bound would no longer be one figure. |
+| Leave it to the kernel's own tuning | That starts at 128 KiB, knows no total, and never shrinks. |
 
-**Test.** `far_writer_beside_idle_nodes.py`, which is expected to fail.
+**Cost.** A socket that receives a quarter of its part in 250 ms costs four more system calls a second. A far writer needs about a second to reach its rate beside a crowd.
+
+**Tests.** `far_writer_beside_idle_nodes.py`, those of `links::windows`, and the last stage of `security::memory`, in which two nodes fill the loan and stop reading.

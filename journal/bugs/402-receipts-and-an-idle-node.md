@@ -7,7 +7,9 @@ knew only of its own last write.
 
 **Fix.** Twice a second, the coordinators tell a node of each floor that has risen by 256. A node already took the floor for that version.
 
-**Test.** `an_idle_node_hears_of_a_floor_that_has_risen_far`, in the coordinators' `links`.
+From version 7 on, [primaries tell them](../edits-not-lists.md#floors) instead.
+
+**Test.** `only_an_older_idle_node_hears_of_a_floor_that_has_risen_far`, in the coordinators' `links`.
 
 **Cost.** Under writes, each node gets up to two small updates of the map a second.
 

@@ -19,9 +19,9 @@ an acknowledged volume is lost. `one_that_stops_in_good_order_gives_a_lone_leade
 
 A stop takes up to 2 s longer if peers are silent, and a keeper holds one more copy of the map. Coordinators have three new requests.
 
-After a crash, or once a keeper has restarted, it still needs a leader or everybody. That cannot be mended. A coordinator that crashed may have helped the dead one to commit an entry
+After its host has crashed, or once a keeper has restarted, it still needs a leader or everybody. That cannot be mended, though [a kill can](../watermarks.md). A coordinator that crashed may have helped the dead one to commit an entry
 that the third never saw. If its disk was then set back, the two that run look exactly as they would if nothing had been committed.
-`one_that_crashed_makes_a_majority_again_on_its_own_disk` shows it, and is expected to fail.
+`a_power_cut_leaves_nothing_to_vouch` loses a volume if such a disk is trusted.
 
 Call the dead one A, the restarted one B, and the third C. Each way to use what C knows was weighed, and each lets an old disk vote:
 

@@ -79,7 +79,7 @@ fn a_volume_costs_a_link_the_same_among_many_unless_its_library_is_older() {
     println!("the first volume cost {first} bytes, and the last {newer}, or {older} in version 6");
     assert!(newer <= first + 4 && older > 10 * newer);
 
-    cluster.control.delete_volume(node.map().volumes.named("v100").unwrap().id).unwrap();
+    cluster.control.delete_volume(&cluster.control.volume("v100").unwrap()).unwrap();
     let volumes = cluster.control.volumes().unwrap();
     eventually("the whole list", || (node.map().volumes == volumes).then_some(()));
 }
