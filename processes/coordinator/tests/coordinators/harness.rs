@@ -217,7 +217,7 @@ impl Wire {
     pub fn watch(cluster: &Cluster, version: ClusterVersion) -> Self {
         let socket = TcpStream::connect(&cluster.file.coordinators[0].address).unwrap();
         let (own, deadline) =
-            (credential_of(&cluster.file, ServerId(0)), Instant::now() + EVENTUALLY);
+            (cluster.file.client_credential().unwrap(), Instant::now() + EVENTUALLY);
         let stream = Stream::dial(socket, &own, Holder::Coordinator(0), deadline).unwrap();
         let mut hello = plain_hello(&own, Caller { coordinator: 0, purpose: Purpose::Link });
         hello.build.newest = version;
