@@ -9,9 +9,9 @@ use onecopy_client::Placement;
 use onecopy_cluster::{ClusterFile, Control};
 use onecopy_launch::{Spec, Threads};
 use onecopy_net::socket::raise_open_files_limit;
-use onecopy_wire::frame::framed;
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::session::{self, Action, Request, ToServer, Write};
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{BlockAddr, Bytes, Content, LogicalTime, ServerId, ZERO_BLOCK};
 
 use crate::common::process::{own_memory_kib, own_peak_memory_kib};
@@ -27,6 +27,12 @@ const SOCKET_KIB: u64 = 5;
 /// The figures of docs/load.md, for one lane.
 fn bound_kib(nodes: u64) -> u64 {
     RAM_KIB * 1012 / 1000 + (64 << 10) + nodes.saturating_sub(320) * 192
+}
+
+fn framed(message: &ToServer<'_>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    ClusterVersion::NEWEST.encode(message, &mut bytes);
+    bytes
 }
 
 /// Nodes that only send, to the one lane of a server.

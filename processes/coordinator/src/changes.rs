@@ -24,6 +24,7 @@ pub struct Changes {
     /// The servers, or the cluster's version.
     servers: Position,
     revoked: Position,
+    /// Since version 7. It is neither sent nor stored.
     #[serde(skip)]
     last_moves: LastMoves,
 }
