@@ -221,9 +221,7 @@ impl Wire {
         let stream = Stream::dial(socket, &own, Holder::Coordinator(0), deadline).unwrap();
         let mut hello = plain_hello(&own, Caller { coordinator: 0, purpose: Purpose::Link });
         hello.build.newest = version;
-        let interest = Interest::Everything;
-        let watch = FromLink::Watch { interest, seen: None, told: None, has_map: false };
-        stream.send(&[frame::framed(&hello), frame::framed(&watch)].concat()).unwrap();
+        stream.send(&frame::framed(&hello)).unwrap();
         let mut wire = Self { stream, version, unread: Vec::new() };
         let _welcome = wire.next_frame();
         wire.next_update();
@@ -232,12 +230,20 @@ impl Wire {
 
     /// With its length in bytes.
     pub fn next_update(&mut self) -> (MapUpdate, usize) {
+        let (interest, began) = (Interest::Everything, Instant::now());
         loop {
+            assert!(began.elapsed() < EVENTUALLY, "no update has come");
             let body = self.next_frame();
-            if let Reply::Message(ToLink::Update(_, it) | ToLink::Edit(_, it, _)) =
-                self.version.decode(&body).unwrap()
-            {
-                return (it, body.len());
+            match self.version.decode(&body).unwrap() {
+                Reply::Message(ToLink::Leading(_)) => {
+                    let watch =
+                        FromLink::Watch { interest, seen: None, told: None, has_map: false };
+                    self.stream.send(&frame::framed(&watch)).unwrap();
+                }
+                Reply::Message(ToLink::Update(_, it) | ToLink::Edit(_, it, _)) => {
+                    return (it, body.len());
+                }
+                _ => {}
             }
         }
     }
