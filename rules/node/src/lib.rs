@@ -112,8 +112,7 @@ pub struct Node<F: Frames + ?Sized> {
     lanes: KnownLanes,
     relays: Relays,
     retries: FxHashMap<ServerId, Retries>,
-    /// The links that are being dialled, and some that lately were.
-    dialling: FxHashSet<ServerLane>,
+    handshakes: handshakes::Handshakes,
     shares: Shares,
     lane: NodeLane,
     /// The servers' lanes that should lead a shard, of any lane. Empty from a change until a tick.
@@ -168,7 +167,7 @@ impl<F: Frames + ?Sized> Node<F> {
             lanes,
             relays: Relays::default(),
             retries: FxHashMap::default(),
-            dialling: FxHashSet::default(),
+            handshakes: Default::default(),
             shares,
             lane,
             leaders: FxHashSet::default(),

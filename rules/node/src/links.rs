@@ -258,6 +258,9 @@ impl<F: Frames + ?Sized> Node<F> {
     pub fn on_connected(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
         let way = self.link(server).ways.in_use;
         self.retries(server).dials.success = Some(way);
+        if let State::Dialling(at) = self.link(server).state {
+            self.note_dial_time(io.now - at, true);
+        }
         let link = self.link(server);
         if let State::Dialling(at) = link.state {
             link.note_round_trip(io.now - at);
@@ -294,6 +297,7 @@ impl<F: Frames + ?Sized> Node<F> {
             link.rests_until = io.now + (8 * away).min(MAX_IDLE_BACK_OFF).mul_f64(part);
             // A full server ends the oldest dials. That must not bring the next any sooner.
             self.retries(server).dials.put_off(at + REDIAL);
+            self.note_dial_time(io.now - at, false);
         }
         if was_up {
             // The next hello tells the server that these sessions are over.
@@ -362,7 +366,7 @@ impl<F: Frames + ?Sized> Node<F> {
     }
 
     fn dial_or_queue(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
-        match self.has_room_to_dial(self.links[&server].is_awaited(io.now)) {
+        match self.has_room_to_dial(io, self.links[&server].is_awaited(io.now)) {
             true => self.dial(io, server),
             false => self.link(server).state = State::Queued,
         }
@@ -396,8 +400,9 @@ impl<F: Frames + ?Sized> Node<F> {
         if due.is_empty() && may_dial && first_new.is_none() && self.retries.is_empty() {
             self.links.calm_down();
         }
+        self.count_late_servers(&due);
         // With room for only some handshakes, those that have waited longest go first.
-        if due.len() > MOST_IDLE {
+        if due.len() > MOST_IDLE || self.handshakes.are_many_late {
             due.sort_by_cached_key(|server| self.links[server].tried);
         }
         due.into_iter().for_each(|server| self.tend_link(io, server));
@@ -475,7 +480,7 @@ impl<F: Frames + ?Sized> Node<F> {
         // Once the server has welcomed one, calls wait for no more dials than their own.
         let is_freed = is_awaited && self.retries(server).dials.success.is_some();
         if (usize::from(server.lane.0) == lane || is_awaited)
-            && self.has_room_to_dial(is_awaited)
+            && self.has_room_to_dial(io, is_awaited)
             && (is_freed || !self.is_behind_a_dial(io.now, server))
             && self.retries(server).dials.take(io.now, server.lane, silence.min(MAX_BACK_OFF))
         {
@@ -493,7 +498,7 @@ impl<F: Frames + ?Sized> Node<F> {
 
     fn dial(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
         let dial = self.lane.dial(self.next_number());
-        self.dialling.insert(server);
+        self.handshakes.dialling.insert(server);
         let link = self.link(server);
         (link.state, link.tried) = (State::Dialling(io.now), io.now);
         link.asked(io.now);

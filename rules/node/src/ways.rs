@@ -36,6 +36,10 @@ pub(super) struct Relays {
 }
 
 impl Relays {
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
     pub fn learn(&mut self, servers: &Servers) {
         if servers.revision >= self.revision {
             let is_leaving = |id| servers.is_draining(id) || servers.standing(id).is_given_up();
@@ -53,7 +57,7 @@ pub(super) struct Ways {
     silence: Option<Time>,
     /// Since when it has probed, with the server in sync all the while.
     sought_since: Option<Time>,
-    next_probe: Time,
+    pub next_probe: Time,
     /// A probe that has come back, and when it is to be used.
     found: Option<(Way, Time)>,
     /// When the direct way is next probed, while a relay works.
@@ -99,6 +103,7 @@ impl<F: Frames + ?Sized> Node<F> {
     pub fn on_probed(&mut self, io: &mut Io<'_, F>, server: ServerLane, way: Way) {
         let Some(link) = self.links.get_mut(&server) else { return io.net.drop_probes(server) };
         self.retries.entry(server.server).or_default().probes.success = Some(way);
+        self.handshakes.has_found_relay |= way != Way::Direct;
         let is_stalled = link.ways.silence.is_some() && link.ways.silence == link.silent_since;
         let is_relayed = link.is_up() && link.ways.in_use != Way::Direct;
         match way {
@@ -164,9 +169,14 @@ impl<F: Frames + ?Sized> Node<F> {
             link.ways.sought_since = None;
             return;
         }
+        let gap = (silence / 4).clamp(LAGGING, REDIAL);
+        if !self.takes_turn_to_search(io.now, server, gap) {
+            self.link(server).ways.sought_since = None;
+            return;
+        }
+        let link = self.link(server);
         link.ways.silence = link.silent_since;
         link.ways.sought_since.get_or_insert(io.now);
-        let gap = (silence / 4).clamp(LAGGING, REDIAL);
         if !self.retries(server).probes.take(io.now, server.lane, gap) {
             return;
         }
@@ -207,7 +217,7 @@ impl<F: Frames + ?Sized> Node<F> {
     }
 
     /// Whether it has dialled a server, and none of those links works directly.
-    fn is_cut_from(&self, server: ServerId) -> bool {
+    pub(super) fn is_cut_from(&self, server: ServerId) -> bool {
         let lanes = self.lanes.of(server).lanes().map(|lane| ServerLane { server, lane });
         let links = lanes.filter_map(|it| self.links.get(&it)).filter(|it| it.is_wanted());
         let cuts = links.map(|link| {

@@ -148,6 +148,8 @@ pub enum Guard {
     WritesPassUpdateOnce,
     /// 78: a node that is cut from a server finds another way to it.
     CutNodeIsRelayed,
+    /// 78: while many servers are late, it has one search under way, and one dial that no call waits for.
+    CrowdTakesTurns,
     /// 79: the end of a relayed connection counts as its node's silence.
     RelayedCloseIsSilence,
     /// 15: a deposed primary voids what it has in RAM.

@@ -1,6 +1,7 @@
 //! One node that has trouble with a great many servers at once.
 
 use onecopy_map_rules::initial_map;
+use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
 use onecopy_sim::{Config, Host, Load, Sim, Verdict, ms};
 use onecopy_wire::ServerId;
@@ -42,6 +43,34 @@ fn a_node_that_lags_behind_every_server_makes_few_handshakes_at_once_and_catches
     sim.inject(&[Delay(N0, 0)])?;
     sim.run_without_failover(ms(4000))?;
     sim.finish()
+}
+
+/// The most handshakes that it has at once, from when it has seen that 12 servers are slow to welcome.
+fn handshakes_with_a_swamped_cluster() -> Verdict<usize> {
+    let homes = (0..12).map(|id| [id, (id + 1) % 12].map(ServerId)).collect();
+    let mut sim = Sim::healthy(Config { nodes: 1, servers: 12, homes, ..config() })?;
+    sim.excuse(&OUTAGE);
+    sim.read(0, BLOCK)?;
+    sim.run_for(ms(1000))?;
+    for server in (0..12).map(Host::Server) {
+        sim.inject(&[Crash(server), Start(server), Freeze(server)])?;
+    }
+    sim.run_to(|sim| sim.open_dials(0) == 12)?;
+    sim.run_for(ms(8000))?;
+    let mut most = 0;
+    sim.run_until(ms(10_000), |sim| {
+        most = most.max(sim.open_dials(0) + sim.open_probes(0));
+        false
+    })?;
+    (0..12).try_for_each(|id| sim.inject(&[Thaw(Host::Server(id))]))?;
+    sim.finish().map(|()| most)
+}
+
+/// A crowd's idle links would otherwise keep every call from a welcome.
+#[test]
+fn an_idle_node_dials_one_server_at_a_time_while_all_are_slow_to_welcome() {
+    assert_eq!(handshakes_with_a_swamped_cluster().unwrap(), 1);
+    assert!(Guard::CrowdTakesTurns.without(handshakes_with_a_swamped_cluster).unwrap() > 8);
 }
 
 #[test]
