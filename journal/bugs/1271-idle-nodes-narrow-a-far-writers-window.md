@@ -14,7 +14,7 @@ It was the price of [the bound on memory](../one-bound-on-memory.md). No release
 
 **Cause.** A lane's sockets shared 8 MiB in equal parts, whether they used them or not. From 129 connections on, a part is 32 KiB, and the kernel offers about half of that as the window. So two blocks arrived in a round trip.
 
-**Fix.** The equal parts stay, and a lane lends 4 MiB more. Four times a second, a socket that has received much asks for eight times its bytes in flight, which are its rate times its shortest round trip.
+**Fix.** The equal parts stay, and a lane lends 2 MiB more. Four times a second, a socket that has received much asks for eight times its bytes in flight, which are its rate times its shortest round trip.
 A window that limits its sender so grows fourfold at each look. Small wants are met whole, and the large ones share the rest.
 
 - Room that unread bytes fill is not lent again. Otherwise nodes could take the loan in turn, and each leave it full.

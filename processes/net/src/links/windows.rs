@@ -11,8 +11,8 @@ use super::Links;
 use super::open::CHECK_GAP;
 use crate::socket::Room;
 
-/// What a loop lends. A lane gives credit for no more blocks than this holds.
-const LENT_BYTES: usize = 4 << 20;
+/// What a loop lends. That is all that its bound on memory has to spare beside a crowd.
+const LENT_BYTES: usize = 2 << 20;
 /// About how long bytes wait for their turn, which lengthens every round trip.
 const TURN_WAIT: Duration = Duration::from_millis(2);
 /// Half of a buffer is offered as the window, so one that limits its caller grows fourfold.
