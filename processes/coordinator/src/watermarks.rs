@@ -34,6 +34,9 @@ const WORD: usize = size_of::<u64>();
 /// Memory that outlives the process. Each slot is an eighth of it.
 pub type Words = Arc<dyn Deref<Target = [AtomicU64]> + Send + Sync>;
 
+/// Which slot is current, the slots, and the positions by shard.
+type Parts<'a> = (&'a AtomicU64, [&'a [AtomicU64]; 2], &'a [AtomicU64]);
+
 /// Those of one process, in one set of coordinators.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Marks {
@@ -153,7 +156,7 @@ impl Watermarks {
         current.store(if words.len() <= slots[spare].len() { spare as u64 + 1 } else { 0 }, SeqCst);
     }
 
-    fn parts(&self) -> Option<(&AtomicU64, [&[AtomicU64]; 2], &[AtomicU64])> {
+    fn parts(&self) -> Option<Parts<'_>> {
         let (current, rest) = self.words.as_ref()?.split_first()?;
         let (slots, flushed) = rest.split_at(rest.len() / 8 * 2);
         Some((current, slots.split_at(slots.len() / 2).into(), flushed))
