@@ -61,6 +61,8 @@ pub(super) struct Link {
     rests_until: Time,
     /// When it was last wanted for a purpose, not just to know it.
     needed: Option<Time>,
+    /// When it was last wanted to say who leads in place of a partner.
+    consulted: Option<Time>,
     /// Since when it owes an answer, or a welcome.
     pub silent_since: Option<Time>,
     pub ways: Ways,
@@ -113,8 +115,13 @@ impl Link {
     }
 
     /// A call that waits asks for its link at each tick.
-    pub fn is_awaited(&self, now: Time) -> bool {
+    fn has_call(&self, now: Time) -> bool {
         self.requests > 0 || self.needed.is_some_and(|at| now - at < MAX_BACK_OFF)
+    }
+
+    /// A call may also wait for its word on a partner.
+    pub fn is_awaited(&self, now: Time) -> bool {
+        self.has_call(now) || self.consulted.is_some_and(|at| now - at < MAX_BACK_OFF)
     }
 
     pub fn is_parting(&self) -> bool {
@@ -356,9 +363,12 @@ impl<F: Frames + ?Sized> Node<F> {
 
     /// Whether the server is connected. If it was never needed before, it is dialled.
     pub(super) fn reach(&mut self, io: &mut Io<'_, F>, server: ServerLane) -> bool {
-        let link = self.link(server);
-        link.needed = Some(io.now);
-        let state = link.state;
+        self.link(server).needed = Some(io.now);
+        self.want(io, server)
+    }
+
+    fn want(&mut self, io: &mut Io<'_, F>, server: ServerLane) -> bool {
+        let state = self.link(server).state;
         if state == State::Unwanted {
             self.dial_or_queue(io, server);
         }
@@ -564,10 +574,11 @@ impl<F: Frames + ?Sized> Node<F> {
         }
     }
 
-    /// Only while a call waits, and until it knows that they have taken over.
+    /// Only while a call waits, and until it knows that they have taken over. A silent partner's own
+    /// partners are not asked, or one call would come to wait for every link, for as long as they are down.
     fn ask_partners(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
         let link = self.link(server);
-        if !link.is_awaited(io.now) || io.now - link.asked_partners < ASKING_GAP {
+        if !link.has_call(io.now) || io.now - link.asked_partners < ASKING_GAP {
             return;
         }
         link.asked_partners = io.now;
@@ -580,7 +591,8 @@ impl<F: Frames + ?Sized> Node<F> {
             }
         }
         for (partner, shards) in partners {
-            if self.reach(io, partner) {
+            self.link(partner).consulted = Some(io.now);
+            if self.want(io, partner) {
                 io.net.send(partner, &ToServer::WhoLeads(shards));
                 if self.finds_no_way(server) {
                     io.net.send(partner, &ToServer::NoWay(server));

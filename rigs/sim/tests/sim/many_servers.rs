@@ -3,8 +3,9 @@
 use onecopy_map_rules::initial_map;
 use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
-use onecopy_sim::{Config, Host, Load, Sim, Verdict, ms};
+use onecopy_sim::{Config, Host, Load, Op, Sim, Verdict, ms};
 use onecopy_wire::ServerId;
+use onecopy_wire::session::Placement;
 
 use crate::script::*;
 
@@ -50,12 +51,12 @@ fn handshakes_with_a_swamped_cluster() -> Verdict<usize> {
     let homes = (0..12).map(|id| [id, (id + 1) % 12].map(ServerId)).collect();
     let mut sim = Sim::healthy(Config { nodes: 1, servers: 12, homes, ..config() })?;
     sim.excuse(&OUTAGE);
-    sim.read(0, BLOCK)?;
+    sim.write(0, BLOCK, Placement::Uncached)?;
     sim.run_for(ms(1000))?;
     for server in (0..12).map(Host::Server) {
         sim.inject(&[Crash(server), Start(server), Freeze(server)])?;
     }
-    sim.run_to(|sim| sim.open_dials(0) == 12)?;
+    sim.call(0, BLOCK, Op::Read)?;
     sim.run_for(ms(8000))?;
     let mut most = 0;
     sim.run_until(ms(10_000), |sim| {
@@ -68,8 +69,9 @@ fn handshakes_with_a_swamped_cluster() -> Verdict<usize> {
 
 /// A crowd's idle links would otherwise keep every call from a welcome.
 #[test]
-fn an_idle_node_dials_one_server_at_a_time_while_all_are_slow_to_welcome() {
-    assert_eq!(handshakes_with_a_swamped_cluster().unwrap(), 1);
+fn a_node_dials_one_idle_link_at_a_time_while_all_servers_are_slow_to_welcome() {
+    // Its call waits for the primary, and asks the mirror.
+    assert!((1..=3).contains(&handshakes_with_a_swamped_cluster().unwrap()));
     assert!(Guard::CrowdTakesTurns.without(handshakes_with_a_swamped_cluster).unwrap() > 8);
 }
 
