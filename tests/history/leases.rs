@@ -306,13 +306,38 @@ fn a_change_of_the_coordinators_holds_no_call_for_over_two_seconds() {
     }
 }
 
-/// One is dead, and another has crashed. That one's disk may be old, so it does not vote.
+/// As a reboot of its host would.
+fn remove_segment_of(pid: u32) {
+    let table = std::fs::read_to_string("/proc/sysvipc/shm").unwrap();
+    let mut rows = table.lines().map(|it| Vec::from_iter(it.split_whitespace()));
+    // The fifth column names the process that made it.
+    let own = rows.find(|row| row[4] == pid.to_string()).expect("a coordinator has a segment");
+    assert!(std::process::Command::new("ipcrm").args(["-m", own[1]]).status().unwrap().success());
+}
+
+#[test]
+fn with_one_dead_a_kill_of_either_other_holds_calls_only_for_its_restart() {
+    let mut cluster = filled(TestCluster::like_init(2));
+    cluster.kill(COORDINATORS[0]);
+    for role in [1, 2, 1].map(|at| COORDINATORS[at]) {
+        let waits = waits_during(&mut cluster, |cluster| {
+            cluster.kill(role);
+            cluster.restart(role).unwrap();
+            thread::sleep(LEASE * 2);
+        });
+        println!("{role}: {waits:.2?}");
+    }
+    cluster.assert_audit_is_clean();
+}
+
+/// One is dead, and another's host has crashed. That one's disk may be old, so it does not vote.
 #[test]
 fn without_a_majority_calls_wait_and_status_names_the_command_that_ends_it() {
     let mut cluster = filled(TestCluster::like_init(2));
     let ((_node, hasty), writer) = (reader(cluster.file(), 1), cluster.client(0));
     let volume = writer.volume("v").unwrap();
     fill(&volume, SPARE_BLOCKS, 1, Placement::Evict);
+    remove_segment_of(cluster.pid(COORDINATORS[1]).unwrap());
     COORDINATORS[..2].iter().for_each(|&role| cluster.kill(role));
     cluster.restart(COORDINATORS[1]).unwrap();
     hasty.write(1, &pattern(1, 1)).expect_err("it has no witness");
