@@ -13,7 +13,10 @@
 Both ends of a link keep the lists that it last carried. The leader leaves out what is the same, and the link makes the list whole again before its owner sees it.
 So servers and nodes still take whole lists in any order, from coordinators and partners alike, and none of their rules changed. The leader's links share one copy.
 
-@FIGURES@
+| bytes of the update that makes a volume, on a real link | the 1st | the 100th |
+|---|--:|--:|
+| as an edit | 58 | **58** |
+| in version 6 | | 1,439 |
 
 | what lost, on reading | why |
 |---|---|
