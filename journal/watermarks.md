@@ -46,7 +46,7 @@ Both go by what coordinators told each other already. There is no new message an
 - The process starts in the next term, as after a stop of all, so there is an election.
 - A killed process leaves its segment. The next start of any coordinator of that user removes those unused for a day, and all but the newest 256. A host that never starts one again keeps them until it reboots.
 
-@FIGURES@
+With one of three dead, three kills in a row held writes for 0.9, 1.3 and 1.2 s, and reads for 0.2 s at most. That is one run of a debug build on a busy host. Before, they waited until the dead one returned.
 
 ## Left
 
