@@ -62,10 +62,43 @@ Probes through a relay hid most of it: the first two tests that were written too
 A primary is out if more nodes find no way to it than it hears. With 750 servers most links rest, so one lagging node threw out dozens of healthy servers.
 Counting every resting node for the primary would keep one that nobody can reach. So the mirror's heartbeat says that the primary is missed, and the primary has eight of its nodes echo. That delays the verdict by 500 ms.
 
+## When all restart
+
+Three servers of 8 lanes are killed under 300 nodes, and started 2 s later. They need 7,200 links. No partner leads meanwhile, so every node has a call waiting.
+
+Counts from inside the nodes showed where the handshakes went. 8,248 dials ran out of time, and of 7,687 probes through relays 24 came back.
+4,833 of those probes were for a server that answered on another link. A call failed when its own dial lost ten times in a row to other nodes' idle links.
+
+The plan was that a node with over eight silent servers searches for one relay at a time. Three servers never meet that, so **many** are now over eight, or most of the cluster. While many are late:
+
+- A node has one search until a relay works. It is paced, as waiting for a probe to end would cost 2 s for each relay that is cut off too.
+- It searches only for a server that answers on no link. It asks the idle links, which costs no handshake.
+- If its last dial was slow too, it dials one idle link at a time.
+
+The simulator's test of that found one more cause. A node asks a silent server's partners who leads, and that marked their links as awaited, so it asked *their* partners. One call came to wait for every link, and kept them so. Now only a call's own link asks.
+
+| one run each, debug builds on a busy host | whole after | dials | longest call | failed calls |
+|---|--:|--:|--:|--:|
+| before | 38.5 s, or not in 40 | 33,000, 35,600 | timed out | 5, 82 |
+| only fewer probes (*) | 27.6 s | 18,200 | 28.6 s | 0 |
+| no probes at all (*) | 22.7 s | 14,300 | 23.7 s | 0 |
+| the three rules | 13.9 s, 16.8 s | 11,400, 14,100 | 10.2 s, 14.5 s | 0, 0 |
+| and only a call's own link asks | 22.0 s | 13,600 | 16.3 s | 0 |
+
+(*) Their script shared the nodes' cores, so the servers stayed down for longer. That was taken for a starved call at first.
+
+The last row shows no gain over the one before, within this noise. It stays because the limit on idle links never applies without it when partners form a ring.
+Dropping the probes altogether lost: a node that is cut from half the servers needs them.
+
+**Cost.** A node that is cut from over eight servers finds its first relay by one probe every 250 ms to 2 s, where it had up to 64 at once. A refused dial still makes its keys first, which fills the nodes' cores while the servers are down.
+
+**Tests.** `all_servers_restart_under_a_crowd.py`, and `a_node_dials_one_idle_link_at_a_time_while_all_servers_are_slow_to_welcome` in the simulator.
+
 ## Left
 
-A server that was frozen for 5 s was whole again after 5 s. But when all three restart at once, no partner leads meanwhile. They were healthy within 6 s and stayed so.
+A server that was frozen for 5 s was whole again after 5 s. But when all three restart at once under 500 nodes, no partner leads meanwhile. They were healthy within 6 s and stayed so.
 Yet every node had a call waiting, and so probed: after 40 s and 60,000 dials a fifth of the links were still down, and 44 calls had timed out. The 12,000 handshakes alone need about 20 s of that core's spare time.
+That was before the rules above. `redial_storm.py`, whose restarted servers share two cores with those nodes, still fails with them.
 A server could say "busy" before any TLS, so that nodes stop looking for another way. That was not built.
 
 One restart has little margin too. A later check ran it five times on a host that was busy with builds. With the nodes on two cores, the cluster was whole after 13 s and 6,400 dials.

@@ -25,6 +25,7 @@ A window that limits its sender so grows fourfold at each look. Small wants are 
 |---|--:|--:|
 | before | 1,775 | **80** |
 | with 4 MiB to lend, two runs | 1,802, 1,822 | 1,313, 1,114 |
+| with 2 MiB | 1,937 | **1,320** |
 
 Those are means over 4 s, which include the growth. With 4 MiB, 320 nodes that had filled the loan and stopped reading took a lane to 79.4 MiB of the 80.2 allowed. That left too little slack, so it is 2 MiB.
 With 1,000 encrypted nodes it was 154 MiB of 208, and an idle node still costs 9 KiB.
