@@ -60,6 +60,18 @@ Their code stays until servers of version 6 need not be met. The price is that a
 - **That 250 ms of silence is always the way's fault.** Behind a queue a server asks less often, so the last round trip counts twice.
 - **That heartbeats could stay as they were.** With 150 idle servers they were most of a coordinator's 1,420 packets a second. An answered note now stands for one.
 
+## Measured
+
+Single runs of `quick` builds, with 1204's script. The rows without gatherers are that bug's.
+
+| servers | packets/s | without: longest call, new leaders | with |
+|--:|--:|---|---|
+| 48, on four busy cores | 1,200 | 3.6 s; one in 2 of 13 runs | 0.18 s; none |
+| 150, on 32 cores | 2,400 | 19.2 s; 3 | 0.33 s; none |
+
+A debug build of 150 servers fills four cores, and its calls failed there. So `flat` is not among the listed cases.
+With 12 servers, the longest call took 0.73 s when a gatherer froze, 0.34 when it was killed, 0.01 when its second was, and 0.77 when both froze with their domain.
+
 ## Left
 
 - A gatherer that is slow, but carries a lease in time, passes for a queue. Its group's writes are then slow, and it is kept.

@@ -60,7 +60,7 @@ These are debug builds on four cores of a busy machine, with three servers on tm
 - Each follower sends the leader all its positions once a second, about 12 bytes for each shard, and twice that after a restart.
 - A server that is cut from the leader alone hears of no change to the map, until it has something to propose.
 
-**Still open.** With 150 servers and 2,400 packets a second, which is less than their keepalives and slowest leases need, no call failed. But the longest took 19.2 s, and there were three new leaders. That takes gatherers.
+**Still open.** With 150 servers and 2,400 packets a second, which is less than their keepalives and slowest leases need, no call failed. But the longest took 19.2 s, and there were three new leaders. That took [gatherers](../gatherers.md).
 
 ## A needless hand-over
 
@@ -68,7 +68,7 @@ The script elected one new leader in 2 of 13 later runs on a busy host, with no 
 The leader's probes wait in its link's queue, and after three slow ones it passes the lead to a follower whose own are quicker (`probes.rs`). The queue then follows the lead.
 
 That rule is right for a host that has become distant, or whose link is narrower than the others', and its probes look the same. It was not changed.
-So the script as it was is listed as open, and with `calls` it allows that one kind of change and nothing else. Gatherers should take the queue away.
+Gatherers take the queue away, and the script as it was now holds. With `calls` it has none, and allows that one kind of change and nothing else.
 
 ## Tests
 

@@ -81,6 +81,8 @@ pub struct Config {
     pub version: ClusterVersion,
     /// The typical time to or from the coordinators.
     pub map_delay: Duration,
+    /// How many flushes a coordinator has at its device at once. They end in any order.
+    pub witness_flushes: usize,
     /// See [`Gathering`].
     pub gathering: Gathering,
     /// Each message costs a coordinator time, and the others wait for it.
@@ -144,6 +146,7 @@ impl Default for Config {
             awaits_heirs: true,
             version: ClusterVersion::NEWEST,
             map_delay: ms(2),
+            witness_flushes: 1,
             gathering: Gathering::default(),
             busy_coordinators: false,
             map_mishaps: 0.0,
@@ -199,6 +202,7 @@ impl Config {
         self.saturation = dice.pick(&[0.0, 0.0, 0.1, 0.9]);
         self.limited_nodes = dice.pick(&[0, 0, 1, self.nodes]);
         self.has_flash_cache = dice.chance(0.25);
+        self.witness_flushes = dice.pick(&[1, 4]);
         self
     }
 

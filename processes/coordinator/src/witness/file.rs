@@ -7,7 +7,8 @@
 //!
 //! The halves are written by turns. A turn begins with all the positions, and each later record has
 //! those that rose. A flush therefore changes neither the file's length nor a page that holds an
-//! earlier one of its turn. Positions only rise, so a reader takes the highest of every sound record.
+//! earlier one of its turn. Positions only rise, so a reader takes the highest of every sound record,
+//! and the later records of a turn may reach the disk in any order.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -166,6 +167,18 @@ mod tests {
             assert!(parse(&file).unwrap().positions == flushed, "at step {step}");
         }
         assert!(cursor.turn > 20 && cursor.half > LEAST_HALF);
+    }
+
+    #[test]
+    fn a_record_counts_though_those_before_it_are_torn_or_missing() {
+        let mut cursor = Cursor::default();
+        let mut file = cursor.place(HISTORY, &at(0..3, 1), true).as_file();
+        for (shard, count) in (0..).zip([0, 9, PAGE]) {
+            cursor.place(HISTORY, &at(shard..shard + 1, 2), false).apply(&mut file, count);
+        }
+        let mut flushed = at(0..3, 1);
+        flushed.merge(&at(2..3, 2));
+        assert_eq!(parse(&file).unwrap().positions, flushed);
     }
 
     #[test]

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 
 use self::file::{Contents, Cursor, Write};
-pub use self::writer::{Writer, host_notes};
+pub use self::writer::{MOST_FLUSHES, Writer, host_notes};
 use crate::Error;
 use crate::image::Image;
 use crate::node::fatal;
@@ -137,6 +137,11 @@ impl SharedWitness {
         self.requested.notified().await;
     }
 
+    /// See [`witness::Witness::may_flush_beside`].
+    fn may_flush_beside(&self, cursor: &Cursor) -> bool {
+        self.lock().may_flush_beside(|risen| cursor.has_room_for(risen))
+    }
+
     /// For the writer: how many requests this serves, and what it must write, if anything.
     pub fn begin_flush(&self, cursor: &mut Cursor) -> (u64, Option<(Flush, Write)>) {
         let requests = self.requests.borrow().made;
@@ -151,7 +156,10 @@ impl SharedWitness {
             self.watermarks.note_flushed(&flush.positions);
             self.lock().finish_flush(flush);
         }
-        self.requests
-            .send_if_modified(|it| std::mem::replace(&mut it.served, requests) != requests);
+        self.requests.send_if_modified(|it| {
+            let is_news = requests > it.served;
+            it.served = it.served.max(requests);
+            is_news
+        });
     }
 }

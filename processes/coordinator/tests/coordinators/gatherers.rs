@@ -1,21 +1,17 @@
 //! A gatherer carries other servers' notes, and can make up none.
 
-use std::time::Instant;
-
-use onecopy_auth::{Credential, Holder};
+use onecopy_auth::Credential;
 use onecopy_cluster::bundles::{Bundle, GatheredAnswer, GatheredNote, Parcel, Tunnel};
-use onecopy_cluster::messages::{Call, Caller, MAX_REPLY, MapMark, Purpose, Reply, Welcome};
+use onecopy_cluster::messages::{Call, MapMark, Purpose};
 use onecopy_cluster::{Interest, Role};
 use onecopy_map_rules::witness::NoteKind;
-use onecopy_net::handshake::plain_hello;
-use onecopy_net::{Connection, NetError};
+use onecopy_net::Connection;
 use onecopy_os::clock::now;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::notes::{Note, ShardNote};
 use onecopy_wire::{ServerId, ShardId, Version};
-use serde::de::DeserializeOwned;
 
-use crate::harness::{Cluster, EVENTUALLY, Watcher, eventually, takeover};
+use crate::harness::{Cluster, Watcher, eventually, receive, takeover};
 
 /// One coordinator, the primary of its first shard, and a gatherer that has no part in that shard.
 struct Scene {
@@ -27,15 +23,6 @@ struct Scene {
     tunnels: u32,
 }
 
-fn receive<T: DeserializeOwned>(connection: &Connection) -> Result<T, NetError> {
-    loop {
-        let body = connection.receive(MAX_REPLY, Instant::now() + EVENTUALLY)?;
-        if let Reply::Message(message) = connection.version().decode(&body)? {
-            return Ok(message);
-        }
-    }
-}
-
 impl Scene {
     fn new() -> Self {
         let cluster = Cluster::running(1, 4);
@@ -43,13 +30,7 @@ impl Scene {
         let entry = watcher.swap(takeover(&watcher.first_entry(ShardId(0)), 1));
         let outsider = (0..4).map(ServerId).find(|&id| !entry.involves(id)).unwrap();
         let gatherer = cluster.file.credential_of(Role::Server(outsider)).unwrap();
-        let to = (cluster.file.coordinators[0].address.resolve().unwrap(), Holder::Coordinator(0));
-        let trunk =
-            Connection::dial(to, &gatherer, EVENTUALLY, Instant::now() + EVENTUALLY).unwrap();
-        trunk
-            .send(&plain_hello(&gatherer, Caller { coordinator: 0, purpose: Purpose::Call }))
-            .unwrap();
-        trunk.agree_with(receive::<Welcome>(&trunk).unwrap().build).unwrap();
+        let trunk = cluster.connect(&gatherer, Purpose::Call);
         trunk.send(&Call::Gather).unwrap();
         Self { seen: watcher.link.mark(), cluster, entry, gatherer, trunk, tunnels: 0 }
     }
@@ -61,7 +42,7 @@ impl Scene {
     /// What comes back in the bundle that answers it.
     fn carry(&self, parcel: Parcel) -> Vec<u8> {
         self.trunk.send(&Bundle { sent: now(), parcels: vec![(7, parcel)] }).unwrap();
-        let answer: Bundle = receive(&self.trunk).unwrap();
+        let answer: Bundle = receive(&self.trunk);
         answer.parcels.into_iter().flat_map(|(_, it)| it.bytes).collect()
     }
 

@@ -8,11 +8,12 @@ use std::time::{Duration, Instant};
 use std::{env, fs, io, thread};
 
 use onecopy_auth::{Credential, Holder, Stream};
-use onecopy_cluster::messages::{Caller, FromLink, Purpose, Reply, ToLink};
+use onecopy_cluster::messages::{Caller, FromLink, MAX_REPLY, Purpose, Reply, ToLink, Welcome};
 use onecopy_cluster::{
     Address, ClusterFile, Control, CoordinatorEntry, CoordinatorState, Interest, MapLink, Role,
 };
 use onecopy_launch::{Process, spawn_tied};
+use onecopy_net::Connection;
 use onecopy_net::handshake::plain_hello;
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ShardEntry};
 use onecopy_wire::version::ClusterVersion;
@@ -21,6 +22,7 @@ use parking_lot::{Condvar, Mutex};
 use rustix::process::{
     Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, kill_process, setrlimit, waitid,
 };
+use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 
 /// Far more than anything takes, even on a loaded machine.
@@ -41,12 +43,25 @@ fn coordinator_process() {
         setrlimit(Resource::Nofile, Rlimit { current: Some(limit), maximum: Some(limit) }).unwrap();
     }
     let file = ClusterFile::load(env::var("CLUSTER_FILE").unwrap()).unwrap();
+    onecopy_os::flush::slow_down(Duration::from_micros(
+        env::var("FLUSH_US").unwrap().parse().unwrap(),
+    ));
     let run = || onecopy_coordinator::run(&file, id.parse().unwrap(), Path::new(&id)).unwrap();
     #[cfg(debug_assertions)]
     if env::var("TRUST_DISK").is_ok_and(|value| value == "true") {
         return onecopy_protocol::guard::Guard::CoordinatorRecovers.without(run);
     }
     run();
+}
+
+/// A coordinator's next message.
+pub fn receive<T: DeserializeOwned>(connection: &Connection) -> T {
+    loop {
+        let body = connection.receive(MAX_REPLY, Instant::now() + EVENTUALLY).unwrap();
+        if let Reply::Message(message) = connection.version().decode(&body).unwrap() {
+            return message;
+        }
+    }
 }
 
 pub struct Cluster {
@@ -56,6 +71,8 @@ pub struct Cluster {
     pub trust_disk: bool,
     /// Limits the descriptors of the coordinators started from now on.
     pub open_files: Option<u64>,
+    /// The least time of a flush, in those too.
+    pub flush: Duration,
     /// Before `dir`, so that they are killed before it is removed.
     children: Vec<Option<Process>>,
     dir: TempDir,
@@ -76,7 +93,15 @@ impl Cluster {
         file.create_credentials().unwrap();
         let control = Control::new(&file).with_timeout(EVENTUALLY);
         let children = (0..coordinators).map(|_| None).collect();
-        Self { file, control, trust_disk: false, open_files: None, dir, children }
+        Self {
+            file,
+            control,
+            trust_disk: false,
+            open_files: None,
+            flush: Duration::ZERO,
+            dir,
+            children,
+        }
     }
 
     pub fn running(coordinators: usize, servers: u16) -> Self {
@@ -117,10 +142,21 @@ impl Cluster {
             .env("CLUSTER_FILE", file_name)
             .env("TRUST_DISK", self.trust_disk.to_string())
             .env("OPEN_FILES", self.open_files.map(|limit| limit.to_string()).unwrap_or_default())
+            .env("FLUSH_US", self.flush.as_micros().to_string())
             .current_dir(self.dir.path())
             .stdout(Stdio::null());
         let child = Process(spawn_tied(command).unwrap());
         assert!(self.children[id as usize].replace(child).is_none());
+    }
+
+    /// A connection to coordinator 0 that has been welcomed.
+    pub fn connect(&self, credential: &Credential, purpose: Purpose) -> Connection {
+        let to = (self.file.coordinators[0].address.resolve().unwrap(), Holder::Coordinator(0));
+        let connection =
+            Connection::dial(to, credential, EVENTUALLY, Instant::now() + EVENTUALLY).unwrap();
+        connection.send(&plain_hello(credential, Caller { coordinator: 0, purpose })).unwrap();
+        connection.agree_with(receive::<Welcome>(&connection).build).unwrap();
+        connection
     }
 
     pub fn pid(&self, id: u32) -> Pid {

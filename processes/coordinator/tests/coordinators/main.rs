@@ -4,6 +4,7 @@ mod bad_input;
 mod calls;
 mod changes;
 mod faults;
+mod flushes;
 mod gatherers;
 mod harness;
 mod links;

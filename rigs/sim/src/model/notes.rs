@@ -128,33 +128,34 @@ impl World {
 
     fn begin_flush(&mut self, at: usize) {
         let machine = &mut self.witnesses.0[at];
-        if machine.flush.is_none() {
-            machine.flush = machine.witness.begin_flush(|_| true);
+        let is_free = machine.flushing.is_empty()
+            || machine.flushing.len() < self.config.witness_flushes
+                && machine.witness.may_flush_beside(|_| true);
+        if is_free && let Some(flush) = machine.witness.begin_flush(|_| true) {
             let time = match machine.ailment {
-                _ if machine.flush.is_none() => return,
                 Some(Ailment::SlowDisk) => SLOW_FLUSH,
                 _ => self.dice.around(self.config.map_delay / 2),
             };
             machine.flushes += 1;
+            machine.flushing.insert(machine.flushes, flush);
             self.timeline.after(time, Event::Flushed(at, machine.flushes));
         }
     }
 
-    /// A slow disk is quick from now on, in the flush under way too.
+    /// A slow disk is quick from now on, in the flushes under way too.
     pub fn cure(&mut self, at: usize) {
-        let Machine { ailment, flushes, .. } = self.witnesses.0[at];
+        let Machine { ailment, ref flushing, .. } = self.witnesses.0[at];
+        let numbers = Vec::from_iter(flushing.keys().copied());
         self.witnesses.mend(at);
         if ailment == Some(Ailment::SlowDisk) {
-            self.finish_flush(at, flushes);
+            numbers.into_iter().for_each(|number| self.finish_flush(at, number));
         }
     }
 
     pub fn finish_flush(&mut self, at: usize, number: u64) {
         let machine = &mut self.witnesses.0[at];
-        if machine.flushes != number {
-            return;
-        }
-        machine.finish_flush();
+        let Some(flush) = machine.flushing.remove(&number) else { return };
+        machine.finish_flush(flush);
         let done = machine.waiting.extract_if(.., |(_, it, _)| machine.witness.has_flushed(it));
         Vec::from_iter(done).into_iter().for_each(|it| self.answer_note(it, NoteKind::Write));
         self.return_bundles(at);

@@ -2,6 +2,7 @@
 //!
 //! At most one is down or lags, so that the others can go on as the service that changes the map.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use onecopy_map_rules::MapState;
@@ -58,7 +59,8 @@ pub(super) struct Machine {
     pub witness: Witness,
     pub ailment: Option<Ailment>,
     pub outdated_map: Option<MapState>,
-    pub flush: Option<Flush>,
+    /// Those that are under way, by number.
+    pub flushing: BTreeMap<u64, Flush>,
     /// How many have begun.
     pub flushes: u64,
     /// The answers that wait for that flush or the next.
@@ -78,11 +80,9 @@ impl Machine {
         self.runs() && self.ailment != Some(Ailment::Deafness)
     }
 
-    pub fn finish_flush(&mut self) {
-        if let Some(flush) = self.flush.take() {
-            self.disk.merge(&flush.positions);
-            self.witness.finish_flush(flush);
-        }
+    pub fn finish_flush(&mut self, flush: Flush) {
+        self.disk.merge(&flush.positions);
+        self.witness.finish_flush(flush);
     }
 
     fn runs(&self) -> bool {
@@ -95,7 +95,7 @@ impl Machine {
 
     fn lose_power(&mut self) {
         (self.starts, self.witness) = (self.starts + 1, Witness::new(HISTORY, self.disk.clone()));
-        (self.flush, self.waiting) = (None, Vec::new());
+        (self.flushing, self.waiting) = Default::default();
     }
 }
 
@@ -187,8 +187,8 @@ impl Witnesses {
         self.merge_into(at, |_| true);
         let machine = &mut self.0[at];
         machine.witness.flush_all_next();
-        machine.flush = machine.witness.begin_flush(|_| true);
-        machine.finish_flush();
+        let flush = machine.witness.begin_flush(|_| true).expect("all are due");
+        machine.finish_flush(flush);
         (machine.disk_at_start, machine.outdated_map) = (machine.disk.clone(), None);
     }
 }

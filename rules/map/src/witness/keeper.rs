@@ -5,7 +5,7 @@
 //! - A position only rises.
 //! - What counts as flushed is never past what it knows.
 //! - A promise has no position past what is flushed.
-//! - One flush is under way at most.
+//! - A flush of all the positions is the only one under way. The others may end in any order.
 
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::timing::HEARTBEAT;
@@ -26,7 +26,9 @@ pub struct Witness {
     unflushed: Positions,
     flushed: Positions,
     is_whole_due: bool,
-    is_flushing: bool,
+    /// How many are under way.
+    flushes: usize,
+    is_whole_under_way: bool,
     /// Since when some have been unflushed beside an idle disk.
     left_since: Option<Time>,
     has_stopped: bool,
@@ -128,7 +130,7 @@ impl Witness {
     /// Ask after each request for a lease. A position that one brings is about to come in a note,
     /// which would wait behind its flush. But that note may be lost.
     pub fn is_flush_overdue(&mut self, now: Time) -> bool {
-        !self.is_flushing
+        self.flushes == 0
             && self.unflushed != Positions::NONE
             && now - *self.left_since.get_or_insert(now) >= HEARTBEAT
             && Guard::LostNoteIsFlushed.holds()
@@ -139,28 +141,42 @@ impl Witness {
         self.is_whole_due = true;
     }
 
+    /// Whether it has news for a flush that need not wait for those under way.
+    pub fn may_flush_beside(&self, has_room: impl FnOnce(&Positions) -> bool) -> bool {
+        !self.is_whole_under_way
+            && !self.is_whole_due
+            && self.has_news()
+            && has_room(&self.unflushed)
+    }
+
     /// What has risen since the last flush began, or all if the file has no room to add that.
     /// `None` if the disk lacks nothing.
     pub fn begin_flush(&mut self, has_room: impl FnOnce(&Positions) -> bool) -> Option<Flush> {
-        assert!(!self.is_flushing, "one flush is under way at most");
-        let risen = std::mem::take(&mut self.unflushed);
-        let has_news = risen.iter().any(|(shard, position)| position > self.flushed.of(shard));
+        let (has_news, risen) = (self.has_news(), std::mem::take(&mut self.unflushed));
         let is_whole = std::mem::take(&mut self.is_whole_due) || has_news && !has_room(&risen);
-        (self.is_flushing, self.left_since) = (is_whole || has_news, None);
+        let is_alone = self.flushes == 0;
+        assert!(is_alone || !is_whole && !self.is_whole_under_way, "a whole flush is alone");
+        (self.is_whole_under_way, self.left_since) = (is_whole, None);
+        self.flushes += usize::from(is_whole || has_news);
         let positions = if is_whole { self.known.clone() } else { risen };
         let Self { history, histories, .. } = *self;
-        self.is_flushing.then_some(Flush { history, positions, is_whole, histories })
+        (is_whole || has_news).then_some(Flush { history, positions, is_whole, histories })
     }
 
     /// The flush is durable.
     pub fn finish_flush(&mut self, flush: Flush) {
-        assert!(std::mem::take(&mut self.is_flushing), "a flush ends once");
+        self.flushes = self.flushes.checked_sub(1).expect("a flush ends once");
+        self.is_whole_under_way = false;
         for (shard, position) in
             flush.positions.iter().filter(|_| flush.histories == self.histories)
         {
             assert!(position <= self.known.of(shard), "a position has gone back");
             self.flushed.raise(shard, position);
         }
+    }
+
+    fn has_news(&self) -> bool {
+        self.unflushed.iter().any(|(shard, position)| position > self.flushed.of(shard))
     }
 
     fn flushed_in(&self, history: HistoryId) -> &Positions {

@@ -20,6 +20,7 @@ mod tally;
 mod tests;
 mod view;
 mod ways;
+mod window;
 
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::Version;

@@ -3,6 +3,7 @@
 //! Each server's notes cross each coordinator's link, so late answers must bring fewer notes and
 //! never more. Only a queue calls for that. A distant coordinator or a slow disk is helped by several
 //! notes under way, so the queue is judged by the answers to requests for a lease, which wait for no disk.
+//! Without one, writes' notes have a [window](super::window).
 //!
 //! No promise rests on the pace. See journal/bugs/1204-late-notes-multiplied.md.
 
@@ -16,6 +17,7 @@ use onecopy_wire::{Member, Time};
 use serde::{Deserialize, Serialize};
 
 use super::queue::{LONGEST_HOLD, Queue};
+use super::window::Window;
 
 /// With no queue, a note waits no longer for the answer to the one before.
 const SHORTEST_HOLD: Duration = Duration::from_millis(5);
@@ -33,6 +35,7 @@ pub enum NoteKind {
 pub(super) struct Pace {
     coordinators: BTreeMap<u32, Coordinator>,
     voters: usize,
+    window: Window,
     /// By kind.
     last_sent: [Time; 2],
     /// When the last note for writes last left, and how often it has been repeated.
@@ -56,19 +59,21 @@ struct Owed {
 }
 
 impl Pace {
-    /// Those of the `connected` coordinators that get `note` now, or `None` if it must wait.
+    /// Those of the `connected` coordinators that get `note` now, or `None` if it must wait. Only one
+    /// that `is_direct` has a window, as a gatherer would hold it anyway.
     pub fn admit(
         &mut self,
         now: Time,
         kind: NoteKind,
-        note: &Note,
+        (note, is_direct): (&Note, bool),
         connected: impl Iterator<Item = u32>,
     ) -> Option<Vec<u32>> {
         let (at, majority, all) = (kind as usize, self.majority(), self.ranked(connected));
         let (quickest, rest) = all.split_at(majority.min(all.len()));
         let hold = quickest.iter().map(|(_, it)| it.queue.hold).fold(SHORTEST_HOLD, Duration::max);
         let is_answered = all.iter().filter(|(_, it)| it.owed[at].is_none()).count() >= majority;
-        if !is_answered && now < self.last_sent[at] + hold {
+        let has_room = is_direct && hold == SHORTEST_HOLD && self.window.has_room();
+        if !is_answered && !has_room && now < self.last_sent[at] + hold {
             return None;
         }
         // The majority's answers do not pace a slower one, and that is often the leader.
@@ -81,6 +86,7 @@ impl Pace {
         self.last_sent[at] = now;
         if kind == NoteKind::Write {
             self.repeated = (now, 0);
+            self.window.note_sent(now, note);
         }
         let owed = Owed { author: note.author, asked: note.asked, sent: now };
         for &id in &chosen {
@@ -113,7 +119,9 @@ impl Pace {
         let giver = self.coordinators.entry(promise.giver.id).or_default();
         let is_last = |it: &mut Owed| (it.author, it.asked) == (promise.author, promise.asked);
         giver.owed[kind as usize].take_if(is_last);
-        if kind == NoteKind::Lease && promise.asked > giver.leased {
+        if kind == NoteKind::Write {
+            self.window.note_answer(now, promise);
+        } else if promise.asked > giver.leased {
             giver.leased = promise.asked;
             giver.queue.note_trip(now - promise.asked);
         }

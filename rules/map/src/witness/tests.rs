@@ -224,6 +224,8 @@ fn notes_gather_behind_an_unanswered_one_and_keep_the_earliest_time() {
     outbox.note_answer(Time(5), (Way::Direct, NoteKind::Write), &set.answer(2, &first));
     assert_eq!(due(&mut outbox, 5).expect("a majority has answered"), [note(1, 9, 2)]);
     outbox.add(note(1, 10, 6));
+    assert!(due(&mut outbox, 6).is_some(), "that answer has made room for a second");
+    outbox.add(note(1, 11, 6));
     assert!(due(&mut outbox, 6).is_none() && due(&mut outbox, ms(6)).is_some());
 }
 
@@ -398,4 +400,62 @@ fn a_third_bundle_waits_for_the_answer_to_the_first() {
     assert_eq!(bundler.deadline(2), Time(ms(1410)));
     bundler.note_answer(Time(ms(1000)));
     assert!(bundler.deadline(2) < Time(ms(1011)));
+}
+
+/// How many notes leave at once, after some that a majority has answered in these `trips`, in µs.
+fn window_after(paced: &mut Paced, trips: impl IntoIterator<Item = u64>) -> usize {
+    let mut now = ms(200);
+    for trip in trips {
+        paced.1.add(note(1, now, now));
+        let sent = paced.1.take_due(Time(now), 0..3).expect("the last is answered").notes.remove(0);
+        now += trip * 1000;
+        for id in 0..2 {
+            let promise = paced.0.answer(id, &sent);
+            paced.1.note_answer(Time(now), (Way::Direct, NoteKind::Write), &promise);
+        }
+    }
+    let leaves = |&at: &u64| {
+        paced.1.add(note(1, at, at));
+        paced.1.take_due(Time(at), 0..3).is_some()
+    };
+    (now..now + 100).take_while(leaves).count()
+}
+
+#[test]
+fn the_window_widens_while_answers_are_prompt_and_narrows_when_they_are_late() {
+    let after = |trips: &[u64]| window_after(&mut Paced::new(), trips.iter().copied());
+    assert_eq!([after(&[]), after(&[600, 1100]), after(&[600; 20])], [1, 3, 8]);
+    assert_eq!(after(&[[600; 20].as_slice(), &[4000; 3]].concat()), 1);
+    // The first needed no flush.
+    assert_eq!(after(&[[50].as_slice(), &[600; 100]].concat()), 8);
+}
+
+#[test]
+fn there_is_none_behind_a_queue_or_a_gatherer() {
+    let [mut queued, mut gathered] = [Paced::new(), Paced::new()];
+    queued.lease(150, &[20, 20, 20]);
+    queued.lease(170, &[30, 30, 30]);
+    gathered.1.set_ways(Time(ms(150)), groups_of(9, 64, &[]).ways());
+    assert_eq!([queued, gathered].map(|mut it| window_after(&mut it, [600; 20])), [1, 1]);
+}
+
+#[test]
+fn flushes_end_in_any_order_and_none_begins_beside_a_whole_one() {
+    let mut set = Set::in_terms([1; 3]);
+    let begin = |set: &mut Set, position| {
+        let taken = set.take(0, &note(1, position, position)).unwrap();
+        assert!(set.0[0].1.may_flush_beside(|_| true) && !set.0[0].1.may_flush_beside(|_| false));
+        (taken, set.0[0].1.begin_flush(|_| true).unwrap())
+    };
+    let [(_, first), (covered, second), (last, third)] = [7, 8, 9].map(|it| begin(&mut set, it));
+    let witness = &mut set.0[0].1;
+    [second, first].into_iter().for_each(|it| witness.finish_flush(it));
+    assert!(witness.has_flushed(&covered) && !witness.has_flushed(&last));
+    witness.finish_flush(third);
+    witness.flush_all_next();
+    let whole = witness.begin_flush(|_| true).unwrap();
+    set.take(0, &note(1, 10, 10));
+    assert!(!set.0[0].1.may_flush_beside(|_| true));
+    set.0[0].1.finish_flush(whole);
+    assert!(set.0[0].1.may_flush_beside(|_| true));
 }
