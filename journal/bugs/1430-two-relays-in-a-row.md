@@ -1,0 +1,11 @@
+# 1430: a cut node whose relay fails can wait over 5 s
+
+**Found by** seed 9000004537 with unbatched lanes, once [the window of notes](../notes-in-flight.md) had moved its timing. The same seed had a wait of 5.24 s after 0.4.0, which was not traced.
+
+**Shown by** a read of 5.18 s, where the plan allows 5. No answer was wrong.
+
+**Cause,** as far as the trace shows. From 7.44 s on, a server resets whatever a node sends, while its own words still arrive.
+A probe through a relay is back at 8.06 s. The server then calls the roll of the node's other lanes on their old connections, and the first lane is let in at 10.40 s.
+That relay loses its power a millisecond later. A probe through the next is back at 10.74 s, and the lane is let in at 12.69 s. Each change of way is within the limit, and the two add up.
+
+**Open.** Its test is `a_node_whose_relay_fails_as_it_gets_through_is_served_in_time`. The seed's other two forms still have to pass.
